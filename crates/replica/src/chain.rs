@@ -167,6 +167,12 @@ impl ChainState {
             ledger_time - self.ledger_time - idle_us,
             has_partial_batch,
         );
+        for (id, member) in (0..).zip(&self.members) {
+            // This block's quorum may include a vote whose share was on the member's lost disk.
+            if member.first_voting_epoch > self.configuration.epoch {
+                self.custody.require_rebuild(id);
+            }
+        }
         self.ledger_time = ledger_time;
         self.decided_at += idle_us;
         self.snapshot_at += idle_us;

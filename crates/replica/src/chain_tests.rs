@@ -245,6 +245,33 @@ fn rejoin_voids_an_ack_of_the_lost_disk_that_executes_after_it() {
 }
 
 #[test]
+fn rejoined_member_is_overdue_for_every_block_in_which_its_old_votes_count() {
+    let mut chain = Chain::new();
+    chain.run_until_decision();
+    let rejoin = Rejoin { incarnation: 0, nonce: Digest([7; 32]) };
+    let rejoin = Control::Rejoin(chain.cluster.create_keyring(3).sign_value(rejoin));
+    chain.run_block(&[(0, rejoin)], false);
+    let operation = Operation::Balance { account: AccountId { bank: 0, number: 0 } };
+    let (keyring, signer) =
+        (chain.cluster.create_keyring(0), chain.cluster.create_signer("terminal", 0, 0));
+    let request =
+        Request::sign(&*signer, &keyring.committee.cluster_id, 1, operation, &[]).unwrap();
+    let batches =
+        [Arc::new(Batch::sign_coded(&keyring, Default::default(), 0, Vec::new(), vec![request]))];
+    let state = &mut chain.executor.state;
+    for (epoch, expected) in [(0, true), (1, true), (2, false)] {
+        Arc::make_mut(&mut state.configuration).epoch = epoch;
+        let time = crate::ledger_time::BlockTime { ledger_time: state.ledger_time, idle_us: 0 };
+        state.begin_block(&Cut::default(), &batches, time);
+        assert_eq!(state.custody.is_overdue(3), expected, "epoch {epoch}");
+        state
+            .custody
+            .apply_ack(3, CustodyAck { named_height: state.height, ..CustodyAck::default() });
+        assert!(!state.custody.is_overdue(3));
+    }
+}
+
+#[test]
 fn decision_uses_one_verified_report_of_each_lane() {
     let mut chain = Chain::new();
     let sign = |signer, sync_us| {

@@ -173,7 +173,7 @@ impl Read {
                 let mut receipts = IncompleteReceipts::new(connection, digest);
                 Some(match receipts.read_positions(store, access, &positions) {
                     Err(reason) => ServerMessage::Refusal { digest, reason },
-                    Ok(()) if receipts.is_complete() => receipts.create_reply(&[], false),
+                    Ok(()) if receipts.is_complete() => receipts.create_reply(false),
                     Ok(()) => return Err(receipts.into()),
                 })
             }

@@ -314,7 +314,7 @@ impl Archive {
                 valid_heights
                     .extend(file.iter().filter(|file| file.has_height(height)).map(|_| height));
             } else if let Some(archived) = read_archived(height) {
-                self.copy_full_forms(&archived)?;
+                self.copy_shares(&archived)?;
                 valid_heights.insert(height);
             }
         }
@@ -354,13 +354,15 @@ impl Archive {
         })
     }
 
-    /// Archives the full forms that the log holds of the compact batches of `archived`. The copies
+    /// Archives the shares that the log holds of the compact batches of `archived`. The copies
     /// differ if the block was archived from an earlier data directory, or before a repair.
-    fn copy_full_forms(&self, archived: &FullBlock) -> io::Result<()> {
+    fn copy_shares(&self, archived: &FullBlock) -> io::Result<()> {
         let (height, mut payloads) = (archived.get_height(), Vec::new());
-        for batch in archived.batches.iter().filter(|batch| !batch.is_full()) {
+        for batch in archived.batches.iter().filter(|batch| batch.is_compact()) {
             match self.history.read_batch(height, &batch.id) {
-                Some(stored) if stored.is_full() && !self.payloads.has_full_form(height, batch) => {
+                Some(stored)
+                    if !stored.is_compact() && !self.payloads.has_payload(height, batch) =>
+                {
                     payloads.push((height, Payload::Batch(stored)))
                 }
                 None if self.history.get_coverage().contains_height(height) => {

@@ -108,13 +108,13 @@ impl History {
         let mut push_frame = |(kind, payload)| {
             io::Result::Ok(Location { file: file_id, offset: group.push_frame(kind, payload)? })
         };
-        let (mut batch_locations, mut compact_frames) = (Vec::new(), Vec::new());
+        let (mut batch_locations, mut partial_frames) = (Vec::new(), Vec::new());
         for batch in batches {
             let location = push_frame(encode_record(&Record::Batch(batch.clone()), None, &[]))?;
             batch_locations.push((batch.id, location));
-            compact_frames.extend((!batch.is_full()).then_some((batch, location)));
+            partial_frames.extend((!batch.is_full()).then_some((batch, location)));
         }
-        let frame = encode_record(&Record::Block(block.clone()), None, &compact_frames);
+        let frame = encode_record(&Record::Block(block.clone()), None, &partial_frames);
         let locations = BlockLocations { block: push_frame(frame)?, batches: batch_locations };
         let certificate =
             push_frame(encode_record(&Record::Certificate(certificate), Some(&locations), &[]))?;

@@ -33,17 +33,22 @@ use crate::segment_scan::SegmentScan;
 pub struct StoredBlock {
     pub block: Arc<Block>,
     pub certificate: BlockCertificate,
-    /// The batches whose full form this replica does not store.
+    /// The batches of which this replica stores only the compact form.
     pub compact_batches: Vec<Arc<Batch>>,
+    pub shard_forms: Vec<Arc<Batch>>,
     /// The file that holds the certificate.
     pub path: PathBuf,
 }
 
 impl StoredBlock {
     fn new(full_block: FullBlock, path: PathBuf, payloads: &PayloadFiles) -> Self {
-        let FullBlock { block, certificate, mut batches } = full_block;
-        batches.retain(|batch| !payloads.has_full_form(block.header.height, batch));
-        Self { block, certificate, compact_batches: batches, path }
+        let FullBlock { block, certificate, batches } = full_block;
+        let (compact_batches, shard_forms) = (batches.into_iter())
+            .filter(|batch| !batch.is_full())
+            .map(|batch| payloads.read_batch(block.header.height, &batch.id).unwrap_or(batch))
+            .filter(|batch| !batch.is_full())
+            .partition(|batch| batch.is_compact());
+        Self { block, certificate, compact_batches, shard_forms, path }
     }
 }
 

@@ -177,14 +177,14 @@ impl LogWriter {
     }
 
     fn push_record(&mut self, record: &Record) -> io::Result<()> {
-        let (locations, compact_frames) = match record {
+        let (locations, partial_frames) = match record {
             Record::Certificate(certificate) => {
                 (self.tracker.get_locations(certificate), Vec::new())
             }
-            Record::Block(block) => (None, self.tracker.list_compact_frames(block)),
+            Record::Block(block) => (None, self.tracker.list_partial_frames(block)),
             _ => (None, Vec::new()),
         };
-        let (kind, payload) = encode_record(record, locations, &compact_frames);
+        let (kind, payload) = encode_record(record, locations, &partial_frames);
         let segment = self.active.segment;
         let offset = self.active.group.push_frame(kind, payload)?;
         let location = Location { file: FileId::Segment(segment), offset };

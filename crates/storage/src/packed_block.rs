@@ -1,6 +1,6 @@
 //! The frame of a block, which omits the entries' fields that its compact batches already hold.
 //!
-//! Entries of full batches stay in the frame, so reading a block never reads a remittance.
+//! Entries of other forms stay in the frame, so reading a block never reads a remittance.
 
 use std::collections::HashMap;
 use std::io;
@@ -14,8 +14,8 @@ use crate::error::create_data_error;
 use crate::frame::FrameKind;
 use crate::layout::{Layout, Location};
 
-/// A compact batch and its frame.
-pub(crate) type CompactFrame = (Arc<Batch>, Location);
+/// A compact or shard form, and its frame.
+pub(crate) type PartialFrame = (Arc<Batch>, Location);
 
 /// Consecutive entries.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -35,9 +35,17 @@ pub(crate) struct PackedBlock {
     block: Block,
     compact_batches: Vec<Location>,
     runs: Vec<EntryRun>,
+    #[borsh(deserialize_with = "read_optional_flag")]
+    has_shard_forms: bool,
 }
 
-fn create_runs(entries: &[Entry], compact_frames: &[CompactFrame]) -> Vec<EntryRun> {
+/// The frames of release 0.2.0 end before the flag.
+fn read_optional_flag(reader: &mut impl io::Read) -> io::Result<bool> {
+    let mut flag = [0];
+    Ok(reader.read(&mut flag)? == 1 && flag == [1])
+}
+
+fn create_runs(entries: &[Entry], compact_frames: &[PartialFrame]) -> Vec<EntryRun> {
     let mut sources =
         HashMap::with_capacity_and_hasher(entries.len(), foldhash::fast::RandomState::default());
     for (batch_index, (batch, _)) in (0u32..).zip(compact_frames) {
@@ -68,13 +76,15 @@ fn create_runs(entries: &[Entry], compact_frames: &[CompactFrame]) -> Vec<EntryR
     runs
 }
 
-/// Returns the frame of `block`, whose compact batches are `compact_frames`.
-pub(crate) fn encode_block(block: &Block, compact_frames: &[CompactFrame]) -> (FrameKind, Bytes) {
+/// Returns the frame of `block`, whose batches are full except for `partial_frames`.
+pub(crate) fn encode_block(block: &Block, partial_frames: &[PartialFrame]) -> (FrameKind, Bytes) {
     let mut bytes = Vec::with_capacity(4096 + 104 * block.entries.len());
-    if compact_frames.is_empty() {
+    if partial_frames.is_empty() {
         encode_into(&mut bytes, block);
         return (FrameKind::Block, bytes.into());
     }
+    let compact_frames: Vec<_> =
+        partial_frames.iter().filter(|(batch, _)| batch.is_compact()).cloned().collect();
     let packed = PackedBlock {
         block: Block {
             header: block.header.clone(),
@@ -85,7 +95,8 @@ pub(crate) fn encode_block(block: &Block, compact_frames: &[CompactFrame]) -> (F
             decision: block.decision.clone(),
         },
         compact_batches: compact_frames.iter().map(|&(_, location)| location).collect(),
-        runs: create_runs(&block.entries, compact_frames),
+        runs: create_runs(&block.entries, &compact_frames),
+        has_shard_forms: compact_frames.len() < partial_frames.len(),
     };
     encode_into(&mut bytes, &packed);
     (FrameKind::PackedBlock, bytes.into())
@@ -98,7 +109,7 @@ impl PackedBlock {
 
     /// Reads the compact batches, and restores the entries.
     pub fn unpack_entries(self, layout: &Layout) -> io::Result<BlockInventory> {
-        let Self { mut block, compact_batches, runs } = self;
+        let Self { mut block, compact_batches, runs, has_shard_forms } = self;
         let compact_batches =
             compact_batches.into_iter().map(|location| layout.read_batch(location));
         let compact_batches = compact_batches.collect::<io::Result<Vec<_>>>()?;
@@ -124,7 +135,7 @@ impl PackedBlock {
                 "the compact batches do not match the block at height {height}"
             )));
         }
-        Ok(BlockInventory { block: Arc::new(block), compact_batches })
+        Ok(BlockInventory { block: Arc::new(block), compact_batches, has_shard_forms })
     }
 }
 
@@ -139,9 +150,11 @@ pub(crate) fn read_block(
         (FrameKind::PackedBlock, payload) => {
             borsh::from_slice::<PackedBlock>(&payload)?.unpack_entries(layout)?
         }
-        (_, payload) => {
-            BlockInventory { block: borsh::from_slice(&payload)?, compact_batches: Vec::new() }
-        }
+        (_, payload) => BlockInventory {
+            block: borsh::from_slice(&payload)?,
+            compact_batches: Vec::new(),
+            has_shard_forms: false,
+        },
     };
     match inventory.block.header.height {
         found if found == height => Ok(inventory),

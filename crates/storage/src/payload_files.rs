@@ -1,4 +1,4 @@
-//! Payloads that arrived after their block: full forms of compact batches, and single requests.
+//! Payloads that arrived after their block: full or shard forms of compact batches, and single requests.
 //!
 //! Each bucket has an append-only `.payloads` file, which moves to the archive when the bucket is
 //! pruned. A damaged frame reads as absent, so the replica fetches and appends it again.
@@ -36,7 +36,7 @@ type FileIndex = BTreeSet<(FrameKey, u64)>;
 fn get_frame_key(height: Height, payload: &Payload) -> FrameKey {
     match payload {
         Payload::Batch(batch) => (height, batch.id.digest),
-        Payload::Requests(_) => (height, Digest::default()),
+        Payload::Requests(_) | Payload::Shards(_) => (height, Digest::default()),
     }
 }
 
@@ -116,7 +116,7 @@ impl PayloadFiles {
     fn find_batch(&self, path: &Path, height: Height, id: &BatchId) -> Option<Arc<Batch>> {
         self.read_payloads(path, (height, id.digest)).into_iter().find_map(
             |payload| match payload {
-                Payload::Batch(batch) if batch.id == *id && batch.is_full() => Some(batch),
+                Payload::Batch(batch) if batch.id == *id && !batch.is_compact() => Some(batch),
                 _ => None,
             },
         )
@@ -126,9 +126,9 @@ impl PayloadFiles {
         self.list_paths(height).find_map(|path| self.find_batch(&path, height, id))
     }
 
-    /// Returns whether `batch` is the full form, or that form has been added.
-    pub fn has_full_form(&self, height: Height, batch: &Batch) -> bool {
-        batch.is_full() || self.read_batch(height, &batch.id).is_some()
+    /// Returns whether `batch` is a full or shard form, or such a form has been added.
+    pub fn has_payload(&self, height: Height, batch: &Batch) -> bool {
+        !batch.is_compact() || self.read_batch(height, &batch.id).is_some()
     }
 
     pub fn read_requests(&self, height: Height) -> Vec<Request> {
@@ -243,7 +243,7 @@ impl PayloadFiles {
         self.delete_file(&path)
     }
 
-    /// Keeps a full batch whose block a snapshot has skipped, until that block is filled in.
+    /// Keeps a share whose block a snapshot has skipped, until that block is filled in.
     pub fn add_skipped_batch(&self, batch: Arc<Batch>) -> io::Result<()> {
         let (_guard, payloads) =
             (self.write_lock.lock(), [(UNKNOWN_HEIGHT, Payload::Batch(batch))]);

@@ -9,7 +9,7 @@ use wulan_types::{BatchId, BlockCertificate, Record, encode};
 use crate::error::create_data_error;
 use crate::frame::{FrameKind, decode_batch};
 use crate::layout::{Layout, Location};
-use crate::packed_block::{CompactFrame, encode_block};
+use crate::packed_block::{PartialFrame, encode_block};
 
 /// Where the frames of one block are.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
@@ -32,15 +32,15 @@ impl StoredCertificate {
 }
 
 /// Returns the frame of `record`. `locations` belong to a certificate's block, and
-/// `compact_frames` to a block.
+/// `partial_frames` to a block.
 pub(crate) fn encode_record(
     record: &Record,
     locations: Option<&BlockLocations>,
-    compact_frames: &[CompactFrame],
+    partial_frames: &[PartialFrame],
 ) -> (FrameKind, Bytes) {
     match record {
         Record::Batch(batch) => (FrameKind::Batch, batch.get_bytes().clone()),
-        Record::Block(block) => encode_block(block, compact_frames),
+        Record::Block(block) => encode_block(block, partial_frames),
         Record::Certificate(certificate) => {
             (FrameKind::Certificate, encode(&(certificate, locations)).into())
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use wulan_types::Height;
@@ -36,6 +36,7 @@ struct SegmentDependents {
 }
 
 /// The start of the history after one step.
+#[derive(Clone, Copy)]
 struct PruningPlan {
     first_segment: SegmentId,
     oldest_height: Height,
@@ -58,6 +59,9 @@ pub(crate) struct Pruner {
     parts: PrunedParts,
     segment_bytes: u64,
     dependents: Mutex<SegmentDependents>,
+    /// The last of the steps that wait for the pruning limit, and the bytes that they will free.
+    deferred_steps: Mutex<Option<(PruningPlan, u64)>>,
+    released_height: AtomicU64,
     is_blocked: AtomicBool,
 }
 
@@ -67,6 +71,8 @@ impl Pruner {
             parts,
             segment_bytes,
             dependents: Mutex::default(),
+            deferred_steps: Mutex::default(),
+            released_height: AtomicU64::new(0),
             is_blocked: AtomicBool::new(false),
         }
     }
@@ -74,6 +80,11 @@ impl Pruner {
     /// Returns whether the last step failed.
     pub fn is_blocked(&self) -> bool {
         self.is_blocked.load(Relaxed)
+    }
+
+    /// Returns the height below which only the pruning limit has kept blocks.
+    pub fn get_released_height(&self) -> Height {
+        self.released_height.load(Relaxed)
     }
 
     /// Prunes until the log has space for a segment and its successor. A start writes before its threads run,
@@ -97,17 +108,22 @@ impl Pruner {
     fn try_prune_oldest(&self) -> io::Result<bool> {
         let PrunedParts { manifest, archive, snapshots, usage, .. } = &self.parts;
         // While recovery depends on the previous snapshot, its segments must stay.
-        if !usage.exceeds_retention() || snapshots.has_damaged_snapshot() {
+        if usage.count_excess_bytes() == 0 || snapshots.has_damaged_snapshot() {
             return Ok(false);
         }
         let (previous, coverage) = (manifest.get_manifest(), self.parts.catalog.get_coverage());
-        let Some(plan) = self.plan_pruning(&previous, &coverage) else { return Ok(false) };
+        let start = PruningPlan {
+            first_segment: previous.first_segment,
+            oldest_height: previous.oldest_height,
+        };
+        let Some(plan) = self.plan_pruning(&previous, &coverage, start) else { return Ok(false) };
         let is_needed_by_peers = previous.pruning_limit.is_some_and(|limit| {
             plan.oldest_height > previous.oldest_height.max(limit.saturating_add(1))
         });
-        if is_needed_by_peers && !usage.is_disk_full() {
-            return Ok(false);
+        if is_needed_by_peers && archive.is_none() && !usage.is_disk_full() {
+            return self.release_blocks(&previous, &coverage, start).map(|()| false);
         }
+        *self.deferred_steps.lock() = None;
         if let Some(archive) = archive {
             archive.prepare_pruning(previous.oldest_height..plan.oldest_height)?;
         }
@@ -130,7 +146,38 @@ impl Pruner {
         Ok(true)
     }
 
-    fn plan_pruning(&self, manifest: &Manifest, coverage: &Coverage) -> Option<PruningPlan> {
+    /// Raises the released height to where pruning from `start` would meet the retention.
+    fn release_blocks(
+        &self,
+        manifest: &Manifest,
+        coverage: &Coverage,
+        start: PruningPlan,
+    ) -> io::Result<()> {
+        let PrunedParts { layout, usage, .. } = &self.parts;
+        let mut deferred_steps = self.deferred_steps.lock();
+        let (last, byte_count) = deferred_steps.get_or_insert((start, 0));
+        while *byte_count < usage.count_excess_bytes()
+            && let Some(plan) = self.plan_pruning(manifest, coverage, *last)
+        {
+            let mut step_bytes = usage.sum_segment_bytes(last.first_segment..plan.first_segment)?;
+            for bucket in get_bucket(last.oldest_height)..get_bucket(plan.oldest_height) {
+                for extension in [payload_files::EXTENSION, "keys", "fill"] {
+                    step_bytes += get_file_length(&layout.get_bucket_path(bucket, extension))?;
+                }
+            }
+            (*last, *byte_count) = (plan, *byte_count + step_bytes);
+            self.released_height.fetch_max(plan.oldest_height, Relaxed);
+        }
+        Ok(())
+    }
+
+    /// Returns the step that follows `start`.
+    fn plan_pruning(
+        &self,
+        manifest: &Manifest,
+        coverage: &Coverage,
+        start: PruningPlan,
+    ) -> Option<PruningPlan> {
         let snapshot_height = manifest.snapshots.last()?.certificate.manifest.height;
         let list_slots = |first_height| {
             let heights =
@@ -141,8 +188,10 @@ impl Pruner {
                 .take_while(|&height| height <= snapshot_height)
                 .filter_map(|height| Some((height, self.parts.history.read_slot(height)?)))
         };
-        let segment = manifest.first_segment;
-        if let Some((height, Slot { first_segment: None, .. })) = list_slots(0).next() {
+        let segment = start.first_segment;
+        if let Some((height, Slot { first_segment: None, .. })) =
+            list_slots(start.oldest_height).next()
+        {
             let oldest_height =
                 snapshot_height.min(*get_bucket_heights(get_bucket(height)).end()) + 1;
             return Some(PruningPlan { first_segment: segment, oldest_height });
@@ -159,9 +208,9 @@ impl Pruner {
             dependents.scanned_height = height;
             dependents.latest_heights.extend(slot.first_segment.map(|first| (first, height)));
         }
-        dependents.latest_heights.retain(|&first, _| first >= segment);
+        dependents.latest_heights.retain(|&first, _| first >= manifest.first_segment);
         let dependent_height = dependents.latest_heights.get(&segment).copied().unwrap_or(0);
-        let oldest_height = manifest.oldest_height.max(dependent_height + 1);
+        let oldest_height = start.oldest_height.max(dependent_height + 1);
         Some(PruningPlan { first_segment: segment + 1, oldest_height })
     }
 

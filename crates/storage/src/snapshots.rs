@@ -148,13 +148,13 @@ impl Snapshots {
             replies.recv().map_err(|_| io::Error::other("the log has stopped"))
         };
         let checkpoint = request_checkpoint()?;
-        // This replica may have the only correct copy of a batch that it acknowledged in full.
+        // Peers may be unable to rebuild a share that this replica has acknowledged.
         for location in checkpoint.skipped_batches {
             let batch = match self.parts.layout.read_batch(location) {
                 Err(error) if error.kind() == io::ErrorKind::InvalidData => continue,
                 result => result?,
             };
-            if batch.is_full() && batch.header.value.partial.is_some() {
+            if !batch.is_compact() && batch.header.value.partial.is_some() {
                 self.parts.payloads.add_skipped_batch(batch)?;
             }
         }

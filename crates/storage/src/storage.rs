@@ -232,9 +232,12 @@ impl Store for Storage {
         let mut inventory = self.history.read_inventory(height).or_else(|| {
             let FullBlock { block, batches, .. } =
                 self.archive.as_ref()?.read_full_block(height)?;
-            Some(BlockInventory { block, compact_batches: batches })
+            Some(BlockInventory { block, compact_batches: batches, has_shard_forms: false })
         })?;
-        inventory.compact_batches.retain(|batch| !self.payloads.has_full_form(height, batch));
+        let has_payload = |batch: &mut Arc<Batch>| self.payloads.has_payload(height, batch);
+        for batch in inventory.compact_batches.extract_if(.., has_payload) {
+            inventory.has_shard_forms |= batch.is_coded();
+        }
         Some(inventory)
     }
 
@@ -252,6 +255,10 @@ impl Store for Storage {
         let archived_height =
             self.archive.as_ref().map(|_| self.config.archive_start_height.max(1));
         self.catalog.get_coverage().oldest_height.min(archived_height.unwrap_or(Height::MAX))
+    }
+
+    fn get_released_height(&self) -> Height {
+        self.get_oldest_height().max(self.pruner.get_released_height())
     }
 
     fn set_pruning_limit(&self, height: Height) {
@@ -305,17 +312,17 @@ impl Store for Storage {
         batches: Vec<Arc<Batch>>,
     ) -> io::Result<()> {
         let mut block = FullBlock::new(block, certificate, batches)?;
-        // A filled block is durable only with the next snapshot, but a full copy counts at once.
+        // A filled block is durable only with the next snapshot, but a share counts at once.
         let (height, mut payloads) = (block.get_height(), Vec::new());
         for batch in &mut block.batches {
-            let full_form = match batch.is_full() {
-                true => {
+            let share = match batch.is_compact() {
+                false => {
                     batch.create_compact_form().map(|form| std::mem::replace(batch, form.into()))
                 }
-                false => self.payloads.read_skipped_batch(&batch.id),
+                true => self.payloads.read_skipped_batch(&batch.id),
             };
-            let full_form = full_form.filter(|_| !self.payloads.has_full_form(height, batch));
-            payloads.extend(full_form.map(|batch| (height, Payload::Batch(batch))));
+            let share = share.filter(|_| !self.payloads.has_payload(height, batch));
+            payloads.extend(share.map(|batch| (height, Payload::Batch(batch))));
         }
         self.add_payloads(payloads)?;
         if block.get_height() >= self.catalog.get_coverage().oldest_height {

@@ -5,18 +5,19 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use wulan_types::{
-    Batch, BatchId, Block, BlockCertificate, Digest, Epoch, Height, Record, SnapshotManifest,
+    Batch, BatchForm, BatchId, Block, BlockCertificate, Digest, Epoch, Height, Record,
+    SnapshotManifest,
 };
 
 use crate::catalog::{CertifiedHeight, Slot};
 use crate::layout::{Location, SegmentId};
-use crate::packed_block::CompactFrame;
+use crate::packed_block::PartialFrame;
 use crate::records::BlockLocations;
 
 struct LoggedBatch {
     location: Location,
     /// `None` if the frame holds the full form.
-    compact_form: Option<Arc<Batch>>,
+    partial_form: Option<Arc<Batch>>,
 }
 
 /// A block whose batches are all in the log, and whose certificate is not yet.
@@ -51,9 +52,9 @@ impl Tracker {
         self.batches.contains_key(id)
     }
 
-    pub fn list_compact_frames(&self, block: &Block) -> Vec<CompactFrame> {
+    pub fn list_partial_frames(&self, block: &Block) -> Vec<PartialFrame> {
         let batches = block.batches.iter().filter_map(|id| self.batches.get(id));
-        batches.filter_map(|batch| Some((batch.compact_form.clone()?, batch.location))).collect()
+        batches.filter_map(|batch| Some((batch.partial_form.clone()?, batch.location))).collect()
     }
 
     pub fn get_locations(&self, certificate: &BlockCertificate) -> Option<&BlockLocations> {
@@ -87,11 +88,12 @@ impl Tracker {
     }
 
     fn track_batch(&mut self, batch: &Arc<Batch>, location: Location) {
-        let compact_form = (!batch.is_full()).then(|| batch.clone());
-        if batch.is_full()
-            || self.batches.get(&batch.id).is_none_or(|old| old.compact_form.is_some())
-        {
-            self.batches.insert(batch.id, LoggedBatch { location, compact_form });
+        let get_form = |logged: &LoggedBatch| {
+            logged.partial_form.as_ref().map_or(BatchForm::Full, |batch| batch.get_form())
+        };
+        if self.batches.get(&batch.id).is_none_or(|old| batch.contains_form(get_form(old))) {
+            let partial_form = (!batch.is_full()).then(|| batch.clone());
+            self.batches.insert(batch.id, LoggedBatch { location, partial_form });
         }
     }
 

@@ -43,8 +43,9 @@ impl DiskUsage {
         self.config.retention_bytes.is_some()
     }
 
-    pub fn exceeds_retention(&self) -> bool {
-        self.config.retention_bytes.is_some_and(|limit| self.get_stored_bytes() > limit)
+    /// Returns the stored bytes beyond `retention_bytes`.
+    pub fn count_excess_bytes(&self) -> u64 {
+        self.get_stored_bytes().saturating_sub(self.config.retention_bytes.unwrap_or(u64::MAX))
     }
 
     pub fn is_disk_full(&self) -> bool {

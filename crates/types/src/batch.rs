@@ -284,6 +284,15 @@ impl Batch {
         self.form == BatchForm::Full
     }
 
+    pub fn is_compact(&self) -> bool {
+        self.form == BatchForm::Compact
+    }
+
+    /// Returns whether this form contains the one that the header assigns to `member`.
+    pub fn contains_share(&self, member: ReplicaId) -> bool {
+        self.contains_form(self.get_assigned_form(member))
+    }
+
     pub fn is_coded(&self) -> bool {
         self.header.value.get_code().is_some()
     }

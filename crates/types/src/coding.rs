@@ -89,7 +89,7 @@ impl ShardCode {
         self.0.into()
     }
 
-    pub(crate) fn get_data_shard_count(self) -> usize {
+    pub fn get_data_shard_count(self) -> usize {
         get_data_shard_count(self.get_shard_count())
     }
 

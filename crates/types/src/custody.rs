@@ -5,21 +5,23 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Batch, Block, Height, Request};
+use crate::{Batch, Block, Height, Request, ShardRecord};
 
 /// What a replica that has the compact form of an executed batch can obtain later.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Payload {
-    /// The full form.
+    /// The full form, or a shard form.
     Batch(Arc<Batch>),
     /// Single requests of one block.
     Requests(Vec<Request>),
+    /// One member's records of single requests of a coded batch. They are never stored.
+    Shards(Vec<ShardRecord>),
 }
 
 impl Payload {
     pub fn get_single_requests(&self) -> &[Request] {
         match self {
-            Self::Batch(_) => &[],
+            Self::Batch(_) | Self::Shards(_) => &[],
             Self::Requests(requests) => requests,
         }
     }
@@ -30,18 +32,21 @@ impl Payload {
             Self::Requests(requests) => {
                 requests.iter().map(|request| request.get_bytes().len()).sum()
             }
+            Self::Shards(records) => records.iter().map(|record| record.get_bytes().len()).sum(),
         }
     }
 }
 
-/// A stored block, and those of its batches whose full form is not stored.
+/// A stored block, and those of its batches of which only the compact form is stored.
 #[derive(Debug, Clone)]
 pub struct BlockInventory {
     pub block: Arc<Block>,
     pub compact_batches: Vec<Arc<Batch>>,
+    /// Whether one of the other batches may be stored as a shard form.
+    pub has_shard_forms: bool,
 }
 
-/// A member's acknowledgement of its synced full copies.
+/// A member's acknowledgement of its synced shares.
 #[derive(
     Debug,
     Clone,
@@ -55,9 +60,9 @@ pub struct BlockInventory {
     Deserialize,
 )]
 pub struct CustodyAck {
-    /// The member has pruned the blocks below this height.
+    /// The member's retention has released the blocks below this height, so it may prune them.
     pub oldest_height: Height,
-    /// Up to this height it holds every batch that names it as a holder.
+    /// Up to this height it holds the form that each batch assigns to it.
     pub named_height: Height,
     /// Up to this height it holds every batch for which it is a substitute under `revision`.
     pub substitute_height: Height,

@@ -55,6 +55,14 @@ impl ShardRecord {
         &self.bytes
     }
 
+    /// Returns the index of the shard, or `None` if the record decodes without other records.
+    pub fn get_shard_index(&self) -> Option<u8> {
+        match self.get_record().content {
+            Content::Shard { index, .. } => Some(index),
+            _ => None,
+        }
+    }
+
     fn get_record(&self) -> RequestRecord<'_> {
         parse_record(&self.bytes).expect("the constructors have parsed or encoded these bytes")
     }

@@ -18,7 +18,7 @@ use crate::{
 /// An entry of the write-ahead log. Records become durable in order, and may repeat.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Record {
-    /// A batch may be logged in both forms, in either order. The full form counts.
+    /// A batch may be logged in several forms, in any order. The one with the most data counts.
     Batch(Arc<Batch>),
     /// Follows the records of its batches.
     Block(Arc<Block>),
@@ -133,11 +133,18 @@ pub trait Store: Send + Sync {
     /// Reads a block whose certificate has been appended to the log.
     fn read_block(&self, height: Height) -> Option<(Arc<Block>, BlockCertificate)>;
 
-    /// Reads one batch that the stored block at `height` executed, in full if that form is stored.
+    /// Reads one batch that the stored block at `height` executed, as its share if that is stored.
     fn read_batch(&self, height: Height, id: &BatchId) -> Option<Arc<Batch>>;
 
-    /// Reads a stored block with the batches that lack their full form.
+    /// Reads a stored block with its compact batches.
     fn read_inventory(&self, height: Height) -> Option<BlockInventory>;
+
+    /// Reads the batches of `inventory`'s block that are stored as shard forms.
+    fn read_shard_forms(&self, inventory: &BlockInventory) -> Vec<Arc<Batch>> {
+        let ids = inventory.block.batches.iter().filter(|_| inventory.has_shard_forms);
+        let batches = ids.filter_map(|id| self.read_batch(inventory.block.header.height, id));
+        batches.filter(|batch| !batch.is_compact() && !batch.is_full()).collect()
+    }
 
     /// Reads the single requests that [`Self::add_payloads`] stored for `height`.
     fn read_added_requests(&self, height: Height) -> Vec<Request>;
@@ -148,7 +155,10 @@ pub trait Store: Send + Sync {
     /// Returns the lowest height that the data directory or the archive is to hold.
     fn get_oldest_height(&self) -> Height;
 
-    /// Keeps the blocks above `height` whatever the retention, unless the disk is full.
+    /// Returns what [`Self::get_oldest_height`] would be without the pruning limit.
+    fn get_released_height(&self) -> Height;
+
+    /// Keeps the blocks above `height`, here or in the archive, unless the disk is full.
     fn set_pruning_limit(&self, height: Height);
 
     /// Reads the requests with `digests` that the stored `block` executed. An element is `None` if

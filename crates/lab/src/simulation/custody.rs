@@ -1,10 +1,12 @@
 //! Checks that no payload is lost, that acks are true, and that every share is rebuilt.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
 use wulan_replica::MemberHealth;
-use wulan_types::{Batch, BatchId, Committee, Control, Height, Micros, Request, SECOND, Store};
+use wulan_types::{
+    Batch, BatchForm, BatchId, Committee, Control, Height, Micros, Request, SECOND, Store,
+};
 
 use super::check::{CheckResult, require};
 use super::disk::Archive;
@@ -95,11 +97,9 @@ impl CustodyCheck {
             let verified_height = self.holders[index].verified_height;
             let acked = list_partial_batches(archive, verified_height)
                 .take_while(|&(height, _)| height <= ack.named_height);
-            for (height, batch) in
-                acked.filter(|(_, batch)| batch.get_holders().contains(machine.id))
-            {
+            for (height, batch) in acked {
                 require!(
-                    disk.has_full_form(&batch.id),
+                    disk.find_share(&batch.id).unwrap_or(batch).contains_share(machine.id),
                     "acknowledged block {height} without {batch:?}"
                 );
             }
@@ -108,7 +108,7 @@ impl CustodyCheck {
         Ok(())
     }
 
-    /// Checks that a member that is not Byzantine has each certified payload.
+    /// Checks that the members that are not Byzantine can supply each certified payload.
     pub fn check_payloads(
         &mut self,
         now: Micros,
@@ -137,8 +137,8 @@ impl CustodyCheck {
         if !self.has_exceeded_fault_bound {
             for (height, batch) in list_partial_batches(archive, self.checked_height) {
                 require!(
-                    has_copy(machines, &batch.id, false),
-                    "payload lost: no correct member holds {batch:?} of block {height}"
+                    is_recoverable(machines, batch, false),
+                    "payload lost: the correct members cannot supply {batch:?} of block {height}"
                 );
             }
         }
@@ -167,9 +167,9 @@ impl CustodyCheck {
             let batches = list_partial_batches(archive, self.holders[index].complete_height);
             let missing = batches.take_while(|&(height, _)| height <= last_height).find(
                 |&(height, batch)| {
-                    if machine.disk.lock_contents().has_full_form(&batch.id)
-                        || !has_copy(machines, &batch.id, true)
-                    {
+                    let form =
+                        machine.disk.lock_contents().find_share(&batch.id).unwrap_or(batch).clone();
+                    if form.is_full() || !is_recoverable(machines, batch, true) {
                         return false;
                     }
                     let block = &archive[&height].block;
@@ -178,7 +178,7 @@ impl CustodyCheck {
                     digests.retain(|digest| {
                         batch.requests.iter().any(|request| request.digest == *digest)
                     });
-                    batch.get_holders().contains(machine.id)
+                    !form.contains_share(machine.id)
                         || !machine
                             .disk
                             .read_requests(block, &digests)
@@ -206,13 +206,16 @@ fn list_partial_batches(
     let blocks = archive.range(after_height + 1..);
     let batches = blocks
         .flat_map(|(&height, stored)| stored.batches.iter().map(move |batch| (height, batch)));
-    batches.filter(|(_, batch)| batch.header.value.partial.is_some() && !batch.is_coded())
+    batches.filter(|(_, batch)| batch.header.value.partial.is_some())
 }
 
-fn has_copy(machines: &[Machine], id: &BatchId, must_be_reachable: bool) -> bool {
-    let mut correct = machines.iter().filter(|machine| !machine.is_byzantine);
-    correct.any(|machine| {
-        (machine.is_reachable() || !must_be_reachable)
-            && machine.disk.lock_contents().has_full_form(id)
-    })
+/// Returns whether the correct members have the full form of `batch`, or k distinct shard forms.
+fn is_recoverable(machines: &[Machine], batch: &Batch, must_be_reachable: bool) -> bool {
+    let forms: HashSet<_> = (machines.iter())
+        .filter(|machine| !machine.is_byzantine && (machine.is_reachable() || !must_be_reachable))
+        .filter_map(|machine| Some(machine.disk.lock_contents().find_share(&batch.id)?.get_form()))
+        .collect();
+    let code = batch.header.value.get_code();
+    forms.contains(&BatchForm::Full)
+        || code.is_some_and(|code| forms.len() >= code.get_data_shard_count())
 }

@@ -22,7 +22,7 @@ pub(super) struct StoredBlock {
 
 /// Returns the form of `batch` that every member stores.
 fn get_common_form(batch: &Arc<Batch>) -> Arc<Batch> {
-    let compact_form = batch.is_full().then(|| batch.create_compact_form()).flatten();
+    let compact_form = (!batch.is_compact()).then(|| batch.create_compact_form()).flatten();
     compact_form.map_or_else(|| batch.clone(), Arc::new)
 }
 
@@ -45,8 +45,8 @@ pub(super) struct DiskContents {
     open_batches: BTreeMap<BatchId, Arc<Batch>>,
     open_blocks: BTreeMap<Height, Arc<Block>>,
     history: Archive,
-    /// The full forms of partially replicated batches that have executed, or that a snapshot skipped.
-    full_batches: BTreeMap<BatchId, Arc<Batch>>,
+    /// The full or shard forms of partial and coded batches that have executed, or that a snapshot skipped.
+    shares: BTreeMap<BatchId, Arc<Batch>>,
     added_requests: BTreeMap<Height, Vec<Request>>,
     chunks: BTreeMap<(Height, u32), Chunk>,
     checkpoints: BTreeMap<Height, BTreeMap<u64, u64>>,
@@ -94,7 +94,7 @@ impl DiskContents {
                 .ok_or_else(|| format!("logged block {height} without its batch {id:?}"))
         };
         let batches = block.batches.iter().map(take_batch).collect::<Result<Vec<_>, _>>()?;
-        self.add_full_batches(&batches);
+        self.add_shares(&batches);
         let create_block = || {
             let batches = batches.iter().map(get_common_form).collect();
             Arc::new(StoredBlock { block, certificate: certificate.clone(), batches })
@@ -103,23 +103,25 @@ impl DiskContents {
         Ok(())
     }
 
-    fn add_full_batches(&mut self, batches: &[Arc<Batch>]) {
-        let partial =
-            batches.iter().filter(|batch| batch.is_full() && batch.header.value.partial.is_some());
-        self.full_batches.extend(partial.map(|batch| (batch.id, batch.clone())));
+    fn add_shares(&mut self, batches: &[Arc<Batch>]) {
+        let partial = batches
+            .iter()
+            .filter(|batch| !batch.is_compact() && batch.header.value.partial.is_some());
+        for batch in partial {
+            self.shares.entry(batch.id).or_insert_with(|| batch.clone());
+        }
     }
 
-    /// Returns whether the full form of the partially replicated batch `id` has been written.
-    pub fn has_full_form(&self, id: &BatchId) -> bool {
-        !self.discards_payloads
-            && (self.full_batches.contains_key(id)
-                || self.open_batches.get(id).is_some_and(|batch| batch.is_full()))
+    /// Finds the written full or shard form of the partial or coded batch `id`.
+    pub fn find_share(&self, id: &BatchId) -> Option<&Arc<Batch>> {
+        let batch = self.shares.get(id).or_else(|| self.open_batches.get(id));
+        batch.filter(|batch| !batch.is_compact() && !self.discards_payloads)
     }
 
-    /// Starts or ends the time for which the disk drops full forms without reporting them as missing.
+    /// Starts or ends the time for which the disk drops shares without reporting them as missing.
     pub fn set_discarding(&mut self, discards_payloads: bool) {
         (self.discards_payloads, self.has_discarded_payloads) = (discards_payloads, true);
-        self.full_batches.clear();
+        self.shares.clear();
     }
 
     pub fn get_unsynced_count(&self) -> usize {
@@ -188,7 +190,7 @@ impl DiskContents {
 
     fn remove_block(&mut self, height: Height) {
         for id in self.history.remove(&height).iter().flat_map(|stored| &stored.block.batches) {
-            self.full_batches.remove(id);
+            self.shares.remove(id);
         }
     }
 
@@ -247,7 +249,7 @@ impl Store for Disk {
         let find_common_form =
             || contents.history.get(&height)?.batches.iter().find(|batch| batch.id == *id);
         contents
-            .full_batches
+            .shares
             .get(id)
             .filter(|_| !contents.discards_payloads)
             .or_else(find_common_form)
@@ -259,12 +261,13 @@ impl Store for Disk {
         let stored = contents.history.get(&height)?;
         let compact_batches = stored.batches.iter().filter(|batch| {
             !batch.is_full()
-                && !contents.full_batches.contains_key(&batch.id)
+                && !contents.shares.contains_key(&batch.id)
                 && !contents.discards_payloads
         });
         Some(BlockInventory {
             block: stored.block.clone(),
             compact_batches: compact_batches.cloned().collect(),
+            has_shard_forms: stored.batches.iter().any(|batch| batch.is_coded()),
         })
     }
 
@@ -276,7 +279,8 @@ impl Store for Disk {
         let mut contents = self.0.lock();
         for (height, payload) in payloads {
             match payload {
-                Payload::Batch(batch) => contents.add_full_batches(&[batch]),
+                Payload::Batch(batch) => contents.add_shares(&[batch]),
+                Payload::Shards(_) => return Err(io::Error::other("stored undecoded shards")),
                 Payload::Requests(requests) => {
                     contents.added_requests.entry(height).or_default().extend(requests)
                 }
@@ -286,6 +290,10 @@ impl Store for Disk {
     }
 
     fn get_oldest_height(&self) -> Height {
+        1
+    }
+
+    fn get_released_height(&self) -> Height {
         1
     }
 
@@ -366,7 +374,7 @@ impl Store for Disk {
     ) -> io::Result<()> {
         let height = block.header.height;
         let mut contents = self.0.lock();
-        contents.add_full_batches(&batches);
+        contents.add_shares(&batches);
         let batches = batches.iter().map(get_common_form).collect();
         contents.history.insert(height, Arc::new(StoredBlock { block, certificate, batches }));
         Ok(())
@@ -418,7 +426,7 @@ impl Store for Disk {
             !Record::Batch((*batch).clone()).is_needed_after(&certificate.manifest)
         };
         let skipped: Vec<_> = contents.open_batches.values().filter(is_skipped).cloned().collect();
-        contents.add_full_batches(&skipped);
+        contents.add_shares(&skipped);
         // The real log also replays some records that the snapshot covers.
         if let Some(previous) = contents.snapshot.replace(certificate.clone()) {
             contents.synced_records.retain(|record| record.is_needed_after(&previous.manifest));

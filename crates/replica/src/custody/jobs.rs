@@ -2,15 +2,20 @@
 
 use std::io;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use foldhash::HashSet;
 use rangemap::RangeInclusiveSet;
-use wulan_types::{BlockInventory, Digest, Height, Keyring, Payload, ReplicaId, Store};
+use wulan_types::{
+    Batch, BatchForm, Digest, Height, Keyring, Payload, ReplicaId, ServerMessage, Store,
+};
 
 use super::queue::Duty;
 use super::recent::RecentBlocks;
 use super::sample::Sample;
 use super::state::Replacements;
+use crate::ConnectionId;
+use crate::queries::IncompleteReceipts;
 use crate::transfer::{FetchedPayload, MissingPayload};
 
 /// A scan ends after the block that reaches this size, or its `max_missing_bytes`.
@@ -27,17 +32,24 @@ pub(crate) enum CustodyTask {
     },
     Scan(Scan),
     Store(Duty, Vec<FetchedPayload>),
+    Answer {
+        receipts: Box<IncompleteReceipts>,
+        fetched: Vec<FetchedPayload>,
+        is_busy: bool,
+    },
     Sample(Sample),
 }
 
 pub(crate) enum CustodyResult {
     Surveyed {
         oldest_height: Height,
+        released_height: Height,
         absent_heights: RangeInclusiveSet<Height>,
     },
     Scanned(Duty, ScanResult),
     /// Holds the height and the source of each payload with an invalid signature.
     Stored(Duty, Vec<(Height, ReplicaId)>),
+    Answered(ConnectionId, ServerMessage),
     Sampled(ReplicaId, Option<MissingPayload>),
 }
 
@@ -67,6 +79,7 @@ impl CustodyTask {
                 CustodyResult::Surveyed {
                     absent_heights: list_absent_heights(store, first_height),
                     oldest_height: store.get_oldest_height(),
+                    released_height: store.get_released_height(),
                 }
             }
             Self::Scan(scan) => {
@@ -74,6 +87,10 @@ impl CustodyTask {
             }
             Self::Store(duty, fetched) => {
                 CustodyResult::Stored(duty, store_payloads(store, keyring, fetched)?)
+            }
+            Self::Answer { mut receipts, fetched, is_busy } => {
+                receipts.add_requests(fetched.iter().flat_map(FetchedPayload::decode_requests));
+                CustodyResult::Answered(receipts.connection, receipts.create_reply(is_busy))
             }
             Self::Sample(sample) => CustodyResult::Sampled(
                 sample.holder,
@@ -114,9 +131,10 @@ impl Scan {
             if recent.is_none() {
                 result.read_bytes += BLOCK_COST_BYTES + size_of_val(&inventory.block.entries[..]);
             }
-            let mut digests = HashSet::default();
+            let (mut digests, mut batches) =
+                (HashSet::default(), inventory.compact_batches.clone());
             if matches!(self.duty, Duty::Party | Duty::Scrub)
-                && !inventory.compact_batches.is_empty()
+                && (!batches.is_empty() || inventory.has_shard_forms)
             {
                 let entries = inventory.block.entries.iter();
                 digests.extend(
@@ -128,7 +146,15 @@ impl Scan {
                     result.read_bytes += request.get_bytes().len();
                     digests.remove(&request.digest);
                 }
-                let requests = inventory.compact_batches.iter().flat_map(|batch| &batch.requests);
+                if let Some(recent) = recent {
+                    batches.extend(recent.list_shard_forms().cloned());
+                } else if !digests.is_empty() {
+                    for batch in store.read_shard_forms(&inventory) {
+                        result.read_bytes += batch.get_bytes().len();
+                        batches.push(batch);
+                    }
+                }
+                let requests = batches.iter().flat_map(|batch| &batch.requests);
                 digests = requests
                     .map(|request| request.digest)
                     .filter(|digest| digests.contains(digest))
@@ -140,7 +166,7 @@ impl Scan {
                     (!requests.is_empty()).then_some((height, Payload::Requests(requests))),
                 );
             }
-            for (duty, payload) in self.list_missing_payloads(keyring, &inventory, digests) {
+            for (duty, payload) in self.list_missing_payloads(keyring, height, &batches, digests) {
                 missing_bytes += payload.estimate_bytes();
                 result.missing_payloads.push((duty, payload));
             }
@@ -153,21 +179,22 @@ impl Scan {
     fn list_missing_payloads(
         &self,
         keyring: &Keyring,
-        inventory: &BlockInventory,
+        height: Height,
+        batches: &[Arc<Batch>],
         mut digests: HashSet<Digest>,
     ) -> Vec<(Duty, MissingPayload)> {
-        let (height, own_id, mut missing) =
-            (inventory.block.header.height, keyring.own_id, Vec::new());
-        for batch in &inventory.compact_batches {
+        let (own_id, mut missing) = (keyring.own_id, Vec::new());
+        for batch in batches {
             let substitutes = self.replacements.get_substitutes(&keyring.committee, height, batch);
-            if batch.get_holders().contains(own_id) {
-                let duty = if self.duty == Duty::NewShare { self.duty } else { Duty::LostShare };
+            if !batch.contains_share(own_id) {
+                let is_new = self.duty == Duty::NewShare && !batch.is_coded();
+                let duty = if is_new { Duty::NewShare } else { Duty::LostShare };
                 missing.push((duty, MissingPayload::for_batch(height, batch)));
             } else if substitutes.contains(own_id) {
                 missing.push((Duty::Substitute, MissingPayload::for_batch(height, batch)));
             }
             // A substitute's duty may end before it has fetched the batch.
-            if !batch.get_holders().contains(own_id) {
+            if batch.get_assigned_form(own_id) != BatchForm::Full {
                 let requests =
                     MissingPayload::for_requests(height, batch, |digest| digests.remove(digest));
                 missing.extend(requests.map(|payload| (Duty::Party, payload)));
@@ -188,11 +215,14 @@ fn store_payloads(
     fetched.sort_by_key(|item| item.source);
     for items in fetched.chunk_by(|left, right| left.source == right.source) {
         let mut checks = Vec::new();
-        let mut requests = items.iter().flat_map(|item| item.payload.get_single_requests());
-        if requests.all(|request| request.add_checks(&committee.cluster_id, &mut checks))
+        let decode_item =
+            |item: &FetchedPayload| Some((item.height, item.decode_payload(keyring.own_id)?));
+        if let Some(payloads) = items.iter().map(decode_item).collect::<Option<Vec<_>>>()
+            && (payloads.iter().flat_map(|(_, payload)| payload.get_single_requests()))
+                .all(|request| request.add_checks(&committee.cluster_id, &mut checks))
             && committee.scheme.verify_all(&checks)
         {
-            valid.extend(items.iter().map(|item| (item.height, item.payload.clone())));
+            valid.extend(payloads);
         } else {
             invalid.extend(items.iter().map(|item| (item.height, item.source)));
         }

@@ -57,6 +57,8 @@ pub(crate) struct Custody {
     absent_heights: RangeInclusiveSet<Height>,
     /// The lowest height that is not pruned here. `None` until the first survey has ended.
     oldest_height: Option<Height>,
+    /// What the retention would have pruned, if the other members did not need it.
+    released_height: Height,
     /// The replacements whose heights have been queued.
     replacements: Replacements,
     /// Up to these heights, only the own acks from before this start show that a duty is met.
@@ -90,6 +92,7 @@ impl Custody {
             queues: Default::default(),
             absent_heights: RangeInclusiveSet::new(),
             oldest_height: None,
+            released_height: 0,
             replacements: chain.custody.get_replacements().clone(),
             recent_blocks: RecentBlocks::default(),
             submitted_requests: SubmittedRequests::default(),
@@ -135,15 +138,21 @@ impl Custody {
         let (height, own_id) = (block.header.height, context.keyring.own_id);
         self.follow_state(own_id, state);
         let submitted_requests = self.submitted_requests.take_requests(block, own_id);
-        let list_compact = || batches.iter().filter(|batch| !batch.is_full());
+        let list_incomplete = || batches.iter().filter(|batch| !batch.is_full());
         let get_substitutes =
             |batch| self.replacements.get_substitutes(context.get_committee(), height, batch);
+        let list_missing = || batches.iter().filter(|batch| !batch.contains_share(own_id));
         let duties = [
-            (Duty::NewShare, list_compact().any(|batch| batch.get_holders().contains(own_id))),
-            (Duty::Substitute, list_compact().any(|batch| get_substitutes(batch).contains(own_id))),
+            (Duty::NewShare, list_missing().any(|batch| !batch.is_coded())),
+            // A quorum has its shards already, and a member that catches up lacks all of its own.
+            (Duty::LostShare, list_missing().any(|batch| batch.is_coded())),
+            (
+                Duty::Substitute,
+                list_incomplete().any(|batch| get_substitutes(batch).contains(own_id)),
+            ),
             (
                 Duty::Party,
-                list_compact().next().is_some()
+                list_incomplete().next().is_some()
                     && block.entries.iter().any(|entry| entry.has_party(own_id)),
             ),
         ];
@@ -213,7 +222,7 @@ impl Custody {
     ) {
         let is_query = |purpose: &&Purpose| matches!(purpose, Purpose::Query(_));
         if self.fetcher.list_tags().filter(is_query).count() >= MAX_WAITING_QUERIES {
-            return context.send_reply(receipts.connection, receipts.create_reply(&[], true));
+            return context.send_reply(receipts.connection, receipts.create_reply(true));
         }
         let missing = receipts.take_missing_payloads();
         self.fetcher.start_fetch(
@@ -320,8 +329,7 @@ impl Custody {
         state: &CustodyState,
         certified_height: Height,
     ) -> Option<CustodyAck> {
-        let (oldest_height, last_height) =
-            (self.oldest_height?, *state.get_partial_heights()?.end());
+        let last_height = *self.oldest_height.and(state.get_partial_heights())?.end();
         if context.environment.is_disk_full || !self.ack_limit.try_pass(context.now, ACK_INTERVAL) {
             return None;
         }
@@ -337,7 +345,7 @@ impl Custody {
                 .fold(last_height.min(certified_height), |limit, height| limit.min(height - 1))
         };
         let ack = CustodyAck {
-            oldest_height: oldest_height.min(last_height + 1),
+            oldest_height: self.released_height.min(last_height + 1),
             named_height: find_complete_height(&[Duty::NewShare, Duty::LostShare]),
             substitute_height: find_complete_height(&[Duty::Substitute]),
             revision: state.get_revision(),
@@ -380,9 +388,13 @@ impl Custody {
                 }
                 run_task(context, CustodyTask::Store(duty, fetch.payloads));
             }
-            Purpose::Query(receipts) => context.send_reply(
-                receipts.connection,
-                receipts.create_reply(&fetch.payloads, fetch.has_timed_out),
+            Purpose::Query(receipts) => run_task(
+                context,
+                CustodyTask::Answer {
+                    receipts,
+                    fetched: fetch.payloads,
+                    is_busy: fetch.has_timed_out,
+                },
             ),
             Purpose::SpotCheck(holder) => {
                 if self.spot_checker.finish_check(now, holder, fetch.payloads.is_empty()) {
@@ -398,13 +410,14 @@ impl Custody {
 
     pub fn handle_result(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         state: &CustodyState,
         result: CustodyResult,
     ) {
         let now = context.now;
         match result {
-            CustodyResult::Surveyed { oldest_height, absent_heights } => {
+            CustodyResult::Surveyed { oldest_height, released_height, absent_heights } => {
+                self.released_height = released_height;
                 (self.survey_at, self.oldest_height) =
                     (Some(now + SURVEY_INTERVAL), Some(oldest_height));
                 for run in std::mem::take(&mut self.absent_heights) {
@@ -425,6 +438,7 @@ impl Custody {
                 }
                 self.get_queue(duty).finish_round();
             }
+            CustodyResult::Answered(connection, reply) => context.send_reply(connection, reply),
             CustodyResult::Sampled(holder, Some(request)) => self.fetcher.start_fetch(
                 now,
                 Purpose::SpotCheck(holder),

@@ -28,11 +28,16 @@ pub(crate) struct RecentBlock {
 
 impl RecentBlock {
     pub fn create_inventory(&self) -> BlockInventory {
-        let compact_batches = self.batches.iter().filter(|batch| !batch.is_full());
+        let compact_batches = self.batches.iter().filter(|batch| batch.is_compact());
         BlockInventory {
             block: self.block.clone(),
             compact_batches: compact_batches.cloned().collect(),
+            has_shard_forms: self.list_shard_forms().next().is_some(),
         }
+    }
+
+    pub fn list_shard_forms(&self) -> impl Iterator<Item = &Arc<Batch>> {
+        self.batches.iter().filter(|batch| !batch.is_compact() && !batch.is_full())
     }
 }
 
@@ -74,9 +79,10 @@ impl RecentBlocks {
         Some(&self.blocks[index.ok()?])
     }
 
-    pub fn find_full_batch(&self, height: Height, id: &BatchId) -> Option<Arc<Batch>> {
+    /// Finds a full or shard form.
+    pub fn find_share(&self, height: Height, id: &BatchId) -> Option<Arc<Batch>> {
         let batches = &self.find_block(height)?.batches;
-        batches.iter().find(|batch| batch.id == *id && batch.is_full()).cloned()
+        batches.iter().find(|batch| batch.id == *id && !batch.is_compact()).cloned()
     }
 }
 

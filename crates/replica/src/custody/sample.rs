@@ -43,7 +43,8 @@ impl Sample {
             let first_index = random.generate_below(ids.len() as u64);
             ids.rotate_left(first_index as usize);
             let batch = ids.iter().filter_map(|id| store.read_batch(height, id)).find(|batch| {
-                batch.get_holders().contains(self.holder)
+                batch.is_coded()
+                    || batch.get_holders().contains(self.holder)
                     || (height <= self.substitute_height
                         && self
                             .replacements
@@ -52,7 +53,7 @@ impl Sample {
             })?;
             let request =
                 batch.requests.get(random.generate_below(batch.requests.len() as u64) as usize)?;
-            MissingPayload::for_requests(height, &batch, |digest| *digest == request.digest)
+            MissingPayload::for_spot_check(height, &batch, request.digest)
         })
     }
 }

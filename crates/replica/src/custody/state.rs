@@ -1,7 +1,7 @@
 //! Who is to hold which payloads, and who has acknowledged them. It is replicated state.
 //!
 //! The f + 3 members that a batch names always hold it. Replacing one of them only adds a
-//! substitute, so no accusation removes a copy.
+//! substitute, so no accusation removes a copy. Every member holds one shard of a coded batch.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -41,7 +41,7 @@ impl Replacements {
     }
 
     /// Returns the members that hold `batch` besides those that it names. Among both, f + 3 are
-    /// not replaced. A further replacement never removes a member from the result.
+    /// not replaced. A further replacement never removes a member from the result. A coded batch has none.
     pub fn get_substitutes(
         &self,
         committee: &Committee,
@@ -51,7 +51,7 @@ impl Replacements {
         let (replaced, mut substitutes) = (self.get_members(height), ReplicaSet::default());
         let named = batch.get_holders();
         let mut missing_count = replaced.list_members().filter(|&id| named.contains(id)).count();
-        if missing_count > 0 {
+        if missing_count > 0 && !batch.is_coded() {
             let mut candidates: Vec<_> =
                 committee.get_ids().filter(|&id| !named.contains(id)).collect();
             let ranks = hash_value("substitutes", &batch.id.digest).0;
@@ -72,7 +72,7 @@ impl Replacements {
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 struct Holder {
     ack: CustodyAck,
-    /// The last partial block before its latest rejoin, which is due at once.
+    /// The last partial block in which its votes from before its latest rejoin count. It is due at once.
     rejoin_height: Height,
     overdue_review_count: u32,
     /// The ledger time at which each accuser's accusation expires.
@@ -91,8 +91,6 @@ pub(crate) struct CustodyState {
     next_due_height: Height,
     /// The median acknowledged height at the previous review.
     median_height: Height,
-    /// Every member that was not replaced has acknowledged this height at a review.
-    repaired_height: Height,
     replacements: Replacements,
     revision: u64,
 }
@@ -146,7 +144,7 @@ impl CustodyState {
         holder.ack.named_height < self.due_height.max(holder.rejoin_height)
     }
 
-    /// Returns the height below which f + 1 members have pruned. No copy is required there.
+    /// Returns the height below which f + 1 members have released the blocks. No copy is required there.
     pub fn get_retained_height(&self, committee: &Committee) -> Height {
         let index = self.holders.len() - committee.get_threshold(Threshold::PeerProgress);
         self.first_height.max(self.select_ack(index, |ack| ack.oldest_height))
@@ -208,10 +206,12 @@ impl CustodyState {
         self.extend_height(shortfalls.fold(height, Height::min), executed_height)
     }
 
-    /// Returns the height above which a holder may still have to fetch its first copy.
+    /// Returns the height up to which a member may prune what it has released. Above the retained
+    /// height, f members may prune and f may be faulty, so the other n - 2f must have their shares.
     pub fn get_pruning_limit(&self, committee: &Committee, executed_height: Height) -> Height {
-        let pruned_height = self.get_retained_height(committee).saturating_sub(1);
-        self.extend_height(self.repaired_height.max(pruned_height), executed_height)
+        let expired_height = self.get_retained_height(committee).saturating_sub(1);
+        let acked_height = self.select_ack(0, |ack| ack.named_height);
+        self.extend_height(acked_height.max(expired_height), executed_height)
     }
 
     pub fn apply_ack(&mut self, member: ReplicaId, ack: CustodyAck) {
@@ -235,8 +235,14 @@ impl CustodyState {
 
     /// Withdraws the acks of `member`, whose disk is old, empty or damaged.
     pub fn apply_rejoin(&mut self, member: ReplicaId) {
-        let Holder { ack, rejoin_height, .. } = &mut self.holders[usize::from(member)];
-        (ack.named_height, ack.substitute_height, *rejoin_height) = (0, 0, self.last_height);
+        let ack = &mut self.holders[usize::from(member)].ack;
+        (ack.named_height, ack.substitute_height) = (0, 0);
+        self.require_rebuild(member);
+    }
+
+    /// Makes `member` overdue until it has acknowledged all blocks so far.
+    pub fn require_rebuild(&mut self, member: ReplicaId) {
+        self.holders[usize::from(member)].rejoin_height = self.last_height;
     }
 
     /// Counts a block that advances ledger time by `duration_us`, before its controls execute.
@@ -285,7 +291,5 @@ impl CustodyState {
             }
         }
         self.replacements = replacements;
-        self.repaired_height =
-            self.repaired_height.max(self.find_lowest_ack(|ack| ack.named_height));
     }
 }

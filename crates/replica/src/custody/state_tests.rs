@@ -119,17 +119,19 @@ fn an_ack_from_before_a_replacement_does_not_cover_its_substitute_copies() {
 }
 
 #[test]
-fn pruning_waits_for_acks_but_not_for_those_of_f_members() {
+fn pruning_waits_for_the_acks_of_all_members_or_the_releases_of_more_than_f() {
     let mut fixture = Fixture::new();
     let get_limit = |fixture: &Fixture| {
         fixture.state.get_pruning_limit(&fixture.cluster.committee, fixture.height)
     };
-    fixture.execute_blocks(9, 10);
+    fixture.execute_blocks(9, 0);
+    fixture.execute_blocks(30, 1);
+    assert_eq!((fixture.list_replaced(10), get_limit(&fixture)), (vec![0], 9));
+    let release = CustodyAck { oldest_height: Height::MAX, ..fixture.create_ack() };
+    (1..=10).for_each(|member| fixture.state.apply_ack(member, release));
     assert_eq!(get_limit(&fixture), 9);
-    fixture.execute_blocks(30, 11);
-    let pruned = CustodyAck { oldest_height: Height::MAX, ..CustodyAck::default() };
-    (0..10).for_each(|member| fixture.state.apply_ack(member, pruned));
-    assert_eq!(get_limit(&fixture), 9);
+    fixture.state.apply_ack(11, CustodyAck { oldest_height: 21, ..release });
+    assert_eq!(get_limit(&fixture), 20);
 }
 
 #[test]

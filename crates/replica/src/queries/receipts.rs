@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use wulan_types::{
-    Access, BlockCertificate, BlockInventory, BlockReceipts, CertifiedBlock, Digest, EntryPosition,
-    EntryProof, MAX_SERVER_MESSAGE_BYTES, QueryAnswer, Refusal, Remittance, Request, ServerMessage,
-    Store,
+    Access, BlockCertificate, BlockReceipts, CertifiedBlock, Digest, EntryPosition, EntryProof,
+    InconsistencyProof, MAX_SERVER_MESSAGE_BYTES, QueryAnswer, Refusal, Remittance, Request,
+    ServerMessage, Store,
 };
 
 use crate::ConnectionId;
-use crate::transfer::{FetchedPayload, MissingPayload};
+use crate::transfer::MissingPayload;
 
 /// An answer ends after the block that reaches this many entries. Reading a block hashes all its
 /// entries and requests, so the limit bounds the time of one query.
@@ -80,11 +80,13 @@ impl IncompleteReceipts {
                 }
             }
             if !missing_digests.is_empty()
-                && let Some(BlockInventory { compact_batches, .. }) = store.read_inventory(height)
+                && let Some(inventory) = store.read_inventory(height)
             {
-                for batch in compact_batches {
+                for batch in
+                    store.read_shard_forms(&inventory).iter().chain(&inventory.compact_batches)
+                {
                     let is_allowed = byte_count < MAX_PROOF_BYTES;
-                    let missing = MissingPayload::for_requests(height, &batch, |digest| {
+                    let missing = MissingPayload::for_requests(height, batch, |digest| {
                         is_allowed && missing_digests.remove(digest)
                     });
                     byte_count += missing.as_ref().map_or(0, MissingPayload::estimate_bytes);
@@ -107,11 +109,16 @@ impl IncompleteReceipts {
         std::mem::take(&mut self.missing_payloads)
     }
 
+    pub fn add_requests(
+        &mut self,
+        requests: impl Iterator<Item = Result<Request, InconsistencyProof>>,
+    ) {
+        self.remittances.extend(requests.flatten().map(|request| copy_remittance(&request)));
+    }
+
     /// Returns the receipts that have their remittance, or a refusal if none has. `is_busy` means
     /// that not every holder was asked.
-    pub fn create_reply(mut self, fetched: &[FetchedPayload], is_busy: bool) -> ServerMessage {
-        let requests = fetched.iter().flat_map(|item| item.payload.get_single_requests());
-        self.remittances.extend(requests.map(copy_remittance));
+    pub fn create_reply(mut self, is_busy: bool) -> ServerMessage {
         let (digest, mut answer, mut byte_count) = (self.digest, Vec::new(), 0);
         for (certificate, entry_proofs) in self.blocks {
             let mut proofs = Vec::new();

@@ -311,7 +311,11 @@ impl Downloader {
                 items
                     .iter()
                     .zip(batches)
-                    .map(|(&(height, index), batch)| self.add_batch(height, index, batch))
+                    .map(|(&(height, index), batch)| {
+                        // Another member's shard form would be stored as the own share.
+                        (batch.is_compact() || batch.contains_share(context.keyring.own_id))
+                            && self.add_batch(height, index, batch)
+                    })
                     .take_while(|&is_valid| is_valid)
                     .count()
                     > 0

@@ -1,67 +1,206 @@
-//! Names a payload that a replica lacks, and verifies what a peer supplies for it.
+//! Names a payload that a replica lacks, verifies what peers supply for it, and decodes their shards.
 
-use wulan_types::{Batch, Digest, Height, Payload, ReplicaId, ReplicaSet};
+use std::sync::Arc;
+
+use wulan_types::{
+    Batch, Digest, Height, InconsistencyProof, Payload, ReplicaId, ReplicaSet, Request,
+    decode_request,
+};
 
 use crate::PayloadKey;
+
+/// What a shard record has besides its shard: the request's fields, its signature and a path.
+const SHARD_OVERHEAD_BYTES: usize = 240;
 
 /// A payload to fetch, with what verifies it.
 pub(crate) struct MissingPayload {
     pub(super) key: PayloadKey,
     /// One for each of the key's request indexes.
     request_digests: Vec<Digest>,
+    /// The members that should have the full form.
     pub(super) holders: ReplicaSet,
-    pub(super) byte_count: usize,
+    byte_count: usize,
+    request_count: usize,
+    /// How many members' shards replace the payload. `None` unless the batch is coded.
+    required_shard_count: Option<usize>,
+    own_shard_form: Option<Arc<Batch>>,
+    /// The shards that distinct peers have supplied.
+    shards: Vec<Payload>,
+}
+
+/// What a peer's answer adds to a [`MissingPayload`].
+pub(super) enum Progress {
+    Invalid,
+    Incomplete,
+    Complete(FetchedPayload),
 }
 
 impl MissingPayload {
+    /// Names the own share of a coded `batch`, or the full form of another one.
     pub fn for_batch(height: Height, batch: &Batch) -> Self {
         Self {
             key: PayloadKey { height, batch: batch.id, request_indexes: Vec::new() },
             request_digests: Vec::new(),
             holders: batch.get_holders(),
             byte_count: batch.get_full_length(),
+            request_count: batch.requests.len(),
+            required_shard_count: batch
+                .header
+                .value
+                .get_code()
+                .map(|code| code.get_data_shard_count()),
+            own_shard_form: None,
+            shards: Vec::new(),
         }
     }
 
     /// Names the requests of `batch` whose digests satisfy `is_missing`, if any do.
     pub fn for_requests(
         height: Height,
-        batch: &Batch,
+        batch: &Arc<Batch>,
         mut is_missing: impl FnMut(&Digest) -> bool,
     ) -> Option<Self> {
         let mut missing = Self::for_batch(height, batch);
         let digests = (0..).zip(batch.requests.iter().map(|request| request.digest));
         (missing.key.request_indexes, missing.request_digests) =
             digests.filter(|(_, digest)| is_missing(digest)).unzip();
+        missing.request_count = missing.request_digests.len();
         missing.byte_count =
-            missing.byte_count / batch.requests.len().max(1) * missing.request_digests.len();
+            missing.byte_count / batch.requests.len().max(1) * missing.request_count;
+        missing.own_shard_form = (!batch.is_compact()).then(|| batch.clone());
         Some(missing).filter(|missing| !missing.request_digests.is_empty())
+    }
+
+    /// Names what one member holds of the request with `request_digest`.
+    pub fn for_spot_check(
+        height: Height,
+        batch: &Arc<Batch>,
+        request_digest: Digest,
+    ) -> Option<Self> {
+        let missing = Self::for_requests(height, batch, |digest| *digest == request_digest)?;
+        Some(Self {
+            required_shard_count: batch.is_coded().then_some(1),
+            own_shard_form: None,
+            ..missing
+        })
     }
 
     pub fn get_height(&self) -> Height {
         self.key.height
     }
 
+    /// Returns the bytes that a holder reads for the payload.
     pub fn estimate_bytes(&self) -> usize {
         self.byte_count
     }
 
-    pub fn is_satisfied_by(&self, payload: &Payload) -> bool {
-        match payload {
-            Payload::Batch(batch) => {
-                self.request_digests.is_empty() && batch.id == self.key.batch && batch.is_full()
+    /// Returns what asking `peer` costs of the background rate.
+    pub(super) fn estimate_cost_bytes(&self, peer: ReplicaId) -> usize {
+        let shard_count = self.required_shard_count.filter(|_| !self.holders.contains(peer));
+        shard_count.map_or(self.byte_count, |count| {
+            self.byte_count / count + SHARD_OVERHEAD_BYTES * self.request_count
+        })
+    }
+
+    pub(super) fn is_coded(&self) -> bool {
+        self.required_shard_count.is_some()
+    }
+
+    pub(super) fn count_received_shards(&self) -> usize {
+        self.shards.len()
+    }
+
+    /// Returns how many more peers must answer, if none of them has the full form.
+    pub(super) fn count_missing_answers(&self) -> usize {
+        let shard_count = self.shards.len() + usize::from(self.own_shard_form.is_some());
+        self.required_shard_count.map_or(1, |required| required.saturating_sub(shard_count))
+    }
+
+    /// Returns whether `payload` is only `peer`'s shard, or `None` if it is invalid. Requiring the
+    /// peer's own index makes the shards of distinct peers distinct.
+    fn check_payload(&self, own_id: ReplicaId, peer: ReplicaId, payload: &Payload) -> Option<bool> {
+        match (payload, &self.request_digests[..]) {
+            (Payload::Batch(batch), []) if batch.id == self.key.batch && !batch.is_compact() => {
+                let is_shard = !batch.contains_share(own_id);
+                (!is_shard || batch.contains_share(peer)).then_some(is_shard)
             }
-            Payload::Requests(requests) => {
-                !requests.is_empty()
-                    && requests.iter().map(|request| &request.digest).eq(&self.request_digests)
+            (Payload::Batch(_), _) | (_, []) => None,
+            (Payload::Requests(requests), digests) => {
+                requests.iter().map(|request| &request.digest).eq(digests).then_some(false)
+            }
+            (Payload::Shards(records), digests) => {
+                let mut indexes = records.iter().filter_map(|record| record.get_shard_index());
+                (self.is_coded()
+                    && records.iter().map(|record| &record.digest).eq(digests)
+                    && indexes.all(|index| ReplicaId::from(index) == peer))
+                .then_some(true)
             }
         }
+    }
+
+    /// Adds the only answer of `source`.
+    pub(super) fn add_answer(
+        &mut self,
+        own_id: ReplicaId,
+        source: ReplicaId,
+        payload: Payload,
+    ) -> Progress {
+        let Some(is_shard) = self.check_payload(own_id, source, &payload) else {
+            return Progress::Invalid;
+        };
+        if !is_shard {
+            self.shards.clear();
+        }
+        self.shards.insert(0, payload);
+        if is_shard && self.count_missing_answers() > 0 {
+            return Progress::Incomplete;
+        }
+        // The first part supplies the signatures, and the batch's id covers those of the own form.
+        let own_form = self.own_shard_form.iter().filter(|_| is_shard);
+        let own_shards =
+            own_form.map(|form| Payload::Shards(form.select_shards(&self.key.request_indexes)));
+        let parts = own_shards.chain(self.shards.drain(..)).collect();
+        Progress::Complete(FetchedPayload { height: self.key.height, parts, source })
     }
 }
 
 /// A payload that matches its digests. The signatures of single requests are not verified.
 pub(crate) struct FetchedPayload {
     pub height: Height,
-    pub payload: Payload,
+    /// The payload itself, or enough members' shards of it. Only jobs decode them.
+    parts: Vec<Payload>,
+    /// The only peer that can have supplied an invalid signature.
     pub source: ReplicaId,
+}
+
+impl FetchedPayload {
+    /// Returns the single requests, with a proof for each one whose shards yield no remittance.
+    pub fn decode_requests(&self) -> Vec<Result<Request, InconsistencyProof>> {
+        let Payload::Shards(first_records) = &self.parts[0] else {
+            return self.parts[0].get_single_requests().iter().cloned().map(Ok).collect();
+        };
+        let decode_records = |index: usize| {
+            let records = self.parts.iter().filter_map(|part| match part {
+                Payload::Shards(records) => records.get(index).cloned(),
+                _ => None,
+            });
+            decode_request(&records.collect::<Vec<_>>())
+        };
+        (0..first_records.len()).filter_map(decode_records).collect()
+    }
+
+    /// Returns what the member `own_id` stores. A share has a proof for each inconsistent request.
+    pub fn decode_payload(&self, own_id: ReplicaId) -> Option<Payload> {
+        let forms = self.parts.iter().filter_map(|part| match part {
+            Payload::Batch(batch) => Some(batch.clone()),
+            _ => None,
+        });
+        Some(match &forms.collect::<Vec<_>>()[..] {
+            [] => Payload::Requests(self.decode_requests().into_iter().flatten().collect()),
+            [share] if share.contains_share(own_id) => Payload::Batch(share.clone()),
+            forms => {
+                Payload::Batch(Arc::new(Batch::recover_share(forms, own_id)?).create_share(own_id)?)
+            }
+        })
+    }
 }

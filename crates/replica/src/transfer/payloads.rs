@@ -1,12 +1,12 @@
-//! Fetches full batches and single requests of executed blocks, from their holders first.
+//! Fetches shares and single requests of executed blocks, from the holders of the full form first.
 
 use std::collections::BTreeMap;
 
 use wulan_types::{
-    Height, MILLISECOND, Micros, RateLimiter, ReplicaId, ReplicaSet, SECOND, compute_cost,
+    Height, MILLISECOND, Micros, Payload, RateLimiter, ReplicaId, ReplicaSet, SECOND, compute_cost,
 };
 
-use super::missing_payload::{FetchedPayload, MissingPayload};
+use super::missing_payload::{FetchedPayload, MissingPayload, Progress};
 use super::requests::Requests;
 use super::{MAX_BACKGROUND_BYTES, MAX_PAYLOAD_COUNT};
 use crate::context::Context;
@@ -16,6 +16,11 @@ use crate::{TransferRequest, TransferResponse};
 const BURST_DURATION: Micros = 10 * MILLISECOND;
 /// After this many failures any peer is asked: under a faulty owner no holder may have the batch.
 const MAX_HOLDER_FAILURES: usize = 2;
+/// How long a fetch waits for the owners of coded batches. Decoding takes three times the packets
+/// of a request from the owner, and nine times those of a share.
+const OWNER_TIMEOUT: Micros = 2 * SECOND;
+/// Each payload extends that time by this multiple of its cost, since fetches share the rate.
+const OWNER_TIMEOUT_FACTOR: u64 = 4;
 const INTERACTIVE_TIMEOUT: Micros = 4 * SECOND;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -45,17 +50,26 @@ struct Item {
 
 impl Item {
     fn count_in_flight(&self) -> usize {
-        self.asked_peers.get_count() - self.failure_count
+        self.asked_peers.get_count() - self.failure_count - self.missing.count_received_shards()
     }
 
     /// Returns those of `peers` that may be asked now. Each failure allows one more request at a
     /// time, so a single copy is found in a few round trips.
-    fn list_candidates(&self, peers: ReplicaSet) -> ReplicaSet {
-        let unasked = peers.subtract(self.asked_peers);
-        let holders = unasked.intersect(self.missing.holders);
-        if self.count_in_flight() >= self.failure_count.max(1) {
+    fn list_candidates(&self, peers: ReplicaSet, waits_for_owners: bool) -> ReplicaSet {
+        let (missing, unasked) = (&self.missing, peers.subtract(self.asked_peers));
+        let holders = unasked.intersect(missing.holders);
+        let prefers_holders = if missing.is_coded() {
+            waits_for_owners
+                && self.failure_count + missing.count_received_shards() == 0
+                && peers.intersect(missing.holders).get_count() > 0
+        } else {
+            self.failure_count < MAX_HOLDER_FAILURES && holders.get_count() > 0
+        };
+        if self.count_in_flight()
+            >= missing.count_missing_answers() + self.failure_count.saturating_sub(1)
+        {
             ReplicaSet::default()
-        } else if self.failure_count < MAX_HOLDER_FAILURES && holders.get_count() > 0 {
+        } else if prefers_holders {
             holders
         } else {
             unasked
@@ -67,6 +81,8 @@ struct Fetch<T> {
     tag: T,
     policy: FetchPolicy,
     deadline: Micros,
+    /// `None` once it has passed, so that a slow owner delays a fetch only for a bounded time.
+    owner_deadline: Option<Micros>,
     /// When a request was last sent, so that fetches take turns.
     served_at: Micros,
     items: BTreeMap<usize, Item>,
@@ -86,7 +102,8 @@ impl<T> Fetch<T> {
     fn is_exhausted(&self, live_peers: ReplicaSet) -> bool {
         let sources = self.get_sources(live_peers);
         self.items.values().all(|item| {
-            item.count_in_flight() == 0 && item.list_candidates(sources).get_count() == 0
+            item.count_in_flight() == 0
+                && item.list_candidates(sources, self.owner_deadline.is_some()).get_count() == 0
         })
     }
 }
@@ -127,10 +144,19 @@ impl<T> PayloadFetcher<T> {
         } else {
             Micros::MAX
         };
+        let owner_deadline = Some(now + OWNER_TIMEOUT);
         self.next_fetch_id += 1;
         self.fetches.insert(
             self.next_fetch_id,
-            Fetch { tag, policy, deadline, served_at: 0, items, payloads: Vec::new() },
+            Fetch {
+                tag,
+                policy,
+                deadline,
+                owner_deadline,
+                served_at: 0,
+                items,
+                payloads: Vec::new(),
+            },
         );
     }
 
@@ -151,6 +177,9 @@ impl<T> PayloadFetcher<T> {
     pub fn advance_fetches(&mut self, context: &mut Context) -> Vec<FinishedFetch<T>> {
         for (fetch_id, indexes) in self.requests.take_expired(context.now) {
             self.update_items(fetch_id, indexes, |item| item.failure_count += 1);
+        }
+        for fetch in self.fetches.values_mut() {
+            fetch.owner_deadline.take_if(|deadline| *deadline <= context.now);
         }
         let live_peers =
             context.keyring.get_peers().filter(|&id| context.is_peer_live(id)).collect();
@@ -187,11 +216,12 @@ impl<T> PayloadFetcher<T> {
         if is_paced && self.bytes.is_busy(context.now + BURST_DURATION) {
             return None;
         }
-        let sources = fetch.get_sources(live_peers);
+        let (sources, waits_for_owners) =
+            (fetch.get_sources(live_peers), fetch.owner_deadline.is_some());
         let candidates = fetch
             .items
             .values()
-            .map(|item| item.list_candidates(sources))
+            .map(|item| item.list_candidates(sources, waits_for_owners))
             .fold(ReplicaSet::default(), ReplicaSet::unite);
         let peer = self.requests.choose_idle_peer(context, candidates)?;
         let byte_budget = self.requests.get_byte_budget(peer).min(MAX_BACKGROUND_BYTES);
@@ -200,9 +230,9 @@ impl<T> PayloadFetcher<T> {
             if byte_count >= byte_budget || keys.len() == MAX_PAYLOAD_COUNT {
                 break;
             }
-            if item.list_candidates(sources).contains(peer) {
+            if item.list_candidates(sources, waits_for_owners).contains(peer) {
                 item.asked_peers.insert(peer);
-                byte_count += item.missing.byte_count;
+                byte_count += item.missing.estimate_cost_bytes(peer);
                 indexes.push(index);
                 keys.push(item.missing.key.clone());
             }
@@ -247,25 +277,44 @@ impl<T> PayloadFetcher<T> {
         let Some(fetch) = self.fetches.get_mut(&fetch_id) else { return };
         let payloads = match response {
             TransferResponse::Payloads(payloads) if !payloads.is_empty() => payloads,
+            // The owner is busy, and so are the peers that would each send a shard instead.
+            TransferResponse::Unavailable
+                if fetch.policy == FetchPolicy::Background
+                    && fetch.owner_deadline.is_some()
+                    && fetch.items.values().any(|item| item.missing.is_coded()) =>
+            {
+                self.requests.record_result(context.now, from, false);
+                Vec::new()
+            }
             _ => vec![None; indexes.len()],
         };
         let unanswered = indexes.split_off(payloads.len().min(indexes.len()));
         let (mut byte_count, mut has_failed_as_holder) = (0, false);
         for (index, payload) in indexes.into_iter().zip(payloads) {
             let Some(item) = fetch.items.get_mut(&index) else { continue };
-            if let Some(payload) = payload.filter(|payload| item.missing.is_satisfied_by(payload)) {
-                byte_count += payload.count_bytes();
-                fetch.payloads.push(FetchedPayload {
-                    height: item.missing.key.height,
-                    payload,
-                    source: from,
-                });
-                fetch.items.remove(&index);
-            } else {
-                has_failed_as_holder |= item.missing.holders.contains(from);
-                // The timeout has counted a late response already.
-                item.failure_count += usize::from(!is_late);
+            let payload_bytes = payload.as_ref().map_or(0, Payload::count_bytes);
+            let add_answer =
+                |payload| item.missing.add_answer(context.keyring.own_id, from, payload);
+            // The timeout has counted a late response as a failure.
+            match payload.map_or(Progress::Invalid, add_answer) {
+                Progress::Invalid => {
+                    has_failed_as_holder |= item.missing.holders.contains(from);
+                    item.failure_count += usize::from(!is_late);
+                    continue;
+                }
+                Progress::Incomplete => item.failure_count -= usize::from(is_late),
+                Progress::Complete(fetched) => {
+                    let duration = item.missing.estimate_bytes() as u64 * SECOND
+                        / context.get_background_rate();
+                    fetch
+                        .owner_deadline
+                        .iter_mut()
+                        .for_each(|time| *time += OWNER_TIMEOUT_FACTOR * duration);
+                    fetch.payloads.push(fetched);
+                    fetch.items.remove(&index);
+                }
             }
+            byte_count += payload_bytes;
         }
         if !is_late {
             self.update_items(fetch_id, unanswered, |item| item.asked_peers.remove(from));

@@ -62,26 +62,33 @@ fn read_prefix<K, T>(
     (items, byte_count)
 }
 
-/// Returns the payload if this replica holds its batch in full, and the bytes read.
+/// Returns the payload, or this replica's shards of it, and the bytes read.
 fn read_payload(
     store: &dyn Store,
     recent_blocks: &RecentBlocks,
+    peer: ReplicaId,
     key: &PayloadKey,
 ) -> (Option<Payload>, usize) {
-    let select_payload = |batch: Arc<Batch>| {
-        if key.request_indexes.is_empty() {
-            return Payload::Batch(batch);
-        }
-        Payload::Requests(batch.select_requests(&key.request_indexes))
+    let select_payload = |batch: Arc<Batch>| match &key.request_indexes[..] {
+        [] => Payload::Batch(
+            batch.is_coded().then(|| batch.create_share(peer)).flatten().unwrap_or(batch),
+        ),
+        indexes if batch.is_full() => Payload::Requests(batch.select_requests(indexes)),
+        indexes => Payload::Shards(batch.select_shards(indexes)),
     };
-    if let Some(batch) = recent_blocks.find_full_batch(key.height, &key.batch) {
-        let (request_count, payload) = (batch.requests.len(), select_payload(batch));
-        let byte_count = payload.count_bytes().max(SKIPPED_REQUEST_BYTES * request_count);
+    if let Some(batch) = recent_blocks.find_share(key.height, &key.batch) {
+        // Creating a shard form encodes the whole batch.
+        let min_bytes = match key.request_indexes[..] {
+            [] => batch.get_bytes().len(),
+            _ => SKIPPED_REQUEST_BYTES * batch.requests.len(),
+        };
+        let payload = select_payload(batch);
+        let byte_count = payload.count_bytes().max(min_bytes);
         return (Some(payload), byte_count);
     }
     let batch = store.read_batch(key.height, &key.batch);
     let byte_count = BATCH_LOOKUP_BYTES + batch.as_ref().map_or(0, |batch| batch.get_bytes().len());
-    (batch.filter(|batch| batch.is_full()).map(select_payload), byte_count)
+    (batch.filter(|batch| !batch.is_compact()).map(select_payload), byte_count)
 }
 
 /// Returns the response to `request`, and the bytes read for it.
@@ -127,7 +134,7 @@ pub(crate) fn read_response(
             (TransferResponse::Batches(batches), byte_count)
         }
         TransferRequest::Payloads(keys) => {
-            let read_item = |key| Some(read_payload(store, recent_blocks, key));
+            let read_item = |key| Some(read_payload(store, recent_blocks, peer, key));
             let (payloads, byte_count) =
                 read_prefix(keys.iter().take(MAX_PAYLOAD_COUNT), read_item);
             (TransferResponse::Payloads(payloads), byte_count)

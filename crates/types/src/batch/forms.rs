@@ -51,6 +51,14 @@ impl Batch {
         self.create_forms(&[BatchForm::Compact])?.pop()
     }
 
+    /// Returns the form that the header assigns to `member`, if this form contains it.
+    pub fn create_share(self: &Arc<Self>, member: ReplicaId) -> Option<Arc<Self>> {
+        match self.get_assigned_form(member) {
+            form if form == self.form => Some(self.clone()),
+            form => self.create_forms(&[form])?.pop().map(Arc::new),
+        }
+    }
+
     /// Returns `forms` in their order, or `None` if this form cannot be converted to one of them.
     /// All shard forms of one call share the work of encoding.
     pub fn create_forms(&self, forms: &[BatchForm]) -> Option<Vec<Self>> {
