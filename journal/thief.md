@@ -28,7 +28,7 @@ Each fix was reverted alone, on the code that first had coded replication. Seeds
 | A key change's proof precedes its block | 11 | A stall after a rotation onto an empty directory, with f members down |
 
 Before its fix, the first fault mostly showed as lost liveness: in the one trace that we read, replicas ignored the repaired member's proposals.
-It showed as a fork with seeds 481, 1413, 2649 and 3130 of 4,000.
+It showed as a fork with seeds 481, 1413 and 3130 of 4,000.
 
 The [earlier faults](adversary.md) were reverted again, and ran with `--adversary`:
 
@@ -63,7 +63,7 @@ missed the later incarnation, and hit the key change once, in a run with more th
 
 ## Coverage marks
 
-Of 43 stored plans, 20 did not reach the mechanism of their bug when they got their marks. Some had drifted through the new operator and thief.
+Of 44 stored plans, 20 did not reach the mechanism of their bug when they got their marks. Some had drifted through the new operator and thief.
 `cov-mark` takes names at compile time and panics on a miss, whereas the search needs names from a file and a result, so `mark_coverage` is 25 lines of our own.
 A mark is necessary, not sufficient: a regenerated plan runs the mechanism, and may still pass without it.
 
