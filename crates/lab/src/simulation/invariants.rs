@@ -9,8 +9,8 @@ use wulan_learner::Learner;
 use wulan_replica::PeerMessage;
 use wulan_types::{
     Batch, Block, Committee, Control, Cut, Digest, EntryPosition, Epoch, EpochConfiguration,
-    Genesis, Height, KeyChange, Leadership, MemberChange, Micros, Outcome, Record, ReplicaId,
-    RequestId, Signable, Slot, View, Vote, VoteKind,
+    Genesis, Height, KeyChange, Leadership, MemberChange, Micros, Outcome, Record, Rejection,
+    ReplicaId, Request, RequestId, Signable, Slot, View, Vote, VoteKind,
 };
 
 use super::acks::AckCheck;
@@ -106,9 +106,12 @@ impl Invariants {
         self.key_indexes[change_count][usize::from(member)]
     }
 
-    pub fn find_outcome(&self, id: &RequestId) -> Option<Outcome> {
-        let EntryPosition { height, index } = *self.executions.get(id)?;
-        Some(self.get_block(height)?.0.entries[index as usize].outcome)
+    /// Returns `Conflict` if another request has executed under the id of `request`.
+    pub fn find_outcome(&self, request: &Request) -> Option<Outcome> {
+        let EntryPosition { height, index } = *self.executions.get(&request.id)?;
+        let entry = &self.get_block(height)?.0.entries[index as usize];
+        let is_same_request = entry.request_digest == request.digest;
+        Some(if is_same_request { entry.outcome } else { Outcome::Rejected(Rejection::Conflict) })
     }
 
     pub fn get_block(&self, height: Height) -> Option<&(Arc<Block>, Digest)> {

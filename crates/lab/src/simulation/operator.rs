@@ -182,7 +182,7 @@ impl Operator {
         let (change, now) = (&mut self.changes[index], world.queue.now);
         let ChangeState::Submitted { request, .. } = &change.state else { return };
         let validity = world.plan.parameters.get_validity_window(request.id.created_at);
-        let has_failed = match world.invariants.find_outcome(&request.id) {
+        let has_failed = match world.invariants.find_outcome(request) {
             Some(Outcome::Rejected(Rejection::TooManyKeyChanges))
                 if is_refusal_final(world, change.planned) =>
             {
