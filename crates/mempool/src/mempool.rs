@@ -60,13 +60,19 @@ impl Mempool {
     /// Creates a passive mempool: it stores, acks and fetches, but signs no batch.
     /// `progress` has one element for each lane.
     pub fn new(keyring: Keyring, config: MempoolConfig, progress: &[LaneProgress]) -> Self {
-        let context = Context::new(keyring, config);
+        let mut context = Context::new(keyring, config);
         let replica_count = context.get_replica_count();
         let create_lane = |owner| {
             let progress = progress.get(usize::from(owner)).copied().unwrap_or_default();
             Lane::new(owner, replica_count, progress)
         };
         let lanes: Vec<_> = context.keyring.committee.get_ids().map(create_lane).collect();
+        for lane in lanes.iter().filter(|lane| lane.owner != context.keyring.own_id) {
+            context.generations.raise_incarnation(
+                lane.owner,
+                wulan_types::get_incarnation(lane.executed.position),
+            );
+        }
         let quotas = PeerQuotas {
             acks: RateLimiter::new(ACK_BURST),
             fetches: RateLimiter::new(FETCH_BURST),

@@ -198,3 +198,18 @@ fn approvals_count_against_the_request_rate_of_a_lane() {
     // Each batch has a second's worth of signatures, and the burst is one second.
     assert_eq!(fixture.run_iteration(0).verified.len(), 2);
 }
+
+#[test]
+fn acks_of_later_incarnations_count_before_the_first_block_after_a_start() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    let mut progress = [LaneProgress::default(); 4];
+    progress[2].executed.position = 1 << SEQUENCE_BITS;
+    fixture.mempool =
+        Mempool::new(fixture.keys.create_keyring(0), MempoolConfig::default(), &progress);
+    let batch = fixture.create_batch(1, Tip::default());
+    fixture.receive_ack(1, batch.id);
+    fixture.receive_ack_of_author(Author { incarnation: 0, ..2.into() }, batch.id);
+    assert_eq!(fixture.mempool.get_availability(&batch.id), Availability::Unknown);
+    fixture.receive_ack_of_author(Author { incarnation: 1, ..2.into() }, batch.id);
+    assert_eq!(fixture.mempool.get_availability(&batch.id), Availability::WeaklyCertified);
+}
