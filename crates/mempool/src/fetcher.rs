@@ -44,9 +44,9 @@ struct Source {
 }
 
 pub struct Fetcher {
-    /// Whether this replica catches up. Its pending batches have then executed at its peers, and
+    /// Whether this replica is far behind. Catch-up then downloads the batches that it lacks, and
     /// custody rebuilds their shards later.
-    pub is_lagging: bool,
+    pub is_catching_up: bool,
     sources: Vec<Source>,
     requests: BTreeMap<ReplicaId, Vec<FetchRange>>,
     request_count: u64,
@@ -65,7 +65,7 @@ impl Fetcher {
             shards: RecentBatches::new(STAGING_MEMORY),
         });
         Self {
-            is_lagging: false,
+            is_catching_up: false,
             sources: sources.collect(),
             requests: BTreeMap::new(),
             request_count: 0,
@@ -117,6 +117,7 @@ impl Fetcher {
 
     /// Queues a request for each batch of `lane` that is due and has at least `min_need`.
     pub fn request_missing(&mut self, context: &Context, lane: &mut Lane, min_need: Need) {
+        let min_need = if self.is_catching_up { Need::Blocking } else { min_need };
         for tip in lane.list_due_tips(context.now) {
             let Some(need) = lane.get_need(tip) else { continue };
             let is_allowed = need >= min_need && lane.has_capacity(context, tip, Some(need));

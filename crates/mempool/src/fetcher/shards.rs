@@ -28,7 +28,7 @@ impl Fetcher {
         let mut next_due_at = Micros::MAX;
         let timeout = context.timing.get_fetch_timeout(0);
         for pending in lane.batches.values_mut() {
-            let is_needed = pending.is_admitted && (pending.is_awaited || !self.is_lagging);
+            let is_needed = pending.is_admitted && (pending.is_awaited || !self.is_catching_up);
             if !is_needed || !lacks_shard(&pending.batch) {
                 continue;
             }

@@ -171,6 +171,11 @@ impl Mempool {
         }
     }
 
+    /// Sets whether this replica is so far behind that it leaves most missing batches to catch-up.
+    pub fn set_catching_up(&mut self, is_catching_up: bool) {
+        self.fetcher.is_catching_up = is_catching_up;
+    }
+
     pub(super) fn fetch_missing_batches(&mut self) {
         let now = self.context.now;
         for owner in self.context.keyring.committee.get_ids() {

@@ -35,7 +35,6 @@ impl Mempool {
     /// Sets whether this replica certifies blocks late. It then sheds terminals and forwards.
     pub fn set_lagging(&mut self, is_lagging: bool) {
         self.router.set_lagging(is_lagging);
-        self.fetcher.is_lagging = is_lagging;
     }
 
     /// Returns whether `request` is in an acked pending batch, so that a retry only has to wait.

@@ -46,6 +46,8 @@ const MONITOR_INTERVAL: Micros = 5 * MILLISECOND;
 pub(crate) const PEER_DEMAND_INTERVAL: Micros = 200 * MILLISECOND;
 /// A replica is behind if f + 1 peers are ahead and its ledger time is this old.
 const MAX_LEDGER_AGE: Micros = 2 * SECOND;
+/// With four round trips, this exceeds the lag that catch-up alone leaves.
+const CATCH_UP_LAG: Micros = SECOND;
 /// An answer that a later block can contradict covers all receipts that are older than this.
 const MAX_STALENESS: Micros = 3 * SECOND;
 
@@ -261,6 +263,9 @@ impl Replica {
         self.is_behind = self.context.get_unix_time().saturating_sub(state.ledger_time)
             > MAX_LEDGER_AGE + self.idle.get_idle_duration()
             && self.context.is_cluster_above(self.certifier.certified_height + 1);
+        let max_lag = CATCH_UP_LAG + 4 * self.context.environment.get_quorum_round_trip();
+        let block_count = max_lag / state.configuration.block_interval_us.max(1);
+        self.mempool.set_catching_up(self.context.is_cluster_above(state.height + block_count));
         if self.is_behind || !self.epochs.is_voting() {
             return;
         }

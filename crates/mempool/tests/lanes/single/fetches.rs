@@ -254,3 +254,14 @@ fn fetch_that_was_scheduled_with_a_slow_disk_starts_soon_after_its_recovery() {
     fixture.run_iteration(100 * MILLISECOND);
     assert_eq!(fixture.run_iteration(100 * MILLISECOND).fetched[0].tip, batch.id);
 }
+
+#[test]
+fn lagging_replica_leaves_missing_batches_to_catch_up() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    let id = fixture.create_batch(1, Tip::default()).id;
+    (1..4).for_each(|peer| fixture.receive_ack(peer, id));
+    for is_catching_up in [true, false] {
+        fixture.mempool.set_catching_up(is_catching_up);
+        assert_eq!(fixture.run_iteration(SECOND).fetched.is_empty(), is_catching_up);
+    }
+}

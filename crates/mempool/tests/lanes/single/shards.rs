@@ -104,7 +104,7 @@ fn restored_shard_is_acked_without_other_acks_and_served_until_its_block_is_cert
 fn lagging_replica_fetches_only_the_shards_that_its_vote_needs() {
     let mut fixture = Fixture::new(MempoolConfig::default());
     let compact = create_forms(&fixture, Tip::default()).swap_remove(4);
-    fixture.mempool.set_lagging(true);
+    fixture.mempool.set_catching_up(true);
     (2..4).for_each(|peer| fixture.receive_ack(peer, compact.id));
     assert!(fixture.store_batch(&compact).fetched.is_empty());
     assert!(fixture.run_iteration(SECOND).fetched.is_empty());
