@@ -53,6 +53,7 @@ pub fn report_failed_view(
     if withheld_lanes.is_empty() {
         host.emit(Output::Observation(Observation::ViewChange { epoch, replaced_leader: leader }));
     } else {
+        wulan_types::mark_coverage("withheld_tip_fails_a_led_view", true);
         report_failed_lanes(context, host, withheld_lanes);
         for lane in withheld_lanes.list_members() {
             host.emit(Output::Observation(Observation::WithheldTip { epoch, leader, lane }));

@@ -40,6 +40,8 @@ impl CodingTask {
             }
             Self::Recover { id, forms, member } => {
                 let share = Batch::recover_share(&forms, member).and_then(|share| {
+                    wulan_types::mark_coverage("shard_is_decoded", true);
+                    wulan_types::mark_coverage("decoded_share_has_a_proof", !share.is_full());
                     if !share.is_full() {
                         return Some(share);
                     }

@@ -195,6 +195,7 @@ impl StableLeader {
         let mut forced_cuts: ForcedCuts = (plan.base_slot + 1..).zip(cuts).collect();
         forced_cuts.retain(|&(slot, _)| self.context.is_open_slot(slot));
         if self.wait_for_reports(host, &new_view, &forced_cuts) {
+            wulan_types::mark_coverage("leader_waits_for_more_reports", true);
             return false;
         }
         self.reports.remove_reports(&self.context, view);
@@ -254,6 +255,8 @@ impl StableLeader {
         let mut forced_cuts = std::mem::take(&mut active_view.forced_cuts);
         forced_cuts.retain(|&(slot, _)| self.context.is_open_slot(slot));
         let proposable_count = self.fetch_forced_cuts(host, &forced_cuts);
+        let is_waiting = proposable_count < forced_cuts.len();
+        wulan_types::mark_coverage("forced_cut_waits_for_its_batches", is_waiting);
         for (slot, cut) in forced_cuts.drain(..proposable_count) {
             self.propose_cut(host, slot, cut);
         }
