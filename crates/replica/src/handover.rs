@@ -9,27 +9,33 @@
 //!   own cut remains with those who voted for it, and the certified header has its digest.
 //!
 //! A replica that executes these cuts signs their headers, which yields the missing certificates.
+//! A member that has skipped them by a snapshot signs on request, since no new key can.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use wulan_types::{BlockHeader, Cut, Height, IntervalLimit, Recipients, ReplicaId};
+use wulan_types::{
+    BlockHeader, Cut, Height, IntervalLimit, Micros, Recipients, ReplicaId, SECOND, Signable,
+};
 
-use crate::PeerMessage;
 use crate::certifier::{Certifier, MAX_UNCERTIFIED_BLOCKS};
 use crate::context::Context;
 use crate::epochs::Epochs;
 use crate::replica::PEER_DEMAND_INTERVAL;
 use crate::transfer::HeaderChain;
+use crate::{HeightSignature, PeerMessage};
 
 /// The most blocks in one `HandoverBlocks` message.
 const PAGE_BLOCK_COUNT: usize = 16;
+/// How long certification stalls before an `UncertifiedHeaders` message, and between two of them.
+const SIGNATURE_REQUEST_INTERVAL: Micros = SECOND;
 
 #[derive(Default)]
 pub(crate) struct HandoverFetch {
     /// The fetched cuts. The heights are consecutive up to the next change.
     cuts: BTreeMap<Height, Arc<Cut>>,
     request_limit: IntervalLimit,
+    signature_request_limit: IntervalLimit,
     /// The height of the block that replaces this replica's keys.
     pub retirement_height: Option<Height>,
 }
@@ -70,6 +76,21 @@ impl HandoverFetch {
         }
     }
 
+    /// Asks for signatures on the executed blocks below a certified change, if they stay uncertified.
+    pub fn request_signatures(&mut self, context: &mut Context, certifier: &Certifier) {
+        let first_height = certifier.certified_height + 1;
+        if let Some(change_header) = context.key_history.find_change_header(first_height)
+            && certifier.get_uncertified_block(change_header.height).is_some()
+            && context.now >= certifier.certified_at + SIGNATURE_REQUEST_INTERVAL
+            && self.signature_request_limit.try_pass(context.now, SIGNATURE_REQUEST_INTERVAL)
+        {
+            let heights = (first_height..=change_header.height).rev();
+            let blocks = heights.filter_map(|height| certifier.get_uncertified_block(height));
+            let headers = blocks.map(|block| block.header.clone()).collect();
+            context.send_message(Recipients::AllPeers, PeerMessage::UncertifiedHeaders(headers));
+        }
+    }
+
     /// Keeps the prefix of `blocks` that continues `header_chain` downwards.
     pub fn add_blocks(
         &mut self,
@@ -105,5 +126,33 @@ pub(crate) fn serve_handover_blocks(
         let page =
             blocks.take(PAGE_BLOCK_COUNT).map(|block| (block.header.clone(), block.cut.clone()));
         context.send_to_peer(peer, PeerMessage::HandoverBlocks(page.collect()));
+    }
+}
+
+/// Signs those of `headers` that a certified change proves and that the own snapshot covers.
+pub(crate) fn sign_proven_headers(
+    context: &mut Context,
+    peer: ReplicaId,
+    snapshot_height: Height,
+    headers: &[BlockHeader],
+) {
+    let limit = &mut context.peers.get_peer_mut(peer).signature_request_limit;
+    let is_due = limit.try_pass(context.now, SIGNATURE_REQUEST_INTERVAL / 2);
+    let Some(highest) = headers.first().filter(|_| is_due) else { return };
+    let mut header_chain = HeaderChain::default();
+    header_chain.find_missing_header(context, highest.height);
+    for header in headers.iter().take(MAX_UNCERTIFIED_BLOCKS as usize) {
+        if !header_chain.verify_header(context, header) {
+            return;
+        }
+        let keyring = context.create_epoch_keyring(header.epoch);
+        if header.height <= snapshot_height && keyring.has_current_key() {
+            let digest = header.compute_digest(&keyring.committee.cluster_id);
+            let (height, signature) = (header.height, keyring.signer.sign_digest(&digest));
+            context.send_to_peer(
+                peer,
+                PeerMessage::HeaderSignature(HeightSignature { height, digest, signature }),
+            );
+        }
     }
 }

@@ -56,6 +56,8 @@ pub enum PeerMessage {
     },
     /// Executed blocks without a certificate, from the requested height downwards.
     HandoverBlocks(Vec<(BlockHeader, Cut)>),
+    /// The receiver is asked to sign these headers, which descend from a certified key change.
+    UncertifiedHeaders(Vec<BlockHeader>),
 }
 
 impl PeerMessage {

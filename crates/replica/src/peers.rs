@@ -27,6 +27,7 @@ pub(crate) struct Peer {
     pub rejoin_limit: IntervalLimit,
     pub evidence_limit: IntervalLimit,
     pub handover_limit: IntervalLimit,
+    pub signature_request_limit: IntervalLimit,
     pub sent_changes_limit: IntervalLimit,
     pub received_changes_limit: IntervalLimit,
     /// The claim that becomes overdue next, with its arrival time.

@@ -322,7 +322,10 @@ impl Invariants {
                     expected == Some(signature.digest),
                     "signed a header at height {height} that is not committed"
                 );
-                require!(height <= disk.synced_height, "signed header {height} before its sync");
+                require!(
+                    height <= disk.get_executed_height(),
+                    "signed header {height} before its sync"
+                );
                 Ok(())
             }
             PeerMessage::Mempool(wulan_mempool::Message::Acks { acks, .. }) => {

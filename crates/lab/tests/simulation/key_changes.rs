@@ -235,3 +235,37 @@ fn returning_replica_takes_no_snapshot_and_no_history_that_retired_keys_forged()
         assert!(forged_blocks.is_subset(&genuine_blocks), "a forged block was not fetched again");
     }
 }
+
+/// Only members 0 and 1 certify some blocks. Member 2 executes them, and member 3 skips them by a
+/// snapshot. Then member 1 crashes for good, and member 0 rotates onto an empty data directory.
+#[test]
+fn member_that_skipped_blocks_by_a_snapshot_completes_their_certificates() {
+    let mut plan = create_plan(4, Policy::Fixed(ProtocolKind::Pbft), 2 * SECOND);
+    plan.parameters.snapshot_interval_us = 200 * MILLISECOND;
+    plan.operator.replaces_disks = true;
+    let crashed_at = 1_400 * MILLISECOND;
+    add_disruption(&mut plan, 1..700 * MILLISECOND, create_fault(FaultKind::Crash, &[3]));
+    add_disruption(&mut plan, crashed_at..NEVER, create_fault(FaultKind::Crash, &[1]));
+    for (sources, targets, traffic) in [
+        (&[0, 1, 3][..], &[2][..], Traffic::HeaderSignatures),
+        (&[0, 1, 3], &[2], Traffic::CatchUp),
+        (&[1], &[0], Traffic::CatchUp),
+    ] {
+        add_disruption(&mut plan, 1..crashed_at, create_partition(sources, targets, traffic));
+    }
+    add_changes(&mut plan, &[(1_200, 0, Rotation)]);
+    let mut request_count = 0;
+    run_scripted(&plan, |transit| match &transit.message {
+        PeerMessage::TransferRequest {
+            request: TransferRequest::Metadata { first_height, with_results, .. },
+            ..
+        } => {
+            let has_snapshot = (transit.get_status)(transit.from)
+                .is_some_and(|status| (1..*first_height).contains(&status.snapshot_height));
+            transit.drop_if(transit.time < crashed_at && (*with_results || !has_snapshot))
+        }
+        PeerMessage::UncertifiedHeaders(_) => request_count += 1,
+        _ => {}
+    });
+    assert!(request_count > 0);
+}

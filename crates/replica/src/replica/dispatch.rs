@@ -11,7 +11,7 @@ use crate::certifier::Certifier;
 use crate::early_messages::ReceivedMessage;
 use crate::executor::Executor;
 use crate::gateway::{GatewayInputs, ServiceLevel};
-use crate::handover::serve_handover_blocks;
+use crate::handover::{serve_handover_blocks, sign_proven_headers};
 use crate::idle::DeferredLookup;
 use crate::job::TaskResult;
 use crate::ledger_time::MAX_CLOCK_STEP;
@@ -227,6 +227,14 @@ impl Replica {
                 let (chain, height) =
                     (&mut self.downloader.header_chain, self.executor.state.height);
                 self.handover_fetch.add_blocks(context, chain, height, blocks)
+            }
+            PeerMessage::UncertifiedHeaders(headers) => {
+                let snapshot_height = self
+                    .snapshots
+                    .committed
+                    .as_ref()
+                    .map_or(0, |snapshot| snapshot.manifest.height);
+                sign_proven_headers(context, from, snapshot_height, &headers)
             }
             PeerMessage::ClockReading(reading) => self.idle.add_reading(context, from, reading),
             PeerMessage::Resume => {

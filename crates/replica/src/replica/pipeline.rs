@@ -282,6 +282,7 @@ impl Replica {
             && header_chain.verify_header(context, &block.header)
         {}
         self.handover_fetch.send_request(context, self.executor.state.height);
+        self.handover_fetch.request_signatures(context, &self.certifier);
         self.snapshot_fetch.advance_fetch(
             context,
             &self.executor,

@@ -165,6 +165,12 @@ impl Forger<'_> {
                 PeerMessage::KeyChanges(vec![self.forge_change(key_change_count)])
             }
             Variant::HandoverRequest => PeerMessage::HandoverRequest { height: height - 1 },
+            Variant::UncertifiedHeaders => {
+                let change = self.world.invariants.key_changes.last();
+                PeerMessage::UncertifiedHeaders(
+                    self.forge_headers(change.map_or(height, |change| change.0), rng),
+                )
+            }
             Variant::HandoverBlocks => {
                 PeerMessage::HandoverBlocks(vec![(forge_header(), Cut::default())])
             }
@@ -232,7 +238,9 @@ impl Forger<'_> {
     fn forge_response(&self, kind: TransferResponseKind, rng: &mut ChaCha8Rng) -> TransferResponse {
         match kind {
             TransferResponseKind::Metadata => TransferResponse::Metadata(self.forge_metadata(rng)),
-            TransferResponseKind::Headers => TransferResponse::Headers(self.forge_headers(rng)),
+            TransferResponseKind::Headers => {
+                TransferResponse::Headers(self.forge_headers(self.subject.height, rng))
+            }
             TransferResponseKind::Batches => {
                 TransferResponse::Batches(vec![Arc::new(self.fork_own_lane(rng))])
             }
@@ -306,10 +314,10 @@ impl Forger<'_> {
         blocks
     }
 
-    /// Returns some genuine headers from the subject's height downwards, and a forged one below.
-    fn forge_headers(&self, rng: &mut ChaCha8Rng) -> Vec<BlockHeader> {
-        let height = self.subject.height.saturating_sub(rng.random_range(0..=MAX_GENUINE_COUNT));
-        let blocks = (height + 1..=self.subject.height)
+    /// Returns some genuine headers from `top_height` downwards, and a forged one below.
+    fn forge_headers(&self, top_height: u64, rng: &mut ChaCha8Rng) -> Vec<BlockHeader> {
+        let height = top_height.saturating_sub(rng.random_range(0..=MAX_GENUINE_COUNT));
+        let blocks = (height + 1..=top_height)
             .rev()
             .filter_map(|height| self.world.invariants.get_block(height));
         let forged = self.forge_certificate(height, &Cut::default()).header;
