@@ -53,6 +53,8 @@ missed the later incarnation, and hit the key change once, in a run with more th
 |---|---|---|
 | A halt by crashes alone, in 2 of 5,000 seeds | With f members down, the others restarted with a rotation's proof but not its block. Their handshake needed the new key, and the operator waited for their confirmation. | A starting replica confirms too |
 | A halt in a regenerated plan | A replica that had executed an uncertified key change dropped the outgoing key's handshake answer | The handshake counts the keys that the links accept |
+| A `hotstuff2` livelock, in 1 of 32,096 seeds | After a restart at a snapshot's height, the mempool learnt the peers' incarnations only with the next block. It ignored the acks of a member with new keys, and its cuts lacked a tip that the others demanded. | It takes them at its start |
+| A halt, in 1 of the same 32,096 | Only an outgoing member and a crashed one had certified some blocks. One replica had executed them, one had skipped them by a snapshot, and the new key cannot sign their epoch. | The member that skipped them signs along the hash chain from the change's proof. Skipping the certificates instead would have dropped blocks with receipts from the history. |
 
 ## Wrong guesses
 
@@ -60,6 +62,13 @@ missed the later incarnation, and hit the key change once, in a run with more th
 - **"Every acked compact form has a correct verifier."** An ack of a child also counts for a forked parent at a position that the acker has executed. That parent can
   never execute, so the check covers only later positions.
 - **"A rotating member is correct."** The adversary wiped another member meanwhile, which exceeds f. It now waits for the rotation.
+
+## Not solved
+
+- The last fix needs the stalled replica to have executed the change, so at most 256 blocks may lie between its certified height and the change.
+- Under `sbft`, a Byzantine leader got votes for over 200 slots at once. Its correct successor had only forced slots, committed nothing for 550 ms,
+  lost its view and was barred (1 of the 32,096 seeds). That costs one more view change.
+- The thief's own batches are never coded.
 
 ## Coverage marks
 
