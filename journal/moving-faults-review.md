@@ -13,8 +13,8 @@ A model that had written none of the fixes read the tallies, catch-up, the hando
 | 4 | An enrolment is answered `already_applied`, and an older revocation follows. | The confirmed enrolment was undone. | That answer counts as a write. |
 | 5 | A bank submits a proposal without `created_at` late. | It undid a later decision, such as a suspension. | It is superseded by any proposal with that field. Two without it cannot be ordered. |
 | 6 | A terminal signs a bank action that is in effect. | It got `already_applied`, which discloses a freeze whatever its permissions. | Only the admin key gets that outcome. |
-| 7 | A member claims to have pruned everything, and is repaired. Then f others claim that. | No payload is required below the tip. | Left to the rewrite of custody: reset the claim at a repair. |
-| 8 | A member accuses a holder, and is repaired. Then f others do. | A correct holder counts as failed. | Likewise: remove its accusations. |
+| 7 | A member claims to have pruned everything, and is repaired. Then f others claim that. | No payload is required below the tip. | A repair resets the claim. |
+| 8 | A member accuses a holder, and is repaired. Then f others do. | A correct holder counts as failed. | A repair removes the member's accusations. |
 
 Findings 1, 3, 7 and 8 have the cause that `Tally` was to remove. It covers peers' messages, but neither the replicated state nor the terminal.
 Complaints and the `leaderless` round clock also count without it, and affect only speed.

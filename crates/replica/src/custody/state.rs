@@ -233,10 +233,11 @@ impl CustodyState {
         }
     }
 
-    /// Withdraws the acks of `member`, whose disk is old, empty or damaged.
+    /// Withdraws the acks, the release and the accusations of the repaired `member`.
     pub fn apply_rejoin(&mut self, member: ReplicaId) {
         let ack = &mut self.holders[usize::from(member)].ack;
-        (ack.named_height, ack.substitute_height) = (0, 0);
+        *ack = CustodyAck { revision: ack.revision, ..CustodyAck::default() };
+        self.holders.iter_mut().for_each(|holder| _ = holder.accusations.remove(&member));
         self.require_rebuild(member);
     }
 

@@ -153,3 +153,24 @@ fn nobody_is_replaced_while_most_members_are_late() {
     assert!(fixture.state.is_overdue(0));
     assert_eq!(fixture.list_replaced(Height::MAX), [0; 0]);
 }
+
+#[test]
+fn pruning_claim_ends_with_the_repair_of_its_author() {
+    let mut fixture = Fixture::new();
+    fixture.execute_blocks(10, 0);
+    let false_ack = CustodyAck { oldest_height: Height::MAX, ..fixture.create_ack() };
+    fixture.state.apply_ack(30, false_ack);
+    fixture.state.apply_rejoin(30);
+    (0..10).for_each(|member| fixture.state.apply_ack(member, false_ack));
+    assert_eq!(fixture.state.get_retained_height(&fixture.cluster.committee), 1);
+}
+
+#[test]
+fn accusation_ends_with_the_repair_of_its_author() {
+    let mut fixture = Fixture::new();
+    fixture.execute_blocks(10, 0);
+    fixture.state.apply_accusation(30, 20, 10 * SECOND);
+    fixture.state.apply_rejoin(30);
+    fixture.accuse_holder(10, 20);
+    assert!(!fixture.state.has_failed_spot_checks(&fixture.cluster.committee, 20));
+}
