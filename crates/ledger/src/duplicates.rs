@@ -29,7 +29,7 @@ pub(crate) struct Execution {
     pub created_at: Micros,
     pub height: Height,
     pub fingerprint: Fingerprint,
-    /// A snapshot stores it after the other fields, unless it is zero.
+    /// The snapshots of earlier releases store it after the other fields, unless it is zero.
     #[borsh(skip)]
     pub nonce: u64,
 }

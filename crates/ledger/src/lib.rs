@@ -8,6 +8,7 @@ mod accounts;
 mod checkpoint;
 mod committed;
 mod duplicates;
+mod execution_pages;
 mod hash_index;
 mod ledger;
 mod legacy;
@@ -23,6 +24,7 @@ mod state;
 
 pub use checkpoint::{BalanceCheckpoint, CheckpointKey};
 pub use committed::CommittedView;
+pub use execution_pages::ExecutionPages;
 pub use ledger::{Admission, BlockExecution, Ledger};
 pub use members::{MAX_ADDRESS_CHANGES, MemberRecord};
 pub use operations::{MAX_ENROLLED_KEYS, MAX_OPENED_ACCOUNTS};

@@ -1,5 +1,6 @@
-//! Snapshots. The first chunks are reference pages, most of which the previous snapshot has too.
-//! Each later chunk is a sequence of whole [`Item`]s, and the last item is `End`.
+//! Snapshots. The first chunks are pages of references and of the duplicate table, most of which
+//! the previous snapshot has too. Each later chunk is a sequence of whole [`Item`]s,
+//! and the last item is `End`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -11,7 +12,8 @@ use wulan_types::{
 
 use crate::Ledger;
 use crate::accounts::AccountKey;
-use crate::duplicates::{Execution, ExecutionLog};
+use crate::duplicates::Execution;
+use crate::execution_pages::{EXECUTION_PAGE_TAG, ExecutionPages, restore_page};
 use crate::paged_array::PagedArray;
 use crate::references::log::{Page, REFERENCE_PAGE_TAG};
 use crate::references::{
@@ -35,6 +37,7 @@ enum Item {
         first_index: u64,
         offsets: Vec<(u8, u64)>,
     },
+    /// Only earlier releases write this and `ExecutionWithNonce`.
     Execution(Execution),
     End(Totals),
     ReferenceLimits(ReplicaId, ReferenceLimits),
@@ -69,7 +72,6 @@ impl From<Chunk> for SnapshotChunk {
 /// The ledger at one height. It shares unchanged pages with the live ledger.
 pub struct LedgerSnapshot {
     totals: Totals,
-    horizon: Micros,
     keys: Rows<PublicKey, Authority>,
     enrolment_times: Rows<PublicKey, Micros>,
     opened: Rows<AccountKey, ()>,
@@ -78,7 +80,7 @@ pub struct LedgerSnapshot {
     setting_times: Rows<Digest, WriteTime>,
     closed_days: Rows<Day, Height>,
     balance_offsets: PagedArray<u64>,
-    executions: ExecutionLog,
+    executions: ExecutionPages,
     references: Vec<TableSnapshot>,
     key_usages: PagedArray<KeyUsage>,
 }
@@ -87,6 +89,7 @@ impl LedgerSnapshot {
     /// Encodes lazily. The bytes depend only on the committed blocks.
     pub fn encode_chunks(&self) -> impl Iterator<Item = SnapshotChunk> {
         (self.references.iter().flat_map(TableSnapshot::encode_chunks))
+            .chain(self.executions.encode_chunks().map(SnapshotChunk::from))
             .chain(self.encode_items().map(|bytes| Chunk::new(bytes).into()))
     }
 
@@ -108,7 +111,7 @@ impl LedgerSnapshot {
         })
     }
 
-    /// Omits zero offsets, expired ids and expired counters, whose presence in memory depends on local history.
+    /// Omits zero offsets and expired counters, whose presence in memory depends on local history.
     fn iterate_items(&self) -> impl Iterator<Item = Item> {
         let balances = self.balance_offsets.iterate_pages().filter_map(|(first_index, page)| {
             let offsets: Vec<_> =
@@ -116,12 +119,6 @@ impl LedgerSnapshot {
             (!offsets.is_empty())
                 .then_some(Item::Balances { first_index: first_index as u64, offsets })
         });
-        let executions = (self.executions.iterate_executions())
-            .filter(|execution| execution.created_at >= self.horizon)
-            .map(|execution| match execution.nonce {
-                0 => Item::Execution(*execution),
-                nonce => Item::ExecutionWithNonce(*execution, nonce),
-            });
         let keys = self.keys.iterate_rows().map(|(key, authority)| match authority.permissions {
             Permissions::UNRESTRICTED => Item::Key(key, authority),
             permissions => Item::RestrictedKey(key, authority, permissions),
@@ -149,7 +146,6 @@ impl LedgerSnapshot {
             )
             .chain(self.setting_times.iterate_rows().map(|row| Item::SettingTime(row.0, row.1)))
             .chain(balances)
-            .chain(executions)
             .chain(
                 (0..)
                     .zip(&self.references)
@@ -171,7 +167,6 @@ impl Ledger {
         let state = &self.state;
         LedgerSnapshot {
             totals: state.totals.clone(),
-            horizon: self.get_horizon(),
             keys: state.keys.share_rows(),
             enrolment_times: state.enrolment_times.share_rows(),
             opened: state.accounts.opened.share_rows(),
@@ -180,12 +175,17 @@ impl Ledger {
             setting_times: state.setting_times.share_rows(),
             closed_days: state.closed_days.share_rows(),
             balance_offsets: state.accounts.balance_offsets.clone(),
-            executions: self.duplicates.share_log(),
+            executions: self.share_execution_pages(),
             key_usages: state.key_usages.clone(),
             references: (state.references.iter())
                 .map(|table| table.create_snapshot(state.totals.ledger_time))
                 .collect(),
         }
+    }
+
+    /// Captures the duplicate table. A later snapshot has most of its pages.
+    pub fn share_execution_pages(&self) -> ExecutionPages {
+        ExecutionPages { log: self.duplicates.share_log(), horizon: self.get_horizon() }
     }
 
     /// Returns what [`Self::restore_stored`] can reuse for a later snapshot.
@@ -228,6 +228,10 @@ impl Ledger {
             if chunk.bytes.starts_with(&[REFERENCE_PAGE_TAG]) {
                 let (bank, page) = Page::decode_chunk(&chunk)?;
                 ledger.get_reference_table(bank)?.restore_page(page, is_stored)?;
+                continue;
+            }
+            if let [EXECUTION_PAGE_TAG, page @ ..] = &chunk.bytes[..] {
+                restore_page(&mut ledger.duplicates, page)?;
                 continue;
             }
             let mut rest = &chunk.bytes[..];

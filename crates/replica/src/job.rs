@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use wulan_ledger::{
-    BalanceCheckpoint, PrefetchedReferences, ReferenceEviction, ReferenceExtents,
+    BalanceCheckpoint, ExecutionPages, PrefetchedReferences, ReferenceEviction, ReferenceExtents,
     ReferencePrefetch, ReferenceReads, StoredReferences,
 };
 use wulan_mempool::{CodingResult, CodingTask};
@@ -54,7 +54,7 @@ pub(crate) enum Task {
     },
     /// The `u32` is the count of known key changes.
     InstallSnapshot(Arc<SnapshotCertificate>, Arc<Genesis>, RulesVersion, u32, StoredReferences),
-    LinkChunks(Arc<SnapshotCertificate>),
+    LinkChunks(Arc<SnapshotCertificate>, ExecutionPages),
     /// Holds the heights to skip.
     FindMissingHeights(Option<RangeInclusive<Height>>),
     FillHistory(Vec<DownloadedBlock>, Arc<wulan_types::Committee>),
@@ -88,6 +88,7 @@ impl Job {
             Task::WriteCheckpoint(_)
                 | Task::WriteSnapshot(_)
                 | Task::CommitSnapshot(_)
+                | Task::LinkChunks(..)
                 | Task::InstallSnapshot(..)
         )
     }
@@ -165,9 +166,9 @@ impl Job {
                 }
                 TaskResult::SnapshotInstalled(certificate, executor)
             }
-            Task::LinkChunks(certificate) => TaskResult::ChunksLinked {
+            Task::LinkChunks(certificate, own_pages) => TaskResult::ChunksLinked {
                 height: certificate.manifest.height,
-                missing: link_chunks(store, &certificate.manifest),
+                missing: link_chunks(store, &certificate.manifest, &own_pages)?,
             },
             Task::FindMissingHeights(skipped) => {
                 TaskResult::MissingHeights(find_missing_heights(store, skipped))

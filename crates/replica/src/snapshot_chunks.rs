@@ -1,10 +1,12 @@
 //! Writes and reads a snapshot's chunks. Chunk 0 is the chain state; the ledger's chunks follow.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use borsh::BorshDeserialize;
-use wulan_ledger::{Ledger, LedgerSnapshot, REFERENCE_PAGE_BYTES, SnapshotChunk, StoredReferences};
+use wulan_ledger::{
+    ExecutionPages, Ledger, LedgerSnapshot, REFERENCE_PAGE_BYTES, SnapshotChunk, StoredReferences,
+};
 use wulan_types::{
     Chunk, Digest, Genesis, Height, RulesVersion, SnapshotCertificate, SnapshotManifest, Store,
     decode, encode,
@@ -135,11 +137,19 @@ pub(crate) fn load_snapshot(
     is_complete.then(|| Executor::new(ledger, state)).ok_or(LoadError::Damaged)
 }
 
-/// Adds the chunks that other stored snapshots have to the one of `manifest`. Returns the rest.
-pub(crate) fn link_chunks(store: &dyn Store, manifest: &SnapshotManifest) -> BTreeSet<u32> {
-    let chunks = (0..).zip(&manifest.chunk_digests);
-    chunks
-        .filter(|&(index, digest)| !store.link_chunk(manifest.height, index, digest))
-        .map(|(index, _)| index)
-        .collect()
+/// Adds the chunks that other stored snapshots or `own_pages` have to the snapshot of `manifest`.
+/// Returns the indexes of the rest.
+pub(crate) fn link_chunks(
+    store: &dyn Store,
+    manifest: &SnapshotManifest,
+    own_pages: &ExecutionPages,
+) -> io::Result<BTreeSet<u32>> {
+    let mut missing: BTreeMap<u32, &Digest> = (0..).zip(&manifest.chunk_digests).collect();
+    missing.retain(|&index, digest| !store.link_chunk(manifest.height, index, digest));
+    for chunk in own_pages.encode_chunks() {
+        for (index, _) in missing.extract_if(.., |_, digest| **digest == chunk.digest) {
+            store.write_chunk(manifest.height, index, &chunk)?;
+        }
+    }
+    Ok(missing.into_keys().collect())
 }

@@ -78,6 +78,7 @@ pub use listing::*;
 pub use measurement::*;
 pub use merkle::*;
 pub use outcome::*;
+pub use packed_request::{append_varint, parse_varint};
 pub use permissions::*;
 pub use priority::*;
 pub use protocol::*;

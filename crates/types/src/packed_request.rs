@@ -34,13 +34,15 @@ const REPEATS_LENGTH: u8 = 1 << 5;
 const IS_TRANSFER: u8 = 1 << 6;
 const HAS_REFERENCE: u8 = 1 << 7;
 
-fn append_varint(bytes: &mut Vec<u8>, value: impl VarInt) {
+/// Appends `value` as LEB128, after the zigzag mapping if it is signed.
+pub fn append_varint(bytes: &mut Vec<u8>, value: impl VarInt) {
     let mut buffer = [0; 10];
     let length = value.encode_var(&mut buffer);
     bytes.extend_from_slice(&buffer[..length]);
 }
 
-fn parse_varint<T: VarInt>(rest: &mut &[u8]) -> Result<T, DecodeError> {
+/// Removes the output of [`append_varint`] from the start of `rest`.
+pub fn parse_varint<T: VarInt>(rest: &mut &[u8]) -> Result<T, DecodeError> {
     let (value, length) = T::decode_var(rest)
         .filter(|&(value, length)| value.required_space() == length)
         .ok_or_else(|| DecodeError("a varint is truncated, padded or out of range".into()))?;

@@ -199,8 +199,8 @@ fn snapshots_share_full_pages_and_do_not_depend_on_restores_or_pruning() {
         }
         let chunks = encode_ledger(&fixtures[0].ledger);
         assert!(chunks == encode_ledger(&fixtures[1].ledger), "step {step}");
-        // The last chunk has the other tables. Of the pages, at most one is new and one is open.
-        let pages = &chunks[..chunks.len() - 1];
+        // The last two chunks have the other tables. At most one page is new, and one is open.
+        let pages = &chunks[..chunks.len() - 2];
         assert!(pages.iter().filter(|page| !previous_chunks.contains(*page)).count() <= 2);
         assert!(step < 3 || pages.len() == 3, "step {step} has {} pages", pages.len());
         fixtures[1].ledger = restore_ledger(&fixtures[1].cluster.genesis, chunks.clone()).unwrap();
@@ -224,13 +224,14 @@ fn a_reference_that_is_reused_before_its_old_record_is_pruned_is_retained() {
 fn a_malformed_page_is_an_error() {
     let mut fixture = Fixture::new();
     commit_payments(&mut fixture, 0..2);
-    let [page, items] = encode_ledger(&fixture.ledger).try_into().unwrap();
+    let [page, ids, items] = encode_ledger(&fixture.ledger).try_into().unwrap();
     let unknown_bank = [&[page[0], 9, 0], &page[3..]].concat();
     for pages in [
         vec![page[..2].to_vec()],
         vec![page[..page.len() - 1].to_vec()],
         vec![page.clone(), page.clone()],
         vec![unknown_bank],
+        vec![page.clone(), ids[..ids.len() - 1].to_vec()],
     ] {
         let chunks = [pages, vec![items.clone()]].concat();
         assert!(restore_ledger(&fixture.cluster.genesis, chunks).is_err());

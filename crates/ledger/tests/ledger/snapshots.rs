@@ -90,3 +90,21 @@ fn pruning_keeps_every_covered_id() {
         restore_ledger(&fixture.cluster.genesis, encode_ledger(&fixture.ledger)).unwrap();
     assert!(encode_ledger(&restored) == encode_ledger(&fixture.ledger));
 }
+
+#[test]
+fn successive_snapshots_share_the_pages_of_the_duplicate_table() {
+    let (mut fixture, mut earlier_chunks) = (create_large_fixture(), Vec::new());
+    // The ids of the first three blocks expire between the two snapshots.
+    for second in 1..=39 {
+        fixture.time += SECOND;
+        fixture.commit_requests(&create_transfers(&fixture, 6_000));
+        if second == 36 {
+            earlier_chunks = encode_ledger(&fixture.ledger);
+        }
+    }
+    let mut chunks = encode_ledger(&fixture.ledger);
+    let total_bytes = chunks.concat().len();
+    chunks.retain(|chunk| !earlier_chunks.contains(chunk));
+    let new_bytes = chunks.concat().len();
+    assert!(new_bytes < total_bytes / 2, "{new_bytes} of {total_bytes} bytes are new");
+}

@@ -315,7 +315,7 @@ impl Replica {
         } else if self.snapshot_fetch.has_request(from, id) {
             self.snapshot_fetch.handle_response(
                 context,
-                &self.executor.state,
+                &self.executor,
                 self.certifier.certified_at,
                 author,
                 id,

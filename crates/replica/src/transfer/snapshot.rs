@@ -10,7 +10,6 @@ use wulan_types::{
 
 use super::chunks::{ChunkDownload, Piece};
 use super::requests::Requests;
-use crate::chain::ChainState;
 use crate::context::Context;
 use crate::executor::Executor;
 use crate::job::Task;
@@ -164,13 +163,13 @@ impl SnapshotFetch {
     pub fn handle_response(
         &mut self,
         context: &mut Context,
-        state: &ChainState,
+        executor: &Executor,
         certified_at: Micros,
         author: Author,
         id: u64,
         response: TransferResponse,
     ) {
-        let (now, from) = (context.now, author.member);
+        let (now, from, state) = (context.now, author.member, &executor.state);
         if let Some(piece) = self.requests.take_request(now, id) {
             return self.handle_piece(context, author, piece, response);
         }
@@ -212,7 +211,7 @@ impl SnapshotFetch {
                     && is_worthwhile
                     && self.fetch.as_ref().is_none_or(is_deleted)
                 {
-                    self.start_fetch(context, Arc::from(certificate));
+                    self.start_fetch(context, executor, Arc::from(certificate));
                 }
             }
             _ => self.inquiries.record_result(now, from, false),
@@ -257,10 +256,16 @@ impl SnapshotFetch {
         }
     }
 
-    fn start_fetch(&mut self, context: &mut Context, certificate: Arc<SnapshotCertificate>) {
+    fn start_fetch(
+        &mut self,
+        context: &mut Context,
+        executor: &Executor,
+        certificate: Arc<SnapshotCertificate>,
+    ) {
         tracing::info!(height = certificate.manifest.height, "fetching a snapshot");
         self.requests.forget_refusals();
-        context.run_task(Task::LinkChunks(certificate.clone()));
+        let own_pages = executor.ledger.share_execution_pages();
+        context.run_task(Task::LinkChunks(certificate.clone(), own_pages));
         self.fetch = Some(Fetch {
             had_current_keys: has_current_keys(context, &certificate),
             certificate,
