@@ -5,18 +5,16 @@ use std::sync::Arc;
 
 use wulan_types::{
     Batch, BatchId, Committee, Digest, Environment, Epoch, Generations, Genesis, Height,
-    KeyHistory, Keyring, MILLISECOND, Micros, Recipients, Record, Refusal, ReplicaId, RulesVersion,
-    SECOND, ServerMessage, Threshold,
+    KeyHistory, Keyring, Micros, Recipients, Record, Refusal, ReplicaId, RulesVersion, SECOND,
+    ServerMessage, Threshold,
 };
 
 use crate::job::Task;
 use crate::peers::Peers;
+use crate::transfer::spare_capacity::{
+    BACKGROUND_RATE_DIVISOR, SERVED_RATE_DIVISOR, compute_spare_rate, is_busy, update_load,
+};
 use crate::{Action, ConnectionId, Job, PeerMessage, ReplicaConfig, Setup};
-
-/// The utilisation, or the delay in the own send queues, from which background transfers get a fraction of their rate.
-const LOADED_PERMILLE: u16 = 750;
-const LOADED_QUEUE_DELAY: Micros = 10 * MILLISECOND;
-const LOADED_RATE_DIVISOR: u64 = 8;
 
 pub(crate) struct Context {
     pub now: Micros,
@@ -32,8 +30,10 @@ pub(crate) struct Context {
     pub actions: Vec<Action>,
     /// Once this is set, the replica sends and writes nothing more.
     pub stop_reason: Option<String>,
-    /// One bit for each of the latest environments, set if it showed load.
-    load_samples: u16,
+    /// The recent utilisation of the cores or the links, whichever is higher.
+    pub load_permille: u16,
+    /// The median of that and of the live peers' claims.
+    median_load_permille: u16,
     appended_count: u64,
     synced_count: u64,
     /// Messages with the record count that must be durable before they leave.
@@ -62,7 +62,8 @@ impl Context {
             peers: Peers::new(replica_count),
             actions: Vec::new(),
             stop_reason: None,
-            load_samples: 0,
+            load_permille: 0,
+            median_load_permille: 0,
             appended_count: 0,
             synced_count: 0,
             deferred_messages: Vec::new(),
@@ -95,19 +96,30 @@ impl Context {
     }
 
     pub fn set_environment(&mut self, environment: Environment) {
-        let is_loaded = environment.cpu_permille.max(environment.egress_permille)
-            >= LOADED_PERMILLE
-            || environment.egress_queue_us >= LOADED_QUEUE_DELAY;
-        self.load_samples = self.load_samples << 1 | u16::from(is_loaded);
+        self.load_permille = update_load(self.load_permille, &environment);
+        let live_peers = self.keyring.get_peers().filter(|&id| self.is_peer_live(id));
+        let claims = live_peers.map(|id| self.peers.get_peer(id).progress.load_permille);
+        let mut loads: Vec<_> = claims.chain([self.load_permille]).collect();
+        loads.sort_unstable();
+        self.median_load_permille = loads[loads.len() / 2];
         self.environment = environment;
     }
 
-    /// Returns the bytes a second for each kind of background transfer. They yield to payments,
-    /// but not to the short peaks that they cause themselves.
+    /// Returns whether `id` claims much more load than most members.
+    pub fn is_peer_busy(&self, id: ReplicaId) -> bool {
+        is_busy(self.peers.get_peer(id).progress.load_permille, self.median_load_permille)
+    }
+
+    /// Returns the bytes a second that all peers together are served.
+    pub fn get_served_rate(&self) -> u64 {
+        compute_spare_rate(self.config.served_bytes_per_s, SERVED_RATE_DIVISOR, self.load_permille)
+    }
+
+    /// Returns the bytes a second for each kind of background transfer. They yield to the payments
+    /// here and at the peers that serve them.
     pub fn get_background_rate(&self) -> u64 {
-        let is_loaded = self.load_samples.count_ones() >= u16::BITS / 2;
-        (self.config.history_fill_bytes_per_s / if is_loaded { LOADED_RATE_DIVISOR } else { 1 })
-            .max(1)
+        let load = self.load_permille.max(self.median_load_permille);
+        compute_spare_rate(self.config.history_fill_bytes_per_s, BACKGROUND_RATE_DIVISOR, load)
     }
 
     pub fn get_unix_time(&self) -> Micros {

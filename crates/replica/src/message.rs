@@ -120,6 +120,8 @@ pub struct Progress {
     pub certified_height: Height,
     pub snapshot_height: Height,
     pub key_change_count: u32,
+    /// The recent utilisation of the sender's cores or links.
+    pub load_permille: u16,
     /// The rest is only for the operator's status.
     pub standing: Standing,
     /// The epoch of the next block to execute.

@@ -44,9 +44,14 @@ impl RateLimiter {
         self.get_ready_at() <= now
     }
 
+    /// Returns when all charges so far have drained.
+    pub fn get_drained_at(&self) -> Micros {
+        self.busy_until / NANOS_PER_MICRO
+    }
+
     /// Returns whether earlier charges have not drained yet.
     pub fn is_busy(&self, now: Micros) -> bool {
-        self.busy_until / NANOS_PER_MICRO > now
+        self.get_drained_at() > now
     }
 
     /// Charges all of `cost`.

@@ -456,6 +456,8 @@ impl Core for Replica {
         ] {
             self.timers.set_timer(timer, deadline.filter(|_| is_running));
         }
+        let response_at = self.transfer_server.send_responses(&mut self.context);
+        self.timers.set_timer(Timer::Responses, response_at);
         self.send_progress();
         let actions = std::mem::take(&mut self.context.actions);
         self.context.stop_reason.clone().map_or(actions, |reason| vec![Action::Stop(reason)])

@@ -291,7 +291,7 @@ impl Replica {
         if self.snapshot_fetch.is_active() {
             self.snapshots.abandon_snapshot();
         }
-        if self.snapshot_fetch.is_progressing(context.now) {
+        if self.snapshot_fetch.is_progressing(context) {
             return;
         }
         let state = &self.executor.state;

@@ -12,6 +12,8 @@ pub(super) enum Timer {
     Execution,
     /// The next repair or spot check of payloads.
     Custody,
+    /// The next response that waits for its quota.
+    Responses,
     /// The next `Progress` message.
     Progress,
     /// The checks of health and idleness. Its interval is also the resolution of the timeouts of

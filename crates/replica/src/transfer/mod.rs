@@ -13,6 +13,7 @@ mod requests;
 mod responses;
 mod server;
 mod snapshot;
+pub(crate) mod spare_capacity;
 
 pub(crate) use block::DownloadedBlock;
 pub(crate) use block::{

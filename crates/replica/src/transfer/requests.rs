@@ -120,8 +120,8 @@ impl<T: Clone> Requests<T> {
         self.choose_peer(context, peers.subtract(busy_peers))
     }
 
-    /// Returns the next live one of `peers`. One that has let a request time out, or is slow, is
-    /// the last resort, or it would hold up a share of every transfer.
+    /// Returns the next live one of `peers`. One that has let a request time out, or is slow or
+    /// busy, is the last resort, or it would hold up a share of every transfer.
     pub fn choose_peer(&self, context: &Context, peers: ReplicaSet) -> Option<ReplicaId> {
         let size = context.get_committee().get_size() as ReplicaId;
         let last_peer = self.last_peer.unwrap_or(context.keyring.own_id);
@@ -145,6 +145,7 @@ impl<T: Clone> Requests<T> {
                 find_backoff(*id).map(|source| source.failed_at),
                 has_timed_out,
                 slow_peers.contains(id),
+                context.is_peer_busy(*id),
             )
         })
     }

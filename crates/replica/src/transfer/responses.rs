@@ -17,8 +17,8 @@ const METADATA_BYTES: usize = 16 * 1024;
 /// What it costs to find a batch on the disk, and to pass over one request of a batch in memory.
 const BATCH_LOOKUP_BYTES: usize = 4 * 1024;
 const SKIPPED_REQUEST_BYTES: usize = 8;
-/// A piece costs at least this fraction of its chunk, all of which is read to verify the checksum.
-const CHUNK_READ_DIVISOR: usize = 4;
+/// A piece of a chunk, or a compact form, costs at least this fraction of the bytes read for it.
+const READ_COST_DIVISOR: usize = 4;
 
 pub(crate) fn create_metadata(
     block: &Block,
@@ -126,10 +126,9 @@ pub(crate) fn read_response(
                     let batch = store.read_batch(height, &id)?;
                     let size = batch.get_bytes().len();
                     let is_compact = !batch.get_assigned_form(peer).contains_form(batch.get_form());
-                    Some((
-                        if is_compact { batch.create_compact_form()?.into() } else { batch },
-                        size,
-                    ))
+                    let form = if is_compact { batch.create_compact_form()?.into() } else { batch };
+                    let byte_count = form.get_bytes().len().max(size / READ_COST_DIVISOR);
+                    Some((form, byte_count))
                 });
             (TransferResponse::Batches(batches), byte_count)
         }
@@ -146,7 +145,7 @@ pub(crate) fn read_response(
                 let piece = &rest[..rest.len().min(max_bytes as usize)];
                 (
                     TransferResponse::Chunk(piece.to_vec()),
-                    piece.len().max(chunk.len() / CHUNK_READ_DIVISOR),
+                    piece.len().max(chunk.len() / READ_COST_DIVISOR),
                 )
             })
         }

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use wulan_types::{
-    CertifiedBlock, Height, RateLimiter, ReplicaId, SnapshotCertificate, compute_cost,
+    CertifiedBlock, Height, MILLISECOND, Micros, Nanos, RateLimiter, ReplicaId,
+    SnapshotCertificate, compute_cost,
 };
 
 use super::responses::create_metadata;
@@ -12,13 +13,15 @@ use super::{MAX_HEADER_COUNT, MAX_ITEM_COUNT};
 use crate::context::Context;
 use crate::custody::recent::RecentBlocks;
 use crate::job::Task;
-use crate::{BlockMetadata, PeerMessage, TransferRequest, TransferResponse};
+use crate::{BlockMetadata, PeerMessage, Priority, TransferRequest, TransferResponse};
 
 /// The most reads at a time for one peer.
 const MAX_JOB_COUNT: usize = 4;
-/// What a request costs its quota besides the bytes read.
-const REQUEST_COST_BYTES: usize = 32 * 1024;
-/// The same for a block in memory.
+/// Requests that read nothing use up the quotas at this rate.
+const REQUESTS_PER_S: u64 = 1_500;
+/// How far responses may run ahead of a quota. A longer burst would delay batches.
+const BURST_DURATION: Micros = 20 * MILLISECOND;
+/// What a block in memory costs its quota.
 const RECENT_METADATA_BYTES: usize = 4 * 1024;
 
 /// What is served without the disk.
@@ -49,7 +52,18 @@ impl MemorySources<'_> {
 #[derive(Default)]
 struct Quota {
     job_count: usize,
-    bytes: RateLimiter,
+    read_bytes: RateLimiter,
+    sent_bytes: RateLimiter,
+    /// With their send times. Requests are refused while the last is a second away.
+    paced_responses: VecDeque<(Micros, PeerMessage)>,
+}
+
+impl Quota {
+    fn is_ready(&self, now: Micros) -> bool {
+        self.job_count < MAX_JOB_COUNT
+            && self.read_bytes.is_ready(now)
+            && self.sent_bytes.is_ready(now)
+    }
 }
 
 #[derive(Default)]
@@ -58,13 +72,27 @@ pub(crate) struct TransferServer {
 }
 
 impl TransferServer {
-    /// Charges `peer` at its share of the rate, so that f peers cost no more than one.
+    /// Charges `peer` at its share of the rate, so that f peers cost no more than one. Returns when
+    /// the limiter has drained.
+    fn charge_share(
+        &mut self,
+        now: Micros,
+        peer: ReplicaId,
+        cost: Nanos,
+        select_limiter: fn(&mut Quota) -> &mut RateLimiter,
+    ) -> Micros {
+        let others = self.quotas.iter_mut().filter(|(other, _)| **other != peer);
+        let busy_count: u64 =
+            others.map(|(_, quota)| u64::from(select_limiter(quota).is_busy(now))).sum();
+        let limiter = select_limiter(self.quotas.entry(peer).or_default());
+        limiter.charge_full_cost(now, cost.saturating_mul(1 + busy_count));
+        limiter.get_drained_at()
+    }
+
     fn charge_request(&mut self, context: &Context, peer: ReplicaId, byte_count: usize) {
-        let others = self.quotas.iter().filter(|(other, _)| **other != peer);
-        let busy_count = others.filter(|(_, quota)| quota.bytes.is_busy(context.now)).count();
-        let bytes_per_s = context.config.served_bytes_per_s / (1 + busy_count as u64);
-        let cost = compute_cost(REQUEST_COST_BYTES + byte_count, bytes_per_s);
-        self.quotas.entry(peer).or_default().bytes.charge_full_cost(context.now, cost);
+        let cost = compute_cost(1, REQUESTS_PER_S)
+            + compute_cost(byte_count, context.config.served_bytes_per_s);
+        self.charge_share(context.now, peer, cost, |quota| &mut quota.read_bytes);
     }
 
     pub fn handle_request(
@@ -77,7 +105,7 @@ impl TransferServer {
     ) {
         let quota = self.quotas.entry(peer).or_default();
         let response = match request {
-            _ if quota.job_count >= MAX_JOB_COUNT || !quota.bytes.is_ready(context.now) => None,
+            _ if !quota.is_ready(context.now) => None,
             TransferRequest::SnapshotCertificate => {
                 self.charge_request(context, peer, 0);
                 sources.snapshot.cloned().map(Box::new).map(TransferResponse::SnapshotCertificate)
@@ -117,9 +145,31 @@ impl TransferServer {
         response: TransferResponse,
         byte_count: usize,
     ) {
+        self.charge_request(context, peer, byte_count);
+        let message = PeerMessage::TransferResponse { id, response };
+        // A delay that grew with the bytes read would make the peer ask for ever smaller pieces.
+        let cost =
+            compute_cost(borsh::object_length(&message).unwrap_or(0), context.get_served_rate());
+        let drained_at = self.charge_share(context.now, peer, cost, |quota| &mut quota.sent_bytes);
         let quota = self.quotas.entry(peer).or_default();
         quota.job_count = quota.job_count.saturating_sub(1);
-        self.charge_request(context, peer, byte_count);
-        context.send_to_peer(peer, PeerMessage::TransferResponse { id, response });
+        if message.get_priority() == Priority::Control {
+            context.send_to_peer(peer, message);
+        } else {
+            quota.paced_responses.push_back((drained_at.saturating_sub(BURST_DURATION), message));
+        }
+    }
+
+    /// Sends the responses that are due, and returns the time of the next.
+    pub fn send_responses(&mut self, context: &mut Context) -> Option<Micros> {
+        let now = context.now;
+        let next_times = self.quotas.iter_mut().filter_map(|(&peer, quota)| {
+            let responses = &mut quota.paced_responses;
+            while let Some((_, message)) = responses.pop_front_if(|(send_at, _)| *send_at <= now) {
+                context.send_to_peer(peer, message);
+            }
+            responses.front().map(|&(send_at, _)| send_at)
+        });
+        next_times.min()
     }
 }

@@ -47,10 +47,12 @@ fn has_current_keys(context: &Context, certificate: &SnapshotCertificate) -> boo
 }
 
 impl Fetch {
-    /// A faulty peer may have offered a snapshot that no correct one serves. So an overdue fetch
-    /// does not hold back the download of blocks.
-    fn is_overdue(&self, now: Micros) -> bool {
-        !self.is_installing && now >= self.started_at + STALL_TIMEOUT
+    /// A faulty peer may have offered a snapshot that no correct one serves. Such a fetch
+    /// holds back neither the download of blocks nor a newer snapshot.
+    fn is_replaceable(&self, context: &Context) -> bool {
+        !self.is_installing
+            && context.now >= self.started_at + STALL_TIMEOUT
+            && !self.is_available(context)
     }
 
     /// Returns whether a correct peer holds the snapshot. The fetch then ends, however long it takes.
@@ -85,8 +87,8 @@ impl SnapshotFetch {
     }
 
     /// Returns whether a snapshot is about to make the download of blocks unnecessary.
-    pub fn is_progressing(&self, now: Micros) -> bool {
-        self.fetch.as_ref().is_some_and(|fetch| !fetch.is_overdue(now))
+    pub fn is_progressing(&self, context: &Context) -> bool {
+        self.fetch.as_ref().is_some_and(|fetch| !fetch.is_replaceable(context))
     }
 
     pub fn has_request(&self, from: ReplicaId, id: u64) -> bool {
@@ -109,8 +111,7 @@ impl SnapshotFetch {
             let is_obsolete = fetch.certificate.manifest.height <= executed_height;
             !fetch.is_installing && (is_obsolete || is_stalled || is_retired)
         });
-        let is_replaceable = |fetch: &Fetch| fetch.is_overdue(now) && !fetch.is_available(context);
-        if now >= self.inquire_at && self.fetch.as_ref().is_none_or(is_replaceable) {
+        if now >= self.inquire_at && !self.is_progressing(context) {
             let fetched_height = self.fetch.as_ref().map(|fetch| fetch.certificate.manifest.height);
             self.request_certificate(context, fetched_height.unwrap_or(executed_height));
         }
@@ -203,9 +204,7 @@ impl SnapshotFetch {
                 let is_deleted = |fetch: &Fetch| {
                     let age =
                         ledger_time.saturating_sub(fetch.certificate.block.header.ledger_time);
-                    fetch.is_overdue(now)
-                        && age / 2 >= interval.max(1)
-                        && !fetch.is_available(context)
+                    fetch.is_replaceable(context) && age / 2 >= interval.max(1)
                 };
                 if self.record_offer(context, author, &certificate)
                     && is_worthwhile
