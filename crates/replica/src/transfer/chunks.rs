@@ -6,15 +6,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use wulan_types::{Height, MAX_CHUNK_BYTES, Micros, ReplicaId, SECOND, SnapshotCertificate};
+use wulan_types::{
+    Height, MAX_CHUNK_BYTES, Micros, ReplicaId, ReplicaSet, SECOND, SnapshotCertificate,
+};
 
 use super::requests::Requests;
 use crate::context::Context;
 use crate::job::Task;
 use crate::{TransferRequest, TransferResponse};
 
-/// The least number of peers that are asked at once, and the most chunks that wait for the disk.
+/// The least number of peers that are asked at once.
 const PARALLEL_COUNT: usize = 8;
+/// The most chunks that wait for the disk.
+const MAX_VERIFYING_COUNT: usize = 16;
 /// Once every chunk is on its way, idle peers repeat the slow ones. Each further peer on a chunk
 /// waits this much longer than the last, since the own link may be the slow one.
 const HEDGING_DELAY: Micros = SECOND;
@@ -23,6 +27,7 @@ const HEDGING_DELAY: Micros = SECOND;
 #[derive(Clone, Copy)]
 pub(super) struct Piece {
     pub height: Height,
+    peer: ReplicaId,
     index: u32,
     offset: usize,
     max_bytes: usize,
@@ -30,7 +35,6 @@ pub(super) struct Piece {
 
 /// The start of a chunk, from one peer.
 struct PartialChunk {
-    index: u32,
     bytes: Vec<u8>,
     started_at: Micros,
 }
@@ -41,7 +45,12 @@ pub(super) struct ChunkDownload {
     missing: BTreeSet<u32>,
     /// The missing chunks that a job is verifying.
     verifying: BTreeSet<u32>,
-    partial_chunks: BTreeMap<ReplicaId, PartialChunk>,
+    /// By chunk index and peer.
+    partial_chunks: BTreeMap<(u32, ReplicaId), PartialChunk>,
+}
+
+fn is_in_flight(requests: &Requests<Piece>, index: u32, peer: ReplicaId) -> bool {
+    requests.list_in_flight().any(|piece| (piece.index, piece.peer) == (index, peer))
 }
 
 impl ChunkDownload {
@@ -53,32 +62,59 @@ impl ChunkDownload {
         self.missing.is_empty()
     }
 
-    /// Gives work to idle peers. Two more are asked than can be faulty, so those cannot set the pace.
+    /// Fills the peers' pipelines. Two more peers are asked than can be faulty, so those cannot set
+    /// the pace.
     pub fn send_requests(&mut self, context: &mut Context, requests: &mut Requests<Piece>) {
-        let height = self.certificate.manifest.height;
-        let max_count = PARALLEL_COUNT.max(context.get_committee().get_fault_bound() + 2);
-        let peers = context.peers.select_peers(|peer| peer.progress.snapshot_height >= height);
-        while requests.list_in_flight().len() < max_count
-            && self.verifying.len() < PARALLEL_COUNT
-            && let Some(peer) = requests.choose_idle_peer(context, peers)
+        while self.verifying.len() < MAX_VERIFYING_COUNT
+            && let Some(peer) = requests.choose_peer(context, self.select_peers(context, requests))
+            && let Some(index) = self.choose_chunk(context.now, requests, peer)
         {
-            if !self.partial_chunks.contains_key(&peer) {
-                let Some(index) = self.choose_chunk(context.now, requests) else { return };
-                let partial = PartialChunk { index, bytes: Vec::new(), started_at: context.now };
-                self.partial_chunks.insert(peer, partial);
-            }
-            self.request_piece(context, requests, peer);
+            let partial = PartialChunk { bytes: Vec::new(), started_at: context.now };
+            self.partial_chunks.entry((index, peer)).or_insert(partial);
+            self.request_piece(context, requests, index, peer);
         }
     }
 
-    /// Prefers a chunk that no peer has started, and then the one with the fewest working peers.
-    fn choose_chunk(&self, now: Micros, requests: &Requests<Piece>) -> Option<u32> {
-        let list_peers =
-            |index| self.partial_chunks.iter().filter(move |(_, partial)| partial.index == index);
-        let candidates = self.missing.difference(&self.verifying).copied();
-        candidates.clone().find(|&index| list_peers(index).next().is_none()).or_else(|| {
-            let due_chunks = candidates.filter_map(|index| {
-                let working = list_peers(index).filter(|&(&peer, _)| !requests.is_idle(peer));
+    /// Returns the peers that may be sent one more request.
+    fn select_peers(&self, context: &Context, requests: &Requests<Piece>) -> ReplicaSet {
+        let height = self.certificate.manifest.height;
+        let max_count = PARALLEL_COUNT.max(context.get_committee().get_fault_bound() + 2);
+        let mut peers: ReplicaSet = requests.list_in_flight().map(|piece| piece.peer).collect();
+        if peers.get_count() < max_count {
+            peers = context.peers.select_peers(|peer| peer.progress.snapshot_height >= height);
+        }
+        let has_new_chunk = self.find_new_chunk().is_some();
+        let has_capacity = |&peer: &ReplicaId| {
+            let depth = if has_new_chunk { requests.get_pipeline_depth(peer) } else { 1 };
+            requests.list_in_flight().filter(|piece| piece.peer == peer).count() < depth
+        };
+        peers.list_members().filter(has_capacity).collect()
+    }
+
+    fn list_partial_chunks(&self, index: u32) -> impl Iterator<Item = (ReplicaId, &PartialChunk)> {
+        let entries = self.partial_chunks.range((index, 0)..=(index, ReplicaId::MAX));
+        entries.map(|(&(_, peer), partial)| (peer, partial))
+    }
+
+    /// Returns a missing chunk that no peer has started.
+    fn find_new_chunk(&self) -> Option<u32> {
+        let mut candidates = self.missing.difference(&self.verifying).copied();
+        candidates.find(|&index| self.list_partial_chunks(index).next().is_none())
+    }
+
+    /// Prefers an interrupted chunk of `peer`, a new one, and then the one with the fewest working peers.
+    fn choose_chunk(
+        &self,
+        now: Micros,
+        requests: &Requests<Piece>,
+        peer: ReplicaId,
+    ) -> Option<u32> {
+        let interrupted = (self.partial_chunks.keys())
+            .find(|&&(index, other)| other == peer && !is_in_flight(requests, index, peer));
+        interrupted.map(|&(index, _)| index).or_else(|| self.find_new_chunk()).or_else(|| {
+            let due_chunks = self.missing.difference(&self.verifying).filter_map(|&index| {
+                let working = (self.list_partial_chunks(index))
+                    .filter(|&(other, _)| is_in_flight(requests, index, other));
                 let start_times: Vec<_> = working.map(|(_, partial)| partial.started_at).collect();
                 let delay = HEDGING_DELAY * start_times.len() as u64;
                 start_times
@@ -94,18 +130,24 @@ impl ChunkDownload {
         &self,
         context: &mut Context,
         requests: &mut Requests<Piece>,
+        index: u32,
         peer: ReplicaId,
     ) {
-        let (height, partial) = (self.certificate.manifest.height, &self.partial_chunks[&peer]);
-        let (index, offset, max_bytes) =
-            (partial.index, partial.bytes.len(), requests.get_byte_budget(peer));
+        let (height, max_bytes) =
+            (self.certificate.manifest.height, requests.get_byte_budget(peer));
+        let offset = self.partial_chunks[&(index, peer)].bytes.len();
         let request = TransferRequest::Chunk {
             height,
             index,
             offset: offset as u32,
             max_bytes: max_bytes as u32,
         };
-        requests.send_request(context, peer, request, Piece { height, index, offset, max_bytes });
+        requests.send_request(
+            context,
+            peer,
+            request,
+            Piece { height, peer, index, offset, max_bytes },
+        );
     }
 
     /// Returns whether `response` is a piece, whether or not it is still needed.
@@ -113,11 +155,10 @@ impl ChunkDownload {
         &mut self,
         context: &mut Context,
         requests: &mut Requests<Piece>,
-        peer: ReplicaId,
         piece: Piece,
         response: TransferResponse,
     ) -> bool {
-        let Piece { height, index, offset, max_bytes } = piece;
+        let Piece { height, peer, index, offset, max_bytes } = piece;
         let bytes = match response {
             TransferResponse::Chunk(bytes)
                 if bytes.len() <= max_bytes && offset + bytes.len() <= MAX_CHUNK_BYTES =>
@@ -127,29 +168,27 @@ impl ChunkDownload {
             _ => {
                 // A peer over its quota keeps its partial chunk, and continues after the back-off.
                 self.partial_chunks
-                    .retain(|&other, partial| other != peer || !partial.bytes.is_empty());
+                    .retain(|&key, partial| key != (index, peer) || !partial.bytes.is_empty());
                 requests.record_result(context.now, peer, false);
                 return false;
             }
         };
         requests.record_throughput(context, peer, bytes.len());
         let manifest = &self.certificate.manifest;
-        let partial = self.partial_chunks.get_mut(&peer);
-        let Some(partial) =
-            partial.filter(|partial| (partial.index, partial.bytes.len()) == (index, offset))
-        else {
+        let partial = self.partial_chunks.get_mut(&(index, peer));
+        let Some(partial) = partial.filter(|partial| partial.bytes.len() == offset) else {
             return true;
         };
         partial.bytes.extend_from_slice(&bytes);
         if bytes.len() == max_bytes {
-            if requests.is_idle(peer) {
-                self.request_piece(context, requests, peer);
+            if !is_in_flight(requests, index, peer) {
+                self.request_piece(context, requests, index, peer);
             }
             return true;
         }
         let (chunk, digest) =
             (std::mem::take(&mut partial.bytes), manifest.chunk_digests[index as usize]);
-        self.partial_chunks.remove(&peer);
+        self.partial_chunks.remove(&(index, peer));
         self.verifying.insert(index);
         context.run_task(Task::StoreChunk { peer, height, index, digest, chunk });
         true
@@ -159,7 +198,7 @@ impl ChunkDownload {
         self.verifying.remove(&index);
         if is_valid {
             self.missing.remove(&index);
-            self.partial_chunks.retain(|_, partial| partial.index != index);
+            self.partial_chunks.retain(|&(other, _), _| other != index);
         }
     }
 }

@@ -25,6 +25,10 @@ const LATE_RESPONSE_TIMEOUT: Micros = 120 * SECOND;
 /// The bytes that one request should ask a peer for.
 const MIN_BYTE_BUDGET: usize = 2 * 1024;
 const FIRST_BYTE_BUDGET: usize = 16 * 1024;
+/// Each multiple of this in a peer's budget allows one request in flight.
+const BUDGET_BYTES_PER_REQUEST: usize = 512 * 1024;
+/// One less than the reads that a server runs for a peer, which leaves one for a lease.
+const MAX_PIPELINE_DEPTH: usize = super::server::MAX_JOB_COUNT - 1;
 
 #[derive(Default)]
 struct Source {
@@ -91,13 +95,15 @@ impl<T: Clone> Requests<T> {
         self.timed_out.contains_key(&id)
     }
 
-    pub fn is_idle(&self, peer: ReplicaId) -> bool {
-        self.in_flight.values().all(|request| request.peer != peer)
-    }
-
     /// Returns how many bytes `peer` is expected to deliver well within the timeout.
     pub fn get_byte_budget(&self, peer: ReplicaId) -> usize {
         self.byte_budgets.get(&peer).copied().unwrap_or(FIRST_BYTE_BUDGET)
+    }
+
+    /// Returns how many requests may be in flight to `peer`. A fast peer would otherwise idle for
+    /// a round trip and a read after each response.
+    pub fn get_pipeline_depth(&self, peer: ReplicaId) -> usize {
+        (self.get_byte_budget(peer) / BUDGET_BYTES_PER_REQUEST).clamp(1, MAX_PIPELINE_DEPTH)
     }
 
     fn set_byte_budget(&mut self, peer: ReplicaId, byte_count: usize) {

@@ -16,7 +16,7 @@ use crate::job::Task;
 use crate::{BlockMetadata, PeerMessage, Priority, TransferRequest, TransferResponse};
 
 /// The most reads at a time for one peer.
-const MAX_JOB_COUNT: usize = 4;
+pub(super) const MAX_JOB_COUNT: usize = 5;
 /// Requests that read nothing use up the quotas at this rate.
 const REQUESTS_PER_S: u64 = 1_500;
 /// How far responses may run ahead of a quota. A longer burst would delay batches.

@@ -246,7 +246,7 @@ impl SnapshotFetch {
             self.fetch.as_mut().filter(|fetch| fetch.certificate.manifest.height == piece.height);
         let Some(fetch) = fetch else { return };
         let Some(download) = &mut fetch.download else { return };
-        if download.handle_response(context, &mut self.requests, peer, piece, response) {
+        if download.handle_response(context, &mut self.requests, piece, response) {
             fetch.refusing_peers.remove(&peer);
             fetch.confirmed_at.set_statement(&context.generations, author, context.now);
             fetch.progressed_at = context.now;
