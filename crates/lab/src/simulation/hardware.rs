@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use wulan_replica::{PeerMessage, Priority};
+use wulan_replica::{PeerMessage, Priority, TransferResponse};
 use wulan_types::Micros;
 
 /// The part of a batch or a forward that does not grow with its requests.
@@ -84,6 +84,9 @@ impl Hardware {
         let length = borsh::object_length(message).unwrap_or(0);
         let has_requests = match message {
             PeerMessage::Batch(batch) => !batch.requests.is_empty(),
+            PeerMessage::TransferResponse {
+                response: TransferResponse::Metadata(blocks), ..
+            } => blocks.iter().any(|metadata| metadata.results.is_some()),
             _ => message.get_priority() != Priority::Control,
         };
         let request_bytes =

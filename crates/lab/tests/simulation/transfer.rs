@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use wulan_lab::scenario::{Fault, FaultKind, FaultTargets, Rate};
 use wulan_lab::simulation::{DisruptionKind, Plan, RunOutcome, Traffic, Transit};
+use wulan_ledger::{REFERENCE_PAGE_BYTES, REFERENCE_PAGE_LENGTH};
 use wulan_replica::{PeerMessage, Priority, Progress, TransferRequest, TransferResponse};
 use wulan_types::{MILLISECOND, Micros, Policy, ProtocolKind, ReplicaId, SECOND};
 
@@ -401,4 +402,48 @@ fn snapshot_installation_answers_the_requests_of_skipped_blocks() {
     let durations = outcome.requests.iter().map(|record| record.answered_at - record.due_at);
     let longest_duration = durations.max().unwrap();
     assert!(longest_duration < TERMINAL_TIMEOUT, "{longest_duration} us");
+}
+
+/// Wipes a member of a cluster with `page_count` reference pages whose first blocks are pruned.
+/// Returns the bytes of the chunks that it is sent, and the time from the first to the last.
+fn measure_snapshot_fetch(page_count: u32, served_bytes_per_s: u64) -> (u64, Micros) {
+    let mut plan = create_plan(4, Policy::Fixed(ProtocolKind::Pbft), RETURN_TIME + 10 * SECOND);
+    plan.scenario.phases[0].rate = Rate::Constant(5.0);
+    plan.scenario.phases[0].rtt_ms = 200.0;
+    plan.parameters.snapshot_interval_us = SECOND;
+    plan.parameters.synthetic_reference_count = page_count * REFERENCE_PAGE_LENGTH as u32;
+    plan.config.served_bytes_per_s = served_bytes_per_s;
+    add_disruption(&mut plan, 0..RETURN_TIME, create_fault(FaultKind::Wipe, &[3]));
+    let (mut byte_count, mut send_times) = (0, Vec::new());
+    let page_bytes = u64::from(page_count) * REFERENCE_PAGE_BYTES as u64;
+    run_scripted(&plan, |transit| {
+        let time = transit.time;
+        match get_response(transit).filter(|_| byte_count < page_bytes) {
+            Some(TransferResponse::Chunk(piece)) => {
+                byte_count += piece.len() as u64;
+                send_times.push(time);
+            }
+            Some(TransferResponse::Metadata(metadata_list)) => metadata_list.clear(),
+            _ => {}
+        }
+    });
+    assert!(byte_count >= page_bytes, "{byte_count} bytes");
+    (byte_count, send_times.last().unwrap() - send_times[0])
+}
+
+/// One page for each round trip and peer would take 6.4 s.
+#[test]
+fn several_pages_are_in_flight_from_each_distant_peer() {
+    let (_, duration) = measure_snapshot_fetch(96, 50_000_000);
+    assert!(duration < 4 * SECOND, "{duration} us");
+}
+
+#[test]
+fn responses_do_not_exceed_the_served_rate_in_a_burst() {
+    const BYTES_PER_S: u64 = 1_000_000;
+    let (byte_count, duration) = measure_snapshot_fetch(12, BYTES_PER_S);
+    assert!(
+        byte_count <= 3 * BYTES_PER_S * duration / SECOND,
+        "{byte_count} bytes in {duration} us"
+    );
 }

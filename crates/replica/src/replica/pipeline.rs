@@ -291,7 +291,7 @@ impl Replica {
         if self.snapshot_fetch.is_active() {
             self.snapshots.abandon_snapshot();
         }
-        if self.snapshot_fetch.is_progressing(context) {
+        if self.snapshot_fetch.supersedes_download(context, &self.downloader) {
             return;
         }
         let state = &self.executor.state;

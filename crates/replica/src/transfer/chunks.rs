@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use wulan_ledger::REFERENCE_PAGE_BYTES;
 use wulan_types::{
     Height, MAX_CHUNK_BYTES, Micros, ReplicaId, ReplicaSet, SECOND, SnapshotCertificate,
 };
@@ -60,6 +61,11 @@ impl ChunkDownload {
 
     pub fn is_complete(&self) -> bool {
         self.missing.is_empty()
+    }
+
+    /// Most chunks of a large snapshot are pages, and both kinds are about equally long.
+    pub fn estimate_missing_bytes(&self) -> u64 {
+        (self.missing.len() * REFERENCE_PAGE_BYTES) as u64
     }
 
     /// Fills the peers' pipelines. Two more peers are asked than can be faulty, so those cannot set

@@ -30,6 +30,8 @@ const MAX_METADATA_REQUEST_COUNT: usize = 4;
 /// second peer after a round trip and this margin, and from f + 1 peers after twice that.
 const SHORT_HEDGING_MARGIN: Micros = 20 * MILLISECOND;
 const SHORT_METADATA_COUNT: usize = 8;
+const COMPACT_REQUEST_BYTES: u64 = 88;
+const BATCH_HEADER_BYTES: u64 = 200;
 
 #[derive(Clone)]
 enum Tag {
@@ -110,6 +112,17 @@ impl Downloader {
     /// Removes and returns the oldest block if it is at or below `height`.
     pub fn take_block_up_to(&mut self, height: Height) -> Option<DownloadedBlock> {
         self.take_block(*self.blocks.keys().next().filter(|&&oldest| oldest <= height)?)
+    }
+
+    /// Extrapolates from the buffered blocks to the compact forms of all up to `last_height`.
+    pub fn estimate_missing_bytes(&self, last_height: Height) -> u64 {
+        let Some(first_height) = self.blocks.keys().next() else { return 0 };
+        let block_bytes = self.blocks.values().map(|DownloadedBlock { metadata, .. }| {
+            COMPACT_REQUEST_BYTES * u64::from(metadata.certificate.header.entry_count)
+                + BATCH_HEADER_BYTES * metadata.batches.len() as u64
+        });
+        (block_bytes.sum::<u64>() / self.blocks.len() as u64)
+            .saturating_mul(last_height.saturating_sub(*first_height))
     }
 
     pub fn penalize_peer(&mut self, context: &Context, peer: ReplicaId) {

@@ -8,6 +8,7 @@ use wulan_types::{
     Tally, Threshold,
 };
 
+use super::Downloader;
 use super::chunks::{ChunkDownload, Piece};
 use super::requests::Requests;
 use crate::context::Context;
@@ -47,12 +48,14 @@ fn has_current_keys(context: &Context, certificate: &SnapshotCertificate) -> boo
 }
 
 impl Fetch {
-    /// A faulty peer may have offered a snapshot that no correct one serves. Such a fetch
-    /// holds back neither the download of blocks nor a newer snapshot.
+    /// A faulty peer may have offered a snapshot that no correct one serves. So an overdue fetch
+    /// must prove that it is available.
+    fn is_overdue(&self, now: Micros) -> bool {
+        !self.is_installing && now >= self.started_at + STALL_TIMEOUT
+    }
+
     fn is_replaceable(&self, context: &Context) -> bool {
-        !self.is_installing
-            && context.now >= self.started_at + STALL_TIMEOUT
-            && !self.is_available(context)
+        self.is_overdue(context.now) && !self.is_available(context)
     }
 
     /// Returns whether a correct peer holds the snapshot. The fetch then ends, however long it takes.
@@ -86,9 +89,16 @@ impl SnapshotFetch {
         self.fetch.as_ref().is_some_and(|fetch| fetch.is_installing)
     }
 
-    /// Returns whether a snapshot is about to make the download of blocks unnecessary.
-    pub fn is_progressing(&self, context: &Context) -> bool {
-        self.fetch.as_ref().is_some_and(|fetch| !fetch.is_replaceable(context))
+    /// Returns whether `downloader` should pause: the fetch is new, or it is certain to end and has
+    /// fewer bytes left than the blocks that it skips.
+    pub fn supersedes_download(&self, context: &Context, downloader: &Downloader) -> bool {
+        let Some(fetch) = &self.fetch else { return false };
+        let is_smaller = |download: &ChunkDownload| {
+            download.estimate_missing_bytes()
+                < downloader.estimate_missing_bytes(fetch.certificate.manifest.height)
+        };
+        !fetch.is_overdue(context.now)
+            || (fetch.is_available(context) && fetch.download.as_ref().is_some_and(is_smaller))
     }
 
     pub fn has_request(&self, from: ReplicaId, id: u64) -> bool {
@@ -111,7 +121,9 @@ impl SnapshotFetch {
             let is_obsolete = fetch.certificate.manifest.height <= executed_height;
             !fetch.is_installing && (is_obsolete || is_stalled || is_retired)
         });
-        if now >= self.inquire_at && !self.is_progressing(context) {
+        if now >= self.inquire_at
+            && self.fetch.as_ref().is_none_or(|fetch| fetch.is_replaceable(context))
+        {
             let fetched_height = self.fetch.as_ref().map(|fetch| fetch.certificate.manifest.height);
             self.request_certificate(context, fetched_height.unwrap_or(executed_height));
         }
