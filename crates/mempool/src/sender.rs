@@ -134,6 +134,8 @@ pub struct Sender {
     shard_forms: ShardForms,
     /// Includes every peer for which an own batch is unsent, unless that is being encoded.
     waiting_peers: ReplicaSet,
+    /// The peers that are too far behind to store a shard form.
+    paused_peers: ReplicaSet,
     /// When [`Self::check_holders`] has work.
     check_at: Micros,
 }
@@ -146,6 +148,7 @@ impl Sender {
             own_batches: BTreeMap::new(),
             shard_forms: ShardForms::default(),
             waiting_peers: ReplicaSet::default(),
+            paused_peers: ReplicaSet::default(),
             check_at: Micros::MAX,
         }
     }
@@ -199,7 +202,8 @@ impl Sender {
             }
             _ => (peers, HedgeTimer::Stopped),
         };
-        let unsent = peers.subtract(pending.get_ackers(context));
+        let recipients = if batch.is_coded() { peers.subtract(self.paused_peers) } else { peers };
+        let unsent = recipients.subtract(pending.get_ackers(context));
         self.waiting_peers = self.waiting_peers.unite(unsent);
         self.own_batches.insert(
             batch.id.get_tip(),
@@ -219,6 +223,21 @@ impl Sender {
                 own.unsent.insert(peer);
                 self.waiting_peers.insert(peer);
             }
+        }
+    }
+
+    pub fn set_peer_paused(
+        &mut self,
+        context: &Context,
+        own_lane: &Lane,
+        peer: ReplicaId,
+        is_paused: bool,
+    ) {
+        if is_paused {
+            self.paused_peers.insert(peer);
+        } else if self.paused_peers.contains(peer) {
+            self.paused_peers.remove(peer);
+            self.reset_window(context, own_lane, peer);
         }
     }
 

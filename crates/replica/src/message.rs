@@ -122,6 +122,8 @@ pub struct Progress {
     pub key_change_count: u32,
     /// The recent utilisation of the sender's cores or links.
     pub load_permille: u16,
+    /// Whether the sender is too far behind to store new batches.
+    pub declines_batches: bool,
     /// The rest is only for the operator's status.
     pub standing: Standing,
     /// The epoch of the next block to execute.

@@ -46,6 +46,12 @@ impl Mempool {
         }
     }
 
+    /// Stops or resumes the own coded batches for `peer`, which discards them while it is far behind.
+    pub fn set_peer_paused(&mut self, peer: ReplicaId, is_paused: bool) {
+        let own_lane = &self.lanes[usize::from(self.context.keyring.own_id)];
+        self.sender.set_peer_paused(&self.context, own_lane, peer, is_paused);
+    }
+
     /// Handles a batch from its owner or in response to a fetch. Its signatures are unverified.
     pub fn handle_batch(&mut self, now: Micros, author: Author, batch: Arc<Batch>) {
         self.context.set_time(now);

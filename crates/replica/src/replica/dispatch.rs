@@ -188,6 +188,7 @@ impl Replica {
                 context.peers.record_progress(now, from, progress, delay);
                 let height = progress.certified_height;
                 context.peers.claimed_heights.set_statement(&context.generations, author, height);
+                self.mempool.set_peer_paused(from, progress.declines_batches);
                 self.offer_changes(from, progress.key_change_count);
             }
             // The handshake may need peers whose keys are new.

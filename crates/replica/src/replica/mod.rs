@@ -86,6 +86,7 @@ pub struct Replica {
     /// that had a receipt by then, whatever the peers claim.
     caught_up_at: Option<Micros>,
     is_behind: bool,
+    declines_batches: bool,
     /// Whether execution waits for a job that reads references.
     is_reading_references: bool,
     terminal_time_limit: IntervalLimit,
@@ -130,6 +131,7 @@ impl Replica {
             sealed_batches: VecDeque::new(),
             caught_up_at: None,
             is_behind: false,
+            declines_batches: false,
             is_reading_references: false,
             terminal_time_limit: IntervalLimit::default(),
             progress_sent_at: 0,
@@ -265,7 +267,9 @@ impl Replica {
             && self.context.is_cluster_above(self.certifier.certified_height + 1);
         let max_lag = CATCH_UP_LAG + 4 * self.context.environment.get_quorum_round_trip();
         let block_count = max_lag / state.configuration.block_interval_us.max(1);
-        self.mempool.set_catching_up(self.context.is_cluster_above(state.height + block_count));
+        let is_catching_up = self.context.is_cluster_above(state.height + block_count);
+        self.mempool.set_catching_up(is_catching_up);
+        self.declines_batches = self.is_behind && is_catching_up;
         if self.is_behind || !self.epochs.is_voting() {
             return;
         }

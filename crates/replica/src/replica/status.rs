@@ -30,6 +30,7 @@ impl Replica {
             snapshot_height: self.snapshots.get_height(),
             key_change_count: self.context.key_history.get_change_count(),
             load_permille: self.context.load_permille,
+            declines_batches: self.declines_batches,
             standing: self.get_standing(),
             epoch: self.executor.state.configuration.epoch,
             is_disk_full: self.context.environment.is_disk_full,
