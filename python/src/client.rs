@@ -1,15 +1,18 @@
 //! The calls behind `wulan.Client`.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use pyo3::exceptions::PyTimeoutError;
 use pyo3::prelude::*;
 use wulan_client::{Client, ClientError, ClientOptions, Lookup, Settlement};
+use wulan_payment_file::{ClusterLedger, RerunOptions, RunError};
 use wulan_types::{
     BankAction, EntryPosition, Operation, PageScope, Period, PermissionUpdate, Permissions,
     Posting, QueryKind, Reference, Rejection, ReplicaId, ReturnOrder, TableRow,
 };
 
+use crate::messages::{RawReport, pay_message};
 use crate::money::{Currency, ReturnLink};
 use crate::reports::{ClosedDay, RawRow, Statement, convert_link, convert_posting};
 use crate::request::Request;
@@ -215,6 +218,24 @@ impl Terminal {
             ReturnOrder { amount, reason: parse_text(reason)?, reference: parse_text(reference)? };
         let operation = self.cluster.create_return(&credit.0, order, remittance);
         self.sign_operation(operation.map_err(create_value_error)?, remittance)
+    }
+
+    fn pay_message(
+        &self,
+        python: Python<'_>,
+        path: PathBuf,
+        account_map: PathBuf,
+        new_list: Option<&str>,
+        allow_old_file: bool,
+    ) -> PyResult<RawReport> {
+        let ledger = ClusterLedger { client: self.client.clone(), cluster: self.cluster.clone() };
+        let options =
+            RerunOptions { new_list: new_list.map(parse_text).transpose()?, allow_old_file };
+        let payment = pay_message(ledger, &path, &account_map, options);
+        self.runtime.run_future(python, payment)?.map_err(|error| match error {
+            RunError::Query(error) => convert_client_error(error),
+            error => create_value_error(format!("cannot pay {}: {error:#}", path.display())),
+        })
     }
 
     fn read_currency(&self, python: Python<'_>) -> PyResult<Option<Currency>> {

@@ -1,7 +1,10 @@
 //! Verified statements and business days, and the conversion of their rows.
 
+use std::path::PathBuf;
+
 use pyo3::prelude::*;
 use pyo3::types::IntoPyDict;
+use wulan_payment_file::iso20022::{AccountMap, format_statement};
 use wulan_types::{PageScope, Period, Posting};
 
 use crate::create_value_error;
@@ -82,6 +85,21 @@ impl Statement {
             row_class.call(convert_posting(posting), keywords.transpose()?.as_ref())
         };
         self.0.rows.iter().map(create_row).collect()
+    }
+
+    #[pyo3(signature = (*, account_map=None, date=None))]
+    fn to_camt053(
+        &self,
+        account_map: Option<PathBuf>,
+        date: Option<Bound<'_, PyAny>>,
+    ) -> PyResult<String> {
+        let date =
+            date.map(|date| date.to_string().parse()).transpose().map_err(create_value_error)?;
+        (account_map.as_deref().map(AccountMap::read_file).transpose())
+            .and_then(|account_map| {
+                format_statement(&self.0, account_map.unwrap_or_default(), date)
+            })
+            .map_err(|error| create_value_error(format!("{error:#}")))
     }
 
     fn to_json(&self) -> PyResult<String> {

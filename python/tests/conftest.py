@@ -1,7 +1,8 @@
 import shutil
+import subprocess
 
 import pytest
-from local_cluster import create_cluster, run_cluster
+from local_cluster import PIN, create_cluster, run_cluster
 
 
 @pytest.fixture(scope="module")
@@ -13,3 +14,16 @@ def network(request, tmp_path_factory):
     with run_cluster(directory) as cluster:
         yield cluster
     shutil.rmtree(directory)
+
+
+@pytest.fixture(scope="module")
+def token_directory(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("softhsm")
+    (directory / "tokens").mkdir()
+    (directory / "softhsm2.conf").write_text(f"directories.tokendir = {directory}/tokens\n")
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("SOFTHSM2_CONF", str(directory / "softhsm2.conf"))
+        patch.setenv("WULAN_PKCS11_PIN", PIN)
+        options = ["--free", "--label", "bank", "--pin", PIN, "--so-pin", "officer"]
+        subprocess.run(["softhsm2-util", "--init-token", *options], check=True)
+        yield directory

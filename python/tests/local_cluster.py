@@ -14,6 +14,9 @@ import wulan
 
 INITIAL_BALANCE = 100_000_000
 TEST_TIMEOUT_S = 120
+MODULE = os.environ.get("SOFTHSM2_MODULE", "/usr/lib/softhsm/libsofthsm2.so")
+PIN = "user-pin-7391"
+TOKEN_OPTIONS = ["--pkcs11-module", MODULE, "--pkcs11-token", "bank", "--pkcs11-label"]
 
 
 def wait_until(condition: Callable[[], bool]) -> None:
@@ -63,6 +66,18 @@ class LocalCluster:
             key_path = self.directory / f"bank-{bank}/admin.key"
             self.run_command("admin", "approve", proposal, "--output", approval, key_path=key_path)
         return paths
+
+    def submit_proposal(self, directory: Path, *arguments: object) -> None:
+        paths = self.create_approved_proposal(directory, *arguments)
+        self.run_command("admin", "submit", *paths, key_path=self.directory / "bank-0/admin.key")
+
+    def enrol_token_key(self, bank: int, path: Path) -> Path:
+        """Generate a terminal key in the token of the fixture `token_directory`, and enrol it."""
+        self.run_command("keygen", "--terminal", path, *TOKEN_OPTIONS, path.stem)
+        request = self.run_command("admin", "request-enrolment", "--bank", bank, key_path=path)
+        admin_path = self.directory / f"bank-{bank}/admin.key"
+        self.run_command("admin", "enrol", request["enrolment"], key_path=admin_path)
+        return path
 
     def read_credit(self, account: str) -> int:
         """Return the change of the account's balance since the genesis."""

@@ -2,40 +2,18 @@
 
 import ctypes
 import json
-import os
-import subprocess
 
 import pytest
+from local_cluster import MODULE, PIN, TOKEN_OPTIONS
 
 import wulan
 
-MODULE = os.environ.get("SOFTHSM2_MODULE", "/usr/lib/softhsm/libsofthsm2.so")
-PIN = "user-pin-7391"
-TOKEN_OPTIONS = ["--pkcs11-module", MODULE, "--pkcs11-token", "bank", "--pkcs11-label"]
-
-
-@pytest.fixture(scope="module", autouse=True)
-def token_directory(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("softhsm")
-    (directory / "tokens").mkdir()
-    (directory / "softhsm2.conf").write_text(f"directories.tokendir = {directory}/tokens\n")
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setenv("SOFTHSM2_CONF", str(directory / "softhsm2.conf"))
-        patch.setenv("WULAN_PKCS11_PIN", PIN)
-        options = ["--free", "--label", "bank", "--pin", PIN, "--so-pin", "officer"]
-        subprocess.run(["softhsm2-util", "--init-token", *options], check=True)
-        yield directory
+pytestmark = pytest.mark.usefixtures("token_directory")
 
 
 @pytest.fixture(scope="module")
 def desk_key_path(network, token_directory):
-    """An enrolled terminal key of bank 0."""
-    path = token_directory / "desk.key"
-    network.run_command("keygen", "--terminal", path, *TOKEN_OPTIONS, "desk")
-    request = network.run_command("admin", "request-enrolment", "--bank", 0, key_path=path)
-    admin_path = network.directory / "bank-0/admin.key"
-    network.run_command("admin", "enrol", request["enrolment"], key_path=admin_path)
-    return path
+    return network.enrol_token_key(0, token_directory / "desk.key")
 
 
 def write_private_file(path, text):

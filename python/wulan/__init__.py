@@ -15,7 +15,18 @@ from wulan._native import (
     SignerError,
     Statement,
 )
-from wulan._results import AccountRow, CapRow, NetPositions, Page, Result, Row, Status, TerminalRow
+from wulan._results import (
+    AccountRow,
+    CapRow,
+    MessageReport,
+    NetPositions,
+    Page,
+    Result,
+    Row,
+    Status,
+    TerminalRow,
+    TransactionResult,
+)
 
 __all__ = [
     "AccountRow",
@@ -26,6 +37,7 @@ __all__ = [
     "Currency",
     "InvalidReceiptError",
     "Key",
+    "MessageReport",
     "NetPositions",
     "Page",
     "Receipt",
@@ -38,6 +50,7 @@ __all__ = [
     "Statement",
     "Status",
     "TerminalRow",
+    "TransactionResult",
     "read_cluster",
     "read_key",
 ]

@@ -19,11 +19,13 @@ from wulan._native import (
 from wulan._results import (
     AccountRow,
     CapRow,
+    MessageReport,
     NetPositions,
     Page,
     Result,
     Status,
     TerminalRow,
+    TransactionResult,
     create_page,
     parse_net_positions,
 )
@@ -189,6 +191,22 @@ class Client:
     def read_net_positions(self, height: int | None = None) -> NetPositions:
         """Read the net positions after block `height` or the latest, unverified."""
         return parse_net_positions(self._terminal.read_net_positions(height))
+
+    def pay_message(
+        self,
+        path: str | os.PathLike[str],
+        *,
+        account_map: str | os.PathLike[str],
+        new_list: str | None = None,
+        allow_old_file: bool = False,
+    ) -> MessageReport:
+        """Pay the pacs.008 or pacs.004 at `path`, as `wulan transfer --file` does.
+
+        A repeat pays nothing twice. After ValueError, RefusedError, SignerError or TimeoutError,
+        this call has sent nothing.
+        """
+        rows, *fields = self._terminal.pay_message(path, account_map, new_list, allow_old_file)
+        return MessageReport([TransactionResult(*row) for row in rows], *fields)
 
     def export_statement(
         self,

@@ -1,3 +1,5 @@
+import datetime
+import os
 from collections.abc import Sequence
 from os import PathLike
 from typing import Any, TypeAlias, final
@@ -176,6 +178,14 @@ class Statement:
     def list_rows(self) -> list[Row]:
         """The statement proves them, so they have no `receipt`."""
 
+    def to_camt053(
+        self,
+        *,
+        account_map: str | os.PathLike[str] | None = None,
+        date: datetime.date | None = None,
+    ) -> str:
+        """Format it as ISO 20022 XML, to be saved as UTF-8. A business day needs its `date`."""
+
     def to_json(self) -> str: ...
 
 @final
@@ -217,6 +227,13 @@ class Terminal:
     def export_statement(
         self, scope: str | int, period: int | tuple[int, int], with_remittances: bool
     ) -> Statement: ...
+    def pay_message(
+        self,
+        path: str | os.PathLike[str],
+        account_map: str | os.PathLike[str],
+        new_list: str | None,
+        allow_old_file: bool,
+    ) -> tuple[Any, ...]: ...
     def read_closed_day(self, day: int) -> ClosedDay: ...
     def list_table(self, name: str) -> list[Any]: ...
     def submit_requests(self, requests: Sequence[Request]) -> list[_RawResult]: ...

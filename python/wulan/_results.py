@@ -3,7 +3,8 @@
 import json
 from dataclasses import dataclass
 from enum import Enum
-from typing import Any
+from pathlib import Path
+from typing import Any, Literal
 
 from wulan._native import Receipt, ReturnLink
 
@@ -126,3 +127,26 @@ def create_page(
     rows: list[tuple[Any, Any, Any]], next_position: tuple[int, int], is_complete: bool
 ) -> Page:
     return Page([Row(*fields, *rest) for fields, *rest in rows], next_position, is_complete)
+
+
+@dataclass(frozen=True, slots=True)
+class TransactionResult:
+    """The result of one transaction of a message. A refused or unknown one may be paid."""
+
+    reference: str
+    status: Literal["settled", "rejected", "refused", "unknown", "not_sent"]
+    code: str | None
+    position: tuple[int, int] | None
+    is_repeat: bool
+
+
+@dataclass(frozen=True, slots=True)
+class MessageReport:
+    """The result of an ISO 20022 message."""
+
+    transactions: list[TransactionResult]
+    results_path: Path
+    status_report_path: Path | None
+    """The pacs.002, unless it could not be written."""
+    error: str | None
+    """Why the run stopped early or could not write a file. Pay the message again to continue."""

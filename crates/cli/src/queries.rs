@@ -78,16 +78,7 @@ pub struct FeedArguments {
 }
 
 fn parse_start(text: &str) -> Result<EntryPosition> {
-    if text == "oldest" { Ok(EntryPosition::OLDEST_RETAINED) } else { parse_position(text) }
-}
-
-pub fn parse_position(text: &str) -> Result<EntryPosition> {
-    let (height, index) = text.split_once(':').context("expected HEIGHT:INDEX, such as 1200:0")?;
-    Ok(EntryPosition { height: height.parse()?, index: index.parse()? })
-}
-
-pub fn format_position(position: EntryPosition) -> String {
-    format!("{}:{}", position.height, position.index)
+    if text == "oldest" { Ok(EntryPosition::OLDEST_RETAINED) } else { Ok(text.parse()?) }
 }
 
 pub async fn run_lookup(arguments: LookupArguments, printer: Printer) -> Result<Exit> {
@@ -231,7 +222,7 @@ async fn print_pages(
             Err(error) => {
                 let advice = format!(
                     "The receipts of the rows from {} on could not be read. Try another --replica, or --without-receipts.",
-                    format_position(start)
+                    start
                 );
                 return Ok(
                     RequestResult::from_error(None, error).print_with_advice(&advice, printer)
@@ -278,7 +269,7 @@ impl<'a> PrintedRow<'a> {
     fn format_cells(&self) -> [String; 5] {
         let remittance = self.remittance.filter(|remittance| !remittance.0.is_empty());
         [
-            format_position(self.row.position),
+            self.row.position.to_string(),
             format_time(self.row.ledger_time),
             describe_operation(&self.row.entry.operation),
             self.request_id.clone(),
@@ -297,7 +288,7 @@ fn print_page(page: &Page, receipts: &[Receipt], printer: Printer) -> bool {
     }
     let rows = page.rows.iter().enumerate();
     let rows: Vec<_> = rows.map(|(index, row)| PrintedRow::new(row, receipts.get(index))).collect();
-    let (next, mut text) = (format_position(page.next), String::new());
+    let (next, mut text) = (page.next.to_string(), String::new());
     if !printer.is_json {
         let headings = ["Position", "Ledger time", "Operation", "Request", "Remittance"];
         text = format!(

@@ -15,7 +15,6 @@ use wulan_types::{
 use crate::currency::{describe_amount, describe_currency};
 use crate::files::{GenesisFile, read_json_file};
 use crate::output::{Exit, Printer, format_time};
-use crate::queries::format_position;
 
 #[derive(Args)]
 pub struct VerifyReceiptArguments {
@@ -240,7 +239,7 @@ pub fn describe_operation(operation: &Operation) -> String {
             format!(
                 "return of {amount} from {from} to {to} with reference {:?}, of the credit at {}, for reason {}",
                 reference.as_str(),
-                format_position(credit_return.get_original_position()),
+                credit_return.get_original_position(),
                 credit_return.reason
             )
         }

@@ -9,7 +9,6 @@ use wulan_types::{EntryPosition, Receipt, Reference, Refusal, ReturnOrder, Retur
 
 use crate::files::read_json_file;
 use crate::output::{Exit, Printer};
-use crate::queries::{format_position, parse_position};
 use crate::terminal::SubmissionArguments;
 use crate::transfer::parse_amount;
 
@@ -17,7 +16,7 @@ use crate::transfer::parse_amount;
 #[command(group(ArgGroup::new("credit").required(true)))]
 pub struct ReturnArguments {
     /// The position of the credit, as `feed` and `statement` show it
-    #[arg(long, value_name = "HEIGHT:INDEX", group = "credit", value_parser = parse_position)]
+    #[arg(long, value_name = "HEIGHT:INDEX", group = "credit")]
     original: Option<EntryPosition>,
     /// The receipt of the credit; it needs no replica that still holds the block
     #[arg(long, value_name = "FILE", group = "credit")]
@@ -39,14 +38,13 @@ pub struct ReturnArguments {
 }
 
 async fn fetch_credit(client: &Client, position: EntryPosition) -> Result<Receipt> {
-    let text = format_position(position);
     match client.fetch_receipt(position).await {
         Ok(receipt) => Ok(receipt),
         Err(ClientError::Refused(Refusal::NotAuthorized | Refusal::Undecided)) => bail!(
-            "--original is {text}, but the replicas have no credit there that this key may read"
+            "--original is {position}, but the replicas have no credit there that this key may read"
         ),
         Err(error) => bail!(
-            "cannot fetch the credit at {text}: {error}; --original-receipt takes a stored receipt"
+            "cannot fetch the credit at {position}: {error}; --original-receipt takes a stored receipt"
         ),
     }
 }

@@ -2,7 +2,8 @@
 
 use std::str::FromStr;
 
-use anyhow::{Context, Error, Result};
+use anyhow::{Context, Error, Result, ensure};
+use wulan_types::Currency;
 
 const SPACES: [char; 3] = [' ', '\u{a0}', '\u{202f}'];
 
@@ -80,5 +81,70 @@ impl AmountFormat {
             && fraction.len() <= self.decimal_count;
         let width = self.decimal_count;
         is_valid.then(|| format!("{}{fraction:0<width$}", groups.concat()))?.parse().ok()
+    }
+}
+
+/// Converts an XML Schema decimal to minor units of `currency`. It never rounds.
+pub(crate) fn parse_decimal(text: &str, currency: Currency) -> Result<u64> {
+    let decimal_count = currency.get_exponent().into();
+    let format =
+        AmountFormat { group_separator: None, decimal_separator: Some('.'), decimal_count };
+    let unsigned = text.strip_prefix('+').unwrap_or(text);
+    let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
+    let amount = match fraction.trim_end_matches('0') {
+        "" if fraction.is_empty() => format.convert_digits(whole),
+        "" => format.convert_digits(&format!("0{whole}")),
+        fraction => format.convert_digits(&format!("0{whole}.{fraction}")),
+    };
+    amount.with_context(|| {
+        format!("{text:?} is not an amount in {currency}; expected digits with at most {decimal_count} decimals after a point, below 2^64 minor units")
+    })
+}
+
+/// What a CSV and its amount format state about the currency.
+#[derive(Debug, Default)]
+pub(crate) struct DeclaredCurrency {
+    /// The first filled cell of the currency column, and its line.
+    code: Option<(String, u64)>,
+    /// Zero for whole minor units, which fit any currency.
+    decimal_count: usize,
+}
+
+impl DeclaredCurrency {
+    pub fn new(format: AmountFormat) -> Self {
+        Self { code: None, decimal_count: format.decimal_count }
+    }
+
+    pub fn add_code(&mut self, code: &str, line: u64) -> Result<()> {
+        let (first_code, first_line) = self.code.get_or_insert_with(|| (code.into(), line));
+        ensure!(
+            code.eq_ignore_ascii_case(first_code),
+            "currency is {code:?}, but {first_code:?} on line {first_line}"
+        );
+        Ok(())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.code.is_none() && self.decimal_count == 0
+    }
+
+    pub fn check_currency(&self, ledger_currency: Option<Currency>) -> Result<()> {
+        if let Some((code, line)) = &self.code {
+            let currency = ledger_currency.with_context(|| {
+                format!("line {line}: currency is {code:?}, but the ledger has no currency; check the column, then pass --ignore-column currency")
+            })?;
+            ensure!(
+                code.eq_ignore_ascii_case(currency.get_code()),
+                "line {line}: currency is {code:?}, but the ledger's is {currency}"
+            );
+        }
+        if let Some(currency) = ledger_currency {
+            ensure!(
+                [0, currency.get_exponent().into()].contains(&self.decimal_count),
+                "--amount-format has {} decimals, but the ledger's currency is {currency}",
+                self.decimal_count
+            );
+        }
+        Ok(())
     }
 }

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use csv::StringRecord;
 use wulan_types::{AccountId, Reference};
 
-use crate::amount::AmountFormat;
+use crate::amount::{AmountFormat, DeclaredCurrency};
 use crate::list::{ListBuilder, ListOptions, Payment, PaymentList};
 use crate::results::REQUEST_ID_COLUMN;
 use crate::sheet::{Sheet, SheetRow, find_columns, is_payment_like};
@@ -28,8 +28,9 @@ struct Columns {
     amount: usize,
     remittance: Option<usize>,
     reference: Option<usize>,
+    currency: Option<usize>,
     sent: Vec<usize>,
-    /// The columns that are neither sent nor ignored, and so must be empty.
+    /// The columns that are not sent, checked or ignored, and so must be empty.
     unknown: Vec<usize>,
 }
 
@@ -55,6 +56,7 @@ impl Columns {
         let (from, to) = (require_column("from")?, require_column("to")?);
         let amount = require_column("amount")?;
         let (remittance, reference) = (find_column("remittance")?, find_column("reference")?);
+        let currency = find_column("currency")?;
         ensure!(
             reference.is_none() || !has_batch_id,
             "it has a reference column, which names each payment; remove --batch-id, or pass --ignore-column reference"
@@ -65,7 +67,8 @@ impl Columns {
         );
         let is_unknown = |index: &usize| !sent.contains(index) && !ignored.contains(index);
         let unknown = (0..header.len()).filter(is_unknown).collect();
-        Ok(Self { from, to, amount, remittance, reference, sent, unknown })
+        sent.retain(|&index| Some(index) != currency);
+        Ok(Self { from, to, amount, remittance, reference, currency, sent, unknown })
     }
 
     fn parse_row(
@@ -84,7 +87,7 @@ impl Columns {
     }
 }
 
-fn parse_account(column: &str, text: &str) -> Result<AccountId> {
+pub(crate) fn parse_account(column: &str, text: &str) -> Result<AccountId> {
     ensure!(!text.is_empty(), "{column} is empty; remove rows of totals or notes");
     text.parse().ok().with_context(|| {
         format!(
@@ -117,7 +120,8 @@ fn check_merged_rows(cells: &StringRecord, delimiter: char) -> Result<()> {
     Ok(())
 }
 
-/// Reads a CSV with the columns `from`, `to`, `amount`, and optionally `reference` and `remittance`.
+/// Reads a CSV with the columns `from`, `to`, `amount`, and optionally `reference`, `remittance` and
+/// `currency`. [`crate::Plan`] compares the currency with the ledger's.
 pub fn read_csv(
     mut input: impl Read + Seek,
     options: &CsvOptions,
@@ -131,6 +135,7 @@ pub fn read_csv(
     let mut builder = ListBuilder::new(list_options, &sheet.header, &columns.sent, sheet.delimiter);
     let (mut row, mut errors) = (SheetRow::default(), Vec::new());
     let mut invalid_row_count = 0;
+    let mut currency = DeclaredCurrency::new(options.amount_format);
     while sheet.read_filled_row(&mut row)? {
         let SheetRow { line, ref cells } = row;
         let result = sheet.check_cell_count(&row).and_then(|()| {
@@ -149,6 +154,10 @@ pub fn read_csv(
                     &sheet.header[index], &cells[index]
                 ));
             }
+            let code = columns.currency.map_or("", |index| cells[index].trim());
+            if !code.is_empty() {
+                currency.add_code(code, line)?;
+            }
             let (payment, reference) = columns.parse_row(cells, options.amount_format)?;
             builder.add_row(line, payment, reference, cells)
         });
@@ -161,5 +170,7 @@ pub fn read_csv(
     }
     let error_count = errors.len() + invalid_row_count.saturating_sub(MAX_REPORTED_ERRORS);
     ensure!(errors.is_empty(), "errors: {error_count}\n  {}", errors.join("\n  "));
-    builder.build_list()
+    let mut list = builder.build_list()?;
+    list.currency = currency;
+    Ok(list)
 }

@@ -8,8 +8,8 @@ use wulan_client::{
     Client, ClientError, Cluster, ReferenceStatuses, Settlement, tag_idempotent_nonce,
 };
 use wulan_types::{
-    Digest, EntryPosition, Micros, Operation, Outcome, QueryAnswer, QueryKind, Receipt, Reference,
-    Refusal, Rejection, Request, RequestId,
+    CreditReturn, Currency, Digest, EntryPosition, Micros, Outcome, QueryAnswer, QueryKind,
+    Receipt, Reference, Refusal, Rejection, Request, RequestId, ReturnLink,
 };
 
 use crate::list::{Payment, Row};
@@ -24,6 +24,7 @@ pub struct SettledTransfer {
     pub payment: Payment,
     /// Release 0.1.0 paid without references.
     pub reference: Option<Reference>,
+    pub return_link: Option<ReturnLink>,
 }
 
 impl SettledTransfer {
@@ -36,6 +37,7 @@ impl SettledTransfer {
             request_id: entry.id,
             payment,
             reference: entry.operation.get_reference().cloned(),
+            return_link: entry.operation.get_return().map(CreditReturn::create_link),
         })
     }
 }
@@ -82,6 +84,8 @@ pub trait Ledger: Clone + Send + Sync + 'static {
 
     /// Returns the last ledger time at which a request with `created_at` can execute.
     fn get_expiry(&self, created_at: Micros) -> Micros;
+
+    fn read_currency(&self) -> impl Future<Output = Result<Option<Currency>, ClientError>> + Send;
 
     /// Returns the unverified status of each row in the reference table.
     fn read_statuses(
@@ -133,6 +137,10 @@ impl Ledger for ClusterLedger {
         *self.cluster.get_genesis().parameters.get_validity_window(created_at).end()
     }
 
+    async fn read_currency(&self) -> Result<Option<Currency>, ClientError> {
+        self.client.read_currency().await
+    }
+
     fn read_statuses(
         &self,
         rows: &[Row],
@@ -154,7 +162,7 @@ impl Ledger for ClusterLedger {
     }
 
     async fn submit_row(&self, row: Row, tag: u32) -> Result<(RequestId, Answer), ClientError> {
-        let operation = Operation::ReferencedTransfer(Box::new(row.create_transfer()));
+        let operation = row.create_operation();
         let remittance = row.payment.remittance.as_bytes();
         let nonce = tag_idempotent_nonce(u64::from(tag) << u32::BITS);
         let request = self.client.sign_request_with_nonce(nonce, operation, remittance)?;

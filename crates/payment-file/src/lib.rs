@@ -8,6 +8,7 @@
 mod amount;
 mod batch;
 mod csv_reader;
+pub mod iso20022;
 mod journal;
 mod ledger;
 mod list;

@@ -7,11 +7,13 @@ use std::str::FromStr;
 use anyhow::{Context, Result, bail, ensure};
 use csv::StringRecord;
 use wulan_types::{
-    AccountId, Digest, MAX_REMITTANCE_BYTES, Reference, ReferencedTransfer, ReplicaId, hash_bytes,
-    hash_value,
+    AccountId, CreditReturn, Digest, MAX_REMITTANCE_BYTES, Operation, Reference,
+    ReferencedTransfer, ReplicaId, hash_bytes, hash_value,
 };
 
+use crate::amount::DeclaredCurrency;
 use crate::batch::{BatchId, UnsentColumns};
+use crate::iso20022::MessageIdentity;
 use crate::row_result::{RowResult, UNKNOWN_TAG};
 use crate::sheet::normalize_name;
 use crate::spreadsheet::escape_cell;
@@ -50,10 +52,23 @@ pub struct Row {
     pub reference: Reference,
     /// Covers the payment, and either the reference or the batch id and the unsent cells.
     pub(crate) content_hash: u64,
+    /// Present if the payment returns a credit.
+    pub(crate) credit_return: Option<Box<CreditReturn>>,
 }
 
 impl Row {
+    pub(crate) fn create_operation(&self) -> Operation {
+        match &self.credit_return {
+            Some(credit_return) => Operation::Return(credit_return.clone()),
+            None => Operation::ReferencedTransfer(Box::new(self.create_transfer())),
+        }
+    }
+
+    /// Returns what the ledger's reference table compares.
     pub fn create_transfer(&self) -> ReferencedTransfer {
+        if let Some(credit_return) = &self.credit_return {
+            return credit_return.create_payment();
+        }
         let Payment { from, to, amount, ref remittance } = self.payment;
         ReferencedTransfer::new(from, to, amount, self.reference.clone(), remittance.as_bytes())
     }
@@ -97,6 +112,9 @@ pub struct PaymentList {
     pub(crate) header: StringRecord,
     /// The normalized names of the columns that are sent.
     pub(crate) sent_names: Vec<String>,
+    pub(crate) currency: DeclaredCurrency,
+    /// Present if the list is an ISO 20022 message, which gets a status report.
+    pub(crate) message: Option<MessageIdentity>,
     cells: CellArena,
 }
 
@@ -185,10 +203,7 @@ impl<'a> ListBuilder<'a> {
         reference: Option<Reference>,
         cells: &StringRecord,
     ) -> Result<()> {
-        self.check_payment(&payment)?;
-        let list = &mut self.list;
-        assert_eq!(cells.len(), list.header.len(), "the cell counts of the row and the header");
-        let (content_hash, reference) = match (reference, &list.batch_id) {
+        let (content_hash, reference) = match (reference, &self.list.batch_id) {
             (Some(reference), None) => {
                 let Payment { from, to, amount, remittance } = &payment;
                 let digest = hash_value("row-content", &(&reference, from, to, amount, remittance));
@@ -200,6 +215,29 @@ impl<'a> ListBuilder<'a> {
             }
             _ => bail!("expected either a reference or a batch id"),
         };
+        self.push_row(Row { line, payment, reference, content_hash, credit_return: None }, cells)
+    }
+
+    /// Adds a row for `credit_return`, which was created with `remittance`.
+    pub(crate) fn add_return(
+        &mut self,
+        line: u64,
+        credit_return: CreditReturn,
+        remittance: String,
+        cells: &StringRecord,
+    ) -> Result<()> {
+        let content = credit_return.create_payment();
+        let content_hash = truncate_digest(hash_value("row-return", &content));
+        let ReferencedTransfer { from, to, amount, reference, .. } = content;
+        let payment = Payment { from, to, amount, remittance };
+        let credit_return = Some(Box::new(credit_return));
+        self.push_row(Row { line, payment, reference, content_hash, credit_return }, cells)
+    }
+
+    fn push_row(&mut self, row: Row, cells: &StringRecord) -> Result<()> {
+        self.check_payment(&row.payment)?;
+        let (list, reference) = (&mut self.list, &row.reference);
+        assert_eq!(cells.len(), list.header.len(), "the cell counts of the row and the header");
         let row_count = list.rows.len();
         let index =
             *list.row_indexes.entry(hash_reference(reference.as_str())).or_insert(row_count);
@@ -210,8 +248,8 @@ impl<'a> ListBuilder<'a> {
             list.cells.text.push_str(cell);
             list.cells.end_offsets.push(list.cells.text.len().try_into()?);
         }
-        list.id.0 = list.id.0.wrapping_add(content_hash);
-        list.rows.push(Row { line, payment, reference, content_hash });
+        list.id.0 = list.id.0.wrapping_add(row.content_hash);
+        list.rows.push(row);
         Ok(())
     }
 

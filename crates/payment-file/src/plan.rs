@@ -49,6 +49,7 @@ pub(crate) struct FilePaths {
     pub input: PathBuf,
     pub results: PathBuf,
     pub journal: PathBuf,
+    pub status_report: PathBuf,
 }
 
 impl FilePaths {
@@ -56,9 +57,9 @@ impl FilePaths {
     pub fn new(path: &Path) -> Result<Self> {
         let input = (path.canonicalize().ok().filter(|path| path.is_file()))
             .context("it must be a regular file, because its results go beside it")?;
-        let [results, journal] =
-            ["results.csv", "journal"].map(|end| input.with_added_extension(end));
-        Ok(Self { input, results, journal })
+        let [results, journal, status_report] =
+            ["results.csv", "journal", "pacs.002.xml"].map(|end| input.with_added_extension(end));
+        Ok(Self { input, results, journal, status_report })
     }
 }
 
@@ -97,6 +98,9 @@ impl Plan {
         let modified_at =
             (paths.input.metadata().and_then(|metadata| get_modification_time(&metadata)))
                 .context("cannot read its modification time")?;
+        if !list.currency.is_empty() {
+            list.currency.check_currency(ledger.read_currency().await?)?;
+        }
         let mut journal = Journal::open_file(&paths.journal, ledger.get_cluster_id(), modified_at)
             .with_context(|| format!("cannot use {}", paths.journal.display()))?;
         if let Some(journal) = &mut journal {

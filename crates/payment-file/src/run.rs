@@ -8,6 +8,7 @@ use anyhow::{Context, Error, Result};
 use tempfile::NamedTempFile;
 
 use crate::RunError;
+use crate::iso20022::write_status_report;
 use crate::ledger::Ledger;
 use crate::list::PaymentList;
 use crate::payer::{Payer, StopReason};
@@ -37,8 +38,11 @@ pub struct Report {
     /// One for each row.
     pub results: Vec<RowResult>,
     pub results_path: PathBuf,
+    /// The pacs.002 of an ISO 20022 message, if it was written.
+    pub status_report_path: Option<PathBuf>,
     pub stop_reason: Option<StopReason>,
-    /// Why the results file still lists the rows that this run was to send as `unknown`.
+    /// Why the results file still lists the rows that this run was to send as `unknown`, or why
+    /// the status report is missing.
     pub write_error: Option<Error>,
 }
 
@@ -107,6 +111,11 @@ impl<L: Ledger> Run<L> {
     fn record_plan(&mut self) -> Result<()> {
         let Plan { list, paths, results, journal, earlier_results, is_new_list, .. } =
             &mut self.plan;
+        // This run may settle a transaction that the earlier report lists as rejected.
+        if list.message.is_some() && paths.status_report.exists() {
+            fs::remove_file(&paths.status_report)
+                .with_context(|| format!("cannot replace {}", paths.status_report.display()))?;
+        }
         if let Some(journal) = journal {
             let references = (list.rows.iter().zip(&*results))
                 .filter_map(|(row, result)| Some((result.request_id?, &row.reference)));
@@ -166,6 +175,22 @@ impl<L: Ledger> Run<L> {
             write_error = self.write_results(|index| self.plan.results[index]).err();
         }
         let Plan { list, results, paths, .. } = self.plan;
-        Report { list, results, results_path: paths.results, stop_reason, write_error }
+        let mut status_report_path = None;
+        if let Some(message) = &list.message {
+            let write_report =
+                |file: &mut File| write_status_report(file, message, &list, &results);
+            match replace_file(&paths.status_report, write_report) {
+                Ok(()) => status_report_path = Some(paths.status_report),
+                Err(error) => write_error = write_error.or(Some(error)),
+            }
+        }
+        Report {
+            list,
+            results,
+            results_path: paths.results,
+            status_report_path,
+            stop_reason,
+            write_error,
+        }
     }
 }

@@ -116,6 +116,24 @@ impl EntryPosition {
     pub const OLDEST_RETAINED: Self = Self { height: 0, index: u32::MAX };
 }
 
+impl std::fmt::Display for EntryPosition {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{}:{}", self.height, self.index)
+    }
+}
+
+impl std::str::FromStr for EntryPosition {
+    type Err = crate::DecodeError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse_parts = |(height, index): (&str, &str)| {
+            Some(Self { height: height.parse().ok()?, index: index.parse().ok()? })
+        };
+        (text.split_once(':').and_then(parse_parts))
+            .ok_or_else(|| crate::DecodeError("expected HEIGHT:INDEX, such as 1200:0".into()))
+    }
+}
+
 impl Block {
     fn iterate_rows(
         &self,

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use wulan_node::TerminationSignals;
+use wulan_payment_file::iso20022::{AccountMap, read_message};
 use wulan_payment_file::{
     AmountFormat, BatchId, ClusterLedger, CsvOptions, ListId, ListOptions, PaymentList, Plan,
     Progress, RerunOptions, Run, RunError, read_csv,
@@ -23,10 +24,14 @@ const WORKER_COUNT: usize = 4;
 #[derive(Args)]
 #[command(next_help_heading = "Many payments")]
 pub struct FileArguments {
-    /// Pay a CSV with the columns from, to, amount, reference and optionally remittance. A rerun
-    /// pays no row twice. Results go to FILE.results.csv
+    /// Pay a CSV with the columns from, to, amount, reference and optionally remittance and
+    /// currency, or a pacs.008 or pacs.004. A rerun pays no row twice. Results go to FILE.results.csv
     #[arg(long, value_name = "FILE", conflicts_with_all = ["from", "to", "amount", "remittance", "reference", "receipt"])]
     pub file: Option<PathBuf>,
+    /// Read --file as ISO 20022, and write FILE.pacs.002.xml. This CSV has the columns identifier
+    /// (a BIC or an IBAN) and account
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["from", "batch_id", "amount_format", "expected_count", "expected_total", "ignore_column"])]
+    account_map: Option<PathBuf>,
     /// A unique name for a file that has no reference column, such as wages-2027-01
     #[arg(long, value_name = "TEXT", conflicts_with = "from")]
     batch_id: Option<BatchId>,
@@ -55,7 +60,24 @@ pub struct FileArguments {
 }
 
 impl FileArguments {
-    fn read_list(&self, path: &Path, bank_count: usize) -> Result<PaymentList> {
+    async fn read_list(
+        &self,
+        path: &Path,
+        terminal: &TerminalArguments,
+    ) -> Result<PaymentList, RunError> {
+        let Some(map_path) = &self.account_map else {
+            return Ok(self.read_csv_file(path, terminal.genesis.read_genesis()?.members.len())?);
+        };
+        let account_map = AccountMap::read_file(map_path)?;
+        let Terminal { client, cluster, .. } = terminal.create_terminal(None)?;
+        read_message(&ClusterLedger { client, cluster }, path, &account_map).await
+    }
+
+    fn read_csv_file(&self, path: &Path, bank_count: usize) -> Result<PaymentList> {
+        ensure!(
+            !path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("xml")),
+            "an ISO 20022 message needs --account-map, a CSV with the columns identifier and account"
+        );
         ensure!(
             path.metadata()?.is_file(),
             "--file must be a regular file, because its results go beside it"
@@ -117,13 +139,14 @@ pub fn run_file_transfer(
     terminal_arguments: &TerminalArguments,
     printer: Printer,
 ) -> Result<Exit> {
-    let bank_count = terminal_arguments.genesis.read_genesis()?.members.len();
     let context = format!("cannot pay {}", path.display());
-    let list = arguments.read_list(path, bank_count).context(context.clone())?;
-    let Terminal { client, cluster, .. } =
-        terminal_arguments.create_terminal(Some(list.get_bank()))?;
+    let pay_file = async {
+        let list = arguments.read_list(path, terminal_arguments).await?;
+        let Terminal { client, cluster, .. } =
+            terminal_arguments.create_terminal(Some(list.get_bank()))?;
+        arguments.pay_list(ClusterLedger { client, cluster }, path, list, printer).await
+    };
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     let runtime = builder.worker_threads(WORKER_COUNT).enable_all().build()?;
-    (runtime.block_on(arguments.pay_list(ClusterLedger { client, cluster }, path, list, printer)))
-        .or_else(|error| report::print_failure(error, context, printer))
+    runtime.block_on(pay_file).or_else(|error| report::print_failure(error, context, printer))
 }

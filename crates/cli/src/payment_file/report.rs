@@ -60,6 +60,11 @@ pub fn print_summary(report: &Report, printer: Printer) -> Exit {
         "{} rows: {settled} settled ({settled_earlier} by an earlier run), {rejected} rejected, {refused} refused, {unknown} unknown, {not_sent} not sent\nResults: {results_path}\n",
         report.results.len()
     );
+    let mut value = json!({"status": status, "rows": counts, "results_file": results_path});
+    if let Some(path) = &report.status_report_path {
+        text += &format!("Status report: {}\n", path.display());
+        value["status_report_file"] = path.display().to_string().into();
+    }
     if let Some(error) = &report.write_error {
         printer.report_write_failure(error);
         text += "The results are out of date. Run the same command again to write them.\n";
@@ -73,7 +78,6 @@ pub fn print_summary(report: &Report, printer: Printer) -> Exit {
         Exit::Rejected => "Rejected rows had no effect. A rerun tries them again.",
         _ => "A refused or unknown row may be paid. Run the same command again to continue.",
     };
-    let value = json!({"status": status, "rows": counts, "results_file": results_path});
     printer.print_result(&value, &text);
     exit
 }

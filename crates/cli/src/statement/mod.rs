@@ -34,9 +34,16 @@ pub struct ExportArguments {
     /// Select up to this ledger time, which is excluded [default: now]
     #[arg(long, value_name = "TIME", requires = "from", conflicts_with = "day", value_parser = parse_time)]
     before: Option<Micros>,
-    /// The new file, which ends in .csv or .json [default: standard output, as CSV without --json]
+    /// The new file, which ends in .csv, .json, or .xml for camt.053
+    /// [default: standard output, as CSV without --json]
     #[arg(long, value_name = "FILE", requires = "period")]
     output: Option<PathBuf>,
+    /// For camt.053: the calendar date of --day, such as 2027-01-08
+    #[arg(long, value_name = "DATE", requires = "output", conflicts_with = "from")]
+    date: Option<jiff::civil::Date>,
+    /// For camt.053: a CSV with the columns identifier (a BIC or an IBAN) and account
+    #[arg(long, value_name = "FILE", requires = "output")]
+    account_map: Option<PathBuf>,
 }
 
 impl ExportArguments {
@@ -94,7 +101,7 @@ pub async fn export_statement(
     with_remittances: bool,
     printer: Printer,
 ) -> Result<Exit> {
-    let create_writer = || StatementWriter::new(arguments.output.as_deref(), printer);
+    let create_writer = || StatementWriter::new(arguments, printer);
     // An unusable --output fails before the replicas do any work.
     create_writer()?;
     let export = async {
@@ -140,7 +147,7 @@ pub fn run_rebuild(arguments: RebuildArguments, printer: Printer) -> Result<Exit
     let period = export.get_period()?.context("--day or --from is required")?;
     let cluster = genesis.open_cluster()?;
     check_bank(cluster.get_genesis(), scope.get_bank())?;
-    let writer = StatementWriter::new(export.output.as_deref(), printer)?;
+    let writer = StatementWriter::new(&export, printer)?;
     let mut replay = history.open_replay(&cluster)?.context("--home is required")?;
     let rebuild = || {
         let summary = replay.compute_summary(scope, period)?;

@@ -40,7 +40,8 @@ impl Reconciliation {
             match journal_attempts.get(&position) {
                 Some(Attempt { payment, request, .. }) => {
                     let (request_id, payment) = (request.id, payment.clone());
-                    let transfer = SettledTransfer { request_id, payment, reference: None };
+                    let transfer =
+                        SettledTransfer { request_id, payment, reference: None, return_link: None };
                     self.apply_settlement(list, index, position, &transfer);
                 }
                 None => claims.push((position, index)),
@@ -72,7 +73,12 @@ impl Reconciliation {
         let (row, result) = (&list.rows[row_index], &mut self.results[row_index]);
         let has_same_reference = transfer.reference.as_ref() == Some(&row.reference);
         let is_same_transfer = match transfer.reference {
-            Some(_) => has_same_reference && transfer.payment == row.payment,
+            Some(_) => {
+                has_same_reference
+                    && transfer.payment == row.payment
+                    && transfer.return_link
+                        == row.credit_return.as_ref().map(|own| own.create_link())
+            }
             None => transfer.payment.get_identity() == row.payment.get_identity(),
         };
         if result.position.is_some() {

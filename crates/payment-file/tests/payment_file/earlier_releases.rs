@@ -32,6 +32,7 @@ fn create_results_harness(batch_id: Option<&str>, results: &str) -> Harness {
         };
         let [from, to] = [from, to].map(|account| account.parse().unwrap());
         let transfer = SettledTransfer {
+            return_link: None,
             request_id: id.parse().unwrap(),
             payment: Payment {
                 from,

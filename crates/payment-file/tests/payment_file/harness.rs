@@ -6,7 +6,8 @@ use std::path::PathBuf;
 
 use tempfile::TempDir;
 use wulan_payment_file::{
-    CsvOptions, ListId, ListOptions, PaymentList, Report, RerunOptions, Run, RunError, read_csv,
+    AmountFormat, CsvOptions, ListId, ListOptions, PaymentList, Report, RerunOptions, Run,
+    RunError, read_csv,
 };
 
 use crate::model_ledger::ModelLedger;
@@ -32,6 +33,7 @@ pub fn format_results(report: &Report) -> String {
 
 pub struct Harness {
     pub ledger: ModelLedger,
+    pub amount_format: AmountFormat,
     pub list_options: ListOptions,
     pub rerun_options: RerunOptions,
     directory: TempDir,
@@ -42,7 +44,13 @@ impl Harness {
         // Thousands of runs sync their results, which is free on tmpfs.
         let directory = TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).unwrap();
         let (ledger, list_options) = (ModelLedger::new(0), create_list_options(batch_id));
-        Self { ledger, list_options, rerun_options: RerunOptions::default(), directory }
+        Self {
+            ledger,
+            amount_format: AmountFormat::default(),
+            list_options,
+            rerun_options: RerunOptions::default(),
+            directory,
+        }
     }
 
     pub fn get_path(&self, name: &str) -> PathBuf {
@@ -64,7 +72,10 @@ impl Harness {
     }
 
     pub fn read_list(&self) -> anyhow::Result<PaymentList> {
-        let options = CsvOptions { ignored_columns: vec!["invoice".into()], ..Default::default() };
+        let options = CsvOptions {
+            ignored_columns: vec!["invoice".into()],
+            amount_format: self.amount_format,
+        };
         read_csv(File::open(self.get_path("payments.csv"))?, &options, &self.list_options)
     }
 

@@ -2,6 +2,8 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod account_map;
+mod currency;
 mod earlier_releases;
 mod harness;
 mod model_ledger;

@@ -11,8 +11,8 @@ use tokio::time::{Instant, sleep};
 use wulan_client::{ClientError, ReferenceStatuses};
 use wulan_payment_file::{Answer, Ledger, Row, SettledTransfer};
 use wulan_types::{
-    Digest, EntryPosition, Micros, PublicKey, ReferenceStatus, Refusal, Rejection, Request,
-    RequestId, SECOND,
+    Currency, Digest, EntryPosition, Micros, PublicKey, ReferenceStatus, Refusal, Rejection,
+    Request, RequestId, SECOND,
 };
 
 pub const WINDOW: Duration = Duration::from_secs(7 * 86_400);
@@ -30,6 +30,7 @@ pub struct State {
     /// Larger amounts are rejected.
     pub max_amount: u64,
     pub has_receipts: bool,
+    pub currency: Option<Currency>,
     random: ChaCha8Rng,
     start: (Instant, SystemTime),
 }
@@ -70,8 +71,10 @@ impl State {
             }
             ReferenceStatus::Unused => {
                 let (payment, reference) = (row.payment, Some(row.reference));
-                self.settlements
-                    .push((position, SettledTransfer { request_id, payment, reference }));
+                self.settlements.push((
+                    position,
+                    SettledTransfer { request_id, payment, reference, return_link: None },
+                ));
                 Answer::Settled { position, request_id: Some(request_id) }
             }
         }
@@ -101,6 +104,7 @@ impl ModelLedger {
             fault_probability: 0.0,
             max_amount: 5_000,
             has_receipts: true,
+            currency: None,
             random: ChaCha8Rng::seed_from_u64(seed),
             start: (Instant::now(), SystemTime::now()),
         })))
@@ -123,6 +127,10 @@ impl Ledger for ModelLedger {
 
     fn get_expiry(&self, created_at: Micros) -> Micros {
         created_at + VALIDITY
+    }
+
+    async fn read_currency(&self) -> Result<Option<Currency>, ClientError> {
+        Ok(self.0.lock().currency)
     }
 
     async fn read_statuses(&self, rows: &[Row]) -> Result<ReferenceStatuses, ClientError> {

@@ -1,0 +1,107 @@
+//! The CSV that maps BICs and IBANs to accounts of the ledger.
+
+use std::collections::HashMap;
+use std::fs::File;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use wulan_types::{AccountId, ReplicaId};
+
+use crate::csv_reader::parse_account;
+use crate::sheet::{Sheet, SheetRow, find_columns};
+
+const COLUMNS: [&str; 2] = ["identifier", "account"];
+const BIC_LENGTH: usize = 11;
+
+/// Returns a BIC with its branch code, or an IBAN, in capitals and without white space.
+fn normalize_identifier(text: &str) -> Result<String> {
+    let mut identifier = text.to_ascii_uppercase();
+    identifier.retain(|symbol| !symbol.is_whitespace());
+    let bytes = identifier.as_bytes();
+    let has_country_at = |index: usize| {
+        bytes.iter().all(u8::is_ascii_alphanumeric)
+            && bytes[index..index + 2].iter().all(u8::is_ascii_uppercase)
+    };
+    match bytes.len() {
+        8 if has_country_at(4) => identifier.push_str("XXX"),
+        BIC_LENGTH if has_country_at(4) => {}
+        15..=34 if has_country_at(0) && bytes[2..4].iter().all(u8::is_ascii_digit) => {
+            let remainder =
+                bytes[4..].iter().chain(&bytes[..4]).fold(0, |remainder, &byte| match byte {
+                    b'0'..=b'9' => (remainder * 10 + u32::from(byte - b'0')) % 97,
+                    _ => (remainder * 100 + u32::from(byte - b'A') + 10) % 97,
+                });
+            ensure!(remainder == 1, "IBAN {text:?} has wrong check digits");
+        }
+        _ => bail!("{text:?} is neither a BIC nor an IBAN"),
+    }
+    Ok(identifier)
+}
+
+/// Resolves BICs and IBANs to accounts, and back.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct AccountMap {
+    accounts: HashMap<String, AccountId>,
+    /// `None` for an account with several IBANs.
+    ibans: HashMap<AccountId, Option<String>>,
+    /// `None` for a bank with several BICs.
+    bics: HashMap<ReplicaId, Option<String>>,
+}
+
+impl AccountMap {
+    /// Reads a CSV with the columns `identifier` and `account`.
+    pub fn read_file(path: &Path) -> Result<Self> {
+        Self::parse_file(path)
+            .with_context(|| format!("cannot read the account map {}", path.display()))
+    }
+
+    fn parse_file(path: &Path) -> Result<Self> {
+        let mut sheet = Sheet::read_header(File::open(path)?, &COLUMNS)?;
+        let columns = COLUMNS.map(|name| find_columns(&sheet.header, name)).concat();
+        let [identifier_column, account_column] = columns[..] else {
+            bail!("the header repeats the column identifier or account");
+        };
+        let (mut map, mut row) = (Self::default(), SheetRow::default());
+        while sheet.read_filled_row(&mut row)? {
+            let result = sheet.check_cell_count(&row).and_then(|()| {
+                // Two stray quotation marks would hide the rows between them.
+                ensure!(!row.cells.as_slice().contains('\n'), "a quoted cell spans several lines");
+                map.add_entry(&row.cells[identifier_column], row.cells[account_column].trim())
+            });
+            result.with_context(|| format!("line {}", row.line))?;
+        }
+        ensure!(!map.accounts.is_empty(), "no row follows the header");
+        Ok(map)
+    }
+
+    fn add_entry(&mut self, identifier: &str, account: &str) -> Result<()> {
+        let (identifier, account) =
+            (normalize_identifier(identifier)?, parse_account("account", account)?);
+        if let Some(earlier) = self.accounts.insert(identifier.clone(), account) {
+            ensure!(earlier == account, "{identifier} maps to both {earlier} and {account}");
+        } else if identifier.len() == BIC_LENGTH {
+            self.bics.entry(account.bank).and_modify(|bic| *bic = None).or_insert(Some(identifier));
+        } else {
+            self.ibans.entry(account).and_modify(|iban| *iban = None).or_insert(Some(identifier));
+        }
+        Ok(())
+    }
+
+    /// Fails if `identifier` is not a valid BIC or IBAN.
+    pub fn find_account(&self, identifier: &str) -> Result<Option<AccountId>> {
+        match self.accounts.get(identifier) {
+            Some(&account) => Ok(Some(account)),
+            None => Ok(self.accounts.get(&normalize_identifier(identifier)?).copied()),
+        }
+    }
+
+    /// Returns the IBAN of `account`, if it has exactly one.
+    pub fn find_iban(&self, account: AccountId) -> Option<&str> {
+        self.ibans.get(&account)?.as_deref()
+    }
+
+    /// Returns the BIC of `bank`, if it has exactly one.
+    pub fn find_bic(&self, bank: ReplicaId) -> Option<&str> {
+        self.bics.get(&bank)?.as_deref()
+    }
+}

@@ -1,0 +1,131 @@
+//! Checks a message's transactions against its group header.
+
+use anyhow::{Context, Result, bail, ensure};
+use jiff::Zoned;
+use jiff::civil::Date;
+use wulan_types::{Currency, ReplicaId};
+
+use super::xml_reader::{MessageReader, Record};
+use super::{AccountMap, MessageIdentity};
+use crate::amount::parse_decimal;
+
+/// Bounds the memory of the list.
+const MAX_TRANSACTION_COUNT: usize = 5_000_000;
+pub const AGENT_PATHS: [&str; 2] = ["InstgAgt/FinInstnId/BICFI", "InstdAgt/FinInstnId/BICFI"];
+
+/// The element names that differ between pacs.008 and pacs.004.
+pub struct ElementNames {
+    pub transaction: &'static str,
+    pub amount: &'static str,
+    pub total: &'static str,
+}
+
+pub struct Transaction<'a> {
+    pub record: &'a Record,
+    pub amount: u64,
+    /// The banks of [`AGENT_PATHS`] in the transaction or else the header, if the map has them.
+    pub agent_banks: [Option<ReplicaId>; 2],
+}
+
+struct GroupHeader {
+    message_id: String,
+    transaction_count: usize,
+    /// Each stated sum with its element's name.
+    totals: [(&'static str, Option<u64>); 2],
+    agent_banks: [Option<ReplicaId>; 2],
+}
+
+fn find_agent_banks(
+    record: &Record,
+    account_map: &AccountMap,
+    mut banks: [Option<ReplicaId>; 2],
+) -> Result<[Option<ReplicaId>; 2]> {
+    for (bank, path) in banks.iter_mut().zip(AGENT_PATHS) {
+        if let Some(bic) = record.find_text(path)? {
+            *bank = account_map.find_account(bic).context(path)?.map(|account| account.bank);
+        }
+    }
+    Ok(banks)
+}
+
+/// The ledger settles at once, so it cannot hold a payment until a later date.
+fn check_settlement_date(record: &Record, today: Date) -> Result<()> {
+    if let Some(text) = record.find_text("IntrBkSttlmDt")? {
+        // A UTC offset may follow the date.
+        let date = text.get(..10).and_then(|date| date.parse::<Date>().ok());
+        ensure!(
+            date.is_some_and(|date| date <= today),
+            "IntrBkSttlmDt is {text:?}, expected a date up to today, {today}"
+        );
+    }
+    Ok(())
+}
+
+/// Passes each transaction to `add_transaction`. The message is valid only if this succeeds.
+pub fn read_transactions(
+    mut reader: MessageReader,
+    names: &ElementNames,
+    currency: Currency,
+    account_map: &AccountMap,
+    mut add_transaction: impl FnMut(Transaction) -> Result<()>,
+) -> Result<MessageIdentity> {
+    let today = Zoned::now().date();
+    let record = (reader.read_record()?.filter(|record| record.name == "GrpHdr"))
+        .context("the message does not start with GrpHdr")?;
+    let parse_header = || {
+        check_settlement_date(record, today)?;
+        let method = record.require_text("SttlmInf/SttlmMtd")?;
+        ensure!(
+            method == "CLRG",
+            "SttlmMtd is {method:?}, expected CLRG; other methods settle outside the ledger"
+        );
+        let count = record.require_text("NbOfTxs")?;
+        let transaction_count = (count.parse().ok())
+            .filter(|count| (1..=MAX_TRANSACTION_COUNT).contains(count))
+            .with_context(|| {
+                format!("NbOfTxs is {count:?}, expected 1 to {MAX_TRANSACTION_COUNT}")
+            })?;
+        let control_sum = record.find_text("CtrlSum")?.map(|text| parse_decimal(text, currency));
+        record.require_text("MsgId")?;
+        Ok(GroupHeader {
+            message_id: record.get_id("MsgId")?.into(),
+            transaction_count,
+            totals: [
+                (names.total, record.find_amount(names.total, currency)?),
+                ("CtrlSum", control_sum.transpose().context("CtrlSum")?),
+            ],
+            agent_banks: find_agent_banks(record, account_map, [None; 2])?,
+        })
+    };
+    let header = parse_header().with_context(|| format!("line {}, GrpHdr", record.line))?;
+    let (mut count, mut total, expected_count) = (0, 0, header.transaction_count);
+    while let Some(record) = reader.read_record()? {
+        match record.name.as_str() {
+            name if name == names.transaction => count += 1,
+            "OrgnlGrpInf" | "SplmtryData" => continue,
+            name => bail!("line {}: found {name:?}, expected {}", record.line, names.transaction),
+        }
+        let mut parse_transaction = || {
+            ensure!(count <= expected_count, "NbOfTxs is only {expected_count}");
+            check_settlement_date(record, today)?;
+            let amount = (record.find_amount(names.amount, currency)?)
+                .with_context(|| format!("{} is missing", names.amount))?;
+            total += i128::from(amount);
+            let agent_banks = find_agent_banks(record, account_map, header.agent_banks)?;
+            add_transaction(Transaction { record, amount, agent_banks })
+        };
+        parse_transaction()
+            .with_context(|| format!("line {}, transaction {count}", record.line))?;
+    }
+    ensure!(
+        count == expected_count,
+        "it has {count} transactions, but NbOfTxs is {expected_count}"
+    );
+    for (name, expected) in header.totals {
+        if let Some(expected) = expected.map(i128::from).filter(|&expected| expected != total) {
+            let [total, expected] = [total, expected].map(|sum| currency.format_amount(sum));
+            bail!("its amounts total {total}, but {name} is {expected}");
+        }
+    }
+    Ok(MessageIdentity { id: header.message_id, definition: reader.definition })
+}

@@ -1,0 +1,202 @@
+//! pacs.004: returns. Their accounts come from the receipts of the original credits.
+
+use std::collections::HashMap;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use csv::StringRecord;
+use wulan_client::{Client, ClientError};
+use wulan_types::{
+    Committee, CreditReturn, Currency, EntryPosition, MAX_PAGE_ROWS, Operation, PageScope, Receipt,
+    Reference, ReplicaId, ReturnOrder,
+};
+
+use super::group_header::{AGENT_PATHS, ElementNames, Transaction, read_transactions};
+use super::xml_reader::MessageReader;
+use super::{AccountMap, MessageIdentity, fill_cells, parse_uetr};
+use crate::{ClusterLedger, ListBuilder, RunError};
+
+const NAMES: ElementNames = ElementNames {
+    transaction: "TxInf",
+    amount: "RtrdIntrBkSttlmAmt",
+    total: "TtlRtrdIntrBkSttlmAmt",
+};
+/// Each return holds the proof of its credit in memory.
+const MAX_RETURN_COUNT: usize = 100_000;
+
+/// Identifies a credit. A reference is unique only among those of the paying bank.
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct CreditKey {
+    payer_bank: ReplicaId,
+    payee_bank: ReplicaId,
+    uetr: Option<Reference>,
+}
+
+impl CreditKey {
+    fn from_operation(operation: &Operation) -> Option<Self> {
+        let (from, to, _) =
+            operation.get_transfer().filter(|_| operation.get_return().is_none())?;
+        Some(Self {
+            payer_bank: from.bank,
+            payee_bank: to.bank,
+            uetr: operation.get_reference().cloned(),
+        })
+    }
+}
+
+struct Instruction {
+    line: u64,
+    credit_key: CreditKey,
+    /// The stated position, or else those at which the feed has `credit_key`.
+    positions: Vec<EntryPosition>,
+    original_amount: Option<u64>,
+    order: ReturnOrder,
+    remittance: String,
+    end_to_end_id: String,
+}
+
+impl Instruction {
+    fn parse_transaction(transaction: Transaction, currency: Currency) -> Result<Self> {
+        let Transaction { record, amount, agent_banks } = transaction;
+        let [payee_bank, payer_bank] = [0, 1].map(|index| {
+            agent_banks[index].with_context(|| {
+                format!("{} is missing, or not in the account map", AGENT_PATHS[index])
+            })
+        });
+        let uetr = record.find_text("OrgnlUETR")?.map(parse_uetr).transpose()?;
+        let position = record
+            .find_text("OrgnlClrSysRef")?
+            .map(|text| text.parse().with_context(|| format!("OrgnlClrSysRef is {text:?}")));
+        ensure!(
+            uetr.is_some() || position.is_some(),
+            "it has neither OrgnlUETR nor OrgnlClrSysRef"
+        );
+        record.require_text("RtrId")?;
+        Ok(Self {
+            line: record.line,
+            credit_key: CreditKey { payee_bank: payee_bank?, payer_bank: payer_bank?, uetr },
+            positions: Vec::from_iter(position.transpose()?),
+            original_amount: record.find_amount("OrgnlIntrBkSttlmAmt", currency)?,
+            order: ReturnOrder {
+                amount: Some(amount),
+                reason: record.require_text("RtrRsnInf/Rsn/Cd")?.parse()?,
+                reference: record.get_id("RtrId")?.parse()?,
+            },
+            remittance: Vec::from_iter(record.list_texts("RtrRsnInf/AddtlInf")).join("\n"),
+            end_to_end_id: record.get_id("OrgnlEndToEndId")?.into(),
+        })
+    }
+
+    fn get_position(&self) -> Result<EntryPosition> {
+        let CreditKey { payer_bank, payee_bank, .. } = self.credit_key;
+        match self.positions[..] {
+            [position] => Ok(position),
+            _ => bail!(
+                "line {}: the feed of bank {payee_bank} has {} credits from bank {payer_bank} with OrgnlUETR {}, expected 1; check it, or name the credit in OrgnlClrSysRef",
+                self.line,
+                self.positions.len(),
+                self.get_uetr()
+            ),
+        }
+    }
+
+    fn get_uetr(&self) -> &str {
+        self.credit_key.uetr.as_ref().map_or("", Reference::as_str)
+    }
+
+    /// The feed is unverified, so this compares the instruction with the verified `credit`.
+    fn add_row(
+        &self,
+        credit: &Receipt,
+        committee: &Committee,
+        builder: &mut ListBuilder,
+    ) -> Result<()> {
+        let credit_return =
+            CreditReturn::new(committee, credit, self.order.clone(), self.remittance.as_bytes())?;
+        let actual_key = CreditKey::from_operation(&credit.proof.entry.operation)
+            .map(|key| CreditKey { uetr: self.credit_key.uetr.as_ref().and(key.uetr), ..key });
+        ensure!(
+            actual_key.as_ref() == Some(&self.credit_key),
+            "it does not match OrgnlUETR, InstgAgt or InstdAgt"
+        );
+        let credited_amount = credit_return.get_original_amount();
+        if let Some(amount) = self.original_amount.filter(|&amount| amount != credited_amount) {
+            bail!("it has {credited_amount} minor units, but OrgnlIntrBkSttlmAmt has {amount}");
+        }
+        let (transfer, mut cells) = (&credit_return.transfer, StringRecord::new());
+        let ids = ["", &self.end_to_end_id, transfer.reference.as_str(), self.get_uetr()];
+        fill_cells(&mut cells, (transfer.from, transfer.to, transfer.amount), ids);
+        builder.add_return(self.line, credit_return, self.remittance.clone(), &cells)
+    }
+}
+
+/// Scans the feed once for all instructions without a position. A payee has no lookup by reference.
+async fn locate_credits(
+    client: &Client,
+    instructions: &mut [Instruction],
+) -> Result<(), ClientError> {
+    let mut indexes = HashMap::<_, Vec<_>>::new();
+    for (index, instruction) in instructions.iter().enumerate() {
+        if instruction.positions.is_empty() {
+            indexes.entry(instruction.credit_key.clone()).or_default().push(index);
+        }
+    }
+    let Some(key) = indexes.keys().next() else { return Ok(()) };
+    let scope = PageScope::Bank(key.payee_bank);
+    let mut start = client.read_page(scope, EntryPosition::OLDEST_RETAINED, 1).await?.next;
+    loop {
+        let page = client.read_page(scope, start, MAX_PAGE_ROWS).await?;
+        for row in &page.rows {
+            let key = CreditKey::from_operation(&row.entry.operation);
+            for &index in key.and_then(|key| indexes.get(&key)).into_iter().flatten() {
+                instructions[index].positions.push(row.position);
+            }
+        }
+        if page.is_complete {
+            return Ok(());
+        }
+        if page.next <= start {
+            return Err(ClientError::Timeout);
+        }
+        start = page.next;
+    }
+}
+
+pub async fn read_returns(
+    reader: MessageReader,
+    currency: Currency,
+    account_map: &AccountMap,
+    ClusterLedger { client, cluster }: &ClusterLedger,
+    builder: &mut ListBuilder<'_>,
+) -> Result<MessageIdentity, RunError> {
+    let mut instructions = Vec::new();
+    let identity = read_transactions(reader, &NAMES, currency, account_map, |transaction| {
+        ensure!(instructions.len() < MAX_RETURN_COUNT, "the limit is {MAX_RETURN_COUNT} returns");
+        let instruction = Instruction::parse_transaction(transaction, currency)?;
+        let bank = instruction.credit_key.payee_bank;
+        instructions.push(instruction);
+        let first_bank = instructions[0].credit_key.payee_bank;
+        ensure!(
+            bank == first_bank,
+            "InstgAgt is bank {bank}, but bank {first_bank} in transaction 1"
+        );
+        Ok(())
+    })?;
+    locate_credits(client, &mut instructions).await?;
+    let positions =
+        instructions.iter().map(Instruction::get_position).collect::<Result<Vec<_>>>()?;
+    let fetched = client.fetch_receipts(positions.clone()).await;
+    if let Some(error @ ClientError::Timeout) = fetched.error {
+        return Err(error.into());
+    }
+    let committee = cluster.get_committee();
+    for (instruction, position) in instructions.iter().zip(positions) {
+        let result = match fetched.receipts.get(&position) {
+            Some(credit) => instruction.add_row(credit, &committee, builder),
+            None => Err(anyhow!(
+                "no replica supplies its receipt to this key; `wulan return --original-receipt` takes a stored one"
+            )),
+        };
+        result.with_context(|| format!("line {}, the credit at {position}", instruction.line))?;
+    }
+    Ok(identity)
+}

@@ -1,0 +1,84 @@
+//! pacs.002: the status of each transaction of a message.
+
+use std::io::{BufWriter, Write};
+
+use anyhow::Result;
+use wulan_types::Rejection;
+
+use super::xml_writer::MessageWriter;
+use super::{MessageIdentity, PAYMENT_COLUMNS};
+use crate::{Code, PaymentList, RowCounts, RowResult, RowStatus};
+
+const BUFFER_BYTES: usize = 256 * 1024;
+/// The elements of [`super::TransactionIds`].
+const ID_PATHS: [&str; 4] = ["OrgnlInstrId", "OrgnlEndToEndId", "OrgnlTxId", "OrgnlUETR"];
+
+/// Returns the external status reason code. `NARR` refers to the additional information.
+fn get_reason_code(code: Code) -> &'static str {
+    let Code::Rejection(rejection) = code else { return "NARR" };
+    match rejection {
+        Rejection::UnknownAccount => "AC01",
+        Rejection::AccountFrozen => "AC06",
+        Rejection::NotAuthorized | Rejection::BankSuspended => "AG01",
+        Rejection::AmountLimitExceeded => "AM02",
+        Rejection::InsufficientFunds | Rejection::DebitCapExceeded => "AM04",
+        Rejection::ReferenceConflict => "AM05",
+        Rejection::ReturnExceedsOriginal => "AM09",
+        Rejection::InvalidAmount => "AM12",
+        _ => "NARR",
+    }
+}
+
+fn get_group_status(results: &[RowResult]) -> &'static str {
+    match RowCounts::from_results(results) {
+        RowCounts { settled, rejected, .. } if settled + rejected < results.len() => "PDNG",
+        RowCounts { rejected: 0, .. } => "ACSC",
+        RowCounts { settled: 0, .. } => "RJCT",
+        _ => "PART",
+    }
+}
+
+pub fn write_status_report(
+    output: impl Write,
+    message: &MessageIdentity,
+    list: &PaymentList,
+    results: &[RowResult],
+) -> Result<()> {
+    let output = BufWriter::with_capacity(BUFFER_BYTES, output);
+    let mut writer = MessageWriter::new(output, "pacs.002.001.10", "FIToFIPmtStsRpt", &message.id)?;
+    writer.open_path("OrgnlGrpInfAndSts")?;
+    writer.write_text("OrgnlMsgId", &message.id)?;
+    writer.write_text("OrgnlMsgNmId", &message.definition)?;
+    writer.write_text("OrgnlNbOfTxs", &results.len().to_string())?;
+    writer.write_text("GrpSts", get_group_status(results))?;
+    writer.close_line()?;
+    for (index, (row, result)) in list.rows.iter().zip(results).enumerate() {
+        writer.open_path("TxInfAndSts")?;
+        for (path, id) in
+            ID_PATHS.into_iter().zip(list.list_cells(index).skip(PAYMENT_COLUMNS.len()))
+        {
+            writer.write_text(path, id)?;
+        }
+        if row.credit_return.is_none() {
+            writer.write_text("OrgnlUETR", row.reference.as_str())?;
+        }
+        let (status, position) = match result.status {
+            RowStatus::Settled => ("ACSC", result.position),
+            RowStatus::Rejected => ("RJCT", None),
+            RowStatus::Refused | RowStatus::Unknown | RowStatus::NotSent => ("PDNG", None),
+        };
+        writer.write_text("TxSts", status)?;
+        if let Some(code) = result.code {
+            writer.open_path("StsRsnInf")?;
+            writer.write_text("Rsn/Cd", get_reason_code(code))?;
+            writer.write_text("AddtlInf", &code.to_string())?;
+            writer.close_path()?;
+        }
+        writer.write_text(
+            "ClrSysRef",
+            &position.map(|position| position.to_string()).unwrap_or_default(),
+        )?;
+        writer.close_line()?;
+    }
+    writer.finish_message()
+}

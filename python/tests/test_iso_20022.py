@@ -1,0 +1,160 @@
+"""pacs.008, pacs.004, pacs.002 and camt.053, through the command line and the package."""
+
+import datetime
+import re
+from xml.etree import ElementTree
+
+import pytest
+from iso_messages import (
+    ACCOUNT_MAP,
+    BICS,
+    IBAN,
+    create_uetr,
+    format_agent,
+    format_pacs_004,
+    format_pacs_008,
+    read_fields,
+)
+
+GENESIS_PARAMETERS = {"currency": {"code": "EUR", "exponent": 2}}
+MESSAGE = format_pacs_008((1, "12.50", "invoice", IBAN), (2, "1"))
+
+
+@pytest.fixture
+def pay_text(network, tmp_path):
+    (tmp_path / "map.csv").write_text(ACCOUNT_MAP)
+
+    def pay_message(text, bank=0, name="message.xml", encoding="utf-8", **options):
+        (tmp_path / name).write_bytes(text.encode(encoding))
+        client = network.create_client(bank)
+        return client.pay_message(tmp_path / name, account_map=tmp_path / "map.csv", **options)
+
+    return pay_message
+
+
+INVALID_EDITS = [
+    ("<NbOfTxs>2", "<NbOfTxs>3", "it has 2 transactions, but NbOfTxs is 3"),
+    ("<NbOfTxs>2", "<NbOfTxs>1", "line 12, transaction 2: NbOfTxs is only 1"),
+    ("<NbOfTxs>2", "<NbOfTxs>5000001", "expected 1 to 5000000"),
+    (">13.50", ">13.51", "total 13.50, but TtlIntrBkSttlmAmt is 13.51"),
+    ("</NbOfTxs>", "</NbOfTxs><CtrlSum>1350</CtrlSum>", "CtrlSum is 1350.00"),
+    ('"EUR">13', '"USD">13', 'GrpHdr: TtlIntrBkSttlmAmt is in "USD"'),
+    ('"EUR">12', '"USD">12', 'transaction 1: IntrBkSttlmAmt is in "USD"'),
+    (' Ccy="EUR">12', ">12", "IntrBkSttlmAmt/@Ccy is missing"),
+    *[
+        ("12.50", text, f'"{text}" is not an amount')
+        for text in ["12.501", "12,50", "-12.50", "1.25E1", "", ".", "1 2.50", "1.0.0", "9" * 20]
+    ],
+    ("12.50", "1<b/>2.50", 'expected an XML element, found the text "1"'),
+    ("<ChrgBr>", "<IntrBkSttlmAmt>1</IntrBkSttlmAmt><ChrgBr>", "occurs more than once"),
+    (create_uetr(2), create_uetr(1).upper(), "is also on line 6"),
+    (create_uetr(2), "INV-2", "is not a version 4 UUID"),
+    (f"<UETR>{create_uetr(2)}</UETR>", "", "PmtId/UETR is missing"),
+    (">E1<", f">{'E' * 36}<", "at most 35 printable characters"),
+    (BICS[0], "ZZZZDEFF", "DbtrAgt/FinInstnId/BICFI (ZZZZDEFF)"),
+    (BICS[1], BICS[2], "maps to 1-2, but CdtrAgt/FinInstnId/BICFI to bank 2"),
+    (IBAN, IBAN[:-1] + "7", "wrong check digits"),
+    ("</GrpHdr>", format_agent("InstdAgt", 2) + "</GrpHdr>", "maps to bank 2"),
+    ("<Dbtr>", format_agent("IntrmyAgt1", 2) + "<Dbtr>", "it has IntrmyAgt"),
+    ("CLRG", "COVE", 'SttlmMtd is "COVE"'),
+    ("Dt>2025", "Dt>2999", "expected a date up to today"),
+    ("pacs.008", "pacs.009", 'it is a "pacs.009.001.08"'),
+    ("urn:iso", "urn:other", "no element Document"),
+    ("</Document>", "", "truncated"),
+    ("</Document>", "</Document><Document/>", "a second Document"),
+    ("</Nm>", "</Name>", "</Name>"),
+    ("UTF-8", "ISO-8859-1", "requires UTF-8"),
+    ("<Document", '<!DOCTYPE Document [<!ENTITY a "b">]><Document', "DOCTYPE is not allowed"),
+    ("invoice", "&a;", 'the entity "a"'),
+    ("invoice", "<a>" * 40 + "</a>" * 40, "deeper than 32 levels"),
+    ("invoice", "x" * 2**20, "a tag or a text exceeds"),
+    ("invoice", "<a/>" * 2**17, "CdtTrfTxInf exceeds"),
+]
+
+
+@pytest.mark.parametrize("edit", INVALID_EDITS, ids=lambda edit: edit[2])
+def test_an_invalid_message_is_refused_before_any_payment(pay_text, tmp_path, edit):
+    old_text, new_text, expected = edit
+    with pytest.raises(ValueError, match=re.escape(expected)):
+        pay_text(MESSAGE.replace(old_text, new_text, 1))
+    assert sorted(path.name for path in tmp_path.iterdir()) == ["map.csv", "message.xml"]
+
+
+@pytest.mark.parametrize("encoding", ["utf-16", "latin-1"])
+def test_another_encoding_is_refused(pay_text, encoding):
+    with pytest.raises(ValueError, match="UTF-8"):
+        pay_text(MESSAGE.replace("invoice", "café"), encoding=encoding)
+
+
+def test_every_serialization_of_a_message_is_the_same_payment(pay_text):
+    expected = [(row.position, "settled", True) for row in pay_text(MESSAGE).transactions]
+    for index, text in enumerate(
+        [
+            "\ufeff" + MESSAGE.replace("\n", "\r\n"),
+            MESSAGE.replace("><", ">\n  <"),
+            re.sub(r"<(/?)(?=\w)", r"<\1p:", MESSAGE).replace("xmlns", "xmlns:p"),
+            MESSAGE.replace("<Document", "<Envelope><AppHdr><Fr/></AppHdr><Document")
+            + "</Envelope>",
+            MESSAGE.replace("12.50", " +012.5<!-- comment -->000 ").replace(">1<", ">1.<"),
+            MESSAGE.replace("invoice", "<![CDATA[in]]>v&#111;ice").replace("XXX", ""),
+            MESSAGE.replace(create_uetr(1), create_uetr(1).upper()),
+        ]
+    ):
+        rows = pay_text(text, name=f"{index}.xml").transactions
+        assert [(row.position, row.status, row.is_repeat) for row in rows] == expected
+
+
+def test_the_rerun_rule_covers_messages(pay_text):
+    pay_text(format_pacs_008((10, "1")))
+    with pytest.raises(ValueError, match="may or may not be the same payment") as error:
+        pay_text(format_pacs_008((11, "1")))
+    report = pay_text(format_pacs_008((11, "1")), new_list=str(error.value).split()[-1])
+    assert [(row.status, row.is_repeat) for row in report.transactions] == [("settled", False)]
+    path = pay_text(format_pacs_008((10, "2")), name="conflict.xml").status_report_path
+    assert read_fields(path, "FIToFIPmtStsRpt", "GrpSts", "TxSts", "Cd") == [
+        ("RJCT", "RJCT", "AM05")
+    ]
+
+
+def test_a_return_must_match_its_credit(pay_text):
+    height, index = pay_text(format_pacs_008((20, "5")), name="credit.xml").transactions[0].position
+    message = format_pacs_004("R20", 20, "3")
+    position = f"<OrgnlClrSysRef>{height}:{index}</OrgnlClrSysRef>"
+    wrong_amount = '<OrgnlIntrBkSttlmAmt Ccy="EUR">6</OrgnlIntrBkSttlmAmt>'
+    for text, expected in [
+        (format_pacs_004("R20", 21, "3"), "has 0 credits from bank 0"),
+        (message.replace(BICS[0], BICS[2]), "has 0 credits from bank 2"),
+        (format_pacs_004("R20", 21, "3").replace("<Rtrd", position + "<Rtrd"), "does not match"),
+        (message.replace("<Rtrd", wrong_amount + "<Rtrd"), "it has 500 minor units"),
+        (message.replace("<RtrId>R20</RtrId>", ""), "RtrId is missing"),
+    ]:
+        with pytest.raises(ValueError, match=expected):
+            pay_text(text, bank=1)
+    (first,) = pay_text(re.sub("<OrgnlUETR>.*", position, message), bank=1).transactions
+    (repeat,) = pay_text(message, bank=1).transactions
+    assert (first.status, repeat.is_repeat, repeat.position) == ("settled", True, first.position)
+    for text, expected in [
+        (message.replace("AC04", "AM05"), "reference_conflict"),
+        (format_pacs_004("R21", 20, "2.01"), "return_exceeds_original"),
+    ]:
+        assert pay_text(text, bank=1, name=f"{expected}.xml").transactions[0].code == expected
+
+
+def test_a_statement_has_every_kind_of_row_and_any_text(network, tmp_path):
+    client, start = network.create_client(3), datetime.datetime.fromtimestamp(0, datetime.UTC)
+    for request in [
+        client.sign_transfer("3-1", "3-2", 1, b"\xff\x00", reference="<&>" * 12),
+        client.sign_transfer("3-1", "2-1", 2, "\x01" + "é" * 140 + "\r\n]]>"),
+    ]:
+        assert client.submit_request(request).status == "settled"
+    network.submit_proposal(tmp_path, "issue", "--account", "3-1", "--amount", 9)
+    path = tmp_path / "statement.xml"
+    path.write_bytes(client.export_statement(3, start=start).to_camt053().encode())
+    assert read_fields(path, "Ntry", "CdtDbtInd", "Amt", "AddtlTxInf", "Prtry/Cd") == [
+        ("DBIT", "0.01", "<&>" * 12, None),
+        ("CRDT", "0.01", "<&>" * 12, None),
+        ("DBIT", "0.02", None, None),
+        ("CRDT", "0.09", None, "ISSUE"),
+    ]
+    lines = [element.text for element in ElementTree.parse(path).iterfind(".//{*}Ustrd")]
+    assert lines == ["hex:ff00", "hex:ff00", "\ufffd" + "é" * 139, "é", "]]>"]
