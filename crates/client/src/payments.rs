@@ -22,7 +22,7 @@ const STATUS_CONCURRENCY: usize = 64;
 /// What [`Client::fetch_receipts`] obtained.
 #[derive(Debug, Default)]
 pub struct FetchedReceipts {
-    /// Verified, each with its remittance.
+    /// Verified, each with its remittance unless a verified proof shows that it is invalid.
     pub receipts: BTreeMap<EntryPosition, Receipt>,
     /// Why some are missing.
     pub error: Option<ClientError>,
@@ -189,6 +189,9 @@ impl Client {
                 Ok(QueryAnswer::Receipts(answer)) => {
                     let answer = answer.into_iter().flat_map(BlockReceipts::into_receipts);
                     receipts.extend(answer.map(|receipt| (receipt.get_position(), receipt)));
+                }
+                Ok(QueryAnswer::InvalidRemittance(invalid)) => {
+                    receipts.insert(invalid.receipt.get_position(), invalid.receipt);
                 }
                 result => {
                     let error = Some(result.err().unwrap_or(ClientError::Timeout));

@@ -111,6 +111,11 @@ impl Verifier {
                     == (replica, *scope, *period)
                     && self.verify_signed(signed)
             }
+            (QueryKind::Receipts { positions }, QueryAnswer::InvalidRemittance(invalid)) => {
+                positions.contains(&invalid.receipt.get_position())
+                    && invalid.proof.digest == invalid.receipt.proof.entry.request_digest
+                    && self.verify_receipt(&invalid.receipt)
+            }
             (QueryKind::Currency, QueryAnswer::Currency(signed)) => signed
                 .as_ref()
                 .is_none_or(|signed| signed.signer == replica && self.verify_signed(signed)),

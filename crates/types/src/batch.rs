@@ -11,10 +11,13 @@
 mod decoding;
 mod forms;
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::coding::TreeCache;
 use crate::encoding::implement_borsh_as_bytes;
 use crate::packed_request::RecordWriter;
 use crate::request_record::RequestRecord;
@@ -82,7 +85,7 @@ impl BatchForm {
 
 /// One form of a parsed batch, which matches its header. Its signatures are not necessarily
 /// verified. The public fields are equal in all forms.
-#[derive(Clone, Eq)]
+#[derive(Clone)]
 pub struct Batch {
     pub id: BatchId,
     pub header: Signed<BatchHeader>,
@@ -93,6 +96,8 @@ pub struct Batch {
     bytes: Bytes,
     requests_offset: usize,
     full_length: usize,
+    /// Of the requests, if this replica has sealed the batch and it is coded.
+    trees: Arc<[TreeCache]>,
 }
 
 implement_borsh_as_bytes!(Batch);
@@ -103,6 +108,8 @@ impl PartialEq for Batch {
         (self.id, self.form) == (other.id, other.form)
     }
 }
+
+impl Eq for Batch {}
 
 impl std::fmt::Debug for Batch {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
@@ -256,6 +263,12 @@ impl Batch {
         bytes.reserve_exact(request_bytes);
         let mut writer = RecordWriter::new(timestamp);
         records.iter().for_each(|record| writer.append_record(&mut bytes, record));
+        let mut trees: Vec<_> = full_requests.iter().map(|request| request.tree.clone()).collect();
+        if header.value.get_code().is_none() {
+            // Other clones of a request live until its receipt.
+            trees.drain(..).for_each(|cache| drop(cache.take_tree()));
+        }
+        let trees = trees.into();
         let (id, bytes) = (compute_batch_id(&header), bytes.into());
         let full_length = compute_full_length(&header, &controls, request_bytes);
         Self {
@@ -268,6 +281,7 @@ impl Batch {
             bytes,
             requests_offset,
             full_length,
+            trees,
         }
     }
 
@@ -353,6 +367,7 @@ impl Batch {
             && self.list_records().zip(self.requests.iter()).all(|(record, request)| {
                 request.add_signature_checks(record.signature, &committee.cluster_id, checks);
                 record.fields.cluster_id == committee.cluster_id
+                    && record.get_code().is_none_or(|code| code == committee.get_shard_code())
             })
     }
 

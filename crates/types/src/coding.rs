@@ -2,10 +2,14 @@
 //!
 //! `docs/wire-format.md` specifies both, and `journal/coded-formats.md` has the measurements.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use reed_solomon_erasure::galois_8;
+use std::sync::{Arc, OnceLock};
 
-use crate::{DecodeError, Digest, Hasher, hash_remittance};
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+use rustfs_erasure_codec::galois_8;
+
+use crate::hash::HashQueue;
+use crate::{DecodeError, Digest, hash_remittance};
 
 /// The bytes that a [`ShardRoot`] adds to a request.
 pub const SHARD_ROOT_BYTES: usize = 1 + NODE_BYTES;
@@ -13,6 +17,8 @@ pub const SHARD_ROOT_BYTES: usize = 1 + NODE_BYTES;
 const NODE_BYTES: usize = 16;
 /// The index of a node is one byte.
 const MAX_SHARD_COUNT: usize = 128;
+/// Shards are padded to a multiple of the widest vector, because the field kernels have scalar tails.
+const VECTOR_BYTES: usize = 64;
 
 pub(crate) type Node = [u8; NODE_BYTES];
 /// The first half of a remittance's digest. Every node of the tree depends on it.
@@ -68,20 +74,90 @@ pub(crate) struct ShardRoot {
     pub node: Node,
 }
 
-fn hash_node(salt: &Salt, node_index: usize, data: &[u8]) -> Node {
-    let mut hasher = Hasher::new("code");
-    get_first_half(&hasher.add_bytes(salt).add_bytes(&[node_index as u8]).add_bytes(data).finish())
+fn add_node(queue: &mut HashQueue, salt: &Salt, node_index: usize, data: &[u8]) {
+    queue.add_message("code", |bytes| {
+        bytes.extend_from_slice(salt);
+        bytes.push(node_index as u8);
+        bytes.extend_from_slice(data);
+    });
 }
 
-/// Adds to `output` the value at `point` of the polynomials through `shards`.
-fn interpolate_shard(shards: &[(u8, &[u8])], point: u8, output: &mut [u8]) {
-    for &(index, shard) in shards {
-        let others = shards.iter().filter(|(other, _)| *other != index);
-        let weight = others.fold(1, |weight, (other, _)| {
-            galois_8::mul(weight, galois_8::div(point ^ other, index ^ other))
-        });
-        galois_8::mul_slice_xor(weight, &shard[..output.len()], output);
+/// Returns a row for each of `outputs`, with the weight of the shard at each of `inputs` in it.
+fn compute_lagrange_weights(inputs: &[u8], outputs: impl Iterator<Item = u8>) -> Vec<u8> {
+    let compute_weight = |output: u8, input: u8| {
+        inputs.iter().filter(|&&other| other != input).fold(1, |weight, other| {
+            galois_8::mul(weight, galois_8::div(output ^ other, input ^ other))
+        })
+    };
+    outputs
+        .flat_map(|output| inputs.iter().map(move |&input| compute_weight(output, input)))
+        .collect()
+}
+
+/// Adds `weights` times `inputs` to `outputs`. Both have a shard every `stride` bytes.
+fn multiply_shards(weights: &[u8], inputs: &[u8], outputs: &mut [u8], stride: usize) {
+    for (row, output) in weights.chunks(inputs.len() / stride).zip(outputs.chunks_mut(stride)) {
+        for (&weight, input) in row.iter().zip(inputs.chunks(stride)) {
+            galois_8::mul_slice_xor(weight, input, output);
+        }
     }
+}
+
+fn get_stride(shard_length: usize) -> usize {
+    shard_length.max(1).next_multiple_of(VECTOR_BYTES)
+}
+
+/// A shard, followed by the siblings on its path to the root.
+#[derive(Clone, Copy)]
+pub(crate) struct Branch<'a> {
+    pub code: ShardCode,
+    pub salt: Salt,
+    pub index: u8,
+    pub bytes: &'a [u8],
+}
+
+/// Returns the root that each of `branches` leads to. They all have the same code.
+pub(crate) fn compute_roots(branches: &[Branch]) -> Vec<ShardRoot> {
+    let Some(&Branch { code, .. }) = branches.first() else { return Vec::new() };
+    let get_leaf_index = |branch: &Branch| code.get_leaf_count() + usize::from(branch.index);
+    let get_shard_length = |branch: &Branch| branch.bytes.len() - NODE_BYTES * code.get_depth();
+    let mut queue = HashQueue::new(branches.len(), 2 * VECTOR_BYTES);
+    for branch in branches {
+        let shard = &branch.bytes[..get_shard_length(branch)];
+        add_node(&mut queue, &branch.salt, get_leaf_index(branch), shard);
+    }
+    for level in 0..code.get_depth() {
+        for (branch, digest) in branches.iter().zip(queue.take_digests()) {
+            let node_index = get_leaf_index(branch) >> level;
+            let mut children: [Node; 2] =
+                [branch.bytes[get_shard_length(branch)..].as_chunks().0[level]; 2];
+            children[node_index % 2] = get_first_half(&digest);
+            add_node(&mut queue, &branch.salt, node_index / 2, children.as_flattened());
+        }
+    }
+    queue
+        .take_digests()
+        .iter()
+        .map(|digest| ShardRoot { code, node: get_first_half(digest) })
+        .collect()
+}
+
+/// Requires as many `branches` as there are data shards, with distinct indexes.
+pub(crate) fn decode_branches(branches: &[Branch], remittance_length: usize) -> Vec<u8> {
+    let shard_length = remittance_length.div_ceil(branches.len());
+    let stride = get_stride(shard_length);
+    let mut shards = vec![0; 2 * branches.len() * stride];
+    let (inputs, outputs) = shards.split_at_mut(branches.len() * stride);
+    for (input, branch) in inputs.chunks_mut(stride).zip(branches) {
+        input[..shard_length].copy_from_slice(&branch.bytes[..shard_length]);
+    }
+    let indexes: Vec<_> = branches.iter().map(|branch| branch.index).collect();
+    let weights = compute_lagrange_weights(&indexes, 0..branches.len() as u8);
+    multiply_shards(&weights, inputs, outputs, stride);
+    let mut remittance =
+        Vec::from_iter(outputs.chunks(stride).map(|shard| &shard[..shard_length])).concat();
+    remittance.truncate(remittance_length);
+    remittance
 }
 
 impl ShardCode {
@@ -101,10 +177,12 @@ impl ShardCode {
         remittance_length.div_ceil(self.get_data_shard_count())
     }
 
-    /// Returns the length of a *branch*: a shard, followed by the siblings on its path to the root.
+    fn get_depth(self) -> usize {
+        self.get_leaf_count().ilog2() as usize
+    }
+
     pub(crate) fn get_branch_length(self, remittance_length: usize) -> usize {
-        self.get_shard_length(remittance_length)
-            + NODE_BYTES * self.get_leaf_count().ilog2() as usize
+        self.get_shard_length(remittance_length) + NODE_BYTES * self.get_depth()
     }
 
     /// Returns whether a salt and a branch are shorter than the remittance.
@@ -112,29 +190,26 @@ impl ShardCode {
         size_of::<Salt>() + self.get_branch_length(remittance_length) < remittance_length
     }
 
-    /// Returns the root that the `branch` of shard `index` leads to.
-    pub(crate) fn compute_root(self, salt: &Salt, index: u8, branch: &[u8]) -> ShardRoot {
-        let path_length = NODE_BYTES * self.get_leaf_count().ilog2() as usize;
-        let (shard, path) = branch.split_at(branch.len() - path_length);
-        let mut node_index = self.get_leaf_count() + usize::from(index);
-        let mut node = hash_node(salt, node_index, shard);
-        for sibling in path.as_chunks().0 {
-            let mut children = [*sibling; 2];
-            children[node_index % 2] = node;
-            node_index /= 2;
-            node = hash_node(salt, node_index, children.as_flattened());
-        }
-        ShardRoot { code: self, node }
+    fn get_parity_weights(self) -> &'static [u8] {
+        static WEIGHTS: [OnceLock<Vec<u8>>; MAX_SHARD_COUNT] = [const { OnceLock::new() }; _];
+        WEIGHTS[self.get_shard_count() - 1].get_or_init(|| {
+            let data_count = self.get_data_shard_count() as u8;
+            compute_lagrange_weights(&Vec::from_iter(0..data_count), data_count..self.0)
+        })
+    }
+}
+
+/// Passes a tree from admission to the batch's first shard forms, which free it. Clones share it.
+#[derive(Clone, Default)]
+pub(crate) struct TreeCache(Arc<Mutex<Option<ShardTree>>>);
+
+impl TreeCache {
+    pub fn store_tree(&self, tree: ShardTree) {
+        *self.0.lock() = Some(tree);
     }
 
-    /// Requires as many `branches` as there are data shards, with distinct indexes.
-    pub(crate) fn decode_remittance(self, branches: &[(u8, &[u8])], length: usize) -> Vec<u8> {
-        let mut remittance = vec![0; length];
-        for (index, shard) in (0..).zip(remittance.chunks_mut(self.get_shard_length(length).max(1)))
-        {
-            interpolate_shard(branches, index, shard);
-        }
-        remittance
+    pub fn take_tree(&self) -> Option<ShardTree> {
+        self.0.lock().take()
     }
 }
 
@@ -152,29 +227,44 @@ impl ShardTree {
     pub fn new(code: ShardCode, remittance: &[u8]) -> Self {
         let salt = get_first_half(&hash_remittance(remittance));
         let shard_length = code.get_shard_length(remittance.len());
-        let (data_count, leaf_count) = (code.get_data_shard_count(), code.get_leaf_count());
-        let mut shards = remittance.to_vec();
-        shards.resize(code.get_shard_count() * shard_length, 0);
-        let (data, parity) = shards.split_at_mut(data_count * shard_length);
-        let data: Vec<_> = (0..).zip(data.chunks(shard_length.max(1))).collect();
-        for (index, shard) in (data_count as u8..).zip(parity.chunks_mut(shard_length.max(1))) {
-            interpolate_shard(&data, index, shard);
+        let stride = get_stride(shard_length);
+        let mut shards = vec![0; code.get_shard_count() * stride];
+        let (data, parity) = shards.split_at_mut(code.get_data_shard_count() * stride);
+        for (shard, chunk) in data.chunks_mut(stride).zip(remittance.chunks(shard_length.max(1))) {
+            shard[..chunk.len()].copy_from_slice(chunk);
         }
-        let nodes = vec![Node::default(); 2 * leaf_count];
-        let mut tree = Self { salt, code, shard_length, shards, nodes };
-        for node_index in (1..2 * leaf_count).rev() {
-            let data = match node_index.checked_sub(leaf_count) {
-                Some(index) => tree.get_shard(index),
-                None => tree.nodes[2 * node_index..][..2].as_flattened(),
-            };
-            tree.nodes[node_index] = hash_node(&salt, node_index, data);
+        multiply_shards(code.get_parity_weights(), data, parity, stride);
+        Self { salt, code, shard_length, shards, nodes: Vec::new() }.hash_shards()
+    }
+
+    fn hash_shards(mut self) -> Self {
+        let leaf_count = self.code.get_leaf_count();
+        self.nodes.resize(2 * leaf_count, Node::default());
+        let mut queue = HashQueue::new(leaf_count, size_of::<Salt>() + self.shard_length);
+        for first_index in (0..=self.code.get_depth()).rev().map(|depth| 1usize << depth) {
+            for node_index in first_index..2 * first_index {
+                let data = match node_index.checked_sub(leaf_count) {
+                    Some(index) => self.get_shard(index),
+                    None => self.nodes[2 * node_index..][..2].as_flattened(),
+                };
+                add_node(&mut queue, &self.salt, node_index, data);
+            }
+            for (node, digest) in self.nodes[first_index..].iter_mut().zip(queue.take_digests()) {
+                *node = get_first_half(&digest);
+            }
         }
-        tree
+        self
+    }
+
+    /// Returns the tree of an inconsistent encoding, for tests. Requires a remittance.
+    pub fn corrupt_shard(mut self, index: usize) -> Self {
+        self.shards[index * get_stride(self.shard_length)] ^= 1;
+        self.hash_shards()
     }
 
     /// A leaf beyond the last shard is empty.
     fn get_shard(&self, index: usize) -> &[u8] {
-        let start = index * self.shard_length;
+        let start = index * get_stride(self.shard_length);
         self.shards.get(start..start + self.shard_length).unwrap_or_default()
     }
 

@@ -6,9 +6,6 @@ use sha2::{Digest as _, Sha256};
 
 use crate::encoding::{define_byte_string, encode_into};
 
-/// The messages that the AVX-512 code hashes at once.
-const VECTOR_LANE_COUNT: usize = 16;
-
 define_byte_string!(
     /// A SHA-256 digest.
     Digest,
@@ -63,30 +60,61 @@ pub fn hash_bytes(domain: &str, bytes: &[u8]) -> Digest {
     Hasher::new(domain).add_bytes(bytes).finish()
 }
 
-/// Returns [`hash_bytes`] of each message. With AVX-512, messages of one length are hashed in
-/// parallel.
+/// Independent messages to hash. With AVX-512, 16 messages of one length are hashed in parallel.
+pub(crate) struct HashQueue {
+    bytes: Vec<u8>,
+    ranges: Vec<std::ops::Range<usize>>,
+}
+
+impl HashQueue {
+    /// Reserves memory for `message_count` messages of about `message_length` bytes.
+    pub fn new(message_count: usize, message_length: usize) -> Self {
+        let bytes = Vec::with_capacity(message_count * (16 + message_length));
+        Self { bytes, ranges: Vec::with_capacity(message_count) }
+    }
+
+    /// Adds the message that `append_message` appends to its argument.
+    #[inline]
+    pub fn add_message(&mut self, domain: &str, append_message: impl FnOnce(&mut Vec<u8>)) {
+        let start = self.bytes.len();
+        self.bytes.push(domain.len() as u8);
+        self.bytes.extend_from_slice(domain.as_bytes());
+        append_message(&mut self.bytes);
+        self.ranges.push(start..self.bytes.len());
+    }
+
+    /// Empties the queue, and returns [`hash_bytes`] of each message.
+    pub fn take_digests(&mut self) -> Vec<Digest> {
+        let get_input = |index: usize| &self.bytes[self.ranges[index].clone()];
+        let hash_inputs = |inputs: Vec<&[u8]>| {
+            commonware_cryptography::Sha256::hash_many(&inputs, &commonware_parallel::Sequential)
+                .into_iter()
+                .map(|digest| Digest(digest.0))
+        };
+        let indexes = 0..self.ranges.len();
+        let digests = if self.ranges.is_sorted_by_key(ExactSizeIterator::len) {
+            hash_inputs(indexes.map(get_input).collect()).collect()
+        } else {
+            // Only adjacent messages are hashed in parallel.
+            let mut indexes = Vec::from_iter(indexes);
+            indexes.sort_unstable_by_key(|&index| self.ranges[index].len());
+            let mut digests = vec![Digest::default(); indexes.len()];
+            let outputs = hash_inputs(indexes.iter().copied().map(get_input).collect());
+            indexes.iter().zip(outputs).for_each(|(&index, output)| digests[index] = output);
+            digests
+        };
+        self.bytes.clear();
+        self.ranges.clear();
+        digests
+    }
+}
+
+/// Returns [`hash_bytes`] of each message, and hashes them in parallel where possible.
 pub fn hash_each(domain: &str, messages: &[&[u8]]) -> Vec<Digest> {
-    if messages.len() < VECTOR_LANE_COUNT / 2 {
-        return messages.iter().map(|message| hash_bytes(domain, message)).collect();
+    let byte_count: usize = messages.iter().map(|message| message.len()).sum();
+    let mut queue = HashQueue::new(messages.len(), byte_count / messages.len().max(1));
+    for message in messages {
+        queue.add_message(domain, |bytes| bytes.extend_from_slice(message));
     }
-    let mut indexes: Vec<usize> = (0..messages.len()).collect();
-    indexes.sort_by_key(|&index| messages[index].len());
-    let mut digests = vec![Digest::default(); messages.len()];
-    let mut buffer = Vec::new();
-    let runs = indexes.chunk_by(|&left, &right| messages[left].len() == messages[right].len());
-    for group in runs.flat_map(|run| run.chunks(VECTOR_LANE_COUNT)) {
-        let input_length = 1 + domain.len() + messages[group[0]].len();
-        buffer.clear();
-        buffer.reserve(group.len() * input_length);
-        for &index in group {
-            buffer.push(domain.len() as u8);
-            buffer.extend_from_slice(domain.as_bytes());
-            buffer.extend_from_slice(messages[index]);
-        }
-        let inputs: Vec<&[u8]> = buffer.chunks(input_length).collect();
-        let outputs =
-            commonware_cryptography::Sha256::hash_many(&inputs, &commonware_parallel::Sequential);
-        group.iter().zip(outputs).for_each(|(&index, output)| digests[index] = Digest(output.0));
-    }
-    digests
+    queue.take_digests()
 }

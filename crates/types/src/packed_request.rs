@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use borsh::BorshDeserialize;
 use integer_encoding::VarInt;
 
-use crate::coding::{Salt, ShardRoot, get_first_half};
+use crate::coding::{Branch, Salt, ShardRoot, get_first_half};
 use crate::request::check_size;
 use crate::request_record::{Content, RequestFields, RequestRecord, split_field};
 use crate::{
@@ -152,7 +152,7 @@ impl RecordWriter {
                 root.iter().for_each(|root| encode_into(bytes, root));
                 bytes.extend_from_slice(remittance);
             }
-            Content::Shard { salt, branch: branches, .. }
+            Content::Shard(Branch { salt, bytes: branches, .. })
             | Content::Proof { salt, branches, .. } => {
                 if derive_salt(operation).is_none() {
                     bytes.extend_from_slice(&salt);
@@ -270,12 +270,12 @@ impl RecordReader {
         let salt = derive_salt(operation).map_or_else(|| Salt::deserialize(rest), Ok)?;
         let branch_length = code.get_branch_length(length);
         Ok(if kind == SHARD_CONTENT {
-            Content::Shard {
+            Content::Shard(Branch {
                 code,
                 salt,
                 index,
-                branch: split_field(rest, "branch", branch_length)?,
-            }
+                bytes: split_field(rest, "branch", branch_length)?,
+            })
         } else {
             let proof_length = code.get_data_shard_count() * (1 + branch_length);
             Content::Proof { code, salt, branches: split_field(rest, "proof", proof_length)? }

@@ -188,4 +188,6 @@ pub enum QueryAnswer {
     },
     /// f + 1 equal ones are proof. `None` if no currency is set.
     Currency(Option<Signed<crate::Currency>>),
+    /// Answers one position of a `Receipts` query. Ask again for the others.
+    InvalidRemittance(Box<crate::InvalidRemittance>),
 }

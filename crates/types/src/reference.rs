@@ -10,6 +10,8 @@ use unicode_normalization::UnicodeNormalization;
 
 use crate::{AccountId, DecodeError, Digest, EntryPosition, Micros, SECOND, hash_bytes};
 
+pub(crate) const REMITTANCE_DOMAIN: &str = "remittance";
+
 /// The most Unicode scalar values in a reference, which is the length of a UETR.
 pub const MAX_REFERENCE_CHARACTERS: usize = 36;
 /// The most UTF-8 bytes in a reference. Any `Max35Text` of ISO 20022 fits.
@@ -146,7 +148,7 @@ impl ReferencedTransfer {
 
 /// Returns the value of [`ReferencedTransfer::remittance_digest`].
 pub fn hash_remittance(remittance: &[u8]) -> Digest {
-    hash_bytes("remittance", remittance)
+    hash_bytes(REMITTANCE_DOMAIN, remittance)
 }
 
 /// How a transfer relates to its bank's reference table.

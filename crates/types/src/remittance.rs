@@ -81,6 +81,13 @@ impl BlockReceipts {
     }
 }
 
+/// The receipt of a payment whose terminal signed an inconsistent encoding, with the proof of that.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct InvalidRemittance {
+    pub receipt: Receipt,
+    pub proof: crate::InconsistencyProof,
+}
+
 impl EntryProof {
     /// Returns whether the entry's request carried `remittance`.
     pub fn verify_remittance(&self, committee: &Committee, remittance: &Remittance) -> bool {

@@ -9,6 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::coding::TreeCache;
 use crate::encoding::implement_borsh_as_bytes;
 use crate::request_record::{Content, RequestRecord};
 use crate::{
@@ -185,12 +186,8 @@ impl Operation {
     }
 
     /// Execution trusts `remittance_digest`, so no `Request` exists without this check.
-    pub(crate) fn check_remittance_digest(
-        &self,
-        compute_expected: impl FnOnce() -> Digest,
-    ) -> Result<(), DecodeError> {
+    pub(crate) fn check_remittance_digest(&self, expected: Digest) -> Result<(), DecodeError> {
         let Some(&actual) = self.get_remittance_digest() else { return Ok(()) };
-        let expected = compute_expected();
         if actual != expected {
             return Err(DecodeError(format!("remittance_digest is {actual}, expected {expected}")));
         }
@@ -249,11 +246,20 @@ impl CompactRequest {
 }
 
 /// A parsed request that shares its encoding. Its signature is not necessarily verified.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone)]
 pub struct Request {
     compact: CompactRequest,
     bytes: Bytes,
+    pub(crate) tree: TreeCache,
 }
+
+impl PartialEq for Request {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.compact, &self.bytes) == (&other.compact, &other.bytes)
+    }
+}
+
+impl Eq for Request {}
 
 impl Deref for Request {
     type Target = CompactRequest;
@@ -346,7 +352,7 @@ impl Request {
     /// Parses and hashes a request without copying it. See also [`Self::has_valid_root`].
     pub fn decode(bytes: Bytes) -> Result<Self, DecodeError> {
         let record = RequestRecord::parse_request(&bytes)?;
-        Ok(Self { compact: record.create_compact_request(record.compute_digest()?), bytes })
+        Ok(Self::from_parts(record.create_compact_request(record.compute_digest()?), bytes))
     }
 
     pub(crate) fn get_record(&self) -> RequestRecord<'_> {
@@ -354,10 +360,11 @@ impl Request {
     }
 
     /// Returns false if the request has a root other than that of its remittance under `code`.
-    /// This encodes the remittance, so only admission checks it.
+    /// This encodes the remittance, so only admission checks it. Its batch reuses the shards.
     pub fn has_valid_root(&self, code: ShardCode) -> bool {
         let record = self.get_record();
-        record.get_code().is_none() || record.create_tree(code).is_some()
+        record.get_code().is_none()
+            || record.create_tree(code).map(|tree| self.tree.store_tree(tree)).is_some()
     }
 
     /// Returns what this request counts towards [`crate::MAX_BATCH_BYTES`] in a coded batch.
@@ -372,7 +379,7 @@ impl Request {
 
     /// Requires that `compact` was parsed from `bytes`.
     pub(crate) fn from_parts(compact: CompactRequest, bytes: Bytes) -> Self {
-        Self { compact, bytes }
+        Self { compact, bytes, tree: TreeCache::default() }
     }
 
     /// Returns the encoding.
@@ -384,7 +391,7 @@ impl Request {
     pub fn get_remittance(&self) -> &[u8] {
         match self.get_record().content {
             Content::Whole { remittance, .. } => remittance,
-            Content::Shard { .. } | Content::Proof { .. } => unreachable!("a request is whole"),
+            Content::Shard(_) | Content::Proof { .. } => unreachable!("a request is whole"),
         }
     }
 

@@ -2,12 +2,19 @@
 
 use borsh::BorshDeserialize;
 
-use crate::coding::{Salt, ShardRoot, ShardTree, get_first_half};
+use crate::coding::{
+    Branch, Salt, ShardRoot, ShardTree, compute_roots, decode_branches, get_first_half,
+};
+use crate::hash::HashQueue;
+use crate::reference::REMITTANCE_DOMAIN;
 use crate::request::{SIGNATURE_BYTES, check_size};
 use crate::{
-    CompactRequest, DecodeError, Digest, Hasher, Micros, Operation, PublicKey, Request, RequestId,
-    SHARD_ROOT_BYTES, ShardCode, Signature, encode_into, hash_remittance,
+    CompactRequest, DecodeError, Digest, Micros, Operation, PublicKey, Request, RequestId,
+    SHARD_ROOT_BYTES, ShardCode, Signature, encode_into, hash_each, hash_remittance,
 };
+
+/// Bounds the copies that parallel hashing makes, so that they stay in the cache.
+const HASH_GROUP_LENGTH: usize = 32;
 
 /// What a record has of its remittance.
 #[derive(Clone, Copy)]
@@ -17,12 +24,7 @@ pub(crate) enum Content<'a> {
         remittance: &'a [u8],
         root: Option<ShardRoot>,
     },
-    Shard {
-        code: ShardCode,
-        salt: Salt,
-        index: u8,
-        branch: &'a [u8],
-    },
+    Shard(Branch<'a>),
     /// Enough shards to decode, each an index and a branch, which yield another remittance.
     Proof {
         code: ShardCode,
@@ -56,11 +58,6 @@ pub(crate) fn split_field<'a>(
     let actual = rest.len();
     rest.split_off(..length)
         .ok_or_else(|| DecodeError(format!("{name} has {actual} bytes, expected {length}")))
-}
-
-fn list_branches(code: ShardCode, branches: &[u8]) -> Vec<(u8, &[u8])> {
-    let chunks = branches.chunks(branches.len() / code.get_data_shard_count());
-    chunks.map(|chunk| (chunk[0], &chunk[1..])).collect()
 }
 
 impl<'a> RequestRecord<'a> {
@@ -120,7 +117,7 @@ impl<'a> RequestRecord<'a> {
     pub fn get_code(&self) -> Option<ShardCode> {
         match self.content {
             Content::Whole { root, .. } => root.map(|root| root.code),
-            Content::Shard { code, .. } | Content::Proof { code, .. } => Some(code),
+            Content::Shard(Branch { code, .. }) | Content::Proof { code, .. } => Some(code),
         }
     }
 
@@ -198,16 +195,11 @@ impl<'a> RequestRecord<'a> {
     }
 
     /// Returns the remittance that `branches` yield, if it is the one that the terminal has signed.
-    pub fn decode_remittance(
-        &self,
-        code: ShardCode,
-        salt: &Salt,
-        branches: &[(u8, &[u8])],
-    ) -> Option<Vec<u8>> {
-        let remittance = code.decode_remittance(branches, self.fields.remittance_length as usize);
+    pub fn decode_remittance(&self, branches: &[Branch]) -> Option<Vec<u8>> {
+        let remittance = decode_branches(branches, self.fields.remittance_length as usize);
         let digest = hash_remittance(&remittance);
-        (get_first_half(&digest) == *salt
-            && self.fields.operation.check_remittance_digest(|| digest).is_ok())
+        (get_first_half(&digest) == branches[0].salt
+            && self.fields.operation.check_remittance_digest(digest).is_ok())
         .then_some(remittance)
     }
 
@@ -217,47 +209,76 @@ impl<'a> RequestRecord<'a> {
         salt: &Salt,
         branches: &[u8],
     ) -> Result<ShardRoot, DecodeError> {
-        let branches = list_branches(code, branches);
-        if !branches.is_sorted_by(|left, right| left.0 < right.0)
-            || branches.iter().any(|&(index, _)| usize::from(index) >= code.get_shard_count())
+        let chunks = branches.chunks(branches.len() / code.get_data_shard_count());
+        let branches: Vec<_> = chunks
+            .map(|chunk| Branch { code, salt: *salt, index: chunk[0], bytes: &chunk[1..] })
+            .collect();
+        if !branches.is_sorted_by(|left, right| left.index < right.index)
+            || branches.iter().any(|branch| usize::from(branch.index) >= code.get_shard_count())
         {
             return Err(DecodeError("a proof's indexes must ascend below shard_count".into()));
         }
-        let compute_root = |&(index, branch)| code.compute_root(salt, index, branch);
-        let root = compute_root(&branches[0]);
-        if branches[1..].iter().any(|branch| compute_root(branch) != root) {
+        let roots = compute_roots(&branches);
+        if roots.iter().any(|root| *root != roots[0]) {
             return Err(DecodeError("the shards of a proof have different roots".into()));
         }
-        match self.decode_remittance(code, salt, &branches) {
+        match self.decode_remittance(&branches) {
             Some(_) => Err(DecodeError("the shards of a proof yield the remittance".into())),
-            None => Ok(root),
+            None => Ok(roots[0]),
         }
     }
 
-    /// Returns the request digest. Fails if the content contradicts the fields.
-    pub fn compute_digest(&self) -> Result<Digest, DecodeError> {
-        let fields = (self.get_version(), &self.fields);
-        let operation = &self.fields.operation;
-        let (salt, root) = match self.content {
-            Content::Whole { remittance, root: None } => {
-                operation.check_remittance_digest(|| hash_remittance(remittance))?;
-                return Ok(Hasher::new("request")
-                    .add_value(&fields)
-                    .add_bytes(remittance)
-                    .finish());
-            }
-            Content::Whole { remittance, root: Some(root) } => {
-                let digest = hash_remittance(remittance);
-                operation.check_remittance_digest(|| digest)?;
-                (get_first_half(&digest), root)
-            }
-            Content::Shard { code, salt, index, branch } => {
-                (salt, code.compute_root(&salt, index, branch))
-            }
-            Content::Proof { code, salt, branches } => {
-                (salt, self.verify_proof(code, &salt, branches)?)
-            }
-        };
-        Ok(crate::hash_value("coded-request", &(fields, salt, root)))
+    pub fn get_branch(&self) -> Option<Branch<'a>> {
+        if let Content::Shard(branch) = self.content { Some(branch) } else { None }
     }
+
+    /// Returns the remittance, if the salt or the operation depends on its digest.
+    fn get_hashed_remittance(&self) -> Option<&'a [u8]> {
+        let Content::Whole { remittance, root } = self.content else { return None };
+        (root.is_some() || self.fields.operation.get_remittance_digest().is_some())
+            .then_some(remittance)
+    }
+
+    /// See [`compute_digests`].
+    pub fn compute_digest(&self) -> Result<Digest, DecodeError> {
+        Ok(compute_digests(std::slice::from_ref(self))?[0])
+    }
+}
+
+/// Returns the request digests of one batch's `records`. Fails if a content contradicts its fields.
+pub(crate) fn compute_digests(records: &[RequestRecord]) -> Result<Vec<Digest>, DecodeError> {
+    let mut digests = Vec::with_capacity(records.len());
+    let mut queue = HashQueue::new(records.len().min(HASH_GROUP_LENGTH), 1024);
+    for group in records.chunks(HASH_GROUP_LENGTH) {
+        let remittances =
+            Vec::from_iter(group.iter().filter_map(RequestRecord::get_hashed_remittance));
+        let mut remittance_digests = hash_each(REMITTANCE_DOMAIN, &remittances).into_iter();
+        let branches = Vec::from_iter(group.iter().filter_map(RequestRecord::get_branch));
+        let mut roots = compute_roots(&branches).into_iter();
+        for record in group {
+            let fields = (record.get_version(), &record.fields);
+            let digest = record.get_hashed_remittance().and_then(|_| remittance_digests.next());
+            digest
+                .map(|digest| record.fields.operation.check_remittance_digest(digest))
+                .transpose()?;
+            let commitment = match record.content {
+                Content::Whole { remittance, root: None } => {
+                    queue.add_message("request", |bytes| {
+                        encode_into(bytes, &fields);
+                        bytes.extend_from_slice(remittance);
+                    });
+                    continue;
+                }
+                Content::Whole { root, .. } => digest.as_ref().map(get_first_half).zip(root),
+                Content::Shard(branch) => Some(branch.salt).zip(roots.next()),
+                Content::Proof { code, salt, branches } => {
+                    Some((salt, record.verify_proof(code, &salt, branches)?))
+                }
+            };
+            let commitment = commitment.expect("each remittance and branch has been hashed");
+            queue.add_message("coded-request", |bytes| encode_into(bytes, &(fields, commitment)));
+        }
+        digests.extend(queue.take_digests());
+    }
+    Ok(digests)
 }

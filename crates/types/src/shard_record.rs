@@ -5,6 +5,7 @@ use std::ops::Deref;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
+use crate::coding::compute_roots;
 use crate::encoding::implement_borsh_as_bytes;
 use crate::packed_request::{RecordReader, RecordWriter};
 use crate::request_record::{Content, RequestRecord};
@@ -40,7 +41,7 @@ fn parse_record(mut rest: &[u8]) -> Result<RequestRecord<'_>, DecodeError> {
 
 impl ShardRecord {
     pub(crate) fn new(code: ShardCode, record: &RequestRecord, digest: Digest) -> Self {
-        let index = if let Content::Shard { index, .. } = record.content { index } else { 0 };
+        let index = record.get_branch().map_or(0, |branch| branch.index);
         let mut bytes = encode(&(code, index));
         RecordWriter::new(0).append_record(&mut bytes, record);
         Self { compact: record.create_compact_request(digest), bytes: bytes.into() }
@@ -69,8 +70,9 @@ impl ShardRecord {
 }
 
 /// Shows that the request with this `digest` has a root that is not its remittance's. It holds
-/// either the remittance, or shards under the root that yield other bytes.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize)]
+/// either the remittance, or shards under the root that yield other bytes. In JSON it is hexadecimal.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, serde::Serialize, serde::Deserialize)]
+#[serde(try_from = "String", into = "String")]
 pub struct InconsistencyProof(ShardRecord);
 
 impl Deref for InconsistencyProof {
@@ -83,9 +85,29 @@ impl Deref for InconsistencyProof {
 
 impl BorshDeserialize for InconsistencyProof {
     fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
-        let record = ShardRecord::deserialize_reader(reader)?;
+        Self::verify_record(ShardRecord::deserialize_reader(reader)?).map_err(std::io::Error::other)
+    }
+}
+
+impl TryFrom<String> for InconsistencyProof {
+    type Error = DecodeError;
+
+    fn try_from(text: String) -> Result<Self, DecodeError> {
+        let bytes = hex::decode(text).map_err(|error| DecodeError(error.to_string()))?;
+        Self::verify_record(ShardRecord::decode(bytes.into())?)
+    }
+}
+
+impl From<InconsistencyProof> for String {
+    fn from(proof: InconsistencyProof) -> Self {
+        hex::encode(proof.get_bytes())
+    }
+}
+
+impl InconsistencyProof {
+    fn verify_record(record: ShardRecord) -> Result<Self, DecodeError> {
         find_inconsistency(&record.get_record(), record.digest)
-            .ok_or_else(|| std::io::Error::other("the record proves no inconsistency"))
+            .ok_or_else(|| DecodeError("the record proves no inconsistency".into()))
     }
 }
 
@@ -93,7 +115,7 @@ fn find_inconsistency(record: &RequestRecord, digest: Digest) -> Option<Inconsis
     let code = record.get_code()?;
     let is_inconsistent = match record.content {
         Content::Whole { .. } => record.create_tree(code).is_none(),
-        Content::Shard { .. } => false,
+        Content::Shard(_) => false,
         Content::Proof { .. } => true,
     };
     is_inconsistent.then(|| InconsistencyProof(ShardRecord::new(code, record, digest)))
@@ -113,23 +135,22 @@ pub(crate) fn combine_records<'a>(
     buffer: &'a mut Vec<u8>,
 ) -> Option<RequestRecord<'a>> {
     let first = records.first()?.clone();
-    let Content::Shard { code, salt, index, branch } = first.content else { return Some(first) };
-    let mut branches = Vec::with_capacity(records.len());
-    for record in records {
-        match record.content {
-            Content::Shard { index, branch, .. } => branches.push((index, branch)),
-            content => return Some(RequestRecord { content, ..first }),
-        }
+    if let Some(complete) = records.iter().find(|record| record.get_branch().is_none()) {
+        return Some(RequestRecord { content: complete.content, ..first });
     }
-    branches.sort_unstable_by_key(|&(index, _)| index);
-    branches.dedup_by_key(|&mut (index, _)| index);
+    let mut branches: Vec<_> = records.iter().filter_map(RequestRecord::get_branch).collect();
+    branches.sort_unstable_by_key(|branch| branch.index);
+    branches.dedup_by_key(|branch| branch.index);
+    let (code, salt) = (branches[0].code, branches[0].salt);
     let branches = branches.get(..code.get_data_shard_count())?;
-    let content = if let Some(remittance) = first.decode_remittance(code, &salt, branches) {
+    let content = if let Some(remittance) = first.decode_remittance(branches) {
         *buffer = remittance;
-        Content::Whole { remittance: buffer, root: Some(code.compute_root(&salt, index, branch)) }
+        Content::Whole { remittance: buffer, root: compute_roots(&branches[..1]).pop() }
     } else {
-        *buffer =
-            branches.iter().flat_map(|(index, branch)| [&[*index], *branch].concat()).collect();
+        for branch in branches {
+            buffer.push(branch.index);
+            buffer.extend_from_slice(branch.bytes);
+        }
         Content::Proof { code, salt, branches: buffer }
     };
     Some(RequestRecord { content, ..first })

@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
+use crate::coding::{Branch, ShardTree};
+use crate::request_record::{Content, RequestRecord};
 use crate::{
-    AccountRange, Approval, BlockHeader, Committee, ConsortiumAction, ConsortiumProposal,
-    ConsortiumRequest, Digest, Entry, Genesis, Hasher, Height, KeyReplacement, KeyRole, Keyring,
-    Member, MerkleTree, Micros, NewAdminKey, NewKey, NewReplicaKeys, Operation, Parameters,
-    ProtocolKind, PublicKey, ReplicaId, Signable, Signature, SignatureCheck, SignatureScheme,
-    Signer, hash_bytes, hash_value,
+    AccountRange, Approval, Batch, BatchForm, BlockHeader, Committee, ConsortiumAction,
+    ConsortiumProposal, ConsortiumRequest, Digest, Entry, Genesis, Hasher, Height, KeyReplacement,
+    KeyRole, Keyring, Member, MerkleTree, Micros, NewAdminKey, NewKey, NewReplicaKeys, Operation,
+    Parameters, ProtocolKind, PublicKey, ReplicaId, Request, Signable, Signature, SignatureCheck,
+    SignatureScheme, Signer, Tip, hash_bytes, hash_value,
 };
 
 /// A forgeable scheme that costs one hash. It still rejects a signature on another digest or by another key.
@@ -177,4 +179,46 @@ pub fn create_header(height: Height, entries: &[Entry]) -> BlockHeader {
         decision_digest: None,
         ends_epoch: false,
     }
+}
+
+fn create_inconsistent_tree(committee: &Committee, request: &Request) -> ShardTree {
+    ShardTree::new(committee.get_shard_code(), request.get_remittance()).corrupt_shard(0)
+}
+
+/// Signs `request` again as version 3, with a root over a corrupt shard 0. It needs a remittance.
+pub fn sign_inconsistent_request(
+    signer: &dyn Signer,
+    committee: &Committee,
+    request: &Request,
+) -> Request {
+    let root = Some(create_inconsistent_tree(committee, request).get_root());
+    let content = Content::Whole { remittance: request.get_remittance(), root };
+    let mut record = RequestRecord { content, ..request.get_record() };
+    let digest = record.compute_digest().expect("the remittance is unchanged");
+    record.signature = signer.sign_digest(&digest);
+    record.create_request(digest).expect("the record is whole")
+}
+
+/// Returns every member's shard form of a batch with the result of [`sign_inconsistent_request`].
+pub fn sign_inconsistent_batch(
+    keyring: &Keyring,
+    parent: Tip,
+    timestamp: Micros,
+    signer: &dyn Signer,
+    request: &Request,
+) -> Vec<Batch> {
+    let (committee, code) = (&keyring.committee, keyring.committee.get_shard_code());
+    let request = sign_inconsistent_request(signer, committee, request);
+    let tree = create_inconsistent_tree(committee, &request);
+    let batch = Batch::sign_coded(keyring, parent, timestamp, Vec::new(), vec![request.clone()]);
+    let create_form = |index| {
+        let mut bytes = Vec::new();
+        tree.append_branch(index, &mut bytes);
+        let content = Content::Shard(Branch { code, salt: tree.salt, index, bytes: &bytes });
+        batch.encode_forms(
+            &[BatchForm::Shard(index)],
+            &[RequestRecord { content, ..request.get_record() }],
+        )
+    };
+    (0..code.get_shard_count() as u8).flat_map(create_form).collect()
 }

@@ -60,6 +60,17 @@ fn create_vectors() -> Vec<(&'static str, String)> {
         QueryKind::Lookup { id: request.id },
     )
     .expect("a key in memory always signs");
+    let remittance = Vec::from_iter((0..854).map(|index| (index % 251) as u8));
+    let compute_coded_digest = |shard_count: usize| {
+        let sign_digest = |digest: &Digest| Ok::<_, DecodeError>(terminal.sign_digest(digest));
+        let (code, id) = (shard_count.try_into().ok(), RequestId { nonce: 1, ..request.id });
+        Request::create_signed(&cluster_id, code, id, transfer.clone(), &remittance, sign_digest)
+            .map(|request| {
+                let root = &request.get_bytes()[request.get_bytes().len() - 80..][..16];
+                format!("{} {}", hex::encode(root), request.digest)
+            })
+            .expect("the request is small")
+    };
     vec![
         ("genesis", serde_json::to_string(&cluster.genesis).expect("a genesis is valid JSON")),
         ("cluster_id", cluster_id.to_string()),
@@ -69,6 +80,9 @@ fn create_vectors() -> Vec<(&'static str, String)> {
         ("header_digest", header_digest.to_string()),
         ("receipt_message", hex::encode(encode(&ServerMessage::Receipt(Box::new(receipt))))),
         ("lookup_message", hex::encode(encode(&ClientMessage::Query(query)))),
+        ("coded_4", compute_coded_digest(4)),
+        ("coded_7", compute_coded_digest(7)),
+        ("coded_31", compute_coded_digest(31)),
     ]
 }
 

@@ -53,6 +53,10 @@ pub(super) enum ApiResult {
     Receipts {
         receipts: Vec<Receipt>,
     },
+    InvalidRemittance {
+        receipt: Box<Receipt>,
+        proof: wulan_types::InconsistencyProof,
+    },
     ClosedDay {
         closed_day: Box<ClosedDay>,
     },
@@ -116,6 +120,9 @@ impl ApiResult {
             QueryAnswer::Receipts(blocks) => Self::Receipts {
                 receipts: blocks.into_iter().flat_map(BlockReceipts::into_receipts).collect(),
             },
+            QueryAnswer::InvalidRemittance(invalid) => {
+                Self::InvalidRemittance { proof: invalid.proof, receipt: Box::new(invalid.receipt) }
+            }
             QueryAnswer::ClosedDay(closed_day) => Self::ClosedDay { closed_day },
             QueryAnswer::StatementSummary(summary) => Self::StatementSummary { summary },
             QueryAnswer::StatementProgress(progress) => {

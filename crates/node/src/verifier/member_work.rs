@@ -32,9 +32,10 @@ impl MemberWork {
     pub fn add_checks(&self, committee: &Committee, checks: &mut Vec<SignatureCheck>) -> bool {
         match self {
             Self::Batch(batch) => batch.add_checks(committee, checks),
-            Self::Forward { requests, .. } => {
-                requests.iter().all(|request| request.add_checks(&committee.cluster_id, checks))
-            }
+            Self::Forward { requests, .. } => requests.iter().all(|request| {
+                request.add_checks(&committee.cluster_id, checks)
+                    && request.has_valid_root(committee.get_shard_code())
+            }),
         }
     }
 

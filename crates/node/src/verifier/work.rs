@@ -48,6 +48,7 @@ impl Work {
             Self::Member(work) => work.add_checks(committee, checks),
             Self::Terminal { message: ClientMessage::Request(request), .. } => {
                 request.add_checks(cluster_id, checks)
+                    && request.has_valid_root(committee.get_shard_code())
             }
             Self::Terminal { message: ClientMessage::Query(query), .. } => {
                 checks.push(query.create_check(cluster_id));

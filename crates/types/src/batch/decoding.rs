@@ -1,5 +1,7 @@
 //! Parses a batch, and checks it against its header.
 
+use std::sync::Arc;
+
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 
@@ -8,7 +10,7 @@ use super::{
     compute_full_length, count_request_bytes, has_compact_form, hash_compact_payload, hash_payload,
 };
 use crate::packed_request::RecordReader;
-use crate::request_record::{RequestRecord, split_field};
+use crate::request_record::{RequestRecord, compute_digests, split_field};
 use crate::{BatchHeader, CompactRequest, Control, DecodeError, Signed};
 
 fn parse_controls(rest: &mut &[u8]) -> Result<Vec<Control>, DecodeError> {
@@ -70,6 +72,7 @@ impl Batch {
             requests_offset: bytes.len() - rest.len(),
             bytes,
             full_length: 0,
+            trees: Arc::default(),
         };
         let request_bytes;
         (batch.requests, request_bytes) = match batch.header.value.partial {
@@ -118,9 +121,9 @@ impl Batch {
         };
         let max_length = compute_full_length(&self.header, &self.controls, max_record_bytes);
         check_length("the largest form of the batch", max_length)?;
-        let requests = (records.iter())
-            .map(|record| Ok(record.create_compact_request(record.compute_digest()?)))
-            .collect::<Result<Vec<_>, DecodeError>>()?;
+        let requests: Vec<_> = (records.iter().zip(compute_digests(&records)?))
+            .map(|(record, digest)| record.create_compact_request(digest))
+            .collect();
         if hash_payload(&self.controls, &requests, &records) != self.header.value.payload_digest {
             return Err(DecodeError("batch payload does not match payload_digest".into()));
         }

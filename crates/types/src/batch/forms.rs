@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::{Batch, BatchForm, encode_preamble};
+use crate::coding::{Branch, TreeCache};
 use crate::packed_request::RecordWriter;
 use crate::request_record::{Content, RequestRecord};
 use crate::shard_record::combine_records;
@@ -13,18 +14,17 @@ fn append_shard_records(
     mut writer: RecordWriter,
     code: ShardCode,
     records: &[RequestRecord],
+    trees: &[TreeCache],
     outputs: &mut [(u8, &mut Vec<u8>)],
 ) {
     let capacity = records.iter().map(RequestRecord::get_shard_record_length).sum();
     outputs.iter_mut().for_each(|(_, bytes)| bytes.reserve_exact(capacity));
     let mut shared_bytes = Vec::new();
-    for record in records {
-        let tree = record.create_tree(code);
-        let content = tree.as_ref().map_or(record.content, |tree| Content::Shard {
-            code,
-            salt: tree.salt,
-            index: 0,
-            branch: &[],
+    for (record_index, record) in records.iter().enumerate() {
+        let cached_tree = trees.get(record_index).and_then(TreeCache::take_tree);
+        let tree = cached_tree.or_else(|| record.create_tree(code));
+        let content = tree.as_ref().map_or(record.content, |tree| {
+            Content::Shard(Branch { code, salt: tree.salt, index: 0, bytes: &[] })
         });
         shared_bytes.clear();
         writer.append_record(&mut shared_bytes, &RequestRecord { content, ..record.clone() });
@@ -69,7 +69,7 @@ impl Batch {
         })
     }
 
-    fn encode_forms(&self, forms: &[BatchForm], records: &[RequestRecord]) -> Vec<Self> {
+    pub(crate) fn encode_forms(&self, forms: &[BatchForm], records: &[RequestRecord]) -> Vec<Self> {
         let create_writer = || RecordWriter::new(self.header.value.timestamp);
         let mut encodings: Vec<_> = (forms.iter())
             .map(|&form| encode_preamble(&self.header, Some(form), &self.controls))
@@ -93,13 +93,14 @@ impl Batch {
             }
         }
         if let Some(code) = self.header.value.get_code().filter(|_| !shard_outputs.is_empty()) {
-            append_shard_records(create_writer(), code, records, &mut shard_outputs);
+            append_shard_records(create_writer(), code, records, &self.trees, &mut shard_outputs);
         }
         let create_batch = |(&form, (requests_offset, bytes)): (_, (_, Vec<u8>))| Self {
             form,
             is_packed: true,
             bytes: bytes.into(),
             requests_offset,
+            trees: Arc::default(),
             ..self.clone()
         };
         forms.iter().zip(encodings).map(create_batch).collect()

@@ -1,0 +1,209 @@
+//! Version 3 requests, shard forms, and their recovery.
+
+use std::sync::Arc;
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use wulan_types::testing::{TestCluster, sign_inconsistent_batch, sign_inconsistent_request};
+use wulan_types::*;
+
+fn sign_transfer(cluster: &TestCluster, length: usize, reference: Option<Reference>) -> Request {
+    let remittance = Vec::from_iter((0..length).map(|index| (index % 251) as u8));
+    let (from, to) = (AccountId { bank: 0, number: 1 }, AccountId { bank: 1, number: u32::MAX });
+    let operation = Operation::create_transfer(from, to, 100, reference, &remittance);
+    let signer = cluster.create_signer("terminal", 0, length as u32 % 2);
+    let nonce = length as u64 % 3;
+    Request::sign_for_committee(&*signer, &cluster.committee, 7, nonce, operation, &remittance)
+        .expect("the request is within the size limit")
+}
+
+fn sign_batch(cluster: &TestCluster, requests: &[Request]) -> Batch {
+    Batch::sign_coded(&cluster.create_keyring(1), Tip::default(), 11, vec![], requests.to_vec())
+}
+
+fn decode_form(batch: &Batch) -> Arc<Batch> {
+    Batch::decode(batch.get_bytes().clone()).expect("the form is valid").into()
+}
+
+fn create_shard_forms(cluster: &TestCluster, batch: &Batch) -> Vec<Arc<Batch>> {
+    let forms = Vec::from_iter(cluster.committee.get_ids().map(|id| batch.get_assigned_form(id)));
+    batch.create_forms(&forms).expect("the batch is full").iter().map(decode_form).collect()
+}
+
+fn create_inconsistent_forms(cluster: &TestCluster) -> Vec<Arc<Batch>> {
+    let (keyring, signer) = (cluster.create_keyring(1), cluster.create_signer("terminal", 0, 0));
+    let request = sign_transfer(cluster, 200, None);
+    let forms = sign_inconsistent_batch(&keyring, Tip::default(), 11, &*signer, &request);
+    forms.iter().map(decode_form).collect()
+}
+
+fn sample_subsets(forms: &[Arc<Batch>]) -> impl Iterator<Item = Vec<Arc<Batch>>> {
+    let (mut rng, count) = (StdRng::seed_from_u64(0), get_data_shard_count(forms.len()));
+    (0..20).map(move |_| forms.sample(&mut rng, count).cloned().collect())
+}
+
+fn select_records(forms: &[Arc<Batch>], index: u32) -> Vec<ShardRecord> {
+    let records = Vec::from_iter(forms.iter().flat_map(|form| form.select_shards(&[index])));
+    decode(&encode(&records)).expect("the records are valid")
+}
+
+#[test]
+fn version_3_is_signed_if_shards_save_bytes_and_the_root_fits() {
+    let cluster = TestCluster::new(31);
+    let largest = MAX_REQUEST_BYTES - TRANSFER_OVERHEAD_BYTES - NONCE_BYTES - SHARD_ROOT_BYTES;
+    for (length, expected) in [(0, 1), (107, 2), (110, 3), (largest, 3), (largest + 1, 2)] {
+        let request = sign_transfer(&cluster, length, None);
+        assert_eq!((request.get_bytes()[0], request.get_remittance().len()), (expected, length));
+        assert!(request.has_valid_root(cluster.committee.get_shard_code()));
+        assert_eq!(Request::decode(request.get_bytes().clone()), Ok(request));
+    }
+}
+
+#[test]
+fn any_k_shard_forms_recover_the_batch_and_each_request() {
+    for replica_count in [4, 7, 16, 31, MAX_REPLICAS] {
+        let cluster = TestCluster::new(replica_count);
+        let requests = [(854, ""), (0, ""), (854, "a"), (854, ""), (20, "b"), (5_001, "")]
+            .map(|(length, reference)| sign_transfer(&cluster, length, reference.parse().ok()));
+        assert!(requests[2].has_valid_root(cluster.committee.get_shard_code()));
+        let full = sign_batch(&cluster, &requests);
+        let forms = create_shard_forms(&cluster, &full);
+        assert!(forms.iter().all(|form| form.verify_signatures(&cluster.committee)));
+        for mut subset in sample_subsets(&forms) {
+            assert_eq!(Batch::recover_share(&subset, 0).unwrap().get_bytes(), full.get_bytes());
+            for (index, request) in (0..).zip(&requests) {
+                assert_eq!(
+                    decode_request(&select_records(&subset, index)),
+                    Some(Ok(request.clone()))
+                );
+            }
+            subset[0] = subset[1].clone();
+            assert_eq!(Batch::recover_share(&subset, 0), None);
+            assert_eq!(decode_request(&select_records(&subset, 0)), None);
+        }
+    }
+}
+
+#[test]
+fn every_choice_of_shards_proves_an_inconsistent_encoding() {
+    for replica_count in [4, 7, 31] {
+        let cluster = TestCluster::new(replica_count);
+        let forms = create_inconsistent_forms(&cluster);
+        let mut recovered_forms = Vec::new();
+        for subset in sample_subsets(&forms) {
+            let recovered = decode_form(&Batch::recover_share(&subset, 2).unwrap());
+            let share = decode_form(&recovered.create_forms(&[BatchForm::Shard(2)]).unwrap()[0]);
+            assert!(share.verify_signatures(&cluster.committee));
+            for source in [subset, vec![share]] {
+                let proof = decode_request(&select_records(&source, 0)).unwrap().unwrap_err();
+                let proof: InconsistencyProof = decode(&encode(&proof)).unwrap();
+                assert_eq!(proof.digest, forms[0].requests[0].digest);
+            }
+            recovered_forms.push(recovered.get_form());
+        }
+        assert!(
+            [BatchForm::Full, BatchForm::Shard(2)]
+                .iter()
+                .all(|form| recovered_forms.contains(form))
+        );
+    }
+}
+
+#[test]
+fn records_of_a_correct_terminal_are_no_proof() {
+    let cluster = TestCluster::new(4);
+    let full = Arc::new(sign_batch(&cluster, &[sign_transfer(&cluster, 200, None)]));
+    let shards = select_records(&create_shard_forms(&cluster, &full), 0);
+    for record in [&shards[0], &select_records(&[full], 0)[0]] {
+        assert!(decode::<InconsistencyProof>(&encode(record)).is_err());
+    }
+    // A record has its flags at offset 2, and ends with its branch.
+    let branch_offset = shards[0].get_bytes().len() - (100 + 2 * 16);
+    for (sources, expected) in [
+        ([(1, 1), (3, 3)], "yield the remittance"),
+        ([(1, 1), (1, 1)], "must ascend"),
+        ([(1, 1), (4, 0)], "must ascend"),
+        ([(1, 1), (2, 3)], "different roots"),
+    ] {
+        let mut bytes = shards[0].get_bytes()[..branch_offset].to_vec();
+        bytes[2] |= 3;
+        for (index, source) in sources {
+            bytes.push(index);
+            bytes.extend_from_slice(&shards[source].get_bytes()[branch_offset..]);
+        }
+        let error = ShardRecord::decode(bytes.into()).unwrap_err();
+        assert!(error.0.contains(expected), "{error}");
+    }
+}
+
+#[test]
+fn request_with_a_wrong_root_is_not_admitted_and_stays_whole() {
+    let cluster = TestCluster::new(7);
+    let (committee, signer) = (&cluster.committee, cluster.create_signer("terminal", 0, 0));
+    let request =
+        sign_inconsistent_request(&*signer, committee, &sign_transfer(&cluster, 854, None));
+    assert!(!request.has_valid_root(committee.get_shard_code()));
+    let forms = create_shard_forms(&cluster, &sign_batch(&cluster, std::slice::from_ref(&request)));
+    let expected = request.find_inconsistency().unwrap();
+    assert_eq!(decode_request(&select_records(&forms[..1], 0)), Some(Err(expected)));
+}
+
+#[test]
+fn request_with_another_shard_count_makes_its_batch_invalid() {
+    let cluster = TestCluster::new(7);
+    let (committee, signer) = (&cluster.committee, cluster.create_signer("terminal", 0, 0));
+    let template = sign_transfer(&cluster, 854, None);
+    for (shard_count, is_valid) in [(7, true), (8, false)] {
+        let (code, operation) = (shard_count.try_into().ok(), template.operation.clone());
+        let sign_digest = |digest: &Digest| Ok::<_, DecodeError>(signer.sign_digest(digest));
+        let request = Request::create_signed(
+            &committee.cluster_id,
+            code,
+            template.id,
+            operation,
+            &[7; 854],
+            sign_digest,
+        )
+        .unwrap();
+        assert_eq!(request.has_valid_root(committee.get_shard_code()), is_valid);
+        assert_eq!(sign_batch(&cluster, &[request]).verify_signatures(committee), is_valid);
+    }
+}
+
+#[test]
+fn no_bit_of_a_shard_form_can_change_unnoticed() {
+    let cluster = TestCluster::new(7);
+    let requests = [200, 9, 200].map(|length| sign_transfer(&cluster, length, None));
+    let shard = create_shard_forms(&cluster, &sign_batch(&cluster, &requests)).remove(5);
+    let proof = Batch::recover_share(&create_inconsistent_forms(&cluster), 5).unwrap();
+    for batch in [&*shard, &proof] {
+        for bit_index in 0..8 * batch.get_bytes().len() {
+            let mut bytes = batch.get_bytes().to_vec();
+            bytes[bit_index / 8] ^= 1 << (bit_index % 8);
+            if let Ok(altered) = Batch::decode(bytes.into()) {
+                // A form that has only proofs is valid for every member.
+                let is_relabelled =
+                    altered.id == proof.id && altered.get_form() != proof.get_form();
+                assert!(
+                    is_relabelled || !altered.verify_signatures(&cluster.committee),
+                    "bit {bit_index}"
+                );
+            }
+            assert!(Batch::decode(batch.get_bytes().slice(..bit_index / 8)).is_err());
+        }
+    }
+}
+
+#[test]
+fn coded_batch_must_have_room_for_proofs() {
+    let cluster = TestCluster::new(31);
+    let request = sign_transfer(&cluster, 854, None);
+    let limit = MAX_BATCH_BYTES / request.get_max_record_length();
+    for (request_count, is_valid) in [(limit - 1, true), (limit + 1, false)] {
+        let full = sign_batch(&cluster, &vec![request.clone(); request_count]);
+        for form in full.create_forms(&[BatchForm::Full, BatchForm::Shard(3)]).unwrap() {
+            assert_eq!(Batch::decode(form.get_bytes().clone()).is_ok(), is_valid);
+        }
+    }
+}
