@@ -12,9 +12,16 @@ import struct
 import sys
 import time
 import urllib.request
+from itertools import accumulate
 from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+# Shards of a shorter remittance save no bytes.
+MIN_CODED_BYTES = 128
+# The powers of 2 in GF(256).
+POWERS = list(accumulate(range(254), lambda x, _: x * 2 ^ x // 128 * 0x11D, initial=1))
+LOGS = {power: exponent for exponent, power in enumerate(POWERS)}
 
 
 def encode_account(account: str) -> bytes:
@@ -30,10 +37,37 @@ def compute_hash(tag: bytes, data: bytes) -> bytes:
     return hashlib.sha256(bytes([len(tag)]) + tag + data).digest()
 
 
+def compute_root(remittance: bytes, salt: bytes, member_count: int) -> bytes:
+    """Return node 1 of the hash tree over the remittance's Reed-Solomon shards."""
+    weak_quorum = (member_count + 2) // 3
+    data_count = weak_quorum - weak_quorum // 5
+    length, leaf_count = -(-len(remittance) // data_count), 1 << (member_count - 1).bit_length()
+    shards = [bytearray(length if index < member_count else 0) for index in range(leaf_count)]
+    for source in range(data_count):
+        data = remittance[source * length :][:length]
+        shards[source][: len(data)] = data
+        others = set(range(data_count)) - {source}
+        for target in range(data_count, member_count):
+            weight = sum(LOGS[target ^ other] - LOGS[source ^ other] for other in others)
+            for offset, value in enumerate(data):
+                shards[target][offset] ^= POWERS[(weight + LOGS[value]) % 255] if value else 0
+
+    def hash_node(index: int) -> bytes:
+        if index < leaf_count:
+            content = hash_node(2 * index) + hash_node(2 * index + 1)
+        else:
+            content = bytes(shards[index - leaf_count])
+        return compute_hash(b"code", salt + bytes([index]) + content)[:16]
+
+    return hash_node(1)
+
+
 class Signer:
     """Creates the hexadecimal messages of docs/wire-format.md."""
 
-    def __init__(self, cluster_id: str, key_path: Path) -> None:
+    def __init__(self, cluster_id: str, key_path: Path, member_count: int | None = None) -> None:
+        """Without `member_count`, every request has version 2."""
+        self.member_count = member_count
         self.cluster_id = bytes.fromhex(cluster_id)
         self.key = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(key_path.read_text()))
         self.public_key = self.key.public_key().public_bytes_raw()
@@ -63,9 +97,16 @@ class Signer:
         else:
             remittance_digest = compute_hash(b"remittance", remittance.encode())
             operation = b"\x04" + fields + encode_bytes(reference.encode()) + remittance_digest
-        body = b"\x02" + self.cluster_id + self.create_id(reference is not None) + operation
-        body += encode_bytes(remittance.encode())
-        return (body + self.create_signature(b"request", body)).hex()
+        head = self.cluster_id + self.create_id(reference is not None) + operation
+        data = remittance.encode()
+        if self.member_count is None or len(data) < MIN_CODED_BYTES:
+            body = b"\x02" + head + encode_bytes(data)
+            return (body + self.create_signature(b"request", body)).hex()
+        head = b"\x03" + head + struct.pack("<I", len(data))
+        salt = compute_hash(b"remittance", data)[:16]
+        root = bytes([self.member_count]) + compute_root(data, salt, self.member_count)
+        signature = self.create_signature(b"coded-request", head + salt + root)
+        return (head + data + root + signature).hex()
 
     def sign_query(self, encoded_kind: bytes) -> str:
         query = self.public_key + struct.pack("<Q", time.time_ns() // 1_000) + encoded_kind
@@ -79,7 +120,8 @@ class Signer:
 
 def run_example() -> None:
     api_url, cluster_id, key_path, from_account, to_account, amount, *texts = sys.argv[1:]
-    signer = Signer(cluster_id, Path(key_path))
+    with urllib.request.urlopen(f"{api_url}/v1/cluster") as response:
+        signer = Signer(cluster_id, Path(key_path), json.load(response)["member_count"])
     request = signer.sign_transfer(from_account, to_account, int(amount), *texts)
     body = json.dumps({"request": request})
     headers = {"Content-Type": "application/json"}

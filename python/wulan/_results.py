@@ -63,6 +63,7 @@ class Row:
     amount: int
     reference: str | None = None
     remittance: bytes | None = None
+    """None beside a receipt if the payer has provably signed an inconsistent encoding of it."""
     receipt: Receipt | None = None
     """Proves all other fields offline. It and `remittance` are None without `with_receipts`."""
     return_link: ReturnLink | None = None

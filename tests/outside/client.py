@@ -9,6 +9,7 @@ from collections.abc import AsyncIterator, Iterator
 from dataclasses import replace
 from functools import partial
 
+from .coding import encode_root
 from .connection import Connection
 from .days import ClosedDay, SignedSummary, encode_summary, find_closed_day_error, verify_summary
 from .encoding import Signer, compute_hash, encode_bytes, encode_integer, encode_list
@@ -147,7 +148,7 @@ class Client:
     def sign_request(self, signer: Signer, operation: Operation, offset_us: int = 0) -> Request:
         """Signs a request under a new id, created `offset_us` from now."""
         created_at = self.get_time_us() + offset_us
-        # Requests of both versions are mixed.
+        # Requests with and without a nonce are mixed.
         nonce = self.generator.getrandbits(64) if created_at % 2 else 0
         while RequestId(signer.public_key, created_at, nonce) in self.request_ids:
             created_at += 1
@@ -158,6 +159,7 @@ class Client:
         signer = self.signers[request_id.terminal]
         reference = operation.reference if isinstance(operation, Transfer) else b""
         remittance = create_remittance(reference or self.generator.randbytes(4))
+        is_coded = request_id.created_at % 5 != 0
         request = sign_request_body(
             self.genesis.cluster_id,
             signer,
@@ -165,6 +167,7 @@ class Client:
             operation,
             remittance,
             request_id.nonce,
+            encode_root(remittance, len(self.genesis.members)) if is_coded else b"",
         )
         self.request_ids.add(request_id)
         self.requests[request.digest] = request

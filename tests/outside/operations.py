@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from .coding import NODE_BYTES, compute_salt
 from .encoding import (
     DecodeError,
     Reader,
@@ -302,16 +303,24 @@ def sign_new_key(cluster_id: bytes, bank: int, role: str) -> NewKey:
     return NewKey(old_key, signer.public_key, proof)
 
 
+def compute_request_digest(fields: bytes, remittance: bytes, root: bytes) -> bytes:
+    if not root:
+        return compute_hash("request", fields + remittance)
+    return compute_hash("coded-request", fields + compute_salt(remittance) + root)
+
+
 def encode_request_body(
-    cluster_id: bytes, request_id: RequestId, operation: Operation, remittance: bytes
-) -> bytes:
-    return (
-        (b"\x02" if request_id.nonce else b"\x01")
+    cluster_id: bytes, request_id: RequestId, operation: Operation, remittance: bytes, root: bytes
+) -> tuple[bytes, bytes]:
+    """Returns the request digest and the body, which has version 3 if there is a `root`."""
+    fields = (
+        bytes([3 if root else 2 if request_id.nonce else 1])
         + cluster_id
         + encode_request_id(request_id)
         + encode_operation(operation)
-        + encode_bytes(remittance)
+        + encode_integer(len(remittance), 4)
     )
+    return compute_request_digest(fields, remittance, root), fields + remittance + root
 
 
 def sign_request(
@@ -321,18 +330,20 @@ def sign_request(
     operation: Operation,
     remittance: bytes,
     nonce: int = 0,
+    root: bytes = b"",
 ) -> Request:
     request_id = RequestId(signer.public_key, created_at, nonce)
-    body = encode_request_body(cluster_id, request_id, operation, remittance)
-    digest = compute_hash("request", body)
+    digest, body = encode_request_body(cluster_id, request_id, operation, remittance, root)
     return Request(request_id, operation, digest, body + signer.sign_digest(digest))
 
 
 def read_request(reader: Reader) -> Request:
     start = reader.offset
-    reader.read_fixed(1 + 32)  # The version and the cluster id.
+    version, _cluster_id = reader.read_integer(1), reader.read_digest()
     request_id, operation = read_request_id(reader), read_operation(reader)
-    reader.read_bytes()  # The remittance.
-    digest = compute_hash("request", reader.get_bytes_since(start))
+    length = reader.read_integer(4)
+    fields, remittance = reader.get_bytes_since(start), reader.read_fixed(length)
+    root = reader.read_fixed(1 + NODE_BYTES if version == 3 else 0)
+    digest = compute_request_digest(fields, remittance, root)
     reader.read_fixed(64)  # The signature.
     return Request(request_id, operation, digest, reader.get_bytes_since(start))

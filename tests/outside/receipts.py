@@ -5,6 +5,7 @@ from enum import IntEnum
 from functools import lru_cache
 from typing import NamedTuple
 
+from .coding import encode_root
 from .encoding import (
     Reader,
     compute_hash,
@@ -348,8 +349,9 @@ def find_receipt_error(genesis: Genesis, receipt: Receipt) -> str | None:
 
 
 def verify_remittance(genesis: Genesis, entry: Entry, remittance: bytes) -> bool:
-    body = encode_request_body(genesis.cluster_id, entry.id, entry.operation, remittance)
-    return compute_hash("request", body) == entry.request_digest
+    fields = genesis.cluster_id, entry.id, entry.operation, remittance
+    roots = b"", encode_root(remittance, len(genesis.members))
+    return any(encode_request_body(*fields, root)[0] == entry.request_digest for root in roots)
 
 
 def verify_absence(genesis: Genesis, absence: Absence) -> bool:

@@ -6,6 +6,7 @@ import random
 import pytest
 
 from .client import Client
+from .coding import compute_node, compute_salt, encode_shards
 from .conftest import Run
 from .encoding import Signer, derive_lab_signer
 from .messages import (
@@ -80,6 +81,21 @@ def test_request_is_refused(
     cluster_id = cluster_id or client.genesis.cluster_id
     request = sign_request(cluster_id, signer, created_at, ReadBalance(Account(0, 0)), b"")
     assert exchange_message(client, request.digest, encode_request_message(request)) is expected
+
+
+@pytest.mark.parametrize("defect", [None, "data_shard", "parity_shard", "shard_count"])
+def test_only_a_consistent_encoding_executes(client: Client, defect: str | None) -> None:
+    remittance, shard_count = bytes(range(200)), len(client.genesis.members)
+    shards = encode_shards(remittance, shard_count + (defect == "shard_count"))
+    if defect in ("data_shard", "parity_shard"):
+        shards[0 if defect == "data_shard" else -1] = bytes(len(shards[0]))
+    root = bytes([len(shards)]) + compute_node(compute_salt(remittance), shards, 1)
+    arguments = client.genesis.cluster_id, ADMIN, client.get_time_us(), ReadBalance(Account(0, 0))
+    request = sign_request(*arguments, remittance, root=root)
+    client.requests[request.digest] = request
+    reply = exchange_message(client, request.digest, encode_request_message(request))
+    assert (reply is Refusal.INVALID_SIGNATURE) == bool(defect)
+    assert (request.id in client.executions) == (not defect)
 
 
 def test_request_of_the_size_limit_executes(client: Client) -> None:

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from .coding import encode_root
 from .encoding import DecodeError, Signer, decode_value, derive_lab_signer
 from .genesis import Genesis
 from .messages import ReplyDecoder, encode_lookup, sign_query
@@ -12,7 +13,7 @@ from .operations import Account, Transfer, read_request, sign_request
 from .receipts import Receipt, compute_header_digest, encode_receipt, find_receipt_error
 
 PAGE = (Path(__file__).parents[2] / "docs" / "wire-format.md").read_text()
-VECTORS = dict(re.findall(r"^(\w+) = (\S+)$", PAGE, re.MULTILINE))
+VECTORS = dict(re.findall(r"^(\w+) = (.+)$", PAGE, re.MULTILINE))
 GENESIS = Genesis(VECTORS["genesis"])
 
 
@@ -31,6 +32,18 @@ def test_request_and_lookup_match_vectors() -> None:
     assert request.digest == get_vector("request_digest")
     _, message = sign_query(GENESIS.cluster_id, signer, created_at, encode_lookup(request.id))
     assert message == get_vector("lookup_message")
+
+
+@pytest.mark.parametrize("shard_count", [4, 7, 31])
+def test_coded_request_matches_vector(shard_count: int) -> None:
+    template = decode_value(get_vector("request"), read_request)
+    remittance = bytes(index % 251 for index in range(854))
+    signer, root = Signer(get_vector("terminal_seed")), encode_root(remittance, shard_count)
+    request = sign_request(
+        GENESIS.cluster_id, signer, template.id.created_at, template.operation, remittance, 1, root
+    )
+    assert root[1:] + request.digest == get_vector(f"coded_{shard_count}")
+    assert decode_value(request.encoding, read_request) == request
 
 
 def test_receipt_vector_verifies() -> None:

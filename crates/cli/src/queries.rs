@@ -253,6 +253,8 @@ struct PrintedRow<'a> {
     return_link: Option<wulan_types::ReturnLink>,
     #[serde(skip_serializing_if = "Option::is_none")]
     remittance: Option<&'a Remittance>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    has_invalid_remittance: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     receipt: Option<&'a Receipt>,
 }
@@ -263,7 +265,16 @@ impl<'a> PrintedRow<'a> {
             (row.entry.id.to_string(), row.entry.operation.get_reference());
         let remittance = receipt.and_then(|receipt| receipt.remittance.as_ref());
         let return_link = row.entry.operation.get_return().map(|own| own.create_link());
-        Self { row, request_id, reference, return_link, remittance, receipt }
+        let has_invalid_remittance = receipt.is_some() && remittance.is_none();
+        Self {
+            row,
+            request_id,
+            reference,
+            return_link,
+            remittance,
+            has_invalid_remittance,
+            receipt,
+        }
     }
 
     fn format_cells(&self) -> [String; 5] {
@@ -273,7 +284,10 @@ impl<'a> PrintedRow<'a> {
             format_time(self.row.ledger_time),
             describe_operation(&self.row.entry.operation),
             self.request_id.clone(),
-            remittance.map(describe_remittance).unwrap_or_default(),
+            match self.has_invalid_remittance {
+                true => "invalid_remittance".into(),
+                false => remittance.map(describe_remittance).unwrap_or_default(),
+            },
         ]
     }
 }

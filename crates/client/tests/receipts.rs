@@ -69,6 +69,37 @@ fn a_forged_or_empty_answer_moves_the_query_to_another_replica() {
     }
 }
 
+#[test]
+fn proof_of_an_invalid_remittance_counts_only_for_its_own_request() {
+    let keys = TestCluster::new(4);
+    let signer = keys.create_signer("terminal", 0, 0);
+    let correct =
+        Request::sign_for_committee(&*signer, &keys.committee, 1, 1, READ, &[7; 200]).unwrap();
+    let faulty = testing::sign_inconsistent_request(&*signer, &keys.committee, &correct);
+    for (request, signature_count, is_accepted) in
+        [(&faulty, 2, true), (&faulty, 1, false), (&correct, 2, false)]
+    {
+        let cluster = Cluster::with_scheme(keys.genesis.clone(), keys.committee.scheme.clone());
+        let mut terminal = Terminal::new(cluster.unwrap(), signer.clone(), 0);
+        let mut receipt = *create_receipt(&keys, request);
+        receipt.certificate.signatures.truncate(signature_count);
+        let positions = vec![receipt.get_position()];
+        terminal.submit_query(1, 2, QueryKind::Receipts { positions }, SECOND);
+        let Some(Output::Send { replica, message, .. }) = terminal.drain_outputs().last() else {
+            panic!("expected a query");
+        };
+        let invalid = InvalidRemittance { receipt, proof: faulty.find_inconsistency().unwrap() };
+        let digest = message.compute_digest(&keys.committee.cluster_id);
+        let reply = ServerMessage::Answer {
+            digest,
+            answer: QueryAnswer::InvalidRemittance(invalid.into()),
+        };
+        terminal.handle_message(1, replica, decode(&encode(&reply)).unwrap());
+        let output = terminal.drain_outputs().last();
+        assert_eq!(matches!(output, Some(Output::Complete { .. })), is_accepted);
+    }
+}
+
 /// Looks a request up at four replicas. One without a refusal returns the receipt.
 fn run_lookup(get_refusal: impl Fn(ReplicaId) -> Option<Refusal>) -> Completion {
     let keys = TestCluster::new(4);

@@ -159,6 +159,7 @@ components:
         - $ref: "#/components/schemas/UnusedReference"
         - $ref: "#/components/schemas/ReferenceStatuses"
         - $ref: "#/components/schemas/NetPositions"
+        - $ref: "#/components/schemas/InvalidRemittance"
         - $ref: "#/components/schemas/ClosedDay"
         - $ref: "#/components/schemas/StatementSummary"
         - $ref: "#/components/schemas/StatementProgress"
@@ -276,6 +277,16 @@ components:
             other bank's element is null.
           type: array
           items: {type: [string, "null"], pattern: "^-?[0-9]+$"}
+    InvalidRemittance:
+      type: object
+      required: [status, receipt, proof]
+      properties:
+        status: {const: invalid_remittance}
+        receipt: {$ref: "#/components/schemas/Receipt"}
+        proof:
+          description: Proves that the payer signed an inconsistent encoding of the remittance.
+          type: string
+          pattern: "^[0-9a-f]+$"
     ClosedDay:
       type: object
       required: [status, closed_day]
