@@ -92,7 +92,7 @@ impl HashQueue {
                 .map(|digest| Digest(digest.0))
         };
         let indexes = 0..self.ranges.len();
-        let digests = if self.ranges.is_sorted_by_key(ExactSizeIterator::len) {
+        let digests = if self.ranges.is_sorted_by(|left, right| left.len() >= right.len()) {
             hash_inputs(indexes.map(get_input).collect()).collect()
         } else {
             // Only adjacent messages are hashed in parallel.

@@ -59,7 +59,7 @@ impl ShardRecord {
     /// Returns the index of the shard, or `None` if the record decodes without other records.
     pub fn get_shard_index(&self) -> Option<u8> {
         match self.get_record().content {
-            Content::Shard { index, .. } => Some(index),
+            Content::Shard(branch) => Some(branch.index),
             _ => None,
         }
     }

@@ -132,9 +132,10 @@ components:
       properties: {status: {const: error}, error: {type: string}}
     Cluster:
       type: object
-      required: [cluster_id, replica, time, validity_before_us, validity_after_us]
+      required: [cluster_id, member_count, replica, time, validity_before_us, validity_after_us]
       properties:
         cluster_id: {$ref: "#/components/schemas/Digest"}
+        member_count: {type: integer}
         replica: {type: integer}
         time: {$ref: "#/components/schemas/Integer"}
         validity_before_us: {$ref: "#/components/schemas/Integer"}

@@ -97,6 +97,7 @@ pub(super) fn create_router(home: &Home, gateway: Arc<Gateway>) -> Router {
     let parameters = &home.genesis.parameters;
     let cluster = Arc::new(json!({
         "cluster_id": home.genesis.compute_cluster_id(),
+        "member_count": home.genesis.members.len(),
         "replica": home.replica_id,
         "validity_before_us": parameters.validity_before_us,
         "validity_after_us": parameters.validity_after_us,
