@@ -116,6 +116,12 @@ impl Context {
         get_certified_slot(self.checkpoint.as_deref())
     }
 
+    /// Returns whether a fresh cut must be available. If every vote is needed, one late shard on
+    /// any link would delay all lanes.
+    pub fn needs_available_cuts(&self) -> bool {
+        self.has_failed_view || self.timeouts.is_every_vote_needed()
+    }
+
     /// Returns whether `slot` is neither certified nor void.
     pub fn is_open_slot(&self, slot: Slot) -> bool {
         slot > self.get_checkpoint_slot() && slot <= self.last_slot

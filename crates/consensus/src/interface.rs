@@ -78,8 +78,8 @@ pub trait Host {
     }
     /// Returns the cut to propose now, if any. The instance calls this on each poll in which it
     /// may propose. The host paces the cuts and sets the timer for the next one. If
-    /// `has_failed_view`, the cut is [available](Self::is_cut_available).
-    fn create_cut(&mut self, has_failed_view: bool) -> Option<Cut>;
+    /// `must_be_available`, the cut is [available](Self::is_cut_available).
+    fn create_cut(&mut self, must_be_available: bool) -> Option<Cut>;
     /// Returns whether a leaderless view has anything to order. If not, later polls ask again.
     fn needs_round(&mut self) -> bool;
     /// Seals the queued requests, for a round that the instance signs now. `timely_lanes` order

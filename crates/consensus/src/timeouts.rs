@@ -18,6 +18,9 @@ const DISCONNECTED_TIMEOUT: Micros = 60 * MILLISECOND;
 const MAX_INPUT: Micros = 3600 * SECOND;
 /// With the allowance, covers a jump in latency that reaches the lanes of one round at different times.
 const ROUND_TIMEOUT_MARGIN: Micros = 100 * MILLISECOND;
+/// While only a quorum responds, a pause of any member stops the commits, and no other leader helps.
+/// The silent members use up the fault bound, so the leader is probably correct.
+const MINIMAL_QUORUM_FACTOR: Micros = 4;
 const MAX_LEVEL: u32 = 64;
 /// This many consecutive commits within the unscaled timeout lower the level by a quarter.
 const RECOVERY_COMMIT_COUNT: u32 = 4;
@@ -38,6 +41,7 @@ pub struct Timeouts {
     takeover_timeout: Micros,
     proposal_timeout: Micros,
     unresponsive_peers: Vec<ReplicaId>,
+    is_every_vote_needed: bool,
 }
 
 impl Timeouts {
@@ -77,6 +81,12 @@ impl Timeouts {
             configured_timeout.max(measured_timeout + IDLE_INTERVAL + recovery_duration);
         self.proposal_timeout = configured_timeout.max(self.slot_timeout + self.block_interval);
         self.unresponsive_peers = self.find_unresponsive_peers(host, keyring);
+        self.is_every_vote_needed = keyring.committee.get_size() - self.unresponsive_peers.len()
+            <= keyring.committee.get_threshold(Threshold::Liveness);
+        if self.is_every_vote_needed {
+            self.progress_timeout *= MINIMAL_QUORUM_FACTOR;
+            self.takeover_timeout *= MINIMAL_QUORUM_FACTOR;
+        }
     }
 
     /// Measures silence relative to the quorum, so that a local pause or a slower network
@@ -177,6 +187,11 @@ impl Timeouts {
 
     pub fn is_unresponsive(&self, peer: ReplicaId) -> bool {
         self.unresponsive_peers.contains(&peer)
+    }
+
+    /// Returns whether the responsive members are only a quorum.
+    pub fn is_every_vote_needed(&self) -> bool {
+        self.is_every_vote_needed
     }
 
     pub fn has_unresponsive_peers(&self) -> bool {

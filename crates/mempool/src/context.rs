@@ -28,6 +28,8 @@ pub struct Context {
     pub limits: Limits,
     pub timing: Timing,
     pub environment: Environment,
+    /// When each member's latest batch or message arrived.
+    pub heard_times: Vec<Micros>,
     /// The sum of all lanes' costs for each second.
     pub total_load: u64,
     pub ack_queue: AckQueue,
@@ -62,6 +64,7 @@ impl Context {
             limits,
             timing: Timing::new(&config),
             environment: Environment::default(),
+            heard_times: vec![0; committee.get_size()],
             total_load: 0,
             ack_queue: AckQueue::default(),
             replication: ReplicationSelector::default(),
@@ -107,6 +110,11 @@ impl Context {
 
     pub fn is_peer(&self, id: ReplicaId) -> bool {
         id != self.keyring.own_id && usize::from(id) < self.get_replica_count()
+    }
+
+    /// Returns from when `peer` counts as silent. Its link outlasts a crash by seconds.
+    pub fn get_silence_time(&self, peer: ReplicaId) -> Micros {
+        self.heard_times[usize::from(peer)] + self.timing.get_fetch_timeout(0)
     }
 
     /// A link that has not been measured yet counts as connected.

@@ -229,6 +229,7 @@ impl Fetcher {
                     !ackers.contains(peer),
                     // A correct leader has what it proposes, so it is not blamed for faulty ackers.
                     fetch.attempt_count == 0 || context.leader != Some(peer),
+                    context.now >= context.get_silence_time(peer),
                     !source.throttle.is_ready(context.now),
                     -source.reliability,
                     peer == owner,

@@ -87,8 +87,6 @@ pub struct Lane {
     pub process_at: Micros,
     /// When a missing batch or payload is next due to be fetched.
     pub fetch_at: Micros,
-    /// When the latest batch or message of the owner arrived.
-    pub owner_heard_at: Micros,
     admitted_memory: usize,
     /// Beyond this admitted memory size, batches wait unacked unless a vote needs them.
     memory_limit: Option<usize>,
@@ -167,7 +165,6 @@ impl Lane {
             latest_header: None,
             process_at: Micros::MAX,
             fetch_at: Micros::MAX,
-            owner_heard_at: 0,
             admitted_memory: 0,
             memory_limit: None,
             unacked: BTreeSet::new(),

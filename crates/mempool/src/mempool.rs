@@ -202,7 +202,7 @@ impl Mempool {
         if !self.context.is_peer(from) {
             return;
         }
-        self.lanes[usize::from(from)].owner_heard_at = self.context.now;
+        self.context.heard_times[usize::from(from)] = self.context.now;
         match message {
             Message::Acks { acks, incarnation, deliveries, lane_status } => {
                 if !self.charge_ack_quota(from, acks.len()) {

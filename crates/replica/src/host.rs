@@ -146,7 +146,7 @@ impl Host for InstanceHost<'_> {
         self.is_closing
     }
 
-    fn create_cut(&mut self, has_failed_view: bool) -> Option<Cut> {
+    fn create_cut(&mut self, must_be_available: bool) -> Option<Cut> {
         let now = self.context.now;
         // The next epoch's blocks wait for the closing cut, so it is not paced.
         let interval = if self.is_closing { 0 } else { self.configuration.block_interval_us };
@@ -154,7 +154,7 @@ impl Host for InstanceHost<'_> {
             return None;
         }
         let tips =
-            self.mempool.get_proposal_tips(now, self.configuration.tip_mode, has_failed_view);
+            self.mempool.get_proposal_tips(now, self.configuration.tip_mode, must_be_available);
         let is_needed = self.is_closing
             || self.previous_leader.is_some_and(|leader| leader != self.context.keyring.own_id)
             || self.pacer.missing_successor_count > 0

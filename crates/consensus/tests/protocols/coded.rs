@@ -43,7 +43,9 @@ fn tip_of_a_crashed_owner_fails_the_view_before_the_progress_timeout() {
         cluster.run_for(300 * MILLISECOND);
         assert_eq!(cluster.fallback_causes, [(OWNER as u16, 5)].into(), "{protocol}");
         cluster.assert_progress(1, 300 * MILLISECOND);
-        assert_eq!(cluster.commits[&1].0.proposer, 1, "{protocol}");
+        // The slot is empty if the first leader has proposed available cuts after it.
+        let cut = &cluster.commits[&1].0;
+        assert!(cut.proposer == 1 || cut.tips.is_empty(), "{protocol}");
         assert!(cluster.replaced_leaders.is_empty(), "{protocol}");
     }
 }
@@ -108,5 +110,18 @@ fn forced_cut_outlasts_the_wait_and_is_proposed_only_with_the_own_shard() {
         cluster.nodes.iter_mut().for_each(|node| node.host.has_shard = true);
         cluster.assert_progress(2, SECOND);
         cluster.assert_commit(1, &cut, 3);
+    }
+}
+
+#[test]
+fn minimal_quorum_proposes_available_cuts_and_keeps_its_leader_while_a_voter_is_late() {
+    for protocol in STABLE_PROTOCOLS {
+        let mut cluster = Cluster::with_defaults(protocol, 7);
+        [4, 5].into_iter().for_each(|index| cluster.crash_node(index, true));
+        cluster.run_for(SECOND);
+        (cluster.nodes[0].host.has_shard, cluster.nodes[0].host.coded_lane) = (true, Some(OWNER));
+        cluster.nodes[3].host.batches_arrive_at = cluster.now + SECOND;
+        cluster.assert_progress(50, 3 * SECOND);
+        assert_eq!(cluster.get_instance(1).get_view(), 0, "{protocol}");
     }
 }

@@ -77,13 +77,13 @@ impl Host for TestHost {
         self.deposed_leader == Some(member)
     }
 
-    fn create_cut(&mut self, has_failed_view: bool) -> Option<Cut> {
+    fn create_cut(&mut self, must_be_available: bool) -> Option<Cut> {
         let interval = self.cut_interval.filter(|_| self.now >= self.next_cut_at)?;
         self.next_cut_at = self.now + interval;
         self.next_position += 1;
         let mut cut = create_cut(self.silent_since.len(), self.own_id, self.next_position);
         if let Some(lane) =
-            self.coded_lane.filter(|_| !has_failed_view || self.ignores_failed_views)
+            self.coded_lane.filter(|_| !must_be_available || self.ignores_failed_views)
         {
             cut.tips[lane].position = CODED_POSITION;
         }

@@ -50,7 +50,7 @@ impl Fetcher {
             let recovery_at = (pending.stored_at + timeout)
                 .max(self.early_recovery.get_ready_at())
                 .min(pending.stored_at + max_timeout_count * timeout)
-                .min(lane.owner_heard_at + timeout);
+                .min(context.get_silence_time(lane.owner));
             if recovery_at.max(get_retry_time(pending)) <= context.now {
                 let byte_count = RECOVERY_SIZE_FACTOR * pending.batch.get_full_length();
                 let cost = compute_cost(byte_count, context.config.fetch_bytes_per_s / 4);
@@ -80,7 +80,7 @@ impl Fetcher {
             peers.filter(|&peer| peer != id.lane && !delivered.contains(peer)).collect();
         let acks = pending.get_ackers(context);
         let mut ackers = peers.clone();
-        ackers.retain(|&peer| acks.contains(peer) && context.is_connected(peer));
+        ackers.retain(|&peer| acks.contains(peer) && context.now < context.get_silence_time(peer));
         let source_count = context.get_threshold(Threshold::CorrectRecipient);
         if pending.shard_fetch.attempt_count > 0 || ackers.len() < source_count {
             return peers;

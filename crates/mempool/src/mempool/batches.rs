@@ -62,9 +62,7 @@ impl Mempool {
         }
         let lane = &mut self.lanes[lane_index];
         self.context.ack_queue.push_delivery(self.context.now, from, DeliveryTag::new(&batch));
-        if from == id.lane {
-            lane.owner_heard_at = self.context.now;
-        }
+        self.context.heard_times[usize::from(from)] = self.context.now;
         if !lane.is_pending(tip) {
             if from == id.lane {
                 self.check_owners_fork(&batch);
