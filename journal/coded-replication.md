@@ -193,16 +193,9 @@ A replica stores only its shard form of a recovered full form. Recovery moves wh
 | `types/src/{remittance,statement_proof}.rs`, `client/src/{client,verifier}.rs`, `cli/src/receipts.rs`, `../python` | Sign version 3, and verify either digest. A journal resends its stored bytes, since the same id in another version is a `conflict`. An appended answer carries the proof, which commands show as `invalid_remittance`. |
 | `../docs/wire-format.md`, `../tests/outside`, `../fuzz` | The vectors; the outside terminal's own encoder, and its check that a transfer has one outcome; shard forms in `batch_forms` |
 
-### B. Lanes and consensus, about 550 lines
+### B. Lanes and consensus
 
-| Files | Change |
-|---|---|
-| `consensus/src/stable/{reports,view_change,mod}.rs`, `timeouts.rs` | Rules 5 to 7. `verify_new_view` accepts q to n reports, and `select_reports` returns all. `create_new_view` consumes them only when the view starts. `ActiveView` queues the forced cuts, and a leader that restarts with such a queue requests the next view. |
-| `consensus/src/interface.rs`, `hotstuff2/synchronization.rs`, `replica/src/host.rs` | `Host::is_cut_available` and `list_withheld_lanes`. `create_cut` learns whether a view of this epoch has failed (rules 9 and 10). |
-| `mempool/src/lane/pipeline.rs`, `lane.rs`, `mempool/cuts.rs` | Rules 1 and 2: `is_logged` needs `contains_form(assigned)` if coded, and `needs_full_form` becomes `get_needed_form`. Verify shard forms. `find_votable_ancestor` and `holds_most_lanes` skip coded batches. |
-| `mempool/src/{fetcher,message}.rs`, `mempool/batches.rs` | Rule 4. `FetchRange` names a form, and `DeliveryTag` the shard. A pending batch keeps up to k foreign forms, charged to its lane's window. Executed batches serve shares too. |
-| `mempool/src/{producer,sender,replication,lane_share,config}.rs`, `replica/src/job.rs` | Seal and send coded batches, without holders or hedges. Encoding and `recover_share` take about 14 µs a request, so they run as jobs, the first during the batch's sync. A burst falls back to `coded`. |
-| `lab/src/byzantine/forms.rs`, `simulation/{acks,sampling}.rs` | Owners that send k − 1 shards, foreign shards or inconsistent encodings; reports with false votes. An ack needs a synced share. |
+[Coded lanes](coded-lanes.md) records what was built, and where it departs from rules 1 to 10.
 
 ### C. Custody, storage and the learner, about 600 lines
 
