@@ -207,18 +207,30 @@ pub fn sign_inconsistent_batch(
     signer: &dyn Signer,
     request: &Request,
 ) -> Vec<Batch> {
-    let (committee, code) = (&keyring.committee, keyring.committee.get_shard_code());
-    let request = sign_inconsistent_request(signer, committee, request);
-    let tree = create_inconsistent_tree(committee, &request);
-    let batch = Batch::sign_coded(keyring, parent, timestamp, Vec::new(), vec![request.clone()]);
+    let request = sign_inconsistent_request(signer, &keyring.committee, request);
+    let batch = Batch::sign_coded(keyring, parent, timestamp, Vec::new(), vec![request]);
+    create_inconsistent_forms(&keyring.committee, &batch)
+}
+
+/// Returns every member's shard form of the full, coded `batch`, as a faulty owner creates them: the
+/// results of [`sign_inconsistent_request`] have shards too.
+pub fn create_inconsistent_forms(committee: &Committee, batch: &Batch) -> Vec<Batch> {
+    let (code, requests) = (committee.get_shard_code(), Vec::from_iter(batch.list_full_requests()));
+    let create_tree = |request: &Request| {
+        (!request.has_valid_root(code)).then(|| create_inconsistent_tree(committee, request))
+    };
+    let trees: Vec<_> = requests.iter().map(create_tree).collect();
     let create_form = |index| {
-        let mut bytes = Vec::new();
-        tree.append_branch(index, &mut bytes);
-        let content = Content::Shard(Branch { code, salt: tree.salt, index, bytes: &bytes });
-        batch.encode_forms(
-            &[BatchForm::Shard(index)],
-            &[RequestRecord { content, ..request.get_record() }],
-        )
+        let (mut buffers, mut records) = (vec![Vec::new(); requests.len()], Vec::new());
+        for ((request, tree), bytes) in requests.iter().zip(&trees).zip(&mut buffers) {
+            let mut record = request.get_record();
+            if let Some(tree) = tree {
+                tree.append_branch(index, bytes);
+                record.content = Content::Shard(Branch { code, salt: tree.salt, index, bytes });
+            }
+            records.push(record);
+        }
+        batch.encode_forms(&[BatchForm::Shard(index)], &records)
     };
     (0..code.get_shard_count() as u8).flat_map(create_form).collect()
 }

@@ -30,7 +30,7 @@ pub(super) struct Equivocator {
     latest_position: u64,
 }
 
-fn insert_bounded<K: Ord, V>(map: &mut BTreeMap<K, V>, key: K, value: V) {
+pub(super) fn insert_bounded<K: Ord, V>(map: &mut BTreeMap<K, V>, key: K, value: V) {
     map.insert(key, value);
     if map.len() > MAX_REMEMBERED_COUNT {
         map.pop_first();

@@ -87,6 +87,13 @@ impl Core for ByzantineReplica {
         {
             self.replica.submit_unchecked_request(now, request.clone());
         }
+        if attacker.has_fault(FaultKind::WithholdFullForms)
+            && let Event::Request { request, .. } = &event
+            && let Some(request) =
+                self.shard_withholder.create_inconsistent_request(attacker, request)
+        {
+            self.replica.submit_unchecked_request(now, request);
+        }
         if let Event::Peer { message, .. } = &event {
             if attacker.has_fault(FaultKind::WithholdData) && withholding::is_fetch(message) {
                 return;

@@ -1,20 +1,22 @@
 //! `withhold_full_forms` under coded replication: too few correct replicas get shards, while the
-//! colluders pretend to store theirs.
+//! colluders pretend to store theirs. Some shards are inconsistent.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use wulan_consensus::{Message, Proposal, ViewChange};
 use wulan_replica::{Action, PeerMessage};
+use wulan_types::testing::{create_inconsistent_forms, sign_inconsistent_request};
 use wulan_types::{
-    Batch, Epoch, MILLISECOND, Micros, Recipients, Slot, Vote, VoteKind, get_data_shard_count,
+    AccountId, Batch, BatchId, Epoch, MILLISECOND, Micros, Operation, Recipients, Record, Request,
+    Slot, Vote, VoteKind, get_data_shard_count,
 };
 
 use super::attacker::Attacker;
+use super::equivocation::insert_bounded;
 
 /// The time for which one choice of recipients lasts. It exceeds the shortest progress timeout.
 const PERIOD: Micros = 700 * MILLISECOND;
-const MAX_REMEMBERED_COUNT: usize = 256;
 
 #[derive(Default)]
 pub(super) struct ShardWithholder {
@@ -22,9 +24,28 @@ pub(super) struct ShardWithholder {
     proposals: BTreeMap<(Epoch, Slot), Proposal>,
     /// The latest shard form that the replica meant to send.
     previous_form: Option<Arc<Batch>>,
+    /// The shard forms of the own batches that have an inconsistent request.
+    inconsistent_forms: BTreeMap<BatchId, Vec<Batch>>,
 }
 
 impl ShardWithholder {
+    /// Sometimes returns an inconsistent request with the time of `request`, once batches are coded.
+    pub fn create_inconsistent_request(
+        &self,
+        attacker: &Attacker,
+        request: &Request,
+    ) -> Option<Request> {
+        if self.previous_form.is_none() || !request.digest.0[0].is_multiple_of(4) {
+            return None;
+        }
+        let (signer, committee) = (&*attacker.keyring.signer, &attacker.keyring.committee);
+        let operation = Operation::Balance { account: AccountId { bank: 0, number: 0 } };
+        let created_at = request.id.created_at;
+        let consistent =
+            Request::sign_for_committee(signer, committee, created_at, 1, operation, &[1; 900]);
+        Some(sign_inconsistent_request(signer, committee, &consistent.ok()?))
+    }
+
     /// Votes for every proposal without its batches, once a colluder's batches are coded.
     pub fn support_proposal(
         &mut self,
@@ -42,10 +63,7 @@ impl ShardWithholder {
                 {
                     return;
                 }
-                self.proposals.insert((epoch, slot), proposal.clone());
-                if self.proposals.len() > MAX_REMEMBERED_COUNT {
-                    self.proposals.pop_first();
-                }
+                insert_bounded(&mut self.proposals, (epoch, slot), proposal.clone());
                 (proposal.vote.value, &[VoteKind::Prepare, VoteKind::Commit][..])
             }
             _ => return,
@@ -68,7 +86,19 @@ impl ShardWithholder {
             Action::Send { to, message: PeerMessage::Batch(batch) }
                 if batch.is_coded() && attacker.is_colluder(batch.id.lane) =>
             {
+                let mut forms = self.inconsistent_forms.get(&batch.id).into_iter().flatten();
+                if let Some(form) = forms.find(|form| form.get_form() == batch.get_form()) {
+                    *batch = Arc::new(form.clone());
+                }
                 return self.withhold_shard(now / PERIOD, attacker, to, batch, output);
+            }
+            Action::Append(Record::Batch(batch)) if batch.is_coded() => {
+                let committee = &attacker.keyring.committee;
+                if batch.list_full_requests().any(|request| request.find_inconsistency().is_some())
+                {
+                    let forms = create_inconsistent_forms(committee, batch);
+                    insert_bounded(&mut self.inconsistent_forms, batch.id, forms);
+                }
             }
             Action::Send { message: PeerMessage::Consensus { epoch, message }, .. } => {
                 if let Message::ViewChange(change) = message {

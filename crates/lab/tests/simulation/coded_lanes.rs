@@ -75,19 +75,24 @@ fn owners_that_crash_during_a_send_cost_at_most_one_view_change() {
 
 #[test]
 fn owners_that_withhold_shards_and_report_false_votes_stop_no_protocol() {
+    let mut marks = BTreeSet::new();
     for protocol in ProtocolKind::ALL {
         let mut plan = create_coded_plan(protocol, 7 * SECOND);
         plan.scenario.phases[0].rate = Rate::Constant(50.0);
         let fault = create_fault(FaultKind::WithholdFullForms, &OWNERS);
         add_disruption(&mut plan, 0..NEVER, fault);
         let mut log = ProgressLog::default();
-        run_scripted(&plan, |transit| {
+        let outcome = run_scripted(&plan, |transit| {
             if transit.time < 7 * SECOND {
                 log.record_message(transit);
             }
         });
         let ProgressLog { views, longest_gap, .. } = log;
+        marks.extend(outcome.coverage.marks.into_keys());
         assert!(views.iter().all(|&(_, view)| view == 1), "{protocol}: {views:?}");
         assert!(longest_gap < 600 * MILLISECOND, "{protocol}: {longest_gap}");
     }
+    assert!(
+        marks.is_superset(&["withheld_tip_fails_a_led_view", "decoded_share_has_a_proof"].into())
+    );
 }
