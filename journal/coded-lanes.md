@@ -21,6 +21,7 @@ Encoding and decoding have two threads of their own, because the short jobs wait
 - **The owner's batches as the sign of a queue.** A link whose delay jumps by 400 ms delivers none for that time, so the receiver decoded 932 of 1,635 requests. Acks overtake
   the queue, so any message of the owner now counts. The test now has a lane of 5,000/s, and requires no recovery at 150 ms and at most 30% at 400 ms.
 - **Weak certification as the sign that a crashed owner's batch is recoverable.** At n = 7, the owner and k − 1 survivors are f + 1.
+- **A form as at most the full form.** A shard form with proofs is longer, and its memory size underflowed. The simulator's inconsistent encodings found that.
 - **Returning members.** They decoded a shard for every batch of their catch-up, which loaded their links to 340%. Peers now serve shards only until the block is certified.
   Their lanes also fetched the compact forms that catch-up was downloading, with a third of the mean link. Without that, p99 after the return fell from 2,490 to 1,442 ms.
 - **Ordinary timeouts with exactly a quorum.** On 31 hosts, ten crashes at 150,000/s were followed by five view changes and 12 s of refusals. The later ones named live lanes, two survivors

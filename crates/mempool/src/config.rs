@@ -148,7 +148,7 @@ pub(crate) fn compute_batch_memory(batch: &Batch) -> usize {
     batch.get_full_length() + batch.requests.len() * size_of::<Request>() + BATCH_OVERHEAD_BYTES
 }
 
-/// Returns the memory of this form of `batch`.
+/// Returns the memory of this form of `batch`. One with proofs is longer than the full form.
 pub(crate) fn compute_form_memory(batch: &Batch) -> usize {
-    compute_batch_memory(batch) - (batch.get_full_length() - batch.get_bytes().len())
+    compute_batch_memory(batch) - batch.get_full_length() + batch.get_bytes().len()
 }
