@@ -447,3 +447,24 @@ fn responses_do_not_exceed_the_served_rate_in_a_burst() {
         "{byte_count} bytes in {duration} us"
     );
 }
+
+/// The victim gets no block for two seconds after its return.
+#[test]
+fn member_that_is_far_behind_gets_no_shards_until_it_has_caught_up() {
+    let mut plan = plan_outage(FaultKind::Crash, 1_000 * SECOND, 5 * SECOND);
+    plan.parameters.policy = "fixed:pbft:coded".parse().unwrap();
+    plan.scenario.request_bytes = 1_024;
+    let mut shard_counts = BTreeMap::<u64, usize>::new();
+    run_scripted(&plan, |transit| {
+        let second = transit.time.saturating_sub(RETURN_TIME) / SECOND;
+        match &transit.message {
+            _ if transit.to != VICTIM => {}
+            PeerMessage::TransferResponse { .. } => transit.drop_if(second < 2),
+            PeerMessage::Batch(batch) if batch.is_coded() && !batch.is_compact() => {
+                *shard_counts.entry(second).or_default() += 1;
+            }
+            _ => {}
+        }
+    });
+    assert!(!shard_counts.contains_key(&1) && shard_counts.contains_key(&4), "{shard_counts:?}");
+}
