@@ -4,9 +4,10 @@
 //! successive snapshots have equal pages, which are stored and transferred once.
 
 use borsh::BorshDeserialize;
-use wulan_types::{Chunk, DecodeError, MAX_CHUNK_BYTES, Micros, append_varint, parse_varint};
+use wulan_types::{Chunk, DecodeError, Micros, append_varint, parse_varint};
 
 use crate::duplicates::{DuplicateTable, Execution, ExecutionLog};
+use crate::snapshot::MAX_ENCODED_CHUNK_BYTES;
 
 /// The first byte of a page. No item of a snapshot starts with it.
 pub(crate) const EXECUTION_PAGE_TAG: u8 = u8::MAX - 1;
@@ -25,7 +26,8 @@ pub struct ExecutionPages {
 fn is_page_boundary(execution: &Execution, page_bytes: usize) -> bool {
     let [low_byte, high_byte, ..] = execution.fingerprint;
     let is_selected = u16::from_le_bytes([low_byte, high_byte]).is_multiple_of(BOUNDARY_PERIOD);
-    (is_selected && page_bytes >= MIN_PAGE_BYTES) || page_bytes + MAX_RECORD_BYTES > MAX_CHUNK_BYTES
+    (is_selected && page_bytes >= MIN_PAGE_BYTES)
+        || page_bytes + MAX_RECORD_BYTES > MAX_ENCODED_CHUNK_BYTES
 }
 
 impl ExecutionPages {

@@ -5,9 +5,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use wulan_types::{
-    Chunk, DEFAULT_REFERENCE_SHARE_PERCENT, Day, DecodeError, Digest, Genesis, Height,
-    MAX_CHUNK_BYTES, Micros, Permissions, PublicKey, ReferenceLimits, ReplicaId, RulesVersion,
-    WriteTime, encode_into,
+    Chunk, DEFAULT_REFERENCE_SHARE_PERCENT, Day, DecodeError, Digest, Genesis, Height, Micros,
+    Permissions, PublicKey, ReferenceLimits, ReplicaId, RulesVersion, WriteTime, encode_into,
 };
 
 use crate::Ledger;
@@ -23,6 +22,8 @@ use crate::registry::Rows;
 use crate::returns::{ReturnItem, iterate_return_items};
 use crate::state::{Authority, Totals};
 
+/// One peer supplies a whole chunk, so the longest one decides when a transfer ends.
+pub(crate) const MAX_ENCODED_CHUNK_BYTES: usize = 1024 * 1024;
 /// Exceeds the largest item, which is the totals of 128 banks.
 const MAX_ITEM_BYTES: usize = 8 * 1024;
 
@@ -102,7 +103,7 @@ impl LedgerSnapshot {
         let mut items = self.iterate_items();
         std::iter::from_fn(move || {
             let mut chunk = Vec::new();
-            while chunk.len() + MAX_ITEM_BYTES <= MAX_CHUNK_BYTES
+            while chunk.len() + MAX_ITEM_BYTES <= MAX_ENCODED_CHUNK_BYTES
                 && let Some(item) = items.next()
             {
                 encode_into(&mut chunk, &item);

@@ -58,14 +58,6 @@ struct Quota {
     paced_responses: VecDeque<(Micros, PeerMessage)>,
 }
 
-impl Quota {
-    fn is_ready(&self, now: Micros) -> bool {
-        self.job_count < MAX_JOB_COUNT
-            && self.read_bytes.is_ready(now)
-            && self.sent_bytes.is_ready(now)
-    }
-}
-
 #[derive(Default)]
 pub(crate) struct TransferServer {
     quotas: BTreeMap<ReplicaId, Quota>,
@@ -105,7 +97,9 @@ impl TransferServer {
     ) {
         let quota = self.quotas.entry(peer).or_default();
         let response = match request {
-            _ if !quota.is_ready(context.now) => None,
+            _ if quota.job_count >= MAX_JOB_COUNT || !quota.read_bytes.is_ready(context.now) => {
+                None
+            }
             TransferRequest::SnapshotCertificate => {
                 self.charge_request(context, peer, 0);
                 sources.snapshot.cloned().map(Box::new).map(TransferResponse::SnapshotCertificate)
@@ -126,6 +120,12 @@ impl TransferServer {
                 let blocks = heights.map_while(|height| sources.find_block(height));
                 let headers = blocks.map(|block| block.certificate.header.clone());
                 Some(TransferResponse::Headers(headers.collect()))
+            }
+            // Without its leases, the peer would abandon the snapshot that it is being sent.
+            _ if !quota.sent_bytes.is_ready(context.now)
+                && !matches!(request, TransferRequest::SnapshotLease { .. }) =>
+            {
+                None
             }
             request => {
                 quota.job_count += 1;
