@@ -80,3 +80,8 @@ A mark is necessary, not sufficient: a regenerated plan runs the mechanism, and 
 
 It signed a new request every 300 ms and sent it to every replica, which overloaded lanes of 28 signatures a second. It now sends the same bytes
 to one replica at a time until they expire or are rejected. [The entry queue](admission.md#a-short-queue-with-a-long-delay) had a weakness too.
+
+## Speed
+
+Seeds `0..500` at n = 4 took 95 s of CPU time before this work, and 114 s with it and coded replication, side by side on a busy machine. An earlier
+pair took 124 and 155 s. The runs have 6% fewer events and the profile is flat. We did not separate the two changes.
