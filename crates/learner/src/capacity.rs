@@ -11,6 +11,7 @@ use wulan_types::{
 };
 
 use crate::arm::Arm;
+use crate::features::CPU_PRESSURE_PERMILLE;
 use crate::model::Model;
 use crate::statistics::compute_median;
 
@@ -217,7 +218,10 @@ impl Capacity {
         if self.mode == Replication::Partial {
             raise_bound(&mut self.verification_limit);
         } else if self.overload_count >= OVERLOAD_EPOCH_COUNT {
-            if is_cpu_saturated && !are_links_saturated {
+            // The threads that verify saturate before all cores do.
+            let is_only_cpu_busy =
+                conditions.cpu_permille >= CPU_PRESSURE_PERMILLE && permille <= RETURN_PERMILLE;
+            if (is_cpu_saturated || is_only_cpu_busy) && !are_links_saturated {
                 self.verification_limit = load * CEILING_PERCENT / 100;
             } else if self.mode == Replication::Full {
                 self.ceiling = load * CEILING_PERCENT / 100;

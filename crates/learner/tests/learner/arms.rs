@@ -107,6 +107,14 @@ fn partial_replaces_coded_only_while_the_cpu_is_scarce_and_most_members_are_up()
 }
 
 #[test]
+fn overload_with_a_busy_cpu_and_idle_links_leads_to_partial() {
+    let mut fixture = Fixture::new(Policy::FixedAuto(ProtocolKind::Zyzzyva), REGIONAL);
+    (fixture.requests_per_s, fixture.cpu_permille) = (110_000, 800);
+    fixture.get_overhead_us = |_| 300_000;
+    assert_eq!(fixture.run_epochs(10)[9].replication, Replication::Partial);
+}
+
+#[test]
 fn view_that_f_plus_one_reports_attribute_to_a_lane_delays_it_and_bars_no_leader() {
     for (reporter_count, expected_epoch_counts) in [(10, [0, 0]), (11, [64, 128])] {
         let mut fixture = create_fixture(Policy::Fixed(ProtocolKind::Zyzzyva), REGIONAL);
