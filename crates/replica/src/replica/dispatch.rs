@@ -264,7 +264,6 @@ impl Replica {
                 let sources = MemorySources {
                     snapshot: self.snapshots.committed.as_deref(),
                     recent_blocks: self.custody.get_recent_blocks(),
-                    certified_blocks: self.gateway.get_recent_blocks(),
                 };
                 self.transfer_server.handle_request(context, sources, from, id, request);
             }

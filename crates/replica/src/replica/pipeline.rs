@@ -238,6 +238,7 @@ impl Replica {
                 );
             }
             self.gateway.handle_certified(&mut self.context, &block, &refusals);
+            self.transfer_server.handle_certified(&block);
             self.epochs.handle_certified(&mut self.context, &mut self.mempool, &block.certificate);
             if !is_replay {
                 let record_count =

@@ -1,7 +1,6 @@
 //! Serves stored blocks and snapshots to peers, which share one byte rate evenly.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 
 use wulan_types::{
     CertifiedBlock, Height, MILLISECOND, Micros, Nanos, RateLimiter, ReplicaId,
@@ -23,27 +22,30 @@ const REQUESTS_PER_S: u64 = 1_500;
 const BURST_DURATION: Micros = 20 * MILLISECOND;
 /// What a block in memory costs its quota.
 const RECENT_METADATA_BYTES: usize = 4 * 1024;
+/// At least 20 s of blocks. From the disk, metadata costs the decoding of every entry, which would
+/// hold a returning member near the rate at which blocks are added.
+const RECENT_METADATA_COUNT: usize = 4_096;
 
 /// What is served without the disk.
 pub(crate) struct MemorySources<'a> {
     pub snapshot: Option<&'a SnapshotCertificate>,
     pub recent_blocks: &'a RecentBlocks,
-    /// The latest certified blocks, in order.
-    pub certified_blocks: &'a VecDeque<Arc<CertifiedBlock>>,
 }
 
-impl MemorySources<'_> {
-    fn find_block(&self, height: Height) -> Option<&CertifiedBlock> {
-        let blocks = self.certified_blocks;
-        let index = blocks.binary_search_by_key(&height, |block| block.certificate.header.height);
-        Some(&blocks[index.ok()?])
+/// The latest certified blocks, in order.
+#[derive(Default)]
+struct RecentMetadata(VecDeque<BlockMetadata>);
+
+impl RecentMetadata {
+    fn find_block(&self, height: Height) -> Option<&BlockMetadata> {
+        let index = self.0.binary_search_by_key(&height, |block| block.certificate.header.height);
+        Some(&self.0[index.ok()?])
     }
 
     fn list_metadata(&self, first_height: Height, count: u32) -> Option<Vec<BlockMetadata>> {
         let metadata_list: Vec<_> = (first_height..=Height::MAX)
-            .map_while(|height| self.find_block(height))
+            .map_while(|height| self.find_block(height).cloned())
             .take(MAX_ITEM_COUNT.min(count as usize))
-            .map(|block| create_metadata(&block.block, block.certificate.clone(), false))
             .collect();
         (!metadata_list.is_empty()).then_some(metadata_list)
     }
@@ -61,9 +63,18 @@ struct Quota {
 #[derive(Default)]
 pub(crate) struct TransferServer {
     quotas: BTreeMap<ReplicaId, Quota>,
+    recent_metadata: RecentMetadata,
 }
 
 impl TransferServer {
+    pub fn handle_certified(&mut self, block: &CertifiedBlock) {
+        let blocks = &mut self.recent_metadata.0;
+        if blocks.len() == RECENT_METADATA_COUNT {
+            blocks.pop_front();
+        }
+        blocks.push_back(create_metadata(&block.block, block.certificate.clone(), false));
+    }
+
     /// Charges `peer` at its share of the rate, so that f peers cost no more than one. Returns when
     /// the limiter has drained.
     fn charge_share(
@@ -106,18 +117,19 @@ impl TransferServer {
             }
             // A replica that was kept behind must follow within a view's timeout, also on slow disks.
             TransferRequest::Metadata { first_height, count, with_results: false }
-                if let Some(metadata_list) = sources.list_metadata(first_height, count) =>
+                if let Some(metadata_list) =
+                    self.recent_metadata.list_metadata(first_height, count) =>
             {
                 wulan_types::mark_coverage("metadata_is_served_from_memory", true);
                 self.charge_request(context, peer, RECENT_METADATA_BYTES * metadata_list.len());
                 Some(TransferResponse::Metadata(metadata_list))
             }
             TransferRequest::Headers { first_height, last_height }
-                if sources.find_block(last_height).is_some() =>
+                if self.recent_metadata.find_block(last_height).is_some() =>
             {
                 self.charge_request(context, peer, 0);
                 let heights = (first_height..=last_height).rev().take(MAX_HEADER_COUNT);
-                let blocks = heights.map_while(|height| sources.find_block(height));
+                let blocks = heights.map_while(|height| self.recent_metadata.find_block(height));
                 let headers = blocks.map(|block| block.certificate.header.clone());
                 Some(TransferResponse::Headers(headers.collect()))
             }
