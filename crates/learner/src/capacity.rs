@@ -215,13 +215,17 @@ impl Capacity {
             raise_bound(&mut self.link_limit);
             raise_bound(&mut self.ceiling);
         }
+        // Packets take CPU time too, and partial replication has more of them than coded.
+        if are_links_saturated || permille > TARGET_PERMILLE {
+            self.verification_limit = MAX_BYTES_PER_S;
+        }
         if self.mode == Replication::Partial {
             raise_bound(&mut self.verification_limit);
         } else if self.overload_count >= OVERLOAD_EPOCH_COUNT {
-            // The threads that verify saturate before all cores do.
-            let is_only_cpu_busy =
-                conditions.cpu_permille >= CPU_PRESSURE_PERMILLE && permille <= RETURN_PERMILLE;
-            if (is_cpu_saturated || is_only_cpu_busy) && !are_links_saturated {
+            // The threads that verify saturate before all cores do. A stall also idles the links.
+            let are_links_idle =
+                self.is_work_steady && !are_links_saturated && permille <= RETURN_PERMILLE;
+            if conditions.cpu_permille >= CPU_PRESSURE_PERMILLE && are_links_idle {
                 self.verification_limit = load * CEILING_PERCENT / 100;
             } else if self.mode == Replication::Full {
                 self.ceiling = load * CEILING_PERCENT / 100;
@@ -243,7 +247,7 @@ impl Capacity {
             _ => self.has_headroom && is_far_below(self.get_limit()),
         };
         let can_verify_all = match self.mode {
-            Replication::Partial => {
+            Replication::Partial if self.verification_limit < MAX_BYTES_PER_S => {
                 self.overload_count == 0 && is_far_below(self.verification_limit)
             }
             _ => self.load <= self.verification_limit,

@@ -88,6 +88,7 @@ fn cpu_use_that_follows_the_load_leads_to_partial() {
 fn partial_replaces_coded_only_while_the_cpu_is_scarce_and_most_members_are_up() {
     for policy in [Policy::Learned, Policy::Model, Policy::FixedAuto(ProtocolKind::Pbft)] {
         let mut fixture = create_fixture(policy, REGIONAL);
+        fixture.link_capacity_per_s = 200_000;
         for (requests_per_s, cpu_permille, absent_count, expected) in [
             (150_000, 700, 0, Replication::Coded),
             (150_000, 950, 0, Replication::Partial),
@@ -112,6 +113,17 @@ fn overload_with_a_busy_cpu_and_idle_links_leads_to_partial() {
     (fixture.requests_per_s, fixture.cpu_permille) = (110_000, 800);
     fixture.get_overhead_us = |_| 300_000;
     assert_eq!(fixture.run_epochs(10)[9].replication, Replication::Partial);
+}
+
+#[test]
+fn busy_links_get_coded_replication_although_the_cpu_is_saturated() {
+    let mut fixture = create_fixture(Policy::Learned, REGIONAL);
+    (fixture.requests_per_s, fixture.cpu_permille) = (150_000, 950);
+    assert!(fixture.run_epochs(20).iter().all(is_coded));
+    fixture.requests_per_s = 80_000;
+    assert_eq!(fixture.run_epochs(5)[4].replication, Replication::Partial);
+    fixture.requests_per_s = 150_000;
+    assert!(fixture.run_epochs(20).iter().all(is_coded));
 }
 
 #[test]

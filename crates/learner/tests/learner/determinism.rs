@@ -36,7 +36,7 @@ fn golden_vectors_hold_with_and_without_restores() {
     let policies = [Policy::Learned, Policy::Forest, Policy::Fixed(ProtocolKind::Sbft)];
     for is_restored in [false, true] {
         let digests = policies.map(|policy| run_golden_history(policy, is_restored));
-        assert_eq!(digests, ["cb8044740789b256", "9ff0894d07cf9d7d", "6049a4a744fcb7df"]);
+        assert_eq!(digests, ["0459360aa54de390", "13350bd27d2a0710", "c49aedae4d094275"]);
     }
 }
 
