@@ -116,6 +116,14 @@ def test_the_rerun_rule_covers_messages(pay_text):
     ]
 
 
+def test_nothing_is_sent_while_an_earlier_status_report_remains(network, pay_text, tmp_path):
+    (tmp_path / "message.xml.pacs.002.xml").mkdir()
+    credit = network.read_credit("1-1")
+    with pytest.raises(ValueError, match="cannot replace"):
+        pay_text(format_pacs_008((15, "1")))
+    assert network.read_credit("1-1") == credit
+
+
 def test_a_return_must_match_its_credit(pay_text):
     height, index = pay_text(format_pacs_008((20, "5")), name="credit.xml").transactions[0].position
     message = format_pacs_004("R20", 20, "3")

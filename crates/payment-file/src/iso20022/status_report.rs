@@ -82,3 +82,32 @@ pub fn write_status_report(
     }
     writer.finish_message()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{ListBuilder, ListOptions, Payment};
+
+    #[test]
+    fn a_transaction_without_a_final_result_is_pending() -> Result<()> {
+        let options = ListOptions { bank_count: 2, ..ListOptions::default() };
+        let cells = csv::StringRecord::new();
+        let mut builder = ListBuilder::new(&options, &cells, &[], b',');
+        let payment = Payment {
+            from: "0-1".parse()?,
+            to: "1-1".parse()?,
+            amount: 1,
+            remittance: String::new(),
+        };
+        builder.add_row(1, payment, Some("A".parse()?), &cells)?;
+        let list = builder.build_list()?;
+        let message = MessageIdentity { id: "M".into(), definition: "pacs.008.001.08".into() };
+        for status in [RowStatus::Refused, RowStatus::Unknown, RowStatus::NotSent] {
+            let (mut output, result) = (Vec::new(), RowResult { status, ..RowResult::default() });
+            write_status_report(&mut output, &message, &list, &[result])?;
+            let text = String::from_utf8(output)?;
+            assert!(text.contains("<GrpSts>PDNG<") && text.contains("<TxSts>PDNG<"), "{text}");
+        }
+        Ok(())
+    }
+}
