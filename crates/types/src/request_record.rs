@@ -15,6 +15,8 @@ use crate::{
 
 /// Bounds the copies that parallel hashing makes, so that they stay in the cache.
 const HASH_GROUP_LENGTH: usize = 32;
+/// The most by which packing lengthens a plain record (2 bytes) and its batch's preamble (2 bytes).
+const MAX_PACKING_OVERHEAD_BYTES: usize = 4;
 
 /// What a record has of its remittance.
 #[derive(Clone, Copy)]
@@ -158,7 +160,7 @@ impl<'a> RequestRecord<'a> {
     pub fn get_max_record_length(&self) -> usize {
         self.get_coded_length(|code, branch_length| {
             code.get_data_shard_count() * (1 + branch_length)
-        })
+        }) + MAX_PACKING_OVERHEAD_BYTES
     }
 
     /// Only version 1 can encode every creation time.

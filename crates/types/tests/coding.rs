@@ -207,3 +207,34 @@ fn coded_batch_must_have_room_for_proofs() {
         }
     }
 }
+
+/// A replica logs a recovered form before it verifies it, and decodes the log when it starts.
+#[test]
+fn recovered_form_of_the_largest_batch_decodes_if_packing_lengthens_every_record() {
+    let cluster = TestCluster::new(4);
+    let (committee, signer) = (&cluster.committee, cluster.create_signer("terminal", 0, 0));
+    let account = AccountId { bank: ReplicaId::MAX, number: u32::MAX };
+    // Each varint has its greatest length, and no field repeats that of the previous record.
+    let sign_request = |(index, length): (u8, usize)| {
+        let operation = Operation::Transfer { from: account, to: account, amount: u64::MAX };
+        let signer = cluster.create_signer("terminal", 0, index.into());
+        Request::sign(&*signer, &Digest([index; 32]), 0, operation, &vec![0; length]).unwrap()
+    };
+    let create_forms = |last_length: usize| {
+        let lengths = (120_000..120_008).chain([last_length]);
+        let mut requests = Vec::from_iter((1..).zip(lengths).map(sign_request));
+        let template = sign_transfer(&cluster, 20_000, None);
+        requests.push(sign_inconsistent_request(&*signer, committee, &template));
+        let keyring = cluster.create_keyring(1);
+        let batch = Batch::sign_coded(&keyring, Tip::default(), 1 << 63, vec![], requests);
+        testing::create_inconsistent_forms(committee, &batch)
+    };
+    let lengths = Vec::from_iter(60_000..70_000);
+    let valid_count = lengths.partition_point(|&length| {
+        Batch::decode(create_forms(length)[0].get_bytes().clone()).is_ok()
+    });
+    assert!(valid_count < lengths.len());
+    let forms = Vec::from_iter(create_forms(lengths[valid_count - 1]).iter().map(decode_form));
+    let recovered = Batch::recover_share(&forms, 3).unwrap();
+    assert_eq!(decode_form(&recovered).get_form(), BatchForm::Shard(3));
+}
