@@ -403,14 +403,15 @@ impl Lane {
     }
 
     /// Returns the lowest held batch of the chain of `tip` that may be undecodable: it is coded, and
-    /// neither certified nor held in full.
+    /// neither certified nor an own full form. Voters ask only the owner for a full form.
     pub fn find_unavailable_batch<'a>(
         &'a self,
         context: &'a Context,
         tip: Tip,
     ) -> Option<&'a Batch> {
         let chain = self.list_uncertified_chain(context, tip);
-        chain.filter(|batch| batch.is_coded() && !batch.is_full()).last()
+        let is_own = self.owner == context.keyring.own_id;
+        chain.filter(|batch| batch.is_coded() && !(is_own && batch.is_full())).last()
     }
 
     /// Returns whether every correct member can get its share of the chain of `tip`.

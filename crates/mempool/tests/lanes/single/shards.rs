@@ -4,7 +4,7 @@ use wulan_types::{BatchForm, ReplicaSet};
 
 use super::*;
 
-/// Returns the four shard forms and the compact form of a batch of lane 1.
+/// Returns the four shard forms, the compact form and the full form of a batch of lane 1.
 fn create_forms(fixture: &Fixture, parent: Tip) -> Vec<Arc<Batch>> {
     let operation = Operation::Balance { account: AccountId { bank: 0, number: 0 } };
     let (signer, committee) =
@@ -12,7 +12,8 @@ fn create_forms(fixture: &Fixture, parent: Tip) -> Vec<Arc<Batch>> {
     let request = Request::sign_for_committee(&*signer, committee, 1, 1, operation, &[7; 900]);
     let keyring = fixture.keys.create_keyring(1);
     let batch = Batch::sign_coded(&keyring, parent, 0, Vec::new(), Vec::from_iter(request));
-    let forms: Vec<_> = (0..4).map(BatchForm::Shard).chain([BatchForm::Compact]).collect();
+    let forms: Vec<_> =
+        (0..4).map(BatchForm::Shard).chain([BatchForm::Compact, BatchForm::Full]).collect();
     batch.create_forms(&forms).into_iter().flatten().map(Arc::new).collect()
 }
 
@@ -64,6 +65,19 @@ fn only_a_quorum_of_acks_makes_a_coded_tip_available() {
     assert!(fixture.mempool.is_cut_available(&cut));
     assert_eq!(get_tip(&mut fixture, true), tip);
     assert!(fixture.mempool.list_withheld_lanes(&cut, SECOND).is_empty());
+}
+
+/// Until k members have acked a batch, voters ask only its owner for their shards.
+#[test]
+fn full_form_of_another_lane_does_not_make_a_coded_tip_available() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    let full = create_forms(&fixture, Tip::default()).swap_remove(5);
+    let cut = create_cut(full.id);
+    fixture.store_batch(&full);
+    assert!(fixture.can_vote(&cut));
+    let tips = fixture.mempool.get_proposal_tips(fixture.now, TipMode::Optimistic, true);
+    assert_eq!(tips[1], Tip::default());
+    assert!(!fixture.mempool.is_cut_available(&cut));
 }
 
 #[test]
