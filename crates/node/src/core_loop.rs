@@ -147,7 +147,6 @@ impl CoreLoop {
         for event in backlog.completions.drain(..) {
             if let Event::Environment(environment) = &event {
                 cpu_permille = Some(environment.cpu_permille);
-                self.outputs.gateway.set_round_trip(environment.get_quorum_round_trip());
             }
             self.tracer.observe_event(now + unix_offset, &event);
             self.core.handle_event(now, event);

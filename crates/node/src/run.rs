@@ -118,8 +118,14 @@ impl Node {
             .on_thread_park(move || pacing.pause_thread())
             .enable_all()
             .build()?;
-        let gateway =
-            Gateway::new(limits.client, cluster_id, verifier.clone(), activity.clone(), clock);
+        let gateway = Gateway::new(
+            limits.client,
+            home.config.client_port.max_packets_per_s,
+            cluster_id,
+            verifier.clone(),
+            activity.clone(),
+            clock,
+        );
         let status = Arc::new(StatusSource {
             publication: None.into(),
             network: OnceLock::new(),

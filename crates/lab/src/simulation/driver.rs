@@ -141,7 +141,8 @@ fn perform_action(
         }
         Action::Reply { connection, message } => send_reply(world, index, connection, message)?,
         Action::SetAdmission(state) => {
-            world.machines[index].process.iter_mut().for_each(|own| own.admission = state)
+            let (now, process) = (world.queue.now, &mut world.machines[index].process);
+            process.iter_mut().for_each(|own| own.port_monitor.set_admission(now, state))
         }
         Action::Receipts { block, recipients } => {
             for (connection, entry_index) in recipients {
@@ -252,6 +253,9 @@ fn send_reply(
     connection: u64,
     message: ServerMessage,
 ) -> CheckResult {
+    if let Some(process) = &mut world.machines[index].process {
+        process.port_monitor.record_reply(&message.get_digest());
+    }
     let machine = &world.machines[index];
     if machine.isolation_count == 0 && connection < world.plan.scenario.terminals.into() {
         let from = machine.id;

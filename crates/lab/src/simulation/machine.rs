@@ -33,9 +33,8 @@ pub(super) struct Process {
     pub committee: Arc<wulan_types::Committee>,
     /// The events that arrived during a pause.
     pub deferred_events: Vec<ProcessEvent>,
-    /// The open connections, with the time at which each completes its handshake.
-    pub connections: BTreeMap<TerminalIndex, Micros>,
-    pub admission: wulan_replica::AdmissionState,
+    pub connections: BTreeMap<TerminalIndex, super::client_port::Connection>,
+    pub port_monitor: wulan_replica::PortMonitor,
 }
 
 impl Process {

@@ -7,6 +7,7 @@ mod attack;
 mod availability;
 mod check;
 mod choices;
+mod client_port;
 mod command;
 mod cpu;
 mod custody;
@@ -36,6 +37,7 @@ mod thief;
 mod wire;
 mod world;
 
+pub use self::client_port::PortSettings;
 pub use command::{SimulateArguments, run_simulate, simulate_scenario};
 pub use hardware::Hardware;
 pub use invariants::FirstProposal;

@@ -39,6 +39,8 @@ pub struct Plan {
     /// Whether terminals also ask for the summaries of statements.
     #[serde(default)]
     pub reads_statements: bool,
+    #[serde(default)]
+    pub client_port: super::PortSettings,
     /// Replicas that run twice under one identity.
     pub twins: Vec<ReplicaId>,
     /// Whether the first phase starts before the replicas are ready.
@@ -315,6 +317,7 @@ impl Plan {
             adversary: None,
             stable_duration_us: None,
             reads_statements: false,
+            client_port: Default::default(),
             twins: Vec::new(),
             skips_startup: false,
             idle_start_us: 0,

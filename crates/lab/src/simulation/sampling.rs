@@ -172,6 +172,7 @@ pub fn sample_plan(seed: u64, options: SampleOptions) -> Plan {
         adversary,
         stable_duration_us,
         reads_statements: true,
+        client_port: super::PortSettings::from_seed(seed),
         twins,
     }
 }

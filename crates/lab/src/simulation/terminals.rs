@@ -3,15 +3,16 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use wulan_client::{Cluster, Completion, ConnectionFailure, Output, Terminal, Ticket};
+use wulan_client::{Cluster, Completion, Output, Terminal, Ticket};
 use wulan_types::testing::{HashScheme, TestCluster};
 use wulan_types::{
-    AccountId, ClientMessage, EntryPosition, Micros, Notice, Operation, QueryAnswer, QueryKind,
-    Refusal, ReplicaId, Request, RequestId, SECOND, ServerMessage, encode,
+    AccountId, ClientMessage, EntryPosition, Micros, Operation, QueryAnswer, QueryKind, ReplicaId,
+    Request, RequestId, SECOND,
 };
 
 use super::check::{CheckResult, require};
-use super::queue::{ProcessEvent, TerminalEvent, UNIX_START, WorldEvent};
+use super::client_port::send_to_replica;
+use super::queue::{TerminalEvent, UNIX_START, WorldEvent};
 use super::statements::{STATEMENT_INTERVAL, check_summary, sample_close, sample_query};
 use super::world::World;
 use crate::records::{Answer, RequestRecord};
@@ -120,7 +121,13 @@ impl Terminals {
                     let query = sample_query(world, self.workload.get_bank(index));
                     self.submit_summary_query(world, index, replica, query);
                     if let Some(request) = sample_close(world) {
-                        send_to_replica(world, index, replica, ClientMessage::Request(request));
+                        send_to_replica(
+                            world,
+                            index,
+                            replica,
+                            ClientMessage::Request(request),
+                            None,
+                        );
                     }
                 }
                 if is_last {
@@ -256,12 +263,12 @@ impl Terminals {
     fn flush_terminal(&mut self, world: &mut World, index: TerminalIndex) -> CheckResult {
         for output in self.get_terminal(index).drain_outputs().collect::<Vec<_>>() {
             match output {
-                Output::Send { replica, message, .. } => {
+                Output::Send { replica, message, hedge_age } => {
                     world.trace_event(
                         replica.into(),
                         format_args!("is sent by terminal {index}: {message:?}"),
                     );
-                    send_to_replica(world, index, replica, message)
+                    send_to_replica(world, index, replica, message, hedge_age)
                 }
                 Output::Complete { ticket, completion } => {
                     let pending = self.pending.remove(&(index, ticket));
@@ -327,50 +334,5 @@ impl Terminals {
             (Pending::Lookup(_) | Pending::Summary { .. }, _) => {}
         }
         Ok(())
-    }
-}
-
-fn send_to_replica(
-    world: &mut World,
-    terminal: TerminalIndex,
-    replica: ReplicaId,
-    message: ClientMessage,
-) {
-    let (now, delay) = (world.queue.now, world.get_terminal_delay(terminal, replica));
-    let bank = usize::from(world.workload.get_bank(terminal));
-    let target = world.select_twin(bank, replica).unwrap_or(replica.into());
-    let machine = &mut world.machines[target];
-    match &mut machine.process {
-        _ if machine.isolation_count > 0 => {}
-        Some(process) => {
-            // TCP and TLS take two round trips.
-            let ready_at = *process.connections.entry(terminal).or_insert(now + 4 * delay);
-            let delay = delay + world.links.charge_terminal(now, replica);
-            let (admission, is_running) = (process.admission, machine.pause_count == 0);
-            let is_refused = is_running && admission.refuses_message(&message);
-            if is_refused || (is_running && admission.is_cluster_queueing) {
-                let digest = message.compute_digest(&world.keys.committee.cluster_id);
-                let message = Box::new(match is_refused {
-                    true => ServerMessage::Refusal { digest, reason: Refusal::Busy },
-                    false => ServerMessage::Notice { digest, notice: Notice::Delayed },
-                });
-                let event = TerminalEvent::Receive { from: replica, message };
-                let delay = ready_at.saturating_sub(now) + 2 * delay;
-                world.queue.schedule_after(delay, WorldEvent::Terminal { terminal, event });
-            }
-            if is_refused {
-                return;
-            }
-            let delay = delay + machine.cpu.charge_verification(now, 1);
-            let event = ProcessEvent::Submit { terminal, message: encode(&message).into() };
-            world.schedule_for_process(ready_at.saturating_sub(now) + delay, target, event);
-        }
-        None => {
-            let event = TerminalEvent::Disconnect {
-                from: replica,
-                failure: ConnectionFailure::Unreachable,
-            };
-            world.queue.schedule_after(2 * delay, WorldEvent::Terminal { terminal, event });
-        }
     }
 }

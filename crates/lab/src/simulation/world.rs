@@ -42,6 +42,7 @@ pub(super) struct Counts {
     pub stops: Vec<(ReplicaId, String)>,
     pub forward_count: usize,
     pub hedge_count: usize,
+    pub port: super::client_port::PortCounts,
     pub forgery_count: usize,
     pub suspension_count: usize,
     pub adversary_proposal_count: usize,
@@ -270,7 +271,7 @@ impl<'a> World<'a> {
             committee: history.get_committee().clone(),
             deferred_events: Vec::new(),
             connections: Default::default(),
-            admission: Default::default(),
+            port_monitor: super::client_port::create_monitor(self.plan),
         });
         self.measure_environment(index);
         self.reconnect_machine(index);

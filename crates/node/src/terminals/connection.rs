@@ -3,7 +3,6 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncWrite, AsyncWriteExt};
@@ -13,19 +12,17 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until, timeout};
 use tokio_rustls::TlsAcceptor;
 use wulan_network::client_datagram::SessionSecret;
 use wulan_network::{NetworkError, tls};
+use wulan_replica::PortMonitor;
 use wulan_types::{
-    CLIENT_PROTOCOL, ClientMessage, DATAGRAM_CLIENT_PROTOCOL, Digest, Height, Micros, Notice,
-    Refusal, SECOND, ServerMessage, decode_client_message,
+    CLIENT_PROTOCOL, ClientMessage, DATAGRAM_CLIENT_PROTOCOL, Digest, Height, Refusal,
+    decode_client_message,
 };
 
 use super::datagram_port::DatagramPort;
 use super::framing::{FrameReader, append_frame};
-use super::monitor::{DELAYED_AGE, PortMonitor};
-use super::session::Delivery;
 use super::{Gateway, Session};
 use crate::ClientPortConfig;
 use crate::api::accept_socket;
-use crate::clock::Clock;
 
 const LISTEN_BACKLOG: u32 = 8_192;
 /// For partly received large messages. Connections without an enrolled key have their own.
@@ -40,8 +37,6 @@ const ACCEPT_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_CLOSING_COUNT: usize = 16;
 /// The messages of one read cost a segment, its reply, and an ack for each.
 const PACKETS_PER_READ: usize = 4;
-const PACKETS_PER_DATAGRAM: usize = 2;
-const NOTICE_INTERVAL: Micros = SECOND;
 
 /// Creates the TLS configuration of the client port.
 pub(crate) fn create_acceptor(
@@ -104,8 +99,6 @@ pub(crate) async fn serve_client_port(
 struct ClientPort {
     gateway: Arc<Gateway>,
     datagram_port: Option<DatagramPort>,
-    monitor: Arc<PortMonitor>,
-    clock: Clock,
     io_timeout: Duration,
     /// Indexed by whether the connection is authenticated.
     frame_budgets: [Arc<Semaphore>; 2],
@@ -120,8 +113,6 @@ impl ClientPort {
         Self {
             gateway,
             datagram_port,
-            monitor: PortMonitor::new(config.max_packets_per_s).into(),
-            clock: Clock::new(),
             io_timeout: Duration::from_millis(config.io_timeout_ms),
             frame_budgets: std::array::from_fn(|_| Arc::new(Semaphore::new(FRAME_BUDGET_BYTES))),
         }
@@ -136,7 +127,12 @@ impl ClientPort {
                 && let Some((session, message, hedge_age)) =
                     datagram_port.open_request(datagram, source)
             {
-                self.submit_message(&session, message, hedge_age, PACKETS_PER_DATAGRAM);
+                self.gateway.receive_message(
+                    &session,
+                    message,
+                    hedge_age,
+                    PortMonitor::PACKETS_PER_DATAGRAM,
+                );
             }
         }
     }
@@ -146,14 +142,13 @@ impl ClientPort {
         let session = &registration.session;
         socket.set_nodelay(true)?;
         wulan_network::enable_keepalive(&socket)?;
-        session.monitor.get_or_init(|| self.monitor.clone());
         let address = socket.peer_addr()?;
         let handshake = Box::pin(acceptor.accept(socket));
         let mut stream = Box::new(self.limit_operation(session, handshake).await?);
         let tls_session = stream.get_ref().1;
         let mut _path_registration = None;
         if tls_session.alpn_protocol().is_some() {
-            session.next_notice_at.store(0, Relaxed);
+            *session.next_notice_at.lock() = 0;
         }
         if tls_session.alpn_protocol() == Some(DATAGRAM_CLIENT_PROTOCOL) {
             let path = self.datagram_port.as_ref().zip(SessionSecret::export_secret(tls_session));
@@ -244,50 +239,10 @@ impl ClientPort {
                 path.remove_request(&request.digest);
             }
             let packet_count = if message_count == 0 { PACKETS_PER_READ } else { 0 };
-            self.submit_message(session, message, hedge_age, packet_count);
+            self.gateway.receive_message(session, message, hedge_age, packet_count);
             message_count += 1;
         }
         Ok(message_count)
-    }
-
-    /// Counts `message` as `packet_count` packets, queues the notices that are due, and submits it
-    /// unless it is a needless hedge.
-    fn submit_message(
-        &self,
-        session: &Arc<Session>,
-        message: ClientMessage,
-        hedge_age: Option<Micros>,
-        packet_count: usize,
-    ) {
-        let digest = match &message {
-            ClientMessage::Request(request) if !self.gateway.is_isolated() => request.digest,
-            _ => return self.gateway.submit_message(session, message),
-        };
-        let now = self.clock.get_time();
-        let send_notice = |notice| {
-            session.push_delivery(Delivery::Message(ServerMessage::Notice { digest, notice }))
-        };
-        let admission = self.gateway.get_admission();
-        let is_slower_than =
-            |age| admission.is_cluster_queueing || self.monitor.is_latency_above(now, age);
-        let round_trip = if admission.is_load_high { 0 } else { self.gateway.get_round_trip() };
-        let is_above_rate = !self.monitor.charge_packets(now, packet_count, round_trip);
-        if now >= session.next_notice_at.load(Relaxed) {
-            let notices = [
-                (is_above_rate || admission.is_lagging).then_some(Notice::Redirect),
-                is_slower_than(DELAYED_AGE).then_some(Notice::Delayed),
-            ];
-            for notice in notices.into_iter().flatten() {
-                session.next_notice_at.store(now + NOTICE_INTERVAL, Relaxed);
-                send_notice(notice);
-            }
-        }
-        // Unlike a declined hedge, `Busy` throttles the terminal.
-        if hedge_age.is_some_and(is_slower_than) && !admission.refuses_message(&message) {
-            return send_notice(Notice::HedgeDeclined);
-        }
-        self.monitor.record_request(now, &digest);
-        self.gateway.submit_message(session, message);
     }
 
     /// Writes the queued replies, and returns whether there were any.

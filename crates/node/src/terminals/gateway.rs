@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use wulan_replica::{AdmissionState, ConnectionId};
+use wulan_replica::{AdmissionState, ConnectionId, PortMonitor};
 use wulan_types::{CertifiedBlock, ClientMessage, Digest, Micros, Refusal, ServerMessage};
 
 use super::session::{Delivery, Session};
@@ -53,9 +53,7 @@ pub struct Gateway {
     next_id: AtomicU64,
     total_outbox_bytes: Arc<AtomicUsize>,
     is_isolated: AtomicBool,
-    admission: Mutex<AdmissionState>,
-    /// The round trip within which a quorum of replicas answers.
-    round_trip_us: AtomicU64,
+    monitor: Arc<Mutex<PortMonitor>>,
     max_connections: usize,
     cluster_id: Digest,
     verifier: Arc<Verifier>,
@@ -78,6 +76,7 @@ impl Drop for Registration<'_> {
 impl Gateway {
     pub(crate) fn new(
         max_connections: usize,
+        max_packets_per_s: u32,
         cluster_id: Digest,
         verifier: Arc<Verifier>,
         activity: Arc<Activity>,
@@ -88,8 +87,7 @@ impl Gateway {
             next_id: AtomicU64::new(1),
             total_outbox_bytes: Arc::default(),
             is_isolated: AtomicBool::new(false),
-            admission: Mutex::default(),
-            round_trip_us: AtomicU64::default(),
+            monitor: Arc::new(PortMonitor::new(max_packets_per_s).into()),
             max_connections,
             cluster_id,
             verifier,
@@ -155,7 +153,12 @@ impl Gateway {
 
     fn create_session(&self) -> Arc<Session> {
         let id = self.next_id.fetch_add(1, Relaxed);
-        Session::new(id, self.total_outbox_bytes.clone(), self.activity.counters.clone())
+        Session::new(
+            id,
+            self.total_outbox_bytes.clone(),
+            self.activity.counters.clone(),
+            self.monitor.clone(),
+        )
     }
 
     pub(super) fn register_connection(&self) -> Registration<'_> {
@@ -173,7 +176,7 @@ impl Gateway {
     pub(super) fn submit_message(&self, session: &Arc<Session>, message: ClientMessage) {
         if !self.is_isolated() {
             self.activity.counters.terminal_messages.inc();
-            if self.get_admission().refuses_message(&message) {
+            if self.monitor.lock().get_admission().refuses_message(&message) {
                 session.send_refusal(message.compute_digest(&self.cluster_id), Refusal::Busy);
             } else {
                 self.verifier.submit_terminal_message(session, message);
@@ -181,20 +184,35 @@ impl Gateway {
         }
     }
 
-    pub(crate) fn set_round_trip(&self, round_trip: Micros) {
-        self.round_trip_us.store(round_trip, Relaxed);
-    }
-
-    pub(super) fn get_round_trip(&self) -> Micros {
-        self.round_trip_us.load(Relaxed)
+    /// Counts `message` as `packet_count` packets, queues the notices that are due, and submits it
+    /// unless it is a declined hedge.
+    pub(super) fn receive_message(
+        &self,
+        session: &Arc<Session>,
+        message: ClientMessage,
+        hedge_age: Option<Micros>,
+        packet_count: usize,
+    ) {
+        if self.is_isolated() {
+            return;
+        }
+        let now = self.clock.get_time();
+        let notices = self.monitor.lock().inspect_message(
+            now,
+            &message,
+            hedge_age,
+            packet_count,
+            &mut session.next_notice_at.lock(),
+        );
+        let is_declined = notices.iter().any(ServerMessage::is_final_reply);
+        notices.into_iter().for_each(|notice| session.push_delivery(Delivery::Message(notice)));
+        if !is_declined {
+            self.submit_message(session, message);
+        }
     }
 
     pub(crate) fn set_admission(&self, state: AdmissionState) {
-        *self.admission.lock() = state;
-    }
-
-    pub(super) fn get_admission(&self) -> AdmissionState {
-        *self.admission.lock()
+        self.monitor.lock().set_admission(self.clock.get_time(), state);
     }
 
     /// Hands `reply` to its sessions. It runs inside the runtime, where waking a task needs no

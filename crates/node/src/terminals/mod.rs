@@ -5,7 +5,6 @@ mod datagram_path;
 mod datagram_port;
 mod framing;
 mod gateway;
-mod monitor;
 mod session;
 
 pub(crate) use self::connection::{bind_listener, create_acceptor, serve_client_port};

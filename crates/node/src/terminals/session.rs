@@ -6,11 +6,10 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use wulan_replica::ConnectionId;
-use wulan_types::{CertifiedBlock, Digest, Height, Refusal, ServerMessage};
+use wulan_replica::{ConnectionId, PortMonitor};
+use wulan_types::{CertifiedBlock, Digest, Height, Micros, Refusal, ServerMessage};
 
 use super::datagram_path::DatagramPath;
-use super::monitor::PortMonitor;
 use crate::activity::Counters;
 
 /// Reading pauses while this many messages await verification, so that one connection cannot
@@ -90,8 +89,8 @@ pub(crate) struct Session {
     /// enrolled key gets either.
     pub served_at: AtomicU64,
     /// The earliest time of the next notice. It is infinite unless the terminal accepts notices.
-    pub(super) next_notice_at: AtomicU64,
-    pub(super) monitor: OnceLock<Arc<PortMonitor>>,
+    pub(super) next_notice_at: Mutex<Micros>,
+    monitor: Arc<Mutex<PortMonitor>>,
     pub(super) datagram_path: OnceLock<DatagramPath>,
     outbox: Mutex<Outbox>,
     change: Notify,
@@ -107,12 +106,13 @@ impl Session {
         id: ConnectionId,
         total_outbox_bytes: Arc<AtomicUsize>,
         counters: Arc<Counters>,
+        monitor: Arc<Mutex<PortMonitor>>,
     ) -> Arc<Self> {
         Arc::new(Self {
             id,
             served_at: AtomicU64::new(0),
-            next_notice_at: AtomicU64::new(u64::MAX),
-            monitor: OnceLock::new(),
+            next_notice_at: Micros::MAX.into(),
+            monitor,
             datagram_path: OnceLock::new(),
             outbox: Mutex::default(),
             change: Notify::new(),
@@ -178,10 +178,10 @@ impl Session {
         if let Delivery::Message(ServerMessage::Refusal { reason, .. }) = &delivery {
             self.counters.count_refusal(*reason);
         }
-        if let Some((monitor, digest)) = self.monitor.get().zip(delivery.get_digest())
+        if let Some(digest) = delivery.get_digest()
             && delivery.is_final_reply()
         {
-            monitor.record_reply(&digest);
+            self.monitor.lock().record_reply(&digest);
         }
         let unsent = match self.datagram_path.get() {
             Some(path) => path.queue_delivery(delivery),

@@ -30,6 +30,7 @@ impl Port {
         fixture.verifier.start_workers(1).unwrap();
         let gateway = Gateway::new(
             config.max_connections,
+            config.max_packets_per_s,
             fixture.cluster.committee.cluster_id,
             fixture.verifier.clone(),
             fixture.activity.clone(),
