@@ -13,7 +13,7 @@ use wulan_types::{
 };
 
 use crate::connection::ConnectionPool;
-use crate::health::Health;
+use crate::selector::ReplicaSelector;
 use crate::verifier::Verifier;
 use crate::{ChangeFile, ChangeFileError, ClientError};
 
@@ -23,7 +23,7 @@ const KEY_REFRESH_INTERVAL: Micros = 60 * wulan_types::SECOND;
 /// The genesis, the verified signatures, and what the process has learnt about each replica.
 pub struct Cluster {
     genesis: Arc<Genesis>,
-    health: Mutex<Health>,
+    selector: Mutex<ReplicaSelector>,
     pub(crate) verifier: Arc<Verifier>,
     change_file: OnceLock<ChangeFile>,
     key_refresh_at: Arc<AtomicU64>,
@@ -50,7 +50,7 @@ impl Cluster {
         let replica_count = genesis.members.len();
         Ok(Arc::new(Self {
             verifier: Arc::new(Verifier::new(KeyHistory::new(&genesis, scheme))),
-            health: Health::new(replica_count).into(),
+            selector: ReplicaSelector::new(replica_count).into(),
             change_file: OnceLock::new(),
             key_refresh_at: Arc::new(KEY_REFRESH_INTERVAL.into()),
             currency: Arc::default(),
@@ -66,7 +66,7 @@ impl Cluster {
     pub fn create_independent_view(&self) -> Arc<Self> {
         Arc::new(Self {
             genesis: self.genesis.clone(),
-            health: Health::new(self.get_committee().get_size()).into(),
+            selector: ReplicaSelector::new(self.get_committee().get_size()).into(),
             verifier: self.verifier.clone(),
             change_file: self.change_file.clone(),
             key_refresh_at: self.key_refresh_at.clone(),
@@ -77,8 +77,8 @@ impl Cluster {
         })
     }
 
-    pub(crate) fn lock_health(&self) -> MutexGuard<'_, Health> {
-        self.health.lock()
+    pub(crate) fn lock_selector(&self) -> MutexGuard<'_, ReplicaSelector> {
+        self.selector.lock()
     }
 
     /// Returns the genesis.

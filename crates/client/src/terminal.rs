@@ -110,7 +110,11 @@ impl Terminal {
         home_replica: ReplicaId,
     ) -> Self {
         Self {
-            router: Router::new(cluster.clone(), &signer.get_verifying_key(), home_replica),
+            router: Router::new(
+                cluster.get_committee().get_size(),
+                &signer.get_verifying_key(),
+                home_replica,
+            ),
             cluster,
             signer,
             submissions: BTreeMap::new(),
@@ -151,11 +155,8 @@ impl Terminal {
     }
 
     /// Returns whether the next request ends as `Busy` without being sent, and then counts it.
-    pub fn claim_local_refusal(&self, now: Micros) -> bool {
-        let mut health = self.cluster.lock_health();
-        health.overload.claim_local_refusal(now)
-            || (health.overload.is_ongoing(now)
-                && self.window.is_full(now, health.latency.get_threshold()))
+    pub fn claim_local_refusal(&mut self, now: Micros) -> bool {
+        self.window.claim_local_refusal(now, self.cluster.lock_selector().latency.get_threshold())
     }
 
     /// Submits `request` to `replica`, or by default to the entry replica. During an overload
@@ -228,19 +229,17 @@ impl Terminal {
     ) -> Ticket {
         let ticket = self.create_ticket(digest);
         let mut submission = Box::new(Submission {
-            digest,
             routing,
             message,
             attempts: Vec::with_capacity(1),
             submitted_at: now,
             retry_at: now + POLL_INTERVAL,
-            latest_retry_at: now,
             expires_at: now.saturating_add(timeout),
         });
         if submission.is_request() && routing == Routing::Entry {
             self.window.defer_request(now, ticket);
         } else {
-            self.router.start_submission(now, &mut self.cluster.lock_health(), &mut submission);
+            self.router.start_submission(now, &mut self.cluster.lock_selector(), &mut submission);
         }
         self.submissions.insert(ticket, submission);
         self.release_requests(now);
@@ -252,16 +251,17 @@ impl Terminal {
         if !self.window.has_deferred_requests() {
             return;
         }
-        let mut health = self.cluster.lock_health();
-        while let Some(ticket) = self.window.release_request(now, health.latency.get_threshold())
+        let mut selector = self.cluster.lock_selector();
+        while let Some(ticket) = self.window.release_request(now, selector.latency.get_threshold())
             && let Some(submission) = self.submissions.get_mut(&ticket)
         {
             submission.submitted_at = now;
-            self.router.start_submission(now, &mut health, submission);
+            self.router.start_submission(now, &mut selector, submission);
         }
-        let is_overloaded = health.overload.is_ongoing(now);
-        drop(health);
-        while is_overloaded && let Some(ticket) = self.window.pop_deferred_request() {
+        drop(selector);
+        while self.window.is_overloaded(now)
+            && let Some(ticket) = self.window.pop_deferred_request()
+        {
             self.complete_submission(ticket, Completion::Refused(Refusal::Busy));
         }
     }
@@ -281,7 +281,7 @@ impl Terminal {
         } else if submission.attempts.is_empty() {
             submission.retry_at = now + POLL_INTERVAL;
         } else if now >= submission.retry_at && !submission.is_pinned() {
-            self.router.hedge_submission(now, &mut self.cluster.lock_health(), submission);
+            self.router.retry_submission(now, &mut self.cluster.lock_selector(), submission);
         }
         self.release_requests(now);
     }
@@ -289,16 +289,13 @@ impl Terminal {
     /// Forgets a submission without a completion.
     pub fn cancel_submission(&mut self, ticket: Ticket) {
         self.window.remove_request(ticket);
-        if self.submissions.remove(&ticket).is_some() {
-            self.cluster.lock_health().budget.release_search(ticket.digest);
-        }
+        self.submissions.remove(&ticket);
     }
 
-    /// Returns the replica that takes over from the home replica. A driver that connects to it in
+    /// Returns the replica that takes over from the entry replica. A driver that connects to it in
     /// advance needs no handshake for a hedge or a failover.
     pub fn select_standby_replica(&mut self, now: Micros) -> Option<ReplicaId> {
-        let standby = self.router.find_standby_replica(now, &self.cluster.lock_health());
-        standby.inspect(|&replica| self.router.promote_replica(replica))
+        self.router.list_active_replicas(now, &self.cluster.lock_selector()).nth(1)
     }
 
     /// Returns whether the connection to `replica` is awaited or leads to the standby.
@@ -307,7 +304,10 @@ impl Terminal {
             submission.list_waiting().any(|attempt| attempt.replica == replica)
         };
         self.submissions.values().any(|submission| is_awaited(submission))
-            || self.router.find_standby_replica(now, &self.cluster.lock_health()) == Some(replica)
+            || self
+                .router
+                .list_active_replicas(now, &self.cluster.lock_selector())
+                .any(|active| active == replica)
     }
 
     /// Moves the submissions that waited for `replica` to other replicas.
@@ -320,7 +320,7 @@ impl Terminal {
         match failure {
             ConnectionFailure::Closed => {}
             ConnectionFailure::Unreachable => {
-                self.cluster.lock_health().get_replica_mut(replica).record_failure(now)
+                self.cluster.lock_selector().get_breaker_mut(replica).record_failure(now)
             }
             ConnectionFailure::Malformed => self.record_invalid_answer(now, replica),
         }
@@ -358,15 +358,19 @@ impl Terminal {
                 for (_, submission) in self.submissions.range_mut(create_ticket_range(digest)) {
                     self.router.record_decline(
                         now,
-                        &mut self.cluster.lock_health(),
+                        &mut self.cluster.lock_selector(),
                         submission,
                         replica,
                     );
                 }
                 true
             }
-            ServerMessage::Notice { notice, .. } => {
-                self.router.handle_notice(now, &mut self.cluster.lock_health(), replica, notice);
+            ServerMessage::Notice { notice: Notice::Redirect, .. } => {
+                self.router.record_redirect(now, replica);
+                true
+            }
+            ServerMessage::Notice { notice: Notice::Delayed, .. } => {
+                self.cluster.lock_selector().record_delay_report(now, replica);
                 true
             }
             ServerMessage::Answer { digest, answer } => self
@@ -388,7 +392,7 @@ impl Terminal {
     }
 
     fn record_invalid_answer(&self, now: Micros, replica: ReplicaId) {
-        self.cluster.lock_health().get_replica_mut(replica).record_invalid_answer(now);
+        self.cluster.lock_selector().get_breaker_mut(replica).record_invalid_answer(now);
     }
 
     fn get_cluster_id(&self) -> &Digest {
@@ -413,10 +417,10 @@ impl Terminal {
         let tickets = self.list_tickets(digest, replica);
         let receipts = std::iter::repeat_n(receipt, tickets.len());
         for (ticket, receipt) in tickets.into_iter().zip(receipts) {
-            self.window.record_receipt(now);
+            self.window.record_receipt();
             self.router.record_receipt(
                 now,
-                &mut self.cluster.lock_health(),
+                &mut self.cluster.lock_selector(),
                 &self.submissions[&ticket],
                 replica,
             );
@@ -428,13 +432,13 @@ impl Terminal {
     fn handle_refusal(&mut self, now: Micros, replica: ReplicaId, digest: Digest, reason: Refusal) {
         let mut state = AttemptState::Refused(reason);
         if reason == Refusal::NotReady {
-            self.cluster.lock_health().get_replica_mut(replica).record_failure(now);
+            self.cluster.lock_selector().get_breaker_mut(replica).record_failure(now);
             state = AttemptState::Failed;
         }
         for ticket in self.list_tickets(digest, replica) {
             // A query is refused for want of disk reads, which says nothing about requests.
             if reason == Refusal::Busy && self.submissions[&ticket].is_request() {
-                self.cluster.lock_health().overload.record_busy(now, replica);
+                self.cluster.lock_selector().record_busy(now, replica);
             }
             self.end_attempt(now, ticket, replica, state.clone());
         }
@@ -536,15 +540,15 @@ impl Terminal {
         if !submission.end_attempt(replica, state) {
             return;
         }
-        let mut health = self.cluster.lock_health();
-        let accepts_busy = is_busy && self.router.accept_busy(now, &mut health);
+        let selector = self.cluster.lock_selector();
+        let accepts_busy = is_busy && self.router.accept_busy(now, &selector, submission);
         let completion = submission.find_completion(&self.cluster.get_committee(), accepts_busy);
         // The request may still wait at a replica whose port is too congested to refuse it.
         if accepts_busy || (is_busy && completion.is_some()) {
-            health.overload.start_throttle(now);
+            self.window.record_overload(now);
         }
         if let Some(completion) = completion {
-            drop(health);
+            drop(selector);
             return self.complete_submission(ticket, completion);
         }
         // A negative result of a lookup needs f + 1 answers, so those are requested in parallel.
@@ -552,7 +556,7 @@ impl Terminal {
         let parallel_count = weak_quorum.saturating_sub(submission.attempts.len());
         let is_waiting = submission.list_waiting().next().is_some();
         let count = usize::from(!is_waiting).max(if is_lookup_answer { parallel_count } else { 0 });
-        (0..count).for_each(|_| self.router.fail_over(now, &health, submission));
+        (0..count).for_each(|_| self.router.fail_over(now, &selector, submission));
     }
 
     fn complete_submission(&mut self, ticket: Ticket, completion: Completion) {

@@ -101,7 +101,7 @@ pub struct ClientPortConfig {
     /// The time allowed for a TLS handshake, for the rest of a started message, and for a write.
     pub io_timeout_ms: u64,
     /// Above this rate, in both directions together, the replica redirects terminals to other
-    /// replicas. It still serves every request. Half of it applies while the cluster carries over a
+    /// replicas. It still serves every request. A quarter applies while the cluster carries over a
     /// sixth of its rate limits, and less for up to 8 s after the replica has lagged.
     pub max_packets_per_s: u32,
     /// Also listens for UDP on the client port, where a request costs two packets instead of four.

@@ -100,8 +100,8 @@ impl PortMonitor {
     /// Returns false if `packet_count` more packets exceed the port's rate.
     fn charge_packets(&mut self, now: Micros, packet_count: usize) -> bool {
         let elapsed = SLOW_START_DURATION.saturating_sub(self.slow_start_until.saturating_sub(now));
-        // Under a high load the links need the other half of the packets.
-        let divisor = if self.admission.is_load_high { 2 } else { 1 };
+        // Under a high load the links need most of the packets.
+        let divisor = if self.admission.is_load_high { 4 } else { 1 };
         let rate = self.max_packets_per_s * elapsed.max(SLOW_START_DURATION / 64)
             / SLOW_START_DURATION
             / divisor;
@@ -160,8 +160,8 @@ mod tests {
     }
 
     #[test]
-    fn only_the_excess_is_redirected_and_a_high_load_halves_the_rate() {
-        for (is_load_high, expected_count) in [(false, 440), (true, 220)] {
+    fn only_the_excess_is_redirected_and_a_high_load_lowers_the_rate() {
+        for (is_load_high, expected_count) in [(false, 440), (true, 110)] {
             let mut monitor = PortMonitor::new(800);
             monitor.set_admission(0, AdmissionState { is_load_high, ..Default::default() });
             assert_eq!(count_kept_requests(&mut monitor, 0), expected_count);

@@ -75,7 +75,7 @@ impl Terminal {
         self.cluster.add_key_changes(changes);
         let query = self.key_tracker.queries.remove(&replica);
         if query.is_some_and(|(_, known_count)| known_count < self.cluster.get_change_count()) {
-            *self.cluster.lock_health().get_replica_mut(replica) = Default::default();
+            *self.cluster.lock_selector().get_breaker_mut(replica) = Default::default();
         }
     }
 }

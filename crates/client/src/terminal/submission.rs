@@ -1,8 +1,8 @@
 //! One request or query in flight, and the rule that ends it without a receipt.
 
 use wulan_types::{
-    Absence, ClientMessage, Committee, Digest, Micros, QueryKind, Refusal, ReplicaId, RequestId,
-    Signed, Threshold,
+    Absence, ClientMessage, Committee, Micros, QueryKind, Refusal, ReplicaId, RequestId, Signed,
+    Threshold,
 };
 
 use super::Completion;
@@ -20,7 +20,6 @@ pub(super) enum AttemptState {
 pub(super) struct Attempt {
     pub(super) replica: ReplicaId,
     pub(super) sent_at: Micros,
-    pub(super) first_sent_at: Micros,
     /// Whether the replica may decline it.
     pub(super) is_hedge: bool,
     pub(super) state: AttemptState,
@@ -30,20 +29,15 @@ pub(super) struct Attempt {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Routing {
     Entry,
-    /// Two replicas got it at once. The first attempt is that of the probed one.
-    Probe,
     Fixed(ReplicaId),
 }
 
 pub(super) struct Submission {
-    pub(super) digest: Digest,
     pub(super) routing: Routing,
     pub(super) message: ClientMessage,
     pub(super) attempts: Vec<Attempt>,
     pub(super) submitted_at: Micros,
     pub(super) retry_at: Micros,
-    /// No refusal or failure postpones `retry_at` beyond this time.
-    pub(super) latest_retry_at: Micros,
     pub(super) expires_at: Micros,
 }
 
@@ -59,11 +53,6 @@ impl Submission {
 
     pub(super) fn get_last_send_time(&self) -> Micros {
         self.attempts.last().map_or(self.submitted_at, |attempt| attempt.sent_at)
-    }
-
-    /// Returns when the submission last reached a new replica.
-    pub(super) fn get_widening_time(&self) -> Micros {
-        self.attempts.iter().map(|attempt| attempt.first_sent_at).max().unwrap_or(self.submitted_at)
     }
 
     pub(super) fn find_attempt(&self, replica: ReplicaId) -> Option<&Attempt> {

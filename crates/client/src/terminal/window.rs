@@ -1,21 +1,21 @@
-//! Defers a surge of a terminal's requests while many of its earlier ones are late.
+//! Sheds a terminal's load: it refuses requests after `Busy`, and limits those in flight.
 //!
-//! In a large overload the replicas' hosts drop packets, so `Busy` arrives seconds late. Only the
-//! missing receipts show it at once. See `journal/admission.md`.
+//! In a large overload the replicas' hosts drop packets, so `Busy` arrives seconds late. The limit
+//! therefore applies while a request is late. See `journal/admission.md`.
 
 use std::collections::BTreeMap;
 
-use wulan_types::{MILLISECOND, Micros, NANOS_PER_MICRO, RateLimiter, SECOND};
+use wulan_types::{MILLISECOND, Micros, SECOND};
 
 use super::Ticket;
 
-/// The requests that may be in flight beyond the number of recent receipts.
-const MIN_WINDOW: usize = 8;
-/// A full window still passes 1.25 times the usual rate, so that a slow replica cannot make it defer
-/// a steady load, and at least one request in this interval.
-const MAX_SEND_INTERVAL: Micros = 250 * MILLISECOND;
-/// The usual rate is the mean of up to this duration.
-const MAX_AVERAGING_DURATION: Micros = 30 * SECOND;
+const MIN_LIMIT: usize = 8;
+/// An overload ends this long after its last `Busy`.
+const OVERLOAD_DURATION: Micros = 2 * SECOND;
+/// Each `Busy` causes up to this many local refusals within [`THROTTLE_DURATION`]. At five times
+/// the capacity, the replicas then receive about 1.3 times the capacity.
+const LOCAL_REFUSAL_COUNT: u64 = 16;
+const THROTTLE_DURATION: Micros = 500 * MILLISECOND;
 const MAX_DEFERRAL: Micros = 2 * SECOND;
 /// The timer of a deferred request.
 pub(super) const POLL_INTERVAL: Micros = 500 * MILLISECOND;
@@ -26,35 +26,46 @@ pub(super) struct RequestWindow {
     in_flight: BTreeMap<u64, Micros>,
     /// The same for the times at which they were deferred.
     deferred: BTreeMap<u64, (Ticket, Micros)>,
-    /// The receipts of the second `second_index` and of the one before.
-    receipt_counts: [usize; 2],
-    second_index: u64,
-    /// The requests that were sent since `counted_since`.
-    sent_count: u64,
-    counted_since: Option<Micros>,
-    usual_rate: RateLimiter,
+    /// The requests that may be in flight beyond [`MIN_LIMIT`].
+    extra_limit: usize,
+    overloaded_until: Micros,
+    throttled_until: Micros,
+    local_refusal_count: u64,
+    has_receipt_since_busy: bool,
 }
 
 impl RequestWindow {
-    fn get_receipt_counts(&self, now: Micros) -> [usize; 2] {
-        match (now / SECOND).saturating_sub(self.second_index) {
-            0 => self.receipt_counts,
-            1 => [0, self.receipt_counts[0]],
-            _ => [0, 0],
-        }
+    pub fn is_overloaded(&self, now: Micros) -> bool {
+        now < self.overloaded_until
     }
 
-    pub fn record_receipt(&mut self, now: Micros) {
-        (self.receipt_counts, self.second_index) = (self.get_receipt_counts(now), now / SECOND);
-        self.receipt_counts[0] += 1;
+    pub fn record_receipt(&mut self) {
+        self.extra_limit = (self.extra_limit + 1).min(2 * self.in_flight.len());
+        self.has_receipt_since_busy = true;
     }
 
-    /// Returns whether a request must wait. It never does before one has taken `late_threshold`.
-    pub fn is_full(&self, now: Micros, late_threshold: Micros) -> bool {
-        let mut sent_times = self.in_flight.values();
-        sent_times.len() >= MIN_WINDOW + self.get_receipt_counts(now).iter().sum::<usize>()
-            && sent_times.next().is_some_and(|&oldest| now >= oldest + late_threshold)
-            && !self.usual_rate.is_ready(now)
+    /// Records a `Busy` that shows an overload. Without a receipt since the previous one, the
+    /// terminal pauses twice as long.
+    pub fn record_overload(&mut self, now: Micros) {
+        let has_receipt = std::mem::take(&mut self.has_receipt_since_busy);
+        let factor = if self.is_overloaded(now) && !has_receipt { 2 } else { 1 };
+        let remaining_count = if now < self.throttled_until { self.local_refusal_count } else { 0 };
+        self.local_refusal_count = remaining_count + factor * LOCAL_REFUSAL_COUNT;
+        self.throttled_until = now + factor * THROTTLE_DURATION;
+        self.overloaded_until = self.throttled_until + OVERLOAD_DURATION;
+        self.extra_limit /= 2;
+    }
+
+    fn is_full(&self, now: Micros, late_threshold: Micros) -> bool {
+        self.in_flight.len() >= MIN_LIMIT + self.extra_limit
+            && self.in_flight.values().next().is_some_and(|&oldest| now >= oldest + late_threshold)
+    }
+
+    /// Returns whether to refuse a new request without sending it.
+    pub fn claim_local_refusal(&mut self, now: Micros, late_threshold: Micros) -> bool {
+        let is_throttled = now < self.throttled_until && self.local_refusal_count > 0;
+        self.local_refusal_count -= u64::from(is_throttled);
+        is_throttled || (self.is_overloaded(now) && self.is_full(now, late_threshold))
     }
 
     pub fn has_deferred_requests(&self) -> bool {
@@ -72,19 +83,7 @@ impl RequestWindow {
             return None;
         }
         self.in_flight.insert(ticket.number, now);
-        self.charge_usual_rate(now);
         self.pop_deferred_request()
-    }
-
-    fn charge_usual_rate(&mut self, now: Micros) {
-        let duration = now.saturating_sub(*self.counted_since.get_or_insert(now));
-        self.sent_count += 1;
-        let interval = (duration / self.sent_count * 4 / 5).min(MAX_SEND_INTERVAL);
-        self.usual_rate.admit_cost(now, interval * NANOS_PER_MICRO);
-        if duration > MAX_AVERAGING_DURATION {
-            self.sent_count = self.sent_count * (MAX_AVERAGING_DURATION / 2) / duration;
-            self.counted_since = Some(now - MAX_AVERAGING_DURATION / 2);
-        }
     }
 
     pub fn pop_deferred_request(&mut self) -> Option<Ticket> {

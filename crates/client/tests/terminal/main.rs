@@ -237,6 +237,19 @@ fn short_receipt_uses_the_previous_certificate() {
 }
 
 #[test]
+fn declined_hedge_of_a_deferred_request_is_ignored() {
+    let terminal = &mut create_terminals(1, 1).1[0];
+    let request = terminal.sign_request(1, READ, &[]).unwrap();
+    for index in 0..20 {
+        terminal.submit_request(index * SECOND / 10, request.clone(), None, 30 * SECOND);
+    }
+    assert!(terminal.drain_outputs().count() < 20);
+    let notice = ServerMessage::Notice { digest: request.digest, notice: Notice::HedgeDeclined };
+    terminal.handle_message(2 * SECOND, 0, notice);
+    assert_eq!(terminal.drain_outputs().count(), 0);
+}
+
+#[test]
 fn creation_times_increase_when_the_clock_steps_back() {
     let terminal = &mut create_terminals(1, 1).1[0];
     assert_eq!(

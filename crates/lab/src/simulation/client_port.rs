@@ -1,5 +1,7 @@
 //! Carries a terminal's message to a replica, through the production [`PortMonitor`].
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use wulan_client::ConnectionFailure;
 use wulan_node::ClientPortConfig;
@@ -59,6 +61,29 @@ pub(super) fn create_monitor(plan: &Plan) -> PortMonitor {
     PortMonitor::new(rate as u32)
 }
 
+fn open_connection<'a>(
+    connections: &'a mut BTreeMap<TerminalIndex, Connection>,
+    counts: &mut PortCounts,
+    terminal: TerminalIndex,
+    now: Micros,
+    delay: Micros,
+) -> &'a mut Connection {
+    connections.entry(terminal).or_insert_with(|| {
+        counts.connection_count += 1;
+        // TCP and TLS take two round trips.
+        Connection { ready_at: now + 4 * delay, next_notice_at: 0 }
+    })
+}
+
+/// Opens a connection in advance, as the SDK's client does.
+pub(super) fn connect_standby(world: &mut World, terminal: TerminalIndex, replica: ReplicaId) {
+    let (now, delay) = (world.queue.now, world.get_terminal_delay(terminal, replica));
+    let machine = &mut world.machines[usize::from(replica)];
+    if let Some(process) = machine.process.as_mut().filter(|_| machine.isolation_count == 0) {
+        open_connection(&mut process.connections, &mut world.counts.port, terminal, now, delay);
+    }
+}
+
 /// The port judges `message` by its state at the departure, which saves an event for each request.
 pub(super) fn send_to_replica(
     world: &mut World,
@@ -81,11 +106,7 @@ pub(super) fn send_to_replica(
             TerminalEvent::Disconnect { from: replica, failure: ConnectionFailure::Unreachable };
         return world.queue.schedule_after(2 * delay, WorldEvent::Terminal { terminal, event });
     };
-    let connection = process.connections.entry(terminal).or_insert_with(|| {
-        counts.connection_count += 1;
-        // TCP and TLS take two round trips.
-        Connection { ready_at: now + 4 * delay, next_notice_at: 0 }
-    });
+    let connection = open_connection(&mut process.connections, counts, terminal, now, delay);
     let delay = delay + world.links.charge_terminal(now, replica);
     let arrival_delay = connection.ready_at.saturating_sub(now) + delay;
     let digest = message.compute_digest(&world.keys.committee.cluster_id);

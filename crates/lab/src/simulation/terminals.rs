@@ -11,7 +11,7 @@ use wulan_types::{
 };
 
 use super::check::{CheckResult, require};
-use super::client_port::send_to_replica;
+use super::client_port::{connect_standby, send_to_replica};
 use super::queue::{TerminalEvent, UNIX_START, WorldEvent};
 use super::statements::{STATEMENT_INTERVAL, check_summary, sample_close, sample_query};
 use super::world::World;
@@ -186,6 +186,9 @@ impl Terminals {
             (record.terminal, world.plan.parameters.validity_after_us + EXPIRY_MARGIN);
         let terminal = self.get_terminal(index);
         let ticket = terminal.submit_request(world.queue.now, request.clone(), replica, timeout);
+        if let Some(standby) = terminal.select_standby_replica(world.queue.now) {
+            connect_standby(world, index, standby);
+        }
         let record_index = self.records.len();
         self.records.push(record);
         self.pending.insert((index, ticket), Pending::Request { record_index, request });

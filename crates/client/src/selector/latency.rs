@@ -25,7 +25,8 @@ impl LatencyEstimate {
 
     /// Records the latency of a request that one replica held.
     pub fn record_single_sample(&mut self, now: Micros, latency: Micros) {
-        let Some(baseline) = self.baseline else {
+        let Some(baseline) = self.baseline.filter(|&baseline| baseline / 8 <= latency) else {
+            // A far lower sample restarts the estimate.
             // The first sample may lie below the mean, and later ones only lower the baseline.
             return self.reset_baseline(now, (latency + latency / 4).min(INITIAL_BASELINE));
         };
