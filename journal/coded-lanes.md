@@ -59,8 +59,24 @@ Shortened scenarios under `fixed:zyzzyva:coded`, with `standard-frames.toml` at 
 | 9: available tips after a failed view | 1 | None in 400 seeds |
 | 10: the lane is reported | 3 | Not run |
 
+## Review
+
+A model that had written none of the code read the formats, the shard recovery, the acks and the view change against the design and the safe-value rule.
+It found no way to settle an unsigned or altered transfer, and no two forms of a batch with different requests. It did not read custody's pruning (rules 13 and 14).
+Two defects were confirmed by tests that failed before their fixes:
+
+| Defect | Effect | Fix |
+|---|---|---|
+| The size limit counted plain lengths, but a packed record can be 2 bytes longer, and so can the preamble. | Valid shard forms yielded a form of 1,048,580 bytes, which does not decode. A replica logs that form before it verifies it, and an undecodable record fails its next start. | Each record counts 4 more bytes. |
+| Rule 2 made any full form available, but until k members have acked, voters ask only the owner. At n = 31, a voter asked nobody else in 60 s. | An owner that sent the full form to the leader alone could fail a view after the epoch's first, which counts against the leader. | Only an own full form is available. Fetching from the leader would load its link whenever a shard is queued. |
+
+The test of switches to and from `leaderless` had been given 20,000 terminals instead of 28. That was less strict: with one request for each terminal on average,
+it no longer saw terminals that stayed at a distant replica (p99 315 ms, limit 221 ms). With the [replica selector](replica-selector.md), 28 terminals pass, and are restored.
+
 ## Open
 
 - A faulty owner with more than about 1,000 requests a second can use up the rate limit of early recoveries. If only some members see its tips certified, the others
   then wait four fetch timeouts, which may exceed the censorship timeout. Sampled runs have too little load to show it.
 - A batch that fewer than k survivors have stays pending until its owner returns. Its requests settle when they are sent again.
+- Memory limits count a request's own length. A faulty terminal may sign version 3 without a remittance. By calculation, its 179 bytes then keep a tree of 3 KB from admission
+  until they are encoded or dropped, and a proof of them takes 0.7 KB more.
