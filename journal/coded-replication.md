@@ -161,6 +161,13 @@ instead of the remittance. In the prototype, 600 decodings of altered encodings 
 without a second preimage of a 16-byte node, which the salt and the index keep at 2^128. A terminal can find a collision with 2^64 work, and make both a remittance and a proof exist.
 The proof is then still true, the remittance prevails, and the 32-byte remittance digest excludes a second one.
 
+| Choice in the implementation | Reason |
+|---|---|
+| A missing share is always a background fetch, unlike a new `partial` one | A quorum has its shards, and a returning member lacks all of its own. |
+| A busy owner is asked again, until a deadline of the whole fetch | Treating a refusal as a failure would multiply the traffic by k under load. Without the deadline, a slow owner could stall a rebuild. |
+| A payee counts its own shard, and takes the signature from it | At n = 4 and 7, exactly k correct shards may remain. A shard record's digest does not cover its signature. |
+| A block's frame repeats the entries of shard forms, and has a flag for them | Reading a shard form hashes every path, which each statement would pay. |
+
 ## Implementation plan
 
 Paths are under `crates/`. Part A lands its first two rows first. B starts in `consensus`, and C with rules 13 and 14, which need nothing of A. The shared interface:

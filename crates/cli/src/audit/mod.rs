@@ -264,7 +264,7 @@ pub fn run_audit(arguments: AuditArguments, printer: Printer) -> Result<Exit> {
         (Ok(()), None) if totals.payloads.missing_batch_count > 0 => (
             "incomplete",
             Exit::Unknown,
-            format!("{} batches name this replica as a holder, but their full form is damaged or not yet stored", totals.payloads.missing_batch_count),
+            format!("this replica's share of {} batches is damaged or not yet stored", totals.payloads.missing_batch_count),
         ),
         (Ok(()), None) if legacy_count > 0 => (
             "passed",

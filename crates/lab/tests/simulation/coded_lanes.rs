@@ -12,7 +12,7 @@ use crate::support::{add_disruption, create_fault, create_plan, run_scripted};
 
 const OWNERS: [u16; 2] = [5, 6];
 
-fn create_coded_plan(protocol: ProtocolKind, duration: Micros) -> Plan {
+pub fn create_coded_plan(protocol: ProtocolKind, duration: Micros) -> Plan {
     let mut plan = create_plan(7, Policy::FixedWith(protocol, Replication::Coded), duration);
     plan.scenario.request_bytes = 1_024;
     plan.parameters.epoch_duration_us = SECOND / 2;

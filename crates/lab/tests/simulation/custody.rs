@@ -29,7 +29,7 @@ fn add_idle_phase(plan: &mut Plan, duration_s: f64) {
 }
 
 /// Returns the status of `member` in each whole second.
-fn record_statuses(
+pub fn record_statuses(
     plan: &Plan,
     member: ReplicaId,
     mut script: impl FnMut(&mut Transit),
@@ -71,7 +71,7 @@ fn no_payload_is_lost_when_members_are_wiped_in_turn() {
     assert!([20, 45].iter().all(|&second| statuses[second].fault_margin == 3));
 }
 
-fn remove_payloads(transit: &mut Transit) {
+pub fn remove_payloads(transit: &mut Transit) {
     let PeerMessage::TransferResponse { response, .. } = &mut transit.message else { return };
     match response {
         TransferResponse::Payloads(payloads) => payloads.fill(None),

@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use tempfile::tempdir;
 use wulan_storage::HistoryReader;
-use wulan_types::{Batch, Height, Payload, Record, Request, Store};
+use wulan_types::testing::TestCluster;
+use wulan_types::{Batch, Height, Payload, Record, Request, Store, Tip};
 
 use crate::archive::create_archiving_config;
 use crate::chain::{Chain, TestBlock, create_test_block};
@@ -107,6 +108,60 @@ fn the_full_form_counts_whichever_form_is_logged_first() {
 }
 
 #[test]
+fn a_shard_form_is_kept_whether_it_is_logged_added_or_skipped() {
+    let (directory, cluster) = (tempdir().unwrap(), TestCluster::new(4));
+    let (signer, config) = (cluster.create_signer("terminal", 0, 0), create_config(65536));
+    let operation = get_request(&Chain::new(0), 1).operation.clone();
+    let shares = [1, 2, 3, 4].map(|position| {
+        let request = Request::sign_for_committee(
+            &*signer,
+            &cluster.committee,
+            1_800_000_000_000_000,
+            position,
+            operation.clone(),
+            &[7; 900],
+        );
+        let parent = Tip { position: position - 1, ..Tip::default() };
+        let batch = Batch::sign_coded(
+            &cluster.create_keyring(1),
+            parent,
+            0,
+            Vec::new(),
+            vec![request.unwrap()],
+        );
+        Arc::new(batch).create_share(2).unwrap()
+    });
+    let create_block = |index: usize| {
+        create_test_block(
+            index as Height + 1,
+            Vec::new(),
+            vec![create_compact_form(&shares[index])],
+        )
+    };
+    let mut harness = Harness::open(directory.path(), &config);
+    for index in [0, 1] {
+        let mut records = create_block(index).create_records();
+        records.insert(index, Record::Batch(shares[index].clone()));
+        harness.append_and_sync(records);
+    }
+    harness.append_and_sync(create_block(2).create_records());
+    assert_eq!(count_compact_batches(&harness, 3), 1);
+    harness.store.add_payloads(vec![(3, Payload::Batch(shares[2].clone()))]).unwrap();
+    harness.append_and_sync(vec![Record::Batch(shares[3].clone())]);
+    harness.commit_snapshot(10);
+    drop(harness);
+
+    let harness = Harness::open(directory.path(), &config);
+    let TestBlock { block, certificate, batches } = create_block(3);
+    harness.store.fill_history(block, certificate, batches).unwrap();
+    for (height, share) in (1..).zip(shares) {
+        let inventory = harness.store.read_inventory(height).unwrap();
+        assert_eq!(inventory.compact_batches, []);
+        assert_eq!(harness.store.read_shard_forms(&inventory), [share]);
+    }
+}
+
+#[test]
 fn added_payloads_survive_a_restart_a_torn_tail_and_damage_to_others() {
     let (directory, chain, config) =
         (tempdir().unwrap(), Chain::create_partial(50), create_config(65536));
@@ -139,6 +194,8 @@ fn payloads_move_to_the_archive_and_can_be_added_there() {
     let (directory, archive, chain) =
         (tempdir().unwrap(), tempdir().unwrap(), Chain::create_partial(400));
     let mut harness = Harness::open(directory.path(), &create_archiving_config(archive.path()));
+    // Moving a payload to the archive waits for no peer.
+    harness.store.set_pruning_limit(0);
     append_blocks(&mut harness, &chain, 1..=20);
     add_payloads(&harness, &chain, 10);
     append_blocks(&mut harness, &chain, 21..=800);
@@ -179,6 +236,7 @@ fn pruning_stops_at_its_limit_also_after_a_restart() {
     let mut harness = Harness::open(directory.path(), &create_pruning_config());
     wait_until(|| harness.store.get_oldest_height() > 50);
     append_blocks(&mut harness, &chain, 801..=1_500);
+    wait_until(|| harness.store.get_released_height() > 1_000);
     assert!(harness.store.get_oldest_height() <= 101);
     harness.store.set_pruning_limit(1_500);
     assert!(wait_for_pruning(&harness) > 1_000);
