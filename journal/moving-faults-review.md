@@ -41,3 +41,28 @@ They had also left two limits to other pages: a lost share counts until it is re
 | In the upgrade, a peer corrupts a batch's signature, so that a correct member is named and declared absent. | The batch id covers every signature. |
 | Two outgoing members confirm each other's key change. | A client that knows the change refuses their transport keys. |
 | Replaying old blocks yields a state that depends on the first snapshot. | The new tables are written only under version 3. |
+
+## Second review: relaxed checks and fixes of halts
+
+Another model read five relaxations of the simulator and three [fixes of halts](thief.md#what-else-it-found). It found no safety fault within the
+fault bound. It wrote no test, so each verdict is an argument from the code.
+
+| Relaxation | Verdict |
+|---|---|
+| The ack check exempts executed positions. | Sound. No position executes twice, and `check_batch` verifies the batch that did. |
+| A member with stolen keys counts as rebuilding. | Sound: the key change voids its custody acks in the product too. But the adversary does not wait for the rebuild, and one excess over f silently disables the check for lost payloads for the rest of the run. |
+| A header signature may rest on a durable snapshot. | Sound. The digest must still be the chain's, and a snapshot is signed only after its blocks' certificates are durable. |
+| A rotating member counts as faulty. | Sound, and stated in `docs/keys.md`. The table in `docs/guarantees.md` has no row for it. |
+| The operator abandons a rotation after `too_many_key_changes`. | It hides a liveness limit: f faulty members with new keys and no batch block the replacement of every other member's replica keys, without a timeout. `is_refusal_final` and the checker's `may_lose_quorum` also count keys that have been active, so they can accept a wrong rejection. |
+
+| Fix | Why it is safe |
+|---|---|
+| The handshake counts the outgoing key. | It counts only until the replica has the change's proof, and is among the f faults until then. `has_legacy_history` starts an upgrade only at height 0, where no change has executed. |
+| The mempool takes the incarnations at its start. | They are the values that `advance_lanes` sets, and the acks of earlier incarnations stop counting sooner. |
+| A member signs the headers that a snapshot skipped. | Each signed digest is a verified change's header or an ancestor of it. The requester only selects the change, and without one nothing is signed. |
+
+`sign_proven_headers` leaves two weaknesses:
+
+- It trusts the change's proof alone. Beyond the bound, f + 1 keys of one committee can forge a change for a replica that lacks the real proof, with
+  arbitrary ancestors below that replica's snapshot. The replica signs them with its current key, whatever epoch they name.
+- After any change, each peer can demand up to 256 signatures from the core every 500 ms, indefinitely. We did not measure the cost.
