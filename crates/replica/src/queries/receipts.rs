@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use wulan_types::{
     Access, BlockCertificate, BlockReceipts, CertifiedBlock, Digest, EntryPosition, EntryProof,
-    InconsistencyProof, MAX_SERVER_MESSAGE_BYTES, QueryAnswer, Refusal, Remittance, Request,
-    ServerMessage, Store,
+    InconsistencyProof, InvalidRemittance, MAX_SERVER_MESSAGE_BYTES, QueryAnswer, Receipt, Refusal,
+    Remittance, Request, ServerMessage, Store,
 };
 
 use crate::ConnectionId;
@@ -26,12 +26,8 @@ pub(crate) struct IncompleteReceipts {
     digest: Digest,
     blocks: Vec<(BlockCertificate, Vec<EntryProof>)>,
     /// By request digest.
-    remittances: BTreeMap<Digest, Remittance>,
+    remittances: BTreeMap<Digest, Result<Remittance, InconsistencyProof>>,
     missing_payloads: Vec<MissingPayload>,
-}
-
-fn copy_remittance(request: &Request) -> (Digest, Remittance) {
-    (request.digest, Remittance(request.get_remittance().to_vec()))
 }
 
 impl IncompleteReceipts {
@@ -74,7 +70,7 @@ impl IncompleteReceipts {
                     _ if byte_count >= MAX_PROOF_BYTES => break,
                     Some(request) => {
                         byte_count += request.get_bytes().len();
-                        self.remittances.extend([copy_remittance(&request)]);
+                        self.add_requests([Ok(request)]);
                     }
                     None => _ = missing_digests.insert(*digest),
                 }
@@ -111,27 +107,45 @@ impl IncompleteReceipts {
 
     pub fn add_requests(
         &mut self,
-        requests: impl Iterator<Item = Result<Request, InconsistencyProof>>,
+        requests: impl IntoIterator<Item = Result<Request, InconsistencyProof>>,
     ) {
-        self.remittances.extend(requests.flatten().map(|request| copy_remittance(&request)));
+        self.remittances.extend(requests.into_iter().map(|request| {
+            // A faulty owner may also order a whole request with a wrong root.
+            match request.and_then(|request| request.find_inconsistency().map_or(Ok(request), Err))
+            {
+                Ok(request) => (request.digest, Ok(Remittance(request.get_remittance().to_vec()))),
+                Err(proof) => (proof.digest, Err(proof)),
+            }
+        }));
     }
 
-    /// Returns the receipts that have their remittance, or a refusal if none has. `is_busy` means
-    /// that not every holder was asked.
+    /// Returns the receipts that have their remittance, or else the first invalid one, or a refusal.
+    /// `is_busy` means that not every holder was asked.
     pub fn create_reply(mut self, is_busy: bool) -> ServerMessage {
         let (digest, mut answer, mut byte_count) = (self.digest, Vec::new(), 0);
+        let mut first_invalid = None;
         for (certificate, entry_proofs) in self.blocks {
             let mut proofs = Vec::new();
             for proof in entry_proofs {
-                if byte_count < MAX_PROOF_BYTES
-                    && let Some(remittance) = self.remittances.remove(&proof.entry.request_digest)
-                {
-                    let item = (proof, remittance);
-                    byte_count += borsh::object_length(&item).unwrap_or(MAX_PROOF_BYTES);
-                    proofs.push(item);
+                match self.remittances.remove(&proof.entry.request_digest) {
+                    Some(Ok(remittance)) if byte_count < MAX_PROOF_BYTES => {
+                        let item = (proof, remittance);
+                        byte_count += borsh::object_length(&item).unwrap_or(MAX_PROOF_BYTES);
+                        proofs.push(item);
+                    }
+                    Some(Err(inconsistency)) if first_invalid.is_none() => {
+                        let receipt =
+                            Receipt { proof, certificate: certificate.clone(), remittance: None };
+                        first_invalid = Some(InvalidRemittance { receipt, proof: inconsistency });
+                    }
+                    _ => {}
                 }
             }
             answer.extend((!proofs.is_empty()).then_some(BlockReceipts { certificate, proofs }));
+        }
+        if let Some(invalid) = first_invalid.filter(|_| answer.is_empty()) {
+            let answer = QueryAnswer::InvalidRemittance(invalid.into());
+            return ServerMessage::Answer { digest, answer };
         }
         if answer.is_empty() {
             return ServerMessage::Refusal {
@@ -140,5 +154,48 @@ impl IncompleteReceipts {
             };
         }
         ServerMessage::Answer { digest, answer: QueryAnswer::Receipts(answer) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wulan_types::testing::{TestCluster, create_header, sign_inconsistent_request};
+    use wulan_types::{AccountId, Block, Entry, Operation, Outcome, Rejection};
+
+    use super::*;
+
+    #[test]
+    fn request_with_a_wrong_root_is_answered_with_its_proof() {
+        let cluster = TestCluster::new(4);
+        let (signer, committee) = (cluster.create_signer("terminal", 0, 0), &cluster.committee);
+        let operation = Operation::Balance { account: AccountId { bank: 0, number: 0 } };
+        let request =
+            Request::sign_for_committee(&*signer, committee, 1 << 50, 1, operation, &[7; 900]);
+        let request = sign_inconsistent_request(&*signer, committee, &request.unwrap());
+        let entries = vec![Entry::new(&request, Outcome::Rejected(Rejection::InsufficientFunds))];
+        let header = create_header(1, &entries);
+        let certificate =
+            BlockCertificate { header: header.clone(), signatures: Default::default() };
+        let block = Block {
+            header,
+            entries,
+            cut: Default::default(),
+            batches: Vec::new(),
+            net_positions: Default::default(),
+            decision: Default::default(),
+        };
+        let proof = CertifiedBlock::new(block.into(), certificate.clone()).create_proof(0).unwrap();
+        let mut receipts = IncompleteReceipts::new(0, Digest::default());
+        receipts.blocks.push((certificate, vec![proof]));
+        receipts.add_requests([Ok(request.clone())]);
+        let reply = receipts.create_reply(false);
+        let ServerMessage::Answer { answer: QueryAnswer::InvalidRemittance(invalid), .. } = reply
+        else {
+            panic!("{reply:?}");
+        };
+        assert_eq!(
+            [invalid.proof.digest, invalid.receipt.proof.entry.request_digest],
+            [request.digest; 2]
+        );
     }
 }
