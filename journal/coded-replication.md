@@ -15,62 +15,12 @@ n = 4, 7 and 31, and the genesis needs no new field. The arguments need k ≤ q 
 k = 11 would save 17 bytes. But 9 leaves two spare shards at the receipt, and with k ≤ f one owner's crash in the middle of a send
 resolves if all others are up: either k replicas have shards, or a quorum has none and omits the lane.
 
-## Request version 3
+## Requests and batches
 
-```text
-fields  = 3: u8 | cluster_id | id | operation | shard_count: u8 | length: u32
-request = fields | remittance | signature
-```
+[Wire format](../docs/wire-format.md#version-3) specifies request version 3, and [coded-formats.md](coded-formats.md) says where it departs from this entry.
 
-`shard_count` must be n. The id has a nonce. The terminal sends the plain remittance, and signs the *request digest*:
-
-1. Pad the remittance with zeros to a multiple of k bytes, and split it into k contiguous shards.
-2. At each offset, take the polynomial over GF(256), modulus 0x11D, of degree below k, whose value at j is shard j's byte. Shard i has its value at i.
-3. `content = H("request-content", fields | H("remittance", remittance))`.
-4. Let L be the least power of two that is at least n. Node x is the first 16 bytes of `H("code", content[..16] | x: u8 | data)`.
-   For node L + i, `data` is shard i, or empty if i ≥ n. For the other nodes it is nodes 2x and 2x + 1.
-5. `digest = H("coded-request", content | node 1)`.
-
-The root is never sent. Whoever has the remittance recomputes it, so an inconsistent encoding has no valid full form. The SDKs sign version 3
-whenever a shard, its path and the remittance digest are shorter than the remittance: from 128 bytes at n = 31. Shorter ones stay version 2.
-An entry does not name its request's version, so `verify_remittance` takes n and accepts either digest.
-
-Vectors from a Python prototype: `cluster_id` is 32 × 0x11, the terminal 32 × 0x22, `created_at` 1,800,000,000,000,000, the nonce 1, the operation
-a transfer of 100 from 0-1 to 1-2, and byte i of the 854-byte remittance is i mod 251.
-
-| n | Node 1 | Request digest |
-|---|---|---|
-| 4 | `aa85c01ee851c978820fe3bb0e9ddc4f` | `66033c1d27e744fad993fd3d6558598f40d39e0ef8eca0a2dd58dcc9377d412c` |
-| 7 | `4830a8c2b700c1b43d82a859a59eeeb0` | `c2e7e6a1c88292367c8e6262cc67de0cc96d6c64e2f927582a72666fa0f3a07b` |
-| 31 | `ed23bd0c803887d03b10e90f935128fe` | `b218fc8706734bc04687f53d502a50d0c36e87a3ea610f5a99f9810bdab9ca10` |
-
-## Batches
-
-Today's extended header ends with an `Option` whose tag is 1. Tag 2 introduces a *packed* batch, which owners seal whenever they have requests:
-
-```text
-0: u64 | position | parent | timestamp | payload_digest | 2: u8 | mode | compact_digest | request_bytes: u32
-mode = 0 (full) | 1 (partial), holders: u128 | 2 (coded), shard_count: u8
-
-signed header | form | cluster_id, unless compact | controls | records
-form = 0 (compact) | 1 (full) | 2 (shard), index: u8
-```
-
-`payload_digest` is unchanged: it covers each request's digest and signature, so it authenticates every shard form. A full or shard form decodes
-only if it also matches `compact_digest` and `request_bytes`, which stays the unpacked length. All forms thus have the same requests and signatures.
-
-| Record | Encoding | Compact | Shard | Full |
-|---|---|---|---|---|
-| Flags | The request's version; whole, shard or proof; whether the terminal repeats | 1 | 1 | 1 |
-| Terminal | Its key, or the varint index of an earlier record with it | 32 | 32 | 32 |
-| Time, nonce | A zigzag varint of the wrapping difference from `timestamp`; u64 | 11 | 11 | 11 |
-| Operation | A transfer's numbers as varints; any other operation as today | 12 | 12 | 12 |
-| Request digest | | 32 | | |
-| Length, signature | A varint; 64 bytes | | 66 | 66 |
-| Remittance | | | | 854 |
-| Remittance digest | Omitted if the operation has it, as a referenced transfer does | | 32 | |
-| Shard, path | ⌈length / k⌉ bytes; log₂ L nodes | | 175 | |
-| Bytes (today) | | 88 (101) | 329 | 976 (1,028) |
+`payload_digest` covers each request's digest and signature, so it authenticates every shard form. A full or shard form decodes
+only if it also matches `compact_digest` and `request_bytes`. All forms thus have the same requests and signatures.
 
 In a shard form, a request of version 1 or 2 has its full record. An owner under `coded` seals a `partial` batch instead if that sends fewer bytes.
 
