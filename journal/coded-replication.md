@@ -104,7 +104,7 @@ lasts for the shortest retention of a correct member, and a member that prunes b
 and the model loses a request with such a limit.
 
 A correct terminal's receipt names its request digest. So k correct members hold shards under its own root, whatever its replica and the owner did.
-The payee's replica asks the owner for a request, then k members for its shard record. An audit checks every signature and the own shards. Proving the remittances takes k members' data.
+The payee's replica asks the owner for a request, then k members for its shard record. An audit checks the own shards against their digests. Proving the remittances takes k members' data.
 
 **Inconsistent encodings** need a faulty terminal and a faulty owner. The transfer settles, and each choice of k shards yields the proof, which a query returns
 instead of the remittance. In the prototype, 600 decodings of altered encodings all did, and 600 of correct ones none. Nobody can make a proof against a correct terminal

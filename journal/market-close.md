@@ -51,3 +51,27 @@ A standard protocol with two packets for each request, such as DTLS, is the next
 
 Two costs came from the policy. It kept `full` up to 68 MB/s, and the ramp's last 2 s had a p99 of 594 and 692 ms. In `market-close.toml` it
 ran `leaderless` into 60,000/s, at 438 ms against 255.
+
+## Coded replication on ordinary packets
+
+`close-outage.toml` with default settings on 31 machines. The first two rows are single runs of unmerged work, each on its own machines.
+
+| Code | Burst p99, ms | Ten killed: refused; view changes | Ten return: refused | They vote after, s |
+|---|---|---|---|---|
+| Noise datagrams, the window's two corrections, `coded` | 1,909 | 21.8%; 5 | 9.1% | 43 |
+| Also the selector, paced transfers, longer timeouts at a bare quorum, and the estimator that was then dropped | 2,056 | 7.7%; 3 | 8.4% | 27 |
+| 6ad88cc, median of three | 1,655 | 1.8%; 1 | 0 | 26 |
+
+The second row ran `partial` for much of the burst: the rule that prefers it when CPU is scarce fired because packets use the CPU. The changes
+were not measured one by one on machines; their own entries have simulated gains.
+
+What remains, in the first run of the last row:
+
+- **The step.** Its first two seconds save 67,000 and 103,000 requests, and the backlog drains in three more. After that p99 is 410 to 510 ms a second.
+  The slowest requests wait in `proposal` and `commit`. Why throughput rises so slowly is not traced. The load machines lag too, by 212 ms at p99.
+- **The kill.** The next three seconds save 20,000, 78,000 and 80,000, and the 21 survivors reach at most 196,000 a second. So the backlog outlasts
+  the entry queue's limit of 1 s. From the eighth second on, p99 is 0.9 to 1.2 s.
+- **The return.** Replaying the own log takes 8 to 9 s before the first message. Two snapshots in turn take 12 to 14 s, and the remaining blocks 3.
+
+On one 32-core machine without IFMA, `steady.toml` at half load had a p99 of 864, 492 and 356 ms at 6430b58, and alternately 449, 422 and 344 at 515be6a.
+That is no proven gain. CPU time rose by 8% and memory by 26%.
