@@ -1,7 +1,7 @@
 # Seeds that fail at 6ad88cc
 
 The first full sweep after the new thief, coded replication and the replica selector. Sweeps of a few thousand seeds had been clean.
-Repeat one with `wulan lab simulate --replicas N --seeds S..S+1`. None is traced yet.
+Repeat one with `wulan lab simulate --replicas N --seeds S..S+1`. None is fixed yet.
 
 | Failure | n = 4 | n = 7 |
 |---|---|---|
@@ -10,6 +10,9 @@ Repeat one with `wulan lab simulate --replicas N --seeds S..S+1`. None is traced
 | Submissions stay open for 60 s | 66859, 79249, 86614, 92539, 99909 | 17589 |
 | One bank's latency stays high on a stable network | 23794 | 20650, 32796, 36156, 51374, 66669, 77841, 84728, 87844, 90594, 98504 |
 | A correct leader is barred on a stable network | | 40151, 54867, 57206, 72390, 83641, 93743, 93971 |
+
+In seed 26469 the thief signed the second batch with the stolen key, at 0.25 s. The check charges it to the replica 46 ms after its repair.
+In seed 23836 the check finds the coded batch recoverable, but three replicas repeat their requests for shards to the end, and some peers answer with none.
 
 Two earlier failures have a known cause, which may explain the last two rows. With `--adversary`, seed 2177 at n = 4 has a standby that answers
 slowly, but within its terminal's inflated baseline. Seed 13545 at 428fb8f had a faulty leader that proposed 265 slots ahead, so its successor had
