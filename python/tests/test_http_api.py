@@ -97,7 +97,7 @@ def test_a_forged_copy_does_not_hide_a_receipt(api):
 def test_the_example_signs_a_long_remittance_as_version_3(network):
     api = Api(network)
     api.signer.member_count = api.send_json("/v1/cluster")["member_count"]
-    request = api.signer.sign_transfer("0-7", "1-7", 1, remittance="invoice 7\0" * 85 + "!")
+    request = api.signer.sign_transfer("0-9", "1-9", 1, remittance="invoice 7\0" * 85 + "!")
     assert request.startswith("03")
     assert api.send_json("/v1/requests", {"request": request})["status"] == "settled"
 
