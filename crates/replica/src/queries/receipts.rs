@@ -111,10 +111,13 @@ impl IncompleteReceipts {
     ) {
         self.remittances.extend(requests.into_iter().map(|request| {
             // A faulty owner may also order a whole request with a wrong root.
-            match request.and_then(|request| request.find_inconsistency().map_or(Ok(request), Err))
-            {
-                Ok(request) => (request.digest, Ok(Remittance(request.get_remittance().to_vec()))),
-                Err(proof) => (proof.digest, Err(proof)),
+            let request = match request {
+                Ok(request) => request,
+                Err(proof) => return (proof.digest, Err(proof)),
+            };
+            match request.find_inconsistency() {
+                None => (request.digest, Ok(Remittance(request.get_remittance().to_vec()))),
+                Some(proof) => (proof.digest, Err(proof)),
             }
         }));
     }
