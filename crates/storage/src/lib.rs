@@ -23,6 +23,7 @@ mod key_index;
 mod layout;
 mod log;
 mod log_queue;
+mod log_reader;
 mod manifest;
 mod packed_block;
 mod payload_files;

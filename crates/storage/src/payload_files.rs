@@ -244,9 +244,12 @@ impl PayloadFiles {
     }
 
     /// Keeps a share whose block a snapshot has skipped, until that block is filled in.
-    pub fn add_skipped_batch(&self, batch: Arc<Batch>) -> io::Result<()> {
-        let (_guard, payloads) =
-            (self.write_lock.lock(), [(UNKNOWN_HEIGHT, Payload::Batch(batch))]);
+    pub fn add_skipped_batches(&self, batches: Vec<Arc<Batch>>) -> io::Result<()> {
+        if batches.is_empty() {
+            return Ok(());
+        }
+        let payloads = batches.into_iter().map(|batch| (UNKNOWN_HEIGHT, Payload::Batch(batch)));
+        let (_guard, payloads) = (self.write_lock.lock(), Vec::from_iter(payloads));
         self.append_frames(&self.get_skipped_path(), &payloads, true).map(drop)
     }
 

@@ -3,6 +3,7 @@
 use std::fs::TryLockError;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::mpsc::sync_channel;
 use std::{io, thread};
 
 use bytes::Bytes;
@@ -12,15 +13,13 @@ use crate::error::PathContext;
 use crate::files::{open_for_writing, restrict_permissions, sync_parent, sync_path};
 use crate::frame::{FrameGroup, FrameKind};
 use crate::layout::{FileId, Location, SegmentId};
+use crate::log_reader::{LogItem, read_log};
 use crate::manifest::ManifestFile;
-use crate::packed_block::PackedBlock;
-use crate::records::decode_record;
-use crate::segment_scan::{ScannedFrame, SegmentScan};
 use crate::tracker::Tracker;
 use crate::{Log, Storage, StorageConfig, StorageError};
 
-const MAX_DECODE_THREADS: usize = 4;
-const MIN_PARALLEL_FRAMES: usize = 32;
+/// Bounds the memory of the blocks that wait for the key index.
+const MAX_UNINDEXED_BLOCKS: usize = 64;
 
 /// What replay found.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -130,29 +129,31 @@ impl Recovery {
         replay.summary.is_damaged = self.is_snapshot_lost;
         let last_segment = layout.find_last_segment(self.replay_segment)?;
         replay.next_segment = last_segment.map_or(self.replay_segment, |segment| segment + 1);
-        for segment in self.replay_segment..replay.next_segment {
-            let Some(scan) = SegmentScan::read_segment(layout, segment)? else {
-                replay.report_damage(segment, "the segment is missing");
-                continue;
-            };
-            if scan.is_damaged() {
-                replay.report_damage(segment, "a synced frame is invalid");
-            }
-            // A segment is written only after its predecessor's seal is synced.
-            if scan.end_offset > 0 {
-                for (truncated, _) in std::mem::take(&mut replay.open_segments) {
-                    replay.report_damage(truncated, "the end of the segment is invalid");
+        let segments = self.replay_segment..replay.next_segment;
+        let snapshot = self.snapshot.as_ref().map(|snapshot| &snapshot.manifest);
+        thread::scope(|scope| {
+            let (index_sender, index_receiver) = sync_channel(MAX_UNINDEXED_BLOCKS);
+            let indexer =
+                scope.spawn(move || index_receiver.iter().try_for_each(|()| self.index_blocks()));
+            read_log(layout, segments, snapshot, |segment, item| match item {
+                LogItem::Damage(cause) => replay.report_damage(segment, &cause),
+                LogItem::End { offset, is_sealed } => {
+                    replay.end_segment(segment, offset, is_sealed)
                 }
-            }
-            if !scan.is_sealed() {
-                replay.open_segments.push((segment, scan.end_offset));
-            }
-            if !scan.frames.is_empty() {
-                // After a process crash the records may be in the page cache only.
-                sync_path(&layout.get_segment_path(segment))?;
-                self.replay_frames(&mut replay, segment, &scan, visit)?;
-            }
-        }
+                LogItem::Record { offset, record } => {
+                    let location = Location { file: FileId::Segment(segment), offset };
+                    if let Some(height) = replay.tracker.track_record(&record, segment, location) {
+                        self.storage.catalog.publish_heights([height]);
+                        // If the indexer has stopped, its join returns the error.
+                        _ = index_sender.send(());
+                    }
+                    replay.summary.record_count += 1;
+                    visit(*record);
+                }
+            })?;
+            drop(index_sender);
+            indexer.join().expect("the indexer panicked")
+        })?;
         if replay.open_segments.is_empty() && (last_segment.is_some() || self.snapshot.is_some()) {
             replay.report_damage(replay.next_segment, "the last segment is missing");
             // The gap keeps the evidence, in case of a crash before the replica has acted on it.
@@ -161,38 +162,7 @@ impl Recovery {
         Ok(replay)
     }
 
-    fn replay_frames(
-        &self,
-        replay: &mut Replay,
-        segment: SegmentId,
-        scan: &SegmentScan,
-        visit: &mut dyn FnMut(Record),
-    ) -> io::Result<()> {
-        let layout = &self.storage.layout;
-        let records = decode_frames(scan).with_path(&layout.get_segment_path(segment))?;
-        let snapshot = self.snapshot.as_ref().map(|snapshot| &snapshot.manifest);
-        for (frame, mut record) in scan.frames.iter().zip(records) {
-            if frame.kind == FrameKind::PackedBlock {
-                let packed: PackedBlock = borsh::from_slice(scan.get_payload(frame))?;
-                // The batches of a block that the snapshot covers may be pruned.
-                if snapshot.is_none_or(|snapshot| packed.get_height() > snapshot.height) {
-                    match packed.unpack_entries(layout) {
-                        Ok(inventory) => record = Some(Record::Block(inventory.block)),
-                        Err(error) => replay.report_damage(segment, &error.to_string()),
-                    }
-                }
-            }
-            let is_needed =
-                |record: &Record| snapshot.is_none_or(|snapshot| record.is_needed_after(snapshot));
-            let Some(record) = record.filter(is_needed) else { continue };
-            let location =
-                Location { file: FileId::Segment(segment), offset: frame.range.start as u64 };
-            self.storage
-                .catalog
-                .publish_heights(replay.tracker.track_record(&record, segment, location));
-            replay.summary.record_count += 1;
-            visit(record);
-        }
+    fn index_blocks(&self) -> io::Result<()> {
         self.storage.key_index.index_new_blocks()?;
         while self.storage.key_index.build_next_key_file()? {}
         Ok(())
@@ -213,30 +183,20 @@ impl Recovery {
 }
 
 impl Replay {
+    fn end_segment(&mut self, segment: SegmentId, end_offset: u64, is_sealed: bool) {
+        // A segment is written only after its predecessor's seal is synced.
+        if end_offset > 0 {
+            for (truncated, _) in std::mem::take(&mut self.open_segments) {
+                self.report_damage(truncated, "the end of the segment is invalid");
+            }
+        }
+        if !is_sealed {
+            self.open_segments.push((segment, end_offset));
+        }
+    }
+
     fn report_damage(&mut self, segment: SegmentId, cause: &str) {
         tracing::error!(segment, "the log has lost synced records: {cause}");
         self.summary.is_damaged = true;
     }
-}
-
-/// Returns the record of each frame. Decoding hashes every payload, so it runs in parallel.
-fn decode_frames(scan: &SegmentScan) -> io::Result<Vec<Option<Record>>> {
-    let decode_part = |frames: &[ScannedFrame]| -> io::Result<Vec<_>> {
-        frames.iter().map(|frame| decode_record(frame.kind, scan.get_payload(frame))).collect()
-    };
-    if scan.frames.len() < MIN_PARALLEL_FRAMES {
-        return decode_part(&scan.frames);
-    }
-    let thread_count =
-        thread::available_parallelism().map_or(1, usize::from).min(MAX_DECODE_THREADS);
-    thread::scope(|scope| {
-        let parts = scan.frames.chunks(scan.frames.len().div_ceil(thread_count));
-        let handles: Vec<_> =
-            parts.map(|frames| scope.spawn(move || decode_part(frames))).collect();
-        let mut records = Vec::with_capacity(scan.frames.len());
-        for handle in handles {
-            records.extend(handle.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?);
-        }
-        Ok(records)
-    })
 }

@@ -30,9 +30,24 @@ pub(crate) struct SegmentScan {
 impl SegmentScan {
     /// Returns `None` if the file does not exist.
     pub fn read_segment(layout: &Layout, segment: SegmentId) -> io::Result<Option<Self>> {
+        Self::read_into(layout, segment, Vec::new())
+    }
+
+    /// Like [`Self::read_segment`], with the allocation of `buffer`.
+    pub fn read_into(
+        layout: &Layout,
+        segment: SegmentId,
+        mut buffer: Vec<u8>,
+    ) -> io::Result<Option<Self>> {
         let path = layout.get_segment_path(segment);
-        let bytes = allow_missing(std::fs::read(&path)).with_path(&path)?;
-        Ok(bytes.map(|bytes| Self::scan_bytes(bytes, layout.get_marker(FileId::Segment(segment)))))
+        buffer.clear();
+        let result = File::open(&path).and_then(|mut file| file.read_to_end(&mut buffer));
+        let length = allow_missing(result).with_path(&path)?;
+        Ok(length.map(|_| Self::scan_bytes(buffer, layout.get_marker(FileId::Segment(segment)))))
+    }
+
+    pub fn into_buffer(self) -> Vec<u8> {
+        self.bytes
     }
 
     /// Like [`Self::read_segment`], beside a running log. A read that the log overtakes sees a gap

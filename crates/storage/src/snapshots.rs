@@ -17,6 +17,9 @@ use crate::manifest::{Manifest, ManifestFile, StoredSnapshot};
 use crate::payload_files::PayloadFiles;
 use crate::usage::DiskUsage;
 
+/// A crash under load leaves thousands of unexecuted batches. This count bounds their memory.
+const SKIPPED_BATCHES_PER_SYNC: usize = 256;
+
 /// What a commit reads and changes.
 pub(crate) struct CommittedParts {
     pub layout: Layout,
@@ -149,14 +152,16 @@ impl Snapshots {
         };
         let checkpoint = request_checkpoint()?;
         // Peers may be unable to rebuild a share that this replica has acknowledged.
-        for location in checkpoint.skipped_batches {
-            let batch = match self.parts.layout.read_batch(location) {
-                Err(error) if error.kind() == io::ErrorKind::InvalidData => continue,
-                result => result?,
-            };
-            if !batch.is_compact() && batch.header.value.partial.is_some() {
-                self.parts.payloads.add_skipped_batch(batch)?;
+        for locations in checkpoint.skipped_batches.chunks(SKIPPED_BATCHES_PER_SYNC) {
+            let mut shares = Vec::new();
+            for &location in locations {
+                match self.parts.layout.read_batch(location) {
+                    Err(error) if error.kind() == io::ErrorKind::InvalidData => {}
+                    result => shares.push(result?),
+                }
             }
+            shares.retain(|batch| !batch.is_compact() && batch.header.value.partial.is_some());
+            self.parts.payloads.add_skipped_batches(shares)?;
         }
         for location in checkpoint.stale_batches {
             // A failure means that an acknowledged batch is lost. The next start reports that as damage.
