@@ -75,3 +75,18 @@ What went wrong first:
 
 With `preventive_redundancy`, a long link always sends one parity packet for eight. In virtual time, the batch p99 of the first 2 s of 2% loss
 fell from 215 to 8 ms above the path's own, for 15% more bytes before the loss.
+
+### Rare loss
+
+At 0.1% loss the rule asks for 4% of parity, but links sent 13%. Every source got a parity packet within 10 numbers and 5 ms, as three trailing
+ones need, although one sufficed. Virtual time, 30 links, 1,450-byte packets, 50 ms, and the bytes of 150,000 coded requests a second. Each row adds to the one above.
+
+| Packets a second | Full | Short | Parity | All | Sends | Batch p99 / p99.9, ms |
+|---|---|---|---|---|---|---|
+| Before | 39,000 | 7,150 | 6,019 | 52,169 | 7,252 | 31 / 36 |
+| The trailing packets share the window | 39,001 | 7,127 | 2,266 | 48,394 | 7,261 | 31 / 43 |
+| GF(2^8), whose symbols need not be multiples of 64 bytes | 37,501 | 7,171 | 2,102 | 46,774 | 7,339 | 31 / 43 |
+| Short packets keep an eighth of their budget, not a fifth | 37,530 | 5,405 | 2,014 | 44,949 | 5,637 | 31 / 45 |
+
+For 250,000 requests the sum falls from 82,420 to 73,366, but the p99.9 rises from 49 to 86 ms: two losses in one window now need a retransmission.
+Nothing changes at 2% loss. The smaller field is that of the remittances' code, so one library went.

@@ -81,7 +81,7 @@ pub struct NetworkOptions {
     /// The least mean interval between the wake-ups of a busy thread. It grows to 500 under load.
     pub poll_interval_us: u64,
     /// Packets a second, over all links, up to which a message that does not fill a packet leaves
-    /// at once. Full packets count too, but a fifth of the rate always remains for the others.
+    /// at once. Full packets count too, but an eighth of the rate always remains for the others.
     pub control_packets_per_s: u64,
     /// Longest time for which a saturated machine holds small messages to share a packet.
     pub max_coalescing_us: u64,

@@ -1,17 +1,13 @@
-//! A sliding-window erasure code over GF(2^16), in the manner of RFC 8681.
+//! A sliding-window erasure code over GF(2^8), in the manner of RFC 8681.
 //!
 //! A parity symbol is a linear combination of source symbols among the preceding [`WINDOW_LENGTH`]
 //! packet numbers. Symbols are implicitly padded with zeros. The field arithmetic and the SIMD
-//! kernels come from `reed-solomon-simd`. `journal/erasure-coding.md` has the alternatives.
+//! kernels come from `rustfs-erasure-codec`. `journal/erasure-coding.md` has the alternatives.
 
 use std::collections::BTreeMap;
 
-use reed_solomon_simd::engine::tables::get_exp_log;
-use reed_solomon_simd::engine::utils::xor;
-use reed_solomon_simd::engine::{DefaultEngine, Engine, GF_MODULUS, GfElement};
+use rustfs_erasure_codec::galois_8;
 
-/// The length of every parity symbol is a multiple of this.
-pub const SYMBOL_ALIGNMENT: usize = 64;
 pub const WINDOW_LENGTH: u64 = SourceMask::BITS as u64;
 /// The decoder keeps the sources of this many packet numbers, and the equations that lack them.
 const HISTORY_LENGTH: u64 = 4 * WINDOW_LENGTH;
@@ -21,15 +17,6 @@ const COEFFICIENT_WORK_BYTES: usize = 512;
 
 /// Bit `i` names the packet `i + 1` numbers before the parity packet.
 pub type SourceMask = u32;
-
-thread_local! {
-    static ENGINE: DefaultEngine = DefaultEngine::new();
-}
-
-/// Builds the multiplication tables, so that the first loss does not wait for them.
-pub fn initialize_tables() {
-    ENGINE.with(|_| ());
-}
 
 /// Computes the parity symbol of packet `number` from numbered `sources` within its window.
 pub fn encode_parity<'a>(
@@ -48,7 +35,7 @@ pub fn encode_parity<'a>(
 /// States that `sum` is the sum of the missing sources times their coefficients.
 struct Equation {
     /// By packet number. The first is the pivot.
-    coefficients: BTreeMap<u64, GfElement>,
+    coefficients: BTreeMap<u64, u8>,
     sum: Vec<u8>,
 }
 
@@ -58,8 +45,7 @@ impl Equation {
         let pivot = other.coefficients.keys().next();
         let Some(&factor) = pivot.and_then(|pivot| self.coefficients.get(pivot)) else { return 0 };
         for (number, coefficient) in &other.coefficients {
-            *self.coefficients.entry(*number).or_default() ^=
-                multiply_elements(*coefficient, factor);
+            *self.coefficients.entry(*number).or_default() ^= galois_8::mul(*coefficient, factor);
         }
         self.coefficients.retain(|_, coefficient| *coefficient != 0);
         add_terms(&mut self.sum, [(factor, other.sum.as_slice())].into_iter())
@@ -83,8 +69,7 @@ impl Decoder {
     pub fn insert_source(&mut self, number: u64, symbol: &[u8]) {
         self.store_source(number, symbol);
         if self.equations.iter().any(|equation| equation.coefficients.contains_key(&number)) {
-            let mut sum = Vec::new();
-            add_terms(&mut sum, [(1, symbol)].into_iter());
+            let sum = symbol.to_vec();
             self.insert_equation(Equation { coefficients: [(number, 1)].into(), sum });
         }
     }
@@ -147,11 +132,12 @@ impl Decoder {
             self.work_bytes += equation.eliminate_pivot(other);
         }
         let Some(&pivot_coefficient) = equation.coefficients.values().next() else { return };
-        let factor = invert_element(pivot_coefficient);
+        let factor = galois_8::div(1, pivot_coefficient);
         for coefficient in equation.coefficients.values_mut() {
-            *coefficient = multiply_elements(*coefficient, factor);
+            *coefficient = galois_8::mul(*coefficient, factor);
         }
-        scale_symbol(&mut equation.sum, factor);
+        let unscaled_sum = std::mem::take(&mut equation.sum);
+        add_terms(&mut equation.sum, [(factor, unscaled_sum.as_slice())].into_iter());
         if self.equations.len() == MAX_EQUATION_COUNT {
             self.equations.remove(0);
         }
@@ -163,41 +149,17 @@ impl Decoder {
 }
 
 /// Returns the coefficient of the source `distance` packets before a parity packet. The values
-/// are arbitrary: about one system of equations in 65,536 is singular and needs one more symbol.
-fn get_coefficient(distance: u64) -> GfElement {
-    get_exp_log().exp[((7_919 * distance).pow(3) % 65_521) as usize]
+/// form a scaled Cauchy matrix, so parity symbols that cover the same sources are independent.
+fn get_coefficient(distance: u64) -> u8 {
+    galois_8::div(1, 1 ^ galois_8::exp(2, distance as usize))
 }
 
-/// Adds each symbol times its nonzero factor to `sum`, and returns the bytes multiplied. The
-/// kernel multiplies only in place, so `sum` is rescaled between the additions.
-fn add_terms<'a>(sum: &mut Vec<u8>, terms: impl Iterator<Item = (GfElement, &'a [u8])>) -> usize {
-    let (mut divisor, mut work_bytes) = (1, 0);
-    for (factor, symbol) in terms {
-        scale_symbol(sum, multiply_elements(divisor, invert_element(factor)));
-        divisor = factor;
-        sum.resize(sum.len().max(symbol.len().next_multiple_of(SYMBOL_ALIGNMENT)), 0);
-        let (blocks, remainder) = symbol.as_chunks::<SYMBOL_ALIGNMENT>();
-        let (sum_blocks, sum_remainder) = sum.split_at_mut(symbol.len() - remainder.len());
-        xor(sum_blocks.as_chunks_mut().0, blocks);
-        sum_remainder.iter_mut().zip(remainder).for_each(|(sum, byte)| *sum ^= byte);
-        work_bytes += sum.len();
-    }
-    scale_symbol(sum, divisor);
-    work_bytes
-}
-
-fn scale_symbol(symbol: &mut [u8], nonzero_factor: GfElement) {
-    let log_factor = get_exp_log().log[usize::from(nonzero_factor)];
-    ENGINE.with(|engine| engine.mul(symbol.as_chunks_mut().0, log_factor));
-}
-
-fn multiply_elements(value: GfElement, nonzero_factor: GfElement) -> GfElement {
-    let tables = get_exp_log();
-    let log_factor = tables.log[usize::from(nonzero_factor)];
-    reed_solomon_simd::engine::tables::mul(value, log_factor, &tables.exp, &tables.log)
-}
-
-fn invert_element(value: GfElement) -> GfElement {
-    let tables = get_exp_log();
-    tables.exp[usize::from(GF_MODULUS - tables.log[usize::from(value)])]
+/// Adds each symbol times its factor to `sum`, and returns the bytes multiplied.
+fn add_terms<'a>(sum: &mut Vec<u8>, terms: impl Iterator<Item = (u8, &'a [u8])>) -> usize {
+    let add_term = |(factor, symbol): (u8, &[u8])| {
+        sum.resize(sum.len().max(symbol.len()), 0);
+        galois_8::mul_slice_xor(factor, symbol, &mut sum[..symbol.len()]);
+        symbol.len()
+    };
+    terms.map(add_term).sum()
 }

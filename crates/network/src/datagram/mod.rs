@@ -36,7 +36,6 @@ impl DatagramTransport {
         let address = config.listen_address;
         let sockets = Sockets::bind_listeners(address, &config.options)
             .map_err(|source| NetworkError::Listen { address, source })?;
-        crate::erasure::initialize_tables();
         let requested_bytes = config.options.socket_buffer_bytes;
         let granted_bytes = sockets[0].get_buffer_bytes();
         if granted_bytes < requested_bytes {

@@ -48,7 +48,7 @@ const MIN_BULK_SHARE: f64 = 0.1;
 const MAX_PROTECTED_UTILIZATION: f64 = 0.75;
 const LINKS_PER_BURST: f64 = 8.0;
 /// Short packets keep this share of their budget, however many full packets are sent.
-const MIN_SHORT_PACKET_SHARE: f64 = 0.2;
+const MIN_SHORT_PACKET_SHARE: f64 = 0.125;
 
 pub struct Egress {
     controller: RateController,

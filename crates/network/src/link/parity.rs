@@ -6,10 +6,10 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
-use crate::erasure::{self, SYMBOL_ALIGNMENT, SourceMask, WINDOW_LENGTH};
+use crate::erasure::{self, SourceMask, WINDOW_LENGTH};
 use crate::{MILLISECOND, Micros};
 
-/// The interval of trailing parity. A source waits at most this long for its first parity.
+/// The least interval of trailing parity, for which a source may wait for its first parity.
 const TRAILING_INTERVAL: Micros = 5 * MILLISECOND;
 const MAX_TRAILING_COUNT: usize = 3;
 /// About this many sources depend on trailing parity alone.
@@ -24,7 +24,7 @@ const EQUIVALENT_BLOCK_LENGTH: usize = 48;
 /// A parity symbol is as long as the longest source, so it is wasted on the short ones between.
 /// Sources exceed `MIN_SYMBOL_BYTES` only as far as this many a second are full.
 const FULL_SYMBOLS_PER_S: f64 = 800.0;
-const MIN_SYMBOL_BYTES: usize = 1_408;
+const MIN_SYMBOL_BYTES: usize = 1_472;
 /// A long link may send this much parity before it has seen any loss. It repairs about 2%.
 const PREVENTIVE_RATIO: f64 = 0.125;
 const MIN_PREVENTIVE_ROUND_TRIP: Micros = 120 * MILLISECOND;
@@ -35,6 +35,7 @@ pub struct ParityEncoder {
     ratio: f64,
     is_preventive: bool,
     trailing_count: usize,
+    short_packet_interval: Micros,
     max_symbol_bytes: usize,
     /// Each with its packet number, and `parity_count` when it was sent.
     sources: VecDeque<(u64, Bytes, usize)>,
@@ -74,10 +75,13 @@ impl ParityEncoder {
         self.max_symbol_bytes = MIN_SYMBOL_BYTES.max((bytes_per_s / FULL_SYMBOLS_PER_S) as usize);
     }
 
+    pub fn set_short_packet_interval(&mut self, interval: Micros) {
+        self.short_packet_interval = interval;
+    }
+
     /// Returns the length of a full source in `space` bytes, or `None` without protection.
     pub fn get_symbol_bytes(&self, space: usize) -> Option<usize> {
-        let length = space.min(self.max_symbol_bytes);
-        (self.ratio > 0.0).then_some(length - length % SYMBOL_ALIGNMENT)
+        (self.ratio > 0.0).then_some(space.min(self.max_symbol_bytes))
     }
 
     pub fn insert_source(&mut self, now: Micros, number: u64, symbol: Bytes) {
@@ -123,9 +127,17 @@ impl ParityEncoder {
         Some(parity)
     }
 
+    /// A source's `trailing_count` parity packets are spread over the window. Once packets are
+    /// scarce, they are also spread over all the time that a restoration may take.
     fn compute_deadline(&self, now: Micros, number: u64) -> (Micros, u64) {
-        let interval = if self.is_preventive { MAX_RESTORATION_DELAY } else { TRAILING_INTERVAL };
-        (now + interval, number + WINDOW_LENGTH / MAX_TRAILING_COUNT as u64)
+        let count = self.trailing_count.max(1) as u64;
+        let span = MAX_TRAILING_COUNT as u64 * self.short_packet_interval.min(TRAILING_INTERVAL);
+        let interval = match self.is_preventive {
+            true => MAX_RESTORATION_DELAY,
+            false => TRAILING_INTERVAL.max(span / count),
+        };
+        // The margin is for packets that hold only an ack.
+        (now + interval, number + (WINDOW_LENGTH - 2) / count)
     }
 }
 

@@ -75,6 +75,7 @@ impl Link {
     pub fn write_packets(&mut self, writer: &mut PacketWriter<impl FnMut(Packet)>) {
         let now = writer.now;
         self.pacer.refill_tokens(now);
+        self.parity.set_short_packet_interval(writer.egress.get_short_packet_interval());
         if !self.has_open_message() && self.select_priority(now, writer.egress).is_some() {
             self.probe_timer_start = now;
         }

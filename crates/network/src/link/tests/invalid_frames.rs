@@ -5,7 +5,7 @@ use proptest::prelude::*;
 
 use super::simulation::{CONFIG, PACKET_CAPACITY, write_packets};
 use crate::egress::Egress;
-use crate::erasure::{Decoder, initialize_tables};
+use crate::erasure::Decoder;
 use crate::link::limits::{LinkError, WINDOW_BYTES, WINDOW_MESSAGES};
 use crate::link::wire::{Ack, Fragment, Frame, encode_symbol_header};
 use crate::link::{Link, LinkConfig};
@@ -197,7 +197,6 @@ proptest! {
 /// Each equation shares one source with the previous one, and so inherits all its unknowns.
 #[test]
 fn parity_in_descending_order_allocates_a_bounded_amount() {
-    initialize_tables();
     let allocations = allocation_counter::measure(|| {
         let mut decoder = Decoder::default();
         (2..1_000).rev().for_each(|index| decoder.insert_parity(31 * index, u32::MAX, &[1; 64]));

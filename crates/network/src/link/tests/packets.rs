@@ -55,3 +55,15 @@ fn parity_restores_any_three_sources_in_any_order() {
         assert!(known == sources, "lost_mask is {lost_mask:#b}");
     }
 }
+
+#[test]
+fn rare_loss_costs_a_loaded_replica_little_parity() {
+    let mut simulation = Simulation::new(30, 17_000, CONFIG);
+    simulation.set_path(50, 1_000, None);
+    simulation.run_traffic(2 * SECOND);
+    let period = simulation.run_traffic(2 * SECOND);
+    simulation.run_traffic(SECOND / 4);
+    let PacketCounts { full, short, parity, .. } = simulation.get_egress_statistics().packet_counts;
+    assert!(parity < (full + short) / 16, "{parity} parity packets for {}", full + short);
+    assert!(simulation.get_delay_quantile(Priority::Batch, &period, 0.995) < 50 * MILLISECOND);
+}

@@ -146,10 +146,15 @@ impl Simulation {
 
     /// Sets the conditions of both directions. Only the sender's bandwidth is limited.
     pub fn set_conditions(&mut self, round_trip_ms: u64, loss_percent: u32, mbit: Option<u32>) {
+        self.set_path(round_trip_ms, loss_percent * 10_000, mbit);
+    }
+
+    /// Like [`Self::set_conditions`], for less than 1% of loss.
+    pub fn set_path(&mut self, round_trip_ms: u64, loss_ppm: u32, mbit: Option<u32>) {
         let peers = vec![PeerConditions {
             delay_us: round_trip_ms * 500,
             jitter_us: round_trip_ms * 25,
-            loss_ppm: loss_percent * 10_000,
+            loss_ppm,
             reordering_ppm: self.reordering_percent * 10_000,
             reordering_delay_us: 10 * MILLISECOND,
             max_packet_bytes: None,
