@@ -178,7 +178,7 @@ impl Tracer {
 
     fn record_batch(&self, milestone: Milestone, batch: &Batch, time: Micros) {
         if (batch.id.lane == self.own_id) != (milestone == Milestone::BatchReceived) {
-            for request in &batch.requests {
+            for request in batch.requests.iter() {
                 self.record_request(milestone, &request.digest, || time);
             }
         }

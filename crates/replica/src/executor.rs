@@ -116,7 +116,8 @@ impl Executor {
         let height = self.state.height + self.tentative_blocks.len() as u64 + 1;
         // While the time is in doubt, requests get no entry. Their terminals send them again.
         let is_time_known = frontier.clocks.find_pending_jump(frontier.time.ledger_time).is_none();
-        let requests = batches.iter().filter(|_| is_time_known).flat_map(|batch| &batch.requests);
+        let requests =
+            batches.iter().filter(|_| is_time_known).flat_map(|batch| batch.requests.iter());
         self.ledger.set_committee(committee);
         self.ledger.set_rules_version(self.state.configuration.rules_version);
         self.ledger.set_active_keys(committee.list_active_keys(&frontier.tips));

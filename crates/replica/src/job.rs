@@ -126,7 +126,7 @@ impl Job {
                 TaskResult::CheckpointWritten
             }
             Task::PrefetchReferences(prefetch, batches) => {
-                let requests = batches.iter().flat_map(|batch| &batch.requests);
+                let requests = batches.iter().flat_map(|batch| batch.requests.iter());
                 let prefetched =
                     prefetch.look_up_requests(requests, |ranges| store.read_chunk_ranges(ranges));
                 TaskResult::ReferencesPrefetched(prefetched.into())

@@ -49,7 +49,7 @@ fn create_runs(entries: &[Entry], compact_frames: &[PartialFrame]) -> Vec<EntryR
     let mut sources =
         HashMap::with_capacity_and_hasher(entries.len(), foldhash::fast::RandomState::default());
     for (batch_index, (batch, _)) in (0u32..).zip(compact_frames) {
-        for (request_index, request) in (0u32..).zip(&batch.requests) {
+        for (request_index, request) in (0u32..).zip(batch.requests.iter()) {
             sources.entry(&request.digest).or_insert((batch_index, request_index, request));
         }
     }

@@ -90,7 +90,8 @@ pub struct Batch {
     pub id: BatchId,
     pub header: Signed<BatchHeader>,
     pub controls: Vec<Control>,
-    pub requests: Vec<CompactRequest>,
+    /// Shared by all forms that are created from this one.
+    pub requests: Arc<[CompactRequest]>,
     form: BatchForm,
     is_packed: bool,
     bytes: Bytes,
@@ -239,7 +240,7 @@ impl Batch {
     ) -> Self {
         let records: Vec<_> = full_requests.iter().map(Request::get_record).collect();
         let request_bytes = count_request_bytes(&records);
-        let requests: Vec<_> =
+        let requests: Arc<[_]> =
             full_requests.iter().map(|request| CompactRequest::clone(request)).collect();
         let partial = assignment.filter(|_| has_compact_form(&requests)).map(|(holders, code)| {
             let compact_digest = hash_compact_payload(&controls, &requests);

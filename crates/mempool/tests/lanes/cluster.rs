@@ -435,7 +435,7 @@ impl Cluster {
         if id != 0 {
             return;
         }
-        for request in &batch.requests {
+        for request in batch.requests.iter() {
             match self.outstanding.remove(&request.digest) {
                 Some(accepted_at) => self.results.latencies.push(self.now - accepted_at),
                 None => self.results.duplicate_count += 1,

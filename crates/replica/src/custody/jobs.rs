@@ -154,7 +154,7 @@ impl Scan {
                         batches.push(batch);
                     }
                 }
-                let requests = batches.iter().flat_map(|batch| &batch.requests);
+                let requests = batches.iter().flat_map(|batch| batch.requests.iter());
                 digests = requests
                     .map(|request| request.digest)
                     .filter(|digest| digests.contains(digest))

@@ -110,7 +110,7 @@ pub(crate) fn rebuild_block(
 pub(crate) fn rebuild_entries(metadata: BlockMetadata, batches: &[Arc<Batch>]) -> Option<Block> {
     let results = metadata.results?;
     // The entries are a subsequence of the requests.
-    let mut requests = batches.iter().flat_map(|batch| &batch.requests);
+    let mut requests = batches.iter().flat_map(|batch| batch.requests.iter());
     let entries = results.outcomes.into_iter().map_while(|(prefix, outcome)| {
         let request = requests.find(|request| get_digest_prefix(&request.digest) == prefix)?;
         Some(Entry::new(request, outcome))

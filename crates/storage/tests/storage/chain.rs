@@ -102,7 +102,7 @@ impl Chain {
 
     pub fn create_block(&self, height: Height) -> TestBlock {
         let batches: Vec<_> = (0..LANE_COUNT).map(|lane| self.create_batch(lane, height)).collect();
-        let entries = batches.iter().flat_map(|batch| &batch.requests).map(|request| Entry {
+        let entries = batches.iter().flat_map(|batch| batch.requests.iter()).map(|request| Entry {
             id: request.id,
             request_digest: request.digest,
             operation: request.operation.clone(),

@@ -66,7 +66,7 @@ impl Batch {
             id: compute_batch_id(&header),
             header,
             controls,
-            requests: Vec::new(),
+            requests: Arc::default(),
             form,
             is_packed,
             requests_offset: bytes.len() - rest.len(),
@@ -111,7 +111,7 @@ impl Batch {
     }
 
     /// Returns the requests of a full or shard form, and their `request_bytes`.
-    fn parse_signed_requests(&self) -> Result<(Vec<CompactRequest>, usize), DecodeError> {
+    fn parse_signed_requests(&self) -> Result<(Arc<[CompactRequest]>, usize), DecodeError> {
         let records: Vec<_> = self.parse_records().collect::<Result<_, _>>()?;
         let request_bytes = count_request_bytes(&records);
         // Every member must be able to store its form, even if each record becomes a proof.
@@ -121,7 +121,7 @@ impl Batch {
         };
         let max_length = compute_full_length(&self.header, &self.controls, max_record_bytes);
         check_length("the largest form of the batch", max_length)?;
-        let requests: Vec<_> = (records.iter().zip(compute_digests(&records)?))
+        let requests: Arc<[_]> = (records.iter().zip(compute_digests(&records)?))
             .map(|(record, digest)| record.create_compact_request(digest))
             .collect();
         if hash_payload(&self.controls, &requests, &records) != self.header.value.payload_digest {
@@ -133,7 +133,7 @@ impl Batch {
     fn parse_compact_requests(
         &self,
         request_bytes: usize,
-    ) -> Result<Vec<CompactRequest>, DecodeError> {
+    ) -> Result<Arc<[CompactRequest]>, DecodeError> {
         let records = &self.bytes[self.requests_offset..];
         // Rate limits and windows charge the full length, so it must cover the compact one.
         let expected = records.len()..=MAX_BATCH_BYTES;
