@@ -6,9 +6,9 @@ use std::sync::Arc;
 use borsh::BorshSerialize;
 use wulan_types::{
     BlockCertificate, Committee, Cut, Digest, EpochConfiguration, Evidence, Generations, Keyring,
-    Leadership, MILLISECOND, Micros, NO_LEADER, Observation, Recipients, ReplicaId, SECOND,
-    Signable, Signature, SignatureCheck, Signed, Slot, Tally, Threshold, View, Vote, VoteKind,
-    encode,
+    Leadership, MILLISECOND, Micros, NO_LEADER, Observation, Recipients, ReplicaId, ReplicaSet,
+    SECOND, Signable, Signature, SignatureCheck, Signed, Slot, Tally, Threshold, View, Vote,
+    VoteKind, encode,
 };
 
 use crate::timeouts::Timeouts;
@@ -62,6 +62,8 @@ pub struct Context {
     pub last_slot: Slot,
     /// Whether a view of this epoch has failed.
     pub has_failed_view: bool,
+    /// The lanes whose shards an open proposal last lacked, and when.
+    pub withheld_lanes: (ReplicaSet, Micros),
     /// How many entries of `leader_order` take turns as leader.
     leader_count: usize,
     peers: Vec<Peer>,
@@ -83,6 +85,7 @@ impl Context {
             committed_slot: setup.executed_slot.max(checkpoint_slot),
             last_slot: setup.configuration.block_count,
             has_failed_view: false,
+            withheld_lanes: Default::default(),
             leader_count: leader_count.max(1),
             peers: vec![Peer::default(); replica_count],
             bans_end_at: setup.now + BAN_PERIOD,

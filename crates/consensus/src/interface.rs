@@ -24,7 +24,8 @@ pub enum Output {
     /// Sends a message that promises nothing, so it waits for no sync.
     SendAtOnce { to: Recipients, message: Message },
     /// A valid proposal arrived. Slots arrive in any order, and again after a view change.
-    /// `proposed_at` is its arrival time, or the end of a wait for its view or its batches.
+    /// `proposed_at` is its arrival time, plus any wait for its view or its batches beyond the slot
+    /// timeout.
     Proposed { slot: Slot, cut: Arc<Cut>, proposed_at: Micros },
     /// The cut may be executed now, and is rolled back if another commits. Follows `Proposed`.
     Speculate { slot: Slot, cut: Arc<Cut> },
@@ -99,6 +100,10 @@ pub trait Host {
     /// Lists the undelayed lanes in which `cut` covers a coded batch that its owner has signed, and
     /// that is uncertified although a batch proposed `proposal_age` ago should be certified.
     fn list_withheld_lanes(&self, cut: &Cut, proposal_age: Micros) -> ReplicaSet;
+    /// Returns whether a pending batch is coded, so that a new leader may have to recover it.
+    fn has_coded_batches(&self) -> bool;
+    /// Returns by how much the slowest members of a quorum are now late with their acks.
+    fn measure_quorum_lag(&self) -> Micros;
     /// Returns when the oldest tip that no committed cut covers was certified.
     fn get_oldest_uncommitted_at(&self) -> Option<Micros>;
     /// Returns when the oldest tip with payload that no proposal covers was certified.

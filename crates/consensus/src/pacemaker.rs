@@ -73,7 +73,12 @@ impl Pacemaker {
         }
         self.next_tick_at = now + TICK_INTERVAL;
         context.expire_bans(now);
-        context.timeouts.update(host, &context.keyring, &context.configuration);
+        context.timeouts.update(
+            host,
+            &context.keyring,
+            &context.configuration,
+            context.has_failed_view,
+        );
         true
     }
 
@@ -141,6 +146,10 @@ impl Pacemaker {
     /// Keeps the progress and censorship timers at zero while the leader has nothing to do.
     pub fn suspend_timers(&mut self, now: Micros) {
         self.progress_at = now;
+        self.suspend_censorship_timer(now);
+    }
+
+    pub fn suspend_censorship_timer(&mut self, now: Micros) {
         self.view_started_at = now;
     }
 

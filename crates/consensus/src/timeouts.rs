@@ -1,8 +1,6 @@
 //! Timeouts and the failure detector, both computed from the host's measurements.
 
-use wulan_types::{
-    EpochConfiguration, Keyring, MILLISECOND, Micros, ReplicaId, Replication, SECOND, Threshold,
-};
+use wulan_types::{EpochConfiguration, Keyring, MILLISECOND, Micros, ReplicaId, SECOND, Threshold};
 
 use crate::{Host, IDLE_INTERVAL};
 
@@ -11,16 +9,17 @@ const MIN_PROGRESS_TIMEOUT: Micros = 300 * MILLISECOND;
 /// Covers the scheduling delays of one slot.
 const PROCESSING_MARGIN: Micros = 30 * MILLISECOND;
 /// A connected peer is unresponsive after two missed heartbeats and a round trip.
-const SILENCE_TIMEOUT: Micros = 120 * MILLISECOND;
+pub const SILENCE_TIMEOUT: Micros = 120 * MILLISECOND;
 /// A disconnected peer is unresponsive after one missed heartbeat.
 const DISCONNECTED_TIMEOUT: Micros = 60 * MILLISECOND;
 /// Bounds every measured or configured input, so that no sum overflows.
 const MAX_INPUT: Micros = 3600 * SECOND;
 /// With the allowance, covers a jump in latency that reaches the lanes of one round at different times.
 const ROUND_TIMEOUT_MARGIN: Micros = 100 * MILLISECOND;
-/// While only a quorum responds, a pause of any member stops the commits, and no other leader helps.
-/// The silent members use up the fault bound, so the leader is probably correct.
-const MINIMAL_QUORUM_FACTOR: Micros = 4;
+/// A commit waits for the slowest needed voter's ack and two votes, whoever leads.
+const QUORUM_LAG_FACTOR: Micros = 3;
+/// Keeps the timeouts finite if more than f lanes have batches that no quorum will ack.
+const MAX_QUORUM_LAG: Micros = SECOND;
 const MAX_LEVEL: u32 = 64;
 /// This many consecutive commits within the unscaled timeout lower the level by a quarter.
 const RECOVERY_COMMIT_COUNT: u32 = 4;
@@ -36,6 +35,8 @@ pub struct Timeouts {
     round_trip: Micros,
     sync_duration: Micros,
     block_interval: Micros,
+    /// Follows the host's measurement up at once, and down while the late voter works off its backlog.
+    quorum_lag: Micros,
     slot_timeout: Micros,
     progress_timeout: Micros,
     takeover_timeout: Micros,
@@ -56,6 +57,7 @@ impl Timeouts {
         host: &dyn Host,
         keyring: &Keyring,
         configuration: &EpochConfiguration,
+        has_failed_view: bool,
     ) {
         let environment = host.get_environment();
         self.round_trip = environment.get_quorum_round_trip().min(MAX_INPUT);
@@ -70,23 +72,22 @@ impl Timeouts {
             + 2 * (self.round_trip + self.sync_duration)
             + 2 * self.block_interval;
         let configured_timeout = configuration.view_timeout_us.min(MAX_INPUT);
-        self.progress_timeout =
-            measured_timeout.max(configured_timeout).max(MIN_PROGRESS_TIMEOUT) + IDLE_INTERVAL;
-        // The leader may wait one synchronization delay for reports, and then fetch twice.
-        let recovery_duration = match configuration.replication {
-            Replication::Full | Replication::Partial => 0,
-            Replication::Coded => 3 * self.round_trip + 2 * self.sync_duration + PROCESSING_MARGIN,
+        self.quorum_lag =
+            host.measure_quorum_lag().clamp(self.quorum_lag * 15 / 16, MAX_QUORUM_LAG);
+        let lag_allowance = QUORUM_LAG_FACTOR * self.quorum_lag;
+        // A new leader may wait one synchronization delay for reports, and then fetch twice.
+        let recovery_duration = match has_failed_view && host.has_coded_batches() {
+            true => 3 * self.round_trip + 2 * self.sync_duration + PROCESSING_MARGIN,
+            false => 0,
         };
-        self.takeover_timeout =
-            configured_timeout.max(measured_timeout + IDLE_INTERVAL + recovery_duration);
+        let commit_timeout = measured_timeout.max(configured_timeout).max(MIN_PROGRESS_TIMEOUT);
+        self.progress_timeout = commit_timeout + IDLE_INTERVAL + recovery_duration + lag_allowance;
+        self.takeover_timeout = lag_allowance
+            + configured_timeout.max(measured_timeout + IDLE_INTERVAL + recovery_duration);
         self.proposal_timeout = configured_timeout.max(self.slot_timeout + self.block_interval);
         self.unresponsive_peers = self.find_unresponsive_peers(host, keyring);
         self.is_every_vote_needed = keyring.committee.get_size() - self.unresponsive_peers.len()
             <= keyring.committee.get_threshold(Threshold::Liveness);
-        if self.is_every_vote_needed {
-            self.progress_timeout *= MINIMAL_QUORUM_FACTOR;
-            self.takeover_timeout *= MINIMAL_QUORUM_FACTOR;
-        }
     }
 
     /// Measures silence relative to the quorum, so that a local pause or a slower network

@@ -28,6 +28,15 @@ impl OpenProposal {
             .unite(self.list_abandoned_lanes(context, host))
     }
 
+    /// Remembers the withheld lanes. Their shards may arrive between the requests for a new view and
+    /// its start, which does not make the leader the cause.
+    pub fn record_withheld_lanes(&self, context: &mut Context, host: &dyn Host) {
+        let lanes = self.list_withheld_lanes(context, host);
+        if !lanes.is_empty() {
+            context.withheld_lanes = (lanes, host.get_time());
+        }
+    }
+
     /// Returns whether the members have had time to decode the batch of a failed owner, in vain.
     /// Only the next view can omit it, so the progress timeout need not expire.
     pub fn is_unrecoverable(&self, context: &Context, host: &dyn Host) -> bool {
@@ -37,26 +46,33 @@ impl OpenProposal {
     }
 }
 
-/// Reports the failure of a view of `leader`, and returns whether it is the leader's. After the
-/// epoch's first failure it always is, because a correct leader then proposes only available cuts.
+/// Reports the end of a view of `leader`, and returns whether no lane has caused it. After the
+/// epoch's first failure none can, because a correct leader then proposes only available cuts.
 pub fn report_failed_view(
     context: &mut Context,
     host: &mut dyn Host,
     leader: ReplicaId,
     proposal: Option<OpenProposal>,
+    has_seen_failure: bool,
 ) -> bool {
+    proposal.inspect(|proposal| proposal.record_withheld_lanes(context, host));
     let is_first = !std::mem::replace(&mut context.has_failed_view, true);
-    let withheld_lanes = (proposal.filter(|_| is_first && !context.has_failed(leader)))
-        .map(|proposal| proposal.list_withheld_lanes(context, host))
-        .unwrap_or_default();
+    let (lanes, withheld_at) = context.withheld_lanes;
+    let is_recent = host.get_time() < withheld_at + context.timeouts.get_progress_timeout();
+    let is_lane_at_fault = is_first && is_recent && !context.has_failed(leader);
+    let withheld_lanes = if is_lane_at_fault { lanes } else { ReplicaSet::default() };
     let epoch = context.configuration.epoch;
     if withheld_lanes.is_empty() {
-        host.emit(Output::Observation(Observation::ViewChange { epoch, replaced_leader: leader }));
+        host.emit(Output::Observation(Observation::ViewChange {
+            epoch,
+            replaced_leader: leader,
+            is_leader_at_fault: has_seen_failure,
+        }));
     } else {
         wulan_types::mark_coverage("withheld_tip_fails_a_led_view", true);
         report_failed_lanes(context, host, withheld_lanes);
         for lane in withheld_lanes.list_members() {
-            host.emit(Output::Observation(Observation::WithheldTip { epoch, leader, lane }));
+            host.emit(Output::Observation(Observation::WithheldTip { epoch, lane }));
         }
     }
     withheld_lanes.is_empty()

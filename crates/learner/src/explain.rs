@@ -63,7 +63,7 @@ macro_rules! convert_common_fields {
         for signed in &$old.input.reports {
             let mut value = Report::default();
             copy_fields!(signed.value => value,
-                epoch, round_trip_us, loss_ppm, lane_delay_us, median_latency_us, tail_latency_us,
+                epoch, round_trip_us, loss_ppm, median_latency_us, tail_latency_us,
                 offered_per_s, cpu_permille);
             input.reports.push(Signed { value, signer: signed.signer, signature: signed.signature });
         }
@@ -125,7 +125,7 @@ fn describe_reason(reason: &Reason) -> String {
     match reason {
         Reason::LeaderFailed { leader, failure } => {
             let cause = match failure {
-                LeaderFailure::SlowForMajority => "was slow for a majority",
+                LeaderFailure::SlowForMajority => "was slow or failed for a majority",
                 LeaderFailure::Equivocation => "equivocated",
                 LeaderFailure::ViewChange => "lost a view change",
             };
@@ -270,13 +270,12 @@ fn describe_log_facts(input: &DecisionInput) -> Vec<String> {
 }
 
 fn describe_reports(input: &DecisionInput) -> Vec<String> {
-    let format_row = |cells: [String; 11]| cells.map(|cell| format!("{cell:>12}")).concat();
+    let format_row = |cells: [String; 10]| cells.map(|cell| format!("{cell:>12}")).concat();
     let headings = [
         "member",
         "epoch",
         "round trip",
         "loss",
-        "lane delay",
         "p50",
         "tail",
         "offered/s",
@@ -297,7 +296,6 @@ fn describe_reports(input: &DecisionInput) -> Vec<String> {
             report.epoch.to_string(),
             format_duration(get_median(&report.round_trip_us).into()),
             format!("{}.{}%", loss_ppm / 10_000, loss_ppm % 10_000 / 1_000),
-            format_duration(get_median(&report.lane_delay_us).into()),
             format_duration(report.median_latency_us.into()),
             format_duration(report.tail_latency_us.into()),
             report.offered_per_s.to_string(),

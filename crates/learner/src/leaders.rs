@@ -1,80 +1,25 @@
-//! Moves the leader under every policy: to a better site, or away from a member that adds delay.
+//! Moves the leader under every policy to a better site.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wulan_types::{Leadership, Reason, ReplicaId, TipMode, get_fault_bound, get_quorum};
+use wulan_types::{Reason, ReplicaId};
 
 use crate::conditions::{Conditions, compute_field_median};
 use crate::dwell::Dwell;
-use crate::features::CPU_PRESSURE_PERMILLE;
 use crate::links::DelayMatrix;
-use crate::model::Model;
 use crate::policies::Situation;
-use crate::standings::Standing;
-use crate::statistics::{Random, Stream, select_rank};
+use crate::standings::LeaderRank;
 
 /// How many consecutive decisions a gain must last, unless the network has just changed.
 const REQUIRED_WIN_COUNT: u8 = 4;
-/// A leader that adds this share of the predicted latency is slow.
-const SLOW_LEADER_PERCENT: u32 = 10;
-const MIN_SLOW_LEADER_EXCESS_US: u32 = 5_000;
-const SLOW_LEADER_EPOCHS: u8 = 2;
 /// Lower request rates are too noisy to compare.
 const MIN_TYPICAL_OFFERED_PER_S: u32 = 40;
 
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct LeaderSelection {
     dwell: Dwell<ReplicaId>,
-    /// Consecutive epochs in which the leader was slow, and the delay that it added in the latest.
-    slow_epoch_count: u8,
-    excess_us: u32,
-    /// Spaces the replacements of slow leaders, since a faulty lane can make any leader look slow.
-    slow_leader_dwell: Dwell<ReplicaId>,
 }
 
 impl LeaderSelection {
-    /// Checks whether the leader added delay. Returns whether it has just begun to.
-    pub fn check_leader(&mut self, situation: &Situation) -> bool {
-        let Some(model) = &situation.model else { return false };
-        let conditions = model.conditions;
-        let network_latency_us = conditions.round_trip_us * 5 / 2;
-        // Overload delays every step, so a slow leader must explain half of the whole delay.
-        let limit_us = (network_latency_us * SLOW_LEADER_PERCENT / 100)
-            .max(conditions.latency_us.saturating_sub(network_latency_us) / 2)
-            .max(MIN_SLOW_LEADER_EXCESS_US + conditions.sync_us);
-        self.excess_us = compute_lane_excess(situation, model, limit_us);
-        let is_slow = self.excess_us > limit_us
-            && situation.changes.network.is_steady()
-            && conditions.cpu_permille < CPU_PRESSURE_PERMILLE
-            && situation.leader == situation.configuration.leader_order[0];
-        self.slow_epoch_count = if is_slow { self.slow_epoch_count.saturating_add(1) } else { 0 };
-        (1..=SLOW_LEADER_EPOCHS).contains(&self.slow_epoch_count)
-    }
-
-    /// Returns a successor if the leader has been slow for long enough.
-    pub fn replace_slow_leader(
-        &mut self,
-        situation: &Situation,
-        reasons: &mut Vec<Reason>,
-    ) -> Option<ReplicaId> {
-        let (epoch, leader) = (situation.input.epoch, situation.leader);
-        if situation.model.is_none()
-            || self.slow_epoch_count < SLOW_LEADER_EPOCHS
-            || !self.slow_leader_dwell.has_passed(epoch)
-        {
-            return None;
-        }
-        let mut random = Random::new(situation.cluster_id, Stream::Ties, epoch);
-        let successor = situation.ranking.sample_successor(leader, &mut random);
-        reasons.push(Reason::LeaderAddsDelay {
-            leader,
-            excess_us: self.excess_us.into(),
-            successor,
-        });
-        self.slow_epoch_count = 0;
-        self.slow_leader_dwell.extend_time(epoch);
-        Some(successor)
-    }
-
     /// Returns a member that is better placed than `leader`. It is judged on the
     /// links' upper bounds and `leader` on their lower ones, so disputed claims cause no move.
     pub fn find_better_leader(
@@ -139,7 +84,7 @@ fn find_best_candidate(
     (0..ranking.standings.len())
         .filter(|&member| {
             member != usize::from(situation.leader)
-                && ranking.standings[member] == Standing::Good
+                && ranking.standings[member] == LeaderRank::Good
                 && !conditions.links.is_contradicted[member]
         })
         .map(|member| {
@@ -154,48 +99,4 @@ fn find_best_candidate(
             latency_us
                 + margin_us * (2 * failure_count - i64::from(Some(member) == previous_candidate))
         })
-}
-
-/// Returns how much longer than the links explain the worst-served lane waits for a proposal, as
-/// all but f reporters confirm. A value below `floor_us` may be returned as zero.
-fn compute_lane_excess(situation: &Situation, model: &Model, floor_us: u32) -> u32 {
-    let configuration = situation.configuration;
-    let leader = usize::from(configuration.leader_order[0]);
-    let replica_count = configuration.leader_order.len();
-    let reports: Vec<_> = (situation.reports.iterate_reports())
-        .filter(|(_, report)| report.epoch == configuration.epoch)
-        .filter(|(_, report)| !report.lane_delay_us.is_empty())
-        .collect();
-    if reports.len() < get_quorum(replica_count)
-        || configuration.protocol.get_leadership() != Leadership::Stable
-    {
-        return 0;
-    }
-    let pacing_us = configuration.block_interval_us as u32 + model.conditions.sync_us;
-    let lower_model = model.use_lower_bounds();
-    let rank = get_fault_bound(replica_count) + 1;
-    let compute_excess = |lane: usize| {
-        let mut delays: Vec<_> =
-            reports.iter().map(|(_, report)| report.lane_delay_us[lane]).collect();
-        if select_rank(&mut delays.clone(), rank) < pacing_us + floor_us {
-            return 0;
-        }
-        // A lane's owner can make a correct leader wait for a quorum of acks, and for a fetch.
-        let fetch_counts =
-            situation.reports.get_report(leader).map(|report| &report.lane_fetch_counts);
-        let is_fetched =
-            fetch_counts.and_then(|counts| counts.get(lane)).is_some_and(|&count| count > 0);
-        let proposed_at = model.predict_availability(TipMode::Certified, lane, leader)
-            + u32::from(is_fetched) * (model.conditions.round_trip_us + pacing_us);
-        for (delay, &(reporter, _)) in delays.iter_mut().zip(&reports) {
-            let explained_delay = (proposed_at + model.delays.get_row(leader)[reporter])
-                .saturating_sub(lower_model.predict_certification(lane, reporter));
-            *delay = delay.saturating_sub(explained_delay + pacing_us);
-        }
-        select_rank(&mut delays, rank)
-    };
-    let is_judged = |&lane: &usize| {
-        lane != leader && !configuration.delayed_lanes.contains(&(lane as ReplicaId))
-    };
-    (0..replica_count).filter(is_judged).map(compute_excess).max().unwrap_or(0)
 }

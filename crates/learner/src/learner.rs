@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
     BlockHeader, Decision, DecisionInput, Digest, EpochConfiguration, Genesis,
-    LATEST_RULES_VERSION, ProtocolRules, Reason, ReplicaId, Replication, Report, Signable, Tip,
-    UPGRADE_EPOCH_GAP, get_fault_bound,
+    LATEST_RULES_VERSION, LeaderDelay, ProtocolRules, Reason, ReplicaId, Replication, Report,
+    Signable, Tip, UPGRADE_EPOCH_GAP, get_fault_bound,
 };
 
 use crate::arm::Arm;
@@ -138,8 +138,9 @@ impl Learner {
 
     fn decide_configuration(&mut self, input: &DecisionInput) -> Decision {
         let new_reporters = self.reports.add_reports(input);
-        let attributions = self.standings.attribute_lost_views(&self.reports, input.epoch);
+        let attributions = self.standings.delay_blocking_lanes(&self.reports, input.epoch);
         let mut reasons = self.standings.record_failures(&self.configuration, input);
+        let leader_delay = self.standings.replace_late_leader(&self.reports, &self.configuration);
         let is_leaderless = Arm::from_configuration(&self.configuration).is_leaderless();
         let has_failures = !reasons.is_empty() || (is_leaderless && input.last_proposer.is_some());
         let conditions = Conditions::from_reports(&self.reports, input);
@@ -152,11 +153,8 @@ impl Learner {
             self.update_capacity(conditions, has_failures);
         }
         let is_saturated = self.capacity.is_saturated();
-        let is_repeated_fallback = is_leaderless
-            && input.last_proposer.is_some()
-            && self.lanes.is_leaderless_suspended(input);
         reasons.extend(self.lanes.record_failures(&self.configuration, input, is_saturated));
-        let has_failures = has_failures || !reasons.is_empty();
+        let has_failures = has_failures || !reasons.is_empty() || leader_delay.is_some();
         reasons.extend(attributions);
         let active_lanes = self.lanes.list_active_lanes(input);
         let voter_delays_us = &self.standings.voter_delays_us;
@@ -165,21 +163,19 @@ impl Learner {
         });
         let agreed_conditions =
             model.map(|model| model.conditions.export_summary(model.compute_host_jitter()));
+        let current_leader = self.find_current_leader(input);
         let ranking = Ranking {
-            standings: self.standings.list_standings(input, conditions.as_ref()),
+            standings: self.standings.list_standings(input, conditions.as_ref(), current_leader),
             records: &self.standings,
             conditions: conditions.as_ref(),
             previous_order: &self.configuration.leader_order,
         };
-        let current_leader = self.find_current_leader(input);
         let mut random = Random::new(&self.cluster_id, Stream::Leaders, input.epoch);
-        wulan_types::mark_coverage("repeated_fallback_replaces_leader", is_repeated_fallback);
-        // A leader that serves only the end of each epoch is never watched long enough for a complaint.
-        let leader = match is_repeated_fallback {
-            true => ranking.sample_successor(current_leader, &mut random),
-            false => ranking.choose_leader(current_leader, &mut random),
-        };
-        if leader != self.configuration.leader_order[0] {
+        let leader = ranking.choose_leader(current_leader, &mut random);
+        if let Some(LeaderDelay { leader: late_leader, excess_us }) = leader_delay {
+            let (successor, leader) = (leader, late_leader);
+            reasons.push(Reason::LeaderAddsDelay { leader, excess_us, successor });
+        } else if leader != self.configuration.leader_order[0] {
             reasons.push(Reason::LeaderReplaced { successor: leader });
         }
         let mut situation = Situation {
@@ -196,12 +192,9 @@ impl Learner {
             has_failures,
             is_leaderless_suspended: self.lanes.is_leaderless_suspended(input),
         };
-        situation.has_failures |= self.leader_selection.check_leader(&situation);
-        let successor = self.leader_selection.replace_slow_leader(&situation, &mut reasons);
-        let next_leader = successor.unwrap_or(leader);
         let next_leader = (self.leader_selection)
-            .find_better_leader(&situation, next_leader, &mut reasons)
-            .unwrap_or(next_leader);
+            .find_better_leader(&situation, leader, &mut reasons)
+            .unwrap_or(leader);
         situation.leader = next_leader;
         let choice = self.policy.choose_action(&situation);
         reasons.extend(choice.list_reasons(&situation));
@@ -235,9 +228,6 @@ impl Learner {
         if rules_version > LATEST_RULES_VERSION {
             self.configuration.max_duration_us *= 2;
             self.configuration.block_count *= 2;
-        }
-        if successor.is_some() {
-            self.standings.bar_leader(leader, input.epoch);
         }
         if self.configuration.replication != choice.arm.replication {
             reasons.push(Reason::ReplicationPinned(self.configuration.replication));

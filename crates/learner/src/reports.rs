@@ -70,7 +70,6 @@ fn clip_report(report: &Report, replica_count: usize) -> Report {
         round_trip_us: clip_vector(&report.round_trip_us, replica_count, MAX_DELAY_US),
         loss_ppm: clip_vector(&report.loss_ppm, replica_count, 1_000_000),
         vote_lag_us: clip_vector(&report.vote_lag_us, replica_count, MAX_DELAY_US),
-        lane_delay_us: clip_vector(&report.lane_delay_us, replica_count, MAX_DELAY_US),
         lane_fetch_counts: clip_vector(&report.lane_fetch_counts, replica_count, u16::MAX),
         cpu_permille: report.cpu_permille.min(1_000),
         sync_us: report.sync_us.min(MAX_DELAY_US),

@@ -1,51 +1,60 @@
 //! Each member's record as a leader and a voter, and the leader order that follows from it.
 
+use std::cmp::Reverse;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
-    Alarm, DecisionInput, Epoch, EpochConfiguration, LeaderFailure, Reason, ReplicaId,
+    Alarm, DecisionInput, Epoch, EpochConfiguration, LeaderDelay, LeaderFailure, Reason, ReplicaId,
     get_fault_bound, get_quorum,
 };
 
 use crate::arm::Arm;
 use crate::conditions::Conditions;
 use crate::model::Model;
-use crate::reports::{BLOCKED_VIEW_EPOCHS, MAX_DELAY_US, ReportTable};
+use crate::reports::{MAX_DELAY_US, ReportTable};
 use crate::statistics::{Random, compute_median};
 
-/// The bar after a first failure. Each further failure doubles it.
-const BAR_EPOCHS: Epoch = 64;
+/// The exclusion after a first failure. Each further failure doubles it.
+const EXCLUSION_EPOCHS: Epoch = 64;
+/// The least distance between two replacements that rest on reports. Each doubles it, because a
+/// faulty lane, or f false reports and one slow link, can make any leader look late.
+const REPLACEMENT_EPOCHS: Epoch = 2;
 const MAX_FAILURE_COUNT: u8 = 8;
-/// More failures than outages usually cause.
-const REPEATED_FAILURE_COUNT: u8 = 5;
 /// Every member's failure count drops by one this often.
 const FAILURE_DECAY_EPOCHS: Epoch = 8_192;
+const REPLACEMENT_DECAY_EPOCHS: Epoch = 256;
 
 #[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
-struct FailureRecord {
+struct EpochBackoff {
     failure_count: u8,
-    failed_in: Option<Epoch>,
-    barred_until: Epoch,
-    /// Whether the failure is a lost view that reports may still attribute to a lane.
-    is_bar_pending: bool,
+    ends_in: Epoch,
 }
 
-impl FailureRecord {
-    fn start_bar(&mut self, epoch: Epoch) {
-        (self.failed_in, self.is_bar_pending) = (Some(epoch), false);
-        self.barred_until = epoch.saturating_add(BAR_EPOCHS << self.failure_count);
+impl EpochBackoff {
+    fn record_failure(&mut self, epoch: Epoch, first_epoch_count: Epoch) {
+        self.ends_in = epoch.saturating_add(first_epoch_count << self.failure_count);
         self.failure_count = (self.failure_count + 1).min(MAX_FAILURE_COUNT);
     }
 
-    /// Complaints on both sides of an epoch's end can raise two alarms for one failure.
-    fn has_just_failed(&self, epoch: Epoch) -> bool {
-        self.failed_in.is_some_and(|failed_in| failed_in + 1 >= epoch)
+    fn decay_failure_count(&mut self, epoch: Epoch, period: Epoch) {
+        self.failure_count = self.failure_count.saturating_sub(epoch.is_multiple_of(period).into());
     }
 }
 
-/// Lists the lanes that have blocked a recent view of `leader`, according to f + 1 reports.
-fn list_blocking_lanes(table: &ReportTable, leader: ReplicaId) -> Vec<ReplicaId> {
+#[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+struct MemberRecord {
+    exclusion: EpochBackoff,
+    /// Alarms before this epoch repeat the latest one, since complaints straddle an epoch's end.
+    ignores_alarms_until: Epoch,
+    /// Replicas may skip the member before this epoch, because it has just been replaced.
+    replaced_until: Epoch,
+    late_until: Epoch,
+}
+
+/// Lists the lanes that have blocked a recent view, according to f + 1 reports.
+fn list_blocking_lanes(table: &ReportTable) -> Vec<ReplicaId> {
     let views = table.iterate_reports().filter_map(|(_, report)| report.blocked_view.as_ref());
-    let views: Vec<_> = views.filter(|view| view.leader == leader).collect();
+    let views: Vec<_> = views.collect();
     let is_confirmed = |lane: &ReplicaId| {
         views.iter().filter(|view| view.lanes.contains(lane)).count()
             > get_fault_bound(table.reports.len())
@@ -55,29 +64,27 @@ fn list_blocking_lanes(table: &ReportTable, leader: ReplicaId) -> Vec<ReplicaId>
 
 /// Why a member is at the back of the leader order, from best to worst.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Standing {
+pub(crate) enum LeaderRank {
     Good,
     /// Farther from a quorum than most members, so it would slow a rotation.
     Remote,
-    FailedLeader {
-        barred_until: Epoch,
+    /// Its votes are late, or its proposals recently were.
+    Slow,
+    Excluded {
+        until: Epoch,
     },
-    SlowVoter,
-    Silent,
-    /// Worse than a slow or silent member, which would otherwise keep it in every rotation.
-    RepeatedlyFailedLeader {
-        barred_until: Epoch,
-    },
-    /// It failed in this epoch or the previous one, so replicas would skip it.
-    Deposed,
+    /// Unresponsive, or just replaced.
+    Unavailable,
+    /// A proven equivocator, or a member that may not vote yet.
     Barred,
 }
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Standings {
-    records: Vec<FailureRecord>,
+    records: Vec<MemberRecord>,
+    replacement_backoff: EpochBackoff,
     /// A barred lane is delayed, so leaders propose only its certified tips.
-    lane_records: Vec<FailureRecord>,
+    lane_backoffs: Vec<EpochBackoff>,
     /// The configured leader, and the first epoch whose vote lags all follow its proposals.
     term: (ReplicaId, Epoch),
     /// How much later than its links explain each member votes.
@@ -87,91 +94,87 @@ pub(crate) struct Standings {
 impl Standings {
     pub fn new(replica_count: usize) -> Self {
         Self {
-            records: vec![FailureRecord::default(); replica_count],
-            lane_records: vec![FailureRecord::default(); replica_count],
+            records: vec![MemberRecord::default(); replica_count],
+            replacement_backoff: EpochBackoff::default(),
+            lane_backoffs: vec![EpochBackoff::default(); replica_count],
             term: (0, 0),
             voter_delays_us: vec![0; replica_count],
         }
     }
 
-    pub fn bar_leader(&mut self, leader: ReplicaId, epoch: Epoch) {
-        if let Some(record) = self.records.get_mut(usize::from(leader))
-            && (record.is_bar_pending || !record.has_just_failed(epoch))
-        {
-            record.start_bar(epoch);
-        }
-    }
-
-    /// Attributes each lost view to the lanes that blocked it, or else to its leader. The decision
-    /// after a view change usually precedes the reports about it.
-    pub fn attribute_lost_views(&mut self, table: &ReportTable, epoch: Epoch) -> Vec<Reason> {
-        let mut reasons = Vec::new();
-        for (leader, record) in (0..).zip(&mut self.records) {
-            for lane in list_blocking_lanes(table, leader) {
-                wulan_types::mark_coverage("withheld_tip_clears_leader", record.is_bar_pending);
-                record.is_bar_pending = false;
-                let lane_record = &mut self.lane_records[usize::from(lane)];
-                if lane_record.barred_until <= epoch {
-                    lane_record.start_bar(epoch);
-                    let delayed_epoch_count = lane_record.barred_until - epoch;
-                    reasons.push(Reason::ShardsWithheld { lane, delayed_epoch_count });
-                }
-            }
-            if let Some(failed_in) = record.failed_in.filter(|_| record.is_bar_pending)
-                && failed_in + BLOCKED_VIEW_EPOCHS <= epoch
-            {
-                record.start_bar(failed_in);
-                reasons.push(Reason::LeaderFailed { leader, failure: LeaderFailure::ViewChange });
-            }
-        }
-        reasons
+    /// Delays the lanes whose withheld shards have blocked a view.
+    pub fn delay_blocking_lanes(&mut self, table: &ReportTable, epoch: Epoch) -> Vec<Reason> {
+        let delay_lane = |lane: ReplicaId| {
+            let backoff = &mut self.lane_backoffs[usize::from(lane)];
+            (backoff.ends_in <= epoch).then(|| {
+                backoff.record_failure(epoch, EXCLUSION_EPOCHS);
+                Reason::ShardsWithheld { lane, delayed_epoch_count: backoff.ends_in - epoch }
+            })
+        };
+        list_blocking_lanes(table).into_iter().filter_map(delay_lane).collect()
     }
 
     pub fn is_lane_barred(&self, lane: ReplicaId, epoch: Epoch) -> bool {
-        self.lane_records[usize::from(lane)].barred_until > epoch
+        self.lane_backoffs[usize::from(lane)].ends_in > epoch
     }
 
-    /// Deposes the leaders that the log shows to have failed, and describes each failure.
+    /// Excludes the members that alarms name, and nobody else. A lost view alone may be the fault
+    /// of a lane or of the network, so it only ends the leader's term.
     pub fn record_failures(
         &mut self,
         configuration: &EpochConfiguration,
         input: &DecisionInput,
     ) -> Vec<Reason> {
-        if input.epoch.is_multiple_of(FAILURE_DECAY_EPOCHS) {
-            for record in self.records.iter_mut().chain(&mut self.lane_records) {
-                record.failure_count = record.failure_count.saturating_sub(1);
-            }
+        let (epoch, mut reasons) = (input.epoch, Vec::new());
+        let exclusions = self.records.iter_mut().map(|record| &mut record.exclusion);
+        for backoff in exclusions.chain(&mut self.lane_backoffs) {
+            backoff.decay_failure_count(epoch, FAILURE_DECAY_EPOCHS);
         }
-        let mut failures: Vec<_> = (input.alarms.iter())
-            .map(|alarm| match *alarm {
+        for &leader in configuration.list_replaced_leaders(input.last_proposer) {
+            self.records[usize::from(leader)].replaced_until = epoch + 2;
+            reasons.push(Reason::ViewLost { leader });
+        }
+        for alarm in &input.alarms {
+            let (leader, failure) = match *alarm {
                 Alarm::SlowLeader(leader) => (leader, LeaderFailure::SlowForMajority),
                 Alarm::Equivocation(leader) => (leader, LeaderFailure::Equivocation),
-            })
-            .collect();
-        let logged_leaders = configuration.list_replaced_leaders(input.last_proposer);
-        let replaced_leaders =
-            logged_leaders.iter().chain(&input.deposed_leader).inspect(|leader| {
+            };
+            let Some(record) = self.records.get_mut(usize::from(leader)) else { continue };
+            if record.ignores_alarms_until <= epoch {
                 wulan_types::mark_coverage(
-                    "view_lost_after_decision_bars_leader",
-                    !logged_leaders.contains(leader),
+                    "excluded_leader_fails_again",
+                    record.exclusion.ends_in > epoch,
                 );
-            });
-        failures.extend(replaced_leaders.map(|&leader| (leader, LeaderFailure::ViewChange)));
-        failures.sort_by_key(|&(leader, _)| leader);
-        failures.dedup_by_key(|&mut (leader, _)| leader);
-        let record_failure = |(leader, failure)| {
-            if failure != LeaderFailure::ViewChange {
-                self.bar_leader(leader, input.epoch);
-                return Reason::LeaderFailed { leader, failure };
+                record.exclusion.record_failure(epoch, EXCLUSION_EPOCHS);
+                record.ignores_alarms_until = epoch + 2;
+                reasons.retain(|reason| *reason != Reason::ViewLost { leader });
+                reasons.push(Reason::LeaderFailed { leader, failure });
             }
-            if let Some(record) = self.records.get_mut(usize::from(leader))
-                && !record.has_just_failed(input.epoch)
-            {
-                (record.failed_in, record.is_bar_pending) = (Some(input.epoch), true);
-            }
-            Reason::ViewLost { leader }
-        };
-        failures.into_iter().map(record_failure).collect()
+            record.replaced_until = epoch + 2;
+        }
+        reasons
+    }
+
+    /// Ends the term of the configured leader if f + 1 members, and so a correct one, report it
+    /// late. A leader that serves fewer members late delays no quorum.
+    pub fn replace_late_leader(
+        &mut self,
+        table: &ReportTable,
+        configuration: &EpochConfiguration,
+    ) -> Option<LeaderDelay> {
+        let (epoch, leader) = (configuration.epoch, configuration.leader_order[0]);
+        self.replacement_backoff.decay_failure_count(epoch, REPLACEMENT_DECAY_EPOCHS);
+        let delays = table.iterate_reports().filter_map(|(_, report)| report.leader_delay);
+        let mut delays: Vec<_> = delays.filter(|delay| delay.leader == leader).collect();
+        delays.sort_by_key(|delay| Reverse(delay.excess_us));
+        let delay = *delays.get(get_fault_bound(self.records.len()))?;
+        let record = &mut self.records[usize::from(leader)];
+        (self.replacement_backoff.ends_in.max(record.replaced_until) <= epoch).then(|| {
+            wulan_types::mark_coverage("late_leader_is_replaced", true);
+            self.replacement_backoff.record_failure(epoch, REPLACEMENT_EPOCHS);
+            (record.replaced_until, record.late_until) = (epoch + 2, epoch + EXCLUSION_EPOCHS);
+            delay
+        })
     }
 
     /// Takes from each reported vote lag the part that the links explain. `model` has no voter delays.
@@ -218,41 +221,39 @@ impl Standings {
     }
 
     pub fn get_failure_count(&self, member: usize) -> u8 {
-        self.records[member].failure_count
+        self.records[member].exclusion.failure_count
     }
 
     pub fn list_standings(
         &self,
         input: &DecisionInput,
         conditions: Option<&Conditions>,
-    ) -> Vec<Standing> {
+        leader: ReplicaId,
+    ) -> Vec<LeaderRank> {
         let typical_delay = compute_median(self.voter_delays_us.iter().copied());
         let round_trip_us = conditions.map_or(0, |conditions| conditions.round_trip_us);
         let delay_limit = 2 * typical_delay + round_trip_us / 4 + 5_000;
-        // More than f silent lanes prove censorship, which must not rank the censor's colluders first.
+        // More than f unresponsive lanes prove censorship, which must not rank the censor's colluders first.
         let is_live = conditions.map(|conditions| &conditions.is_live).filter(|is_live| {
             is_live.iter().filter(|&&is_live| is_live).count() >= get_quorum(is_live.len())
         });
-        let get_standing = |(member, record): (usize, &FailureRecord)| {
+        let get_standing = |(member, record): (usize, &MemberRecord)| {
             if input.barred_leaders.contains(&(member as ReplicaId)) {
-                Standing::Barred
-            } else if record.has_just_failed(input.epoch) {
-                Standing::Deposed
-            } else if record.barred_until > input.epoch
-                && record.failure_count >= REPEATED_FAILURE_COUNT
+                LeaderRank::Barred
+            } else if record.replaced_until > input.epoch
+                || is_live.is_some_and(|is_live| !is_live[member])
             {
-                wulan_types::mark_coverage("leader_ranks_as_repeatedly_failed", true);
-                Standing::RepeatedlyFailedLeader { barred_until: record.barred_until }
-            } else if is_live.is_some_and(|is_live| !is_live[member]) {
-                Standing::Silent
-            } else if record.barred_until > input.epoch {
-                Standing::FailedLeader { barred_until: record.barred_until }
-            } else if self.voter_delays_us[member] > delay_limit {
-                Standing::SlowVoter
+                LeaderRank::Unavailable
+            } else if record.exclusion.ends_in > input.epoch {
+                LeaderRank::Excluded { until: record.exclusion.ends_in }
+            } else if self.voter_delays_us[member] > delay_limit
+                || (record.late_until > input.epoch && member != usize::from(leader))
+            {
+                LeaderRank::Slow
             } else if conditions.is_some_and(|conditions| conditions.is_remote[member]) {
-                Standing::Remote
+                LeaderRank::Remote
             } else {
-                Standing::Good
+                LeaderRank::Good
             }
         };
         self.records.iter().enumerate().map(get_standing).collect()
@@ -261,7 +262,7 @@ impl Standings {
 
 /// Orders the members for one decision.
 pub(crate) struct Ranking<'a> {
-    pub standings: Vec<Standing>,
+    pub standings: Vec<LeaderRank>,
     pub records: &'a Standings,
     pub conditions: Option<&'a Conditions>,
     pub previous_order: &'a [ReplicaId],
@@ -272,10 +273,7 @@ impl Ranking<'_> {
     /// failure, and terms of one epoch would be too short to detect a slow leader.
     pub fn choose_leader(&self, current_leader: ReplicaId, random: &mut Random) -> ReplicaId {
         match self.standings[usize::from(current_leader)] {
-            Standing::Good
-            | Standing::Remote
-            | Standing::FailedLeader { .. }
-            | Standing::RepeatedlyFailedLeader { .. } => current_leader,
+            LeaderRank::Good | LeaderRank::Remote | LeaderRank::Excluded { .. } => current_leader,
             _ => self.sample_successor(current_leader, random),
         }
     }
@@ -288,7 +286,7 @@ impl Ranking<'_> {
             let is_contradicted =
                 self.conditions.is_some_and(|conditions| conditions.links.is_contradicted[member]);
             (
-                self.standings[member] >= Standing::Deposed,
+                self.standings[member] >= LeaderRank::Unavailable,
                 id == current_leader,
                 self.standings[member],
                 self.records.get_failure_count(member),
@@ -325,7 +323,8 @@ impl Ranking<'_> {
     ) -> (Vec<ReplicaId>, u16) {
         let mut order = self.create_leader_order(leader);
         let quorum = get_quorum(order.len());
-        let is_good = |&&member: &&ReplicaId| self.standings[usize::from(member)] == Standing::Good;
+        let is_good =
+            |&&member: &&ReplicaId| self.standings[usize::from(member)] == LeaderRank::Good;
         let good_count = 1 + order[1..].iter().filter(is_good).count();
         if self.conditions.is_some() {
             for index in 2..good_count.min(quorum) {

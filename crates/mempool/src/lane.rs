@@ -507,15 +507,10 @@ impl Lane {
         }
     }
 
-    /// Notes a proposal of `tip`. If it is the first to cover some requests or controls, returns how
-    /// long ago the oldest of them was certified.
-    pub fn record_proposal(&mut self, now: Micros, tip: Tip) -> Option<Micros> {
+    pub fn record_proposal(&mut self, now: Micros, tip: Tip) {
         let is_known = self.get_availability(tip) >= Availability::WeaklyCertified
             || self.batches.contains_key(&tip);
-        let above_position = self.ordering.record_proposal(now, tip, is_known)?;
-        let mut covered = self.batches.range(get_tip_range(above_position + 1, tip.position));
-        let (oldest, _) = covered.find(|(_, pending)| has_payload(&pending.batch))?;
-        Some(self.ordering.compute_certified_age(now, oldest.position))
+        self.ordering.record_proposal(now, tip, is_known);
     }
 
     /// Returns whether a batch above `above_position`, up to `tip`, may hold requests or controls.

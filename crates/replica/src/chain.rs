@@ -206,7 +206,9 @@ impl ChainState {
         protocol_rules: ProtocolRules,
     ) -> (Option<DecisionRecord>, bool) {
         let configuration = &self.configuration;
-        let ends_at_once = !self.input.alarms.is_empty() || self.input.key_change.is_some();
+        let DecisionInput { alarms, last_proposer, key_change, .. } = &self.input;
+        let ends_at_once = key_change.is_some()
+            || alarms.iter().any(|alarm| alarm.ends_epoch(configuration.protocol, *last_proposer));
         let is_closed = self.decision_slot.is_some() && cut.closes_epoch;
         let is_decision_due = ends_at_once
             || self
@@ -247,11 +249,7 @@ impl ChainState {
 
     /// Enters the decided epoch. Returns whether a snapshot is due at this boundary.
     pub fn enter_next_epoch(&mut self, parameters: &Parameters) -> bool {
-        let next = Arc::new(self.learner.get_configuration().clone());
-        let replaced_leaders = self.configuration.list_replaced_leaders(self.input.last_proposer);
-        self.input.deposed_leader =
-            next.leader_order.first().copied().filter(|leader| replaced_leaders.contains(leader));
-        self.configuration = next;
+        self.configuration = Arc::new(self.learner.get_configuration().clone());
         self.slot = 0;
         self.decision_slot = None;
         self.input.proposal_counts.fill(0);

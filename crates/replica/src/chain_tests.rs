@@ -118,17 +118,24 @@ fn closing_cut_counts_only_after_the_decision() {
 
 #[test]
 fn leader_that_loses_its_view_after_the_decision_is_replaced_by_the_next() {
-    for closing_view in [0, 1] {
+    // In view 0, the leader has committed all of the next epoch before it lost its view.
+    for next_view in [0, 1] {
         let mut chain = Chain::new();
         let leader = chain.get_leader();
         chain.run_until_decision();
-        chain.view = closing_view;
+        chain.view = 1;
         chain.run_block(&[], true);
-        // The leader has committed all of the next epoch before it lost its view.
-        chain.view = 0;
-        let block = chain.run_until_decision();
-        let configuration = &block.decision.get_record().unwrap().decision.configuration;
-        assert_eq!(configuration.leader_order[0] == leader, closing_view == 0);
+        chain.view = next_view;
+        let complaints = [1, 2, 3].map(|lane| (lane, Control::Complaint { epoch: 0, leader }));
+        let mut block = chain.run_block(&complaints, false);
+        // The alarm voids no proposals of a successor.
+        assert_eq!(block.header.ends_epoch, next_view == 0);
+        if next_view == 1 {
+            block = chain.run_until_decision();
+        }
+        let record = block.decision.get_record().unwrap();
+        assert_eq!(record.input.alarms, [Alarm::SlowLeader(leader)]);
+        assert_eq!(record.decision.configuration.leader_order[3], leader);
     }
 }
 

@@ -7,7 +7,7 @@ use wulan_consensus::{Host, Message, Output, Proposal, Protocol, create_protocol
 use wulan_mempool::Mempool;
 use wulan_types::{
     BlockCertificate, BlockHeader, Cut, Epoch, EpochConfiguration, Evidence, Leadership, Micros,
-    NO_LEADER, Observation, Record, ReplicaId, Signed, Slot, View, Vote,
+    NO_LEADER, Observation, ProposalTiming, Record, ReplicaId, Signed, Slot, View, Vote,
 };
 
 use crate::chain::ChainState;
@@ -63,6 +63,24 @@ impl Instance {
     fn get_leader(&self) -> ReplicaId {
         let configured_leader = self.configuration.leader_order[0];
         self.protocol.as_ref().map_or(configured_leader, |protocol| protocol.get_leader())
+    }
+}
+
+/// Measures the waits up to `cut`, which `mempool` has yet to note. A forced cut is not the choice
+/// of `stable_leader`, so it counts as nobody's.
+fn measure_proposal(
+    proposed_at: Micros,
+    mempool: &Mempool,
+    cut: &Cut,
+    stable_leader: Option<ReplicaId>,
+) -> ProposalTiming {
+    let leader = stable_leader.filter(|&leader| leader == cut.proposer && !cut.tips.is_empty());
+    let measure_wait = |since: Option<Micros>| since.map_or(0, |at| proposed_at.saturating_sub(at));
+    ProposalTiming {
+        leader: leader.unwrap_or(NO_LEADER),
+        proposed_at,
+        longest_wait_us: measure_wait(mempool.get_oldest_unproposed_at()),
+        unexplained_wait_us: measure_wait(mempool.get_leader_overdue_at()),
     }
 }
 
@@ -349,11 +367,16 @@ impl Epochs {
         for instance in self.instances.values_mut() {
             let leader = Some(instance.get_leader());
             if leader != blocking_leader {
-                let is_closed = instance.slots.record_proposals(now, mempool);
-                let has_led_decision = instance.decision_view == Some(instance.get_view());
-                let is_blocking = has_led_decision && !is_closed;
                 let is_rotating =
                     instance.configuration.protocol.get_leadership() == Leadership::Rotating;
+                let is_closed = instance.slots.record_proposals(|cut| {
+                    let timing =
+                        measure_proposal(now, mempool, cut, leader.filter(|_| !is_rotating));
+                    self.observations.push(Observation::ProposalTiming(timing));
+                    mempool.record_proposed(now, cut);
+                });
+                let has_led_decision = instance.decision_view == Some(instance.get_view());
+                let is_blocking = has_led_decision && !is_closed;
                 wulan_types::mark_coverage(
                     "rotating_leader_owes_no_closing_cut",
                     is_blocking && is_rotating,
@@ -472,7 +495,10 @@ impl Epochs {
             }
             Output::Evidence(evidence) => self.evidence.push(evidence),
             Output::Observation(observation) => {
-                if let Observation::ViewChange { replaced_leader, .. } = observation {
+                if let Observation::ViewChange {
+                    replaced_leader, is_leader_at_fault: true, ..
+                } = observation
+                {
                     self.replaced_leaders.entry(epoch).or_default().insert(replaced_leader);
                 }
                 if let Observation::ViewChange { .. } | Observation::Fallback { .. } = observation {

@@ -230,6 +230,14 @@ impl Host for InstanceHost<'_> {
         self.mempool.list_withheld_lanes(cut, proposal_age)
     }
 
+    fn has_coded_batches(&self) -> bool {
+        self.mempool.has_coded_batches()
+    }
+
+    fn measure_quorum_lag(&self) -> Micros {
+        self.mempool.measure_quorum_lag()
+    }
+
     fn get_oldest_uncommitted_at(&self) -> Option<Micros> {
         // A leader that withholds the closing cut holds up every lane.
         if self.is_closing { self.closing_since } else { self.mempool.get_oldest_uncommitted_at() }

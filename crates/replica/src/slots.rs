@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use wulan_mempool::Mempool;
-use wulan_types::{Cut, Micros, Slot};
+use wulan_types::{Cut, Slot};
 
 #[derive(Default)]
 struct SlotCuts {
@@ -98,10 +97,10 @@ impl Slots {
         self.cuts.values().filter_map(|cuts| cuts.committed.as_ref().map(|(cut, _)| &**cut))
     }
 
-    /// Passes the new proposals to the mempool, up to the first slot without one. A cut behind a gap
+    /// Passes the new proposals to `record_cut`, up to the first slot without one. A cut behind a gap
     /// cannot execute, so it must not make its leader look timely. Returns whether they include
     /// the last slot or a closing cut.
-    pub fn record_proposals(&mut self, now: Micros, mempool: &mut Mempool) -> bool {
+    pub fn record_proposals(&mut self, mut record_cut: impl FnMut(&Cut)) -> bool {
         let (mut previous_slot, mut has_closing_cut) = (self.executed_slot, false);
         for (&slot, cuts) in &mut self.cuts {
             let Some(cut) = cuts.get_latest_cut().filter(|_| slot == previous_slot + 1) else {
@@ -109,7 +108,7 @@ impl Slots {
             };
             has_closing_cut |= cut.closes_epoch;
             if !cuts.is_noted {
-                mempool.record_proposed(now, cut);
+                record_cut(cut);
             }
             (cuts.is_noted, previous_slot) = (true, slot);
         }

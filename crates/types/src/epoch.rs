@@ -78,7 +78,7 @@ impl EpochConfiguration {
     }
 }
 
-/// Why an epoch ended early.
+/// Why a member is excluded from leading.
 #[derive(
     Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
@@ -88,6 +88,17 @@ pub enum Alarm {
     SlowLeader(ReplicaId),
     /// This leader signed conflicting proposals.
     Equivocation(ReplicaId),
+}
+
+impl Alarm {
+    /// Returns whether the alarm ends an epoch of `protocol` at once. That voids the proposals in
+    /// flight, which gains nothing if the accused leader has already been replaced.
+    pub fn ends_epoch(&self, protocol: ProtocolKind, last_proposer: Option<ReplicaId>) -> bool {
+        match (*self, protocol.get_leadership()) {
+            (Self::Equivocation(_), _) | (_, Leadership::Rotating) => true,
+            (Self::SlowLeader(leader), _) => last_proposer == Some(leader),
+        }
+    }
 }
 
 /// The input of one learning step. It is a function of the committed log.
@@ -115,8 +126,6 @@ pub struct DecisionInput {
     pub proposal_counts: Vec<u32>,
     /// The proposer of this epoch's latest cut with tips.
     pub last_proposer: Option<ReplicaId>,
-    /// This epoch's leader, if it lost its view in the previous epoch after it was chosen.
-    pub deposed_leader: Option<ReplicaId>,
     pub alarms: Vec<Alarm>,
     /// Members that must not lead: proven equivocators, and members that may not vote yet.
     pub barred_leaders: Vec<ReplicaId>,

@@ -17,8 +17,6 @@ pub struct Report {
     pub loss_ppm: Vec<u32>,
     /// How long after the quorum each member's vote arrived. `u32::MAX` stands for missing votes.
     pub vote_lag_us: Vec<u32>,
-    /// Each lane's delay from certification to proposal.
-    pub lane_delay_us: Vec<u32>,
     pub lane_fetch_counts: Vec<u16>,
     pub offered_per_s: u32,
     pub cpu_permille: u16,
@@ -41,13 +39,33 @@ pub struct Report {
     pub round_lag_us: Vec<u32>,
     /// The latest such view, if it is recent.
     pub blocked_view: Option<BlockedView>,
+    pub leader_delay: Option<LeaderDelay>,
+}
+
+/// A leader whose proposals were persistently later than expected, the latest by `excess_us`.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct LeaderDelay {
+    pub leader: ReplicaId,
+    pub excess_us: Micros,
+}
+
+/// How long certified payload had been waiting when a proposal arrived.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct ProposalTiming {
+    /// `NO_LEADER` unless a stable leader has chosen the cut in its own view.
+    pub leader: ReplicaId,
+    pub proposed_at: Micros,
+    pub longest_wait_us: Micros,
+    /// The part of `longest_wait_us` that no f lanes' owners can have caused.
+    pub unexplained_wait_us: Micros,
 }
 
 /// A view that failed because the owners of `lanes` withheld shards that its leader had proposed.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct BlockedView {
     pub epoch: Epoch,
-    pub leader: ReplicaId,
     pub lanes: Vec<ReplicaId>,
 }
 
@@ -118,11 +136,8 @@ pub enum Observation {
         latency_us: Micros,
         request_count: u32,
     },
-    /// A proposal first covered a tip `delay_us` after a quorum had acked it here; zero if before.
-    LaneDelay {
-        lane: ReplicaId,
-        delay_us: Micros,
-    },
+    /// A proposal arrived for the lowest slot without one.
+    ProposalTiming(ProposalTiming),
     /// A batch of this lane had to be fetched.
     LaneFetch {
         lane: ReplicaId,
@@ -149,10 +164,12 @@ pub enum Observation {
         slot: Slot,
         is_fast: bool,
     },
-    /// This replica entered a view because `replaced_leader` failed.
+    /// This replica left the view of `replaced_leader`. If it saw no failure itself, and only
+    /// followed the others, `is_leader_at_fault` is false.
     ViewChange {
         epoch: Epoch,
         replaced_leader: ReplicaId,
+        is_leader_at_fault: bool,
     },
     /// A lane's header and batches for a round were here `lag_us` after those of a quorum; zero if
     /// before. Lanes outside `active_lanes` are measured too.
@@ -164,10 +181,9 @@ pub enum Observation {
     Fallback {
         epoch: Epoch,
     },
-    /// The view of `leader` failed because this lane's owner withheld shards.
+    /// A led view failed because this lane's owner withheld shards.
     WithheldTip {
         epoch: Epoch,
-        leader: ReplicaId,
         lane: ReplicaId,
     },
     /// This active lane was omitted repeatedly, or has caused a fall-back.

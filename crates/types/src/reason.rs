@@ -11,8 +11,10 @@ use crate::{CandidateScore, Micros, ProtocolKind, ReplicaId, RulesVersion};
 )]
 #[serde(rename_all = "snake_case")]
 pub enum LeaderFailure {
+    /// A majority complained that it was slow or lost a view.
     SlowForMajority,
     Equivocation,
+    /// Only in blocks of rules version 2.
     ViewChange,
 }
 
@@ -81,7 +83,7 @@ pub enum Reason {
     },
     RulesActivated(RulesVersion),
     ProtocolPinned(ProtocolKind),
-    /// It becomes a `LeaderFailed` two epochs later, unless reports show a `ShardsWithheld`.
+    /// The log shows a later leader. Only complaints make this a `LeaderFailed`.
     ViewLost {
         leader: ReplicaId,
     },

@@ -96,7 +96,7 @@ impl HotStuff2 {
             || (!self.context.has_failed_view && proposal.as_ref().is_some_and(is_withheld))
         {
             self.context.timeouts.raise_level();
-            if report_failed_view(&mut self.context, host, leader, proposal) {
+            if report_failed_view(&mut self.context, host, leader, proposal, true) {
                 self.reputation.record_timeout(&self.context, leader);
             }
         }
@@ -123,6 +123,9 @@ impl HotStuff2 {
     pub(super) fn synchronize_view(&mut self, host: &mut dyn Host, is_tick: bool) {
         if is_tick {
             self.broadcast_late_vote(host);
+            if let Some(proposal) = self.find_open_proposal() {
+                proposal.record_withheld_lanes(&mut self.context, host);
+            }
         }
         let has_requested = self.check_leader(host);
         let has_joined = self.pacemaker.join_requests(&self.context);

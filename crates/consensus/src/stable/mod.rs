@@ -80,6 +80,8 @@ pub struct StableLeader {
     active_view: Option<ActiveView>,
     /// The view of the latest decision since the previous tick.
     decided_view: Option<View>,
+    /// The latest view whose leader this replica has suspected by itself.
+    suspected_view: Option<View>,
     reports: ReportCollector,
     /// Until when this leader may wait for further reports, once it has a quorum.
     report_deadline: Option<Micros>,
@@ -102,6 +104,7 @@ impl StableLeader {
             rules,
             active_view: Some(ActiveView::default()),
             decided_view: None,
+            suspected_view: None,
             reports: ReportCollector::default(),
             report_deadline: None,
             slots: BTreeMap::new(),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use wulan_types::{Availability, Recipients, ReplicaId, Slot, Tally, Threshold, View};
+use wulan_types::{Availability, Micros, Recipients, ReplicaId, Slot, Tally, Threshold, View};
 
 use super::reports::verify_new_view;
 use super::safe_value::ViewPlan;
@@ -11,6 +11,7 @@ use super::slot::Record;
 use super::voting::is_replaced;
 use super::{ActiveView, ForcedCuts, StableLeader};
 use crate::context::{persist_record, send_after_sync, send_at_once};
+use crate::timeouts::SILENCE_TIMEOUT;
 use crate::view_failure::{OpenProposal, report_failed_lanes, report_failed_view};
 use crate::{Ballot, CutStatus, Host, Message, NewView, Protocol, ViewChange, ViewReport};
 
@@ -23,6 +24,7 @@ impl StableLeader {
     }
 
     pub(super) fn suspect_leader(&mut self, host: &mut dyn Host) {
+        self.suspected_view = Some(self.get_view());
         let context = &self.context;
         let should_skip = |leader| context.has_failed(leader);
         if self.pacemaker.request_successor(context, self.pacemaker.get_view(), should_skip) {
@@ -40,26 +42,50 @@ impl StableLeader {
         if host.is_previous_epoch_open() && self.has_proposed() {
             self.pacemaker.suspend_timers(now);
         }
-        let is_slow = self.check_rounds(host)
-            || (self.is_proposal_expected()
-                && self.rules.monitor_leader(&self.context, host, &self.pacemaker));
-        let (timeouts, leader) = (&self.context.timeouts, self.get_leader());
+        if self.is_repeating_forced_cuts() {
+            self.pacemaker.suspend_censorship_timer(now);
+        }
+        let proposal = self.find_open_proposal().filter(|_| !self.is_leaderless());
+        if let Some(proposal) = &proposal {
+            proposal.record_withheld_lanes(&mut self.context, host);
+        }
+        if self.check_rounds(host)
+            || self.has_leader_failed(host, 1)
+            || proposal.is_some_and(|proposal| proposal.is_unrecoverable(&self.context, host))
+        {
+            self.suspect_leader(host);
+        }
+    }
+
+    /// Returns whether the leader has failed, under timeouts divided by `timeout_divisor`.
+    fn has_leader_failed(&mut self, host: &mut dyn Host, timeout_divisor: Micros) -> bool {
+        let is_slow = self.is_proposal_expected()
+            && self.rules.monitor_leader(&self.context, host, &self.pacemaker);
+        let (now, timeouts) = (host.get_time(), &self.context.timeouts);
         let tip_age = self.pacemaker.measure_wait(now, host.get_oldest_uncommitted_at());
         let progress_timeout = match self.has_proposed() || self.get_view() == 0 {
             true => timeouts.get_progress_timeout(),
             false => timeouts.get_takeover_timeout(),
         };
-        if is_slow
+        is_slow
             || is_replaced(&self.context, host, self.get_view())
-            || self.context.has_failed(leader)
-            || self.pacemaker.get_time_without_progress(now) > progress_timeout
-            || tip_age > timeouts.get_censorship_timeout()
-            || (!self.is_leaderless()
-                && (self.find_open_proposal())
-                    .is_some_and(|proposal| proposal.is_unrecoverable(&self.context, host)))
-        {
-            self.suspect_leader(host);
-        }
+            || self.context.has_failed(self.get_leader())
+            || self.pacemaker.get_time_without_progress(now) > progress_timeout / timeout_divisor
+            || tip_age > timeouts.get_censorship_timeout() / timeout_divisor
+    }
+
+    /// Returns whether forced cuts are open, and the leader has proposed all that it may. No new tip
+    /// can commit before them, and its predecessor has chosen how many there are.
+    fn is_repeating_forced_cuts(&self) -> bool {
+        let first_free_slot =
+            self.active_view.as_ref().map_or(0, |view| view.plan.get_first_free_slot());
+        let mut slots = self.context.committed_slot + 1
+            ..first_free_slot.min(self.get_last_proposable_slot().saturating_add(1));
+        let is_proposed = |slot| {
+            let state = self.slots.get(&slot);
+            state.is_some_and(|state| state.get_proposal(&self.context, self.get_view()).is_some())
+        };
+        !slots.is_empty() && slots.all(is_proposed)
     }
 
     fn find_open_proposal(&self) -> Option<OpenProposal> {
@@ -115,7 +141,11 @@ impl StableLeader {
             let lanes = lanes.unite(withheld_lanes.unwrap_or_default());
             report_failed_lanes(&mut self.context, host, lanes);
         } else {
-            report_failed_view(&mut self.context, host, leader, proposal);
+            // The requests of f + 1 members can arrive before the own timers expire.
+            let has_seen_failure = self.suspected_view == Some(self.get_view())
+                || host.get_silence(leader) > SILENCE_TIMEOUT / 2
+                || self.has_leader_failed(host, 2);
+            report_failed_view(&mut self.context, host, leader, proposal, has_seen_failure);
             self.context.timeouts.raise_level();
         }
         self.pacemaker.enter_view(&self.context, host.get_time(), view);

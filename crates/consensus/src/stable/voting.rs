@@ -38,9 +38,9 @@ impl SlotVoter<'_> {
     /// Makes every possible transition. Without a `plan` the replica only learns the decision.
     pub fn advance_slot(mut self, plan: Option<&ViewPlan>) -> SlotWait {
         let proposal = self.state.get_proposal(self.context, self.view).cloned();
-        let proposed_at = self.state.proposal_received_at.take().unwrap_or(self.host.get_time());
+        let received_at = self.state.proposal_received_at.take();
         if let (Some(plan), Some(proposal)) = (plan, proposal)
-            && self.accept_proposal(plan, &proposal, proposed_at)
+            && self.accept_proposal(plan, &proposal, received_at)
         {
             let ballot = proposal.get_ballot();
             self.send_prepare(proposal);
@@ -66,7 +66,7 @@ impl SlotVoter<'_> {
         &mut self,
         plan: &ViewPlan,
         proposal: &Proposal,
-        proposed_at: Micros,
+        received_at: Option<Micros>,
     ) -> bool {
         if self.state.accepted_view == Some(self.view) {
             return true;
@@ -86,11 +86,15 @@ impl SlotVoter<'_> {
             false => self.check_cut(cut, &ballot, forced_digest.is_some()),
         };
         let is_open = self.slot > self.context.committed_slot;
-        // A lane's owner can cause the fetch of a weakly certified batch, so it does not make the leader late.
         if availability >= Availability::WeaklyCertified
             && self.state.proposed_view.replace(self.view) != Some(self.view)
             && is_open
         {
+            // A lane's owner can make the voters fetch, so one fetch does not make the leader late.
+            let fetched_from =
+                self.host.get_time().saturating_sub(self.context.timeouts.get_slot_timeout());
+            let proposed_at =
+                received_at.unwrap_or(fetched_from.max(self.state.proposal_stored_at));
             self.host.emit(Output::Proposed { slot: self.slot, cut: cut.clone(), proposed_at });
         }
         if availability != Availability::Stored {

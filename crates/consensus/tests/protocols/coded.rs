@@ -6,7 +6,7 @@ use wulan_types::{BatchId, Cut, Digest, MILLISECOND, SECOND, VoteKind};
 
 use crate::cluster::{Cluster, STABLE_PROTOCOLS};
 use crate::forgery::create_ballot;
-use crate::host::{CODED_POSITION, create_cut};
+use crate::host::{CERTIFICATION_TIMEOUT, CODED_POSITION, create_cut};
 use crate::schedules::create_scripted_cluster;
 
 const OWNER: usize = 6;
@@ -47,6 +47,37 @@ fn tip_of_a_crashed_owner_fails_the_view_before_the_progress_timeout() {
         let cut = &cluster.commits[&1].0;
         assert!(cut.proposer == 1 || cut.tips.is_empty(), "{protocol}");
         assert!(cluster.replaced_leaders.is_empty(), "{protocol}");
+    }
+}
+
+#[test]
+fn lane_stays_at_fault_if_its_shards_arrive_after_the_requests_for_a_view() {
+    for protocol in STABLE_PROTOCOLS {
+        let mut cluster = create_withholding_cluster(protocol);
+        cluster.filter = Box::new(|_, _, message| !matches!(message, Message::ViewRequest { .. }));
+        cluster.run_for(500 * MILLISECOND);
+        for node in &mut cluster.nodes {
+            (node.host.has_shard, node.host.coded_lane) = (true, None);
+        }
+        cluster.run_for(200 * MILLISECOND);
+        cluster.filter = Box::new(|_, _, _| true);
+        cluster.inject_view_requests(&[2, 3, 4, 5, 6], 1);
+        cluster.run_for(100 * MILLISECOND);
+        assert!(cluster.replaced_leaders.is_empty(), "{protocol}");
+        assert_eq!(cluster.fallback_causes, [(OWNER as u16, 7)].into(), "{protocol}");
+    }
+}
+
+#[test]
+fn new_leader_gets_time_for_recovery_if_a_lane_has_fallen_back_to_coded_batches() {
+    for (has_coded_batches, expected_view) in [(true, 1), (false, 2)] {
+        let mut cluster = Cluster::with_defaults(Pbft, 7);
+        cluster.nodes.iter_mut().for_each(|node| node.host.has_shard = has_coded_batches);
+        cluster.nodes[0].host.cut_interval = None;
+        cluster.nodes[1].host.next_cut_at = 480 * MILLISECOND;
+        cluster.inject_view_requests(&[2, 3, 4, 5, 6], 1);
+        cluster.run_for(SECOND);
+        assert_eq!(cluster.get_instance(3).get_view(), expected_view);
     }
 }
 
@@ -121,6 +152,8 @@ fn minimal_quorum_proposes_available_cuts_and_keeps_its_leader_while_a_voter_is_
         cluster.run_for(SECOND);
         (cluster.nodes[0].host.has_shard, cluster.nodes[0].host.coded_lane) = (true, Some(OWNER));
         cluster.nodes[3].host.batches_arrive_at = cluster.now + SECOND;
+        let interval = cluster.now + CERTIFICATION_TIMEOUT..cluster.now + SECOND;
+        cluster.nodes.iter_mut().for_each(|node| node.host.late_ack_interval = interval.clone());
         cluster.assert_progress(50, 3 * SECOND);
         assert_eq!(cluster.get_instance(1).get_view(), 0, "{protocol}");
     }

@@ -11,7 +11,7 @@ pub const UNAVAILABLE_POSITION: u64 = u64::MAX;
 pub const WEAKLY_CERTIFIED_POSITION: u64 = u64::MAX - 1;
 /// A batch at this position is coded and never certified. Only some hosts have shards of it.
 pub const CODED_POSITION: u64 = u64::MAX - 2;
-const CERTIFICATION_TIMEOUT: Micros = 100_000;
+pub const CERTIFICATION_TIMEOUT: Micros = 100_000;
 
 #[derive(Default)]
 pub struct TestHost {
@@ -29,9 +29,11 @@ pub struct TestHost {
     pub batches_arrive_at: Micros,
     /// Until this time, no batch is even weakly certified.
     pub acks_arrive_at: Micros,
+    /// In this interval, no batch gets a quorum of acks.
+    pub late_ack_interval: std::ops::Range<Micros>,
     pub oldest_uncommitted_at: Option<Micros>,
     pub oldest_unproposed_at: Option<Micros>,
-    pub deposed_leader: Option<ReplicaId>,
+    pub replaced_leader: Option<ReplicaId>,
     /// A tip of another lane that each round names.
     pub citation: Option<BatchId>,
     pub is_closing: bool,
@@ -74,7 +76,7 @@ impl Host for TestHost {
     }
 
     fn was_replaced(&self, member: ReplicaId) -> bool {
-        self.deposed_leader == Some(member)
+        self.replaced_leader == Some(member)
     }
 
     fn create_cut(&mut self, must_be_available: bool) -> Option<Cut> {
@@ -134,6 +136,15 @@ impl Host for TestHost {
     fn list_withheld_lanes(&self, cut: &Cut, proposal_age: Micros) -> ReplicaSet {
         let tips = (0..).zip(&cut.tips).filter(|_| proposal_age > CERTIFICATION_TIMEOUT);
         tips.filter(|(_, tip)| tip.position == CODED_POSITION).map(|(lane, _)| lane).collect()
+    }
+
+    fn has_coded_batches(&self) -> bool {
+        self.has_shard
+    }
+
+    fn measure_quorum_lag(&self) -> Micros {
+        let is_late = self.late_ack_interval.contains(&self.now);
+        if is_late { self.now - self.late_ack_interval.start } else { 0 }
     }
 
     fn get_oldest_uncommitted_at(&self) -> Option<Micros> {

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use wulan_consensus::Message;
 use wulan_types::ProtocolKind::{self, *};
-use wulan_types::{EpochConfiguration, MILLISECOND, SECOND, encode};
+use wulan_types::{EpochConfiguration, MILLISECOND, SECOND, VoteKind, encode};
 
 use crate::cluster::{Cluster, STABLE_PROTOCOLS, create_configuration};
 use crate::host::create_cut;
@@ -96,9 +96,52 @@ fn censoring_leader_is_replaced() {
 fn leader_that_lost_a_view_does_not_lead_the_next_epoch() {
     for protocol in STABLE_PROTOCOLS {
         let mut cluster = Cluster::with_defaults(protocol, 4);
-        cluster.nodes.iter_mut().for_each(|node| node.host.deposed_leader = Some(0));
+        cluster.nodes.iter_mut().for_each(|node| node.host.replaced_leader = Some(0));
         cluster.run_for(50 * MILLISECOND);
         assert_eq!(cluster.get_instance(2).get_view(), 1, "{protocol}");
+    }
+}
+
+#[test]
+fn replica_that_follows_a_view_change_while_it_commits_finds_no_fault_with_the_leader() {
+    for protocol in STABLE_PROTOCOLS {
+        let mut cluster = Cluster::with_defaults(protocol, 7);
+        cluster.assert_progress(20, SECOND);
+        cluster.inject_view_requests(&[4, 5, 6], 1);
+        cluster.run_for(SECOND);
+        assert_eq!(cluster.get_instance(2).get_view(), 1, "{protocol}");
+        assert!(cluster.replaced_leaders.is_empty(), "{protocol}");
+    }
+}
+
+#[test]
+fn successor_is_not_censoring_while_it_repeats_forced_cuts() {
+    let mut cluster = Cluster::with_defaults(Pbft, 4);
+    cluster.make_scripted(0);
+    let is_first_commit = |message: &Message| matches!(message, Message::Vote(vote) if (vote.value.kind, vote.value.view) == (VoteKind::Commit, 0));
+    cluster.filter = Box::new(move |_, _, message| !is_first_commit(message));
+    for slot in 1..=384 {
+        let proposal = cluster.create_proposal(0, slot, &create_cut(4, 0, slot));
+        (1..4).for_each(|to| cluster.inject_message(0, to, proposal.clone()));
+    }
+    // Each of the successor's three windows of proposals then takes over a third of the timeout.
+    cluster.delay = 70 * MILLISECOND;
+    cluster.nodes.iter_mut().for_each(|node| node.host.oldest_uncommitted_at = Some(0));
+    cluster.assert_progress(384, 5 * SECOND);
+    assert_eq!(cluster.replaced_leaders, [0].into());
+}
+
+#[test]
+fn timeout_with_a_minimal_quorum_follows_its_lag_up_to_a_limit() {
+    for (lag_duration, timeout) in [(0, 600 * MILLISECOND), (60 * SECOND, 4 * SECOND)] {
+        let mut cluster = Cluster::with_defaults(Pbft, 4);
+        cluster.crash_node(3, true);
+        cluster.run_for(SECOND);
+        let interval = cluster.now..cluster.now + lag_duration;
+        cluster.nodes.iter_mut().for_each(|node| node.host.late_ack_interval = interval.clone());
+        cluster.nodes[0].host.cut_interval = None;
+        cluster.run_for(timeout);
+        assert_eq!(cluster.get_instance(2).get_view(), 1, "lag_duration: {lag_duration}");
     }
 }
 

@@ -241,8 +241,12 @@ fn signed_mutations_during_a_partition_cause_no_fork_and_no_lasting_stall() {
 }
 
 #[test]
-fn proposal_counts_from_its_arrival_unless_its_batches_are_later() {
-    for (protocol, batch_delay) in [(Pbft, 0), (Pbft, 5), (HotStuff2, 0), (HotStuff2, 5)] {
+fn proposal_counts_from_its_arrival_unless_its_batches_take_longer_than_a_fetch() {
+    const SLOT_TIMEOUT: u64 = 180 * MILLISECOND;
+    let cases = [(Pbft, 0, 0), (Pbft, SLOT_TIMEOUT, 0), (Pbft, SLOT_TIMEOUT + 5, 5)];
+    for (protocol, batch_delay, expected_delay) in
+        cases.into_iter().chain([(HotStuff2, 0, 0), (HotStuff2, 5, 5)])
+    {
         let (mut cluster, cut) = create_single_node(protocol);
         cluster.run_for(20 * MILLISECOND);
         let message = match protocol {
@@ -261,7 +265,7 @@ fn proposal_counts_from_its_arrival_unless_its_batches_are_later() {
             Output::Proposed { proposed_at, .. } => Some(*proposed_at),
             _ => None,
         });
-        let expected = if batch_delay == 0 { received_at } else { host.now };
+        let expected = if batch_delay == 0 { received_at } else { now + expected_delay };
         assert_eq!(proposed_at, Some(expected), "{protocol}");
     }
 }

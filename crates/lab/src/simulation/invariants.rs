@@ -207,7 +207,9 @@ impl Invariants {
             let earlier = self.decision_slot.replace(header.slot);
             require!(earlier.is_none(), "decided twice in epoch {}", header.epoch);
             self.configurations.push(record.decision.configuration.clone());
-            must_end |= !record.input.alarms.is_empty() || record.input.key_change.is_some();
+            let input = &record.input;
+            must_end |= input.key_change.is_some()
+                || input.alarms.iter().any(|alarm| alarm.ends_epoch(protocol, input.last_proposer));
             if let Some(change) = &record.input.key_change {
                 self.committee = self.committee.create_successor(header, change).into();
                 self.key_changes.push((header.height, change.clone()));

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use wulan_consensus::{ChainStatus, Message, Proposal};
-use wulan_lab::scenario::Rate;
-use wulan_lab::simulation::{Plan, RunOutcome, Transit};
+use wulan_lab::scenario::{Fault, FaultKind, FaultTargets, Rate};
+use wulan_lab::simulation::{NEVER, Plan, RunOutcome, Transit};
 use wulan_replica::PeerMessage;
 use wulan_types::*;
 
@@ -159,10 +159,33 @@ fn leader_that_withholds_each_closing_cut_is_replaced() {
 /// Three timely voters are too few to trigger a fetch by their count, and four late ones are too
 /// few for an alarm.
 #[test]
-fn leader_gains_little_by_serving_a_minority() {
+fn leader_that_serves_a_minority_on_time_is_replaced() {
     let outcome = run_delays(|_, _, to| if matches!(to, 3..=5) { 0 } else { 300 * MILLISECOND });
-    let median_ms = outcome.summary.phases[0].p50_ms.unwrap();
-    assert!(median_ms < 130.0, "median of {median_ms} ms");
+    assert_leader_is_replaced(&outcome);
+}
+
+/// The late members fetch each proposal after f + 1 votes, which is too soon for a complaint.
+#[test]
+fn leader_that_withholds_its_proposals_from_f_plus_one_members_is_replaced() {
+    let outcome = run_scripted(&create_attack_plan(7, PBFT, &[0]), |transit| {
+        transit.drop_if(get_own_proposal(transit).is_some() && transit.to >= 4);
+    });
+    assert_leader_is_replaced(&outcome);
+}
+
+#[test]
+fn leader_that_adds_less_than_a_round_trip_is_replaced_within_three_epochs() {
+    for kind in [FaultKind::SlowLeader, FaultKind::SlowLanes] {
+        let mut plan = create_attack_plan(7, ZYZZYVA, &[0]);
+        let phase = &mut plan.scenario.phases[0];
+        (phase.rate, phase.rtt_ms, phase.duration_s) = (Rate::Constant(600.0), 40.0, 3.5);
+        let delay_ms = Some(if kind == FaultKind::SlowLeader { 25.0 } else { 39.0 });
+        let fault = Fault { delay_ms, ..Fault::new(kind, FaultTargets::List(vec![0])) };
+        add_disruption(&mut plan, 3 * SECOND / 2..NEVER, fault.into());
+        let epochs = run_checked(&plan).summary.epochs;
+        let mut later_epochs = epochs.iter().filter(|epoch| epoch.start_s > 1.5);
+        assert!(later_epochs.nth(2).unwrap().leader != Some(0), "{kind}: {epochs:?}");
+    }
 }
 
 fn is_proposal_of(transit: &Transit, members: &[ReplicaId]) -> bool {

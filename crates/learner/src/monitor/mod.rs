@@ -1,7 +1,7 @@
 //! Turns one replica's observations into reports and complaints.
 
 mod changes;
-mod complaints;
+mod leader_monitor;
 mod window;
 
 use std::collections::VecDeque;
@@ -14,7 +14,7 @@ use wulan_types::{
 use crate::arm::Arm;
 use crate::reports::BLOCKED_VIEW_EPOCHS;
 use changes::ChangeDetector;
-use complaints::LeaderWatch;
+use leader_monitor::LeaderMonitor;
 use window::Window;
 
 /// Covers the interval between polls.
@@ -52,7 +52,7 @@ pub struct Monitor {
     /// The links of the latest environments.
     recent_links: VecDeque<Vec<LinkMeasurement>>,
     window: Window,
-    leader_watch: LeaderWatch,
+    leader_monitor: LeaderMonitor,
     changes: ChangeDetector,
     /// The latest epoch in which an active lane has failed or view 0 has ended.
     failed_epoch: Option<Epoch>,
@@ -75,7 +75,7 @@ impl Monitor {
             environment: Environment::default(),
             recent_links: VecDeque::new(),
             window: Window::new(replica_count, 0),
-            leader_watch: LeaderWatch::new(replica_count),
+            leader_monitor: LeaderMonitor::new(replica_count),
             changes: ChangeDetector::default(),
             failed_epoch: None,
             blocked_view: None,
@@ -104,7 +104,7 @@ impl Monitor {
                 if now.saturating_sub(latency_us) < self.action_started_at {
                     return;
                 }
-                self.leader_watch.record_latency(latency_us);
+                self.leader_monitor.record_latency(now, latency_us);
             }
             // A remote member learns of a switch later, so its first rounds are late.
             Observation::RoundLag { .. }
@@ -115,20 +115,23 @@ impl Monitor {
             Observation::Fallback { epoch } | Observation::LaneFailure { epoch, .. } => {
                 self.failed_epoch = self.failed_epoch.max(Some(epoch));
             }
-            Observation::WithheldTip { epoch, leader, lane } => {
+            Observation::WithheldTip { epoch, lane } => {
                 self.blocked_view.take_if(|view| view.epoch != epoch);
-                let view = BlockedView { epoch, leader, lanes: Vec::new() };
+                let view = BlockedView { epoch, lanes: Vec::new() };
                 self.blocked_view.get_or_insert(view).lanes.push(lane);
             }
-            Observation::Proposal { leader, .. } => self.leader_watch.record_proposal(leader),
+            Observation::ProposalTiming(proposal) => {
+                self.leader_monitor.record_proposal(proposal, &self.environment);
+            }
             Observation::RotationDelay { leader, delay_us } => {
-                self.leader_watch.record_rotation_delay(leader, delay_us);
+                self.leader_monitor.record_rotation_delay(now, leader, delay_us, &self.environment);
             }
-            Observation::ViewChange { replaced_leader, .. } => {
-                self.leader_watch.record_lost_view(replaced_leader);
-            }
-            Observation::LaneDelay { lane, delay_us } => {
-                self.leader_watch.record_lane_delay(now, lane, delay_us);
+            Observation::ViewChange { epoch, replaced_leader, is_leader_at_fault: true } => {
+                wulan_types::mark_coverage(
+                    "view_lost_after_decision_draws_complaint",
+                    self.current.is_some_and(|next| next.0 > epoch && next.2 == replaced_leader),
+                );
+                self.leader_monitor.record_lost_view(replaced_leader);
             }
             _ => {}
         }
@@ -149,11 +152,9 @@ impl Monitor {
             outputs.push(self.create_report(now, epoch, progress));
             outputs.extend(has_changed.then_some(MonitorOutput::DecisionRequest { epoch }));
         }
-        let leaders = self.leader_watch.find_failed_leaders(now, progress, &self.environment);
-        outputs.extend(
-            (leaders.into_iter().filter(|&leader| leader != self.own_id))
-                .map(|leader| MonitorOutput::Complaint { epoch, leader }),
-        );
+        self.leader_monitor.set_configuration(progress.configuration);
+        let leaders = self.leader_monitor.take_complaints(epoch).filter(|&id| id != self.own_id);
+        outputs.extend(leaders.map(|leader| MonitorOutput::Complaint { epoch, leader }));
         outputs
     }
 
@@ -207,6 +208,7 @@ impl Monitor {
         let report = Report {
             epoch,
             blocked_view: self.blocked_view.clone(),
+            leader_delay: self.leader_monitor.take_delay(),
             round_trip_us: self.list_round_trips(),
             backlog_request_count: progress.backlog_request_count.try_into().unwrap_or(u32::MAX),
             ..window.into_report(now, &self.environment)

@@ -46,7 +46,6 @@ pub(super) struct Window {
     round_lags: Vec<Samples>,
     /// Whether each lane has made `leaderless` fall back to a leader.
     has_lane_failed: Vec<bool>,
-    lane_delays: Vec<Samples>,
     lane_fetch_counts: Vec<u16>,
     cpu_permille: Samples,
     egress_permille: Samples,
@@ -65,7 +64,6 @@ impl Window {
             vote_lags: vec![Samples::default(); replica_count],
             round_lags: vec![Samples::default(); replica_count],
             has_lane_failed: vec![false; replica_count],
-            lane_delays: vec![Samples::default(); replica_count],
             lane_fetch_counts: vec![0; replica_count],
             ..Self::default()
         }
@@ -87,6 +85,7 @@ impl Window {
         match observation {
             Observation::Offered => self.offered_count += 1,
             Observation::ViewChange { .. }
+            | Observation::ProposalTiming(_)
             | Observation::RotationDelay { .. }
             | Observation::WithheldTip { .. }
             | Observation::Fallback { .. } => {}
@@ -99,9 +98,6 @@ impl Window {
                 add_sample(&mut self.round_lags, lane, lag_us)
             }
             Observation::BatchLatency { latency_us, .. } => self.latencies.add_sample(latency_us),
-            Observation::LaneDelay { lane, delay_us } => {
-                add_sample(&mut self.lane_delays, lane, delay_us);
-            }
             Observation::VoteLag { voter, lag_us } => {
                 add_sample(&mut self.vote_lags, voter, lag_us)
             }
@@ -126,9 +122,6 @@ impl Window {
             loss_ppm: environment.links.iter().map(|link| link.loss_ppm).collect(),
             vote_lag_us: summarize_lags(&mut self.vote_lags),
             round_lag_us: self.summarize_round_lags(),
-            lane_delay_us: (self.lane_delays.iter_mut())
-                .map(|samples| samples.select_percentile(TAIL_DELAY_PERCENTILE))
-                .collect(),
             offered_per_s: clip_duration(self.offered_count * SECOND / duration),
             cpu_permille: self.cpu_permille.select_percentile(50) as u16,
             egress_permille: self.egress_permille.select_percentile(50) as u16,

@@ -133,7 +133,7 @@ fn view_that_f_plus_one_reports_attribute_to_a_lane_delays_it_and_bars_no_leader
         for expected_epoch_count in expected_epoch_counts {
             let EpochConfiguration { epoch, leader_order, .. } =
                 fixture.get_configuration().clone();
-            let view = BlockedView { epoch, leader: leader_order[0], lanes: vec![20] };
+            let view = BlockedView { epoch, lanes: vec![20] };
             let mut records =
                 vec![fixture.decide_with(|input| input.last_proposer = Some(leader_order[1]))];
             records.push(fixture.decide_with(|input| {
@@ -143,11 +143,10 @@ fn view_that_f_plus_one_reports_attribute_to_a_lane_delays_it_and_bars_no_leader
             }));
             records.extend((0..130).map(|_| fixture.decide_with(|_| {})));
             let decisions = records.iter().map(|record| &record.decision);
-            let bar =
-                Reason::LeaderFailed { leader: view.leader, failure: LeaderFailure::ViewChange };
-            let is_barred = decisions.clone().any(|decision| decision.reasons.contains(&bar));
+            let mut reasons = decisions.clone().flat_map(|decision| &decision.reasons);
+            assert!(!reasons.any(|reason| matches!(reason, Reason::LeaderFailed { .. })));
             let delayed = decisions.filter(|decision| decision.configuration.delayed_lanes == [20]);
-            assert_eq!((is_barred, delayed.count()), (reporter_count == 10, expected_epoch_count));
+            assert_eq!(delayed.count(), expected_epoch_count);
         }
     }
 }

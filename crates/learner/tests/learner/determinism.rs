@@ -36,7 +36,7 @@ fn golden_vectors_hold_with_and_without_restores() {
     let policies = [Policy::Learned, Policy::Forest, Policy::Fixed(ProtocolKind::Sbft)];
     for is_restored in [false, true] {
         let digests = policies.map(|policy| run_golden_history(policy, is_restored));
-        assert_eq!(digests, ["0459360aa54de390", "13350bd27d2a0710", "c49aedae4d094275"]);
+        assert_eq!(digests, ["abc3a9168e04f4af", "b3883699b0b0982e", "794924c787942b05"]);
     }
 }
 
@@ -60,7 +60,6 @@ fn sample_report(random: &mut ChaCha8Rng, epoch: Epoch, replica_count: usize) ->
         round_trip_us: sample_vector(random, replica_count),
         loss_ppm: sample_vector(random, replica_count),
         vote_lag_us: sample_vector(random, replica_count),
-        lane_delay_us: sample_vector(random, replica_count),
         lane_fetch_counts: sample_vector(random, replica_count)
             .iter()
             .map(|&count| count as u16)
@@ -77,9 +76,12 @@ fn sample_report(random: &mut ChaCha8Rng, epoch: Epoch, replica_count: usize) ->
         egress_permille: sample_number(random) as u16,
         egress_queue_us: sample_number(random),
         round_lag_us: sample_vector(random, replica_count),
+        leader_delay: random.random_bool(0.1).then(|| LeaderDelay {
+            leader: sample_number(random) as u16,
+            excess_us: u64::from(sample_number(random)).pow(2),
+        }),
         blocked_view: random.random_bool(0.1).then(|| BlockedView {
             epoch,
-            leader: sample_number(random) as u16,
             lanes: sample_vector(random, 2).iter().map(|&lane| lane as u16).collect(),
         }),
     }

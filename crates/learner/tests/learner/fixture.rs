@@ -123,7 +123,6 @@ impl Fixture {
             round_trip_us,
             loss_ppm: vec![0; REPLICA_COUNT],
             vote_lag_us: vec![0; REPLICA_COUNT],
-            lane_delay_us: vec![0; REPLICA_COUNT],
             lane_fetch_counts: vec![0; REPLICA_COUNT],
             offered_per_s: 2_000,
             cpu_permille: self.cpu_permille,

@@ -160,7 +160,7 @@ fn ten_colluders_cannot_change_the_choice() {
         },
         |_, report| {
             report.vote_lag_us.fill(u32::MAX);
-            report.lane_delay_us.fill(u32::MAX);
+            report.leader_delay = Some(LeaderDelay { leader: 0, excess_us: Micros::MAX });
             report.loss_ppm.fill(u32::MAX);
             (report.cpu_permille, report.sync_us) = (u16::MAX, u32::MAX);
         },
@@ -229,27 +229,6 @@ fn dwell_time_bounds_switches_when_members_sabotage_only_the_fast_path() {
             count_switches(&epochs[500..])
         );
     }
-}
-
-#[test]
-fn leader_that_delays_one_lane_is_replaced_but_a_faulty_lane_cannot_churn_leaders() {
-    let mut fixture = Fixture::create_with_leader(Policy::Learned, NEAR);
-    fixture.run_epochs(3);
-    let epochs = fixture.run_altered_epochs(1_000, |_, report| report.lane_delay_us[9] = 45_000);
-    assert_ne!(epochs[1].leader_order[0], 0);
-    assert!(count_switches(&epochs[500..]) <= 4);
-}
-
-#[test]
-fn leader_is_not_blamed_for_a_lane_that_it_had_to_fetch() {
-    let epochs = Fixture::create_with_leader(Policy::Learned, NEAR).run_altered_epochs(
-        20,
-        |member, report| {
-            report.lane_delay_us[9] = 45_000;
-            report.lane_fetch_counts[9] = if member < 9 { 50 } else { 0 };
-        },
-    );
-    assert_eq!(count_switches(&epochs), 0);
 }
 
 #[test]

@@ -6,6 +6,8 @@ use wulan_types::*;
 use crate::fixture::*;
 
 const NOBODY: [ReplicaId; 0] = [];
+/// The mempool's value at a round trip of 20 ms.
+const WITHHOLDING_ALLOWANCE_US: Micros = 155 * MILLISECOND;
 const STEP_US: Micros = 5 * MILLISECOND;
 
 /// One replica's monitor, fed a proposal every 5 ms.
@@ -46,10 +48,16 @@ impl Watch {
         });
         let epoch = self.configuration.epoch;
         self.record_observation(Observation::Proposal { epoch, slot: 1, leader });
-        for lane in 0..REPLICA_COUNT as ReplicaId {
-            let delay_us = get_lane_delay_ms(lane) * MILLISECOND;
-            self.record_observation(Observation::LaneDelay { lane, delay_us });
-        }
+        let lanes = 0..REPLICA_COUNT as ReplicaId;
+        let mut waits: Vec<_> = lanes.map(|lane| get_lane_delay_ms(lane) * MILLISECOND).collect();
+        waits.sort_by_key(|&wait| std::cmp::Reverse(wait));
+        let is_stable = self.configuration.protocol.get_leadership() == Leadership::Stable;
+        self.record_observation(Observation::ProposalTiming(ProposalTiming {
+            leader: if is_stable { leader } else { NO_LEADER },
+            proposed_at: self.now,
+            longest_wait_us: waits[0],
+            unexplained_wait_us: waits[10].max(waits[0].saturating_sub(WITHHOLDING_ALLOWANCE_US)),
+        }));
         let progress = EpochProgress {
             configuration: &self.configuration,
             started_at: self.started_at,
@@ -108,8 +116,57 @@ fn one_lane_must_be_later_than_a_fetch_explains() {
     let mut watch = Watch::new(ProtocolKind::Pbft);
     watch.run_for(2_000, |lane| if lane < 10 { 80 } else { 0 });
     assert_eq!(watch.list_accused(), NOBODY);
-    watch.run_for(800, |lane| if lane == 4 { 200 } else { 0 });
+    watch.run_for(350, |lane| if lane == 4 { 210 } else { 0 });
     assert_eq!(watch.list_accused(), [0]);
+}
+
+#[test]
+fn delay_that_a_lane_could_explain_is_reported_without_a_complaint() {
+    for (delay_ms, expected) in [(25, None), (40, Some(0))] {
+        let mut watch = Watch::new(ProtocolKind::Pbft);
+        watch.run_for(500, |lane| if lane == 4 { delay_ms } else { 0 });
+        assert_eq!(watch.list_reports()[0].1.leader_delay.map(|delay| delay.leader), expected);
+        assert_eq!(watch.list_accused(), NOBODY);
+    }
+}
+
+#[test]
+fn short_epochs_and_terms_hide_no_delay() {
+    let mut watch = Watch::new(ProtocolKind::Pbft);
+    for _ in 0..8 {
+        watch.run_for(100, |_| 80);
+        watch.start_epoch();
+        (0..20).for_each(|_| watch.run_step(1, &|_| 0));
+    }
+    assert_eq!(watch.list_accused(), [0]);
+}
+
+#[test]
+fn leader_of_repeated_fallbacks_is_reported_without_a_complaint() {
+    let mut watch = Watch::new(ProtocolKind::Pbft);
+    for _ in 0..4 {
+        watch.run_step(NO_LEADER, &|_| 0);
+        watch.now += 200 * MILLISECOND;
+        watch.run_step(0, &|_| 200);
+        watch.start_epoch();
+    }
+    assert!(watch.list_reports().iter().any(|(_, report)| report.leader_delay.is_some()));
+    assert_eq!(watch.list_accused(), NOBODY);
+}
+
+#[test]
+fn lost_view_draws_a_complaint_only_if_the_leader_is_at_fault() {
+    let mut watch = Watch::new(ProtocolKind::Pbft);
+    for (replaced_leader, is_leader_at_fault) in [(0, false), (1, true)] {
+        let epoch = watch.configuration.epoch;
+        watch.record_observation(Observation::ViewChange {
+            epoch,
+            replaced_leader,
+            is_leader_at_fault,
+        });
+        watch.run_step(2, &|_| 0);
+    }
+    assert_eq!(watch.list_accused(), [1]);
 }
 
 #[test]
@@ -134,6 +191,7 @@ fn short_stalls_cause_a_complaint_only_if_they_recur() {
         let mut watch = Watch::new(ProtocolKind::Pbft);
         for _ in 0..4 {
             watch.run_for(period_ms, |_| 10);
+            watch.now += 300 * MILLISECOND - STEP_US;
             watch.run_for(5, |_| 300);
         }
         assert_eq!(watch.list_accused(), expected);
@@ -164,7 +222,11 @@ fn rotating_leader_is_blamed_only_for_its_own_delay_or_lost_view() {
     for leader in (0..30).cycle().take(300) {
         watch.now += if matches!(leader, 7 | 20) { 100 * MILLISECOND } else { 0 };
         if leader == 20 {
-            watch.record_observation(Observation::ViewChange { epoch: 1, replaced_leader: leader });
+            watch.record_observation(Observation::ViewChange {
+                epoch: 1,
+                replaced_leader: leader,
+                is_leader_at_fault: true,
+            });
             continue;
         }
         let delay_us = if leader == 7 { 100 } else { 20 } * MILLISECOND;

@@ -88,6 +88,47 @@ fn leader_stays_although_every_member_has_failed_before() {
     assert!(fixture.run_epochs(10).iter().all(|epoch| epoch.leader_order[0] == leader));
 }
 
+/// Returns the leader after an epoch in which `reporter_count` members report the present one late.
+fn report_late_leader(fixture: &mut Fixture, reporter_count: usize) -> ReplicaId {
+    let delay = LeaderDelay { leader: fixture.get_leader(), excess_us: 45_000 };
+    fixture.decide_with(|input| {
+        for report in &mut input.reports[..reporter_count] {
+            report.value.leader_delay = Some(delay);
+        }
+    });
+    fixture.get_leader()
+}
+
+#[test]
+fn leader_that_f_plus_one_members_report_late_is_replaced_but_reports_cannot_churn_leaders() {
+    let mut fixture = Fixture::new(PBFT, NEAR);
+    fixture.run_epochs(3);
+    assert!((0..20).all(|_| report_late_leader(&mut fixture, 10) == 0));
+    let mut leaders: Vec<_> = (0..1_000).map(|_| report_late_leader(&mut fixture, 11)).collect();
+    assert_ne!(leaders[0], 0);
+    leaders.drain(..500);
+    leaders.dedup();
+    assert!(leaders.len() <= 5, "{leaders:?}");
+}
+
+#[test]
+fn lost_view_without_complaints_excludes_nobody() {
+    let mut fixture = Fixture::new(PBFT, NEAR);
+    let successor = fixture.run_epochs(3)[2].leader_order[2];
+    let record = fixture.decide_with(|input| input.last_proposer = Some(successor));
+    assert_eq!(usize::from(record.decision.configuration.trusted_count), REPLICA_COUNT - 2);
+    let next = &fixture.run_epochs(2)[1];
+    assert_eq!((next.leader_order[0], usize::from(next.trusted_count)), (successor, REPLICA_COUNT));
+}
+
+#[test]
+fn excluded_leader_ranks_behind_a_slow_voter() {
+    let mut fixture = Fixture::new(Policy::Fixed(ProtocolKind::HotStuff2), NEAR);
+    fixture.decide_with(|input| input.alarms.push(Alarm::SlowLeader(5)));
+    let next = &fixture.run_altered_epochs(5, |_, report| report.vote_lag_us[3] = 150_000)[4];
+    assert_eq!(next.leader_order[29..], [3, 5]);
+}
+
 #[test]
 fn censor_cannot_put_its_colluders_at_the_front() {
     let mut fixture = Fixture::new(PBFT, NEAR);

@@ -89,31 +89,23 @@ impl OrderingState {
         (!self.is_delayed && !self.optimism_penalty.is_active(now)).then_some(self.highest_acked)
     }
 
-    /// Returns how long ago `position` was certified, or zero if it is not.
-    pub fn compute_certified_age(&self, now: Micros, position: u64) -> Micros {
-        let oldest = self.list_certified_above(position.saturating_sub(1)).next();
-        oldest.map_or(0, |entry| now.saturating_sub(entry.certified_at))
-    }
-
-    /// Notes a proposal of `tip`. If no live proposal covers it yet, returns the highest position
-    /// that one does. A void proposal does not count, or it would hide the delay of the real one.
-    pub fn record_proposal(&mut self, now: Micros, tip: Tip, is_known: bool) -> Option<u64> {
+    /// Notes a proposal of `tip`, until [`Self::forget_cuts`].
+    pub fn record_proposal(&mut self, now: Micros, tip: Tip, is_known: bool) {
         self.latest_proposal = tip;
         if tip.position <= self.proposed_position {
-            return None;
+            return;
         }
         if !is_known {
             if self.unconfirmed_proposals.len() == MAX_UNCONFIRMED_PROPOSALS {
                 self.unconfirmed_proposals.pop_front();
             }
             self.unconfirmed_proposals.push_back(tip);
-            return None;
+            return;
         }
-        let previous_position = std::mem::replace(&mut self.proposed_position, tip.position);
+        self.proposed_position = tip.position;
         if tip.position > self.get_certified_position() {
             self.optimistic_proposal.get_or_insert((tip.position, now));
         }
-        Some(previous_position)
     }
 
     pub fn record_commit(&mut self, position: u64) {

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use wulan_types::{
-    Availability, Batch, BatchId, Cut, MILLISECOND, Micros, Observation, ReplicaSet, Threshold,
-    Tip, TipMode, get_incarnation,
+    Availability, Batch, BatchId, Cut, MILLISECOND, Micros, ReplicaSet, Threshold, Tip, TipMode,
+    get_incarnation,
 };
 
 use super::Mempool;
@@ -73,6 +73,24 @@ impl Mempool {
                 && lane.find_unavailable_batch(&self.context, tip).is_some()
         });
         withheld.map(|(lane, _)| lane.owner).collect()
+    }
+
+    /// Returns by how much the slowest members of a quorum are late with their acks. Of the f + 1
+    /// lanes that wait at least this long, one has a correct owner.
+    pub fn measure_quorum_lag(&self) -> Micros {
+        let context = &self.context;
+        let open_lanes = self.lanes.iter().filter(|lane| !lane.is_closed);
+        let mut ages: Vec<_> =
+            open_lanes.map(|lane| lane.get_uncertified_age(context.now)).collect();
+        ages.sort_unstable();
+        let age = ages.iter().nth_back(context.get_threshold(Threshold::Timeout) - 1);
+        age.map_or(0, |age| age.saturating_sub(context.timing.get_certification_timeout()))
+    }
+
+    /// Returns whether any pending batch is coded, whatever the epoch's replication mode.
+    pub fn has_coded_batches(&self) -> bool {
+        let mut batches = self.lanes.iter().flat_map(|lane| lane.batches.values());
+        batches.any(|pending| pending.batch.is_coded())
     }
 
     /// Returns whether the owners have made this replica a holder because it leads. Its own load
@@ -192,10 +210,7 @@ impl Mempool {
     pub fn record_proposed(&mut self, received_at: Micros, cut: &Cut) {
         self.context.set_time(received_at);
         for (lane, &tip) in self.lanes.iter_mut().zip(&cut.tips) {
-            if let Some(delay_us) = lane.record_proposal(received_at, tip) {
-                let observation = Observation::LaneDelay { lane: lane.owner, delay_us };
-                self.context.outputs.push(Output::Observation(observation));
-            }
+            lane.record_proposal(received_at, tip);
         }
     }
 

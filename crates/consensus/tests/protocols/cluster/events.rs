@@ -137,9 +137,11 @@ impl Cluster {
             {
                 *self.fallback_causes.entry(lane).or_default() += 1
             }
-            Output::Observation(Observation::ViewChange { replaced_leader, .. }) => {
-                _ = self.replaced_leaders.insert(replaced_leader)
-            }
+            Output::Observation(Observation::ViewChange {
+                replaced_leader,
+                is_leader_at_fault: true,
+                ..
+            }) => _ = self.replaced_leaders.insert(replaced_leader),
             Output::Observation(_) => {}
         }
     }

@@ -84,7 +84,7 @@ pub struct Cluster {
     pub round_lags: BTreeMap<ReplicaId, Micros>,
     /// The lanes that correct nodes have named as the cause of a fall-back, with their number.
     pub fallback_causes: BTreeMap<ReplicaId, usize>,
-    /// The leaders that have lost a view at any node.
+    /// The leaders that any node has found at fault for a lost view.
     pub replaced_leaders: BTreeSet<ReplicaId>,
     /// Polls follow the other events of their time.
     events: BTreeMap<(Micros, bool, u64), (usize, Event)>,
@@ -241,6 +241,15 @@ impl Cluster {
     /// Delivers `message` now, past the filter.
     pub fn inject_message(&mut self, from: ReplicaId, to: usize, message: Message) {
         self.schedule_event(self.now, to, Event::Receive { from, message });
+    }
+
+    /// Gives every node the requests of `members` for `view`.
+    pub fn inject_view_requests(&mut self, members: &[ReplicaId], view: View) {
+        for to in 0..self.nodes.len() {
+            for &from in members {
+                self.inject_message(from, to, Message::ViewRequest { view });
+            }
+        }
     }
 
     pub fn get_instance(&self, index: usize) -> &dyn Protocol {

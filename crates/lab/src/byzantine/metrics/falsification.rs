@@ -117,7 +117,9 @@ impl Falsification {
                     (report.fast_commit_permille, report.proposal_gap_us) = (!value as u16, value);
                 }
                 Field::Lanes => {
-                    report.lane_delay_us = vec![value; replica_count];
+                    let leader = search.learner.get_configuration().leader_order[0];
+                    let delay = wulan_types::LeaderDelay { leader, excess_us: value.into() };
+                    report.leader_delay = (value > 0).then_some(delay);
                     report.lane_fetch_counts = vec![value as u16; replica_count];
                 }
                 Field::Loss => report.loss_ppm = vec![value; replica_count],

@@ -17,8 +17,8 @@ use wulan_types::testing::TestCluster;
 use wulan_types::{
     AccountId, Approval, Author, Availability, Batch, BatchId, ConsortiumAction,
     ConsortiumProposal, ConsortiumRequest, Control, Cut, Digest, Environment, EpochConfiguration,
-    LinkMeasurement, MILLISECOND, Micros, Observation, Operation, Recipients, Refusal, ReplicaId,
-    Request, SECOND, SEQUENCE_BITS, Tip, TipMode,
+    LinkMeasurement, MILLISECOND, Micros, Operation, Recipients, Refusal, ReplicaId, Request,
+    SECOND, SEQUENCE_BITS, Tip, TipMode,
 };
 
 use crate::cluster::create_configuration;
@@ -41,7 +41,6 @@ struct IterationOutputs {
     fetched: Vec<FetchRange>,
     declined_count: usize,
     forwards: Vec<(Recipients, Vec<Request>)>,
-    lane_delays: Vec<Micros>,
 }
 
 impl Fixture {
@@ -138,9 +137,6 @@ impl Fixture {
                 }
                 Output::Send { message: Message::Decline { .. }, .. } => {
                     outputs.declined_count += 1
-                }
-                Output::Observation(Observation::LaneDelay { delay_us, .. }) => {
-                    outputs.lane_delays.push(delay_us)
                 }
                 Output::Code(task) => self.mempool.handle_coding_result(self.now, task.run_task()),
                 _ => {}

@@ -33,7 +33,7 @@ fn tip_keeps_its_age_until_it_executes() {
 }
 
 #[test]
-fn lane_delay_is_observed_once_and_not_for_heartbeats() {
+fn payload_but_no_heartbeat_waits_until_a_live_proposal_covers_it() {
     let mut fixture = Fixture::new(MempoolConfig::default());
     let keyring = fixture.keys.create_keyring(1);
     let heartbeat = Arc::new(Batch::sign(&keyring, Tip::default(), 0, Vec::new(), Vec::new()));
@@ -44,15 +44,17 @@ fn lane_delay_is_observed_once_and_not_for_heartbeats() {
         fixture.run_iteration(7 * MILLISECOND);
     }
     let cut = create_cut(batch.id);
+    let certified_at = Some(fixture.now - 7 * MILLISECOND);
+    assert_eq!(fixture.mempool.get_oldest_unproposed_at(), certified_at);
     for _ in 0..2 {
         fixture.mempool.record_proposed(fixture.now, &cut);
         fixture.mempool.forget_void_cuts(&[&cut], &[]);
+        assert_eq!(fixture.mempool.get_oldest_unproposed_at(), None);
     }
-    assert_eq!(fixture.run_iteration(SECOND).lane_delays, [7 * MILLISECOND]);
+    fixture.run_iteration(SECOND);
     // A void proposal does not excuse the real one.
     fixture.mempool.forget_void_cuts(&[], &[]);
-    fixture.mempool.record_proposed(fixture.now, &cut);
-    assert_eq!(fixture.run_iteration(0).lane_delays, [SECOND + 7 * MILLISECOND]);
+    assert_eq!(fixture.mempool.get_oldest_unproposed_at(), certified_at);
 }
 
 #[test]

@@ -1,0 +1,200 @@
+//! Judges every leader by one measure: the time for which its proposals were overdue.
+//!
+//! The time accumulates in leaky buckets that outlast epochs, views and terms, so a leader has no
+//! boundary at which to hide a delay.
+
+use wulan_types::{
+    Environment, Epoch, EpochConfiguration, LeaderDelay, MILLISECOND, Micros, NO_LEADER,
+    ProposalTiming, ReplicaId, SECOND, get_fault_bound,
+};
+
+/// A bucket holds this much overdue time, or `CAPACITY_ROUND_TRIPS` if that is more.
+const MIN_CAPACITY_US: Micros = 300 * MILLISECOND;
+const CAPACITY_ROUND_TRIPS: Micros = 4;
+/// A bucket drains by the time of timely leadership divided by this. At other times it drains that
+/// much slower again.
+const DRAIN_DIVISOR: Micros = 10;
+/// Scheduling and processing on an idle machine: usually, and at worst.
+const EXPECTED_SLACK_US: Micros = 5 * MILLISECOND;
+const MAX_SLACK_US: Micros = 15 * MILLISECOND;
+const MAX_SLACK_DOUBLING_COUNT: usize = 6;
+/// An idle bank has no new latency samples, so their average halves this often.
+const LATENCY_HALF_LIFE_US: Micros = 250 * MILLISECOND;
+
+/// A leader's time up to one proposal, and the part of it in which a proposal was overdue.
+#[derive(Clone, Copy)]
+struct Sample {
+    ended_at: Micros,
+    duration_us: Micros,
+    overdue_us: Micros,
+}
+
+#[derive(Clone, Copy, Default)]
+struct LeakyBucket {
+    level_us: Micros,
+    updated_at: Micros,
+}
+
+impl LeakyBucket {
+    /// Returns whether `sample` fills the bucket. One sample fills at most half of it, because
+    /// faulty members can hold a correct leader back once, and so can its host.
+    fn add_sample(&mut self, sample: Sample, capacity_us: Micros) -> bool {
+        let overdue_us = sample.overdue_us.min(sample.duration_us);
+        let other_us = sample.ended_at.saturating_sub(self.updated_at + 2 * sample.duration_us);
+        let timely_us = sample.duration_us - overdue_us + other_us / DRAIN_DIVISOR;
+        let level_us = self.level_us.saturating_sub(timely_us / DRAIN_DIVISOR);
+        self.level_us = (level_us + overdue_us.min(capacity_us.div_ceil(2))).min(capacity_us);
+        self.updated_at = sample.ended_at;
+        overdue_us > 0 && self.level_us == capacity_us
+    }
+}
+
+#[derive(Clone, Default)]
+struct LeaderRecord {
+    /// Time beyond what a correct leader needs if all lanes' owners are correct. Reports name a
+    /// leader that fills it.
+    beyond_expected: LeakyBucket,
+    /// Time beyond what faulty members can impose on a correct leader. Filling it draws a complaint.
+    beyond_limit: LeakyBucket,
+    exceeded_limit_at: Option<Micros>,
+    is_complaint_due: bool,
+    complained_in: Option<Epoch>,
+}
+
+/// How long after its certification here a tip may wait for a proposal.
+struct Bounds {
+    expected_us: Micros,
+    limit_us: Micros,
+    capacity_us: Micros,
+}
+
+#[derive(Default)]
+pub(super) struct LeaderMonitor {
+    /// By member.
+    records: Vec<LeaderRecord>,
+    /// The leader of the latest proposal, and when its first proposal in a row arrived.
+    term: (ReplicaId, Micros),
+    proposed_at: Micros,
+    /// The moving average of the latency of own batches, and the time of its latest sample.
+    latency: (Micros, Micros),
+    unreported_delay: Option<LeaderDelay>,
+    block_interval_us: Micros,
+    rotation_length: Micros,
+}
+
+impl LeaderMonitor {
+    pub fn new(replica_count: usize) -> Self {
+        let records = vec![LeaderRecord::default(); replica_count];
+        Self { records, term: (NO_LEADER, 0), ..Self::default() }
+    }
+
+    pub fn set_configuration(&mut self, configuration: &EpochConfiguration) {
+        self.block_interval_us = configuration.block_interval_us;
+        self.rotation_length = configuration.trusted_count.into();
+    }
+
+    pub fn record_latency(&mut self, now: Micros, latency_us: Micros) {
+        self.latency = ((3 * self.get_latency(now)).saturating_add(latency_us) / 4, now);
+    }
+
+    fn get_latency(&self, now: Micros) -> Micros {
+        let (latency_us, sampled_at) = self.latency;
+        latency_us >> (now.saturating_sub(sampled_at) / LATENCY_HALF_LIFE_US).min(32)
+    }
+
+    pub fn record_lost_view(&mut self, leader: ReplicaId) {
+        if let Some(record) = self.records.get_mut(usize::from(leader)) {
+            record.is_complaint_due = true;
+        }
+    }
+
+    /// Charges the time since the previous proposal to the stable leader of `proposal`.
+    pub fn record_proposal(&mut self, proposal: ProposalTiming, environment: &Environment) {
+        let (leader, ended_at) = (proposal.leader, proposal.proposed_at.max(self.proposed_at));
+        let duration_us = ended_at - std::mem::replace(&mut self.proposed_at, ended_at);
+        if self.term.0 != leader {
+            self.term = (leader, ended_at);
+        }
+        let bounds = self.compute_bounds(ended_at, leader, environment);
+        // Faulty members can delay a takeover, so the wait for a first proposal draws no complaint.
+        let wait_us = proposal.unexplained_wait_us.min(ended_at - self.term.1);
+        let overdue_us = wait_us.saturating_sub(bounds.limit_us);
+        self.check_limit(leader, Sample { ended_at, duration_us, overdue_us }, &bounds);
+        let excess_us = proposal.longest_wait_us.saturating_sub(bounds.expected_us);
+        let sample = Sample { ended_at, duration_us, overdue_us: excess_us };
+        if let Some(record) = self.records.get_mut(usize::from(leader))
+            && record.beyond_expected.add_sample(sample, bounds.capacity_us)
+        {
+            self.unreported_delay = Some(LeaderDelay { leader, excess_us });
+        }
+    }
+
+    /// Charges a rotating leader's proposal, which stands for all the turns of one rotation.
+    pub fn record_rotation_delay(
+        &mut self,
+        now: Micros,
+        leader: ReplicaId,
+        delay_us: Micros,
+        environment: &Environment,
+    ) {
+        let bounds = self.compute_bounds(now, leader, environment);
+        let duration_us = bounds.limit_us.max(delay_us) * self.rotation_length;
+        let overdue_us = if delay_us > bounds.limit_us { duration_us } else { 0 };
+        self.check_limit(leader, Sample { ended_at: now, duration_us, overdue_us }, &bounds);
+    }
+
+    fn check_limit(&mut self, leader: ReplicaId, sample: Sample, bounds: &Bounds) {
+        if let Some(record) = self.records.get_mut(usize::from(leader))
+            && record.beyond_limit.add_sample(sample, bounds.capacity_us)
+        {
+            record.beyond_limit.level_us = 0;
+            (record.exceeded_limit_at, record.is_complaint_due) = (Some(sample.ended_at), true);
+        }
+    }
+
+    /// A correct leader usually has a quorum of acks when this replica does, and at worst half a
+    /// round trip later. Its proposal arrives one block interval and half a round trip after that.
+    fn compute_bounds(&self, now: Micros, leader: ReplicaId, environment: &Environment) -> Bounds {
+        let quorum_round_trip = environment.get_quorum_round_trip();
+        // A leader can inflate its own round trip, but not the quorum's.
+        let round_trip =
+            environment.get_round_trip(leader).clamp(quorum_round_trip, 3 * quorum_round_trip);
+        // Overload delays every step, so a slow leader must explain half of the whole delay.
+        let least_bound = self.get_latency(now).saturating_sub(quorum_round_trip * 5 / 2) / 2;
+        let cpu_slack = Micros::from(environment.cpu_permille.saturating_sub(600)) * 250;
+        let doubling_count = self.count_slack_doublings(now);
+        let compute_bound = |network_delay: Micros, slack: Micros| {
+            (network_delay + self.block_interval_us + ((slack + cpu_slack) << doubling_count))
+                .max(least_bound)
+        };
+        let sync_us = environment.sync_us;
+        Bounds {
+            expected_us: compute_bound(round_trip / 2, EXPECTED_SLACK_US + 2 * sync_us),
+            limit_us: compute_bound(round_trip, MAX_SLACK_US + 4 * sync_us),
+            capacity_us: MIN_CAPACITY_US.max(CAPACITY_ROUND_TRIPS * quorum_round_trip),
+        }
+    }
+
+    /// Counts the leaders beyond f that were slow within one second for each member. One of those
+    /// is correct, so the limit is too low.
+    fn count_slack_doublings(&self, now: Micros) -> usize {
+        let replica_count = self.records.len();
+        let times = self.records.iter().filter_map(|record| record.exceeded_limit_at);
+        let slow_count = times.filter(|time| time + replica_count as Micros * SECOND > now).count();
+        slow_count.saturating_sub(get_fault_bound(replica_count)).min(MAX_SLACK_DOUBLING_COUNT)
+    }
+
+    /// Returns the leaders to complain about, each at most once in an epoch.
+    pub fn take_complaints(&mut self, epoch: Epoch) -> impl Iterator<Item = ReplicaId> {
+        (0..).zip(&mut self.records).filter_map(move |(leader, record)| {
+            (std::mem::take(&mut record.is_complaint_due)
+                && record.complained_in.replace(epoch) != Some(epoch))
+            .then_some(leader)
+        })
+    }
+
+    /// Returns the leader that was persistently later than expected since the previous call.
+    pub fn take_delay(&mut self) -> Option<LeaderDelay> {
+        self.unreported_delay.take()
+    }
+}

@@ -1,0 +1,38 @@
+# One monitor for leaders
+
+**Problem.** At 6ad88cc, 7 of 100,016 seeds at n = 7 barred a correct leader on a stable network. Seven rules for complaints and six in the decision
+judged leaders, most of them added because a leader could hide at the boundary of a window or an epoch. All figures are single runs on virtual time unless they name the hosts.
+
+## The seeds
+
+We printed each replica's timers and open proposal when it requested a view and when it entered one.
+
+| Seeds | Cause | Change | Test |
+|---|---|---|---|
+| 40151 | Every correct replica attributed the lost view to a lane. The decision barred the leader by default two epochs later, and epochs lasted 35 ms. | Only complaints exclude | `lost_view_without_complaints_excludes_nobody` |
+| 57206, 93743 | The view was lost during the faults. The log showed it 1 to 5 s later, and the bar followed two epochs after that. | The same. A complaint leaves with the view change. | The same |
+| 72390, 83641 | The withheld shards arrived between the requests and the new view, so replicas found no lane at fault. They then skipped the leader in the next epoch, where all the others blamed it too. | A replica remembers withheld lanes for one progress timeout | `lane_stays_at_fault_if_its_shards_arrive_after_the_requests_for_a_view` |
+| 93971 | Two correct replicas lacked a shard, and two faulty ones had already requested a view. The other three were committing, followed, and blamed the leader. | A replica blames only a failure that it saw | `replica_that_follows_a_view_change_while_it_commits_finds_no_fault_with_the_leader` |
+| 54867 | Two faulty owners sent only to the leader, so voters had to fetch its optimistic tips, and that wait counted as its delay. We read this from the plan and the trace, and did not print the samples. | A wait for batches counts only beyond the slot timeout | `proposal_counts_from_its_arrival_unless_its_batches_take_longer_than_a_fetch` |
+| 13545 at 428fb8f | A faulty leader left 265 forced slots, and its successor met the censorship timeout | That timer stops while the open forced cuts are proposed | `successor_is_not_censoring_while_it_repeats_forced_cuts` |
+
+We had guessed that the last cause explained the seven. It explained none.
+
+## The design
+
+[The manual](../docs/learner.md#the-leader) has the rules. These alternatives were rejected by reasoning, and not built:
+
+| Option | Why not |
+|---|---|
+| Poll the oldest tip's age | A replica that starts an epoch late would count its own buffering. The age rises linearly between proposals, so one sample at each arrival gives the same integral. |
+| One bound | A faulty owner can add two fetches to its lane, about 200 ms at a round trip of 30 ms. `reaction.toml` has leaders that add 20 and 60 ms. So the tight bound only moves the leader. |
+| Exclude on f + 1 complaints, to catch a leader that serves a minority late | Ten liars and one slow link would exclude a correct leader |
+| Every alarm ends the epoch | After a crash the alarm comes when the successor already leads, and would void its proposals |
+
+With 5/8 of a round trip as the expected delay, the leader that adds 20 ms lasted 1.7 s, against 1.0 s under the old rules.
+
+## What remains
+
+- A leader that serves at most f members late stays. They fetch its proposals, and no quorum waits for them.
+- Ten liars and one correct member with a slow link can move a correct leader. That also uses up the back-off, and a leader within the limit then stays for up to 512 epochs.
+- A leader that faulty members keep behind can still lose its first view, and every replica sees that fail.
