@@ -9,9 +9,6 @@ mod config;
 mod context;
 mod datagram;
 mod dial_schedule;
-#[cfg(not(fuzzing))]
-mod egress;
-#[cfg(fuzzing)]
 pub mod egress;
 mod emulator;
 mod erasure;

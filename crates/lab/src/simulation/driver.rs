@@ -188,7 +188,8 @@ fn perform_action(
 fn start_verification(world: &mut World, index: MachineIndex, work: MemberWork) {
     let cpu = &mut world.machines[index].cpu;
     let delay = cpu.charge_verification(world.queue.now, work.get_signature_count());
-    let delay = delay.max(world.sample_duration(world.plan.noise.mean_verification_us));
+    let delay = delay.max(world.sample_duration(world.plan.noise.mean_verification_us))
+        + world.links.sample_host_delay(world.queue.now, world.machines[index].id);
     world.schedule_for_process(delay, index, ProcessEvent::FinishVerification(Box::new(work)));
 }
 

@@ -29,9 +29,11 @@ pub struct Hardware {
     pub hop_delay_us: Micros,
     /// The mean error of a measured round trip. The two ends of a link have different errors.
     pub round_trip_noise_us: Micros,
-    /// The mean delay that an idle machine adds to all its messages for a few milliseconds at a
-    /// time. It is three times as long while the machine's links are saturated.
+    /// The mean scheduling delay of an idle machine, which its messages and verifications share
+    /// for a few milliseconds at a time. It grows as 1 / (1 - utilisation of `packets_per_s`).
     pub jitter_us: Micros,
+    /// Whether the links' rate controller runs. Otherwise a sender knows its exact capacity.
+    pub has_rate_control: bool,
     /// The mean duration of a sync, if it is not the plan's.
     pub sync_us: Option<Micros>,
     /// How many requests each simulated one stands for in CPU time, bytes and packets.
@@ -49,6 +51,7 @@ impl Default for Hardware {
             hop_delay_us: 0,
             round_trip_noise_us: 0,
             jitter_us: 0,
+            has_rate_control: false,
             sync_us: None,
             request_weight: 1.0,
         }

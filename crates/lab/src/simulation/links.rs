@@ -9,6 +9,7 @@ use wulan_types::{MILLISECOND, Micros, ReplicaId, SECOND};
 
 use super::hardware::Hardware;
 use super::plan::Traffic;
+use super::rate_control::{Path, RateControl};
 use crate::scenario::{Link, Scenario};
 
 /// The expected wait for retransmissions that the real link's redundancy aims at.
@@ -23,14 +24,19 @@ const SMALL_MESSAGE_PACKETS: f64 = 0.5;
 /// The packets and bytes of one request at the client port: itself and its receipt.
 const TERMINAL_TRAFFIC: (f64, f64) = (2.0, 2_500.0);
 
-const JITTER_INTERVAL: Micros = 10 * MILLISECOND;
+const JITTER_INTERVAL: Micros = 20 * MILLISECOND;
+/// Scheduling delays stop growing at this utilisation. The interface's queue then dominates.
+const MAX_JITTER_PERMILLE: u16 = 900;
 
-fn sample_exponential(seed: u64, mean_us: Micros) -> Micros {
+/// Samples a Weibull distribution of shape 0.8. Its median is 0.56 and its p99 6 times the mean,
+/// about as in the stage traces of real machines.
+fn sample_jitter(seed: u64, mean_us: Micros) -> Micros {
+    const UNIT_MEAN: f64 = 1.133;
     if mean_us == 0 {
         return 0;
     }
     let quantile: f64 = ChaCha8Rng::seed_from_u64(seed).random();
-    (-(1.0 - quantile).ln() * mean_us as f64) as Micros
+    ((-(1.0 - quantile).ln()).powf(1.25) / UNIT_MEAN * mean_us as f64) as Micros
 }
 
 /// A resource that serves bulk data in order of arrival.
@@ -78,6 +84,9 @@ pub(super) struct Links {
     bytes_per_us: Option<f64>,
     /// Each replica's cap on the bytes that it sends.
     egresses: Vec<Bottleneck>,
+    /// Empty unless `Hardware::has_rate_control`.
+    rate_controls: Vec<RateControl>,
+    median_round_trip_us: Micros,
     /// Each replica's limit on the packets that it sends and receives.
     interfaces: Vec<Bottleneck>,
     /// For each directed link, the classes that are dropped, by disruption index.
@@ -93,6 +102,10 @@ impl Links {
             bytes_per_us: None,
             hardware,
             egresses: vec![Bottleneck::default(); replica_count],
+            rate_controls: (0..replica_count)
+                .filter_map(|_| hardware.has_rate_control.then(RateControl::new))
+                .collect(),
+            median_round_trip_us: 0,
             interfaces: vec![Bottleneck::default(); replica_count],
             filters: vec![BTreeMap::new(); replica_count * replica_count],
         };
@@ -106,6 +119,8 @@ impl Links {
         let ids = 0..self.replica_count as ReplicaId;
         let list_links = |from| ids.clone().map(move |to| scenario.get_link(phase_index, from, to));
         self.links = ids.clone().flat_map(list_links).collect();
+        let mut round_trips: Vec<_> = self.links.iter().map(|link| link.round_trip_us).collect();
+        self.median_round_trip_us = *round_trips.select_nth_unstable(self.links.len() / 2).1;
         self.bytes_per_us = scenario.phases[phase_index].bandwidth_mbit.map(|mbit| mbit / 8.0);
         if self.bytes_per_us.is_none() {
             // New messages no longer pass these queues, so replicas must not measure them.
@@ -121,22 +136,36 @@ impl Links {
         self.links[self.get_index(from, to)]
     }
 
-    /// Returns the round trip that `from` measures. Its error is exponential and lasts a second.
+    /// Returns the round trip that `from` measures. Its error lasts a second.
     pub fn measure_round_trip(&self, now: Micros, from: ReplicaId, to: ReplicaId) -> Micros {
         let Link { round_trip_us, jitter_us, .. } = self.get_link(from, to);
         if from == to {
             return 0;
         }
         let seed = (now / SECOND) << 16 | self.get_index(from, to) as u64;
-        let error_us = sample_exponential(seed, self.hardware.round_trip_noise_us);
+        let error_us = sample_jitter(seed, self.hardware.round_trip_noise_us);
         round_trip_us + jitter_us / 2 + 2 * self.hardware.hop_delay_us + error_us
     }
 
     /// Returns the delay that `host` adds at `now`. All its messages share it, as after a pause.
-    fn sample_host_delay(&self, now: Micros, host: ReplicaId) -> Micros {
-        let permille = Micros::from(self.interfaces[usize::from(host)].permille.min(1_000));
+    pub fn sample_host_delay(&self, now: Micros, host: ReplicaId) -> Micros {
+        let permille = self.interfaces[usize::from(host)].permille.min(MAX_JITTER_PERMILLE);
         let seed = (now / JITTER_INTERVAL) << 16 | 1 << 15 | u64::from(host);
-        sample_exponential(seed, self.hardware.jitter_us * (500 + permille) / 500)
+        sample_jitter(seed, self.hardware.jitter_us * 1_000 / Micros::from(1_000 - permille))
+    }
+
+    /// Returns the one-way delay between a terminal of `bank` and `replica`.
+    pub fn sample_terminal_delay(
+        &self,
+        now: Micros,
+        bank: ReplicaId,
+        replica: ReplicaId,
+    ) -> Micros {
+        // The terminal's machine is as busy as the replica's, at independent times.
+        let host_delays = [now, !now].map(|time| self.sample_host_delay(time, replica));
+        self.get_link(bank, replica).round_trip_us / 2
+            + self.hardware.hop_delay_us
+            + host_delays.iter().sum::<Micros>()
     }
 
     pub fn get_filters_mut(
@@ -196,6 +225,7 @@ impl Links {
         let mut delay =
             (round_trip_us + rng.random_range(0..=jitter_us)) / 2 + self.hardware.hop_delay_us;
         delay += self.sample_host_delay(now, from);
+        delay += self.sample_host_delay(now + delay, to);
         if loss_fraction > 0.0 {
             let expected_wait =
                 if is_small { SMALL_EXPECTED_WAIT_US } else { CODED_EXPECTED_WAIT_US };
@@ -210,7 +240,14 @@ impl Links {
         }
         let byte_count = self.hardware.count_bytes(message);
         let egress = &mut self.egresses[usize::from(from)];
-        let egress_delay = (self.bytes_per_us)
+        let path = Path {
+            bytes_per_us: self.bytes_per_us.unwrap_or(f64::INFINITY),
+            round_trip_us: self.median_round_trip_us,
+        };
+        let bytes_per_us = (self.rate_controls.get_mut(usize::from(from)))
+            .map_or(path.bytes_per_us, |control| control.send_bytes(now, byte_count, path));
+        let egress_delay = Some(bytes_per_us)
+            .filter(|rate| rate.is_finite())
             .map_or(0, |rate| egress.charge_service(now, byte_count / rate, is_small));
         let least_count = if is_small { SMALL_MESSAGE_PACKETS } else { 1.0 };
         let packet_count = (byte_count / self.hardware.packet_bytes as f64).max(least_count);

@@ -24,6 +24,7 @@ mod outcome;
 mod plan;
 mod progress;
 mod queue;
+mod rate_control;
 mod routing;
 mod sampling;
 mod script;

@@ -403,7 +403,7 @@ impl<'a> World<'a> {
     }
 
     pub fn get_terminal_delay(&self, terminal: TerminalIndex, replica: ReplicaId) -> Micros {
-        self.links.get_link(self.workload.get_bank(terminal), replica).round_trip_us / 2
+        self.links.sample_terminal_delay(self.queue.now, self.workload.get_bank(terminal), replica)
     }
 
     pub fn send_to_terminal(

@@ -26,7 +26,7 @@ pub use feedback::Feedback;
 /// The interval of [`Egress::update_rates`].
 pub const UPDATE_INTERVAL: Micros = 20 * MILLISECOND;
 /// A standing queue that the links share is congestion above this.
-const QUEUE_THRESHOLD: Micros = 9 * MILLISECOND;
+pub const QUEUE_THRESHOLD: Micros = 9 * MILLISECOND;
 /// Bytes per second without a bottleneck.
 const MAX_RATE: f64 = 12.5e9;
 /// The egress is always paced at this multiple of its measured capacity.
