@@ -221,10 +221,17 @@ impl Store for Storage {
 
     fn read_batch(&self, height: Height, id: &BatchId) -> Option<Arc<Batch>> {
         self.catalog.wait_for_height(height);
-        (self.payloads.read_batch(height, id))
-            .or_else(|| self.history.read_batch(height, id))
-            .or_else(|| self.archive.as_ref()?.read_batch(height, id))
-            .or_else(|| self.payloads.read_skipped_batch(id))
+        let added = self.payloads.read_batch(height, id);
+        if added.as_ref().is_some_and(|batch| batch.is_full()) {
+            return added;
+        }
+        let logged = (self.history.read_batch(height, id))
+            .or_else(|| self.archive.as_ref()?.read_batch(height, id));
+        match logged {
+            // After damage, a block may be logged again with more than the shard form added to it.
+            Some(batch) if batch.is_full() => Some(batch),
+            _ => added.or(logged).or_else(|| self.payloads.read_skipped_batch(id)),
+        }
     }
 
     fn read_inventory(&self, height: Height) -> Option<BlockInventory> {

@@ -357,6 +357,11 @@ impl Batch {
         records.filter_map(|(record, digest)| record.create_request(digest)).collect()
     }
 
+    /// Returns the terminals' signatures of the ascending `indexes`. The compact form has none.
+    pub fn select_signatures(&self, indexes: &[u32]) -> Vec<crate::Signature> {
+        self.select_records(indexes).map(|(record, _)| record.signature).collect()
+    }
+
     /// Appends the owner's and the requests' signatures. Returns false if the batch is invalid
     /// whatever they yield, or if this is its compact form, which cannot be verified.
     #[must_use]

@@ -68,7 +68,8 @@ fn take_step(
         _ => false,
     };
     let faulty_members = world.list_faulty_members().unite(operator.list_changing_members());
-    let is_within_bound = faulty_members.get_count() < world.keys.committee.get_fault_bound();
+    let is_within_bound = faulty_members.get_count() < world.keys.committee.get_fault_bound()
+        && world.permits_payload_loss();
     let candidates = match step.action {
         _ if !is_compromise && !matches!(world.stage, Stage::Phases) => Vec::new(),
         _ if !is_due => return None,

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use wulan_replica::MemberHealth;
 use wulan_types::{
-    Batch, BatchForm, BatchId, Committee, Control, Height, Micros, Request, SECOND, Store,
+    Batch, BatchForm, BatchId, Committee, Control, Height, Micros, ReplicaSet, Request, SECOND,
+    Store,
 };
 
 use super::check::{CheckResult, require};
@@ -36,7 +37,7 @@ pub(super) struct CustodyCheck {
     ack_batches: BTreeSet<BatchId>,
     /// Each payload up to this height has been found since the faulty members last changed.
     checked_height: Height,
-    faulty_members: Vec<bool>,
+    faulty_members: ReplicaSet,
     has_exceeded_fault_bound: bool,
 }
 
@@ -48,7 +49,7 @@ impl CustodyCheck {
             valid_batches: BTreeSet::new(),
             ack_batches: BTreeSet::new(),
             checked_height: 0,
-            faulty_members: Vec::new(),
+            faulty_members: ReplicaSet::default(),
             has_exceeded_fault_bound: false,
         }
     }
@@ -108,6 +109,14 @@ impl CustodyCheck {
         Ok(())
     }
 
+    /// Returns the members that are Byzantine or are rebuilding their payloads.
+    pub fn list_faulty_members(&self, machines: &[Machine]) -> ReplicaSet {
+        (machines.iter().zip(&self.holders))
+            .filter(|(machine, holder)| machine.is_byzantine || holder.rebuilding_since.is_some())
+            .map(|(machine, _)| machine.id)
+            .collect()
+    }
+
     /// Checks that the members that are not Byzantine can supply each certified payload.
     pub fn check_payloads(
         &mut self,
@@ -115,7 +124,6 @@ impl CustodyCheck {
         machines: &[Machine],
         archive: &Archive,
     ) -> CheckResult {
-        let mut faulty_members = Vec::new();
         for (holder, machine) in self.holders.iter_mut().zip(machines) {
             if let Some(since) = holder.rebuilding_since {
                 let is_discarding = machine.disk.lock_contents().discards_payloads;
@@ -127,10 +135,11 @@ impl CustodyCheck {
                     Some(since).filter(|_| !is_healthy && now < since + REBUILD_TIMEOUT)
                 });
             }
-            faulty_members.push(machine.is_byzantine || holder.rebuilding_since.is_some());
         }
-        let fault_count = faulty_members.iter().filter(|&&is_faulty| is_faulty).count();
-        self.has_exceeded_fault_bound |= fault_count > self.committee.get_fault_bound();
+        let faulty_members = self.list_faulty_members(machines);
+        self.has_exceeded_fault_bound |=
+            faulty_members.get_count() > self.committee.get_fault_bound();
+        wulan_types::mark_coverage("payload_faults_exceed_bound", self.has_exceeded_fault_bound);
         if std::mem::replace(&mut self.faulty_members, faulty_members) != self.faulty_members {
             self.checked_height = 0;
         }

@@ -108,7 +108,9 @@ impl DiskContents {
             .iter()
             .filter(|batch| !batch.is_compact() && batch.header.value.partial.is_some());
         for batch in partial {
-            self.shares.entry(batch.id).or_insert_with(|| batch.clone());
+            if batch.is_full() || !self.shares.contains_key(&batch.id) {
+                self.shares.insert(batch.id, batch.clone());
+            }
         }
     }
 

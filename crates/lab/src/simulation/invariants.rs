@@ -1,16 +1,16 @@
 //! Properties that are checked as each action happens, so that a failure stops at its cause.
 
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use wulan_consensus::Message;
 use wulan_learner::Learner;
 use wulan_replica::PeerMessage;
 use wulan_types::{
-    Batch, Block, Committee, Control, Cut, Digest, EntryPosition, Epoch, EpochConfiguration,
-    Genesis, Height, KeyChange, Leadership, MemberChange, Micros, Outcome, Record, Rejection,
-    ReplicaId, Request, RequestId, Signable, Slot, View, Vote, VoteKind,
+    Batch, BatchId, Block, Committee, Control, Cut, Digest, EntryPosition, Epoch,
+    EpochConfiguration, Genesis, Height, KeyChange, Leadership, MemberChange, Micros, Outcome,
+    Record, Rejection, ReplicaId, Request, RequestId, Signable, Slot, View, Vote, VoteKind,
 };
 
 use super::acks::AckCheck;
@@ -58,6 +58,8 @@ pub(super) struct Invariants {
     /// The decision slot of the chain's last epoch.
     decision_slot: Option<Slot>,
     statements: Vec<Statements>,
+    /// The batches that a faulty member has sent for its own lane. After its repair it may relay them.
+    faulty_batches: HashSet<BatchId>,
     /// The members that may ever have signed conflicting or invalid statements.
     past_faulty_members: ReplicaSet,
 }
@@ -93,6 +95,7 @@ impl Invariants {
 
             configurations: vec![Learner::new(genesis).get_configuration().clone()],
             decision_slot: None,
+            faulty_batches: HashSet::new(),
             past_faulty_members: 0,
         }
     }
@@ -269,6 +272,15 @@ impl Invariants {
         self.proposals.entry((vote.value.epoch, vote.value.slot)).or_insert(proposal);
     }
 
+    /// Records a message that was sent in the name of the faulty member `sender`.
+    pub fn record_faulty_message(&mut self, sender: ReplicaId, message: &PeerMessage) {
+        if let PeerMessage::Batch(batch) = message
+            && batch.id.lane == sender
+        {
+            self.faulty_batches.insert(batch.id);
+        }
+    }
+
     /// Records the leaders that a message of a correct replica blames.
     pub fn record_suspicions(&mut self, now: Micros, sender: ReplicaId, message: &PeerMessage) {
         let mut suspect = |leader: ReplicaId| self.suspected_at[usize::from(leader)] = Some(now);
@@ -300,6 +312,15 @@ impl Invariants {
         message: &PeerMessage,
     ) -> Result<(), String> {
         match message {
+            PeerMessage::Batch(batch)
+                if batch.id.lane == sender && self.faulty_batches.contains(&batch.id) =>
+            {
+                wulan_types::mark_coverage("repaired_member_relays_faulty_batch", true);
+                // The sender knows this batch, so it must not sign another one for the position.
+                let batches = &mut self.statements[usize::from(sender)].batches;
+                batches.entry(batch.id.position).or_insert(batch.id.digest);
+                Ok(())
+            }
             PeerMessage::Batch(batch) if batch.id.lane == sender => {
                 let is_batch =
                     |record: &Record| matches!(record, Record::Batch(own) if own.id == batch.id);
@@ -414,6 +435,25 @@ mod tests {
     use wulan_types::testing::{TestCluster, create_header};
 
     use super::*;
+
+    #[test]
+    fn member_may_relay_the_batch_of_its_thief_but_not_sign_a_second_one() {
+        let cluster = TestCluster::new(4);
+        let [own, stolen, second] = [1, 2, 3].map(|time| {
+            let batch =
+                Batch::sign(&cluster.create_keyring(2), Default::default(), time, vec![], vec![]);
+            PeerMessage::Batch(batch.into())
+        });
+        for messages in [[&own, &stolen, &second], [&stolen, &stolen, &second]] {
+            let mut invariants = Invariants::new(&cluster.genesis, cluster.committee.clone());
+            invariants.record_faulty_message(2, &stolen);
+            invariants.record_faulty_message(1, &second);
+            let results = messages.map(|message| {
+                invariants.check_message(2, &DiskContents::default(), message).is_ok()
+            });
+            assert_eq!(results, [true, true, false]);
+        }
+    }
 
     #[test]
     fn second_header_at_one_height_is_a_fork() {

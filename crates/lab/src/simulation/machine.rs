@@ -113,6 +113,11 @@ impl Machine {
         self.repair = Some(Repair::default());
     }
 
+    /// Returns whether its statements may conflict.
+    pub fn is_faulty(&self) -> bool {
+        self.is_byzantine || self.has_state_loss || self.has_voted_after_state_loss
+    }
+
     pub fn is_under_repair(&self) -> bool {
         self.repair.is_some()
     }

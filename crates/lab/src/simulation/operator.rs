@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use wulan_replica::{PeerMessage, Standing};
+use wulan_replica::Standing;
 use wulan_types::{
     Addresses, BankAction, ClientMessage, ConsortiumAction, KeyHistory, MILLISECOND, MemberChange,
-    Micros, Operation, Outcome, Rejection, ReplicaId, ReplicaSet, Request, Signable,
+    Micros, Operation, Outcome, Rejection, ReplicaId, ReplicaSet, Request,
 };
 
 use super::check::{CheckResult, require};
@@ -272,8 +272,10 @@ fn install_keys(world: &mut World, bank: ReplicaId, key_index: u32) {
     if std::mem::replace(&mut world.machines[index].key_index, key_index) == key_index {
         return;
     }
+    let replaces_disk = world.plan.operator.replaces_disks
+        && (world.machines[index].is_byzantine || world.permits_payload_loss());
     world.restart_process(index, |world| {
-        if world.plan.operator.replaces_disks {
+        if replaces_disk {
             world.replace_disk(index);
             // The new keys have signed nothing that the disk could lack.
             world.machines[index].has_state_loss = false;
@@ -303,23 +305,6 @@ fn copy_change_file(world: &mut World) {
             });
         }
     }
-}
-
-/// Returns whether `message` is a batch that an earlier key of machine `index` has signed. The
-/// machine no longer has that key, so it only relays the batch, which may be the thief's.
-pub(super) fn has_replaced_signer(
-    world: &World,
-    index: MachineIndex,
-    message: &PeerMessage,
-) -> bool {
-    let PeerMessage::Batch(batch) = message else { return false };
-    let (machine, keys) = (&world.machines[index], &world.keys);
-    batch.id.lane == machine.id
-        && (0..machine.key_index).any(|key_index| {
-            let digest = batch.header.value.compute_digest(&keys.committee.cluster_id);
-            let signer = keys.create_signer("signing", machine.id, key_index);
-            signer.sign_digest(&digest) == batch.header.signature
-        })
 }
 
 /// Stores a replica's history, and opens the links that it allows.

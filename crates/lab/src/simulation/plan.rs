@@ -73,6 +73,9 @@ pub struct OperatorOptions {
     pub overlaps_changes: bool,
     /// Whether new keys start on an empty data directory.
     pub replaces_disks: bool,
+    /// Whether the operators and the adversary count a member as faulty until it has rebuilt its
+    /// payloads. Otherwise a run may lose some, and must still repair all others.
+    pub waits_for_rebuilds: bool,
 }
 
 /// One operation of a plan. It starts at `start`, or once the previous ones permit it.

@@ -10,7 +10,6 @@ use super::adversary::Adversary;
 use super::adversary::context::{Context, Injection};
 use super::check::CheckResult;
 use super::links::MessageDelay;
-use super::operator::has_replaced_signer;
 use super::plan::Plan;
 use super::queue::{MachineIndex, ProcessEvent, UNIX_START, WorldEvent};
 use super::script::{Script, Transit};
@@ -52,20 +51,18 @@ impl<'a> Router<'a> {
         to: &Recipients,
         message: PeerMessage,
     ) -> CheckResult {
-        let Some(message) = self.filter_message(world, world.machines[index].id, message) else {
+        let from = world.machines[index].id;
+        if world.machines[index].is_faulty() {
+            world.invariants.record_faulty_message(from, &message);
+        }
+        let Some(message) = self.filter_message(world, from, message) else {
             return Ok(());
         };
         if !self.thief.filter_message(world, index, to, &message) {
             return Ok(());
         }
         world.trace_event(index, format_args!("sends to {to:?}: {message:?}"));
-        let is_relayed = has_replaced_signer(world, index, &message);
         let machine = &mut world.machines[index];
-        let from = machine.id;
-        wulan_types::mark_coverage(
-            "new_key_relays_batch_of_replaced_key",
-            is_relayed && !machine.is_byzantine,
-        );
         world.invariants.observe_message(world.queue.now, &message);
         // No peer that answered the handshake could prove the loss.
         if machine.has_state_loss && matches!(message, PeerMessage::Consensus { .. }) {
@@ -77,15 +74,14 @@ impl<'a> Router<'a> {
         {
             world.invariants.allow_evidence(from);
         }
-        let is_faulty =
-            machine.is_byzantine || machine.has_state_loss || machine.has_voted_after_state_loss;
+        let is_faulty = machine.is_faulty();
         if !is_faulty {
             world.invariants.record_suspicions(world.queue.now, from, &message);
         }
         // A rejoining replica acks what it has verified and synced, and its peers count those acks.
         let is_ack = matches!(message, PeerMessage::Mempool(wulan_mempool::Message::Acks { .. }));
         wulan_types::mark_coverage("rejoining_member_acks", is_ack && machine.has_state_loss);
-        if (!is_faulty && !is_relayed) || (is_ack && !machine.is_byzantine) {
+        if !is_faulty || (is_ack && !machine.is_byzantine) {
             world.invariants.check_message(from, &machine.disk.lock_contents(), &message)?;
         }
         if machine.isolation_count > 0 {
@@ -231,6 +227,7 @@ impl<'a> Router<'a> {
         }
         for Injection { from, to, message, delay } in injections {
             world.trace_event(from.into(), format_args!("is made to send to {to:?}: {message:?}"));
+            world.invariants.record_faulty_message(from, &message);
             world.invariants.observe_message(world.queue.now, &message);
             let Some(message) = self.transcoder.transcode_forgery(message) else { continue };
             let ids = world.keys.committee.get_ids();

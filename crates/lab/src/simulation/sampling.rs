@@ -165,6 +165,7 @@ pub fn sample_plan(seed: u64, options: SampleOptions) -> Plan {
         operator: OperatorOptions {
             overlaps_changes: sampler.rng.random(),
             replaces_disks: sampler.rng.random(),
+            waits_for_rebuilds: seed.is_multiple_of(2),
         },
         thief: sampler.sample_thief(),
         required_marks: Vec::new(),

@@ -183,6 +183,13 @@ impl<'a> World<'a> {
         faulty.map(|machine| machine.id).collect()
     }
 
+    /// Returns whether the plan lets one more member lose or withhold its payloads now.
+    pub fn permits_payload_loss(&self) -> bool {
+        !self.plan.operator.waits_for_rebuilds
+            || self.custody.list_faulty_members(&self.machines).get_count()
+                < self.keys.committee.get_fault_bound()
+    }
+
     pub fn is_link_authenticated(&self, first: MachineIndex, second: MachineIndex) -> bool {
         [(first, second), (second, first)].into_iter().all(|(verifier, prover)| {
             let prover = &self.machines[prover];

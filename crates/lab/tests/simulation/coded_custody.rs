@@ -7,7 +7,7 @@ use wulan_replica::{MemberHealth, PeerMessage, TransferResponse};
 use wulan_types::{BatchForm, Micros, Payload, ProtocolKind, SECOND};
 
 use crate::coded_lanes::create_coded_plan;
-use crate::custody::{record_statuses, remove_payloads};
+use crate::custody::{record_statuses, remove_payloads, run_with_forged_requests};
 use crate::support::{add_disruption, create_fault, mark_byzantine, run_scripted};
 
 fn create_custody_plan(duration: Micros) -> Plan {
@@ -138,4 +138,9 @@ fn spot_checks_expose_only_the_member_that_discards_its_shards() {
     assert!(shard_count > 0);
     let status = &statuses[28];
     assert_eq!((status.member_health[2], status.fault_margin), (MemberHealth::MissingPayloads, 1));
+}
+
+#[test]
+fn payees_decode_the_requests_whose_owner_always_serves_forgeries() {
+    run_with_forged_requests(create_custody_plan(2 * SECOND), &[0, 1]);
 }

@@ -142,8 +142,13 @@ fn spot_checks_expose_a_holder_that_discards_and_its_scrub_rebuilds_the_share() 
 
 #[test]
 fn requests_with_a_forged_signature_or_remittance_are_fetched_again() {
-    let (mut plan, mut forged_count) = (create_partial_plan(4 * SECOND), 0);
-    mark_byzantine(&mut plan, &[0, 1, 2]);
+    run_with_forged_requests(create_partial_plan(4 * SECOND), &[0, 1, 2]);
+}
+
+/// Member 0 alters the signatures of the requests that it serves, and the other `forgers` their remittances.
+pub fn run_with_forged_requests(mut plan: Plan, forgers: &[ReplicaId]) {
+    let mut forged_count = 0;
+    mark_byzantine(&mut plan, forgers);
     run_scripted(&plan, |transit| {
         let PeerMessage::TransferResponse {
             response: TransferResponse::Payloads(payloads), ..
@@ -151,7 +156,7 @@ fn requests_with_a_forged_signature_or_remittance_are_fetched_again() {
         else {
             return;
         };
-        for payload in payloads.iter_mut().filter(|_| transit.from < 3) {
+        for payload in payloads.iter_mut().filter(|_| forgers.contains(&transit.from)) {
             let Some(Payload::Requests(requests)) = payload else { continue };
             let mut bytes = requests[0].get_bytes().to_vec();
             *bytes.iter_mut().nth_back(if transit.from == 0 { 64 } else { 63 }).unwrap() ^= 1;

@@ -181,7 +181,7 @@ impl Scan {
         keyring: &Keyring,
         height: Height,
         batches: &[Arc<Batch>],
-        mut digests: HashSet<Digest>,
+        digests: HashSet<Digest>,
     ) -> Vec<(Duty, MissingPayload)> {
         let (own_id, mut missing) = (keyring.own_id, Vec::new());
         for batch in batches {
@@ -195,8 +195,9 @@ impl Scan {
             }
             // A substitute's duty may end before it has fetched the batch.
             if batch.get_assigned_form(own_id) != BatchForm::Full {
+                // A retried request is in several batches, of which only one may be available.
                 let requests =
-                    MissingPayload::for_requests(height, batch, |digest| digests.remove(digest));
+                    MissingPayload::for_requests(height, batch, |digest| digests.contains(digest));
                 missing.extend(requests.map(|payload| (Duty::Party, payload)));
             }
         }
@@ -218,7 +219,8 @@ fn store_payloads(
         let decode_item =
             |item: &FetchedPayload| Some((item.height, item.decode_payload(keyring.own_id)?));
         if let Some(payloads) = items.iter().map(decode_item).collect::<Option<Vec<_>>>()
-            && (payloads.iter().flat_map(|(_, payload)| payload.get_single_requests()))
+            && (items.iter().zip(&payloads).filter(|(item, _)| item.needs_verification))
+                .flat_map(|(_, (_, payload))| payload.get_single_requests())
                 .all(|request| request.add_checks(&committee.cluster_id, &mut checks))
             && committee.scheme.verify_all(&checks)
         {
@@ -238,5 +240,31 @@ fn store_payloads(
         }
         _ => false,
     });
+    for (_, payload) in &mut valid {
+        if let Payload::Requests(requests) = payload {
+            let mut digests = HashSet::default();
+            requests.retain(|request| digests.insert(request.digest));
+        }
+    }
     store.add_payloads(valid).map(|()| invalid)
+}
+
+#[cfg(test)]
+mod tests {
+    use wulan_types::testing::TestCluster;
+
+    use super::*;
+    use crate::transfer::payloads_tests::create_coded_batch;
+
+    #[test]
+    fn request_in_two_batches_of_a_block_is_fetched_from_both() {
+        let cluster = TestCluster::new(4);
+        let shares = [1, 2].map(|lane| create_coded_batch(&cluster, lane).create_share(0).unwrap());
+        let (heights, replacements, recent_blocks) = Default::default();
+        let scan =
+            Scan { duty: Duty::Party, heights, max_missing_bytes: 0, replacements, recent_blocks };
+        let digests = HashSet::from_iter([shares[0].requests[0].digest]);
+        let missing = scan.list_missing_payloads(&cluster.create_keyring(0), 1, &shares, digests);
+        assert_eq!(missing.len(), 2);
+    }
 }

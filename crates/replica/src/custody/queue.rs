@@ -42,6 +42,8 @@ pub(super) struct RepairQueue {
     deferred: RangeInclusiveSet<Height>,
     next_round_at: Micros,
     retry_at: Micros,
+    /// The lowest height of the previous retry. The next one continues below it.
+    retried_height: Height,
 }
 
 fn insert_run(set: &mut RangeInclusiveSet<Height>, heights: RangeInclusive<Height>) {
@@ -49,6 +51,19 @@ fn insert_run(set: &mut RangeInclusiveSet<Height>, heights: RangeInclusive<Heigh
     let previous = (set.len() >= MAX_RUN_COUNT).then(|| set.overlapping(0..=first).next_back());
     let start = previous.flatten().map_or(first, |run| *run.start());
     set.insert(start..=last);
+}
+
+/// Fills `round` with heights of `set` up to `max_height`, and returns the lowest of them.
+fn take_highest(
+    set: &mut RangeInclusiveSet<Height>,
+    max_height: Height,
+    round: &mut Vec<Height>,
+) -> Option<Height> {
+    let runs = set.overlapping(0..=max_height).rev();
+    let heights = runs.flat_map(|run| (*run.start()..=max_height.min(*run.end())).rev());
+    let heights: Vec<_> = heights.take(MAX_ROUND_HEIGHTS - round.len()).collect();
+    round.extend(&heights);
+    heights.last().copied().inspect(|&lowest| set.remove(lowest..=max_height))
 }
 
 impl RepairQueue {
@@ -102,15 +117,14 @@ impl RepairQueue {
         self.get_deadline(max_height).filter(|&deadline| deadline <= now)?;
         self.next_round_at = now + ROUND_INTERVAL;
         // Deferred heights only fill up a round, so that they cannot starve the lower ones.
-        let retried = (self.retry_at <= now).then_some(&mut self.deferred);
-        for set in [Some(&mut self.waiting), retried].into_iter().flatten() {
-            let runs = set.overlapping(0..=max_height).rev();
-            let heights = runs.flat_map(|run| (*run.start()..=max_height.min(*run.end())).rev());
-            let heights: Vec<_> = heights.take(MAX_ROUND_HEIGHTS - self.active.len()).collect();
-            if let Some(&lowest) = heights.last() {
-                set.remove(lowest..=max_height);
-            }
-            self.active.extend(heights);
+        take_highest(&mut self.waiting, max_height, &mut self.active);
+        if self.retry_at <= now && self.active.len() < MAX_ROUND_HEIGHTS {
+            let has_lower =
+                self.deferred.first().is_some_and(|run| *run.start() < self.retried_height);
+            let max_height =
+                if has_lower { max_height.min(self.retried_height - 1) } else { max_height };
+            self.retried_height =
+                take_highest(&mut self.deferred, max_height, &mut self.active).unwrap_or(0);
         }
         Some(self.active.clone()).filter(|heights| !heights.is_empty())
     }
@@ -122,5 +136,25 @@ impl RepairQueue {
 
     pub fn finish_round(&mut self) {
         self.active.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_deferred_height_is_retried_although_the_higher_ones_fill_a_round() {
+        let (mut queue, mut retried) = (RepairQueue::default(), RangeInclusiveSet::new());
+        let heights = 1..=2 * MAX_ROUND_HEIGHTS as Height + 1;
+        heights.clone().for_each(|height| queue.defer_height(0, height));
+        for now in [1, 2, 3].map(|count| count * RETRY_DELAY) {
+            for height in queue.start_round(now, Height::MAX).unwrap() {
+                retried.insert(height..=height);
+                queue.defer_height(now, height);
+            }
+            queue.finish_round();
+        }
+        assert_eq!(Vec::from_iter(retried), [heights]);
     }
 }

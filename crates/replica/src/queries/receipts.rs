@@ -83,7 +83,7 @@ impl IncompleteReceipts {
                 {
                     let is_allowed = byte_count < MAX_PROOF_BYTES;
                     let missing = MissingPayload::for_requests(height, batch, |digest| {
-                        is_allowed && missing_digests.remove(digest)
+                        is_allowed && missing_digests.contains(digest)
                     });
                     byte_count += missing.as_ref().map_or(0, MissingPayload::estimate_bytes);
                     self.missing_payloads.extend(missing);

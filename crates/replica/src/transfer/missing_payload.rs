@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use wulan_types::{
-    Batch, Digest, Height, InconsistencyProof, Payload, ReplicaId, ReplicaSet, Request,
+    Batch, Digest, Height, InconsistencyProof, Payload, ReplicaId, ReplicaSet, Request, Signature,
     decode_request,
 };
 
@@ -17,6 +17,8 @@ pub(crate) struct MissingPayload {
     pub(super) key: PayloadKey,
     /// One for each of the key's request indexes.
     request_digests: Vec<Digest>,
+    /// Likewise, from the own shard form. It is empty if that is missing.
+    signatures: Vec<Signature>,
     /// The members that should have the full form.
     pub(super) holders: ReplicaSet,
     byte_count: usize,
@@ -41,6 +43,7 @@ impl MissingPayload {
         Self {
             key: PayloadKey { height, batch: batch.id, request_indexes: Vec::new() },
             request_digests: Vec::new(),
+            signatures: Vec::new(),
             holders: batch.get_holders(),
             byte_count: batch.get_full_length(),
             request_count: batch.requests.len(),
@@ -64,6 +67,7 @@ impl MissingPayload {
         let digests = (0..).zip(batch.requests.iter().map(|request| request.digest));
         (missing.key.request_indexes, missing.request_digests) =
             digests.filter(|(_, digest)| is_missing(digest)).unzip();
+        missing.signatures = batch.select_signatures(&missing.key.request_indexes);
         missing.request_count = missing.request_digests.len();
         missing.byte_count =
             missing.byte_count / batch.requests.len().max(1) * missing.request_count;
@@ -126,7 +130,11 @@ impl MissingPayload {
             }
             (Payload::Batch(_), _) | (_, []) => None,
             (Payload::Requests(requests), digests) => {
-                requests.iter().map(|request| &request.digest).eq(digests).then_some(false)
+                // The owner is asked first in every round, so its forgery must fail within this one.
+                let mut pairs = requests.iter().zip(&self.signatures);
+                (requests.iter().map(|request| &request.digest).eq(digests)
+                    && pairs.all(|(request, signature)| request.get_signature() == *signature))
+                .then_some(false)
             }
             (Payload::Shards(records), digests) => {
                 let mut indexes = records.iter().filter_map(|record| record.get_shard_index());
@@ -160,17 +168,20 @@ impl MissingPayload {
         let own_shards =
             own_form.map(|form| Payload::Shards(form.select_shards(&self.key.request_indexes)));
         let parts = own_shards.chain(self.shards.drain(..)).collect();
-        Progress::Complete(FetchedPayload { height: self.key.height, parts, source })
+        let (height, needs_verification) = (self.key.height, self.signatures.is_empty());
+        Progress::Complete(FetchedPayload { height, parts, source, needs_verification })
     }
 }
 
-/// A payload that matches its digests. The signatures of single requests are not verified.
+/// A payload that matches its digests.
 pub(crate) struct FetchedPayload {
     pub height: Height,
     /// The payload itself, or enough members' shards of it. Only jobs decode them.
     parts: Vec<Payload>,
     /// The only peer that can have supplied an invalid signature.
     pub source: ReplicaId,
+    /// False if the signatures of its single requests equal those of the own shard form.
+    pub needs_verification: bool,
 }
 
 impl FetchedPayload {

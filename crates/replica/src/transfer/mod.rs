@@ -9,6 +9,8 @@ mod header_chain;
 mod history;
 mod missing_payload;
 mod payloads;
+#[cfg(test)]
+pub(crate) mod payloads_tests;
 mod requests;
 mod responses;
 mod server;

@@ -1,6 +1,7 @@
 //! Fetches shares and single requests of executed blocks, from the holders of the full form first.
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 
 use wulan_types::{
     Height, MILLISECOND, Micros, Payload, RateLimiter, ReplicaId, ReplicaSet, SECOND, compute_cost,
@@ -22,6 +23,9 @@ const OWNER_TIMEOUT: Micros = 2 * SECOND;
 /// Each payload extends that time by this multiple of its cost, since fetches share the rate.
 const OWNER_TIMEOUT_FACTOR: u64 = 4;
 const INTERACTIVE_TIMEOUT: Micros = 4 * SECOND;
+/// A fetch that completes no payload for this long sends no further request. Asking a slow peer for
+/// each unavailable payload would otherwise hold back the fetched ones, and all later rounds.
+const STALL_TIMEOUT: Micros = 5 * SECOND;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum FetchPolicy {
@@ -33,7 +37,7 @@ pub(crate) enum FetchPolicy {
     OnlyFrom(ReplicaId),
 }
 
-/// A fetch in which each payload has arrived, or every live peer has failed to supply it.
+/// A fetch that has stalled, or in which each payload has arrived or every live peer has failed to supply it.
 pub(crate) struct FinishedFetch<T> {
     pub tag: T,
     pub payloads: Vec<FetchedPayload>,
@@ -85,6 +89,8 @@ struct Fetch<T> {
     owner_deadline: Option<Micros>,
     /// When a request was last sent, so that fetches take turns.
     served_at: Micros,
+    /// The time since a payload was last completed, without waits for the owners or the rate limit.
+    stalled_us: Micros,
     items: BTreeMap<usize, Item>,
     payloads: Vec<FetchedPayload>,
 }
@@ -95,6 +101,7 @@ impl<T> Fetch<T> {
             FetchPolicy::OnlyFrom(peer) => {
                 [peer].into_iter().collect::<ReplicaSet>().intersect(live_peers)
             }
+            _ if self.stalled_us >= STALL_TIMEOUT => ReplicaSet::default(),
             _ => live_peers,
         }
     }
@@ -115,6 +122,7 @@ pub(crate) struct PayloadFetcher<T> {
     /// Each remembers its fetch and its items.
     requests: Requests<(u64, Vec<usize>)>,
     bytes: RateLimiter,
+    advanced_at: Micros,
 }
 
 impl<T> Default for PayloadFetcher<T> {
@@ -124,6 +132,7 @@ impl<T> Default for PayloadFetcher<T> {
             next_fetch_id: 0,
             requests: Requests::default(),
             bytes: RateLimiter::default(),
+            advanced_at: 0,
         }
     }
 }
@@ -134,8 +143,12 @@ impl<T> PayloadFetcher<T> {
         now: Micros,
         tag: T,
         policy: FetchPolicy,
-        missing: Vec<MissingPayload>,
+        mut missing: Vec<MissingPayload>,
     ) {
+        // A retry must not stall on the same unavailable payloads again.
+        let offset = foldhash::quality::FixedState::default().hash_one(self.next_fetch_id);
+        let first_index = offset as usize % missing.len().max(1);
+        missing.rotate_left(first_index);
         let create_item =
             |missing| Item { missing, asked_peers: ReplicaSet::default(), failure_count: 0 };
         let items = missing.into_iter().map(create_item).enumerate().collect();
@@ -154,6 +167,7 @@ impl<T> PayloadFetcher<T> {
                 deadline,
                 owner_deadline,
                 served_at: 0,
+                stalled_us: 0,
                 items,
                 payloads: Vec::new(),
             },
@@ -178,7 +192,13 @@ impl<T> PayloadFetcher<T> {
         for (fetch_id, indexes) in self.requests.take_expired(context.now) {
             self.update_items(fetch_id, indexes, |item| item.failure_count += 1);
         }
+        let elapsed =
+            context.now.saturating_sub(std::mem::replace(&mut self.advanced_at, context.now));
+        let is_limited = self.bytes.is_busy(context.now);
         for fetch in self.fetches.values_mut() {
+            if fetch.owner_deadline.is_none() && !is_limited {
+                fetch.stalled_us += elapsed;
+            }
             fetch.owner_deadline.take_if(|deadline| *deadline <= context.now);
         }
         let live_peers =
@@ -275,8 +295,9 @@ impl<T> PayloadFetcher<T> {
             return;
         };
         let Some(fetch) = self.fetches.get_mut(&fetch_id) else { return };
+        let is_refusal = !matches!(&response, TransferResponse::Payloads(list) if !list.is_empty());
         let payloads = match response {
-            TransferResponse::Payloads(payloads) if !payloads.is_empty() => payloads,
+            TransferResponse::Payloads(payloads) if !is_refusal => payloads,
             // The owner is busy, and so are the peers that would each send a shard instead.
             TransferResponse::Unavailable
                 if fetch.policy == FetchPolicy::Background
@@ -289,16 +310,20 @@ impl<T> PayloadFetcher<T> {
             _ => vec![None; indexes.len()],
         };
         let unanswered = indexes.split_off(payloads.len().min(indexes.len()));
-        let (mut byte_count, mut has_failed_as_holder) = (0, false);
+        let (mut byte_count, mut absent_bytes, mut has_failed_as_holder) = (0, 0, false);
         for (index, payload) in indexes.into_iter().zip(payloads) {
             let Some(item) = fetch.items.get_mut(&index) else { continue };
             let payload_bytes = payload.as_ref().map_or(0, Payload::count_bytes);
+            let is_absent = payload.is_none() && !is_refusal;
             let add_answer =
                 |payload| item.missing.add_answer(context.keyring.own_id, from, payload);
             // The timeout has counted a late response as a failure.
             match payload.map_or(Progress::Invalid, add_answer) {
                 Progress::Invalid => {
-                    has_failed_as_holder |= item.missing.holders.contains(from);
+                    // A peer that lacks one payload may have the only copy of the next.
+                    has_failed_as_holder |= item.missing.holders.contains(from) && !is_absent;
+                    absent_bytes +=
+                        if is_absent { item.missing.estimate_cost_bytes(from) } else { 0 };
                     item.failure_count += usize::from(!is_late);
                     continue;
                 }
@@ -310,6 +335,7 @@ impl<T> PayloadFetcher<T> {
                         .owner_deadline
                         .iter_mut()
                         .for_each(|time| *time += OWNER_TIMEOUT_FACTOR * duration);
+                    fetch.stalled_us = 0;
                     fetch.payloads.push(fetched);
                     fetch.items.remove(&index);
                 }
@@ -319,7 +345,7 @@ impl<T> PayloadFetcher<T> {
         if !is_late {
             self.update_items(fetch_id, unanswered, |item| item.asked_peers.remove(from));
         }
-        self.requests.record_throughput(context, from, byte_count);
+        self.requests.record_throughput(context, from, byte_count + absent_bytes);
         if byte_count > 0 || has_failed_as_holder {
             self.requests.record_result(context.now, from, byte_count > 0);
         }

@@ -112,7 +112,7 @@ fn a_shard_form_is_kept_whether_it_is_logged_added_or_skipped() {
     let (directory, cluster) = (tempdir().unwrap(), TestCluster::new(4));
     let (signer, config) = (cluster.create_signer("terminal", 0, 0), create_config(65536));
     let operation = get_request(&Chain::new(0), 1).operation.clone();
-    let shares = [1, 2, 3, 4].map(|position| {
+    let full_forms = [1, 2, 3, 4].map(|position| {
         let request = Request::sign_for_committee(
             &*signer,
             &cluster.committee,
@@ -129,8 +129,9 @@ fn a_shard_form_is_kept_whether_it_is_logged_added_or_skipped() {
             Vec::new(),
             vec![request.unwrap()],
         );
-        Arc::new(batch).create_share(2).unwrap()
+        Arc::new(batch)
     });
+    let shares = full_forms.each_ref().map(|batch| batch.create_share(2).unwrap());
     let create_block = |index: usize| {
         create_test_block(
             index as Height + 1,
@@ -159,6 +160,17 @@ fn a_shard_form_is_kept_whether_it_is_logged_added_or_skipped() {
         assert_eq!(inventory.compact_batches, []);
         assert_eq!(harness.store.read_shard_forms(&inventory), [share]);
     }
+
+    let directory = tempdir().unwrap();
+    let mut harness = Harness::open(directory.path(), &config);
+    let full_form = &full_forms[0];
+    let share = Payload::Batch(full_form.create_share(2).unwrap());
+    harness.append_and_sync(
+        create_test_block(1, Vec::new(), vec![full_form.clone()]).create_records(),
+    );
+    harness.store.add_payloads(vec![(1, share)]).unwrap();
+    let stored = harness.store.read_batch(1, &full_form.id);
+    assert_eq!(stored.as_ref(), Some(full_form), "an added shard form hides the logged full form");
 }
 
 #[test]

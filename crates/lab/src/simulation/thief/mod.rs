@@ -237,6 +237,7 @@ impl Thief {
             format_args!("is impersonated with key {} to {receivers:?}: {message:?}", key.index),
         );
         world.invariants.observe_message(departs_at, &message);
+        world.invariants.record_faulty_message(from, &message);
         world.counts.forgery_count += 1;
         let Some(message) = self.transcoder.transcode_forgery(message) else { return };
         for &receiver in receivers {
