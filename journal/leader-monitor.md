@@ -34,5 +34,5 @@ With 5/8 of a round trip as the expected delay, the leader that adds 20 ms laste
 ## What remains
 
 - A leader that serves at most f members late stays. They fetch its proposals, and no quorum waits for them.
-- Ten liars and one correct member with a slow link can move a correct leader. That also uses up the back-off, and a leader within the limit then stays for up to 512 epochs.
+- Ten liars and one correct member with a slow link can move a correct leader. That also uses up the back-off, and a leader within the limit then stays for up to 128 epochs.
 - A leader that faulty members keep behind can still lose its first view, and every replica sees that fail.

@@ -1,6 +1,7 @@
 //! Each member's record as a leader and a voter, and the leader order that follows from it.
 
 use std::cmp::Reverse;
+use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
@@ -14,12 +15,11 @@ use crate::model::Model;
 use crate::reports::{MAX_DELAY_US, ReportTable};
 use crate::statistics::{Random, compute_median};
 
-/// The exclusion after a first failure. Each further failure doubles it.
-const EXCLUSION_EPOCHS: Epoch = 64;
+/// Each failure doubles the next exclusion.
+const EXCLUSION_EPOCHS: RangeInclusive<Epoch> = 64..=16_384;
 /// The least distance between two replacements that rest on reports. Each doubles it, because a
 /// faulty lane, or f false reports and one slow link, can make any leader look late.
-const REPLACEMENT_EPOCHS: Epoch = 2;
-const MAX_FAILURE_COUNT: u8 = 8;
+const REPLACEMENT_EPOCHS: RangeInclusive<Epoch> = 2..=128;
 /// Every member's failure count drops by one this often.
 const FAILURE_DECAY_EPOCHS: Epoch = 8_192;
 const REPLACEMENT_DECAY_EPOCHS: Epoch = 256;
@@ -31,13 +31,16 @@ struct EpochBackoff {
 }
 
 impl EpochBackoff {
-    fn record_failure(&mut self, epoch: Epoch, first_epoch_count: Epoch) {
-        self.ends_in = epoch.saturating_add(first_epoch_count << self.failure_count);
-        self.failure_count = (self.failure_count + 1).min(MAX_FAILURE_COUNT);
+    fn record_failure(&mut self, epoch: Epoch, epoch_counts: RangeInclusive<Epoch>) {
+        let epoch_count = epoch_counts.start() << self.failure_count;
+        self.ends_in = epoch.saturating_add(epoch_count);
+        self.failure_count += u8::from(epoch_count < *epoch_counts.end());
     }
 
     fn decay_failure_count(&mut self, epoch: Epoch, period: Epoch) {
-        self.failure_count = self.failure_count.saturating_sub(epoch.is_multiple_of(period).into());
+        if epoch.is_multiple_of(period) && self.ends_in < epoch {
+            self.failure_count = self.failure_count.saturating_sub(1);
+        }
     }
 }
 
@@ -172,7 +175,8 @@ impl Standings {
         (self.replacement_backoff.ends_in.max(record.replaced_until) <= epoch).then(|| {
             wulan_types::mark_coverage("late_leader_is_replaced", true);
             self.replacement_backoff.record_failure(epoch, REPLACEMENT_EPOCHS);
-            (record.replaced_until, record.late_until) = (epoch + 2, epoch + EXCLUSION_EPOCHS);
+            (record.replaced_until, record.late_until) =
+                (epoch + 2, epoch + EXCLUSION_EPOCHS.start());
             delay
         })
     }
