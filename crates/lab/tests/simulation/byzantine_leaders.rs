@@ -166,11 +166,34 @@ fn leader_that_serves_a_minority_on_time_is_replaced() {
 
 /// The late members fetch each proposal after f + 1 votes, which is too soon for a complaint.
 #[test]
-fn leader_that_withholds_its_proposals_from_f_plus_one_members_is_replaced() {
-    let outcome = run_scripted(&create_attack_plan(7, PBFT, &[0]), |transit| {
-        transit.drop_if(get_own_proposal(transit).is_some() && transit.to >= 4);
-    });
-    assert_leader_is_replaced(&outcome);
+fn leader_that_withholds_its_proposals_from_f_plus_one_members_or_a_majority_is_replaced() {
+    for served_count in [3, 2] {
+        let outcome = run_scripted(&create_attack_plan(7, PBFT, &[0]), |transit| {
+            transit.drop_if(get_own_proposal(transit).is_some() && transit.to > served_count);
+        });
+        assert_leader_is_replaced(&outcome);
+    }
+}
+
+/// The monitor charges a forced cut to nobody.
+#[test]
+fn leader_that_disguises_a_fresh_cut_as_forced_is_excluded() {
+    let alterations: [fn(&mut Cut); 2] = [|cut| cut.tips.clear(), |cut| cut.proposer = 1];
+    for alter_cut in alterations {
+        let outcome = run_scripted(&create_attack_plan(4, PBFT, &[0]), |transit| {
+            if let Some((vote, _)) =
+                get_own_proposal(transit).filter(|(vote, _)| vote.slot % 2 == 0)
+                && let PeerMessage::Consensus { message: Message::Proposal(proposal), .. } =
+                    &mut transit.message
+            {
+                alter_cut(Arc::make_mut(&mut proposal.cut));
+                let vote = Vote { digest: proposal.cut.compute_digest(), ..vote };
+                proposal.vote = transit.keys.create_keyring(0).sign_value(vote);
+            }
+        });
+        assert_leader_is_replaced(&outcome);
+        assert_eq!(list_accused(&outcome), [0].into());
+    }
 }
 
 #[test]
