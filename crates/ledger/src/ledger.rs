@@ -313,7 +313,7 @@ impl Ledger {
         self.compute_horizon(self.state.totals.ledger_time)
     }
 
-    fn compute_horizon(&self, ledger_time: Micros) -> Micros {
+    pub(crate) fn compute_horizon(&self, ledger_time: Micros) -> Micros {
         ledger_time
             .saturating_sub(self.parameters.validity_after_us)
             .saturating_sub(self.parameters.duplicate_grace_us)

@@ -176,7 +176,7 @@ impl Ledger {
             setting_times: state.setting_times.share_rows(),
             closed_days: state.closed_days.share_rows(),
             balance_offsets: state.accounts.balance_offsets.clone(),
-            executions: self.share_execution_pages(),
+            executions: self.share_execution_pages(state.totals.ledger_time),
             key_usages: state.key_usages.clone(),
             references: (state.references.iter())
                 .map(|table| table.create_snapshot(state.totals.ledger_time))
@@ -184,9 +184,12 @@ impl Ledger {
         }
     }
 
-    /// Captures the duplicate table. A later snapshot has most of its pages.
-    pub fn share_execution_pages(&self) -> ExecutionPages {
-        ExecutionPages { log: self.duplicates.share_log(), horizon: self.get_horizon() }
+    /// Captures the ids that have not expired by `ledger_time`. A snapshot of that time has their pages.
+    pub fn share_execution_pages(&self, ledger_time: Micros) -> ExecutionPages {
+        ExecutionPages {
+            log: self.duplicates.share_log(),
+            horizon: self.compute_horizon(ledger_time),
+        }
     }
 
     /// Returns what [`Self::restore_stored`] can reuse for a later snapshot.

@@ -202,8 +202,7 @@ impl Sender {
             }
             _ => (peers, HedgeTimer::Stopped),
         };
-        let recipients = if batch.is_coded() { peers.subtract(self.paused_peers) } else { peers };
-        let unsent = recipients.subtract(pending.get_ackers(context));
+        let unsent = peers.subtract(self.paused_peers).subtract(pending.get_ackers(context));
         self.waiting_peers = self.waiting_peers.unite(unsent);
         self.own_batches.insert(
             batch.id.get_tip(),

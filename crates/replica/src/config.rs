@@ -16,10 +16,14 @@ pub struct ReplicaConfig {
     pub foreign_bank_requests_per_s: u64,
     /// The most requests that wait for a receipt.
     pub max_pending_requests: usize,
-    /// Bytes a second of history and snapshots served to all peers together.
+    /// The most bytes a second of history and snapshots served to all peers together.
     pub served_bytes_per_s: u64,
-    /// Bytes a second at which missed history is fetched in the background.
+    /// The part of that which is served even when payments saturate this replica.
+    pub min_served_bytes_per_s: u64,
+    /// The most bytes a second at which history and payloads are fetched in the background.
     pub history_fill_bytes_per_s: u64,
+    /// The part of that which is fetched even when payments saturate the cluster.
+    pub min_history_fill_bytes_per_s: u64,
     /// How long after the last load or change of membership heartbeats and epochs nearly stop.
     /// It exceeds the snapshot interval, so that a restart has little to replay.
     pub idle_timeout_us: Micros,
@@ -46,8 +50,10 @@ impl Default for ReplicaConfig {
             terminal_requests_per_s: 50_000,
             foreign_bank_requests_per_s: 20_000,
             max_pending_requests: 400_000,
-            served_bytes_per_s: 50_000_000,
-            history_fill_bytes_per_s: 20_000_000,
+            served_bytes_per_s: 400_000_000,
+            min_served_bytes_per_s: 12_000_000,
+            history_fill_bytes_per_s: 200_000_000,
+            min_history_fill_bytes_per_s: 4_000_000,
             idle_timeout_us: 20 * SECOND,
             upgrade_absent_members: BTreeSet::new(),
             rehearses_next_rules: false,

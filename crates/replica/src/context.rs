@@ -11,9 +11,7 @@ use wulan_types::{
 
 use crate::job::Task;
 use crate::peers::Peers;
-use crate::transfer::spare_capacity::{
-    BACKGROUND_RATE_DIVISOR, SERVED_RATE_DIVISOR, compute_spare_rate, is_busy, update_load,
-};
+use crate::transfer::spare_capacity::{compute_spare_rate, is_busy, update_load};
 use crate::{Action, ConnectionId, Job, PeerMessage, ReplicaConfig, Setup};
 
 pub(crate) struct Context {
@@ -110,16 +108,12 @@ impl Context {
         is_busy(self.peers.get_peer(id).progress.load_permille, self.median_load_permille)
     }
 
-    /// Returns the bytes a second that all peers together are served.
-    pub fn get_served_rate(&self) -> u64 {
-        compute_spare_rate(self.config.served_bytes_per_s, SERVED_RATE_DIVISOR, self.load_permille)
-    }
-
-    /// Returns the bytes a second for each kind of background transfer. They yield to the payments
-    /// here and at the peers that serve them.
+    /// Returns the bytes a second of all background fetches. They yield to the payments here and at
+    /// the peers that serve them.
     pub fn get_background_rate(&self) -> u64 {
         let load = self.load_permille.max(self.median_load_permille);
-        compute_spare_rate(self.config.history_fill_bytes_per_s, BACKGROUND_RATE_DIVISOR, load)
+        let rate = compute_spare_rate(self.config.min_history_fill_bytes_per_s, load);
+        rate.min(self.config.history_fill_bytes_per_s).max(1)
     }
 
     pub fn get_unix_time(&self) -> Micros {

@@ -19,7 +19,7 @@ use crate::custody::jobs::{CustodyResult, CustodyTask};
 use crate::custody::recent::RecentBlocks;
 use crate::executor::Executor;
 use crate::queries::{IncompleteReceipts, Read};
-use crate::snapshot_chunks::{LoadError, SnapshotDraft, link_chunks, load_snapshot};
+use crate::snapshot_chunks::{LoadError, SnapshotDraft, link_chunks, load_snapshot, store_pages};
 use crate::transfer::{
     DownloadedBlock, FillResult, find_missing_heights, read_response, store_blocks,
 };
@@ -54,7 +54,9 @@ pub(crate) enum Task {
     },
     /// The `u32` is the count of known key changes.
     InstallSnapshot(Arc<SnapshotCertificate>, Arc<Genesis>, RulesVersion, u32, StoredReferences),
-    LinkChunks(Arc<SnapshotCertificate>, ExecutionPages),
+    LinkChunks(Arc<SnapshotCertificate>),
+    /// With the indexes of the missing chunks.
+    StorePages(Arc<SnapshotCertificate>, BTreeSet<u32>, ExecutionPages),
     /// Holds the heights to skip.
     FindMissingHeights(Option<RangeInclusive<Height>>),
     FillHistory(Vec<DownloadedBlock>, Arc<wulan_types::Committee>),
@@ -73,6 +75,7 @@ pub(crate) enum TaskResult {
     ChunkStored { peer: ReplicaId, height: Height, index: u32, is_valid: bool },
     SnapshotInstalled(Arc<SnapshotCertificate>, Result<Box<Executor>, LoadError>),
     ChunksLinked { height: Height, missing: BTreeSet<u32> },
+    PagesStored { height: Height, indexes: Vec<u32> },
     MissingHeights(Option<RangeInclusive<Height>>),
     HistoryFilled(FillResult),
     IncompleteRead(Box<IncompleteReceipts>),
@@ -88,7 +91,8 @@ impl Job {
             Task::WriteCheckpoint(_)
                 | Task::WriteSnapshot(_)
                 | Task::CommitSnapshot(_)
-                | Task::LinkChunks(..)
+                | Task::LinkChunks(_)
+                | Task::StorePages(..)
                 | Task::InstallSnapshot(..)
         )
     }
@@ -166,9 +170,13 @@ impl Job {
                 }
                 TaskResult::SnapshotInstalled(certificate, executor)
             }
-            Task::LinkChunks(certificate, own_pages) => TaskResult::ChunksLinked {
+            Task::LinkChunks(certificate) => TaskResult::ChunksLinked {
                 height: certificate.manifest.height,
-                missing: link_chunks(store, &certificate.manifest, &own_pages)?,
+                missing: link_chunks(store, &certificate.manifest),
+            },
+            Task::StorePages(certificate, missing, pages) => TaskResult::PagesStored {
+                height: certificate.manifest.height,
+                indexes: store_pages(store, &certificate.manifest, missing, &pages)?,
             },
             Task::FindMissingHeights(skipped) => {
                 TaskResult::MissingHeights(find_missing_heights(store, skipped))

@@ -137,19 +137,27 @@ pub(crate) fn load_snapshot(
     is_complete.then(|| Executor::new(ledger, state)).ok_or(LoadError::Damaged)
 }
 
-/// Adds the chunks that other stored snapshots or `own_pages` have to the snapshot of `manifest`.
-/// Returns the indexes of the rest.
-pub(crate) fn link_chunks(
+/// Adds the chunks that other stored snapshots have to the snapshot of `manifest`. Returns the
+/// indexes of the rest.
+pub(crate) fn link_chunks(store: &dyn Store, manifest: &SnapshotManifest) -> BTreeSet<u32> {
+    let chunks = (0..).zip(&manifest.chunk_digests);
+    let missing =
+        chunks.filter(|&(index, digest)| !store.link_chunk(manifest.height, index, digest));
+    missing.map(|(index, _)| index).collect()
+}
+
+/// Adds those of `pages` that are `missing` to the snapshot of `manifest`. Returns their indexes.
+pub(crate) fn store_pages(
     store: &dyn Store,
     manifest: &SnapshotManifest,
-    own_pages: &ExecutionPages,
-) -> io::Result<BTreeSet<u32>> {
-    let mut missing: BTreeMap<u32, &Digest> = (0..).zip(&manifest.chunk_digests).collect();
-    missing.retain(|&index, digest| !store.link_chunk(manifest.height, index, digest));
-    for chunk in own_pages.encode_chunks() {
-        for (index, _) in missing.extract_if(.., |_, digest| **digest == chunk.digest) {
-            store.write_chunk(manifest.height, index, &chunk)?;
-        }
-    }
-    Ok(missing.into_keys().collect())
+    missing: BTreeSet<u32>,
+    pages: &ExecutionPages,
+) -> io::Result<Vec<u32>> {
+    let indexes: BTreeMap<_, _> =
+        missing.into_iter().map(|index| (manifest.chunk_digests[index as usize], index)).collect();
+    let matches =
+        pages.encode_chunks().filter_map(|chunk| Some((*indexes.get(&chunk.digest)?, chunk)));
+    matches
+        .map(|(index, chunk)| store.write_chunk(manifest.height, index, &chunk).map(|()| index))
+        .collect()
 }

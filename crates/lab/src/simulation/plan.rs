@@ -286,8 +286,14 @@ impl Plan {
         ] {
             *limit = scale_limit(*limit as u64) as usize;
         }
-        self.config.served_bytes_per_s = scale_limit(self.config.served_bytes_per_s);
-        self.config.history_fill_bytes_per_s = scale_limit(self.config.history_fill_bytes_per_s);
+        for limit in [
+            &mut self.config.served_bytes_per_s,
+            &mut self.config.min_served_bytes_per_s,
+            &mut self.config.history_fill_bytes_per_s,
+            &mut self.config.min_history_fill_bytes_per_s,
+        ] {
+            *limit = scale_limit(*limit);
+        }
         self.noise.mean_sync_us = hardware.sync_us.unwrap_or(self.noise.mean_sync_us);
     }
 

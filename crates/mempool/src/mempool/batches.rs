@@ -46,7 +46,7 @@ impl Mempool {
         }
     }
 
-    /// Stops or resumes the own coded batches for `peer`, which discards them while it is far behind.
+    /// Stops or resumes the own batches for `peer`, which discards them while it is far behind.
     pub fn set_peer_paused(&mut self, peer: ReplicaId, is_paused: bool) {
         let own_lane = &self.lanes[usize::from(self.context.keyring.own_id)];
         self.sender.set_peer_paused(&self.context, own_lane, peer, is_paused);

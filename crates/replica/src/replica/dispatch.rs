@@ -381,7 +381,10 @@ impl Replica {
                 }
             }
             TaskResult::ChunksLinked { height, missing } => {
-                self.snapshot_fetch.handle_chunks_linked(height, missing)
+                self.snapshot_fetch.handle_chunks_linked(context, &self.executor, height, missing)
+            }
+            TaskResult::PagesStored { height, indexes } => {
+                self.snapshot_fetch.handle_pages_stored(height, &indexes)
             }
             TaskResult::MissingHeights(heights) => {
                 self.history_fill.handle_missing_heights(context.now, heights)

@@ -169,6 +169,7 @@ impl Replica {
 
     pub(super) fn add_executed_block(&mut self, mut executed: ExecutedBlock, record_count: u64) {
         let (now, batches) = (self.context.now, std::mem::take(&mut executed.batches));
+        self.transfer_server.handle_executed(&self.context, &batches);
         self.custody.add_block(
             &self.context,
             &self.executor.state.custody,
@@ -292,8 +293,15 @@ impl Replica {
         if self.snapshot_fetch.is_active() {
             self.snapshots.abandon_snapshot();
         }
-        if self.snapshot_fetch.supersedes_download(context, &self.downloader) {
-            return;
+        match self.snapshot_fetch.find_download_start(context, &self.downloader, first_height) {
+            Some(height) if height == first_height => {}
+            Some(height) => {
+                let heights = height..=Height::MAX;
+                return self
+                    .downloader
+                    .send_requests(context, heights, |peer| peer.progress.certified_height);
+            }
+            None => return,
         }
         let state = &self.executor.state;
         let has_next_cut = self

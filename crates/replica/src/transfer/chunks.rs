@@ -48,6 +48,9 @@ pub(super) struct ChunkDownload {
     verifying: BTreeSet<u32>,
     /// By chunk index and peer.
     partial_chunks: BTreeMap<(u32, ReplicaId), PartialChunk>,
+    /// Whether a job still stores the pages of the own duplicate table.
+    is_storing_pages: bool,
+    pub received_bytes: usize,
 }
 
 fn is_in_flight(requests: &Requests<Piece>, index: u32, peer: ReplicaId) -> bool {
@@ -56,11 +59,23 @@ fn is_in_flight(requests: &Requests<Piece>, index: u32, peer: ReplicaId) -> bool
 
 impl ChunkDownload {
     pub fn new(certificate: Arc<SnapshotCertificate>, missing: BTreeSet<u32>) -> Self {
-        Self { certificate, missing, verifying: BTreeSet::new(), partial_chunks: BTreeMap::new() }
+        Self {
+            certificate,
+            missing,
+            verifying: BTreeSet::new(),
+            partial_chunks: BTreeMap::new(),
+            is_storing_pages: true,
+            received_bytes: 0,
+        }
     }
 
     pub fn is_complete(&self) -> bool {
-        self.missing.is_empty()
+        self.missing.is_empty() && self.verifying.is_empty() && !self.is_storing_pages
+    }
+
+    /// Returns whether every missing chunk is on its way.
+    pub fn is_ending(&self) -> bool {
+        self.find_new_chunk().is_none()
     }
 
     /// Most chunks of a large snapshot are pages, and both kinds are about equally long.
@@ -102,9 +117,10 @@ impl ChunkDownload {
         entries.map(|(&(_, peer), partial)| (peer, partial))
     }
 
-    /// Returns a missing chunk that no peer has started.
+    /// Returns a missing chunk that no peer has started. The own pages are the oldest, so it is the last.
     fn find_new_chunk(&self) -> Option<u32> {
-        let mut candidates = self.missing.difference(&self.verifying).copied();
+        let mut candidates =
+            self.missing.iter().rev().copied().filter(|index| !self.verifying.contains(index));
         candidates.find(|&index| self.list_partial_chunks(index).next().is_none())
     }
 
@@ -180,6 +196,7 @@ impl ChunkDownload {
             }
         };
         requests.record_throughput(context, peer, bytes.len());
+        self.received_bytes += bytes.len();
         let manifest = &self.certificate.manifest;
         let partial = self.partial_chunks.get_mut(&(index, peer));
         let Some(partial) = partial.filter(|partial| partial.bytes.len() == offset) else {
@@ -203,8 +220,17 @@ impl ChunkDownload {
     pub fn handle_chunk_stored(&mut self, index: u32, is_valid: bool) {
         self.verifying.remove(&index);
         if is_valid {
-            self.missing.remove(&index);
-            self.partial_chunks.retain(|&(other, _), _| other != index);
+            self.remove_chunk(index);
         }
+    }
+
+    pub fn handle_pages_stored(&mut self, indexes: &[u32]) {
+        self.is_storing_pages = false;
+        indexes.iter().for_each(|&index| self.remove_chunk(index));
+    }
+
+    fn remove_chunk(&mut self, index: u32) {
+        self.missing.remove(&index);
+        self.partial_chunks.retain(|&(other, _), _| other != index);
     }
 }

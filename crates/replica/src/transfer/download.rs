@@ -11,7 +11,7 @@ use wulan_types::{
 
 use super::block::{BatchState, DownloadedBlock};
 use super::requests::Requests;
-use super::{HeaderChain, MAX_BACKGROUND_BYTES, MAX_ITEM_COUNT};
+use super::{HeaderChain, MAX_BACKGROUND_BYTES, MAX_ITEM_COUNT, estimate_compact_bytes};
 use crate::context::Context;
 use crate::peers::Peer;
 use crate::{BlockMetadata, TransferRequest, TransferResponse};
@@ -30,8 +30,6 @@ const MAX_METADATA_REQUEST_COUNT: usize = 4;
 /// second peer after a round trip and this margin, and from f + 1 peers after twice that.
 const SHORT_HEDGING_MARGIN: Micros = 20 * MILLISECOND;
 const SHORT_METADATA_COUNT: usize = 8;
-const COMPACT_REQUEST_BYTES: u64 = 88;
-const BATCH_HEADER_BYTES: u64 = 200;
 
 #[derive(Clone)]
 enum Tag {
@@ -114,15 +112,18 @@ impl Downloader {
         self.take_block(*self.blocks.keys().next().filter(|&&oldest| oldest <= height)?)
     }
 
-    /// Extrapolates from the buffered blocks to the compact forms of all up to `last_height`.
+    /// Extrapolates from the buffered blocks to all up to `last_height`.
     pub fn estimate_missing_bytes(&self, last_height: Height) -> u64 {
-        let Some(first_height) = self.blocks.keys().next() else { return 0 };
-        let block_bytes = self.blocks.values().map(|DownloadedBlock { metadata, .. }| {
-            COMPACT_REQUEST_BYTES * u64::from(metadata.certificate.header.entry_count)
-                + BATCH_HEADER_BYTES * metadata.batches.len() as u64
+        let blocks = self.blocks.range(..=last_height);
+        let Some((first_height, _)) = blocks.clone().next() else { return 0 };
+        let block_bytes = blocks.clone().map(|(_, DownloadedBlock { metadata, .. })| {
+            let (batch_count, header) = (metadata.batches.len(), &metadata.certificate.header);
+            // Fully replicated batches have no compact form.
+            estimate_compact_bytes(batch_count, header.entry_count as usize)
+                .max((batch_count * self.mean_batch_bytes) as u64)
         });
-        (block_bytes.sum::<u64>() / self.blocks.len() as u64)
-            .saturating_mul(last_height.saturating_sub(*first_height))
+        (block_bytes.sum::<u64>() / blocks.count() as u64)
+            .saturating_mul(last_height - first_height)
     }
 
     pub fn penalize_peer(&mut self, context: &Context, peer: ReplicaId) {
@@ -174,7 +175,7 @@ impl Downloader {
         }
         let max_count = if self.is_background() { BACKGROUND_REQUEST_COUNT } else { REQUEST_COUNT };
         while self.requests.list_in_flight().len() < max_count
-            && self.request_batches(context).is_some()
+            && self.request_batches(context, *heights.start()).is_some()
         {}
     }
 
@@ -240,9 +241,9 @@ impl Downloader {
         Some((self.requests.choose_peer(context, peers.subtract(asked_peers))?, count))
     }
 
-    fn request_batches(&mut self, context: &mut Context) -> Option<()> {
+    fn request_batches(&mut self, context: &mut Context, first_height: Height) -> Option<()> {
         let block_count = if self.buffered_bytes < MAX_BUFFERED_BYTES { usize::MAX } else { 1 };
-        let mut blocks = self.blocks.iter();
+        let mut blocks = self.blocks.range(first_height..);
         let blocks = std::iter::from_fn(|| {
             if self.is_background() { blocks.next_back() } else { blocks.next() }
         });

@@ -41,3 +41,10 @@ const MAX_BACKGROUND_BYTES: usize = 256 * 1024;
 fn get_digest_prefix(digest: &wulan_types::Digest) -> [u8; 16] {
     std::array::from_fn(|index| digest.0[index])
 }
+
+/// Returns the usual size of the compact forms of `batch_count` batches.
+fn estimate_compact_bytes(batch_count: usize, request_count: usize) -> u64 {
+    const HEADER_BYTES: usize = 200;
+    const REQUEST_BYTES: usize = 88;
+    (HEADER_BYTES * batch_count + REQUEST_BYTES * request_count) as u64
+}

@@ -1,14 +1,16 @@
 //! Serves stored blocks and snapshots to peers, which share one byte rate evenly.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use wulan_types::{
-    CertifiedBlock, Height, MILLISECOND, Micros, Nanos, RateLimiter, ReplicaId,
-    SnapshotCertificate, compute_cost,
+    Batch, CertifiedBlock, Height, MILLISECOND, Micros, ReplicaId, SECOND, SnapshotCertificate,
+    compute_cost,
 };
 
 use super::responses::create_metadata;
-use super::{MAX_HEADER_COUNT, MAX_ITEM_COUNT};
+use super::spare_capacity::{SharedLimiter, compute_spare_rate};
+use super::{MAX_HEADER_COUNT, MAX_ITEM_COUNT, estimate_compact_bytes};
 use crate::context::Context;
 use crate::custody::recent::RecentBlocks;
 use crate::job::Task;
@@ -20,6 +22,10 @@ pub(super) const MAX_JOB_COUNT: usize = 5;
 const REQUESTS_PER_S: u64 = 1_500;
 /// How far responses may run ahead of a quota. A longer burst would delay batches.
 const BURST_DURATION: Micros = 20 * MILLISECOND;
+/// A peer whose charges take this long to drain is refused.
+const MAX_BACKLOG: Micros = SECOND;
+/// By this factor reads may exceed the rate of responses, which often hold a part of what is read.
+const READ_RATE_FACTOR: u64 = 4;
 /// What a block in memory costs its quota.
 const RECENT_METADATA_BYTES: usize = 4 * 1024;
 /// At least 20 s of blocks. From the disk, metadata costs the decoding of every entry, which would
@@ -54,16 +60,18 @@ impl RecentMetadata {
 #[derive(Default)]
 struct Quota {
     job_count: usize,
-    read_bytes: RateLimiter,
-    sent_bytes: RateLimiter,
-    /// With their send times. Requests are refused while the last is a second away.
+    /// With their send times.
     paced_responses: VecDeque<(Micros, PeerMessage)>,
 }
 
 #[derive(Default)]
 pub(crate) struct TransferServer {
     quotas: BTreeMap<ReplicaId, Quota>,
+    read_bytes: SharedLimiter<ReplicaId>,
+    sent_bytes: SharedLimiter<ReplicaId>,
     recent_metadata: RecentMetadata,
+    /// What each block of the last second adds to a download from the own lane, with its time.
+    lane_bytes: VecDeque<(Micros, u64)>,
 }
 
 impl TransferServer {
@@ -75,27 +83,43 @@ impl TransferServer {
         blocks.push_back(create_metadata(&block.block, block.certificate.clone(), false));
     }
 
-    /// Charges `peer` at its share of the rate, so that f peers cost no more than one. Returns when
-    /// the limiter has drained.
-    fn charge_share(
-        &mut self,
-        now: Micros,
+    pub fn handle_executed(&mut self, context: &Context, batches: &[Arc<Batch>]) {
+        let own_batches = batches.iter().filter(|batch| batch.id.lane == context.keyring.own_id);
+        let sizes = own_batches.map(|batch| match batch.header.value.partial {
+            Some(_) => estimate_compact_bytes(1, batch.requests.len()),
+            None => batch.get_bytes().len() as u64,
+        });
+        while self.lane_bytes.pop_front_if(|(time, _)| *time + SECOND <= context.now).is_some() {}
+        self.lane_bytes.push_back((context.now, sizes.sum()));
+    }
+
+    /// Returns the rate of `peer`, times `factor`, for a number of active peers. They share the spare
+    /// rate, so f cost no more than one. A peer that declines batches also gets the own lane's rate
+    /// in their place. Its download then outruns the cluster under any load.
+    fn create_rate_function(
+        &self,
+        context: &Context,
         peer: ReplicaId,
-        cost: Nanos,
-        select_limiter: fn(&mut Quota) -> &mut RateLimiter,
-    ) -> Micros {
-        let others = self.quotas.iter_mut().filter(|(other, _)| **other != peer);
-        let busy_count: u64 =
-            others.map(|(_, quota)| u64::from(select_limiter(quota).is_busy(now))).sum();
-        let limiter = select_limiter(self.quotas.entry(peer).or_default());
-        limiter.charge_full_cost(now, cost.saturating_mul(1 + busy_count));
-        limiter.get_drained_at()
+        factor: u64,
+    ) -> impl Fn(u64) -> u64 + use<> {
+        let spare_rate =
+            compute_spare_rate(context.config.min_served_bytes_per_s, context.load_permille);
+        let lane_rate = match context.peers.get_peer(peer).progress.declines_batches {
+            true => self.lane_bytes.iter().map(|(_, byte_count)| byte_count).sum(),
+            false => 0,
+        };
+        let max_rate = context.config.served_bytes_per_s;
+        move |peer_count| {
+            (spare_rate / peer_count + lane_rate).saturating_mul(factor).min(max_rate / peer_count)
+        }
     }
 
     fn charge_request(&mut self, context: &Context, peer: ReplicaId, byte_count: usize) {
-        let cost = compute_cost(1, REQUESTS_PER_S)
-            + compute_cost(byte_count, context.config.served_bytes_per_s);
-        self.charge_share(context.now, peer, cost, |quota| &mut quota.read_bytes);
+        let get_rate = self.create_rate_function(context, peer, READ_RATE_FACTOR);
+        self.read_bytes.charge_user(context.now, peer, |peer_count| {
+            peer_count * compute_cost(1, REQUESTS_PER_S)
+                + compute_cost(byte_count, get_rate(peer_count))
+        });
     }
 
     pub fn handle_request(
@@ -108,7 +132,9 @@ impl TransferServer {
     ) {
         let quota = self.quotas.entry(peer).or_default();
         let response = match request {
-            _ if quota.job_count >= MAX_JOB_COUNT || !quota.read_bytes.is_ready(context.now) => {
+            _ if quota.job_count >= MAX_JOB_COUNT
+                || self.read_bytes.get_backlog(context.now, peer) >= MAX_BACKLOG =>
+            {
                 None
             }
             TransferRequest::SnapshotCertificate => {
@@ -134,7 +160,7 @@ impl TransferServer {
                 Some(TransferResponse::Headers(headers.collect()))
             }
             // Without its leases, the peer would abandon the snapshot that it is being sent.
-            _ if !quota.sent_bytes.is_ready(context.now)
+            _ if self.sent_bytes.get_backlog(context.now, peer) >= MAX_BACKLOG
                 && !matches!(request, TransferRequest::SnapshotLease { .. }) =>
             {
                 None
@@ -160,9 +186,11 @@ impl TransferServer {
         self.charge_request(context, peer, byte_count);
         let message = PeerMessage::TransferResponse { id, response };
         // A delay that grew with the bytes read would make the peer ask for ever smaller pieces.
-        let cost =
-            compute_cost(borsh::object_length(&message).unwrap_or(0), context.get_served_rate());
-        let drained_at = self.charge_share(context.now, peer, cost, |quota| &mut quota.sent_bytes);
+        let length = borsh::object_length(&message).unwrap_or(0);
+        let get_rate = self.create_rate_function(context, peer, 1);
+        (self.sent_bytes)
+            .charge_user(context.now, peer, |count| compute_cost(length, get_rate(count)));
+        let drained_at = context.now + self.sent_bytes.get_backlog(context.now, peer);
         let quota = self.quotas.entry(peer).or_default();
         quota.job_count = quota.job_count.saturating_sub(1);
         if message.get_priority() == Priority::Control {

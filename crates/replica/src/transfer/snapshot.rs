@@ -89,16 +89,28 @@ impl SnapshotFetch {
         self.fetch.as_ref().is_some_and(|fetch| fetch.is_installing)
     }
 
-    /// Returns whether `downloader` should pause: the fetch is new, or it is certain to end and has
-    /// fewer bytes left than the blocks that it skips.
-    pub fn supersedes_download(&self, context: &Context, downloader: &Downloader) -> bool {
-        let Some(fetch) = &self.fetch else { return false };
+    /// Returns the first block for `downloader`, which is `next_height` unless the fetch supersedes
+    /// it: the fetch is new, or it is certain to end and has fewer bytes left than the blocks that
+    /// it skips. The blocks after the snapshot then follow its last chunk request.
+    pub fn find_download_start(
+        &self,
+        context: &Context,
+        downloader: &Downloader,
+        next_height: Height,
+    ) -> Option<Height> {
+        let Some(fetch) = &self.fetch else { return Some(next_height) };
+        let height = fetch.certificate.manifest.height;
+        let download = fetch.download.as_ref();
+        let download = download.filter(|_| fetch.is_installing || fetch.is_available(context));
         let is_smaller = |download: &ChunkDownload| {
-            download.estimate_missing_bytes()
-                < downloader.estimate_missing_bytes(fetch.certificate.manifest.height)
+            download.estimate_missing_bytes() < downloader.estimate_missing_bytes(height)
         };
-        !fetch.is_overdue(context.now)
-            || (fetch.is_available(context) && fetch.download.as_ref().is_some_and(is_smaller))
+        if fetch.is_overdue(context.now) && !download.is_some_and(is_smaller) {
+            return Some(next_height);
+        }
+        // The header chain proves the blocks of retired keys only from `next_height` on.
+        let has_current_keys = context.key_history.find_change_header(next_height).is_none();
+        download.filter(|download| has_current_keys && download.is_ending()).map(|_| height + 1)
     }
 
     pub fn has_request(&self, from: ReplicaId, id: u64) -> bool {
@@ -135,6 +147,10 @@ impl SnapshotFetch {
             && may_install
             && !std::mem::replace(&mut fetch.is_installing, true)
         {
+            tracing::info!(
+                byte_count = download.received_bytes,
+                "fetched the chunks of a snapshot"
+            );
             context.run_task(Task::InstallSnapshot(
                 fetch.certificate.clone(),
                 context.genesis.clone(),
@@ -222,7 +238,7 @@ impl SnapshotFetch {
                     && is_worthwhile
                     && self.fetch.as_ref().is_none_or(is_deleted)
                 {
-                    self.start_fetch(context, executor, Arc::from(certificate));
+                    self.start_fetch(context, Arc::from(certificate));
                 }
             }
             _ => self.inquiries.record_result(now, from, false),
@@ -267,16 +283,10 @@ impl SnapshotFetch {
         }
     }
 
-    fn start_fetch(
-        &mut self,
-        context: &mut Context,
-        executor: &Executor,
-        certificate: Arc<SnapshotCertificate>,
-    ) {
+    fn start_fetch(&mut self, context: &mut Context, certificate: Arc<SnapshotCertificate>) {
         tracing::info!(height = certificate.manifest.height, "fetching a snapshot");
         self.requests.forget_refusals();
-        let own_pages = executor.ledger.share_execution_pages();
-        context.run_task(Task::LinkChunks(certificate.clone(), own_pages));
+        context.run_task(Task::LinkChunks(certificate.clone()));
         self.fetch = Some(Fetch {
             had_current_keys: has_current_keys(context, &certificate),
             certificate,
@@ -290,11 +300,26 @@ impl SnapshotFetch {
         });
     }
 
-    pub fn handle_chunks_linked(&mut self, height: Height, missing: BTreeSet<u32>) {
-        if let Some(fetch) = self.get_fetch_at(height) {
-            fetch
-                .download
-                .get_or_insert_with(|| ChunkDownload::new(fetch.certificate.clone(), missing));
+    /// Starts the download, and a job that meanwhile finds the `missing` chunks that `executor` has.
+    pub fn handle_chunks_linked(
+        &mut self,
+        context: &mut Context,
+        executor: &Executor,
+        height: Height,
+        missing: BTreeSet<u32>,
+    ) {
+        if let Some(fetch) = self.get_fetch_at(height).filter(|fetch| fetch.download.is_none()) {
+            let pages =
+                executor.ledger.share_execution_pages(fetch.certificate.block.header.ledger_time);
+            context.run_task(Task::StorePages(fetch.certificate.clone(), missing.clone(), pages));
+            fetch.download = Some(ChunkDownload::new(fetch.certificate.clone(), missing));
+        }
+    }
+
+    pub fn handle_pages_stored(&mut self, height: Height, indexes: &[u32]) {
+        if let Some(Fetch { download: Some(download), .. }) = self.get_fetch_at(height) {
+            tracing::info!(height, page_count = indexes.len(), "reused the own duplicate table");
+            download.handle_pages_stored(indexes);
         }
     }
 

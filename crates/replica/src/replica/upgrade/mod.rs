@@ -349,7 +349,8 @@ impl Replica {
         upgrade.exchange_status(context, &mut self.executor, self.membership.is_rejoining());
         let height = self.executor.state.height;
         self.snapshot_fetch.advance_fetch(context, &self.executor, true);
-        if !self.snapshot_fetch.supersedes_download(context, &self.downloader) {
+        let start = self.snapshot_fetch.find_download_start(context, &self.downloader, height + 1);
+        if start == Some(height + 1) {
             let heights = height + 1..=upgrade.boundary.map_or(u64::MAX, |tip| tip.position);
             self.downloader.send_requests(context, heights, |peer| peer.progress.certified_height);
         }
