@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use wulan_types::{
-    Batch, BatchId, MILLISECOND, Micros, Observation, RateLimiter, ReplicaId, ReplicaSet, SECOND,
-    Tally, Threshold, Tip, compute_cost,
+    Batch, BatchId, MILLISECOND, Micros, Observation, PeerTable, RateLimiter, ReplicaId,
+    ReplicaSet, SECOND, Tally, Threshold, Tip, compute_cost,
 };
 
 use crate::config::MAX_RESPONSE_MEMORY;
@@ -28,13 +28,8 @@ const MAX_UNREFERENCED_ATTEMPTS: u32 = 3;
 const HEDGED_SOURCE_COUNT: usize = 3;
 const HEDGED_FETCHES_PER_S: u64 = 200;
 const HEDGING_BURST: Micros = 100 * MILLISECOND;
-const MIN_RELIABILITY: i8 = -8;
 
 struct Source {
-    /// Positive if the peer has been delivering, negative if it has been failing.
-    reliability: i8,
-    /// The value of `Fetcher::request_count` when the peer was last asked.
-    request_number: u64,
     /// Mirrors the peer's quota.
     throttle: RateLimiter,
     /// Batches that a digest does not link to a needed one yet, or that exceeded a window.
@@ -49,7 +44,8 @@ pub struct Fetcher {
     pub is_catching_up: bool,
     sources: Vec<Source>,
     requests: BTreeMap<ReplicaId, Vec<FetchRange>>,
-    request_count: u64,
+    /// The sender of each needed batch since the last poll.
+    deliveries: Vec<ReplicaId>,
     hedging: RateLimiter,
     /// Covers the recovery of shards that may only be queued.
     early_recovery: RateLimiter,
@@ -58,8 +54,6 @@ pub struct Fetcher {
 impl Fetcher {
     pub fn new(replica_count: usize) -> Self {
         let sources = (0..replica_count).map(|_| Source {
-            reliability: 0,
-            request_number: 0,
             throttle: RateLimiter::new(FETCH_BURST / 2),
             staged: RecentBatches::new(STAGING_MEMORY),
             shards: RecentBatches::new(STAGING_MEMORY),
@@ -68,7 +62,7 @@ impl Fetcher {
             is_catching_up: false,
             sources: sources.collect(),
             requests: BTreeMap::new(),
-            request_count: 0,
+            deliveries: Vec::new(),
             hedging: RateLimiter::new(HEDGING_BURST),
             early_recovery: RateLimiter::new(HEDGING_BURST),
         }
@@ -103,20 +97,25 @@ impl Fetcher {
         self.credit_source(context, peer, batch);
     }
 
-    fn penalize_source(&mut self, peer: ReplicaId) {
-        let source = &mut self.sources[usize::from(peer)];
-        source.reliability = (source.reliability.min(0) - 1).max(MIN_RELIABILITY);
+    pub fn report_deliveries(&mut self, peer_table: &mut PeerTable) {
+        self.deliveries.drain(..).for_each(|peer| peer_table[peer].record_delivery());
     }
 
     fn credit_source(&mut self, context: &Context, peer: ReplicaId, batch: &Batch) {
         let source = &mut self.sources[usize::from(peer)];
-        source.reliability = (source.reliability + 1).min(1);
+        self.deliveries.push(peer);
         let cost = compute_cost(batch.get_bytes().len(), context.config.fetch_bytes_per_s);
         source.throttle.charge_cost(context.now, cost);
     }
 
     /// Queues a request for each batch of `lane` that is due and has at least `min_need`.
-    pub fn request_missing(&mut self, context: &Context, lane: &mut Lane, min_need: Need) {
+    pub fn request_missing(
+        &mut self,
+        context: &Context,
+        peer_table: &mut PeerTable,
+        lane: &mut Lane,
+        min_need: Need,
+    ) {
         let min_need = if self.is_catching_up { Need::Blocking } else { min_need };
         for tip in lane.list_due_tips(context.now) {
             let Some(need) = lane.get_need(tip) else { continue };
@@ -126,16 +125,22 @@ impl Fetcher {
                 above_position: lane.find_fetch_floor(tip, need),
                 needs_full_form: false,
             });
-            self.update_missing(context, lane, tip, range);
+            self.update_missing(context, peer_table, lane, tip, range);
         }
-        let payload_at =
-            self.request_full_forms(context, lane).min(self.request_shards(context, lane));
+        let payload_at = self
+            .request_full_forms(context, peer_table, lane)
+            .min(self.request_shards(context, peer_table, lane));
         lane.fetch_at =
             lane.missing.values().map(|entry| entry.fetch.due_at).fold(payload_at, Micros::min);
     }
 
     /// Fetches the full forms that are needed. Returns when the next is due.
-    fn request_full_forms(&mut self, context: &Context, lane: &mut Lane) -> Micros {
+    fn request_full_forms(
+        &mut self,
+        context: &Context,
+        peer_table: &mut PeerTable,
+        lane: &mut Lane,
+    ) -> Micros {
         let mut next_due_at = Micros::MAX;
         let partial_batches =
             lane.batches.values_mut().filter(|pending| is_partial(&pending.batch));
@@ -151,10 +156,10 @@ impl Fetcher {
                 let is_selected = fetch.attempt_count > 0
                     || compute_standby_rank(context, id.lane, holders) <= missing_ack_count;
                 let sources = match is_selected {
-                    true => self.choose_sources(context, id.lane, &pending.acks, fetch),
+                    true => self.choose_sources(context, peer_table, id.lane, &pending.acks, fetch),
                     false => Vec::new(),
                 };
-                self.start_attempt(context, fetch, sources, create_payload_range(id));
+                self.start_attempt(context, peer_table, fetch, sources, create_payload_range(id));
             }
             next_due_at = next_due_at.min(fetch.due_at);
         }
@@ -164,6 +169,7 @@ impl Fetcher {
     fn update_missing(
         &mut self,
         context: &Context,
+        peer_table: &mut PeerTable,
         lane: &mut Lane,
         tip: Tip,
         range: Option<FetchRange>,
@@ -181,27 +187,27 @@ impl Fetcher {
         };
         // Only a batch that certainly exists can count against a source.
         if missing.fetch.attempt_count > 0 && missing.need >= Some(Need::WeaklyCertified) {
-            missing.fetch.sources.iter().for_each(|&peer| self.penalize_source(peer));
+            missing.fetch.sources.iter().for_each(|&peer| peer_table[peer].record_failure());
         }
         let sources = if missing.need == Some(Need::Announced) {
             context.is_peer(lane.owner).then_some(lane.owner).into_iter().collect()
         } else {
-            self.choose_sources(context, lane.owner, &missing.acks, &missing.fetch)
+            self.choose_sources(context, peer_table, lane.owner, &missing.acks, &missing.fetch)
         };
         missing.response = Response { above_position: range.above_position, memory_bytes: 0 };
-        self.start_attempt(context, &mut missing.fetch, sources, range);
+        self.start_attempt(context, peer_table, &mut missing.fetch, sources, range);
     }
 
     fn start_attempt(
         &mut self,
         context: &Context,
+        peer_table: &mut PeerTable,
         fetch: &mut FetchAttempts,
         sources: Vec<ReplicaId>,
         range: FetchRange,
     ) {
         for &peer in &sources {
-            self.request_count += 1;
-            self.sources[usize::from(peer)].request_number = self.request_count;
+            peer_table.record_request(peer);
             self.requests.entry(peer).or_default().push(range);
         }
         *fetch = FetchAttempts {
@@ -214,6 +220,7 @@ impl Fetcher {
     fn choose_sources(
         &mut self,
         context: &Context,
+        peer_table: &PeerTable,
         owner: ReplicaId,
         acks: &Tally,
         fetch: &FetchAttempts,
@@ -231,7 +238,7 @@ impl Fetcher {
                     fetch.attempt_count == 0 || context.leader != Some(peer),
                     context.now >= context.get_silence_time(peer),
                     !source.throttle.is_ready(context.now),
-                    -source.reliability,
+                    -peer_table[peer].reliability,
                     peer == owner,
                     context.get_distance_class(peer),
                 )
@@ -240,11 +247,10 @@ impl Fetcher {
                 !context.is_connected(peer),
                 fetch.sources.contains(&peer),
                 preference,
-                source.request_number,
+                peer_table[peer].request_number,
             )
         });
-        let is_proven =
-            peers.first().is_some_and(|&peer| self.sources[usize::from(peer)].reliability > 0);
+        let is_proven = peers.first().is_some_and(|&peer| peer_table[peer].reliability > 0);
         let is_hedged = (fetch.attempt_count > 0 || !is_proven)
             && self.hedging.admit_cost(context.now, compute_cost(1, HEDGED_FETCHES_PER_S));
         peers.truncate(match fetch.attempt_count {

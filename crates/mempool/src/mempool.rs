@@ -258,13 +258,13 @@ impl Mempool {
     }
 
     /// Ends an iteration: runs timers, seals batches, and sends coalesced acks, fetches and forwards.
-    pub fn poll(&mut self, now: Micros) {
+    pub fn poll(&mut self, now: Micros, peer_table: &mut wulan_types::PeerTable) {
         self.context.set_time(now);
         let now = self.context.now;
         if now >= self.maintenance_at {
             self.run_maintenance();
         }
-        self.fetch_missing_batches();
+        self.fetch_missing_batches(peer_table);
         self.route_requests();
         let own_index = self.get_own_index();
         self.producer.record_backlog(&self.context, self.get_backlog_request_count());

@@ -11,6 +11,7 @@ use wulan_types::{
 
 use crate::job::Task;
 use crate::peers::Peers;
+use crate::transfer::FetchScheduler;
 use crate::transfer::spare_capacity::{compute_spare_rate, is_busy, update_load};
 use crate::{Action, ConnectionId, Job, PeerMessage, ReplicaConfig, Setup};
 
@@ -25,6 +26,7 @@ pub(crate) struct Context {
     pub config: ReplicaConfig,
     pub environment: Environment,
     pub peers: Peers,
+    pub fetches: FetchScheduler,
     pub actions: Vec<Action>,
     /// Once this is set, the replica sends and writes nothing more.
     pub stop_reason: Option<String>,
@@ -38,7 +40,6 @@ pub(crate) struct Context {
     deferred_messages: Vec<(u64, Recipients, PeerMessage)>,
     /// Batches with the record count at which they are durable.
     unsynced_batches: VecDeque<(u64, BatchId)>,
-    next_request_id: u64,
 }
 
 impl Context {
@@ -58,6 +59,7 @@ impl Context {
                 ..Environment::default()
             },
             peers: Peers::new(replica_count),
+            fetches: FetchScheduler::new(replica_count),
             actions: Vec::new(),
             stop_reason: None,
             load_permille: 0,
@@ -66,7 +68,6 @@ impl Context {
             synced_count: 0,
             deferred_messages: Vec::new(),
             unsynced_batches: VecDeque::new(),
-            next_request_id: 0,
         }
     }
 
@@ -208,10 +209,5 @@ impl Context {
 
     pub fn run_task(&mut self, task: Task) {
         self.actions.push(Action::Run(Job(task)));
-    }
-
-    pub fn allocate_request_id(&mut self) -> u64 {
-        self.next_request_id += 1;
-        self.next_request_id
     }
 }

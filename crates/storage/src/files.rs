@@ -122,3 +122,11 @@ pub(crate) fn list_numbered_entries(directory: &Path) -> io::Result<Vec<(u64, Pa
     entries.sort_unstable();
     Ok(entries)
 }
+
+/// Lets the kernel reuse the cached pages of `path`, which costs less than touching new ones.
+pub(crate) fn evict_file_pages(_path: &Path) {
+    #[cfg(target_os = "linux")]
+    if let Ok(file) = File::open(_path) {
+        _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
+    }
+}

@@ -11,7 +11,7 @@ use rayon::prelude::*;
 use wulan_types::{Record, SnapshotManifest};
 
 use crate::error::PathContext;
-use crate::files::sync_path;
+use crate::files::{evict_file_pages, sync_path};
 use crate::frame::FrameKind;
 use crate::layout::{Layout, SegmentId};
 use crate::packed_block::PackedBlock;
@@ -112,6 +112,7 @@ impl LogReader<'_> {
         }
         send_group(vec![LogItem::End { offset: scan.end_offset, is_sealed: scan.is_sealed() }])?;
         *buffer = scan.into_buffer();
+        evict_file_pages(&path);
         Ok(())
     }
 

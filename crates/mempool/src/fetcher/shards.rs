@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use wulan_types::{
-    Batch, BatchId, Micros, ReplicaId, ReplicaSet, SECOND, Threshold, compute_cost,
+    Batch, BatchId, Micros, PeerTable, ReplicaId, ReplicaSet, SECOND, Threshold, compute_cost,
     get_data_shard_count,
 };
 
@@ -24,7 +24,12 @@ const MAX_BACK_OFF: Micros = 30 * SECOND;
 
 impl Fetcher {
     /// Fetches the shards that `lane` lacks. Returns when the next fetch is due.
-    pub(super) fn request_shards(&mut self, context: &Context, lane: &mut Lane) -> Micros {
+    pub(super) fn request_shards(
+        &mut self,
+        context: &Context,
+        peer_table: &mut PeerTable,
+        lane: &mut Lane,
+    ) -> Micros {
         let mut next_due_at = Micros::MAX;
         let timeout = context.timing.get_fetch_timeout(0);
         for pending in lane.batches.values_mut() {
@@ -35,7 +40,7 @@ impl Fetcher {
             let range = create_payload_range(pending.batch.id);
             if pending.payload_fetch.due_at <= context.now {
                 let owner = context.is_peer(lane.owner).then_some(lane.owner).into_iter().collect();
-                self.start_attempt(context, &mut pending.payload_fetch, owner, range);
+                self.start_attempt(context, peer_table, &mut pending.payload_fetch, owner, range);
             }
             next_due_at = next_due_at.min(pending.payload_fetch.due_at);
             if pending.has_enough_shards || !may_be_decodable(context, pending) {
@@ -55,8 +60,8 @@ impl Fetcher {
                 let byte_count = RECOVERY_SIZE_FACTOR * pending.batch.get_full_length();
                 let cost = compute_cost(byte_count, context.config.fetch_bytes_per_s / 4);
                 self.early_recovery.charge_cost(context.now, cost);
-                let sources = self.choose_shard_sources(context, pending);
-                self.start_attempt(context, &mut pending.shard_fetch, sources, range);
+                let sources = self.choose_shard_sources(context, peer_table, pending);
+                self.start_attempt(context, peer_table, &mut pending.shard_fetch, sources, range);
             }
             next_due_at = next_due_at.min(recovery_at.max(get_retry_time(pending)));
         }
@@ -68,12 +73,13 @@ impl Fetcher {
     fn choose_shard_sources(
         &mut self,
         context: &Context,
+        peer_table: &mut PeerTable,
         pending: &PendingBatch,
     ) -> Vec<ReplicaId> {
         let id = pending.batch.id;
         let delivered: ReplicaSet = self.list_shards(&id).map(|(peer, _)| peer).collect();
         for &peer in pending.shard_fetch.sources.iter().filter(|&&peer| !delivered.contains(peer)) {
-            self.penalize_source(peer);
+            peer_table[peer].record_failure();
         }
         let peers = context.keyring.get_peers();
         let peers: Vec<_> =
@@ -87,7 +93,11 @@ impl Fetcher {
         }
         ackers.sort_by_key(|&peer| {
             let source = &self.sources[usize::from(peer)];
-            (!source.throttle.is_ready(context.now), -source.reliability, source.request_number)
+            (
+                !source.throttle.is_ready(context.now),
+                -peer_table[peer].reliability,
+                peer_table[peer].request_number,
+            )
         });
         ackers.truncate(source_count);
         ackers

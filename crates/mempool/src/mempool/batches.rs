@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use wulan_types::{
-    Author, Batch, BatchForm, BatchId, Micros, ReplicaId, Tip, compute_cost, get_incarnation,
+    Author, Batch, BatchForm, BatchId, Micros, PeerTable, ReplicaId, Tip, compute_cost,
+    get_incarnation,
 };
 
 use super::Mempool;
@@ -50,6 +51,11 @@ impl Mempool {
     pub fn set_peer_paused(&mut self, peer: ReplicaId, is_paused: bool) {
         let own_lane = &self.lanes[usize::from(self.context.keyring.own_id)];
         self.sender.set_peer_paused(&self.context, own_lane, peer, is_paused);
+    }
+
+    /// Returns whether a lane discards its owner's next batch.
+    pub fn has_full_lane(&self) -> bool {
+        self.lanes.iter().any(|lane| lane.pending_memory >= self.context.limits.receive_window)
     }
 
     /// Handles a batch from its owner or in response to a fetch. Its signatures are unverified.
@@ -180,7 +186,8 @@ impl Mempool {
         self.fetcher.is_catching_up = is_catching_up;
     }
 
-    pub(super) fn fetch_missing_batches(&mut self) {
+    pub(super) fn fetch_missing_batches(&mut self, peer_table: &mut PeerTable) {
+        self.fetcher.report_deliveries(peer_table);
         let now = self.context.now;
         for owner in self.context.keyring.committee.get_ids() {
             let lane = &self.lanes[usize::from(owner)];
@@ -191,6 +198,7 @@ impl Mempool {
                 let min_need = self.get_min_need(owner);
                 self.fetcher.request_missing(
                     &self.context,
+                    peer_table,
                     &mut self.lanes[usize::from(owner)],
                     min_need,
                 );

@@ -65,6 +65,7 @@ pub struct Counters {
 
 pub struct Replica {
     pub mempool: Mempool,
+    peer_table: wulan_types::PeerTable,
     pub is_up: bool,
     /// Requests offered here in each second.
     pub rate: u64,
@@ -139,6 +140,7 @@ impl Cluster {
             mempool.set_leader(0);
             Replica {
                 mempool,
+                peer_table: wulan_types::PeerTable::new(replica_count),
                 is_up: true,
                 rate: 0,
                 executed: vec![Tip::default(); replica_count],
@@ -351,7 +353,7 @@ impl Cluster {
         let batches = self.execute_cuts(id);
         let replica = &mut self.replicas[index];
         if has_work || replica.mempool.get_deadline() <= Some(now + 1) {
-            replica.mempool.poll(now);
+            replica.mempool.poll(now, &mut replica.peer_table);
             assert!(replica.mempool.get_deadline() > Some(now));
             replica.counters.iterations += 1;
             let (admission, expired) = replica.mempool.update_admission(0);

@@ -27,12 +27,11 @@ use self::recent::{RecentBlocks, SubmittedRequests};
 use self::spot_check::SpotChecker;
 pub(crate) use self::state::CustodyState;
 use self::state::Replacements;
-use crate::TransferResponse;
 use crate::chain::ChainState;
 use crate::context::Context;
 use crate::job::Task;
 use crate::queries::IncompleteReceipts;
-use crate::transfer::{FetchPolicy, FinishedFetch, PayloadFetcher};
+use crate::transfer::{FetchKind, FetchPolicy, FinishedFetch, PayloadFetcher};
 
 const POLL_INTERVAL: Micros = 10 * MILLISECOND;
 const SURVEY_INTERVAL: Micros = SECOND;
@@ -45,7 +44,7 @@ const MAX_ROUND_BYTES: usize = 16 << 20;
 /// Each holds up to 1 MiB of an answer.
 const MAX_WAITING_QUERIES: usize = 32;
 
-enum Purpose {
+pub(crate) enum Purpose {
     Repair(Duty),
     Query(Box<IncompleteReceipts>),
     SpotCheck(ReplicaId),
@@ -65,7 +64,7 @@ pub(crate) struct Custody {
     unchecked_heights: [(Duty, Height); 2],
     recent_blocks: RecentBlocks,
     submitted_requests: SubmittedRequests,
-    fetcher: PayloadFetcher<Purpose>,
+    pub fetcher: PayloadFetcher<Purpose>,
     spot_checker: SpotChecker,
     controls: Vec<Control>,
     poll_at: Micros,
@@ -356,21 +355,6 @@ impl Custody {
         (ack != state.get_ack(context.keyring.own_id) && !is_repeat).then_some(ack)
     }
 
-    pub fn has_request(&self, from: ReplicaId, id: u64) -> bool {
-        self.fetcher.has_request(from, id)
-    }
-
-    pub fn handle_response(
-        &mut self,
-        context: &Context,
-        from: ReplicaId,
-        id: u64,
-        response: TransferResponse,
-    ) {
-        self.fetcher.handle_response(context, from, id, response);
-        self.poll_at = 0;
-    }
-
     fn finish_fetch(
         &mut self,
         context: &mut Context,
@@ -433,7 +417,7 @@ impl Custody {
             CustodyResult::Scanned(duty, result) => self.handle_scan(context, duty, result),
             CustodyResult::Stored(duty, invalid) => {
                 for (height, source) in invalid {
-                    self.fetcher.penalize_peer(now, source);
+                    context.fetches.penalize_peer(now, FetchKind::Payloads, source);
                     self.get_queue(duty).defer_height(now, height);
                 }
                 self.get_queue(duty).finish_round();

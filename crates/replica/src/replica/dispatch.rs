@@ -19,7 +19,7 @@ use crate::membership::HANDSHAKE_INTERVAL;
 use crate::replica::PEER_DEMAND_INTERVAL;
 use crate::snapshot_chunks::LoadError;
 use crate::transfer::MemorySources;
-use crate::{Action, ConnectionId, Event, HandshakeAnswer, PeerMessage, Replica, TransferResponse};
+use crate::{Action, ConnectionId, Event, HandshakeAnswer, PeerMessage, Replica};
 
 /// How often a request of one peer's declined forwards is verified.
 const SAMPLE_INTERVAL: Micros = 10 * MILLISECOND;
@@ -303,27 +303,6 @@ impl Replica {
         }
     }
 
-    fn handle_transfer_response(&mut self, author: Author, id: u64, response: TransferResponse) {
-        let (context, from) = (&mut self.context, author.member);
-        if self.downloader.has_request(from, id) {
-            self.downloader
-                .handle_response(context, from, id, response, |id| self.mempool.holds_batch(id));
-        } else if self.history_fill.downloader.has_request(from, id) {
-            self.history_fill.handle_response(context, from, id, response);
-        } else if self.custody.has_request(from, id) {
-            self.custody.handle_response(context, from, id, response);
-        } else if self.snapshot_fetch.has_request(from, id) {
-            self.snapshot_fetch.handle_response(
-                context,
-                &self.executor,
-                self.certifier.certified_at,
-                author,
-                id,
-                response,
-            );
-        }
-    }
-
     fn handle_connected(&mut self, peer: ReplicaId) {
         if self.membership.is_starting() || self.upgrade.is_some() {
             return;
@@ -368,7 +347,7 @@ impl Replica {
                 self.snapshots.handle_committed(certificate)
             }
             TaskResult::ChunkStored { peer, height, index, is_valid } => {
-                self.snapshot_fetch.handle_chunk_stored(context.now, peer, height, index, is_valid)
+                self.snapshot_fetch.handle_chunk_stored(context, peer, height, index, is_valid)
             }
             TaskResult::SnapshotInstalled(certificate, executor) => {
                 self.snapshot_fetch.finish_fetch();

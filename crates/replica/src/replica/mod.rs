@@ -3,6 +3,7 @@
 //! Only this module and its children see the parts together. `Replica::advance_parts` has the
 //! order in which they run.
 
+mod catch_up;
 mod dispatch;
 mod key_changes;
 mod pipeline;
@@ -269,7 +270,10 @@ impl Replica {
         let block_count = max_lag / state.configuration.block_interval_us.max(1);
         let is_catching_up = self.context.is_cluster_above(state.height + block_count);
         self.mempool.set_catching_up(is_catching_up);
-        self.declines_batches = self.is_behind && is_catching_up;
+        // A fully replicated batch costs as much later, so it is collected while memory allows.
+        let collects_batches = self.mempool.get_replication() == wulan_types::Replication::Full
+            && !self.mempool.has_full_lane();
+        self.declines_batches = self.is_behind && is_catching_up && !collects_batches;
         if self.is_behind || !self.epochs.is_voting() {
             return;
         }
@@ -363,7 +367,7 @@ impl Replica {
         }
         self.route_outputs();
         // 5. Own batches, forwards and fetches, within the windows that execution has freed.
-        self.mempool.poll(now);
+        self.mempool.poll(now, &mut self.context.fetches.peers);
         self.gateway.update_admission(
             &mut self.context,
             &mut self.mempool,
@@ -439,6 +443,7 @@ impl Core for Replica {
     fn poll(&mut self, now: Micros) -> Vec<Action> {
         self.context.now = now;
         self.set_backlog(false);
+        self.expire_transfer_requests();
         self.membership.send_requests(&mut self.context, &self.executor.state);
         if !self.membership.is_starting() {
             self.advance_upgrade();

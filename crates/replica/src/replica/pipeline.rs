@@ -4,8 +4,7 @@ use std::sync::Arc;
 
 use wulan_ledger::ReferenceExtents;
 use wulan_types::{
-    Batch, Block, CertifiedChange, Control, Cut, Height, MILLISECOND, Micros, Observation, Record,
-    SnapshotCertificate,
+    Batch, Block, CertifiedChange, Control, Cut, Height, Observation, Record, SnapshotCertificate,
 };
 
 use crate::certifier::{Certifier, MAX_UNCERTIFIED_BLOCKS};
@@ -18,8 +17,6 @@ use crate::{Action, Replica};
 pub(crate) const BLOCKS_PER_POLL: usize = 8;
 /// Downloads can outrun the disk, so they pause while this many records are not durable.
 pub(crate) const MAX_UNSYNCED_RECORDS: u64 = 1_024;
-/// With a round trip, how much later than a peer a replica may commit before it fetches the block.
-const EXCLUSION_MARGIN: Micros = 20 * MILLISECOND;
 
 impl Replica {
     /// Orders, executes and certifies as far as the events of this poll allow. Returns whether the
@@ -270,63 +267,6 @@ impl Replica {
                     );
                 }
             }
-        }
-    }
-
-    /// Fetches the blocks, or the snapshot, that consensus has not delivered in time.
-    pub(super) fn catch_up(&mut self) {
-        let context = &mut self.context;
-        let (header_chain, first_height) =
-            (&mut self.downloader.header_chain, self.certifier.certified_height + 1);
-        // No peer serves the header of a block that nobody has certified yet.
-        while let Some(height) = header_chain.find_missing_header(context, first_height)
-            && let Some(block) = self.certifier.get_uncertified_block(height)
-            && header_chain.verify_header(context, &block.header)
-        {}
-        self.handover_fetch.send_request(context, self.executor.state.height);
-        self.handover_fetch.request_signatures(context, &self.certifier);
-        self.snapshot_fetch.advance_fetch(
-            context,
-            &self.executor,
-            !self.snapshots.is_job_running(),
-        );
-        if self.snapshot_fetch.is_active() {
-            self.snapshots.abandon_snapshot();
-        }
-        match self.snapshot_fetch.find_download_start(context, &self.downloader, first_height) {
-            Some(height) if height == first_height => {}
-            Some(height) => {
-                let heights = height..=Height::MAX;
-                return self
-                    .downloader
-                    .send_requests(context, heights, |peer| peer.progress.certified_height);
-            }
-            None => return,
-        }
-        let state = &self.executor.state;
-        let has_next_cut = self
-            .epochs
-            .get_committed_cut(context, state.configuration.epoch, state.slot + 1)
-            .is_some();
-        let is_certified = state.height == self.certifier.certified_height;
-        // Only batches are missing, and a download would bypass their senders' windows.
-        if has_next_cut && is_certified && !self.is_behind {
-            return;
-        }
-        // Faulty members can let only some replicas commit. The others must follow within a view's
-        // timeout, or those ahead depose a correct leader that is behind.
-        let is_excluded = context.peers.measure_lag(context.now, self.certifier.certified_height)
-            > EXCLUSION_MARGIN + context.environment.get_quorum_round_trip()
-            && is_certified
-            && !has_next_cut;
-        let is_epoch_retired = context.key_history.find_change_header(first_height).is_some();
-        let needs_latest =
-            self.is_behind || is_excluded || is_epoch_retired || !self.epochs.is_voting();
-        self.downloader.send_requests(context, first_height..=Height::MAX, |peer| {
-            if needs_latest { peer.progress.certified_height } else { peer.overdue_height }
-        });
-        if !self.is_behind {
-            self.history_fill.advance_fill(context);
         }
     }
 

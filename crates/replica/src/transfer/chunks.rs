@@ -7,17 +7,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use wulan_ledger::REFERENCE_PAGE_BYTES;
-use wulan_types::{
-    Height, MAX_CHUNK_BYTES, Micros, ReplicaId, ReplicaSet, SECOND, SnapshotCertificate,
-};
+use wulan_types::{Height, MAX_CHUNK_BYTES, Micros, ReplicaId, SECOND, SnapshotCertificate};
 
-use super::requests::Requests;
+use super::scheduler::{FetchKind, FetchTag, choose_peer, send_request};
 use crate::context::Context;
 use crate::job::Task;
 use crate::{TransferRequest, TransferResponse};
 
-/// The least number of peers that are asked at once.
-const PARALLEL_COUNT: usize = 8;
+const KIND: FetchKind = FetchKind::Chunks;
 /// The most chunks that wait for the disk.
 const MAX_VERIFYING_COUNT: usize = 16;
 /// Once every chunk is on its way, idle peers repeat the slow ones. Each further peer on a chunk
@@ -26,9 +23,8 @@ const HEDGING_DELAY: Micros = SECOND;
 
 /// What a request asked for.
 #[derive(Clone, Copy)]
-pub(super) struct Piece {
+pub(crate) struct Piece {
     pub height: Height,
-    peer: ReplicaId,
     index: u32,
     offset: usize,
     max_bytes: usize,
@@ -53,8 +49,9 @@ pub(super) struct ChunkDownload {
     pub received_bytes: usize,
 }
 
-fn is_in_flight(requests: &Requests<Piece>, index: u32, peer: ReplicaId) -> bool {
-    requests.list_in_flight().any(|piece| (piece.index, piece.peer) == (index, peer))
+fn is_in_flight(context: &Context, index: u32, peer: ReplicaId) -> bool {
+    let mut requests = context.fetches.list_peer_requests(peer);
+    requests.any(|request| matches!(request.tag, FetchTag::Piece(piece) if piece.index == index))
 }
 
 impl ChunkDownload {
@@ -83,33 +80,22 @@ impl ChunkDownload {
         (self.missing.len() * REFERENCE_PAGE_BYTES) as u64
     }
 
-    /// Fills the peers' pipelines. Two more peers are asked than can be faulty, so those cannot set
-    /// the pace.
-    pub fn send_requests(&mut self, context: &mut Context, requests: &mut Requests<Piece>) {
-        while self.verifying.len() < MAX_VERIFYING_COUNT
-            && let Some(peer) = requests.choose_peer(context, self.select_peers(context, requests))
-            && let Some(index) = self.choose_chunk(context.now, requests, peer)
+    /// Fills the windows of all peers, so the faulty ones cannot set the pace.
+    pub fn send_requests(&mut self, context: &mut Context) {
+        let height = self.certificate.manifest.height;
+        let mut peers = context.peers.select_peers(|peer| peer.progress.snapshot_height >= height);
+        while self.verifying.len() < MAX_VERIFYING_COUNT.min(self.missing.len())
+            && let Some(peer) =
+                choose_peer(context, KIND, context.fetches.select_ready_peers(KIND, peers))
         {
+            let Some(index) = self.choose_chunk(context, peer) else {
+                peers.remove(peer);
+                continue;
+            };
             let partial = PartialChunk { bytes: Vec::new(), started_at: context.now };
             self.partial_chunks.entry((index, peer)).or_insert(partial);
-            self.request_piece(context, requests, index, peer);
+            self.request_piece(context, index, peer);
         }
-    }
-
-    /// Returns the peers that may be sent one more request.
-    fn select_peers(&self, context: &Context, requests: &Requests<Piece>) -> ReplicaSet {
-        let height = self.certificate.manifest.height;
-        let max_count = PARALLEL_COUNT.max(context.get_committee().get_fault_bound() + 2);
-        let mut peers: ReplicaSet = requests.list_in_flight().map(|piece| piece.peer).collect();
-        if peers.get_count() < max_count {
-            peers = context.peers.select_peers(|peer| peer.progress.snapshot_height >= height);
-        }
-        let has_new_chunk = self.find_new_chunk().is_some();
-        let has_capacity = |&peer: &ReplicaId| {
-            let depth = if has_new_chunk { requests.get_pipeline_depth(peer) } else { 1 };
-            requests.list_in_flight().filter(|piece| piece.peer == peer).count() < depth
-        };
-        peers.list_members().filter(has_capacity).collect()
     }
 
     fn list_partial_chunks(&self, index: u32) -> impl Iterator<Item = (ReplicaId, &PartialChunk)> {
@@ -125,38 +111,34 @@ impl ChunkDownload {
     }
 
     /// Prefers an interrupted chunk of `peer`, a new one, and then the one with the fewest working peers.
-    fn choose_chunk(
-        &self,
-        now: Micros,
-        requests: &Requests<Piece>,
-        peer: ReplicaId,
-    ) -> Option<u32> {
+    fn choose_chunk(&self, context: &Context, peer: ReplicaId) -> Option<u32> {
         let interrupted = (self.partial_chunks.keys())
-            .find(|&&(index, other)| other == peer && !is_in_flight(requests, index, peer));
-        interrupted.map(|&(index, _)| index).or_else(|| self.find_new_chunk()).or_else(|| {
-            let due_chunks = self.missing.difference(&self.verifying).filter_map(|&index| {
-                let working = (self.list_partial_chunks(index))
-                    .filter(|&(other, _)| is_in_flight(requests, index, other));
-                let start_times: Vec<_> = working.map(|(_, partial)| partial.started_at).collect();
-                let delay = HEDGING_DELAY * start_times.len() as u64;
-                start_times
-                    .iter()
-                    .all(|&time| now >= time + delay)
-                    .then_some((start_times.len(), index))
-            });
-            due_chunks.min().map(|(_, index)| index)
-        })
+            .find(|&&(index, other)| other == peer && !is_in_flight(context, index, peer));
+        (interrupted.map(|&(index, _)| index).or_else(|| self.find_new_chunk()))
+            .or_else(|| self.find_slow_chunk(context, peer))
     }
 
-    fn request_piece(
-        &self,
-        context: &mut Context,
-        requests: &mut Requests<Piece>,
-        index: u32,
-        peer: ReplicaId,
-    ) {
+    /// Returns a started chunk that `peer` is expected to deliver sooner than its working peers.
+    fn find_slow_chunk(&self, context: &Context, peer: ReplicaId) -> Option<u32> {
+        let get_window = |peer| context.fetches.peers[peer].get_window_bytes();
+        let slow_chunks = self.missing.difference(&self.verifying).filter_map(|&index| {
+            let working: Vec<_> = (self.list_partial_chunks(index))
+                .filter(|&(other, _)| is_in_flight(context, index, other))
+                .collect();
+            let is_slow = |&(other, partial): &(ReplicaId, &PartialChunk)| {
+                let remaining_bytes =
+                    REFERENCE_PAGE_BYTES - partial.bytes.len() % REFERENCE_PAGE_BYTES;
+                context.now >= partial.started_at + HEDGING_DELAY * working.len() as u64
+                    && remaining_bytes * get_window(peer) > REFERENCE_PAGE_BYTES * get_window(other)
+            };
+            working.iter().all(is_slow).then_some((working.len(), index))
+        });
+        slow_chunks.min().map(|(_, index)| index)
+    }
+
+    fn request_piece(&self, context: &mut Context, index: u32, peer: ReplicaId) {
         let (height, max_bytes) =
-            (self.certificate.manifest.height, requests.get_byte_budget(peer));
+            (self.certificate.manifest.height, context.fetches.get_request_bytes(KIND, peer));
         let offset = self.partial_chunks[&(index, peer)].bytes.len();
         let request = TransferRequest::Chunk {
             height,
@@ -164,23 +146,18 @@ impl ChunkDownload {
             offset: offset as u32,
             max_bytes: max_bytes as u32,
         };
-        requests.send_request(
-            context,
-            peer,
-            request,
-            Piece { height, peer, index, offset, max_bytes },
-        );
+        let tag = FetchTag::Piece(Piece { height, index, offset, max_bytes });
+        send_request(context, peer, request, tag, max_bytes.min(REFERENCE_PAGE_BYTES));
     }
 
     /// Returns whether `response` is a piece, whether or not it is still needed.
     pub fn handle_response(
         &mut self,
         context: &mut Context,
-        requests: &mut Requests<Piece>,
-        piece: Piece,
+        peer: ReplicaId,
+        Piece { height, index, offset, max_bytes }: Piece,
         response: TransferResponse,
     ) -> bool {
-        let Piece { height, peer, index, offset, max_bytes } = piece;
         let bytes = match response {
             TransferResponse::Chunk(bytes)
                 if bytes.len() <= max_bytes && offset + bytes.len() <= MAX_CHUNK_BYTES =>
@@ -191,11 +168,10 @@ impl ChunkDownload {
                 // A peer over its quota keeps its partial chunk, and continues after the back-off.
                 self.partial_chunks
                     .retain(|&key, partial| key != (index, peer) || !partial.bytes.is_empty());
-                requests.record_result(context.now, peer, false);
+                context.fetches.record_result(context.now, KIND, peer, false);
                 return false;
             }
         };
-        requests.record_throughput(context, peer, bytes.len());
         self.received_bytes += bytes.len();
         let manifest = &self.certificate.manifest;
         let partial = self.partial_chunks.get_mut(&(index, peer));
@@ -204,8 +180,8 @@ impl ChunkDownload {
         };
         partial.bytes.extend_from_slice(&bytes);
         if bytes.len() == max_bytes {
-            if !is_in_flight(requests, index, peer) {
-                self.request_piece(context, requests, index, peer);
+            if !is_in_flight(context, index, peer) {
+                self.request_piece(context, index, peer);
             }
             return true;
         }

@@ -10,8 +10,8 @@ use wulan_types::{
 };
 
 use super::block::{BatchState, DownloadedBlock};
-use super::requests::Requests;
-use super::{HeaderChain, MAX_BACKGROUND_BYTES, MAX_ITEM_COUNT, estimate_compact_bytes};
+use super::scheduler::{FetchKind, FetchTag, choose_peer, send_request};
+use super::{HeaderChain, MAX_ITEM_COUNT, estimate_compact_bytes};
 use crate::context::Context;
 use crate::peers::Peer;
 use crate::{BlockMetadata, TransferRequest, TransferResponse};
@@ -22,9 +22,6 @@ const MAX_BUFFERED_BYTES: usize = 128 * 1024 * 1024;
 /// Metadata is requested from one more peer after two round trips and this margin. Otherwise
 /// each silent peer would stop the download for a whole timeout.
 const HEDGING_MARGIN: Micros = 100 * MILLISECOND;
-const REQUEST_COUNT: usize = 12;
-/// Compact batches are small, so fewer requests would not reach the rate on long links.
-const BACKGROUND_REQUEST_COUNT: usize = 8;
 const MAX_METADATA_REQUEST_COUNT: usize = 4;
 /// Peers time out on a replica that is kept behind. So the metadata of the next few blocks is requested from a
 /// second peer after a round trip and this margin, and from f + 1 peers after twice that.
@@ -32,7 +29,7 @@ const SHORT_HEDGING_MARGIN: Micros = 20 * MILLISECOND;
 const SHORT_METADATA_COUNT: usize = 8;
 
 #[derive(Clone)]
-enum Tag {
+pub(crate) enum BlockTag {
     /// The headers from this height downwards.
     Headers(Height),
     Metadata {
@@ -44,7 +41,7 @@ enum Tag {
 }
 
 /// What the downloaded blocks are for.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Purpose {
     Execution,
     /// Legacy blocks, which the current rules cannot derive from their cuts.
@@ -54,13 +51,12 @@ pub(crate) enum Purpose {
 }
 
 pub(crate) struct Downloader {
-    purpose: Purpose,
+    pub purpose: Purpose,
     pub header_chain: HeaderChain,
     blocks: BTreeMap<Height, DownloadedBlock>,
     buffered_bytes: usize,
     /// The moving average size of the received batches.
     mean_batch_bytes: usize,
-    requests: Requests<Tag>,
 }
 
 fn verify_metadata(committee: &Committee, metadata: &BlockMetadata) -> bool {
@@ -84,7 +80,6 @@ impl Downloader {
             blocks: BTreeMap::new(),
             buffered_bytes: 0,
             mean_batch_bytes: 0,
-            requests: Requests::default(),
         }
     }
 
@@ -92,8 +87,8 @@ impl Downloader {
         self.purpose != Purpose::Execution
     }
 
-    fn is_background(&self) -> bool {
-        self.purpose == Purpose::History
+    fn get_kind(&self) -> FetchKind {
+        FetchKind::Blocks(self.purpose)
     }
 
     pub fn get_block_mut(&mut self, height: Height) -> Option<&mut DownloadedBlock> {
@@ -126,12 +121,20 @@ impl Downloader {
             .saturating_mul(last_height - first_height)
     }
 
-    pub fn penalize_peer(&mut self, context: &Context, peer: ReplicaId) {
-        self.requests.record_result(context.now, peer, false);
+    pub fn penalize_peer(&self, context: &mut Context, peer: ReplicaId) {
+        context.fetches.penalize_peer(context.now, self.get_kind(), peer);
     }
 
-    pub fn has_request(&self, from: ReplicaId, id: u64) -> bool {
-        self.requests.has_request(from, id)
+    /// Returns the peer and the send time of each own request whose tag satisfies `is_match`.
+    fn list_pending(
+        &self,
+        context: &Context,
+        is_match: impl Fn(&BlockTag) -> bool,
+    ) -> Vec<(ReplicaId, Micros)> {
+        let matching = context.fetches.list_in_flight().filter(|request| {
+            matches!(&request.tag, FetchTag::Blocks(purpose, tag) if *purpose == self.purpose && is_match(tag))
+        });
+        matching.map(|request| (request.peer, request.sent_at)).collect()
     }
 
     /// Requests what is missing of `heights`, from peers whose `get_height` covers it.
@@ -141,9 +144,6 @@ impl Downloader {
         heights: RangeInclusive<Height>,
         get_height: impl Fn(&Peer) -> Height,
     ) {
-        for tag in self.requests.take_expired(context.now) {
-            self.reset_batches(&tag);
-        }
         let mut first_height = heights.clone().find(|height| !self.blocks.contains_key(height));
         if let Some(change_height) = self.find_change_height(context, *heights.start()) {
             let missing_height = self.header_chain.find_missing_header(context, *heights.start());
@@ -166,17 +166,10 @@ impl Downloader {
                 count: count as u32,
                 with_results: self.needs_results(),
             };
-            self.requests.send_request(
-                context,
-                peer,
-                request,
-                Tag::Metadata { first_height, count },
-            );
+            let tag = FetchTag::Blocks(self.purpose, BlockTag::Metadata { first_height, count });
+            send_request(context, peer, request, tag, 0);
         }
-        let max_count = if self.is_background() { BACKGROUND_REQUEST_COUNT } else { REQUEST_COUNT };
-        while self.requests.list_in_flight().len() < max_count
-            && self.request_batches(context, *heights.start()).is_some()
-        {}
+        self.request_batches(context, *heights.start());
     }
 
     /// Returns the height of the change whose header chain has to prove block `height`. The history
@@ -192,16 +185,19 @@ impl Downloader {
         first_height: Height,
         last_height: Height,
     ) {
-        let pending = (self.requests)
-            .list_pending(|tag| matches!(tag, Tag::Headers(height) if *height == last_height));
+        let pending = self.list_pending(
+            context,
+            |tag| matches!(tag, BlockTag::Headers(height) if *height == last_height),
+        );
         let peers = (context.peers)
             .select_peers(|peer| peer.progress.certified_height >= last_height)
             .subtract(pending.iter().map(|&(peer, _)| peer).collect());
         if is_hedge_due(context, &pending)
-            && let Some(peer) = self.requests.choose_peer(context, peers)
+            && let Some(peer) = choose_peer(context, self.get_kind(), peers)
         {
             let request = TransferRequest::Headers { first_height, last_height };
-            self.requests.send_request(context, peer, request, Tag::Headers(last_height));
+            let tag = FetchTag::Blocks(self.purpose, BlockTag::Headers(last_height));
+            send_request(context, peer, request, tag, 0);
         }
     }
 
@@ -213,16 +209,18 @@ impl Downloader {
         height: Height,
     ) -> Option<(ReplicaId, usize)> {
         let round_trip = context.environment.get_quorum_round_trip();
-        let pending = self.requests.list_pending(
-            |tag| matches!(tag, Tag::Metadata { first_height, .. } if *first_height == height),
+        let pending = self.list_pending(
+            context,
+            |tag| matches!(tag, BlockTag::Metadata { first_height, .. } if *first_height == height),
         );
-        let long = self.requests.list_pending(|tag| {
-            matches!(tag, Tag::Metadata { count, .. } if *count > SHORT_METADATA_COUNT || self.needs_results())
+        let long = self.list_pending(context, |tag| {
+            matches!(tag, BlockTag::Metadata { count, .. } if *count > SHORT_METADATA_COUNT || self.needs_results())
         });
         // Metadata with results is large, and only fills the history.
         let max_long_count = if self.needs_results() { 1 } else { MAX_METADATA_REQUEST_COUNT };
         let is_long_due = long.len() < max_long_count && is_hedge_due(context, &long);
-        let waiting_since = pending.first().map_or(context.now, |&(_, sent_at)| sent_at);
+        let waiting_since =
+            pending.iter().map(|&(_, sent_at)| sent_at).fold(context.now, Micros::min);
         let max_pending_count =
             match (context.now - waiting_since) / (round_trip + SHORT_HEDGING_MARGIN) {
                 // A download that has batches to fetch is not held up by a peer.
@@ -238,70 +236,65 @@ impl Downloader {
         };
         wulan_types::mark_coverage("metadata_request_is_hedged", is_long_due && !long.is_empty());
         let asked_peers = pending.iter().chain(&long).map(|&(peer, _)| peer).collect();
-        Some((self.requests.choose_peer(context, peers.subtract(asked_peers))?, count))
+        Some((choose_peer(context, self.get_kind(), peers.subtract(asked_peers))?, count))
     }
 
-    fn request_batches(&mut self, context: &mut Context, first_height: Height) -> Option<()> {
+    fn request_batches(&mut self, context: &mut Context, first_height: Height) {
+        let (kind, batch_bytes) = (self.get_kind(), self.mean_batch_bytes.max(1));
         let block_count = if self.buffered_bytes < MAX_BUFFERED_BYTES { usize::MAX } else { 1 };
-        let mut blocks = self.blocks.range(first_height..);
+        let mut blocks = self.blocks.range_mut(first_height..);
         let blocks = std::iter::from_fn(|| {
-            if self.is_background() { blocks.next_back() } else { blocks.next() }
+            if self.purpose == Purpose::History { blocks.next_back() } else { blocks.next() }
         });
-        let missing = blocks.take(block_count).flat_map(|(&height, block)| {
-            block
-                .states
-                .iter()
-                .enumerate()
-                .filter(|(_, state)| matches!(state, BatchState::Missing))
-                .map(move |(index, _)| (height, index))
+        let batches = blocks.take(block_count).flat_map(|(&height, block)| {
+            let batches = block.metadata.batches.iter().zip(&mut block.states).enumerate();
+            batches.map(move |(index, (&id, state))| (height, index, id, state))
         });
-        let mut items: Vec<_> = missing.take(MAX_ITEM_COUNT).collect();
-        let (first_height, _) = *items.first()?;
-        let peers =
-            context.peers.select_peers(|peer| peer.progress.certified_height >= first_height);
-        let peer = self.requests.choose_peer(context, peers)?;
-        let max_bytes = if self.is_background() { MAX_BACKGROUND_BYTES } else { usize::MAX };
-        items.truncate(
-            (self.requests.get_byte_budget(peer).min(max_bytes) / self.mean_batch_bytes.max(1))
-                .max(1),
-        );
-        let mut ids: Vec<(Height, BatchId)> = Vec::with_capacity(items.len());
-        for &(height, index) in &items {
-            let block = self.blocks.get_mut(&height)?;
-            block.states[index] = BatchState::Requested;
-            ids.push((height, block.metadata.batches[index]));
+        let mut missing =
+            batches.filter(|(.., state)| matches!(state, BatchState::Missing)).peekable();
+        while let Some(&(height, ..)) = missing.peek()
+            && let peers =
+                context.peers.select_peers(|peer| peer.progress.certified_height >= height)
+            && let Some(peer) =
+                choose_peer(context, kind, context.fetches.select_ready_peers(kind, peers))
+        {
+            let count = (context.fetches.get_request_bytes(kind, peer) / batch_bytes)
+                .clamp(1, MAX_ITEM_COUNT);
+            let (mut ids, mut items) = (Vec::new(), Vec::new());
+            for (height, index, id, state) in missing.by_ref().take(count) {
+                *state = BatchState::Requested;
+                ids.push((height, id));
+                items.push((height, index));
+            }
+            let (byte_count, tag) =
+                (ids.len() * batch_bytes, FetchTag::Blocks(self.purpose, BlockTag::Batches(items)));
+            send_request(context, peer, TransferRequest::Batches(ids), tag, byte_count);
         }
-        self.requests.send_request(
-            context,
-            peer,
-            TransferRequest::Batches(ids),
-            Tag::Batches(items),
-        );
-        Some(())
     }
 
-    /// Handles the response to request `id`. Batches that satisfy `is_in_mempool` are not fetched.
-    /// Returns the bytes of the batches that it added.
+    /// Returns the bytes of the batches that `response` added. Batches that satisfy `is_in_mempool`
+    /// are not fetched.
     pub fn handle_response(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         from: ReplicaId,
-        id: u64,
+        (tag, is_late): (BlockTag, bool),
         response: TransferResponse,
         is_in_mempool: impl Fn(&BatchId) -> bool,
     ) -> usize {
-        let is_late = self.requests.has_timed_out(id);
-        let Some(tag) = self.requests.take_request(context.now, id) else { return 0 };
         let bytes_before = self.buffered_bytes;
         let is_useful = match (&tag, response) {
-            (&Tag::Headers(last_height), TransferResponse::Headers(headers)) => {
+            (&BlockTag::Headers(last_height), TransferResponse::Headers(headers)) => {
                 let valid =
                     (0..=last_height).rev().zip(&headers).take_while(|&(height, header)| {
                         header.height == height && self.header_chain.verify_header(context, header)
                     });
                 valid.count() > 0
             }
-            (&Tag::Metadata { first_height, count }, TransferResponse::Metadata(metadata_list)) => {
+            (
+                &BlockTag::Metadata { first_height, count },
+                TransferResponse::Metadata(metadata_list),
+            ) => {
                 let valid = (first_height..).zip(metadata_list).take(count).take_while(
                     |(height, metadata)| {
                         let header = &metadata.certificate.header;
@@ -319,9 +312,7 @@ impl Downloader {
                 });
                 is_useful
             }
-            (Tag::Batches(items), TransferResponse::Batches(batches)) => {
-                let byte_count = batches.iter().map(|batch| batch.get_bytes().len()).sum();
-                self.requests.record_throughput(context, from, byte_count);
+            (BlockTag::Batches(items), TransferResponse::Batches(batches)) => {
                 items
                     .iter()
                     .zip(batches)
@@ -340,7 +331,7 @@ impl Downloader {
         if !is_late {
             self.reset_batches(&tag);
         }
-        self.requests.record_result(context.now, from, is_useful);
+        context.fetches.record_result(context.now, self.get_kind(), from, is_useful);
         self.buffered_bytes - bytes_before
     }
 
@@ -372,8 +363,8 @@ impl Downloader {
     }
 
     /// Makes the batches that a finished request did not deliver missing again.
-    fn reset_batches(&mut self, tag: &Tag) {
-        let Tag::Batches(items) = tag else { return };
+    pub fn reset_batches(&mut self, tag: &BlockTag) {
+        let BlockTag::Batches(items) = tag else { return };
         for &(height, index) in items {
             if let Some(state @ BatchState::Requested) =
                 self.blocks.get_mut(&height).map(|block| &mut block.states[index])

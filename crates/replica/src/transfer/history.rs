@@ -2,9 +2,11 @@
 
 use std::ops::RangeInclusive;
 
-use wulan_types::{Height, Micros, RateLimiter, ReplicaId, SECOND, compute_cost};
+use wulan_types::{Height, Micros, ReplicaId, SECOND};
 
 use super::block::FillResult;
+use super::download::BlockTag;
+use super::scheduler::{FetchKind, charge_background_rate};
 use super::{Downloader, MAX_ITEM_COUNT, Purpose};
 use crate::TransferResponse;
 use crate::context::Context;
@@ -14,6 +16,7 @@ use crate::job::Task;
 const SEARCH_INTERVAL: Micros = 2 * SECOND;
 const STALL_TIMEOUT: Micros = 10 * SECOND;
 const CHILD_RETRY_INTERVAL: Micros = SECOND / 2;
+const KIND: FetchKind = FetchKind::Blocks(Purpose::History);
 
 pub(crate) struct HistoryFill {
     pub downloader: Downloader,
@@ -29,7 +32,6 @@ pub(crate) struct HistoryFill {
     skip_length: u64,
     search_at: Micros,
     is_job_running: bool,
-    bytes: RateLimiter,
 }
 
 impl HistoryFill {
@@ -43,7 +45,6 @@ impl HistoryFill {
             skip_length: 1,
             search_at: 0,
             is_job_running: false,
-            bytes: RateLimiter::default(),
         }
     }
 
@@ -67,7 +68,7 @@ impl HistoryFill {
         if !blocks.is_empty() {
             self.is_job_running = true;
             context.run_task(Task::FillHistory(blocks, context.keyring.committee.clone()));
-        } else if self.bytes.is_ready(context.now) {
+        } else if context.fetches.has_background_credit(context.now, KIND) {
             self.downloader
                 .send_requests(context, heights.clone(), |peer| peer.progress.certified_height);
         } else {
@@ -102,20 +103,20 @@ impl HistoryFill {
 
     pub fn handle_response(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         from: ReplicaId,
-        id: u64,
+        request: (BlockTag, bool),
         response: TransferResponse,
     ) {
-        let byte_count = self.downloader.handle_response(context, from, id, response, |_| false);
-        let cost = compute_cost(byte_count, context.get_background_rate());
-        self.bytes.charge_full_cost(context.now, cost);
+        let byte_count =
+            self.downloader.handle_response(context, from, request, response, |_| false);
+        charge_background_rate(context, KIND, byte_count);
         if byte_count > 0 {
             self.search_at = context.now + STALL_TIMEOUT;
         }
     }
 
-    pub fn handle_filled(&mut self, context: &Context, result: &FillResult) {
+    pub fn handle_filled(&mut self, context: &mut Context, result: &FillResult) {
         let stored_count = result.stored_heights.len() as u64;
         self.is_job_running = false;
         self.heights = (self.heights.take())

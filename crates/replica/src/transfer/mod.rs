@@ -11,8 +11,8 @@ mod missing_payload;
 mod payloads;
 #[cfg(test)]
 pub(crate) mod payloads_tests;
-mod requests;
 mod responses;
+mod scheduler;
 mod server;
 mod snapshot;
 pub(crate) mod spare_capacity;
@@ -27,6 +27,7 @@ pub(crate) use history::HistoryFill;
 pub(crate) use missing_payload::{FetchedPayload, MissingPayload};
 pub(crate) use payloads::{FetchPolicy, FinishedFetch, PayloadFetcher};
 pub(crate) use responses::{create_metadata, read_response};
+pub(crate) use scheduler::{FetchKind, FetchScheduler, FetchTag, take_request};
 pub(crate) use server::{MemorySources, TransferServer};
 pub(crate) use snapshot::SnapshotFetch;
 
@@ -34,8 +35,6 @@ pub(crate) use snapshot::SnapshotFetch;
 const MAX_ITEM_COUNT: usize = 64;
 const MAX_HEADER_COUNT: usize = 128;
 const MAX_PAYLOAD_COUNT: usize = 512;
-/// What one background request asks for at most, so that its response delays no batch for long.
-const MAX_BACKGROUND_BYTES: usize = 256 * 1024;
 
 /// Returns the part of a request's digest that [`crate::BlockResults`] lists.
 fn get_digest_prefix(digest: &wulan_types::Digest) -> [u8; 16] {

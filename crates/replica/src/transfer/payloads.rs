@@ -3,18 +3,15 @@
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 
-use wulan_types::{
-    Height, MILLISECOND, Micros, Payload, RateLimiter, ReplicaId, ReplicaSet, SECOND, compute_cost,
-};
+use wulan_types::{Height, Micros, Payload, ReplicaId, ReplicaSet, SECOND};
 
+use super::MAX_PAYLOAD_COUNT;
 use super::missing_payload::{FetchedPayload, MissingPayload, Progress};
-use super::requests::Requests;
-use super::{MAX_BACKGROUND_BYTES, MAX_PAYLOAD_COUNT};
+use super::scheduler::{FetchKind, FetchTag, charge_background_rate, choose_peer, send_request};
 use crate::context::Context;
 use crate::{TransferRequest, TransferResponse};
 
-/// How far requests may run ahead of the background rate.
-const BURST_DURATION: Micros = 10 * MILLISECOND;
+const KIND: FetchKind = FetchKind::Payloads;
 /// After this many failures any peer is asked: under a faulty owner no holder may have the batch.
 const MAX_HOLDER_FAILURES: usize = 2;
 /// How long a fetch waits for the owners of coded batches. Decoding takes three times the packets
@@ -119,21 +116,12 @@ impl<T> Fetch<T> {
 pub(crate) struct PayloadFetcher<T> {
     fetches: BTreeMap<u64, Fetch<T>>,
     next_fetch_id: u64,
-    /// Each remembers its fetch and its items.
-    requests: Requests<(u64, Vec<usize>)>,
-    bytes: RateLimiter,
     advanced_at: Micros,
 }
 
 impl<T> Default for PayloadFetcher<T> {
     fn default() -> Self {
-        Self {
-            fetches: BTreeMap::new(),
-            next_fetch_id: 0,
-            requests: Requests::default(),
-            bytes: RateLimiter::default(),
-            advanced_at: 0,
-        }
+        Self { fetches: BTreeMap::new(), next_fetch_id: 0, advanced_at: 0 }
     }
 }
 
@@ -178,23 +166,15 @@ impl<T> PayloadFetcher<T> {
         self.fetches.values().map(|fetch| &fetch.tag)
     }
 
-    pub fn has_request(&self, from: ReplicaId, id: u64) -> bool {
-        self.requests.has_request(from, id)
-    }
-
-    /// Makes `peer` the last resort.
-    pub fn penalize_peer(&mut self, now: Micros, peer: ReplicaId) {
-        self.requests.record_timeout(now, peer);
+    pub fn handle_timeout(&mut self, fetch_id: u64, indexes: Vec<usize>) {
+        self.update_items(fetch_id, indexes, |item| item.failure_count += 1);
     }
 
     /// Sends the requests that are due, and returns the fetches that have ended.
     pub fn advance_fetches(&mut self, context: &mut Context) -> Vec<FinishedFetch<T>> {
-        for (fetch_id, indexes) in self.requests.take_expired(context.now) {
-            self.update_items(fetch_id, indexes, |item| item.failure_count += 1);
-        }
         let elapsed =
             context.now.saturating_sub(std::mem::replace(&mut self.advanced_at, context.now));
-        let is_limited = self.bytes.is_busy(context.now);
+        let is_limited = context.fetches.get_background_backlog(context.now, KIND) > 0;
         for fetch in self.fetches.values_mut() {
             if fetch.owner_deadline.is_none() && !is_limited {
                 fetch.stalled_us += elapsed;
@@ -233,7 +213,7 @@ impl<T> PayloadFetcher<T> {
     ) -> Option<()> {
         let fetch = self.fetches.get_mut(&fetch_id)?;
         let is_paced = matches!(fetch.policy, FetchPolicy::Interactive | FetchPolicy::Background);
-        if is_paced && self.bytes.is_busy(context.now + BURST_DURATION) {
+        if is_paced && !context.fetches.has_background_credit(context.now, KIND) {
             return None;
         }
         let (sources, waits_for_owners) =
@@ -243,8 +223,9 @@ impl<T> PayloadFetcher<T> {
             .values()
             .map(|item| item.list_candidates(sources, waits_for_owners))
             .fold(ReplicaSet::default(), ReplicaSet::unite);
-        let peer = self.requests.choose_idle_peer(context, candidates)?;
-        let byte_budget = self.requests.get_byte_budget(peer).min(MAX_BACKGROUND_BYTES);
+        let peer =
+            choose_peer(context, KIND, context.fetches.select_ready_peers(KIND, candidates))?;
+        let byte_budget = context.fetches.get_request_bytes(KIND, peer);
         let (mut indexes, mut keys, mut byte_count) = (Vec::new(), Vec::new(), 0);
         for (&index, item) in &mut fetch.items {
             if byte_count >= byte_budget || keys.len() == MAX_PAYLOAD_COUNT {
@@ -258,16 +239,11 @@ impl<T> PayloadFetcher<T> {
             }
         }
         if is_paced {
-            let cost = compute_cost(byte_count, context.get_background_rate());
-            self.bytes.charge_full_cost(context.now, cost);
+            charge_background_rate(context, KIND, byte_count);
         }
         fetch.served_at = context.now;
-        self.requests.send_request(
-            context,
-            peer,
-            TransferRequest::Payloads(keys),
-            (fetch_id, indexes),
-        );
+        let tag = FetchTag::Payloads(fetch_id, indexes);
+        send_request(context, peer, TransferRequest::Payloads(keys), tag, byte_count);
         Some(())
     }
 
@@ -285,15 +261,12 @@ impl<T> PayloadFetcher<T> {
 
     pub fn handle_response(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         from: ReplicaId,
-        id: u64,
+        (fetch_id, mut indexes): (u64, Vec<usize>),
+        is_late: bool,
         response: TransferResponse,
     ) {
-        let is_late = self.requests.has_timed_out(id);
-        let Some((fetch_id, mut indexes)) = self.requests.take_request(context.now, id) else {
-            return;
-        };
         let Some(fetch) = self.fetches.get_mut(&fetch_id) else { return };
         let is_refusal = !matches!(&response, TransferResponse::Payloads(list) if !list.is_empty());
         let payloads = match response {
@@ -304,7 +277,7 @@ impl<T> PayloadFetcher<T> {
                     && fetch.owner_deadline.is_some()
                     && fetch.items.values().any(|item| item.missing.is_coded()) =>
             {
-                self.requests.record_result(context.now, from, false);
+                context.fetches.record_result(context.now, KIND, from, false);
                 Vec::new()
             }
             _ => vec![None; indexes.len()],
@@ -345,9 +318,11 @@ impl<T> PayloadFetcher<T> {
         if !is_late {
             self.update_items(fetch_id, unanswered, |item| item.asked_peers.remove(from));
         }
-        self.requests.record_throughput(context, from, byte_count + absent_bytes);
+        if absent_bytes > byte_count && !is_late {
+            context.fetches.raise_background_bytes(from);
+        }
         if byte_count > 0 || has_failed_as_holder {
-            self.requests.record_result(context.now, from, byte_count > 0);
+            context.fetches.record_result(context.now, KIND, from, byte_count > 0);
         }
     }
 }

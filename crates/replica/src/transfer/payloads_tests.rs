@@ -8,7 +8,7 @@ use wulan_types::{
 };
 
 use super::download_tests::create_context;
-use super::{FetchPolicy, MissingPayload, PayloadFetcher};
+use super::{FetchPolicy, FetchTag, MissingPayload, PayloadFetcher, take_request};
 use crate::{Action, PeerMessage, TransferRequest, TransferResponse};
 
 const OWNER: ReplicaId = 1;
@@ -40,7 +40,15 @@ fn fetch_only_available_share(
             fetcher.start_fetch(now, (), FetchPolicy::Background, missing.collect());
         }
         for ((_, id), (peer, payloads)) in responses.extract_if(..(now, 0), |_, _| true) {
-            fetcher.handle_response(&context, peer, id, TransferResponse::Payloads(payloads));
+            let response = TransferResponse::Payloads(payloads);
+            if let Some((FetchTag::Payloads(fetch_id, indexes), is_late)) = take_request(&mut context, peer, id, &response) {
+                fetcher.handle_response(&mut context, peer, (fetch_id, indexes), is_late, response);
+            }
+        }
+        for tag in context.fetches.take_expired(now) {
+            if let FetchTag::Payloads(fetch_id, indexes) = tag {
+                fetcher.handle_timeout(fetch_id, indexes);
+            }
         }
         let finished = fetcher.advance_fetches(&mut context);
         for action in context.actions.drain(..) {

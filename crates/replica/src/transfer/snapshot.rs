@@ -10,7 +10,7 @@ use wulan_types::{
 
 use super::Downloader;
 use super::chunks::{ChunkDownload, Piece};
-use super::requests::Requests;
+use super::scheduler::{FetchKind, FetchTag, choose_peer, send_request};
 use crate::context::Context;
 use crate::executor::Executor;
 use crate::job::Task;
@@ -70,10 +70,6 @@ impl Fetch {
 #[derive(Default)]
 pub(crate) struct SnapshotFetch {
     fetch: Option<Fetch>,
-    requests: Requests<Piece>,
-    /// Separate, because the peers that refuse the chunks of an old snapshot have a newer one.
-    inquiries: Requests<()>,
-    leases: Requests<Height>,
     /// The digest of each peer's latest offer with the signatures of retired keys.
     retired_offers: Tally<Digest>,
     inquire_at: Micros,
@@ -113,18 +109,9 @@ impl SnapshotFetch {
         download.filter(|download| has_current_keys && download.is_ending()).map(|_| height + 1)
     }
 
-    pub fn has_request(&self, from: ReplicaId, id: u64) -> bool {
-        self.requests.has_request(from, id)
-            || self.inquiries.has_request(from, id)
-            || self.leases.has_request(from, id)
-    }
-
     /// Asks for a snapshot above the height of `executor`, or for its chunks, or installs it.
     pub fn advance_fetch(&mut self, context: &mut Context, executor: &Executor, may_install: bool) {
         let (now, executed_height) = (context.now, executor.state.height);
-        self.inquiries.take_expired(now);
-        self.leases.take_expired(now);
-        self.requests.take_expired(now);
         self.fetch.take_if(|fetch| {
             let is_stalled =
                 now >= fetch.progressed_at + 2 * STALL_TIMEOUT && !fetch.is_available(context);
@@ -142,7 +129,7 @@ impl SnapshotFetch {
         self.renew_leases(context);
         let Some(fetch) = &mut self.fetch else { return };
         let Some(download) = &mut fetch.download else { return };
-        download.send_requests(context, &mut self.requests);
+        download.send_requests(context);
         if download.is_complete()
             && may_install
             && !std::mem::replace(&mut fetch.is_installing, true)
@@ -171,52 +158,50 @@ impl SnapshotFetch {
         fetch.lease_at = context.now + interval.clamp(MIN_LEASE_INTERVAL, MAX_LEASE_INTERVAL);
         let height = fetch.certificate.manifest.height;
         for peer in context.keyring.get_peers().collect::<Vec<_>>() {
-            self.leases.send_request(
-                context,
-                peer,
-                TransferRequest::SnapshotLease { height },
-                height,
-            );
+            let request = TransferRequest::SnapshotLease { height };
+            send_request(context, peer, request, FetchTag::Lease(height), 0);
         }
     }
 
     fn request_certificate(&mut self, context: &mut Context, above_height: Height) {
         let peers = context.peers.select_peers(|peer| peer.progress.snapshot_height > above_height);
-        if let Some(peer) = self.inquiries.choose_peer(context, peers) {
+        if let Some(peer) = choose_peer(context, FetchKind::SnapshotCertificate, peers) {
             self.inquire_at = context.now + INQUIRY_INTERVAL;
-            self.inquiries.send_request(context, peer, TransferRequest::SnapshotCertificate, ());
+            let request = TransferRequest::SnapshotCertificate;
+            send_request(context, peer, request, FetchTag::SnapshotCertificate, 0);
         }
     }
 
-    /// Handles the response to request `id`. `certified_at` is when the replica last made progress.
-    pub fn handle_response(
+    pub fn handle_lease(
+        &mut self,
+        context: &Context,
+        author: Author,
+        height: Height,
+        response: TransferResponse,
+    ) {
+        if let (Some(fetch), TransferResponse::SnapshotLease) =
+            (self.get_fetch_at(height), response)
+        {
+            fetch.confirmed_at.set_statement(&context.generations, author, context.now);
+        }
+    }
+
+    /// `certified_at` is when the replica last made progress.
+    pub fn handle_certificate(
         &mut self,
         context: &mut Context,
         executor: &Executor,
         certified_at: Micros,
         author: Author,
-        id: u64,
         response: TransferResponse,
     ) {
         let (now, from, state) = (context.now, author.member, &executor.state);
-        if let Some(piece) = self.requests.take_request(now, id) {
-            return self.handle_piece(context, author, piece, response);
-        }
-        if let Some(height) = self.leases.take_request(now, id) {
-            if let (Some(fetch), TransferResponse::SnapshotLease) =
-                (self.get_fetch_at(height), response)
-            {
-                fetch.confirmed_at.set_statement(&context.generations, author, now);
-            }
-            return;
-        }
-        self.inquiries.take_request(now, id);
         match response {
             TransferResponse::SnapshotCertificate(certificate)
                 if certificate.manifest.height > state.height
                     && certificate.verify_signatures(context.get_committee()) =>
             {
-                self.inquiries.record_result(now, from, true);
+                context.fetches.record_result(now, FetchKind::SnapshotCertificate, from, true);
                 // A short gap is cheaper to execute, and leaves no history to fill.
                 let ledger_time = certificate.block.header.ledger_time;
                 let interval = context.genesis.parameters.snapshot_interval_us;
@@ -241,7 +226,7 @@ impl SnapshotFetch {
                     self.start_fetch(context, Arc::from(certificate));
                 }
             }
-            _ => self.inquiries.record_result(now, from, false),
+            _ => context.fetches.record_result(now, FetchKind::SnapshotCertificate, from, false),
         }
     }
 
@@ -263,7 +248,7 @@ impl SnapshotFetch {
             .reaches_threshold(generations, Threshold::PeerProgress)
     }
 
-    fn handle_piece(
+    pub fn handle_piece(
         &mut self,
         context: &mut Context,
         author @ Author { member: peer, .. }: Author,
@@ -274,7 +259,7 @@ impl SnapshotFetch {
             self.fetch.as_mut().filter(|fetch| fetch.certificate.manifest.height == piece.height);
         let Some(fetch) = fetch else { return };
         let Some(download) = &mut fetch.download else { return };
-        if download.handle_response(context, &mut self.requests, piece, response) {
+        if download.handle_response(context, peer, piece, response) {
             fetch.refusing_peers.remove(&peer);
             fetch.confirmed_at.set_statement(&context.generations, author, context.now);
             fetch.progressed_at = context.now;
@@ -285,7 +270,7 @@ impl SnapshotFetch {
 
     fn start_fetch(&mut self, context: &mut Context, certificate: Arc<SnapshotCertificate>) {
         tracing::info!(height = certificate.manifest.height, "fetching a snapshot");
-        self.requests.forget_refusals();
+        context.fetches.forget_refusals(FetchKind::Chunks);
         context.run_task(Task::LinkChunks(certificate.clone()));
         self.fetch = Some(Fetch {
             had_current_keys: has_current_keys(context, &certificate),
@@ -325,13 +310,16 @@ impl SnapshotFetch {
 
     pub fn handle_chunk_stored(
         &mut self,
-        now: Micros,
+        context: &mut Context,
         peer: ReplicaId,
         height: Height,
         index: u32,
         is_valid: bool,
     ) {
-        self.requests.record_result(now, peer, is_valid);
+        match is_valid {
+            true => context.fetches.record_result(context.now, FetchKind::Chunks, peer, true),
+            false => context.fetches.penalize_peer(context.now, FetchKind::Chunks, peer),
+        }
         if let Some(download) = self.get_fetch_at(height).and_then(|fetch| fetch.download.as_mut())
         {
             download.handle_chunk_stored(index, is_valid);

@@ -26,6 +26,7 @@ use crate::cluster::create_configuration;
 struct Fixture {
     keys: TestCluster,
     mempool: Mempool,
+    peer_table: wulan_types::PeerTable,
     now: Micros,
     request_count: u64,
 }
@@ -47,6 +48,7 @@ impl Fixture {
     fn new(config: MempoolConfig) -> Self {
         let keys = TestCluster::new(4);
         Self {
+            peer_table: wulan_types::PeerTable::new(keys.genesis.members.len()),
             mempool: Mempool::new(keys.create_keyring(0), config, &[]),
             keys,
             now: SECOND,
@@ -118,7 +120,7 @@ impl Fixture {
 
     fn run_iteration(&mut self, delay: Micros) -> IterationOutputs {
         self.now += delay;
-        self.mempool.poll(self.now);
+        self.mempool.poll(self.now, &mut self.peer_table);
         let mut outputs = IterationOutputs::default();
         for output in self.mempool.take_outputs() {
             match output {

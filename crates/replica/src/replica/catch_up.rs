@@ -1,0 +1,135 @@
+//! Chooses what to fetch, and passes each response or timeout to the fetch that sent the request.
+
+use wulan_types::{Author, Height, MILLISECOND, Micros};
+
+use crate::transfer::{FetchTag, Purpose, take_request};
+use crate::{Replica, TransferResponse};
+
+/// With a round trip, how much later than a peer a replica may commit before it fetches the block.
+const EXCLUSION_MARGIN: Micros = 20 * MILLISECOND;
+
+impl Replica {
+    /// Fetches the blocks, or the snapshot, that consensus has not delivered in time.
+    pub(super) fn catch_up(&mut self) {
+        let context = &mut self.context;
+        let (header_chain, first_height) =
+            (&mut self.downloader.header_chain, self.certifier.certified_height + 1);
+        // No peer serves the header of a block that nobody has certified yet.
+        while let Some(height) = header_chain.find_missing_header(context, first_height)
+            && let Some(block) = self.certifier.get_uncertified_block(height)
+            && header_chain.verify_header(context, &block.header)
+        {}
+        self.handover_fetch.send_request(context, self.executor.state.height);
+        self.handover_fetch.request_signatures(context, &self.certifier);
+        self.snapshot_fetch.advance_fetch(
+            context,
+            &self.executor,
+            !self.snapshots.is_job_running(),
+        );
+        if self.snapshot_fetch.is_active() {
+            self.snapshots.abandon_snapshot();
+        }
+        match self.snapshot_fetch.find_download_start(context, &self.downloader, first_height) {
+            Some(height) if height == first_height => {}
+            Some(height) => {
+                let heights = height..=Height::MAX;
+                return self
+                    .downloader
+                    .send_requests(context, heights, |peer| peer.progress.certified_height);
+            }
+            None => return,
+        }
+        let state = &self.executor.state;
+        let has_next_cut = self
+            .epochs
+            .get_committed_cut(context, state.configuration.epoch, state.slot + 1)
+            .is_some();
+        let is_certified = state.height == self.certifier.certified_height;
+        // Only batches are missing, and a download would bypass their senders' windows.
+        if has_next_cut && is_certified && !self.is_behind {
+            return;
+        }
+        // Faulty members can let only some replicas commit. The others must follow within a view's
+        // timeout, or those ahead depose a correct leader that is behind.
+        let is_excluded = context.peers.measure_lag(context.now, self.certifier.certified_height)
+            > EXCLUSION_MARGIN + context.environment.get_quorum_round_trip()
+            && is_certified
+            && !has_next_cut;
+        let is_epoch_retired = context.key_history.find_change_header(first_height).is_some();
+        let needs_latest =
+            self.is_behind || is_excluded || is_epoch_retired || !self.epochs.is_voting();
+        self.downloader.send_requests(context, first_height..=Height::MAX, |peer| {
+            if needs_latest { peer.progress.certified_height } else { peer.overdue_height }
+        });
+        if !self.is_behind {
+            self.history_fill.advance_fill(context);
+        }
+    }
+
+    pub(super) fn handle_transfer_response(
+        &mut self,
+        author: Author,
+        id: u64,
+        response: TransferResponse,
+    ) {
+        let (context, from) = (&mut self.context, author.member);
+        let Some((tag, is_late)) = take_request(context, from, id, &response) else { return };
+        match tag {
+            FetchTag::Blocks(Purpose::History, tag) => {
+                self.history_fill.handle_response(context, from, (tag, is_late), response)
+            }
+            FetchTag::Blocks(purpose, tag) if purpose == self.downloader.purpose => {
+                let is_in_mempool = |id: &_| self.mempool.holds_batch(id);
+                self.downloader.handle_response(
+                    context,
+                    from,
+                    (tag, is_late),
+                    response,
+                    is_in_mempool,
+                );
+            }
+            // An upgrade has begun or ended since the request.
+            FetchTag::Blocks(..) => {}
+            FetchTag::SnapshotCertificate => {
+                let (executor, certified_at) = (&self.executor, self.certifier.certified_at);
+                self.snapshot_fetch.handle_certificate(
+                    context,
+                    executor,
+                    certified_at,
+                    author,
+                    response,
+                )
+            }
+            FetchTag::Lease(height) => {
+                self.snapshot_fetch.handle_lease(context, author, height, response)
+            }
+            FetchTag::Piece(piece) => {
+                self.snapshot_fetch.handle_piece(context, author, piece, response)
+            }
+            FetchTag::Payloads(fetch_id, indexes) => self.custody.fetcher.handle_response(
+                context,
+                from,
+                (fetch_id, indexes),
+                is_late,
+                response,
+            ),
+        }
+    }
+
+    pub(super) fn expire_transfer_requests(&mut self) {
+        for tag in self.context.fetches.take_expired(self.context.now) {
+            match tag {
+                FetchTag::Blocks(Purpose::History, tag) => {
+                    self.history_fill.downloader.reset_batches(&tag)
+                }
+                FetchTag::Blocks(purpose, tag) if purpose == self.downloader.purpose => {
+                    self.downloader.reset_batches(&tag)
+                }
+                FetchTag::Payloads(fetch_id, indexes) => {
+                    self.custody.fetcher.handle_timeout(fetch_id, indexes)
+                }
+                _ => {}
+            }
+        }
+    }
+}
