@@ -22,7 +22,7 @@ pub(crate) const DEFAULT_QUERY_TIMEOUT: Micros = 10 * SECOND;
 /// The time after its expiry in which a request gets the receipt that says so. A request that is
 /// submitted again after its expiry waits this long too.
 const EXPIRY_MARGIN: Micros = 5 * SECOND;
-/// How often an active terminal renews the connection to its standby replica. A process that ends
+/// How often an active terminal renews the connections to its standbys. A process that ends
 /// sooner opens none.
 const STANDBY_RENEWAL_INTERVAL: Micros = 5 * SECOND;
 
@@ -48,7 +48,6 @@ pub struct ClientOptions {
 pub(crate) struct State {
     pub(crate) terminal: Terminal,
     home_connection: Option<Connection>,
-    standby_connection: Option<(ReplicaId, Connection)>,
     standby_renewed_at: Micros,
     waiters: BTreeMap<Ticket, oneshot::Sender<Completion>>,
 }
@@ -85,17 +84,11 @@ impl Shared {
         result
     }
 
-    fn connect_standby(self: &Arc<Self>, state: &mut State, now: Micros) {
+    fn connect_standbys(self: &Arc<Self>, state: &mut State, now: Micros) {
         state.standby_renewed_at = now;
-        let Some(replica) = state.terminal.select_standby_replica(now) else { return };
-        state
-            .standby_connection
-            .take_if(|(id, connection)| *id != replica || !connection.is_open());
-        state.standby_connection.get_or_insert_with(|| {
-            let connection = self.cluster.connection_pool.get_connection(self, replica);
-            connection.queue_command(Command::Reserve(Arc::downgrade(self)));
-            (replica, connection)
-        });
+        for replica in state.terminal.select_standby_replicas(now) {
+            self.cluster.connection_pool.get_connection(self, replica).add_reservation(self);
+        }
     }
 
     /// Queues `command` on an open connection to `replica`.
@@ -181,7 +174,6 @@ impl Client {
         let state = Mutex::new(State {
             terminal: Terminal::new(cluster.clone(), signer.clone(), home_replica),
             home_connection: None,
-            standby_connection: None,
             standby_renewed_at: cluster.get_time(),
             waiters: BTreeMap::new(),
         });
@@ -189,7 +181,7 @@ impl Client {
     }
 
     /// Connects to the home replica, unless a connection exists, and then in the background to the
-    /// standby replica.
+    /// standbys.
     pub async fn connect(&self) -> Result<(), ClientError> {
         let replica = self.0.home_replica;
         let (sender, receiver) = oneshot::channel();
@@ -199,7 +191,7 @@ impl Client {
             self.0.cluster.read_identity(replica, |own| own.addresses.client_address.clone());
         (receiver.await.unwrap_or_else(|_| Err("the connection closed".into())))
             .map_err(|reason| ClientError::Connection { replica, address, reason })?;
-        self.0.update_state(|state, now| self.0.connect_standby(state, now));
+        self.0.update_state(|state, now| self.0.connect_standbys(state, now));
         Ok(())
     }
 
@@ -402,7 +394,7 @@ impl Client {
             let ticket = submit(&mut state.terminal, now);
             state.waiters.insert(ticket, sender);
             if now >= state.standby_renewed_at + STANDBY_RENEWAL_INTERVAL {
-                self.0.connect_standby(state, now);
+                self.0.connect_standbys(state, now);
             }
             (ticket, state.terminal.get_deadline(ticket))
         });

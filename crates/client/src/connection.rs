@@ -44,8 +44,6 @@ const MAX_DELAYED_MESSAGES: usize = 4_096;
 pub(crate) enum Command {
     /// The replies to `message` go to `sender`.
     Send { message: ClientMessage, hedge_age: Option<Micros>, sender: Weak<Shared> },
-    /// Keeps the connection open while it leads to the terminal's standby replica.
-    Reserve(Weak<Shared>),
     /// Asks for the result of the handshake.
     ReportStatus(oneshot::Sender<Result<(), String>>),
 }
@@ -107,6 +105,15 @@ impl Connection {
         !self.commands.is_closed() && self.task.upgrade().is_some_and(|task| task.has_current_key())
     }
 
+    /// Keeps the connection open while it leads to a standby of `client`. The route is under the
+    /// terminal's key, which no reply names.
+    pub(crate) fn add_reservation(&self, client: &Arc<Shared>) {
+        if let Some(task) = self.task.upgrade() {
+            let key = Digest(client.signer.get_verifying_key().0);
+            task.routes.lock().add_route(task.cluster.get_time(), key, Arc::downgrade(client));
+        }
+    }
+
     pub(crate) fn queue_command(&self, command: Command) {
         // If the connection has just closed, the submission's timer sends the message again.
         let Some(task) = self.task.upgrade() else { return };
@@ -164,12 +171,8 @@ impl Task {
         };
         commands.close();
         while let Some((command, _)) = commands.recv().await {
-            match (command, &connect_error) {
-                (Command::Reserve(sender), _) => self.add_reservation(sender),
-                (Command::ReportStatus(caller), Some(error)) => {
-                    drop(caller.send(Err(error.to_string())));
-                }
-                (Command::ReportStatus(_) | Command::Send { .. }, _) => {}
+            if let (Command::ReportStatus(caller), Some(error)) = (command, &connect_error) {
+                drop(caller.send(Err(error.to_string())));
             }
         }
         for sender in self.list_senders() {
@@ -214,13 +217,6 @@ impl Task {
         self.routes.lock().add_route(self.cluster.get_time(), digest, sender);
     }
 
-    /// Adds a route under the terminal's key, which no reply names.
-    fn add_reservation(&self, sender: Weak<Shared>) {
-        if let Some(key) = sender.upgrade().map(|sender| sender.signer.get_verifying_key()) {
-            self.routes.lock().add_route(self.cluster.get_time(), Digest(key.0), sender);
-        }
-    }
-
     fn list_senders(&self) -> Vec<Arc<Shared>> {
         self.routes.lock().list_senders().iter().filter_map(Weak::upgrade).collect()
     }
@@ -247,7 +243,6 @@ impl Task {
                             .get_or_insert_with(|| Instant::now() + IO_TIMEOUT);
                     }
                 }
-                Command::Reserve(sender) => self.add_reservation(sender),
                 Command::ReportStatus(caller) => drop(caller.send(Ok(()))),
             }
             if commands.is_empty() || buffer.len() >= MAX_WRITE_BYTES {

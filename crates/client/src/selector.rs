@@ -10,8 +10,10 @@ use wulan_types::{Micros, ReplicaId, SECOND, get_fault_bound};
 use self::breaker::CircuitBreaker;
 use self::budget::RetryBudget;
 use self::latency::LatencyEstimate;
+pub(crate) use self::latency::{compute_late_threshold, compute_remote_threshold};
 
 const BUSY_LIFETIME: Micros = 2 * SECOND;
+const SERVICE_WINDOW: Micros = 30 * SECOND;
 const DELAY_REPORT_LIFETIME: Micros = 5 * SECOND;
 /// One replica gets one copy from the budget's reserve in this time, so a search reaches f others.
 const SEARCH_INTERVAL: Micros = 5 * SECOND;
@@ -72,6 +74,10 @@ impl ReplicaSelector {
     /// The same for any replica.
     pub fn has_answer_since(&self, time: Micros) -> bool {
         self.replicas.iter().any(|state| state.latest_answered_send >= Some(time))
+    }
+
+    pub fn has_recent_service(&self, now: Micros) -> bool {
+        self.has_answer_since(now.saturating_sub(SERVICE_WINDOW))
     }
 
     /// Returns whether f + 1 replicas are busy, and so a correct one.

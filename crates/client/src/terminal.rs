@@ -1,6 +1,7 @@
 //! One terminal's ids, retries and reply matching, without I/O.
 
 mod key_changes;
+mod redirect;
 mod router;
 mod submission;
 mod window;
@@ -18,7 +19,7 @@ use wulan_types::{
 use self::key_changes::KeyTracker;
 use self::router::Router;
 use self::submission::{AttemptState, Routing, Submission};
-use self::window::{POLL_INTERVAL, RequestWindow};
+use self::window::{MAX_BACKPRESSURE_DELAY, RequestWindow};
 use crate::{Cluster, Resolution};
 
 /// Names one submission. The same bytes may be submitted several times at once.
@@ -159,8 +160,8 @@ impl Terminal {
         self.window.claim_local_refusal(now, self.cluster.lock_selector().latency.get_threshold())
     }
 
-    /// Submits `request` to `replica`, or by default to the entry replica. During an overload
-    /// the request may complete as `Busy` without being sent.
+    /// Submits `request` to `replica`, or by default to the entry replica. In a sustained
+    /// overload the request may complete as `Busy` without being sent.
     pub fn submit_request(
         &mut self,
         now: Micros,
@@ -232,12 +233,13 @@ impl Terminal {
             routing,
             message,
             attempts: Vec::with_capacity(1),
+            deferrable_until: now + MAX_BACKPRESSURE_DELAY.min(timeout / 2),
             submitted_at: now,
-            retry_at: now + POLL_INTERVAL,
+            retry_at: self.window.get_poll_time(now),
             expires_at: now.saturating_add(timeout),
         });
-        if submission.is_request() && routing == Routing::Entry {
-            self.window.defer_request(now, ticket);
+        if submission.is_entry_request() {
+            self.window.defer_request(now, ticket, submission.deferrable_until);
         } else {
             self.router.start_submission(now, &mut self.cluster.lock_selector(), &mut submission);
         }
@@ -246,7 +248,7 @@ impl Terminal {
         ticket
     }
 
-    /// Sends the requests that the window allows. In an overload it refuses the others.
+    /// Sends the requests that the window allows. In a sustained overload it refuses the others.
     fn release_requests(&mut self, now: Micros) {
         if !self.window.has_deferred_requests() {
             return;
@@ -259,9 +261,7 @@ impl Terminal {
             self.router.start_submission(now, &mut selector, submission);
         }
         drop(selector);
-        while self.window.is_overloaded(now)
-            && let Some(ticket) = self.window.pop_deferred_request()
-        {
+        while let Some(ticket) = self.window.pop_refused_request(now) {
             self.complete_submission(ticket, Completion::Refused(Refusal::Busy));
         }
     }
@@ -279,7 +279,7 @@ impl Terminal {
         if now >= submission.expires_at {
             self.complete_submission(ticket, Completion::Timeout);
         } else if submission.attempts.is_empty() {
-            submission.retry_at = now + POLL_INTERVAL;
+            submission.retry_at = self.window.get_poll_time(now);
         } else if now >= submission.retry_at && !submission.is_pinned() {
             self.router.retry_submission(now, &mut self.cluster.lock_selector(), submission);
         }
@@ -292,22 +292,19 @@ impl Terminal {
         self.submissions.remove(&ticket);
     }
 
-    /// Returns the replica that takes over from the entry replica. A driver that connects to it in
-    /// advance needs no handshake for a hedge or a failover.
-    pub fn select_standby_replica(&mut self, now: Micros) -> Option<ReplicaId> {
-        self.router.list_active_replicas(now, &self.cluster.lock_selector()).nth(1)
+    /// Returns the replicas that take over from the home replica. A driver calls this every few
+    /// seconds and connects to them, so that a hedge, a redirect or a failover needs no handshake.
+    pub fn select_standby_replicas(&mut self, now: Micros) -> Vec<ReplicaId> {
+        self.router.reserve_standbys(now, &self.cluster.lock_selector())
     }
 
-    /// Returns whether the connection to `replica` is awaited or leads to the standby.
+    /// Returns whether the connection to `replica` is awaited or leads to a standby.
     pub fn needs_connection(&self, now: Micros, replica: ReplicaId) -> bool {
         let is_awaited = |submission: &Submission| {
             submission.list_waiting().any(|attempt| attempt.replica == replica)
         };
         self.submissions.values().any(|submission| is_awaited(submission))
-            || self
-                .router
-                .list_active_replicas(now, &self.cluster.lock_selector())
-                .any(|active| active == replica)
+            || self.router.list_standbys(now, &self.cluster.lock_selector()).contains(&replica)
     }
 
     /// Moves the submissions that waited for `replica` to other replicas.
@@ -545,7 +542,15 @@ impl Terminal {
         let completion = submission.find_completion(&self.cluster.get_committee(), accepts_busy);
         // The request may still wait at a replica whose port is too congested to refuse it.
         if accepts_busy || (is_busy && completion.is_some()) {
-            self.window.record_overload(now);
+            self.window.record_overload(now, selector.has_recent_service(now));
+            if completion == Some(Completion::Refused(Refusal::Busy))
+                && submission.is_entry_request()
+                && self.window.has_backpressure(now)
+            {
+                submission.attempts.clear();
+                submission.retry_at = self.window.get_poll_time(now);
+                return self.window.defer_request(now, ticket, submission.deferrable_until);
+            }
         }
         if let Some(completion) = completion {
             drop(selector);

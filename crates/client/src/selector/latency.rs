@@ -8,6 +8,16 @@ const INITIAL_BASELINE: Micros = 700 * MILLISECOND;
 /// The time constant of the mean. One sample has at most a quarter of the weight.
 const AVERAGING_DURATION: Micros = 2 * SECOND;
 
+/// Returns the latency above which a request is late, if requests usually take `baseline`.
+pub(crate) fn compute_late_threshold(baseline: Micros) -> Micros {
+    (baseline * 7 / 5 + 20 * MILLISECOND).max(MIN_THRESHOLD)
+}
+
+/// Ordering takes at least two round trips, so the one to another bank's replica adds at most half.
+pub(crate) fn compute_remote_threshold(home_threshold: Micros) -> Micros {
+    home_threshold * 3 / 2
+}
+
 /// The baseline follows the mean latency downwards. It rises only by a request that several
 /// replicas held, since the slower one cannot delay that.
 #[derive(Default)]
@@ -20,7 +30,7 @@ pub(crate) struct LatencyEstimate {
 impl LatencyEstimate {
     /// Returns the latency above which a request at the home replica is late.
     pub fn get_threshold(&self) -> Micros {
-        (self.baseline.unwrap_or(INITIAL_BASELINE) * 7 / 5 + 20 * MILLISECOND).max(MIN_THRESHOLD)
+        compute_late_threshold(self.baseline.unwrap_or(INITIAL_BASELINE))
     }
 
     /// Records the latency of a request that one replica held.

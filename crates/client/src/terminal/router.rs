@@ -5,13 +5,17 @@
 //! correct replica, and a probe of an avoided home replica.
 
 use wulan_types::{
-    MILLISECOND, Micros, PublicKey, Refusal, ReplicaId, SECOND, hash_value, mark_coverage,
+    MILLISECOND, Micros, PublicKey, Refusal, ReplicaId, ReplicaSet, SECOND, hash_value,
+    mark_coverage,
 };
 
 use super::Output;
+use super::redirect::RedirectTracker;
 use super::submission::{Attempt, AttemptState, Routing, Submission};
-use crate::selector::ReplicaSelector;
+use crate::selector::{ReplicaSelector, compute_remote_threshold};
 
+/// A terminal that has left its home replica needs one as its entry replica and one for hedges.
+const STANDBY_COUNT: usize = 2;
 const MAX_HEDGE_DELAY: Micros = SECOND;
 /// A terminal takes one fixed value from each range, so that terminals do not act together.
 const ROUND_DURATION_RANGE: (Micros, Micros) = (750 * MILLISECOND, 900 * MILLISECOND);
@@ -19,10 +23,8 @@ const PROBE_INTERVAL_RANGE: (Micros, Micros) = (2 * SECOND, 3 * SECOND);
 const REDIRECT_DURATION_RANGE: (Micros, Micros) = (2 * SECOND, 4 * SECOND);
 const ROTATION_DELAY_RANGE: (Micros, Micros) = (10 * SECOND, 20 * SECOND);
 /// After two replicas have refused one request, one `Busy` ends a request until none has come
-/// for this long.
+/// for this long. That needs recent service, so two faulty replicas cannot starve a terminal.
 const OVERLOAD_DURATION: Micros = 4 * SECOND;
-/// That applies only this soon after a receipt, so two faulty replicas cannot starve a terminal.
-const SERVICE_WINDOW: Micros = 30 * SECOND;
 /// Rounds are this much longer in a slow cluster.
 const DELAYED_ROUND_FACTOR: u64 = 5;
 /// From this round on, a message may reach three replicas, and twice as many in each further one.
@@ -31,10 +33,10 @@ const FIRST_SEARCH_ROUND: u64 = 2;
 pub(super) struct Router {
     /// The home replica, and the others in an order that differs between terminals.
     order: Vec<ReplicaId>,
-    /// Zero from the home replica's first receipt without a redirect.
-    redirected_until: Micros,
-    /// Whether one request is testing if the home replica still redirects.
-    is_returning: bool,
+    /// The replicas that may get hedges, since the driver has had time to connect to them. All
+    /// terminals hedge when the cluster slows down, and a handshake costs as much as ten requests.
+    connected_replicas: ReplicaSet,
+    redirect: RedirectTracker,
     overloaded_until: Micros,
     /// When to replace a standby that has confirmed an overload, since it may collude.
     rotate_at: Option<Micros>,
@@ -53,9 +55,9 @@ impl Router {
             (replica != home_replica).then(|| hash_value("failover", &(key, replica)))
         });
         Self {
+            connected_replicas: order.iter().copied().take(1 + STANDBY_COUNT).collect(),
             order,
-            redirected_until: 0,
-            is_returning: false,
+            redirect: RedirectTracker::default(),
             overloaded_until: 0,
             rotate_at: None,
             needs_sample: false,
@@ -75,11 +77,34 @@ impl Router {
 
     fn is_usable(&self, now: Micros, selector: &ReplicaSelector, replica: ReplicaId) -> bool {
         !selector.is_avoided(now, replica)
-            && (replica != self.get_home_replica() || now >= self.redirected_until)
+            && (replica != self.get_home_replica() || !self.redirect.is_redirected(now))
+    }
+
+    pub(super) fn list_standbys(&self, now: Micros, selector: &ReplicaSelector) -> Vec<ReplicaId> {
+        let others = self.order[1..].iter().copied();
+        others.filter(|&other| !selector.is_avoided(now, other)).take(STANDBY_COUNT).collect()
+    }
+
+    /// Returns the standbys to connect to. A new one is added only as the target of hedges, and not
+    /// while the entry replica reports a delay.
+    pub(super) fn reserve_standbys(
+        &mut self,
+        now: Micros,
+        selector: &ReplicaSelector,
+    ) -> Vec<ReplicaId> {
+        let active: Vec<_> = self.list_active_replicas(now, selector).collect();
+        if let [entry, hedge_target] = active[..]
+            && !selector.has_reported_delay(now, entry)
+        {
+            self.connected_replicas.insert(hedge_target);
+        }
+        let mut standbys = self.list_standbys(now, selector);
+        standbys.retain(|&standby| self.connected_replicas.contains(standby));
+        standbys
     }
 
     /// Lists the entry replica, and the standby that gets its hedges.
-    pub(super) fn list_active_replicas(
+    fn list_active_replicas(
         &self,
         now: Micros,
         selector: &ReplicaSelector,
@@ -91,20 +116,35 @@ impl Router {
             .take(2)
     }
 
-    /// Returns the latency above which a request at `replica` is late. Ordering takes at least two
-    /// round trips, so the one to another bank's replica adds at most half.
+    /// Returns the latency above which a request at `replica` is late.
     fn get_hedge_delay(&self, selector: &ReplicaSelector, replica: ReplicaId) -> Micros {
-        let half_count = if replica == self.get_home_replica() { 2 } else { 3 };
-        (selector.latency.get_threshold() * half_count / 2).min(MAX_HEDGE_DELAY)
+        let threshold = selector.latency.get_threshold();
+        let is_home = replica == self.get_home_replica();
+        MAX_HEDGE_DELAY.min(if is_home { threshold } else { compute_remote_threshold(threshold) })
     }
 
     /// A redirect names no target and counts only from the home replica, so it attracts nobody.
     pub(super) fn record_redirect(&mut self, now: Micros, replica: ReplicaId) {
-        if replica == self.get_home_replica() && (self.is_returning || now >= self.redirected_until)
-        {
-            self.redirected_until = now + self.apply_jitter(REDIRECT_DURATION_RANGE);
-            self.is_returning = false;
+        if replica == self.get_home_replica() {
+            self.redirect.record_redirect(now + self.apply_jitter(REDIRECT_DURATION_RANGE));
         }
+    }
+
+    /// Moves avoided standbys to the end of the order. Returning to one when its avoidance expires
+    /// would cost a handshake, at the same time for all terminals.
+    fn skip_avoided_standbys(&mut self, now: Micros, selector: &ReplicaSelector) {
+        let others = &mut self.order[1..];
+        let index = others.iter().position(|&other| !selector.is_avoided(now, other));
+        others.rotate_left(index.unwrap_or(0));
+    }
+
+    /// Without another standby, the terminal uses its home replica despite the redirect.
+    fn replace_slow_standby(&mut self, now: Micros, selector: &mut ReplicaSelector) {
+        mark_coverage("terminal_replaces_slow_standby", true);
+        if self.order[2..].iter().all(|&other| selector.is_avoided(now, other)) {
+            selector.get_breaker_mut(self.order[1]).record_failure(now);
+        }
+        self.order[1..].rotate_left(1);
     }
 
     fn is_overloaded(&self, now: Micros, selector: &ReplicaSelector) -> bool {
@@ -121,7 +161,7 @@ impl Router {
         let is_busy = |attempt: &&Attempt| attempt.state == AttemptState::Refused(Refusal::Busy);
         if (now < self.overloaded_until || submission.attempts.iter().filter(is_busy).count() >= 2)
             && !selector.has_capacity(now)
-            && selector.has_answer_since(now.saturating_sub(SERVICE_WINDOW))
+            && selector.has_recent_service(now)
         {
             self.overloaded_until = now + OVERLOAD_DURATION;
             self.rotate_at = self.rotate_at.or(Some(now + self.apply_jitter(ROTATION_DELAY_RANGE)));
@@ -129,7 +169,8 @@ impl Router {
         self.is_overloaded(now, selector)
     }
 
-    /// Withdraws the hedge that `replica` has declined. It is as slow, so the latency so far is usual.
+    /// Withdraws the hedge that `replica` has declined. It is as slow, so the latency so far is
+    /// usual, and further hedges would only add load.
     pub(super) fn record_decline(
         &self,
         now: Micros,
@@ -140,10 +181,8 @@ impl Router {
         let is_declined = |attempt: &Attempt| attempt.replica == replica && attempt.is_hedge;
         // The first attempt stays, since a submission without any counts as deferred.
         let Some(index @ 1..) = submission.attempts.iter().position(is_declined) else { return };
-        let hedge = submission.attempts.remove(index);
-        if hedge.sent_at - submission.submitted_at >= MAX_HEDGE_DELAY {
-            selector.record_delay_report(now, replica);
-        }
+        submission.attempts.remove(index);
+        selector.record_delay_report(now, replica);
         selector
             .latency
             .record_shared_sample(now, (now - submission.submitted_at).min(MAX_HEDGE_DELAY));
@@ -158,6 +197,7 @@ impl Router {
     ) {
         let is_hedge = is_hedge && submission.is_request();
         let hedge_age = is_hedge.then(|| now - submission.submitted_at);
+        self.connected_replicas.insert(replica);
         submission.attempts.retain(|attempt| attempt.replica != replica);
         let state = AttemptState::Waiting;
         submission.attempts.push(Attempt { replica, sent_at: now, is_hedge, state });
@@ -176,6 +216,7 @@ impl Router {
             self.order[1..].rotate_left(1);
             self.overloaded_until = 0;
         }
+        self.skip_avoided_standbys(now, selector);
         let home_replica = self.get_home_replica();
         let replica = match submission.routing {
             Routing::Fixed(replica) => replica,
@@ -183,14 +224,10 @@ impl Router {
                 self.list_active_replicas(now, selector).next().unwrap_or(home_replica)
             }
         };
-        let is_entry_request = submission.is_request() && submission.routing == Routing::Entry;
-        if is_entry_request {
-            if replica == home_replica && (1..=now).contains(&self.redirected_until) {
-                // A congested port's next redirect may take a second, so the other requests stay away.
-                (self.redirected_until, self.is_returning) =
-                    (now + REDIRECT_DURATION_RANGE.0, true);
-            } else if replica != home_replica
-                && selector.is_avoided(now, home_replica)
+        if submission.is_entry_request() {
+            if replica == home_replica {
+                self.redirect.record_home_request(now);
+            } else if selector.is_avoided(now, home_replica)
                 && !self.is_overloaded(now, selector)
                 && selector.claim_probe(now, home_replica, self.apply_jitter(PROBE_INTERVAL_RANGE))
             {
@@ -199,10 +236,11 @@ impl Router {
         }
         self.send_copy(now, submission, replica, false);
         let standby = self.list_active_replicas(now, selector).nth(1);
-        if is_entry_request
+        if submission.is_entry_request()
             && std::mem::take(&mut self.needs_sample)
             && let Some(standby) =
                 standby.filter(|&standby| !selector.has_reported_delay(now, standby))
+            && self.connected_replicas.contains(standby)
             && selector.claim_copy(now, standby, false)
         {
             self.send_copy(now, submission, standby, false);
@@ -261,7 +299,8 @@ impl Router {
         } else {
             // In a slow cluster, an older report of the standby is probably still true.
             let report_time = if is_failover { now } else { now.saturating_sub(2 * round) };
-            Vec::from_iter(self.find_hedge_target(now, selector, submission, report_time))
+            let target = self.find_hedge_target(now, selector, submission, report_time);
+            Vec::from_iter(target.filter(|&id| is_failover || self.connected_replicas.contains(id)))
         };
         submission.retry_at = now + (now - submission.submitted_at).min(round) / 2;
         if is_failover && !targets.is_empty() {
@@ -388,15 +427,24 @@ impl Router {
     ) {
         let Some(winner) = submission.find_attempt(replica) else { return };
         selector.record_receipt(now, replica, winner.sent_at);
-        if replica == self.get_home_replica() && std::mem::take(&mut self.is_returning) {
-            self.redirected_until = 0;
+        if replica == self.get_home_replica() {
+            self.redirect.record_home_receipt();
         }
         // The caller chooses a replica to repeat a request, whose receipt may be stored already.
         if submission.routing != Routing::Entry {
             return;
         }
+        // Not from `winner.sent_at`: a replica that has failed may have got the request ordered.
+        let latency = now - submission.submitted_at;
+        if replica != self.get_home_replica() {
+            self.redirect.record_standby_latency(now, latency);
+        } else if self.redirect.record_home_latency(latency)
+            && !selector.has_reported_delay(now, replica)
+        {
+            self.replace_slow_standby(now, selector);
+        }
         if submission.list_waiting().count() < 2 {
-            selector.latency.record_single_sample(now, now - winner.sent_at);
+            selector.latency.record_single_sample(now, latency);
         } else {
             self.record_race(now, selector, submission, winner);
         }

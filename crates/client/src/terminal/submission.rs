@@ -36,6 +36,9 @@ pub(super) struct Submission {
     pub(super) routing: Routing,
     pub(super) message: ClientMessage,
     pub(super) attempts: Vec<Attempt>,
+    /// Until this time, a short overload defers the request instead of refusing it.
+    pub(super) deferrable_until: Micros,
+    /// The time of the first of `attempts`.
     pub(super) submitted_at: Micros,
     pub(super) retry_at: Micros,
     pub(super) expires_at: Micros,
@@ -44,6 +47,11 @@ pub(super) struct Submission {
 impl Submission {
     pub(super) fn is_request(&self) -> bool {
         matches!(self.message, ClientMessage::Request(_))
+    }
+
+    /// Returns whether this is a request whose replica the terminal chooses.
+    pub(super) fn is_entry_request(&self) -> bool {
+        self.is_request() && self.routing == Routing::Entry
     }
 
     /// Returns whether this is a query that only one replica can answer.

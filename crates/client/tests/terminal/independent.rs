@@ -30,7 +30,7 @@ use Service::*;
 
 struct Run {
     trace: Trace,
-    /// Beyond each terminal's connections to its home replica and its standby.
+    /// Beyond each terminal's connections to its home replica and its first standby.
     handshake_count: usize,
     /// The copies that a replica accepted, beyond one for each request.
     duplicate_count: usize,
@@ -270,4 +270,101 @@ fn uneven_queues_everywhere_cause_few_copies_and_handshakes() {
     let (copy_count, handshake_count) = (run.count_copies(), run.handshake_count);
     assert!(copy_count <= 3_600, "{copy_count} copies of 60,000");
     assert!(handshake_count <= TERMINAL_COUNT, "{handshake_count} handshakes");
+}
+
+/// The faulty replicas answer within the hedge delay, since they inflate the latency estimate.
+#[test]
+fn redirected_terminals_leave_slow_standbys() {
+    for faulty_count in [1, 2, 3] {
+        let mut faulty_replicas = HashMap::<_, HashSet<_>>::new();
+        let run = run_terminals(NORMAL_INTERVAL / 2, |_, replica, request| {
+            let faulty = faulty_replicas.entry(request.id.terminal).or_default();
+            faulty.extend((replica != 0 && faulty.len() < faulty_count).then_some(replica));
+            match replica {
+                0 => Redirect,
+                _ if faulty.contains(&replica) => Queue(600 * MILLISECOND),
+                _ => Serve(0, 0),
+            }
+        });
+        // The home replica is tested at least once in 5 s.
+        let recovered_at = FAULT_START + (1 + faulty_count as Micros) * 5 * SECOND;
+        let latency = run.trace.get_worst_latency(recovered_at);
+        assert!(latency <= LATENCY_RANGE.1 + ROUND_TRIP, "{latency} with {faulty_count} faulty");
+    }
+}
+
+#[test]
+fn redirected_terminals_return_home_if_the_only_reachable_standby_is_slow() {
+    let run = run_terminals(NORMAL_INTERVAL / 2, |_, replica, _| match replica {
+        0 => Redirect,
+        1 => Queue(600 * MILLISECOND),
+        _ => React(Disconnect),
+    });
+    // A terminal sends 15 requests between two tests of its home replica.
+    let slow_count = run.trace.count_sends(0, 1);
+    assert!(slow_count <= 2 * 15 * TERMINAL_COUNT, "{slow_count} of 12,000 requests");
+}
+
+/// The home replica redirects, and each terminal's first standby is dead.
+fn run_dead_standby(get_delay: impl Fn(Micros) -> Micros) -> Run {
+    let mut standbys = HashMap::new();
+    run_terminals(NORMAL_INTERVAL, |elapsed, replica, request| match replica {
+        0 => React(NotifyAndAnswer(Notice::Redirect, MEDIAN_LATENCY + get_delay(elapsed))),
+        _ if *standbys.entry(request.id.terminal).or_insert(replica) != replica => {
+            Queue(get_delay(elapsed))
+        }
+        _ => React(Disconnect),
+    })
+}
+
+#[test]
+fn terminals_do_not_return_to_a_standby_that_has_failed() {
+    assert_eq!(run_dead_standby(|_| 0).count_copies(), TERMINAL_COUNT);
+}
+
+#[test]
+fn hedge_opens_no_connection_beyond_the_two_standbys() {
+    let run = run_dead_standby(|elapsed| if elapsed < 20 * SECOND { 0 } else { SECOND / 2 });
+    assert_eq!(run.handshake_count, TERMINAL_COUNT);
+}
+
+#[test]
+fn redirected_terminals_keep_their_standbys_when_the_cluster_slows_down_and_recovers() {
+    let mut entry_replicas = HashMap::new();
+    run_terminals(NORMAL_INTERVAL / 2, |elapsed, replica, request| {
+        entry_replicas.entry(request.digest).or_insert((request.id.terminal, replica));
+        let is_slow = (10 * SECOND..20 * SECOND).contains(&elapsed);
+        let delay = if is_slow { 600 * MILLISECOND } else { 0 };
+        match replica {
+            0 => React(NotifyAndAnswer(Notice::Redirect, MEDIAN_LATENCY + delay)),
+            _ => Queue(delay),
+        }
+    });
+    assert_eq!(entry_replicas.values().collect::<HashSet<_>>().len(), 2 * TERMINAL_COUNT);
+}
+
+/// A step of the load builds a backlog of 1.3 s in 2 s, which drains in 3 s.
+#[test]
+fn backlog_after_a_step_costs_each_terminal_about_one_copy() {
+    let run = run_terminals(NORMAL_INTERVAL * 2 / 5, |elapsed, _, _| {
+        let backlog = (SECOND / 4 + elapsed / 2).min((5 * SECOND).saturating_sub(elapsed) * 4 / 9);
+        Queue(backlog)
+    });
+    let counts = [run.count_copies(), run.duplicate_count];
+    assert!(counts[0] <= TERMINAL_COUNT * 3 / 2 && counts[1] <= TERMINAL_COUNT / 4, "{counts:?}");
+}
+
+#[test]
+fn short_overload_refuses_nothing_and_does_not_multiply_the_load() {
+    for overload_duration in [SECOND / 2, 2 * SECOND, 4 * SECOND] {
+        let mut refusal_count = 0;
+        let run = run_terminals(NORMAL_INTERVAL * 2 / 5, |elapsed, _, _| {
+            refusal_count += usize::from(elapsed < overload_duration);
+            if elapsed < overload_duration { React(Refuse(Refusal::Busy)) } else { Serve(0, 0) }
+        });
+        let latency = run.trace.get_worst_latency(0);
+        assert!(latency <= overload_duration + SECOND, "{latency} after {overload_duration}");
+        let request_count = run.list_latencies(FAULT_START..FAULT_START + overload_duration).len();
+        assert!(refusal_count <= request_count + TERMINAL_COUNT, "{refusal_count} refusals");
+    }
 }

@@ -8,7 +8,7 @@ mod support;
 
 use harness::*;
 use support::{READ, create_receipt};
-use wulan_client::{Completion, Output, Terminal};
+use wulan_client::{Completion, ConnectionFailure, Output, Terminal};
 use wulan_types::*;
 
 /// Replica 0 shows `fault` from 2 s to 5 s.
@@ -247,6 +247,32 @@ fn declined_hedge_of_a_deferred_request_is_ignored() {
     let notice = ServerMessage::Notice { digest: request.digest, notice: Notice::HedgeDeclined };
     terminal.handle_message(2 * SECOND, 0, notice);
     assert_eq!(terminal.drain_outputs().count(), 0);
+}
+
+#[test]
+fn redirects_of_requests_with_a_fixed_replica_do_not_postpone_the_return() {
+    let terminal = &mut create_terminals(1, 1).1[0];
+    let request = terminal.sign_request(1, READ, &[]).unwrap();
+    for time in (0..=5 * SECOND).step_by(SECOND as usize / 10) {
+        let notice = ServerMessage::Notice { digest: request.digest, notice: Notice::Redirect };
+        terminal.handle_message(time, 0, notice);
+    }
+    terminal.submit_request(5 * SECOND, request, None, SECOND);
+    assert!(matches!(terminal.drain_outputs().next(), Some(Output::Send { replica: 0, .. })));
+}
+
+#[test]
+fn last_standby_is_replaced_once_no_delay_is_reported() {
+    let terminal = &mut create_terminals(1, 1).1[0];
+    let [first, second] = terminal.select_standby_replicas(0)[..] else { panic!() };
+    terminal.handle_disconnected(1, first, ConnectionFailure::Unreachable);
+    assert_eq!(terminal.select_standby_replicas(1), [second]);
+    terminal.handle_disconnected(1, second, ConnectionFailure::Unreachable);
+    let notice = ServerMessage::Notice { digest: Digest::default(), notice: Notice::Delayed };
+    terminal.handle_message(SECOND, 0, notice);
+    assert_eq!(terminal.select_standby_replicas(2 * SECOND).len(), 0);
+    let standbys = terminal.select_standby_replicas(7 * SECOND);
+    assert!(matches!(standbys[..], [new] if new != first && new != second), "{standbys:?}");
 }
 
 #[test]

@@ -19,9 +19,9 @@ use crate::statistics::Latencies;
 pub(super) const RECORD_EXTENSION: &str = "requests";
 /// The files of a terminal in a connection group of 1.25 times the replica count.
 const GROUPED_FILE_COUNT: usize = 2;
-/// Keeps a thread below half a core, so that its queue adds no latency. More threads would each
-/// wake up for fewer requests, which costs up to 40% more CPU.
-const MAX_RATE_PER_THREAD: f64 = 6_000.0;
+/// A request costs up to 150 µs on a virtual machine, and a backlog's receipts arrive at twice the
+/// mean rate. More threads would each wake up for fewer requests, which costs up to 40% more CPU.
+const MAX_RATE_PER_THREAD: f64 = 2_500.0;
 /// Beside replicas that saturate the machine, a thread gets only about a quarter of a core.
 const MAX_RATE_PER_THREAD_BESIDE_REPLICAS: f64 = 2_000.0;
 
@@ -49,8 +49,8 @@ pub(super) fn plan_load(plan: &Plan) -> Vec<LoadPlan> {
     }
     let file_limit = usize::try_from(wulan_node::raise_file_limit()).unwrap_or(usize::MAX);
     let replica_count = plan.scenario.replicas;
-    // A terminal that searches has f + 1 connections, and one more that it no longer needs.
-    let ungrouped_file_count = GROUPED_FILE_COUNT + get_fault_bound(replica_count);
+    // A terminal has three connections, or f + 1 while it searches, and one more that it no longer needs.
+    let ungrouped_file_count = GROUPED_FILE_COUNT + get_fault_bound(replica_count).max(2);
     let count_processes =
         |file_count: usize| terminals.len().div_ceil((file_limit / file_count).max(1));
     let has_replicas = !plan.placement.list_local_replicas().is_empty();

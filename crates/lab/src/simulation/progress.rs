@@ -72,9 +72,7 @@ impl Progress {
                         let lane = usize::from(owner.replica_id);
                         status.members[lane].lane_position > lane_positions[lane]
                     };
-                    status.epoch >= epoch + 2
-                        && statuses.iter().all(has_lane_advanced)
-                        && has_exported(world, status.replica_id, probes)
+                    status.epoch >= epoch + 2 && statuses.iter().all(has_lane_advanced)
                 };
                 if probes.iter().any(|probe| !matches!(probe.answer, Answer::Receipt { .. })) {
                     world.stage = Stage::Recovery;
@@ -82,8 +80,12 @@ impl Progress {
                     && missing_payload.is_none()
                     && !has_suspended_link(world, &statuses)
                 {
-                    self.finish_recovery(world);
-                    return check_absences(world, terminals);
+                    // A further probe would add a block that the slowest replica lacks again.
+                    if statuses.iter().all(|status| has_exported(world, status.replica_id, probes))
+                    {
+                        self.finish_recovery(world);
+                        return check_absences(world, terminals);
+                    }
                 } else if statuses.iter().any(|status| status.is_idle) {
                     // Epochs pass only under load.
                     statuses

@@ -186,7 +186,7 @@ impl Terminals {
             (record.terminal, world.plan.parameters.validity_after_us + EXPIRY_MARGIN);
         let terminal = self.get_terminal(index);
         let ticket = terminal.submit_request(world.queue.now, request.clone(), replica, timeout);
-        if let Some(standby) = terminal.select_standby_replica(world.queue.now) {
+        for standby in terminal.select_standby_replicas(world.queue.now) {
             connect_standby(world, index, standby);
         }
         let record_index = self.records.len();

@@ -1,0 +1,73 @@
+//! Tracks the home replica's redirects, and compares the standby's latency with the home replica's.
+//!
+//! Faulty replicas can inflate the latency estimate while a terminal is away. They cannot inflate
+//! the latency of the request that tests, every few seconds, whether the redirect still applies.
+
+use wulan_types::{Micros, SECOND};
+
+use crate::selector::{compute_late_threshold, compute_remote_threshold};
+
+/// A congested port's next redirect may take a second. Other requests stay away for this long.
+const TEST_TIMEOUT: Micros = 2 * SECOND;
+/// One timely receipt of the standby outweighs this many late ones.
+const TIMELY_WEIGHT: i64 = 2;
+
+#[derive(Default, Clone, Copy)]
+enum State {
+    #[default]
+    Home,
+    /// Until the given time.
+    Redirected(Micros),
+    /// One request tests the home replica, until the given time.
+    Testing(Micros),
+}
+
+#[derive(Default)]
+pub(super) struct RedirectTracker {
+    state: State,
+    home_latency: Option<Micros>,
+    /// Positive if the standby has mostly been late since `home_latency` was measured.
+    late_score: i64,
+}
+
+impl RedirectTracker {
+    pub fn is_redirected(&self, now: Micros) -> bool {
+        matches!(self.state, State::Redirected(end) | State::Testing(end) if now < end)
+    }
+
+    /// Only a test renews a redirect, so requests with a fixed replica cannot suppress the tests.
+    pub fn record_redirect(&mut self, ends_at: Micros) {
+        if !matches!(self.state, State::Redirected(_)) {
+            self.state = State::Redirected(ends_at);
+        }
+    }
+
+    /// Records that the home replica is the entry replica of a new request.
+    pub fn record_home_request(&mut self, now: Micros) {
+        if !matches!(self.state, State::Home) {
+            self.state = State::Testing(now + TEST_TIMEOUT);
+        }
+    }
+
+    /// A redirect precedes the receipt, so this one ends a test.
+    pub fn record_home_receipt(&mut self) {
+        if matches!(self.state, State::Testing(_)) {
+            self.state = State::Home;
+        }
+    }
+
+    pub fn record_standby_latency(&mut self, now: Micros, latency: Micros) {
+        if let Some(home_latency) = self.home_latency.filter(|_| self.is_redirected(now)) {
+            let threshold = compute_remote_threshold(compute_late_threshold(home_latency));
+            self.late_score += if latency > threshold { 1 } else { -TIMELY_WEIGHT };
+        }
+    }
+
+    /// Returns whether the standby was late between two timely receipts of the home replica.
+    /// With only one, the latency of the whole cluster may have changed.
+    pub fn record_home_latency(&mut self, latency: Micros) -> bool {
+        let previous_latency = self.home_latency.replace(latency);
+        std::mem::take(&mut self.late_score) > 0
+            && previous_latency.is_some_and(|previous| latency <= compute_late_threshold(previous))
+    }
+}
