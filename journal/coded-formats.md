@@ -8,7 +8,7 @@ estimated 14 µs: 13 holders under `partial`, and all 31 members under `full`. A
 | Decision | Gain | Cost |
 |---|---|---|
 | The request carries its root, and only admission checks it. | Decoding a full form builds no tree. | 17 bytes. A faulty owner can put a wrong root into any batch. That request stays whole in shard forms, and is its own proof. |
-| Admission keeps the tree for the batch's shard forms. | The owner encodes once: 4.3 µs instead of 9.4. | About 5 KB for each queued 1 KB request, which the queue's limit does not count |
+| Admission keeps the tree for the batch's shard forms. | The owner encodes once: 4.3 µs instead of 9.4. | About 5 KB for each queued 1 KB request, up to 128 MiB in all. A forwarded request drops its tree. |
 | A shard record has 16 bytes of the remittance digest, not 32. They are also the tree's salt. | 16 bytes and one hash | See below |
 | A node is one SHA-256 block, and a leaf of up to 97 bytes is two. A batch's paths are hashed level by level, 16 at a time. | 0.7 µs for a shard record, against 1.4 in a batch of 4, where the header weighs more too | Needs AVX-512 and 7 records |
 | Packing is a marker after the header, not a signed field. | Every digest is as before, and stored batches convert to packed forms. | A batch has several encodings, so it is compared by id and form. |

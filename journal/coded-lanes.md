@@ -78,5 +78,5 @@ it no longer saw terminals that stayed at a distant replica (p99 315 ms, limit 2
 - A faulty owner with more than about 1,000 requests a second can use up the rate limit of early recoveries. If only some members see its tips certified, the others
   then wait four fetch timeouts, which may exceed the censorship timeout. Sampled runs have too little load to show it.
 - A batch that fewer than k survivors have stays pending until its owner returns. Its requests settle when they are sent again.
-- Memory limits count a request's own length. A faulty terminal may sign version 3 without a remittance. By calculation, its 179 bytes then keep a tree of 3 KB from admission
-  until they are encoded or dropped, and a proof of them takes 0.7 KB more.
+- Memory limits count a request's own length. A faulty terminal may sign version 3 without a remittance. By calculation, its 179 bytes then have a tree of 3 KB,
+  so cached trees have a limit of their own. A proof of them takes 0.7 KB more.

@@ -154,6 +154,7 @@ impl Forwarder {
 
     /// Adds `request` to the open forward, unless it is being forwarded already.
     pub fn push_request(&mut self, request: Request) {
+        request.drop_tree();
         self.unexecuted.entry(compute_fingerprint(&request)).or_insert_with(|| {
             self.memory_bytes += compute_request_memory(&request);
             self.open.memory_bytes += compute_request_memory(&request);

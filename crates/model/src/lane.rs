@@ -53,6 +53,8 @@ struct Replica {
     is_weakly_certified: bool,
     /// Whether its ack may be in the network, even from before a restart.
     has_sent_ack: bool,
+    /// Whether it has the compact form, and has executed a repair since its ack, or has restarted.
+    is_at_risk: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -89,11 +91,6 @@ impl State {
         self.replicas.iter().any(|replica| replica.form == Some(BatchForm::Full))
     }
 
-    fn has_compact_acker(&self) -> bool {
-        (self.replicas.iter())
-            .any(|replica| replica.has_sent_ack && replica.form == Some(BatchForm::Compact))
-    }
-
     fn has_repaired_acker(&self, kind: RepairKind) -> bool {
         (self.membership.list_correct())
             .any(|id| self.membership.is_repaired(id, kind) && self.is_acked(id))
@@ -102,6 +99,7 @@ impl State {
     fn store_batch(&mut self, id: ReplicaId, form: BatchForm) {
         let replica = &mut self.replicas[usize::from(id)];
         replica.form = replica.form.filter(|stored| stored.contains_form(form)).or(Some(form));
+        replica.is_at_risk &= form == BatchForm::Compact;
         self.process_batch(id);
     }
 
@@ -133,6 +131,11 @@ impl State {
             && self.has_full_form()
         {
             self.replicas[usize::from(member)].form = Some(BatchForm::Full);
+        }
+        if let RepairStep::Execute { replica: id } = step {
+            let replica = &mut self.replicas[usize::from(id)];
+            replica.is_at_risk |=
+                replica.is_weakly_certified && replica.form == Some(BatchForm::Compact);
         }
         self.membership = self.membership.apply_step(step, &mut self.replicas);
         // A tally drops void statements lazily. Doing it now merges equivalent states.
@@ -212,8 +215,8 @@ impl Model for LaneModel {
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         let membership = &state.membership;
-        let is_completion_delayed =
-            state.has_compact_acker() && self.defect != Some(Defect::RepairIgnoresPendingBatch);
+        let is_completion_delayed = state.replicas.iter().any(|replica| replica.is_at_risk)
+            && self.defect != Some(Defect::RepairIgnoresPendingBatch);
         let mut steps = membership.list_steps(self.repair_count, self.defect);
         steps
             .retain(|step| !(is_completion_delayed && matches!(step, RepairStep::Complete { .. })));
@@ -249,6 +252,7 @@ impl Model for LaneModel {
                 let generations = state.membership.get_generations(id);
                 replica.acks = replica.acks.select_members(generations, |_| false);
                 replica.is_weakly_certified = false;
+                replica.is_at_risk = replica.form == Some(BatchForm::Compact);
                 state.process_batch(id);
             }
             Action::Commit => {

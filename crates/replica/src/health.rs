@@ -45,7 +45,7 @@ impl HealthInputs<'_> {
         let changes = self.context.key_history.get_changes().iter();
         (changes.map(|change| &change.certificate.header))
             .find(|header| header.ledger_time > self.state.clocks.get_timestamp(id))
-            .map_or(self.own_claim.epoch, |header| header.epoch)
+            .map_or(self.state.configuration.epoch, |header| header.epoch)
     }
 
     /// Returns the members that are heard, and claim to vote and to store batches.
@@ -71,7 +71,7 @@ struct MemberProgress {
     acknowledged_at: Micros,
     height: Height,
     height_raised_at: Micros,
-    /// The latest epoch that the member has reached. It is estimated until the member is heard.
+    /// The latest `repair_epoch` of the member. It is estimated until the member is heard.
     epoch: Epoch,
 }
 
@@ -112,7 +112,7 @@ impl HealthMonitor {
             match inputs.context.peers.get_peer(id).highest_epoch {
                 Some(epoch) => member.epoch = epoch,
                 None if id == inputs.context.keyring.own_id => {
-                    member.epoch = inputs.own_claim.epoch
+                    member.epoch = inputs.own_claim.repair_epoch
                 }
                 None if !inputs.has_caught_up => member.epoch = inputs.estimate_epoch(id),
                 None => {}

@@ -126,8 +126,8 @@ pub struct Progress {
     pub declines_batches: bool,
     /// The rest is only for the operator's status.
     pub standing: Standing,
-    /// The epoch of the next block to execute.
-    pub epoch: Epoch,
+    /// The latest epoch that it has entered with no compact batch pending from before a repair.
+    pub repair_epoch: Epoch,
     pub is_disk_full: bool,
     pub is_idle: bool,
     pub unix_time: Micros,

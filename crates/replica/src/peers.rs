@@ -14,7 +14,7 @@ pub(crate) const IDLE_PROGRESS_INTERVAL: Micros = 600 * MILLISECOND;
 pub(crate) struct Peer {
     pub heard_at: Micros,
     pub progress: Progress,
-    /// The highest epoch that it has claimed to this process.
+    /// The highest `repair_epoch` that it has claimed to this process.
     pub highest_epoch: Option<Epoch>,
     /// The peer's Unix time minus this replica's monotonic time, less the delay of the link.
     pub clock_offset_us: Option<i64>,
@@ -82,7 +82,7 @@ impl Peers {
     ) {
         let peer = self.get_peer_mut(id);
         peer.progress = progress;
-        peer.highest_epoch = peer.highest_epoch.max(Some(progress.epoch));
+        peer.highest_epoch = peer.highest_epoch.max(Some(progress.repair_epoch));
         let unix_time = i64::try_from(progress.unix_time).unwrap_or(i64::MAX);
         peer.clock_offset_us = Some(unix_time.saturating_sub_unsigned(now));
         let (height, claimed_at) = peer.aging_claim;

@@ -33,22 +33,21 @@ use crate::segment_scan::SegmentScan;
 pub struct StoredBlock {
     pub block: Arc<Block>,
     pub certificate: BlockCertificate,
-    /// The batches of which this replica stores only the compact form.
-    pub compact_batches: Vec<Arc<Batch>>,
-    pub shard_forms: Vec<Arc<Batch>>,
+    /// The most complete stored form of each batch.
+    pub batches: Vec<Arc<Batch>>,
     /// The file that holds the certificate.
     pub path: PathBuf,
 }
 
 impl StoredBlock {
     fn new(full_block: FullBlock, path: PathBuf, payloads: &PayloadFiles) -> Self {
-        let FullBlock { block, certificate, batches } = full_block;
-        let (compact_batches, shard_forms) = (batches.into_iter())
-            .filter(|batch| !batch.is_full())
-            .map(|batch| payloads.read_batch(block.header.height, &batch.id).unwrap_or(batch))
-            .filter(|batch| !batch.is_full())
-            .partition(|batch| batch.is_compact());
-        Self { block, certificate, compact_batches, shard_forms, path }
+        let FullBlock { block, certificate, mut batches } = full_block;
+        for batch in batches.iter_mut().filter(|batch| !batch.is_full()) {
+            if let Some(added) = payloads.read_batch(block.header.height, &batch.id) {
+                *batch = added;
+            }
+        }
+        Self { block, certificate, batches, path }
     }
 }
 

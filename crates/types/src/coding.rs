@@ -2,6 +2,7 @@
 //!
 //! `docs/wire-format.md` specifies both, and `journal/coded-formats.md` has the measurements.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -199,17 +200,34 @@ impl ShardCode {
     }
 }
 
+/// Of all cached trees in the process. A tree has 5 to 17 times the bytes that queues count for its request.
+const MAX_CACHED_TREE_BYTES: usize = 128 << 20;
+static CACHED_TREE_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+/// A part of [`CACHED_TREE_BYTES`].
+struct Reservation(usize);
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        CACHED_TREE_BYTES.fetch_sub(self.0, Ordering::Relaxed);
+    }
+}
+
 /// Passes a tree from admission to the batch's first shard forms, which free it. Clones share it.
 #[derive(Clone, Default)]
-pub(crate) struct TreeCache(Arc<Mutex<Option<ShardTree>>>);
+pub(crate) struct TreeCache(Arc<Mutex<Option<(ShardTree, Reservation)>>>);
 
 impl TreeCache {
+    /// Beyond [`MAX_CACHED_TREE_BYTES`] it drops `tree`, which the encoder then computes again.
     pub fn store_tree(&self, tree: ShardTree) {
-        *self.0.lock() = Some(tree);
+        let reservation = Reservation(tree.shards.len() + size_of_val(&tree.nodes[..]));
+        if CACHED_TREE_BYTES.fetch_add(reservation.0, Ordering::Relaxed) < MAX_CACHED_TREE_BYTES {
+            *self.0.lock() = Some((tree, reservation));
+        }
     }
 
     pub fn take_tree(&self) -> Option<ShardTree> {
-        self.0.lock().take()
+        self.0.lock().take().map(|(tree, _)| tree)
     }
 }
 
@@ -279,5 +297,26 @@ impl ShardTree {
             bytes.extend_from_slice(&self.nodes[node_index ^ 1]);
             node_index /= 2;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cached_trees_stay_within_their_limit_and_release_it() {
+        let (code, remittance) =
+            (crate::testing::TestCluster::new(4).committee.get_shard_code(), vec![0; 1 << 17]);
+        let create_cache = || {
+            let cache = TreeCache::default();
+            cache.store_tree(ShardTree::new(code, &remittance));
+            cache
+        };
+        let max_count = MAX_CACHED_TREE_BYTES / (2 * remittance.len());
+        let caches = Vec::from_iter((0..max_count).map(|_| create_cache()));
+        assert!(create_cache().take_tree().is_none());
+        drop(caches);
+        assert!(create_cache().take_tree().is_some());
     }
 }

@@ -367,6 +367,11 @@ impl Request {
             || record.create_tree(code).map(|tree| self.tree.store_tree(tree)).is_some()
     }
 
+    /// Frees the tree of [`Self::has_valid_root`], if another replica will encode the request.
+    pub fn drop_tree(&self) {
+        self.tree.take_tree();
+    }
+
     /// Returns what this request counts towards [`crate::MAX_BATCH_BYTES`] in a coded batch.
     pub fn get_max_record_length(&self) -> usize {
         self.get_record().get_max_record_length()

@@ -219,9 +219,9 @@ impl Audit {
         self.decisions.check_block(committee, &stored.block, |genesis| {
             read_learner(genesis, committee, reader, height)
         })?;
+        totals.payloads.check_block(committee, reader, stored)?;
         self.last_digest = digest;
         totals.block_count += 1;
-        totals.payloads.add_block(reader, stored);
         totals.entry_count += u64::from(header.entry_count);
         totals.batch_count += stored.block.batches.len() as u64;
         totals.decisions = self.decisions.totals;

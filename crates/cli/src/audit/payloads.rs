@@ -1,10 +1,42 @@
-//! Counts the payloads that an audit cannot check, because the replica has only their compact form
-//! or one shard.
+//! Verifies the terminals' stored signatures, and counts the payloads that an audit cannot check,
+//! because the replica has only their compact form or one shard.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 
+use anyhow::{Result, bail};
+use rayon::prelude::*;
 use serde::Serialize;
 use wulan_storage::{HistoryReader, StoredBlock};
+use wulan_types::{
+    Batch, Committee, CompactRequest, Request, RequestId, Signature, SignatureCheck,
+};
+
+const SIGNATURES_PER_THREAD: usize = 128;
+
+/// Returns a request that its terminal has not signed. Compact forms have no signatures to verify.
+fn find_forged_request(
+    committee: &Committee,
+    batches: &[Arc<Batch>],
+    added: &[Request],
+) -> Option<RequestId> {
+    let mut signed =
+        Vec::from_iter(added.iter().map(|request| (&**request, request.get_signature())));
+    for batch in batches {
+        let indexes = Vec::from_iter(0..batch.requests.len() as u32);
+        signed.extend(batch.requests.iter().zip(batch.select_signatures(&indexes)));
+    }
+    let has_forgery = |chunk: &&[(&CompactRequest, Signature)]| {
+        let checks = chunk.iter().map(|&(request, signature)| SignatureCheck {
+            key: request.id.terminal,
+            digest: request.digest,
+            signature,
+        });
+        !committee.scheme.verify_all(&Vec::from_iter(checks))
+    };
+    let chunk = signed.par_chunks(SIGNATURES_PER_THREAD).find_first(has_forgery)?;
+    Some(chunk.chunks(1).find(has_forgery).unwrap_or(chunk)[0].0.id)
+}
 
 #[derive(Default, Serialize)]
 pub struct PayloadTotals {
@@ -20,18 +52,36 @@ pub struct PayloadTotals {
 }
 
 impl PayloadTotals {
-    pub fn add_block(&mut self, reader: &HistoryReader, stored: &StoredBlock) {
-        let StoredBlock { block, compact_batches, shard_forms, .. } = stored;
+    pub fn check_block(
+        &mut self,
+        committee: &Committee,
+        reader: &HistoryReader,
+        stored: &StoredBlock,
+    ) -> Result<()> {
+        let StoredBlock { block, batches, path, .. } = stored;
+        let added_requests = reader.read_added_requests(block.header.height);
+        if let Some(id) = find_forged_request(committee, batches, &added_requests) {
+            bail!(
+                "request {id} of block {} in {} lacks its terminal's signature",
+                block.header.height,
+                path.display()
+            );
+        }
+        let (compact_batches, shard_forms): &(Vec<_>, Vec<_>) = &batches
+            .iter()
+            .filter(|batch| !batch.is_full())
+            .cloned()
+            .partition(|batch| batch.is_compact());
         let list_batches = || compact_batches.iter().chain(shard_forms);
         let Some(owner) = reader.get_owner().filter(|_| list_batches().next().is_some()) else {
-            return;
+            return Ok(());
         };
         let [mut digests, mut sharded_digests] = [compact_batches, shard_forms].map(|batches| {
             let requests = batches.iter().flat_map(|batch| batch.requests.iter());
             requests.map(|request| request.digest).collect::<HashSet<_>>()
         });
         self.sharded_request_count += sharded_digests.len() as u64;
-        for request in reader.read_added_requests(block.header.height) {
+        for request in added_requests {
             digests.remove(&request.digest);
             sharded_digests.remove(&request.digest);
         }
@@ -43,6 +93,7 @@ impl PayloadTotals {
         digests.extend(sharded_digests);
         self.missing_own_request_count +=
             own_entries.filter(|entry| digests.contains(&entry.request_digest)).count() as u64;
+        Ok(())
     }
 
     /// Returns lines of the text output, each with a leading line break.
@@ -58,5 +109,36 @@ impl PayloadTotals {
             self.missing_batch_count,
             self.missing_own_request_count
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wulan_types::testing::TestCluster;
+    use wulan_types::{AccountId, Operation, Tip};
+
+    use super::*;
+
+    #[test]
+    fn forged_signature_is_found_in_a_full_form_a_shard_form_and_an_added_request() {
+        let cluster = TestCluster::new(4);
+        let (committee, signer) = (&cluster.committee, cluster.create_signer("terminal", 0, 0));
+        let [valid, original] = [1, 2].map(|nonce| {
+            let read = Operation::Balance { account: AccountId { bank: 0, number: 0 } };
+            Request::sign_for_committee(&*signer, committee, 1 << 50, nonce, read, &[7; 900])
+                .unwrap()
+        });
+        let mut bytes = original.get_bytes().to_vec();
+        *bytes.last_mut().unwrap() ^= 1;
+        let forged = Request::decode(bytes.into()).unwrap();
+        for (expected, request) in [(Some(forged.id), forged), (None, original)] {
+            let requests = vec![valid.clone(), request];
+            assert_eq!(find_forged_request(committee, &[], &requests), expected);
+            let keyring = cluster.create_keyring(1);
+            let batch = Arc::new(Batch::sign_coded(&keyring, Tip::default(), 0, vec![], requests));
+            for form in [batch.create_share(2).unwrap(), batch] {
+                assert_eq!(find_forged_request(committee, &[form], &[]), expected);
+            }
+        }
     }
 }

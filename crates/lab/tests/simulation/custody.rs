@@ -255,8 +255,7 @@ fn a_wiped_member_counts_as_faulty_until_it_has_its_share_also_across_a_restart(
 
 /// Members 10 to 12 of 13 are Byzantine. They show a batch in full to members 3 and 4, and with their
 /// acks make members 5 and 6 ack its compact form. They release it once 3 and 4 were wiped in turn.
-#[test]
-fn uncertified_batch_keeps_a_payload_while_its_holders_are_wiped_in_turn() {
+fn run_with_hidden_batch(mut script: impl FnMut(&mut Transit)) {
     let mut plan = create_partial_plan(20 * SECOND);
     plan.scenario.replicas = 13;
     let (byzantine_members, owner) = ([10, 11, 12], 12);
@@ -291,9 +290,36 @@ fn uncertified_batch_keeps_a_payload_while_its_holders_are_wiped_in_turn() {
             _ => {}
         }
         transit.drop_if(hidden.is_some() && transit.from == owner);
+        script(transit);
     });
     let id = hidden.unwrap().id;
     assert!(outcome.chain.iter().any(|block| block.batches.contains(&id)));
+}
+
+#[test]
+fn uncertified_batch_keeps_a_payload_while_its_holders_are_wiped_in_turn() {
+    run_with_hidden_batch(|_| {});
+}
+
+#[test]
+fn repair_is_pending_until_the_ackers_of_a_compact_batch_have_its_full_form() {
+    let mut healths = Vec::new();
+    run_with_hidden_batch(|transit| {
+        let is_relayed = matches!(&transit.message, PeerMessage::Batch(batch) if batch.is_full() && batch.id.lane == 12 && transit.from != 12);
+        transit.drop_if(is_relayed && transit.time < 8 * SECOND);
+        // A silent owner would keep every repair pending.
+        if matches!(transit.message, PeerMessage::Progress(_)) {
+            transit.delay = Some(0);
+        }
+        if transit.time >= healths.len() as Micros * SECOND {
+            healths.extend((transit.get_status)(0).map(|status| status.member_health[3]));
+        }
+    });
+    assert_eq!(
+        [healths[8], healths[17]],
+        [MemberHealth::RepairPending, MemberHealth::Healthy],
+        "{healths:?}"
+    );
 }
 
 #[test]

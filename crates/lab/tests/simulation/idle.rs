@@ -3,7 +3,7 @@
 use wulan_lab::scenario::{FaultKind, Rate};
 use wulan_lab::simulation::{Plan, RunOutcome};
 use wulan_replica::{MemberHealth, PeerMessage, Problem, ReplicaStatus};
-use wulan_types::{Micros, Policy, ProtocolKind, SECOND};
+use wulan_types::{Micros, Policy, ProtocolKind, Replication, SECOND};
 
 use crate::support::{add_disruption, create_fault, create_plan, run_checked, run_scripted};
 
@@ -100,5 +100,22 @@ fn idle_cluster_that_loses_its_quorum_reports_a_stall() {
     for status in &collect_statuses(&plan)[16..35] {
         assert_eq!(status.problem, Some(Problem::Stalled), "{status:?}");
         assert_eq!(status.member_health[2..], [MemberHealth::Silent; 2]);
+    }
+}
+
+#[test]
+fn acks_of_a_few_payloads_do_not_prevent_idleness() {
+    for replication in [Replication::Partial, Replication::Coded] {
+        let policy = Policy::FixedWith(ProtocolKind::Zyzzyva, replication);
+        let mut plan = create_paused_plan(policy, 60.0, 0.5);
+        (plan.scenario.replicas, plan.scenario.request_bytes) = (7, 1_024);
+        plan.scenario.phases[1].rate = Rate::Constant(0.5);
+        let statuses = collect_statuses(&plan);
+        for (earlier, status) in statuses[10..].iter().zip(&statuses[13..60]) {
+            assert!(status.is_idle && status.fault_margin == 2, "{status:?}");
+            assert!(status.replicated_height >= earlier.certified_height, "{status:?}");
+        }
+        let block_count = statuses[60].certified_height - statuses[10].certified_height;
+        assert!((20..250).contains(&block_count), "{replication:?}: {block_count} blocks");
     }
 }

@@ -25,7 +25,7 @@ pub struct Durability {
 }
 
 impl Durability {
-    pub const RESTORED: Self = Self { has_record: true, needs_rewrite: false, unsynced_count: 0 };
+    const RESTORED: Self = Self { has_record: true, needs_rewrite: false, unsynced_count: 0 };
 
     pub fn has_record(self) -> bool {
         self.has_record
@@ -111,8 +111,18 @@ impl PendingBatch {
     /// batches. A faulty owner could keep one uncertified until all correct holders were wiped in
     /// turn. A certified one soon executes, because f + 1 correct members have acked it to all.
     pub fn needs_payload(&self, context: &Context) -> bool {
-        let is_at_risk = self.has_outlived_disk && !is_quorum(context, &self.acks);
-        self.is_unverifiable() || lacks_shard(&self.batch) || (is_at_risk && self.is_compact())
+        let needs_copy = self.is_at_risk() && !is_quorum(context, &self.acks);
+        self.is_unverifiable() || lacks_shard(&self.batch) || needs_copy
+    }
+
+    /// Returns whether the own ack may rest on the word of a member that has since been repaired.
+    pub fn is_at_risk(&self) -> bool {
+        self.has_outlived_disk && self.is_compact()
+    }
+
+    /// Notes that the log has the batch. It does not tell whether an ack preceded a repair.
+    pub fn mark_restored(&mut self) {
+        (self.durability, self.has_outlived_disk) = (Durability::RESTORED, !self.batch.is_coded());
     }
 
     /// Notes that a member may have lost its disk. Returns when to fetch the full form.

@@ -10,7 +10,7 @@ use wulan_types::{
 use super::Mempool;
 use crate::config::{MAX_RESPONSE_MEMORY, compute_batch_memory, compute_form_memory};
 use crate::fetcher::MAX_RANGES_PER_MESSAGE;
-use crate::lane::{Durability, Need, OwnerKey, Validity, convert_to_compact, get_parent_tip};
+use crate::lane::{Need, OwnerKey, Validity, convert_to_compact, get_parent_tip};
 use crate::{CodingResult, DeliveryTag, FetchRange};
 
 /// How many headers of forks one owner can make this replica verify.
@@ -26,7 +26,7 @@ impl Mempool {
         let id = batch.id;
         let Some(lane) = self.lanes.get_mut(usize::from(id.lane)) else { return };
         if let Some(pending) = lane.insert_batch(&mut self.context, batch.clone()) {
-            pending.durability = Durability::RESTORED;
+            pending.mark_restored();
             if pending.is_upgrade(&self.context, &batch) {
                 pending.batch = batch;
             }

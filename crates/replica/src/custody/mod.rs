@@ -17,8 +17,8 @@ use std::sync::Arc;
 
 use rangemap::RangeInclusiveSet;
 use wulan_types::{
-    Batch, Block, Control, CustodyAck, Digest, Height, IntervalLimit, Keyring, MILLISECOND, Micros,
-    ReplicaId, Request, SECOND, hash_value,
+    Batch, Block, Control, CustodyAck, Digest, Height, Keyring, MILLISECOND, Micros, ReplicaId,
+    Request, SECOND, hash_value,
 };
 
 use self::jobs::{CustodyResult, CustodyTask, Scan, ScanResult};
@@ -26,7 +26,7 @@ use self::queue::{Duty, RepairQueue};
 use self::recent::{RecentBlocks, SubmittedRequests};
 use self::spot_check::SpotChecker;
 pub(crate) use self::state::CustodyState;
-use self::state::Replacements;
+use self::state::{REVIEW_INTERVAL, Replacements};
 use crate::chain::ChainState;
 use crate::context::Context;
 use crate::job::Task;
@@ -70,7 +70,9 @@ pub(crate) struct Custody {
     poll_at: Micros,
     /// `None` while a survey runs.
     survey_at: Option<Micros>,
-    ack_limit: IntervalLimit,
+    ack_at: Micros,
+    /// A height that all members are to acknowledge, and since when.
+    awaited_height: (Height, Micros),
     /// The latest ack, with the certified height at its creation.
     submitted_ack: Option<(CustodyAck, Height)>,
     scrubbed_at: Option<Micros>,
@@ -100,7 +102,8 @@ impl Custody {
             controls: Vec::new(),
             poll_at: 0,
             survey_at: Some(0),
-            ack_limit: IntervalLimit::default(),
+            ack_at: 0,
+            awaited_height: (0, 0),
             submitted_ack: None,
             scrubbed_at: None,
         };
@@ -329,7 +332,7 @@ impl Custody {
         certified_height: Height,
     ) -> Option<CustodyAck> {
         let last_height = *self.oldest_height.and(state.get_partial_heights())?.end();
-        if context.environment.is_disk_full || !self.ack_limit.try_pass(context.now, ACK_INTERVAL) {
+        if context.environment.is_disk_full || context.now < self.ack_at {
             return None;
         }
         let required_heights = state.get_retained_height(context.get_committee())..=Height::MAX;
@@ -352,7 +355,21 @@ impl Custody {
         // During a stall, repeats would queue up in front of complaints.
         let submitted = Some((ack, certified_height));
         let is_repeat = std::mem::replace(&mut self.submitted_ack, submitted) == submitted;
-        (ack != state.get_ack(context.keyring.own_id) && !is_repeat).then_some(ack)
+        let is_new = ack != state.get_ack(context.keyring.own_id) && !is_repeat;
+        // After a pause all members acknowledge a block at once, so their acks share the next one.
+        if is_new {
+            self.ack_at = context.now + ACK_INTERVAL;
+        }
+        is_new.then_some(ack)
+    }
+
+    /// Returns whether an ack is so late that ledger time must pass, for a review to replace its member.
+    pub fn check_late_acks(&mut self, now: Micros, state: &CustodyState) -> bool {
+        if !state.needs_review(self.awaited_height.0) {
+            self.awaited_height =
+                (state.get_partial_heights().map_or(0, |heights| *heights.end()), now);
+        }
+        now >= self.awaited_height.1 + REVIEW_INTERVAL
     }
 
     fn finish_fetch(

@@ -188,9 +188,9 @@ impl CustodyState {
             .collect()
     }
 
-    /// Returns whether a review may yet replace a member that has not acknowledged its share.
-    pub fn needs_review(&self) -> bool {
-        self.find_lowest_ack(|ack| ack.named_height) < self.last_height
+    /// Returns whether a review may yet replace a member that has not acknowledged `height`.
+    pub fn needs_review(&self, height: Height) -> bool {
+        self.find_lowest_ack(|ack| ack.named_height) < height
     }
 
     /// Returns the height up to which f + 3 members have acknowledged each batch.

@@ -95,6 +95,8 @@ pub struct Replica {
     progress_sent_at: Micros,
     /// The certified height in the latest `Progress` message.
     claimed_height: Height,
+    /// See [`crate::Progress::repair_epoch`].
+    repair_epoch: wulan_types::Epoch,
     monitor_limit: IntervalLimit,
     view_change_count: u64,
 }
@@ -137,6 +139,7 @@ impl Replica {
             terminal_time_limit: IntervalLimit::default(),
             progress_sent_at: 0,
             claimed_height: 0,
+            repair_epoch: 0,
             monitor_limit: IntervalLimit::default(),
             timers: Timers::default(),
             view_change_count: 0,
@@ -389,6 +392,7 @@ impl Replica {
 
     fn check_activity(&mut self) {
         let (context, state) = (&self.context, &self.executor.state);
+        let has_late_ack = self.custody.check_late_acks(context.now, &state.custody);
         let (committee, height) = (context.get_committee(), self.certifier.certified_height);
         let heard_ids = || committee.get_ids().filter(|&id| !is_silent(context, context.now, id));
         let own_position = state.get_member(context.keyring.own_id).executed.position;
@@ -404,7 +408,7 @@ impl Replica {
                     self.health.has_stalled_lane(&inputs, context.now)
                 },
             needs_time: !self.is_serving()
-                || state.custody.needs_review()
+                || has_late_ack
                 || heard_ids().any(|id| inputs.get_claim(id).standing != Standing::Voting)
                 || state.members.iter().any(|member| member.closed_until > state.ledger_time)
                 || state.clocks.find_pending_jump(state.ledger_time).is_some(),

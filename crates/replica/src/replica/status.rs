@@ -32,7 +32,7 @@ impl Replica {
             load_permille: self.context.load_permille,
             declines_batches: self.declines_batches,
             standing: self.get_standing(),
-            epoch: self.executor.state.configuration.epoch,
+            repair_epoch: self.repair_epoch,
             is_disk_full: self.context.environment.is_disk_full,
             is_idle: self.idle.is_idle(),
             unix_time: self.context.get_unix_time(),
@@ -53,6 +53,10 @@ impl Replica {
     }
 
     pub(super) fn observe_members(&mut self) {
+        let epoch = self.executor.state.configuration.epoch;
+        if self.repair_epoch < epoch && !self.mempool.has_batch_at_risk() {
+            self.repair_epoch = epoch;
+        }
         let certified_tips =
             self.mempool.get_proposal_tips(self.context.now, TipMode::Certified, true);
         let mut health = std::mem::take(&mut self.health);

@@ -198,7 +198,8 @@ fn added_payloads_survive_a_restart_a_torn_tail_and_damage_to_others() {
     let harness = Harness::open(directory.path(), &config);
     [10, 20, 30].into_iter().for_each(|height| assert_payloads(&harness, &chain, height));
     let blocks = HistoryReader::open(directory.path(), None).unwrap();
-    assert_eq!(blocks.map(|stored| stored.unwrap().compact_batches.len()).sum::<usize>(), 47);
+    let batches = blocks.flat_map(|stored| stored.unwrap().batches);
+    assert_eq!(batches.filter(|batch| batch.is_compact()).count(), 47);
 }
 
 #[test]
@@ -234,7 +235,9 @@ fn pruning_keeps_the_full_forms_of_blocks_that_were_archived_in_compact_form() {
     assert!(wait_for_pruning(&harness) > 256);
     harness.assert_stored(&chain, 1..=20);
     let blocks = HistoryReader::open(directory.path(), Some(archive.path())).unwrap();
-    assert!(blocks.take(20).all(|stored| stored.unwrap().compact_batches.is_empty()));
+    assert!(
+        blocks.take(20).flat_map(|stored| stored.unwrap().batches).all(|batch| !batch.is_compact())
+    );
 }
 
 #[test]

@@ -140,7 +140,7 @@ impl Forger<'_> {
                 certified_height: height,
                 snapshot_height: height * rng.random_range(0..2),
                 key_change_count,
-                epoch: self.subject.epoch,
+                repair_epoch: self.subject.epoch,
                 standing: Standing::Voting,
                 unix_time,
                 ..Progress::default()
