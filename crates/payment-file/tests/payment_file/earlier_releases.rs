@@ -143,6 +143,17 @@ async fn a_journal_that_is_locked_foreign_or_damaged_is_an_error() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_run_holds_the_lock_of_its_journal() {
+    let harness = create_journal_harness(Some("may"), SAMPLE_JOURNAL);
+    harness.write_file("payments.csv", SAMPLE_FILE);
+    let run = harness.prepare_run().await.unwrap();
+    let journal = File::open(harness.get_path(JOURNAL_NAME)).unwrap();
+    assert!(journal.try_lock().is_err());
+    drop(run);
+    journal.try_lock().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_unfinished_journal_does_not_cover_a_later_file_with_the_same_rows() {
     let harness = create_journal_harness(Some("june"), SAMPLE_JOURNAL);
     advance(WINDOW).await;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use tokio::time::{advance, timeout};
+use wulan_types::EntryPosition;
 
 use crate::harness::{Harness, RESULTS_NAME, create_list_options, format_results};
 use crate::model_ledger::WINDOW;
@@ -167,5 +168,52 @@ async fn results_are_read_exactly_or_refused() {
         harness.write_file(RESULTS_NAME, damaged);
         let message = harness.pay_text(&create_referenced("1,A")).await;
         assert!(message.contains("cannot use the earlier results"), "{message}");
+    }
+}
+
+/// Returns the cells of the results file's last column named `name`.
+fn read_result_column(harness: &Harness, name: &str) -> Vec<String> {
+    let mut reader = csv::Reader::from_path(harness.get_path(RESULTS_NAME)).unwrap();
+    let names = Vec::from_iter(reader.headers().unwrap());
+    let index = names.iter().rposition(|&other| other == name).unwrap();
+    reader.records().map(|record| record.unwrap()[index].into()).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_row_gets_the_position_and_the_reference_of_its_own_payment() {
+    for (rows, has_results, expected_results, expected_indexes) in [
+        ("5,b 5,a", true, "earlier earlier", &[1, 0][..]),
+        ("5,b 5,a", false, "earlier earlier", &[1, 0]),
+        ("5,c 5,a 5,b", true, "settled earlier earlier", &[2, 0, 1]),
+    ] {
+        let harness = Harness::new(Some("may"));
+        let read_columns =
+            || ["height", "wulan_reference"].map(|name| read_result_column(&harness, name));
+        assert_eq!(harness.pay_text(&create_batch("5,a 5,b")).await, "settled settled");
+        let paid_columns = read_columns();
+        if !has_results {
+            harness.remove_results();
+        }
+        assert_eq!(harness.pay_text(&create_batch(rows)).await, expected_results);
+        for (cells, paid_cells) in read_columns().iter().zip(paid_columns) {
+            let find_index = |cell| paid_cells.iter().take_while(|paid| *paid != cell).count();
+            assert_eq!(Vec::from_iter(cells.iter().map(find_index)), expected_indexes, "{rows}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_results_name_the_position_of_each_settled_reference() {
+    let harness = Harness::new(None);
+    let text = create_text("reference,height", "5,=a, 9000,b,");
+    assert_eq!(harness.pay_text(&text).await, "settled insufficient_funds");
+    harness.ledger.0.lock().settlements[0].0 = EntryPosition { height: 7, index: 3 };
+    harness.remove_results();
+    // After the window, only the results know the position.
+    for _ in 0..2 {
+        assert_eq!(harness.pay_text(&text).await, "earlier insufficient_funds");
+        let position = ["height", "index"].map(|name| read_result_column(&harness, name).remove(0));
+        assert_eq!(position, ["7", "3"]);
+        advance(2 * WINDOW).await;
     }
 }
