@@ -11,7 +11,8 @@ use wulan_types::{
 
 use crate::duplicates::{DuplicateTable, Execution, get_fingerprint};
 use crate::references::{
-    ReferenceEviction, ReferenceExtents, ReferenceLookup, ReferenceReads, compute_key,
+    PaymentDigests, PrefetchedBatch, ReferenceEviction, ReferenceExtents, ReferenceLookup,
+    ReferenceReads, compute_key,
 };
 use crate::state::{Authority, Role, State, Totals, Undo};
 use crate::{BalanceCheckpoint, CommittedView};
@@ -120,20 +121,44 @@ impl Ledger {
         ledger_time: Micros,
         requests: impl Iterator<Item = &'a R>,
     ) -> Result<BlockExecution, ReferenceReads> {
+        let requests = Vec::from_iter(requests.map(|request| (request.borrow(), None)));
+        self.execute_requests(height, ledger_time, &requests)
+    }
+
+    /// Like [`Self::execute_block`], for batches with the lookups of exactly their requests.
+    pub fn execute_batches<'a>(
+        &mut self,
+        height: Height,
+        ledger_time: Micros,
+        batches: impl Iterator<Item = (&'a [CompactRequest], Option<&'a PrefetchedBatch>)>,
+    ) -> Result<BlockExecution, ReferenceReads> {
+        let mut requests = Vec::new();
+        for (batch, prefetched) in batches {
+            let get_payment = |index| prefetched?.get_payment(index, &self.state.references);
+            requests.extend(batch.iter().zip((0..batch.len()).map(get_payment)));
+        }
+        self.execute_requests(height, ledger_time, &requests)
+    }
+
+    fn execute_requests(
+        &mut self,
+        height: Height,
+        ledger_time: Micros,
+        requests: &[(&CompactRequest, Option<PaymentDigests>)],
+    ) -> Result<BlockExecution, ReferenceReads> {
         let previous_totals = self.state.totals.clone();
         let ledger_time = ledger_time.max(previous_totals.ledger_time);
         self.state.totals.ledger_time = ledger_time;
         self.state.prune_returned_amounts();
-        let requests: Vec<_> = requests.map(R::borrow).collect();
         self.state.undo_log.reserve(2 * requests.len());
         let mut entries = Vec::with_capacity(requests.len());
         let mut refusals = Vec::new();
-        for (index, request) in requests.iter().enumerate() {
+        for (index, &(request, payment)) in requests.iter().enumerate() {
             if index % PREFETCH_LENGTH == 0 {
                 self.prefetch_state(&requests[index..requests.len().min(index + PREFETCH_LENGTH)]);
             }
             let position = EntryPosition { height, index: entries.len() as u32 };
-            match self.execute_request(position, request) {
+            match self.execute_request(position, request, payment) {
                 Ok(Some(outcome)) => entries.push(Entry {
                     id: request.id,
                     request_digest: request.digest,
@@ -177,15 +202,21 @@ impl Ledger {
     }
 
     /// Reads what `requests` will need in short independent loops, so that cache misses overlap.
-    fn prefetch_state(&self, requests: &[&CompactRequest]) {
+    fn prefetch_state(&self, requests: &[(&CompactRequest, Option<PaymentDigests>)]) {
         let key_rows =
-            self.state.keys.prefetch_rows(requests.iter().map(|request| &request.id.terminal));
-        for (request, key_row) in requests.iter().zip(key_rows) {
+            self.state.keys.prefetch_rows(requests.iter().map(|(request, _)| &request.id.terminal));
+        for ((request, _), key_row) in requests.iter().zip(&key_rows) {
             std::hint::black_box(
                 key_row.map(|row| self.duplicates.find_execution(row, &request.id)),
             );
         }
-        let transfers = requests.iter().filter_map(|request| request.operation.get_transfer());
+        for ((_, payment), key_row) in requests.iter().zip(key_rows) {
+            if let (Some(payment), Some(key_row)) = (payment, key_row) {
+                self.state.references[usize::from(payment.bank)].prefetch_index(payment);
+                self.state.key_usages.prefetch_element(key_row as usize);
+            }
+        }
+        let transfers = requests.iter().filter_map(|(request, _)| request.operation.get_transfer());
         self.state.accounts.prefetch_accounts(transfers.flat_map(|(from, to, _)| [from, to]));
     }
 
@@ -194,6 +225,7 @@ impl Ledger {
         &mut self,
         position: EntryPosition,
         request: &CompactRequest,
+        payment: Option<PaymentDigests>,
     ) -> Result<Option<Outcome>, Refusal> {
         let (key_row, authority) = match self.classify_request(request)? {
             IdStatus::Unused { key_row, authority } => (key_row, authority),
@@ -216,7 +248,7 @@ impl Ledger {
             fingerprint,
             nonce,
         });
-        let result = self.state.apply_operation(key_row, authority, request, position);
+        let result = self.state.apply_operation(key_row, authority, request, payment, position);
         Ok(Some(result.unwrap_or_else(|rejection| {
             let repeat_outcome = self.state.apply_repeat(authority, request);
             repeat_outcome.unwrap_or(Outcome::Rejected(rejection))
@@ -300,7 +332,7 @@ impl Ledger {
     /// Starts the lookup of `reference` in the table of the member `bank`.
     pub fn look_up_reference(&self, bank: ReplicaId, reference: &Reference) -> ReferenceLookup {
         let table = &self.state.references[usize::from(bank)];
-        table.look_up_key(compute_key(reference), self.state.totals.ledger_time)
+        table.look_up_key(compute_key(reference), true, self.state.totals.ledger_time)
     }
 
     /// Returns the limits and the occupancy of the reference table of the member `bank`.

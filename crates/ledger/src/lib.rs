@@ -29,7 +29,7 @@ pub use ledger::{Admission, BlockExecution, Ledger};
 pub use members::{MAX_ADDRESS_CHANGES, MemberRecord};
 pub use operations::{MAX_ENROLLED_KEYS, MAX_OPENED_ACCOUNTS};
 pub use references::{
-    PrefetchedReferences, REFERENCE_PAGE_BYTES, REFERENCE_PAGE_LENGTH, ReferenceEviction,
+    PrefetchedBatch, REFERENCE_PAGE_BYTES, REFERENCE_PAGE_LENGTH, ReferenceEviction,
     ReferenceExtents, ReferenceLookup, ReferencePrefetch, ReferenceReads, StoredReferences,
 };
 pub use returns::MAX_RETURNED_CREDITS;

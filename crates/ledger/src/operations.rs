@@ -48,6 +48,7 @@ impl State {
         key_row: u32,
         authority: Authority,
         CompactRequest { id, operation, .. }: &CompactRequest,
+        prefetched: Option<PaymentDigests>,
         position: EntryPosition,
     ) -> Result<Outcome, Rejection> {
         if !is_allowed_while_suspended(operation) {
@@ -65,7 +66,7 @@ impl State {
                     access.can_debit_account(transfer.from),
                     Rejection::NotAuthorized,
                 )?;
-                self.apply_referenced_transfer(key_row, transfer, max_amount, position)
+                self.apply_referenced_transfer(key_row, transfer, prefetched, max_amount, position)
             }
             Operation::Return(credit_return) => {
                 let is_authorized = access.can_debit_account(credit_return.transfer.from);
@@ -157,19 +158,20 @@ impl State {
         &mut self,
         key_row: u32,
         transfer: &ReferencedTransfer,
+        prefetched: Option<PaymentDigests>,
         max_amount: u64,
         position: EntryPosition,
     ) -> Result<Outcome, Rejection> {
-        let (bank, payment) = (transfer.from.bank, PaymentDigests::new(transfer));
-        match self.get_reference_status(bank, payment)? {
+        let payment = prefetched.unwrap_or_else(|| PaymentDigests::new(transfer));
+        match self.get_reference_status(payment)? {
             ReferenceStatus::Settled(EntryPosition { height, index }) => {
                 Ok(Outcome::AlreadySettled { height, index })
             }
             ReferenceStatus::Conflict(_) => Err(Rejection::ReferenceConflict),
             ReferenceStatus::Unused => {
-                self.require_reference_capacity(bank, key_row)?;
+                self.require_reference_capacity(payment.bank, key_row)?;
                 self.apply_transfer(transfer.from, transfer.to, transfer.amount, max_amount)?;
-                self.insert_reference(bank, key_row, payment, position);
+                self.insert_reference(key_row, payment, position);
                 Ok(Outcome::Settled)
             }
         }

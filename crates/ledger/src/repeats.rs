@@ -24,7 +24,7 @@ impl State {
             Operation::ReferencedTransfer(_) | Operation::Return(_) => {
                 let transfer =
                     &operation.get_payment().filter(|payment| payment.from.bank == bank)?;
-                let status = self.get_reference_status(bank, PaymentDigests::new(transfer)).ok()?;
+                let status = self.get_reference_status(PaymentDigests::new(transfer)).ok()?;
                 let ReferenceStatus::Settled(EntryPosition { height, index }) = status else {
                     return None;
                 };

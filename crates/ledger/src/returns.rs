@@ -95,7 +95,8 @@ impl State {
         let has_capacity =
             previous_amount.is_some() || table.returned_amounts.len() < MAX_RETURNED_CREDITS;
         require_condition(has_capacity, Rejection::LimitReached)?;
-        let outcome = self.apply_referenced_transfer(key_row, &payment, max_amount, position)?;
+        let outcome =
+            self.apply_referenced_transfer(key_row, &payment, None, max_amount, position)?;
         if outcome == Outcome::Settled {
             self.get_return_table_mut(bank).returned_amounts.insert_cow(key, total_amount);
         }

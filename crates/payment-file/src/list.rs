@@ -60,7 +60,7 @@ impl Row {
     pub(crate) fn create_operation(&self) -> Operation {
         match &self.credit_return {
             Some(credit_return) => Operation::Return(credit_return.clone()),
-            None => Operation::ReferencedTransfer(Box::new(self.create_transfer())),
+            None => Operation::ReferencedTransfer(self.create_transfer().into()),
         }
     }
 

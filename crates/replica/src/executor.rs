@@ -3,13 +3,13 @@
 //! Execution has two steps. The first runs the requests and can be undone, so it may precede the
 //! commit. The second runs the control records and the learner, and is final.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use wulan_ledger::{BlockExecution, Ledger, ReferenceReads};
+use wulan_ledger::{BlockExecution, Ledger, PrefetchedBatch, ReferenceReads};
 use wulan_types::{
-    Batch, Block, BlockHeader, Committee, Cut, DecisionRecord, Digest, Genesis, MerkleTree,
-    Parameters, Refusal, Signable, Slot, Tip, compute_summary_digest,
+    Batch, BatchId, Block, BlockHeader, Committee, Cut, DecisionRecord, Digest, Genesis,
+    MerkleTree, Parameters, Refusal, Signable, Slot, Tip, compute_summary_digest,
 };
 
 use crate::chain::ChainState;
@@ -53,6 +53,8 @@ pub(crate) struct ExecutedBlock {
 
 pub(crate) struct Executor {
     pub ledger: Ledger,
+    /// An id commits to its batch's requests.
+    pub prefetched_batches: BTreeMap<BatchId, PrefetchedBatch>,
     pub state: ChainState,
     pub rollback_count: u64,
     tentative_blocks: VecDeque<TentativeBlock>,
@@ -60,7 +62,13 @@ pub(crate) struct Executor {
 
 impl Executor {
     pub fn new(ledger: Ledger, state: ChainState) -> Self {
-        Self { ledger, state, rollback_count: 0, tentative_blocks: VecDeque::new() }
+        Self {
+            ledger,
+            prefetched_batches: BTreeMap::new(),
+            state,
+            rollback_count: 0,
+            tentative_blocks: VecDeque::new(),
+        }
     }
 
     pub fn from_genesis(genesis: &Genesis, cluster_id: Digest) -> Self {
@@ -116,12 +124,12 @@ impl Executor {
         let height = self.state.height + self.tentative_blocks.len() as u64 + 1;
         // While the time is in doubt, requests get no entry. Their terminals send them again.
         let is_time_known = frontier.clocks.find_pending_jump(frontier.time.ledger_time).is_none();
-        let requests =
-            batches.iter().filter(|_| is_time_known).flat_map(|batch| batch.requests.iter());
+        let requests = (batches.iter().filter(|_| is_time_known))
+            .map(|batch| (&batch.requests[..], self.prefetched_batches.get(&batch.id)));
         self.ledger.set_committee(committee);
         self.ledger.set_rules_version(self.state.configuration.rules_version);
         self.ledger.set_active_keys(committee.list_active_keys(&frontier.tips));
-        let execution = self.ledger.execute_block(height, frontier.time.ledger_time, requests)?;
+        let execution = self.ledger.execute_batches(height, frontier.time.ledger_time, requests)?;
         let tree = MerkleTree::new(&execution.entries);
         self.tentative_blocks.push_back(TentativeBlock { cut, batches, frontier, execution, tree });
         Ok(())
@@ -140,6 +148,8 @@ impl Executor {
         state.clocks = frontier.clocks;
         state.begin_block(&cut, &batches, frontier.time);
         for batch in &batches {
+            let first_id = BatchId { position: 0, ..batch.id };
+            self.prefetched_batches.extract_if(first_id..=batch.id, |_, _| true).for_each(drop);
             batch
                 .controls
                 .iter()

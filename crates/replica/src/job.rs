@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use wulan_ledger::{
-    BalanceCheckpoint, ExecutionPages, PrefetchedReferences, ReferenceEviction, ReferenceExtents,
+    BalanceCheckpoint, ExecutionPages, PrefetchedBatch, ReferenceEviction, ReferenceExtents,
     ReferencePrefetch, ReferenceReads, StoredReferences,
 };
 use wulan_mempool::{CodingResult, CodingTask};
@@ -68,7 +68,7 @@ pub(crate) enum TaskResult {
     Read { connection: ConnectionId, message: ServerMessage },
     Served { peer: ReplicaId, id: u64, response: TransferResponse, byte_count: usize },
     CheckpointWritten,
-    ReferencesPrefetched(Box<PrefetchedReferences>),
+    ReferencesPrefetched(Vec<(wulan_types::BatchId, PrefetchedBatch)>, ReferenceExtents),
     ReferencesRead(Height, Option<ReferenceExtents>),
     SnapshotWritten(SnapshotManifest, Vec<ReferenceEviction>),
     SnapshotCommitted(Arc<SnapshotCertificate>),
@@ -130,10 +130,11 @@ impl Job {
                 TaskResult::CheckpointWritten
             }
             Task::PrefetchReferences(prefetch, batches) => {
-                let requests = batches.iter().flat_map(|batch| batch.requests.iter());
-                let prefetched =
-                    prefetch.look_up_requests(requests, |ranges| store.read_chunk_ranges(ranges));
-                TaskResult::ReferencesPrefetched(prefetched.into())
+                let requests = batches.iter().map(|batch| &batch.requests[..]);
+                let (results, extents) =
+                    prefetch.look_up_batches(requests, |ranges| store.read_chunk_ranges(ranges));
+                let ids = batches.iter().map(|batch| batch.id);
+                TaskResult::ReferencesPrefetched(ids.zip(results).collect(), extents)
             }
             Task::ReadReferences(height, reads) => TaskResult::ReferencesRead(
                 height,

@@ -211,7 +211,7 @@ impl RecordReader {
                     let (reference, remittance_digest) = BorshDeserialize::deserialize(rest)?;
                     let transfer =
                         ReferencedTransfer { from, to, amount, reference, remittance_digest };
-                    Operation::ReferencedTransfer(Box::new(transfer))
+                    Operation::ReferencedTransfer(transfer.into())
                 }
             }
         };

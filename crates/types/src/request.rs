@@ -4,6 +4,7 @@ use std::borrow::{Borrow, Cow};
 use std::fmt;
 use std::ops::Deref;
 use std::str::FromStr;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -103,7 +104,8 @@ pub enum Operation {
     Bank(Box<BankAction>),
     /// Signed with any bank's admin key, and approved by a quorum of banks.
     Consortium(Box<ConsortiumRequest>),
-    ReferencedTransfer(Box<ReferencedTransfer>),
+    /// Shared, so that the core thread allocates nothing when it copies a request.
+    ReferencedTransfer(Arc<ReferencedTransfer>),
     Return(Box<CreditReturn>),
 }
 
@@ -118,7 +120,7 @@ impl Operation {
     ) -> Self {
         match reference {
             None => Self::Transfer { from, to, amount },
-            Some(reference) => Self::ReferencedTransfer(Box::new(ReferencedTransfer::new(
+            Some(reference) => Self::ReferencedTransfer(Arc::new(ReferencedTransfer::new(
                 from, to, amount, reference, remittance,
             ))),
         }
@@ -356,7 +358,9 @@ impl Request {
     }
 
     pub(crate) fn get_record(&self) -> RequestRecord<'_> {
-        RequestRecord::parse_request(&self.bytes).expect("a request's own encoding is valid")
+        let has_reference = matches!(self.operation, Operation::ReferencedTransfer(_));
+        RequestRecord::parse_encoding(&self.bytes, has_reference.then_some(&self.operation))
+            .expect("a request's own encoding is valid")
     }
 
     /// Returns false if the request has a root other than that of its remittance under `code`.

@@ -82,6 +82,14 @@ impl<'a> RequestRecord<'a> {
 
     /// Parses a request as its terminal sends it.
     pub fn parse_request(encoding: &'a [u8]) -> Result<Self, DecodeError> {
+        Self::parse_encoding(encoding, None)
+    }
+
+    /// Skips the operation if it is known, because decoding a reference allocates and validates it.
+    pub fn parse_encoding(
+        encoding: &'a [u8],
+        known_operation: Option<&Operation>,
+    ) -> Result<Self, DecodeError> {
         check_size(encoding.len())?;
         let (mut rest, mut signature) =
             encoding.split_at(encoding.len().saturating_sub(SIGNATURE_BYTES));
@@ -98,7 +106,14 @@ impl<'a> RequestRecord<'a> {
                 "request version is {version}, expected 1 without a nonce, 2 with one, or 3"
             )));
         }
-        let (operation, remittance_length) = <(Operation, u32)>::deserialize(&mut rest)?;
+        let operation = match known_operation {
+            Some(operation) => {
+                rest = &rest[borsh::object_length(operation)?..];
+                operation.clone()
+            }
+            None => Operation::deserialize(&mut rest)?,
+        };
+        let remittance_length = u32::deserialize(&mut rest)?;
         let root_length = if version == 3 { SHARD_ROOT_BYTES } else { 0 };
         let (remittance, mut root) = rest.split_at(rest.len().saturating_sub(root_length));
         if remittance.len() != remittance_length as usize {

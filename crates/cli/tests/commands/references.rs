@@ -31,7 +31,7 @@ impl Payer {
     }
 
     fn submit_transfer(&self, transfer: &ReferencedTransfer) -> Box<Receipt> {
-        let operation = Operation::ReferencedTransfer(Box::new(transfer.clone()));
+        let operation = Operation::ReferencedTransfer(transfer.clone().into());
         let request = self.client.sign_request(operation, b"rent").unwrap();
         match self.runtime.block_on(self.client.submit_request(request)) {
             Resolution::Saved(receipt) => receipt,

@@ -21,7 +21,7 @@ use wulan_types::{
 pub(crate) use self::key_usage::KeyUsage;
 pub use self::log::{REFERENCE_PAGE_BYTES, REFERENCE_PAGE_LENGTH};
 use self::log::{Record, ReferenceKey, ReferenceLog};
-pub use self::prefetch::{PrefetchedReferences, ReferencePrefetch};
+pub use self::prefetch::{PrefetchedBatch, ReferencePrefetch};
 use self::reads::EXTENT_LENGTH;
 pub use self::reads::{ReferenceExtents, ReferenceLookup, ReferenceReads};
 pub use self::snapshot::ReferenceEviction;
@@ -34,13 +34,17 @@ use crate::hash_index::HashIndex;
 /// All that the table needs to know of a transfer.
 #[derive(Clone, Copy)]
 pub(crate) struct PaymentDigests {
+    pub bank: ReplicaId,
     key: ReferenceKey,
     content: Fingerprint,
+    /// False if a prefetch has found that the table's current stored pages lack `key`.
+    may_be_stored: bool,
 }
 
 impl PaymentDigests {
     pub fn new(transfer: &ReferencedTransfer) -> Self {
-        Self { key: compute_key(&transfer.reference), content: compute_content(transfer) }
+        let (key, content) = (compute_key(&transfer.reference), compute_content(transfer));
+        Self { bank: transfer.from.bank, key, content, may_be_stored: true }
     }
 }
 
@@ -61,8 +65,6 @@ pub(crate) struct ReferenceTable {
     /// The full pages of synthetic references, until the first snapshot creates and stores them.
     synthetic_page_count: usize,
     pub stored: Arc<StoredPages>,
-    /// Keys of pending requests that `stored` is known to lack.
-    absent_keys: ahash::AHashSet<ReferenceKey>,
     /// The records after `stored`.
     log: ReferenceLog,
     /// Each eviction rebuilds it, so removals leave no tombstones that would make it grow.
@@ -78,7 +80,6 @@ impl ReferenceTable {
             highest_key_usage: KeyUsage::default(),
             synthetic_page_count: 0,
             stored: Arc::default(),
-            absent_keys: ahash::AHashSet::new(),
             log: ReferenceLog::new(bank),
             index: HashIndex::default(),
             hasher: ahash::RandomState::new(),
@@ -94,16 +95,23 @@ impl ReferenceTable {
         }
     }
 
-    pub fn look_up_key(&self, key: ReferenceKey, ledger_time: Micros) -> ReferenceLookup {
+    /// Loads the part of the index that a lookup of `payment` reads into the CPU's cache.
+    pub fn prefetch_index(&self, payment: &PaymentDigests) {
+        std::hint::black_box(self.index.find_row(self.hasher.hash_one(payment.key), Some));
+    }
+
+    pub fn look_up_key(
+        &self,
+        key: ReferenceKey,
+        may_be_stored: bool,
+        ledger_time: Micros,
+    ) -> ReferenceLookup {
         let record = self.index.find_row(self.hasher.hash_one(key), |row| {
             Some(self.log.get_record(row as usize))
                 .filter(|record| record.holds_key(key, ledger_time))
         });
-        let candidates = if self.absent_keys.contains(&key) {
-            Vec::new()
-        } else {
-            self.stored.list_candidates(&key, ledger_time)
-        };
+        let candidates =
+            if may_be_stored { self.stored.list_candidates(&key, ledger_time) } else { Vec::new() };
         ReferenceLookup { key, ledger_time, record, candidates }
     }
 
@@ -171,7 +179,7 @@ impl ReferenceTable {
     /// Adds a payment whose status is `Unused`, and returns its expiry.
     fn insert_payment(
         &mut self,
-        PaymentDigests { key, content }: PaymentDigests,
+        PaymentDigests { key, content, .. }: PaymentDigests,
         position: EntryPosition,
         ledger_time: Micros,
     ) -> Micros {
@@ -179,7 +187,6 @@ impl ReferenceTable {
         let expires_at =
             ledger_time.saturating_add(self.limits.window_us).max(self.get_last_expiry());
         self.push_record(Record { key, content, position, expires_at });
-        self.absent_keys.remove(&key);
         expires_at
     }
 

@@ -1,16 +1,16 @@
-//! Looks up the references of requests while they are being ordered, off the core thread.
+//! Hashes and looks up the references of batches while they are being ordered, off the core thread.
 //!
-//! The result only saves work. Without it, execution probes the filter and asks for the reads.
+//! The result only saves work. Without it, execution hashes, probes the filter and asks for the reads.
+
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
+use itertools::Itertools;
 use wulan_types::{ChunkRange, CompactRequest, Micros};
 
-use super::log::ReferenceKey;
-use super::{ReferenceExtents, ReferenceReads, StoredReferences, compute_key};
+use super::stored::StoredPages;
+use super::{PaymentDigests, ReferenceExtents, ReferenceReads, ReferenceTable, StoredReferences};
 use crate::Ledger;
-
-/// Bounds the keys of requests that never settle.
-const MAX_ABSENT_KEYS: usize = 100_000;
 
 /// What a job needs of the ledger.
 pub struct ReferencePrefetch {
@@ -18,34 +18,65 @@ pub struct ReferencePrefetch {
     ledger_time: Micros,
 }
 
-pub struct PrefetchedReferences {
-    stored: StoredReferences,
-    /// For each bank, the keys that its filter in `stored` lacks.
-    absent_keys: Vec<Vec<ReferenceKey>>,
-    extents: ReferenceExtents,
+/// The lookups of one batch.
+pub struct PrefetchedBatch {
+    /// Weak, so that a batch that never executes retains no replaced filter.
+    stored: Vec<Weak<StoredPages>>,
+    /// One for each request.
+    payments: Vec<Option<PaymentDigests>>,
+}
+
+impl PrefetchedBatch {
+    pub(crate) fn get_payment(
+        &self,
+        index: usize,
+        tables: &[ReferenceTable],
+    ) -> Option<PaymentDigests> {
+        let mut payment = self.payments[index]?;
+        let bank = usize::from(payment.bank);
+        // An eviction or an installation since the job began may have stored the key.
+        payment.may_be_stored |= self.stored[bank].as_ptr() != Arc::as_ptr(&tables[bank].stored);
+        Some(payment)
+    }
 }
 
 impl ReferencePrefetch {
-    /// A failed read is left for execution to repeat and report.
-    pub fn look_up_requests<'a>(
+    /// Returns a result for each of `batches`, and the extents that they need. A failed read is
+    /// left for execution to repeat and report.
+    pub fn look_up_batches<'a>(
         self,
-        requests: impl Iterator<Item = &'a CompactRequest>,
+        batches: impl Iterator<Item = &'a [CompactRequest]>,
         read_ranges: impl FnOnce(&[ChunkRange]) -> Vec<Option<Bytes>>,
-    ) -> PrefetchedReferences {
-        let mut absent_keys = vec![Vec::new(); self.stored.0.len()];
+    ) -> (Vec<PrefetchedBatch>, ReferenceExtents) {
         let mut reads = ReferenceReads::default();
-        for payment in requests.filter_map(|request| request.operation.get_payment()) {
-            let (bank, key) = (usize::from(payment.from.bank), compute_key(&payment.reference));
-            let Some(pages) = self.stored.0.get(bank) else { continue };
-            // A rollback can lower the ledger time, so an expired record is not absent.
-            if pages.list_candidates(&key, 0).is_empty() {
-                absent_keys[bank].push(key);
-            } else {
-                reads.0.extend(pages.list_candidates(&key, self.ledger_time));
+        let batches = batches.map(|requests| self.look_up_batch(requests, &mut reads)).collect();
+        (batches, reads.load_extents(read_ranges).unwrap_or_default())
+    }
+
+    fn look_up_batch(
+        &self,
+        requests: &[CompactRequest],
+        reads: &mut ReferenceReads,
+    ) -> PrefetchedBatch {
+        let hash_payment = |request: &CompactRequest| {
+            Some(PaymentDigests::new(&*request.operation.get_payment()?))
+                .filter(|payment| usize::from(payment.bank) < self.stored.0.len())
+        };
+        let mut payments = Vec::from_iter(requests.iter().map(hash_payment));
+        let mut sorted_payments =
+            payments.iter_mut().flatten().sorted_by_key(|payment| payment.bank).collect_vec();
+        for group in sorted_payments.chunk_by_mut(|left, right| left.bank == right.bank) {
+            let pages = &self.stored.0[usize::from(group[0].bank)];
+            pages.filter.prefetch_buckets(&group.iter().map(|payment| payment.key).collect_vec());
+            for payment in group {
+                // A rollback can lower the ledger time, so an expired record is not absent.
+                payment.may_be_stored = !pages.list_candidates(&payment.key, 0).is_empty();
+                if payment.may_be_stored {
+                    reads.0.extend(pages.list_candidates(&payment.key, self.ledger_time));
+                }
             }
         }
-        let extents = reads.load_extents(read_ranges).unwrap_or_default();
-        PrefetchedReferences { stored: self.stored, absent_keys, extents }
+        PrefetchedBatch { stored: self.stored.0.iter().map(Arc::downgrade).collect(), payments }
     }
 }
 
@@ -57,19 +88,10 @@ impl Ledger {
         is_needed.then(|| ReferencePrefetch { stored: self.share_stored_references(), ledger_time })
     }
 
-    pub fn add_prefetched_references(&mut self, prefetched: PrefetchedReferences) {
-        let banks = prefetched.stored.0.iter().zip(prefetched.absent_keys);
-        for (table, (stored, keys)) in self.state.references.iter_mut().zip(banks) {
-            if table.absent_keys.len() > MAX_ABSENT_KEYS {
-                table.absent_keys.clear();
-            }
-            // An eviction since the job began may have stored these keys.
-            if std::sync::Arc::ptr_eq(&table.stored, stored) {
-                table.absent_keys.extend(keys);
-            }
-        }
+    /// Like [`Self::add_extents`], but drops `extents` if the cache is full.
+    pub fn add_prefetched_extents(&mut self, extents: ReferenceExtents) {
         if !self.state.loaded_extents.is_full() {
-            self.add_extents(prefetched.extents);
+            self.add_extents(extents);
         }
     }
 }

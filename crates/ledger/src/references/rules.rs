@@ -18,10 +18,10 @@ impl State {
 
     pub fn get_reference_status(
         &mut self,
-        bank: ReplicaId,
         payment: PaymentDigests,
     ) -> Result<ReferenceStatus, Rejection> {
-        (self.references[usize::from(bank)].look_up_key(payment.key, self.totals.ledger_time))
+        self.references[usize::from(payment.bank)]
+            .look_up_key(payment.key, payment.may_be_stored, self.totals.ledger_time)
             .compare_content(payment.content, &self.loaded_extents)
             .map_err(|reads| self.defer_block(reads))
     }
@@ -41,15 +41,14 @@ impl State {
     /// Rules version 2 has no shares, so its references count towards no key.
     pub fn insert_reference(
         &mut self,
-        bank: ReplicaId,
         key_row: u32,
         payment: PaymentDigests,
         position: EntryPosition,
     ) {
         let (table, ledger_time) =
-            (&mut self.references[usize::from(bank)], self.totals.ledger_time);
+            (&mut self.references[usize::from(payment.bank)], self.totals.ledger_time);
         let expires_at = table.insert_payment(payment, position, ledger_time);
-        self.undo_log.push(Undo::Reference(bank));
+        self.undo_log.push(Undo::Reference(payment.bank));
         if self.rules_version >= 3 {
             let mut usage = self.key_usages.get_element(key_row as usize);
             self.undo_log.push(Undo::KeyUsage(key_row, usage));

@@ -76,7 +76,6 @@ impl ReferenceTable {
     pub fn apply_eviction(&mut self, eviction: ReferenceEviction) {
         if Arc::ptr_eq(&self.stored, &eviction.previous) {
             (self.stored, self.synthetic_page_count) = (eviction.next, 0);
-            self.absent_keys.clear();
             self.log.full_pages.drain(..eviction.log_page_count);
             self.rebuild_index();
         }

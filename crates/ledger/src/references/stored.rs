@@ -25,7 +25,7 @@ struct PageSummary {
 pub(crate) struct StoredPages {
     first_extent: ExtentNumber,
     pages: VecDeque<Arc<PageSummary>>,
-    filter: Filter,
+    pub(super) filter: Filter,
 }
 
 impl StoredPages {

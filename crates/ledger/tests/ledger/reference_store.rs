@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
 use wulan_ledger::{
-    BlockExecution, Ledger, PrefetchedReferences, REFERENCE_PAGE_LENGTH, ReferenceExtents,
+    BlockExecution, Ledger, PrefetchedBatch, REFERENCE_PAGE_LENGTH, ReferenceExtents,
     ReferenceReads, StoredReferences,
 };
 use wulan_types::*;
@@ -48,12 +48,15 @@ impl Disk {
         reads.load_extents(|ranges| self.read_ranges(ranges))
     }
 
-    fn prefetch_requests(&self, ledger: &Ledger, requests: &[Request]) -> PrefetchedReferences {
-        let requests = requests.iter().map(std::borrow::Borrow::borrow);
-        ledger
-            .create_prefetch()
-            .unwrap()
-            .look_up_requests(requests, |ranges| self.read_ranges(ranges))
+    fn prefetch_requests(
+        &self,
+        ledger: &mut Ledger,
+        requests: &[CompactRequest],
+    ) -> PrefetchedBatch {
+        let (mut batches, extents) = (ledger.create_prefetch().unwrap())
+            .look_up_batches([requests].into_iter(), |ranges| self.read_ranges(ranges));
+        ledger.add_prefetched_extents(extents);
+        batches.remove(0)
     }
 
     /// Also returns whether the block needed a read.
@@ -178,33 +181,50 @@ fn a_false_positive_of_the_filter_settles_after_a_read() {
     assert_eq!((execution.entries[0].outcome, has_read), (Outcome::Settled, true));
 }
 
+fn create_batch(
+    fixture: &Fixture,
+    payments: impl IntoIterator<Item = (impl ToString, u64)>,
+) -> Vec<CompactRequest> {
+    create_payments(fixture, payments).iter().map(|request| (**request).clone()).collect()
+}
+
 #[test]
 fn a_prefetched_block_needs_no_read() {
     let (mut fixture, disk) = create_evicted_page("A");
-    let requests = create_payments(&fixture, [("B", 1), ("A", 1), ("B", 1)]);
-    fixture.ledger.add_prefetched_references(disk.prefetch_requests(&fixture.ledger, &requests));
-    let entries = fixture.commit_requests(&requests).entries;
-    let [first, second] = [1, 3].map(|height| Outcome::AlreadySettled { height, index: 0 });
-    assert!(entries.iter().map(|entry| entry.outcome).eq([Outcome::Settled, first, second]));
+    let mut requests = create_batch(&fixture, [("C", 1), ("B", 1), ("A", 1), ("B", 1), ("A", 2)]);
+    requests[0].operation = create_transfer((0, 0), (1, 0), 1);
+    let prefetched = disk.prefetch_requests(&mut fixture.ledger, &requests);
+    let batches = [(&requests[..], Some(&prefetched))].into_iter();
+    let entries = fixture.ledger.execute_batches(3, fixture.time, batches).unwrap().entries;
+    let [first, second] =
+        [(1, 0), (3, 1)].map(|(height, index)| Outcome::AlreadySettled { height, index });
+    let conflict = Outcome::Rejected(Rejection::ReferenceConflict);
+    assert_eq!(
+        Vec::from_iter(entries.iter().map(|entry| entry.outcome)),
+        [Outcome::Settled, Outcome::Settled, first, second, conflict]
+    );
 }
 
 /// The reference settles before the lookup, and moves to the disk after it.
 #[test]
-fn a_prefetch_that_precedes_an_eviction_hides_no_reference() {
-    for is_result_late in [false, true] {
+fn a_prefetch_that_precedes_an_eviction_or_an_installation_hides_no_reference() {
+    for is_installed in [false, true] {
         let (mut fixture, mut disk) = create_evicted_page("A");
         let numbers = PAGE_LENGTH..2 * PAGE_LENGTH;
         fixture.commit_requests(&create_payments(&fixture, numbers.map(|number| (number, 1))));
         fixture.time += SECOND;
-        let requests = create_payments(&fixture, [(PAGE_LENGTH, 1)]);
-        let prefetched = disk.prefetch_requests(&fixture.ledger, &requests);
+        let requests = create_batch(&fixture, [(PAGE_LENGTH, 1)]);
+        let prefetched = disk.prefetch_requests(&mut fixture.ledger, &requests);
         disk.write_snapshot(&mut fixture.ledger);
-        if is_result_late {
-            fixture.commit_requests(&[]);
+        if is_installed {
+            let known = fixture.ledger.share_stored_references();
+            fixture.ledger = disk.restore_ledger(&fixture.cluster.genesis, known);
         }
-        fixture.ledger.add_prefetched_references(prefetched);
         fixture.commit_requests(&[]);
-        let (execution, _) = disk.execute_block(&mut fixture.ledger, 6, fixture.time, &requests);
+        let batches = [(&requests[..], Some(&prefetched))].into_iter();
+        let reads = fixture.ledger.execute_batches(6, fixture.time, batches.clone()).unwrap_err();
+        fixture.ledger.add_extents(disk.load_extents(reads).unwrap());
+        let execution = fixture.ledger.execute_batches(6, fixture.time, batches).unwrap();
         assert_eq!(execution.entries[0].outcome, Outcome::AlreadySettled { height: 3, index: 0 });
     }
 }

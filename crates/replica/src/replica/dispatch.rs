@@ -332,9 +332,10 @@ impl Replica {
             }
             TaskResult::Coded(result) => self.mempool.handle_coding_result(context.now, result),
             TaskResult::CheckpointWritten => {}
-            TaskResult::ReferencesPrefetched(prefetched) => {
+            TaskResult::ReferencesPrefetched(batches, extents) => {
                 self.prefetcher.finish_job();
-                self.executor.ledger.add_prefetched_references(*prefetched)
+                self.executor.prefetched_batches.extend(batches);
+                self.executor.ledger.add_prefetched_extents(extents)
             }
             TaskResult::ReferencesRead(height, extents) => {
                 self.handle_references_read(height, extents)
