@@ -250,7 +250,7 @@ impl Ledger {
         });
         let result = self.state.apply_operation(key_row, authority, request, payment, position);
         Ok(Some(result.unwrap_or_else(|rejection| {
-            let repeat_outcome = self.state.apply_repeat(authority, request);
+            let repeat_outcome = self.state.apply_repeat(authority, request, payment);
             repeat_outcome.unwrap_or(Outcome::Rejected(rejection))
         })))
     }

@@ -15,6 +15,7 @@ impl State {
         &mut self,
         Authority { bank, role, .. }: Authority,
         CompactRequest { id, operation, .. }: &CompactRequest,
+        prefetched: Option<PaymentDigests>,
     ) -> Option<Outcome> {
         if self.rules_version < 3 {
             return None;
@@ -24,7 +25,8 @@ impl State {
             Operation::ReferencedTransfer(_) | Operation::Return(_) => {
                 let transfer =
                     &operation.get_payment().filter(|payment| payment.from.bank == bank)?;
-                let status = self.get_reference_status(PaymentDigests::new(transfer)).ok()?;
+                let payment = prefetched.unwrap_or_else(|| PaymentDigests::new(transfer));
+                let status = self.get_reference_status(payment).ok()?;
                 let ReferenceStatus::Settled(EntryPosition { height, index }) = status else {
                     return None;
                 };

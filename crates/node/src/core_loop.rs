@@ -8,7 +8,7 @@ use crossbeam_channel::Sender;
 use tokio::sync::mpsc;
 use wulan_replica::{Action, Core, Event, PeerMessage, Priority};
 use wulan_storage::Log;
-use wulan_types::{Micros, Recipients};
+use wulan_types::{Micros, Recipients, Record};
 
 use crate::activity::Counters;
 use crate::clock::{Clock, get_unix_time};
@@ -20,7 +20,7 @@ use crate::terminals::{Gateway, Reply};
 use crate::trace::Tracer;
 use crate::verifier::work::Work;
 use crate::verifier::{MemberWork, Verifier};
-use crate::workers::{JobQueues, Recorder};
+use crate::workers::{JobQueues, Recorder, SharedValue};
 
 /// The time after which an iteration moves on from one peer, so that a flood delays others little.
 const PEER_TIME_SLICE: Micros = 300;
@@ -41,6 +41,7 @@ pub(crate) struct Outputs {
     pub replies: mpsc::Sender<Vec<Reply>>,
     pub jobs: JobQueues,
     pub recorder: Recorder,
+    pub reclaimer: Sender<SharedValue>,
     pub counters: Arc<Counters>,
 }
 
@@ -58,7 +59,12 @@ impl Outputs {
                 Action::Send { to, message } => {
                     messages.push(self.peers.encode_message(&to, &message))
                 }
-                Action::Append(record) => records.push(record),
+                Action::Append(record) => {
+                    if let Record::Batch(batch) = &record {
+                        _ = self.reclaimer.send(batch.clone());
+                    }
+                    records.push(record);
+                }
                 Action::VerifyBatch(batch) => works.push(Work::Member(MemberWork::Batch(batch))),
                 Action::VerifyForward { from, requests } => {
                     works.push(Work::Member(MemberWork::Forward { from, requests }));
@@ -75,6 +81,7 @@ impl Outputs {
                             .pacing
                             .set_batch_interval(record.decision.configuration.batch_interval_us);
                     }
+                    _ = self.reclaimer.send(certified.block.clone());
                     self.recorder.record_block(certified.block.clone(), get_unix_time());
                 }
                 Action::SetAdmission(state) => self.gateway.set_admission(state),

@@ -28,7 +28,7 @@ use crate::sampler::{ConditionsWatcher, Sampler};
 use crate::status::StatusSource;
 use crate::terminals::{Reply, bind_listener, create_acceptor, serve_client_port};
 use crate::verifier::Verifier;
-use crate::workers::{JobQueues, Recorder, start_encoder};
+use crate::workers::{JobQueues, Recorder, start_encoder, start_reclaimer};
 use crate::{ClientPortConfig, Gateway, Home, TerminationSignals, raise_file_limit};
 
 /// Each element holds the replies of one iteration of the core thread.
@@ -283,6 +283,7 @@ impl Node {
                 gateway: self.gateway.clone(),
                 replies,
                 jobs: JobQueues::start_threads(&self.storage, &self.inbox)?,
+                reclaimer: start_reclaimer()?,
                 recorder: Recorder::start_thread(self.activity.clone(), history, trace_file)?,
                 counters,
             },

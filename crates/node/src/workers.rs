@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::sync::Arc;
 use std::thread::JoinHandle;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender, bounded, unbounded};
 use wulan_replica::{Event, Job, PeerMessage};
@@ -25,6 +25,7 @@ const BACKGROUND_NICENESS: i32 = 5;
 /// A bulk message has a few megabytes at most.
 const ENCODER_QUEUE_LENGTH: usize = 64;
 const RECORDER_QUEUE_LENGTH: usize = 1_024;
+const RECLAIM_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Runs the core's jobs. The core bounds how many it has outstanding.
 pub(crate) struct JobQueues {
@@ -91,6 +92,32 @@ pub(crate) fn start_encoder(peers: Peers) -> io::Result<Sender<(Recipients, Peer
     spawn_thread("encode", move || {
         for (recipients, message) in receiver {
             peers.network.send(vec![peers.encode_message(&recipients, &message)]);
+        }
+    })?;
+    Ok(sender)
+}
+
+pub(crate) type SharedValue = Arc<dyn Send + Sync>;
+
+/// Starts the thread that becomes the last owner of the values that it receives. Blocks and batches
+/// expire seconds after their last use, so freeing one costs cache misses for each referenced transfer.
+pub(crate) fn start_reclaimer() -> io::Result<Sender<SharedValue>> {
+    let (sender, receiver) = unbounded::<SharedValue>();
+    spawn_thread("reclaim", move || {
+        let mut values = Vec::new();
+        loop {
+            match receiver.try_recv() {
+                Ok(value) => values.push(value),
+                Err(error) if error.is_disconnected() => return,
+                // Polling spares the core thread a wake-up for each value.
+                Err(_) => {
+                    // A value that arrives twice would otherwise never have one owner.
+                    values.sort_by_key(|value| Arc::as_ptr(value).addr());
+                    values.dedup_by(|left, right| Arc::ptr_eq(left, right));
+                    values.retain(|value| Arc::strong_count(value) > 1);
+                    std::thread::sleep(RECLAIM_INTERVAL);
+                }
+            }
         }
     })?;
     Ok(sender)

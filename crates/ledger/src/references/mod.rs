@@ -97,7 +97,7 @@ impl ReferenceTable {
 
     /// Loads the part of the index that a lookup of `payment` reads into the CPU's cache.
     pub fn prefetch_index(&self, payment: &PaymentDigests) {
-        std::hint::black_box(self.index.find_row(self.hasher.hash_one(payment.key), Some));
+        self.index.prefetch_hash(self.hasher.hash_one(payment.key));
     }
 
     pub fn look_up_key(
