@@ -158,7 +158,7 @@ impl<'a> ResultsReader<'a> {
         };
         let mut result = match status {
             "settled" => parse_settlement()?,
-            "rejected" if code == Code::BatchConflict.to_string() => {
+            "rejected" if code == Code::BatchConflict.to_string() && !height.is_empty() => {
                 let mut result = parse_settlement()?;
                 result.set_batch_conflict();
                 result

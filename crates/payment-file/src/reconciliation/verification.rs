@@ -1,12 +1,13 @@
 //! Checks the matched records, and the rows without one, against the ledger.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::{Result, anyhow};
 use wulan_types::{EntryPosition, ReferenceStatus, Rejection};
 
 use super::{Reconciliation, Source};
 use crate::RunError;
+use crate::batch::strip_occurrence;
 use crate::journal::{Attempt, Journal};
 use crate::ledger::{Ledger, RECEIPT_CHUNK_LENGTH, SettledTransfer};
 use crate::list::PaymentList;
@@ -59,6 +60,7 @@ impl Reconciliation {
             }
         }
         self.detach_ambiguous_rows();
+        self.extend_batch_conflicts(list);
         self.unmatched.sort_unstable();
         Ok(())
     }
@@ -126,6 +128,20 @@ impl Reconciliation {
                 self.unmatched.push(Source::Ledger { row_index });
             } else if result.pending.is_some() {
                 self.detach_record(row_index);
+            }
+        }
+    }
+
+    /// A conflicting settlement may have paid any row with an equal payment, whatever its occurrence.
+    fn extend_batch_conflicts(&mut self, list: &PaymentList) {
+        let prefixes = list.rows.iter().map(|row| strip_occurrence(row.reference.as_str()));
+        let conflicting_prefixes: HashSet<_> = (prefixes.clone().zip(&self.results))
+            .filter(|(_, result)| result.code == Some(Code::BatchConflict))
+            .map(|(prefix, _)| prefix)
+            .collect();
+        for (prefix, result) in prefixes.zip(&mut self.results) {
+            if result.status == RowStatus::NotSent && conflicting_prefixes.contains(prefix) {
+                result.set_batch_conflict();
             }
         }
     }

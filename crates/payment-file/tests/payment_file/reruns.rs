@@ -202,6 +202,22 @@ async fn a_batch_row_gets_the_position_and_the_reference_of_its_own_payment() {
     }
 }
 
+/// The ledger does not tell which two of the three equal payments have settled.
+#[tokio::test(start_paused = true)]
+async fn a_declared_batch_without_results_pays_no_row_that_may_be_a_paid_one() {
+    let mut harness = Harness::new(Some("may"));
+    assert_eq!(harness.pay_text(&create_batch("5,a 5,b")).await, "settled settled");
+    harness.remove_results();
+    let text = create_batch("5,c 5,a 5,b 6,d");
+    harness.rerun_options.new_list = Some(harness.expect_stop(&text, &[]).await);
+    for status in ["settled", "earlier"] {
+        assert_eq!(harness.pay_text(&text).await, "batch_conflict ".repeat(3) + status);
+        harness.rerun_options.new_list = None;
+        advance(2 * WINDOW).await;
+    }
+    assert_eq!(harness.compute_paid_total(), 16);
+}
+
 #[tokio::test(start_paused = true)]
 async fn the_results_name_the_position_of_each_settled_reference() {
     let harness = Harness::new(None);
