@@ -6,6 +6,7 @@
 mod missing;
 mod ordering;
 mod pipeline;
+mod verifiers;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
@@ -93,6 +94,8 @@ pub struct Lane {
     unacked: BTreeSet<Tip>,
     /// Each peer's latest acks for missing batches. Their number bounds `missing`.
     unresolved_acks: Vec<VecDeque<Tip>>,
+    /// The position of each member's highest ack. It only selects verifiers.
+    acked_positions: Vec<u64>,
     throttle: RateLimiter,
     evidence_at: Micros,
     /// The executed position at the previous repetition of acks.
@@ -169,6 +172,7 @@ impl Lane {
             memory_limit: None,
             unacked: BTreeSet::new(),
             unresolved_acks: vec![VecDeque::new(); replica_count],
+            acked_positions: vec![0; replica_count],
             throttle: RateLimiter::new(RECEIVE_BURST),
             evidence_at: 0,
             refreshed_position: progress.executed.position,
@@ -309,6 +313,8 @@ impl Lane {
     /// Counts the ack of `acker` for `tip` and its ancestors. The walk ends at the first batch that
     /// already has this ack, so it takes one step for each batch and acker.
     pub fn record_ack(&mut self, context: &mut Context, acker: Author, mut tip: Tip) {
+        let acked_position = &mut self.acked_positions[usize::from(acker.member)];
+        *acked_position = tip.position.max(*acked_position);
         while self.is_pending(tip) {
             let Some(pending) = self.batches.get_mut(&tip) else {
                 return self.record_missing_ack(context, acker, tip);
@@ -355,6 +361,9 @@ impl Lane {
             }
             if !pending.is_acked {
                 self.process_at = 0;
+            }
+            if matches!(pending.validity, Validity::Verifying { .. }) {
+                context.outputs.push(Output::CancelVerification(pending.batch.id));
             }
             if lacks_shard(&pending.batch) {
                 self.fetch_at = context.now;

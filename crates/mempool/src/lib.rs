@@ -64,6 +64,8 @@ pub enum Output {
     Persist(Arc<Batch>),
     /// Answered by [`Mempool::handle_batch_verified`].
     Verify(Arc<Batch>),
+    /// Acks have proved the batch valid, so its [`Self::Verify`] needs no answer.
+    CancelVerification(wulan_types::BatchId),
     /// Answered by [`Mempool::handle_forward_verified`] with the valid requests.
     VerifyForward {
         from: ReplicaId,

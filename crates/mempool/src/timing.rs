@@ -1,6 +1,6 @@
 //! Timeouts, derived from measured delays.
 
-use wulan_types::{Environment, MILLISECOND, Micros, SECOND};
+use wulan_types::{Environment, LinkLoad, MILLISECOND, Micros, SECOND};
 
 use crate::MempoolConfig;
 use crate::ack_queue::DEFERRED_ACK_DELAY;
@@ -10,6 +10,8 @@ const MAX_MEASURED_DELAY: Micros = 10 * SECOND;
 const NEAR_MARGIN: Micros = 10 * MILLISECOND;
 /// Allows for the scheduling of threads and the coalescing on links.
 const JITTER_MARGIN: Micros = 15 * MILLISECOND;
+/// Long round trips alone raise the batch interval up to this.
+const UNSTRETCHED_BATCH_INTERVAL: Micros = 20 * MILLISECOND;
 /// Only a lack of CPU time at the median member raises the batch interval above this.
 const SATURATED_BATCH_INTERVAL: Micros = 50 * MILLISECOND;
 
@@ -27,6 +29,7 @@ pub struct Timing {
     ack_interval: Micros,
     sync_duration: Micros,
     verification_duration: Micros,
+    mean_cpu_permille: u64,
 }
 
 impl Timing {
@@ -48,6 +51,7 @@ impl Timing {
         let nearest = round_trips.filter(|&round_trip| round_trip > 0).min().unwrap_or(0);
         self.near_round_trip = nearest.min(MAX_MEASURED_DELAY) * 3 / 2 + NEAR_MARGIN;
         self.sync_duration = environment.sync_us.min(MAX_MEASURED_DELAY);
+        update_average(&mut self.mean_cpu_permille, environment.cpu_permille.into());
     }
 
     /// Returns whether the round trip has just risen so much that the timeouts before were too short.
@@ -91,10 +95,24 @@ impl Timing {
         self.batch_interval > SATURATED_BATCH_INTERVAL
     }
 
-    /// Returns how long a spare holder waits for the other holders' acks before it verifies, if the
-    /// cluster lacks CPU time. That saves 2 of 13 verifications, but waits for the slowest of the rest.
-    pub fn get_spare_holder_delay(&self) -> Option<Micros> {
-        self.is_cpu_saturated().then(|| self.round_trip + 2 * self.get_ack_delay() + JITTER_MARGIN)
+    /// Returns whether the load or a queue has lengthened the batch interval.
+    pub fn is_interval_stretched(&self) -> bool {
+        self.batch_interval > UNSTRETCHED_BATCH_INTERVAL
+    }
+
+    /// Returns the mean utilisation of the own cores, on the scale of the links'.
+    pub fn get_cpu_load(&self) -> LinkLoad {
+        LinkLoad::new(self.mean_cpu_permille, 0)
+    }
+
+    /// Returns whether saving CPU time is worth some delay. The interval follows the median member.
+    pub fn is_cpu_scarce(&self) -> bool {
+        self.is_interval_stretched() && self.get_cpu_load() > LinkLoad::Light
+    }
+
+    /// Returns how long a spare verifier waits for the other verifiers' acks.
+    pub fn get_spare_verifier_delay(&self) -> Micros {
+        self.round_trip + 2 * (self.get_processing_delay() + self.ack_interval) + JITTER_MARGIN
     }
 
     /// Returns the time without a message after which a late holder counts as crashed.

@@ -66,6 +66,7 @@ impl Outputs {
                     records.push(record);
                 }
                 Action::VerifyBatch(batch) => works.push(Work::Member(MemberWork::Batch(batch))),
+                Action::CancelVerification(id) => self.verifier.cancel_batch(&id),
                 Action::VerifyForward { from, requests } => {
                     works.push(Work::Member(MemberWork::Forward { from, requests }));
                 }
@@ -76,14 +77,10 @@ impl Outputs {
                     replies.push(Reply::Receipts { block, recipients });
                 }
                 Action::Certified(certified) => {
-                    if let Some(record) = certified.block.decision.get_record() {
-                        self.verifier
-                            .pacing
-                            .set_batch_interval(record.decision.configuration.batch_interval_us);
-                    }
                     _ = self.reclaimer.send(certified.block.clone());
                     self.recorder.record_block(certified.block.clone(), get_unix_time());
                 }
+                Action::SetPacing(interval) => self.verifier.pacing.set_interval(interval),
                 Action::SetAdmission(state) => self.gateway.set_admission(state),
                 Action::SetCommittee(committee) => self.verifier.set_committee(committee),
                 Action::SetKeyHistory(history) => self.key_changes.apply_history(&history),
@@ -139,7 +136,9 @@ impl CoreLoop {
             if duration > SLOW_ITERATION {
                 tracing::debug!(duration_us = duration, "an iteration of the core thread was slow");
             }
-            self.outputs.verifier.pacing.pause_thread();
+            if !backlog.has_events() {
+                self.outputs.verifier.pacing.pause_thread();
+            }
         }
         self.outputs.peers.network.shut_down();
         self.outputs.log.shut_down();

@@ -37,6 +37,13 @@ pub(crate) struct Backlog {
     pub sources: Vec<VecDeque<Event>>,
 }
 
+impl Backlog {
+    /// Returns whether a time slice has ended before its source's events did.
+    pub fn has_events(&self) -> bool {
+        self.sources.iter().any(|events| !events.is_empty())
+    }
+}
+
 /// Producers make a system call only for the first event after the core has gone idle.
 pub(crate) struct Inbox {
     state: Mutex<State>,
@@ -115,7 +122,7 @@ impl Inbox {
     /// Refills each empty queue of `backlog`, after waiting up to `timeout` if there is no event
     /// at all. Returns false once the inbox is closed.
     pub fn take_events(&self, backlog: &mut Backlog, timeout: Duration) -> bool {
-        let has_backlog = backlog.sources.iter().any(|events| !events.is_empty());
+        let has_backlog = backlog.has_events();
         let mut state = self.state.lock();
         let is_idle = !has_backlog
             && !state.is_closed

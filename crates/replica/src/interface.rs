@@ -71,6 +71,8 @@ pub enum Action {
     },
     Append(Record),
     VerifyBatch(Arc<Batch>),
+    /// The driver may drop the [`Self::VerifyBatch`] of this batch without an answer.
+    CancelVerification(BatchId),
     VerifyForward {
         from: ReplicaId,
         requests: Vec<Request>,
@@ -81,6 +83,8 @@ pub enum Action {
     },
     /// The driver applies it to terminals' messages until the next one.
     SetAdmission(AdmissionState),
+    /// To save CPU time, the driver's threads may delay work by a share of this interval.
+    SetPacing(wulan_types::Micros),
     /// Each connection gets the receipt of one entry index. The driver builds them.
     Receipts {
         block: Arc<CertifiedBlock>,

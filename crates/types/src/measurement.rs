@@ -81,6 +81,33 @@ pub struct LinkMeasurement {
     pub loss_ppm: u32,
 }
 
+/// How busy a replica's own links are.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum LinkLoad {
+    /// The links could carry a burst of 2.5 times their traffic.
+    #[default]
+    Light,
+    /// They could carry 1.6 times their traffic, as a leader's do if it holds every lane.
+    Moderate,
+    High,
+    /// They carry at least 85% of their capacity.
+    Full,
+    /// They are full, and batches queue. A queue alone may result from a pause of the host.
+    Saturated,
+}
+
+impl LinkLoad {
+    pub fn new(egress_permille: u64, egress_queue_us: Micros) -> Self {
+        match (egress_permille, egress_queue_us) {
+            (..=400, _) => Self::Light,
+            (401..=625, _) => Self::Moderate,
+            (626..850, _) => Self::High,
+            (850.., ..15_000) => Self::Full,
+            (850.., 15_000..) => Self::Saturated,
+        }
+    }
+}
+
 /// What the driver measures for the cores, about every 50 ms.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Environment {

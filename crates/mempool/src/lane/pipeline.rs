@@ -3,8 +3,9 @@
 use std::ops::Bound;
 use std::sync::Arc;
 
-use wulan_types::{Batch, BatchForm, BatchId, Micros, ReplicaSet, Threshold, Tip};
+use wulan_types::{Batch, BatchForm, BatchId, Micros, ReplicaSet, Tip};
 
+use super::verifiers::has_waiting_members;
 use super::{
     Lane, Need, PendingBatch, contains_share, get_parent_tip, has_payload, is_partial, is_quorum,
     lacks_shard,
@@ -135,40 +136,23 @@ impl PendingBatch {
         self.payload_fetch.due_at
     }
 
-    /// Returns whether this replica is one of the two holders beyond f + 1, which take turns.
-    fn is_spare_holder(&self, context: &Context) -> bool {
-        let Some(partial) = self.batch.header.value.partial else { return false };
-        let id = self.batch.id;
-        let candidates: Vec<_> = (partial.holders.list_members())
-            .filter(|&holder| holder != id.lane && Some(holder) != context.leader)
-            .collect();
-        let connected_count =
-            partial.holders.list_members().filter(|&holder| context.is_connected(holder)).count();
-        let mut spares = (candidates.iter().cycle())
-            .skip(id.position as usize % candidates.len().max(1))
-            .take(connected_count.saturating_sub(context.get_threshold(Threshold::BatchValidity)));
-        spares.any(|&holder| holder == context.keyring.own_id)
+    fn needs_verification(&self) -> bool {
+        self.validity == Validity::Unknown && !self.is_weakly_certified && !self.is_compact()
     }
 
-    /// Returns when a deferred verification is due.
-    fn start_verification(&mut self, context: &mut Context) -> Micros {
-        if self.validity == Validity::Unknown && !self.is_weakly_certified && !self.is_compact() {
-            if let Some(delay) = context.timing.get_spare_holder_delay()
-                && context.now < self.stored_at + delay
-                && self.is_spare_holder(context)
-            {
-                return self.stored_at + delay;
-            }
-            self.validity = Validity::Verifying { started_at: context.now };
-            context.outputs.push(Output::Verify(self.batch.clone()));
+    /// Returns when a verification is due that has to wait for `delay`.
+    fn start_verification(&mut self, context: &mut Context, delay: Micros) -> Micros {
+        if context.now < self.stored_at + delay {
+            return self.stored_at + delay;
         }
+        self.validity = Validity::Verifying { started_at: context.now };
+        context.outputs.push(Output::Verify(self.batch.clone()));
         Micros::MAX
     }
 
     fn queue_ack(&self, context: &mut Context) {
-        // Members with the compact form cannot vote until it is weakly certified.
-        let is_awaited =
-            !context.timing.is_optimistic || (is_partial(&self.batch) && !self.is_weakly_certified);
+        let is_awaited = !context.timing.is_optimistic
+            || (has_waiting_members(context, &self.batch) && !self.is_weakly_certified);
         // An own batch is its own ack.
         let interval = (self.batch.id.lane != context.keyring.own_id && has_payload(&self.batch))
             .then(|| context.timing.get_ack_interval(is_awaited));
@@ -207,6 +191,9 @@ impl Lane {
         let Some((is_parent_logged, is_parent_acked)) = self.check_parent(tip) else {
             return Micros::MAX;
         };
+        let verification_delay = (self.batches.get(&tip))
+            .filter(|pending| pending.needs_verification())
+            .map(|pending| self.get_verification_delay(context, &pending.batch));
         let Some(pending) = self.batches.get_mut(&tip) else { return Micros::MAX };
         let is_own = self.owner == context.keyring.own_id;
         if !pending.is_admitted {
@@ -233,7 +220,8 @@ impl Lane {
             }
         }
         pending.start_write(context);
-        let verify_at = pending.start_verification(context);
+        let verify_at = verification_delay
+            .map_or(Micros::MAX, |delay| pending.start_verification(context, delay));
         pending.is_logged = is_parent_logged && pending.is_valid() && !lacks_shard(&pending.batch);
         if is_parent_acked && pending.is_logged && pending.durability.is_synced() {
             pending.is_acked = true;

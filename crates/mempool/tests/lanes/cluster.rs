@@ -120,6 +120,8 @@ pub struct Cluster {
     pub is_stalled: bool,
     pub replication: Replication,
     pub executions_per_s: u64,
+    pub cpu_permille: u16,
+    pub batch_interval: Micros,
     pub results: Results,
     /// Accepted requests that replica 0 has not executed.
     pub outstanding: HashMap<Digest, Micros>,
@@ -176,6 +178,8 @@ impl Cluster {
             is_stalled: false,
             replication: Replication::Full,
             executions_per_s: u64::MAX,
+            cpu_permille: 0,
+            batch_interval: create_configuration(replica_count).batch_interval_us,
             results: Results::default(),
             outstanding: HashMap::new(),
             config,
@@ -283,6 +287,7 @@ impl Cluster {
     fn update_environments(&mut self) {
         let configuration = EpochConfiguration {
             tip_mode: self.tip_mode,
+            batch_interval_us: self.batch_interval,
             replication: self.replication,
             active_lanes: self.active_lanes.clone(),
             ..create_configuration(self.replicas.len())
@@ -298,6 +303,7 @@ impl Cluster {
             let environment = Environment {
                 links,
                 sync_us: SYNC_DURATION,
+                cpu_permille: self.cpu_permille,
                 egress_permille: replica.egress_permille,
                 ..Environment::default()
             };
@@ -482,6 +488,7 @@ impl Cluster {
                 let event = Event::Verified(batch.id, self.verify_batch(&batch));
                 return self.schedule_event(id, TICK, event);
             }
+            Output::CancelVerification(_) => return,
             Output::VerifyForward { from, requests } => {
                 return self.schedule_event(id, TICK, Event::ForwardVerified(from, requests));
             }

@@ -7,4 +7,5 @@ mod faults;
 mod load;
 mod partial;
 mod single;
+mod verifiers;
 mod windows;

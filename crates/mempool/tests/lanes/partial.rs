@@ -38,7 +38,7 @@ pub fn run_load(cluster: &mut Cluster, duration: Micros) {
 }
 
 /// Returns the percentage of all requests that each replica has verified.
-fn list_verified_percentages(cluster: &Cluster) -> Vec<usize> {
+pub fn list_verified_percentages(cluster: &Cluster) -> Vec<usize> {
     let counts = cluster.replicas.iter().map(|replica| replica.counters.verified_requests);
     counts.map(|count| count * 100 / cluster.results.latencies.len()).collect()
 }

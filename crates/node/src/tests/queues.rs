@@ -70,6 +70,19 @@ fn an_invalid_signature_fails_only_its_own_work() {
 }
 
 #[test]
+fn a_cancelled_batch_is_not_verified() {
+    let fixture = Fixture::new();
+    let batches = [0, 1].map(|lane| create_batch(&fixture, lane, vec![fixture.sign_request(1, 0)]));
+    let mut works = batches.clone().map(|batch| Work::Member(MemberWork::Batch(batch))).into();
+    fixture.verifier.submit_member_work(&mut works);
+    fixture.verifier.cancel_batch(&batches[0].id);
+    fixture.verifier.start_workers(1).unwrap();
+    let events = fixture.wait_for_events(1);
+    assert!(matches!(events[..], [Event::BatchVerified { id, .. }] if id == batches[1].id));
+    assert_eq!(fixture.activity.counters.verified_signatures.get(), 2);
+}
+
+#[test]
 fn concurrent_workers_lose_no_work() {
     let fixture = Fixture::new();
     fixture.verifier.start_workers(4).unwrap();

@@ -13,7 +13,7 @@ use std::time::Instant;
 
 use parking_lot::RwLock;
 use wulan_replica::Event;
-use wulan_types::{ClientMessage, Committee, Digest, Refusal, ReplicaId};
+use wulan_types::{BatchId, ClientMessage, Committee, Digest, Refusal, ReplicaId};
 
 pub use self::member_work::MemberWork;
 use self::pool::Pool;
@@ -86,6 +86,11 @@ impl Verifier {
         let mut suspect_works = works.extract_if(.., is_suspect).collect();
         self.suspect_pool.push_member_work(&mut suspect_works);
         self.trusted_pool.push_member_work(works);
+    }
+
+    /// Drops the batch `id` if it is still queued. A replica whose verifiers lag thereby catches up.
+    pub fn cancel_batch(&self, id: &BatchId) {
+        self.trusted_pool.remove_batch(id);
     }
 
     /// Queues a terminal's message, or refuses it as busy.

@@ -7,7 +7,9 @@ use std::collections::VecDeque;
 use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use wulan_types::BatchId;
 
+use super::MemberWork;
 use super::work::Work;
 
 /// Bounds the wait where this replica's CPU is the limit.
@@ -58,6 +60,16 @@ impl Pool {
         state.signature_count += signature_count;
         state.member_works.extend(works.drain(..));
         self.wake_worker(state);
+    }
+
+    pub fn remove_batch(&self, id: &BatchId) {
+        let mut state = self.state.lock();
+        let index = (state.member_works.iter()).position(
+            |work| matches!(work, Work::Member(MemberWork::Batch(batch)) if batch.id == *id),
+        );
+        if let Some(work) = index.and_then(|index| state.member_works.remove(index)) {
+            state.signature_count -= work.get_signature_count();
+        }
     }
 
     /// Queues `work`, or returns it if the queue is full.

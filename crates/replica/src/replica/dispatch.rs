@@ -63,6 +63,9 @@ impl Replica {
             Event::Peer { .. } | Event::Connected(_) => {}
             Event::Environment(environment) => {
                 self.mempool.set_environment(&environment);
+                self.context
+                    .actions
+                    .push(crate::Action::SetPacing(self.mempool.get_pacing_interval()));
                 self.monitor.set_environment(&environment);
                 self.context.set_environment(environment);
             }

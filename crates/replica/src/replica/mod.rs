@@ -209,6 +209,9 @@ impl Replica {
                 }
                 Output::Persist(batch) => context.append_batch(batch),
                 Output::Verify(batch) => context.actions.push(Action::VerifyBatch(batch)),
+                Output::CancelVerification(id) => {
+                    context.actions.push(Action::CancelVerification(id))
+                }
                 Output::VerifyForward { from, requests } => {
                     context.actions.push(Action::VerifyForward { from, requests })
                 }

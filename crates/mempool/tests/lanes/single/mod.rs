@@ -125,6 +125,7 @@ impl Fixture {
         for output in self.mempool.take_outputs() {
             match output {
                 Output::Persist(batch) => outputs.persisted.push(batch.id),
+                Output::CancelVerification(_) => {}
                 Output::Verify(batch) => outputs.verified.push(batch.id),
                 Output::Sealed(batch) => outputs.sealed.push(batch),
                 Output::SendBatch { batch, .. } => outputs.sent.push(batch.id),
