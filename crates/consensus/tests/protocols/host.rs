@@ -27,6 +27,8 @@ pub struct TestHost {
     pub next_position: u64,
     /// Cuts are unavailable before this time.
     pub batches_arrive_at: Micros,
+    /// Batches at these positions are only weakly certified.
+    pub missing_positions: std::ops::Range<u64>,
     /// Until this time, no batch is even weakly certified.
     pub acks_arrive_at: Micros,
     /// In this interval, no batch gets a quorum of acks.
@@ -113,6 +115,7 @@ impl Host for TestHost {
             WEAKLY_CERTIFIED_POSITION => Availability::WeaklyCertified,
             _ if self.now < self.acks_arrive_at => Availability::Unknown,
             CODED_POSITION if !self.has_shard => Availability::Unknown,
+            position if self.missing_positions.contains(&position) => Availability::WeaklyCertified,
             _ if self.now < self.batches_arrive_at => Availability::WeaklyCertified,
             _ => Availability::Stored,
         }

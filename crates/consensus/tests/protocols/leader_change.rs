@@ -120,14 +120,18 @@ fn successor_is_not_censoring_while_it_repeats_forced_cuts() {
     cluster.make_scripted(0);
     let is_first_commit = |message: &Message| matches!(message, Message::Vote(vote) if (vote.value.kind, vote.value.view) == (VoteKind::Commit, 0));
     cluster.filter = Box::new(move |_, _, message| !is_first_commit(message));
-    for slot in 1..=384 {
+    for slot in 1..=100 {
         let proposal = cluster.create_proposal(0, slot, &create_cut(4, 0, slot));
         (1..4).for_each(|to| cluster.inject_message(0, to, proposal.clone()));
     }
-    // Each of the successor's three windows of proposals then takes over a third of the timeout.
-    cluster.delay = 70 * MILLISECOND;
     cluster.nodes.iter_mut().for_each(|node| node.host.oldest_uncommitted_at = Some(0));
-    cluster.assert_progress(384, 5 * SECOND);
+    cluster.run_for(300 * MILLISECOND);
+    // One voter gets the batches of one forced cut at a time.
+    for position in 1..=101 {
+        cluster.nodes[3].host.missing_positions = position..101;
+        cluster.run_for(20 * MILLISECOND);
+    }
+    assert!(cluster.get_executed_slot() > 90);
     assert_eq!(cluster.replaced_leaders, [0].into());
 }
 
