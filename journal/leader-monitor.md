@@ -18,6 +18,17 @@ We printed each replica's timers and open proposal when it requested a view and 
 
 We had guessed that the last cause explained the seven. It explained none.
 
+## A search with biased plans
+
+We logged every complaint of a correct replica about a correct leader, which precedes any wrong exclusion, and skipped the faults before the stable stage.
+More delivery rules and withholding found nothing in 2,800 plans, but also nothing in 300 with the fixes above reverted: the faulty lanes carried too few requests.
+With 50 requests a second for the faulty members and a mostly correct leader, two more causes appeared within 700 plans at n = 7.
+
+| Cause | Change | Test |
+|---|---|---|
+| The next epoch delayed a lane while its batch blocked the old one. Replicas judged the old proposal by the new configuration, and blamed the leader. | The lane must be delayed in both epochs. Such a stall also fills no bucket. | `lane_is_withheld_only_with_a_signed_header_an_old_proposal_and_no_delay` |
+| Under `cheapbft`, passive members decided on faulty members' votes that three others lacked. They then voted in one slot for each retransmission, until the censorship timeout. | They vote in every slot that the stalled peers lack | `passive_members_vote_in_every_slot_that_stalled_peers_lack` |
+
 ## The design
 
 [The manual](../docs/learner.md#the-leader) has the rules. These alternatives were rejected by reasoning, and not built:

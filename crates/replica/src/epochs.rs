@@ -495,6 +495,7 @@ impl Epochs {
             }
             Output::Evidence(evidence) => self.evidence.push(evidence),
             Output::Observation(observation) => {
+                self.observations.push(observation);
                 if let Observation::ViewChange {
                     replaced_leader, is_leader_at_fault: true, ..
                 } = observation
@@ -506,7 +507,6 @@ impl Epochs {
                     self.forget_void_cuts(context.now, mempool);
                     self.record_proposals(context.now, mempool);
                 }
-                self.observations.push(observation);
             }
         }
     }

@@ -227,7 +227,7 @@ impl Host for InstanceHost<'_> {
     }
 
     fn list_withheld_lanes(&self, cut: &Cut, proposal_age: Micros) -> ReplicaSet {
-        self.mempool.list_withheld_lanes(cut, proposal_age)
+        self.mempool.list_withheld_lanes(cut, proposal_age, &self.configuration.delayed_lanes)
     }
 
     fn has_coded_batches(&self) -> bool {

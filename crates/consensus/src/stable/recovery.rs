@@ -183,8 +183,8 @@ impl StableLeader {
         let later_slots = self.slots.range_mut(first_slot..);
         let missing_slots =
             later_slots.filter(|(slot, _)| status.decided_slots.binary_search(slot).is_err());
-        for (&slot, state) in missing_slots.take(MAX_RESENT_SLOTS) {
-            if status.is_stalled && slot == first_slot {
+        for (_, state) in missing_slots.take(MAX_RESENT_SLOTS) {
+            if status.is_stalled {
                 self.context.set_statement(&mut state.stalled_peers, from, ());
             }
             state.resend_votes(host, &to);

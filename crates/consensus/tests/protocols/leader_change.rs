@@ -135,6 +135,21 @@ fn successor_is_not_censoring_while_it_repeats_forced_cuts() {
     assert_eq!(cluster.replaced_leaders, [0].into());
 }
 
+/// The passive members 5 and 6 decide on the votes of 3 and 4, which 0, 1 and 2 never get.
+#[test]
+fn passive_members_vote_in_every_slot_that_stalled_peers_lack() {
+    let mut cluster = Cluster::with_defaults(CheapBft, 7);
+    cluster.certifies_blocks = false;
+    cluster.filter = Box::new(|from, to, message| {
+        let is_commit =
+            matches!(message, Message::Vote(vote) if vote.value.kind == VoteKind::Commit);
+        !(is_commit && matches!(from, 3 | 4) && to < 3)
+    });
+    cluster.run_for(SECOND);
+    let slot = cluster.nodes[1].get_executed_slot();
+    assert!(slot >= 80, "executed slot {slot}");
+}
+
 #[test]
 fn timeout_with_a_minimal_quorum_follows_its_lag_up_to_a_limit() {
     for (lag_duration, timeout) in [(0, 600 * MILLISECOND), (60 * SECOND, 4 * SECOND)] {

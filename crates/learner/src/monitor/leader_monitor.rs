@@ -102,6 +102,11 @@ impl LeaderMonitor {
         latency_us >> (now.saturating_sub(sampled_at) / LATENCY_HALF_LIFE_US).min(32)
     }
 
+    /// Keeps the stall of a view that a lane has blocked from counting against its leader.
+    pub fn end_term(&mut self) {
+        self.term.0 = NO_LEADER;
+    }
+
     pub fn record_lost_view(&mut self, leader: ReplicaId) {
         if let Some(record) = self.records.get_mut(usize::from(leader)) {
             record.is_complaint_due = true;

@@ -116,6 +116,7 @@ impl Monitor {
                 self.failed_epoch = self.failed_epoch.max(Some(epoch));
             }
             Observation::WithheldTip { epoch, lane } => {
+                self.leader_monitor.end_term();
                 self.blocked_view.take_if(|view| view.epoch != epoch);
                 let view = BlockedView { epoch, lanes: Vec::new() };
                 self.blocked_view.get_or_insert(view).lanes.push(lane);

@@ -155,6 +155,17 @@ fn leader_of_repeated_fallbacks_is_reported_without_a_complaint() {
 }
 
 #[test]
+fn stalls_that_withheld_shards_end_in_a_view_change_cause_no_complaint() {
+    let mut watch = Watch::new(ProtocolKind::Pbft);
+    for lane in 1..=10 {
+        watch.now += 500 * MILLISECOND;
+        watch.record_observation(Observation::WithheldTip { epoch: 1, lane });
+        watch.run_step(0, &|_| 500);
+    }
+    assert_eq!(watch.list_accused(), NOBODY);
+}
+
+#[test]
 fn lost_view_draws_a_complaint_only_if_the_leader_is_at_fault() {
     let mut watch = Watch::new(ProtocolKind::Pbft);
     for (replaced_leader, is_leader_at_fault) in [(0, false), (1, true)] {

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use wulan_types::{
-    Availability, Batch, BatchId, Cut, MILLISECOND, Micros, ReplicaSet, Threshold, Tip, TipMode,
-    get_incarnation,
+    Availability, Batch, BatchId, Cut, MILLISECOND, Micros, ReplicaId, ReplicaSet, Threshold, Tip,
+    TipMode, get_incarnation,
 };
 
 use super::Mempool;
@@ -65,11 +65,18 @@ impl Mempool {
     }
 
     /// Lists the lanes whose owners have failed to distribute a coded batch that `cut` has covered
-    /// for `proposal_age`. A correct leader proposes no such batch of a delayed or closed lane.
-    pub fn list_withheld_lanes(&self, cut: &Cut, proposal_age: Micros) -> ReplicaSet {
+    /// for `proposal_age`. A correct leader proposes no such batch of a closed lane, or of one that
+    /// is both among the `delayed_lanes` of the cut's epoch and delayed in the latest epoch.
+    pub fn list_withheld_lanes(
+        &self,
+        cut: &Cut,
+        proposal_age: Micros,
+        delayed_lanes: &[ReplicaId],
+    ) -> ReplicaSet {
         let withheld = self.lanes.iter().zip(&cut.tips).filter(|&(lane, &tip)| {
             proposal_age > self.context.timing.get_certification_timeout()
-                && !(lane.ordering.is_delayed || lane.is_closed)
+                && !lane.is_closed
+                && !(lane.ordering.is_delayed && delayed_lanes.contains(&lane.owner))
                 && lane.find_unavailable_batch(&self.context, tip).is_some()
         });
         withheld.map(|(lane, _)| lane.owner).collect()

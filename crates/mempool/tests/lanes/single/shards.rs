@@ -64,7 +64,7 @@ fn only_a_quorum_of_acks_makes_a_coded_tip_available() {
     fixture.receive_ack(2, share.id);
     assert!(fixture.mempool.is_cut_available(&cut));
     assert_eq!(get_tip(&mut fixture, true), tip);
-    assert!(fixture.mempool.list_withheld_lanes(&cut, SECOND).is_empty());
+    assert!(fixture.mempool.list_withheld_lanes(&cut, SECOND, &[]).is_empty());
 }
 
 /// Until k members have acked a batch, voters ask only its owner for their shards.
@@ -85,13 +85,15 @@ fn lane_is_withheld_only_with_a_signed_header_an_old_proposal_and_no_delay() {
     let mut fixture = Fixture::new(MempoolConfig::default());
     let compact = create_forms(&fixture, Tip::default()).swap_remove(4);
     let cut = create_cut(compact.id);
-    assert!(fixture.mempool.list_withheld_lanes(&cut, SECOND).is_empty());
+    assert!(fixture.mempool.list_withheld_lanes(&cut, SECOND, &[]).is_empty());
     fixture.store_batch(&compact);
-    assert_eq!(fixture.mempool.list_withheld_lanes(&cut, SECOND), ReplicaSet::from_iter([1]));
-    assert!(fixture.mempool.list_withheld_lanes(&cut, MILLISECOND).is_empty());
+    assert_eq!(fixture.mempool.list_withheld_lanes(&cut, SECOND, &[]), ReplicaSet::from_iter([1]));
+    assert!(fixture.mempool.list_withheld_lanes(&cut, MILLISECOND, &[]).is_empty());
     let configuration = EpochConfiguration { delayed_lanes: vec![1], ..create_configuration(4) };
     fixture.mempool.set_configuration(&configuration);
-    assert!(fixture.mempool.list_withheld_lanes(&cut, SECOND).is_empty());
+    // The cut's own epoch may precede the delay.
+    assert_eq!(fixture.mempool.list_withheld_lanes(&cut, SECOND, &[]), ReplicaSet::from_iter([1]));
+    assert!(fixture.mempool.list_withheld_lanes(&cut, SECOND, &[1]).is_empty());
 }
 
 #[test]
