@@ -61,8 +61,10 @@ fault bound. It wrote no test, so each verdict is an argument from the code.
 | The mempool takes the incarnations at its start. | They are the values that `advance_lanes` sets, and the acks of earlier incarnations stop counting sooner. |
 | A member signs the headers that a snapshot skipped. | Each signed digest is a verified change's header or an ancestor of it. The requester only selects the change, and without one nothing is signed. |
 
-`sign_proven_headers` leaves two weaknesses:
+Signing on request left two weaknesses:
 
 - It trusts the change's proof alone. Beyond the bound, f + 1 keys of one committee can forge a change for a replica that lacks the real proof, with
   arbitrary ancestors below that replica's snapshot. The replica signs them with its current key, whatever epoch they name.
-- After any change, each peer can demand up to 256 signatures from the core every 500 ms, indefinitely. We did not measure the cost.
+- After any change, each peer could demand up to 256 signatures from the core every 500 ms, indefinitely, and only for the 256 blocks below the change.
+  Now a job signs at most 64, and none if the member stores the lowest block, so the demand ends when its history is filled. Any stored child
+  also proves the headers, so the distance to the change no longer matters. A request still costs up to two block reads.

@@ -15,12 +15,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use wulan_types::{
-    BlockHeader, Cut, Height, IntervalLimit, Micros, Recipients, ReplicaId, SECOND, Signable,
+    BlockHeader, Cut, Digest, Height, IntervalLimit, Keyring, Micros, Recipients, ReplicaId,
+    SECOND, Signable, Store,
 };
 
 use crate::certifier::{Certifier, MAX_UNCERTIFIED_BLOCKS};
 use crate::context::Context;
 use crate::epochs::Epochs;
+use crate::job::Task;
 use crate::replica::PEER_DEMAND_INTERVAL;
 use crate::transfer::HeaderChain;
 use crate::{HeightSignature, PeerMessage};
@@ -29,6 +31,8 @@ use crate::{HeightSignature, PeerMessage};
 const PAGE_BLOCK_COUNT: usize = 16;
 /// How long certification stalls before an `UncertifiedHeaders` message, and between two of them.
 const SIGNATURE_REQUEST_INTERVAL: Micros = SECOND;
+/// The most signatures in answer to one such message.
+const MAX_SIGNATURE_COUNT: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct HandoverFetch {
@@ -80,13 +84,14 @@ impl HandoverFetch {
     pub fn request_signatures(&mut self, context: &mut Context, certifier: &Certifier) {
         let first_height = certifier.certified_height + 1;
         if let Some(change_header) = context.key_history.find_change_header(first_height)
-            && certifier.get_uncertified_block(change_header.height).is_some()
+            && certifier.get_uncertified_block(first_height).is_some()
             && context.now >= certifier.certified_at + SIGNATURE_REQUEST_INTERVAL
             && self.signature_request_limit.try_pass(context.now, SIGNATURE_REQUEST_INTERVAL)
         {
-            let heights = (first_height..=change_header.height).rev();
-            let blocks = heights.filter_map(|height| certifier.get_uncertified_block(height));
-            let headers = blocks.map(|block| block.header.clone()).collect();
+            let heights = first_height..=change_header.height;
+            let blocks = heights.map_while(|height| certifier.get_uncertified_block(height));
+            let mut headers: Vec<_> = blocks.map(|block| block.header.clone()).collect();
+            headers.reverse();
             context.send_message(Recipients::AllPeers, PeerMessage::UncertifiedHeaders(headers));
         }
     }
@@ -129,30 +134,58 @@ pub(crate) fn serve_handover_blocks(
     }
 }
 
-/// Signs those of `headers` that a certified change proves and that the own snapshot covers.
-pub(crate) fn sign_proven_headers(
+/// Starts a job that signs `headers`, if they precede a key change and the own snapshot covers some.
+pub(crate) fn handle_signature_request(
     context: &mut Context,
     peer: ReplicaId,
     snapshot_height: Height,
-    headers: &[BlockHeader],
+    mut headers: Vec<BlockHeader>,
 ) {
+    headers.truncate(MAX_UNCERTIFIED_BLOCKS as usize);
     let limit = &mut context.peers.get_peer_mut(peer).signature_request_limit;
-    let is_due = limit.try_pass(context.now, SIGNATURE_REQUEST_INTERVAL / 2);
-    let Some(highest) = headers.first().filter(|_| is_due) else { return };
-    let mut header_chain = HeaderChain::default();
-    header_chain.find_missing_header(context, highest.height);
-    for header in headers.iter().take(MAX_UNCERTIFIED_BLOCKS as usize) {
-        if !header_chain.verify_header(context, header) {
-            return;
+    if limit.try_pass(context.now, SIGNATURE_REQUEST_INTERVAL / 2)
+        && let Some(lowest) = headers.last().filter(|header| header.height <= snapshot_height)
+        && let Some(change_header) = context.key_history.find_change_header(lowest.height)
+        && headers[0].height <= change_header.height
+        && let keyring = context.create_epoch_keyring(change_header.epoch)
+        && keyring.has_current_key()
+    {
+        let change_digest = change_header.compute_digest(&keyring.committee.cluster_id);
+        let request = SignatureRequest { keyring, change_digest, snapshot_height, headers };
+        context.run_task(Task::SignHeaders(peer, request.into()));
+    }
+}
+
+/// A peer's unverified `headers`, in descending order, with the own keys of their committee.
+pub(crate) struct SignatureRequest {
+    keyring: Keyring,
+    change_digest: Digest,
+    snapshot_height: Height,
+    headers: Vec<BlockHeader>,
+}
+
+impl SignatureRequest {
+    /// Signs the lowest headers, if all descend from the key change or from a stored block. It signs
+    /// none if `store` has the lowest block, whose certificate the peer can download.
+    pub fn sign_headers(&self, store: &dyn Store) -> Option<Vec<HeightSignature>> {
+        let (highest, lowest) = (self.headers.first()?, self.headers.last()?);
+        let get_digest =
+            |header: &BlockHeader| header.compute_digest(&self.keyring.committee.cluster_id);
+        let has_stored_child = || {
+            let child = store.read_block(highest.height + 1);
+            child.is_some_and(|(block, _)| block.header.parent == get_digest(highest))
+        };
+        let is_proven = self.headers.windows(2).all(|pair| pair[0].parent == get_digest(&pair[1]))
+            && (get_digest(highest) == self.change_digest || has_stored_child());
+        if !is_proven || store.read_block(lowest.height).is_some() {
+            return None;
         }
-        let keyring = context.create_epoch_keyring(header.epoch);
-        if header.height <= snapshot_height && keyring.has_current_key() {
-            let digest = header.compute_digest(&keyring.committee.cluster_id);
-            let (height, signature) = (header.height, keyring.signer.sign_digest(&digest));
-            context.send_to_peer(
-                peer,
-                PeerMessage::HeaderSignature(HeightSignature { height, digest, signature }),
-            );
-        }
+        let skipped =
+            self.headers.iter().rev().filter(|header| header.height <= self.snapshot_height);
+        let signatures = skipped.take(MAX_SIGNATURE_COUNT).map(|header| {
+            let (height, digest) = (header.height, get_digest(header));
+            HeightSignature { height, digest, signature: self.keyring.signer.sign_digest(&digest) }
+        });
+        Some(signatures.collect())
     }
 }

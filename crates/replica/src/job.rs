@@ -18,12 +18,13 @@ use wulan_types::{
 use crate::custody::jobs::{CustodyResult, CustodyTask};
 use crate::custody::recent::RecentBlocks;
 use crate::executor::Executor;
+use crate::handover::SignatureRequest;
 use crate::queries::{IncompleteReceipts, Read};
 use crate::snapshot_chunks::{LoadError, SnapshotDraft, link_chunks, load_snapshot, store_pages};
 use crate::transfer::{
     DownloadedBlock, FillResult, find_missing_heights, read_response, store_blocks,
 };
-use crate::{ConnectionId, TransferRequest, TransferResponse};
+use crate::{ConnectionId, HeightSignature, TransferRequest, TransferResponse};
 
 /// Background work. The driver returns its result as `Event::JobFinished`.
 pub struct Job(pub(crate) Task);
@@ -62,6 +63,7 @@ pub(crate) enum Task {
     FillHistory(Vec<DownloadedBlock>, Arc<wulan_types::Committee>),
     Custody(Box<CustodyTask>, Keyring),
     Code(CodingTask),
+    SignHeaders(ReplicaId, Box<SignatureRequest>),
 }
 
 pub(crate) enum TaskResult {
@@ -81,6 +83,7 @@ pub(crate) enum TaskResult {
     IncompleteRead(Box<IncompleteReceipts>),
     Custody(Box<CustodyResult>),
     Coded(CodingResult),
+    HeadersSigned(ReplicaId, Vec<HeightSignature>),
 }
 
 impl Job {
@@ -121,6 +124,9 @@ impl Job {
                 TaskResult::Custody(task.run_task(store, &keyring)?.into())
             }
             Task::Code(task) => TaskResult::Coded(task.run_task()),
+            Task::SignHeaders(peer, request) => {
+                TaskResult::HeadersSigned(peer, request.sign_headers(store).unwrap_or_default())
+            }
             Task::Serve { peer, id, request, recent_blocks } => {
                 let (response, byte_count) = read_response(store, &recent_blocks, peer, request);
                 TaskResult::Served { peer, id, response, byte_count }

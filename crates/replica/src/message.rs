@@ -56,7 +56,7 @@ pub enum PeerMessage {
     },
     /// Executed blocks without a certificate, from the requested height downwards.
     HandoverBlocks(Vec<(BlockHeader, Cut)>),
-    /// The receiver is asked to sign these headers, which descend from a certified key change.
+    /// The receiver is asked to sign these headers, which precede a key change, highest first.
     UncertifiedHeaders(Vec<BlockHeader>),
 }
 

@@ -269,3 +269,38 @@ fn member_that_skipped_blocks_by_a_snapshot_completes_their_certificates() {
     });
     assert!(request_count > 0);
 }
+
+/// Member 3 skips the first blocks by a snapshot, and never fills them. Long afterwards a key
+/// changes, and member 2 asks members 1 and 3 to sign those blocks.
+#[test]
+fn only_a_member_that_lacks_old_blocks_signs_a_page_of_their_headers() {
+    let mut plan = create_plan(4, Policy::Fixed(ProtocolKind::Pbft), 9 * SECOND);
+    plan.parameters.snapshot_interval_us = 200 * MILLISECOND;
+    add_disruption(&mut plan, 1..3 * SECOND, create_fault(FaultKind::Wipe, &[3]));
+    add_changes(&mut plan, &[(7_000, 0, Rotation)]);
+    let (mut headers, mut is_requested, mut signatures) = (Vec::new(), false, Vec::new());
+    run_scripted(&plan, |transit| match &transit.message {
+        PeerMessage::TransferRequest {
+            request: TransferRequest::Metadata { first_height, .. },
+            ..
+        } => transit.drop_if(transit.time < 9 * SECOND && *first_height < 20),
+        PeerMessage::TransferResponse { id: 0, response: TransferResponse::Headers(list) } => {
+            headers = list.clone()
+        }
+        PeerMessage::HeaderSignature(signature) if is_requested && signature.height <= 100 => {
+            signatures.push((transit.from, signature.height))
+        }
+        PeerMessage::Progress(progress) if progress.key_change_count > 0 && !is_requested => {
+            assert!(progress.certified_height > 100 + 256, "{progress:?}");
+            is_requested = true;
+            let request = TransferRequest::Headers { first_height: 1, last_height: 100 };
+            transit.injections.push((2, 1, PeerMessage::TransferRequest { id: 0, request }));
+        }
+        _ if transit.time > 8 * SECOND && !headers.is_empty() => {
+            let message = PeerMessage::UncertifiedHeaders(std::mem::take(&mut headers));
+            transit.injections.extend([1, 3].map(|signer| (2, signer, message.clone())));
+        }
+        _ => {}
+    });
+    assert_eq!(signatures, Vec::from_iter((1..=64).map(|height| (3, height))));
+}

@@ -468,3 +468,73 @@ fn member_that_is_far_behind_gets_no_shards_until_it_has_caught_up() {
     });
     assert!(!shard_counts.contains_key(&1) && shard_counts.contains_key(&4), "{shard_counts:?}");
 }
+
+/// Returns how long after its return member 3 of `plan` first claims what `is_reached` accepts.
+fn measure_return(
+    plan: &Plan,
+    is_reached: impl Fn(&Progress) -> bool,
+    mut alter_message: impl FnMut(&mut Transit),
+) -> Micros {
+    let mut reached_at = None;
+    run_scripted(plan, |transit| match &transit.message {
+        _ if reached_at.is_some() || transit.time < RETURN_TIME => {}
+        PeerMessage::Progress(progress) if transit.from == 3 && is_reached(progress) => {
+            reached_at = Some(transit.time)
+        }
+        _ => alter_message(transit),
+    });
+    reached_at.expect("member 3 catches up") - RETURN_TIME
+}
+
+#[test]
+fn snapshot_on_slow_links_takes_little_longer_than_its_bytes() {
+    const PAGE_COUNT: usize = 64;
+    for mbit in [10.0, 50.0] {
+        let ideal_duration =
+            (8.0 * (PAGE_COUNT * REFERENCE_PAGE_BYTES) as f64 / (3.0 * mbit)) as Micros;
+        let duration = RETURN_TIME + 2 * ideal_duration;
+        let mut plan = create_plan(4, Policy::Fixed(ProtocolKind::Pbft), duration);
+        let phase = &mut plan.scenario.phases[0];
+        (phase.rate, phase.rtt_ms, phase.bandwidth_mbit) = (Rate::Constant(5.0), 50.0, Some(mbit));
+        plan.parameters.snapshot_interval_us = 2 * SECOND;
+        plan.parameters.synthetic_reference_count = (PAGE_COUNT * REFERENCE_PAGE_LENGTH) as u32;
+        add_disruption(&mut plan, 0..RETURN_TIME, create_fault(FaultKind::Wipe, &[3]));
+        let duration = measure_return(
+            &plan,
+            |progress| progress.snapshot_height > 0,
+            |transit| {
+                if let Some(TransferResponse::Metadata(metadata_list)) = get_response(transit) {
+                    metadata_list.clear();
+                }
+            },
+        );
+        assert!(
+            duration < ideal_duration * 11 / 10 + SECOND / 2,
+            "{duration} us, ideally {ideal_duration}"
+        );
+    }
+}
+
+/// The blocks grow by 2.4 MB/s, and the peers' spare rates add up to 1 MB/s at most.
+#[test]
+fn download_outruns_a_load_that_exceeds_the_spare_rates() {
+    let mut plan = create_plan(4, Policy::Fixed(ProtocolKind::Pbft), RETURN_TIME + 20 * SECOND);
+    plan.scenario.request_bytes = 8_000;
+    plan.scenario.phases[0].rate = Rate::Constant(300.0);
+    plan.parameters.snapshot_interval_us = 1_000 * SECOND;
+    plan.config.min_served_bytes_per_s = 10_000;
+    plan.config.mempool.cluster_window_bytes = 0;
+    add_disruption(&mut plan, 0..RETURN_TIME, create_fault(FaultKind::Crash, &[3]));
+    let duration = measure_return(
+        &plan,
+        |progress| {
+            progress.standing == wulan_replica::Standing::Voting && progress.certified_height > 200
+        },
+        |transit| {
+            transit.drop_if(
+                transit.time < 2 * RETURN_TIME && transit.message.get_priority() == Priority::Bulk,
+            )
+        },
+    );
+    assert!(duration < 20 * SECOND, "{duration} us");
+}

@@ -11,7 +11,7 @@ use crate::certifier::Certifier;
 use crate::early_messages::ReceivedMessage;
 use crate::executor::Executor;
 use crate::gateway::{GatewayInputs, ServiceLevel};
-use crate::handover::{serve_handover_blocks, sign_proven_headers};
+use crate::handover::{handle_signature_request, serve_handover_blocks};
 use crate::idle::DeferredLookup;
 use crate::job::TaskResult;
 use crate::ledger_time::MAX_CLOCK_STEP;
@@ -233,12 +233,7 @@ impl Replica {
                 self.handover_fetch.add_blocks(context, chain, height, blocks)
             }
             PeerMessage::UncertifiedHeaders(headers) => {
-                let snapshot_height = self
-                    .snapshots
-                    .committed
-                    .as_ref()
-                    .map_or(0, |snapshot| snapshot.manifest.height);
-                sign_proven_headers(context, from, snapshot_height, &headers)
+                handle_signature_request(context, from, self.snapshots.get_height(), headers)
             }
             PeerMessage::ClockReading(reading) => self.idle.add_reading(context, from, reading),
             PeerMessage::Resume => {
@@ -334,6 +329,11 @@ impl Replica {
                 self.transfer_server.handle_served(context, peer, id, response, byte_count)
             }
             TaskResult::Coded(result) => self.mempool.handle_coding_result(context.now, result),
+            TaskResult::HeadersSigned(peer, signatures) => {
+                for signature in signatures {
+                    context.send_to_peer(peer, PeerMessage::HeaderSignature(signature));
+                }
+            }
             TaskResult::CheckpointWritten => {}
             TaskResult::ReferencesPrefetched(batches, extents) => {
                 self.prefetcher.finish_job();

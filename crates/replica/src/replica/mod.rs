@@ -276,9 +276,9 @@ impl Replica {
         let block_count = max_lag / state.configuration.block_interval_us.max(1);
         let is_catching_up = self.context.is_cluster_above(state.height + block_count);
         self.mempool.set_catching_up(is_catching_up);
-        // A fully replicated batch costs as much later, so it is collected while memory allows.
+        // A fully replicated batch costs as much later, so it is collected until a lane is full.
         let collects_batches = self.mempool.get_replication() == wulan_types::Replication::Full
-            && !self.mempool.has_full_lane();
+            && !(self.declines_batches || self.mempool.has_full_lane());
         self.declines_batches = self.is_behind && is_catching_up && !collects_batches;
         if self.is_behind || !self.epochs.is_voting() {
             return;

@@ -40,3 +40,21 @@ fn unanswered_metadata_is_requested_from_two_and_then_f_plus_one_peers() {
         assert_eq!(asked_peers.get_count(), expected_count, "at {time_ms} ms");
     }
 }
+
+#[test]
+fn peer_that_times_out_in_one_fetch_is_avoided_by_another() {
+    let mut context = create_context();
+    Downloader::new(Purpose::History).send_requests(&mut context, 1..=1, |_| 1);
+    let unresponsive_peers = take_requests(&mut context);
+    context.now = 1_000 * MILLISECOND;
+    assert_eq!(context.fetches.take_expired(context.now).len(), 1);
+    for peer in 1..10 {
+        context.peers.get_peer_mut(peer).heard_at = context.now;
+        // This makes the unresponsive peer the least recently asked.
+        if !unresponsive_peers.contains(&peer) {
+            context.fetches.peers.record_request(peer);
+        }
+    }
+    Downloader::new(Purpose::Execution).send_requests(&mut context, 1..=Height::MAX, |_| 1);
+    assert_eq!((unresponsive_peers, take_requests(&mut context)), (vec![1], vec![2]));
+}
