@@ -16,6 +16,10 @@ const MARGIN_PERCENT: i64 = 5;
 const MISSING_REPORTS_MARGIN_PERCENT: i64 = 30;
 /// Gains below this are noise, whatever their share.
 const MIN_MARGIN_US: i64 = 1_000;
+const SATURATED_PERMILLE: u32 = 850;
+const SATURATED_QUEUE_US: u32 = 15_000;
+/// A lower rate explains no busy CPU on any supported machine.
+const MIN_SATURATING_REQUESTS_PER_S: u32 = 10_000;
 
 pub(crate) struct Conditions {
     pub report_count: usize,
@@ -37,6 +41,8 @@ pub(crate) struct Conditions {
     /// The median of the reported median latencies.
     pub latency_us: u32,
     pub tail_latency_us: u32,
+    /// The median of [`compute_wait`].
+    pub wait_us: u32,
     /// From the log, not from reports.
     pub requests_per_s: u32,
     pub lane_request_counts: Vec<u64>,
@@ -46,13 +52,19 @@ pub(crate) struct Conditions {
     pub is_live: Vec<bool>,
     /// Lanes that f + 1 members had to fetch regularly.
     pub fetched_lanes: Vec<ReplicaId>,
-    /// Whether f + 1 members had to fetch some lane regularly.
-    pub has_frequent_fetches: bool,
 }
 
 /// Returns the median of one field over all reports.
 pub(crate) fn compute_field_median(table: &ReportTable, get_field: impl Fn(&Report) -> u32) -> u32 {
     compute_median(table.iterate_reports().map(|(_, report)| get_field(report)))
+}
+
+/// Returns a reporter's reward: its tail latency, or the time that its backlog needs to drain if
+/// that is longer. The backlog shows an overload before the late receipts do.
+pub(crate) fn compute_wait(report: &Report, requests_per_s: u32) -> u32 {
+    let backlog_us =
+        u64::from(report.backlog_request_count) * SECOND / u64::from(requests_per_s.max(1_000));
+    backlog_us.clamp(report.tail_latency_us.into(), MAX_DELAY_US.into()) as u32
 }
 
 impl Conditions {
@@ -98,6 +110,7 @@ impl Conditions {
                 > get_fault_bound(replica_count)
         };
         let requests_per_s = input.request_count.saturating_mul(SECOND) / input.duration_us.max(1);
+        let requests_per_s = requests_per_s.try_into().unwrap_or(u32::MAX);
         Some(Self {
             report_count,
             links,
@@ -114,7 +127,8 @@ impl Conditions {
             sync_us: compute_field_median(table, |report| report.sync_us),
             latency_us: compute_field_median(table, |report| report.median_latency_us),
             tail_latency_us: compute_field_median(table, |report| report.tail_latency_us),
-            requests_per_s: requests_per_s.try_into().unwrap_or(u32::MAX),
+            wait_us: compute_field_median(table, |report| compute_wait(report, requests_per_s)),
+            requests_per_s,
             lane_request_counts: (0..replica_count)
                 .map(|lane| input.lane_request_counts.get(lane).copied().unwrap_or(0).into())
                 .collect(),
@@ -124,10 +138,26 @@ impl Conditions {
                 .filter(|&lane| has_witnesses(&|report| is_fetched(report, lane)))
                 .map(|lane| lane as ReplicaId)
                 .collect(),
-            has_frequent_fetches: has_witnesses(&|report| {
-                (0..replica_count).any(|lane| is_fetched(report, lane))
-            }),
         })
+    }
+
+    /// Returns the utilisation of the links. With a standing queue they are full, whatever they measure.
+    pub fn get_link_permille(&self) -> u32 {
+        if self.egress_queue_us >= SATURATED_QUEUE_US { 1_000 } else { self.egress_permille }
+    }
+
+    /// Returns whether the load has saturated the links or the CPU.
+    pub fn is_saturated(&self) -> bool {
+        self.get_link_permille() >= SATURATED_PERMILLE
+            || (self.cpu_permille >= SATURATED_PERMILLE
+                && self.requests_per_s >= MIN_SATURATING_REQUESTS_PER_S)
+    }
+
+    /// Returns whether too many members are absent for partial replication, under which each of
+    /// them adds to the share of all others.
+    pub fn lacks_holders(&self) -> bool {
+        let absent_count = self.is_live.iter().filter(|&&is_live| !is_live).count();
+        2 * absent_count > get_fault_bound(self.is_live.len())
     }
 
     /// Returns the gain that justifies leaving a choice with an estimated latency of `estimate_us`.

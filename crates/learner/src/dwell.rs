@@ -3,13 +3,45 @@
 use std::collections::VecDeque;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wulan_types::Epoch;
+use wulan_types::{Epoch, Micros, SECOND};
 
+/// A switch needs gains that add up to this many margins over consecutive decisions. A third of a
+/// margin in each is taken to be noise.
+const REQUIRED_MARGIN_COUNT: i64 = 2;
+/// Any gain above the noise suffices after this many decisions.
+const MAX_WIN_COUNT: i64 = 4;
 /// The dwell time is 2^level epochs, so at most 128.
 const MAX_LEVEL: u32 = 7;
 /// The level drops by one after this many epochs without a reversal.
 const DECAY_EPOCHS: Epoch = 256;
 const REMEMBERED_CHOICE_COUNT: usize = 8;
+/// Each level multiplies a back-off by four.
+const MAX_BACKOFF_LEVEL: u64 = 5;
+/// The level drops by one in this much ledger time after a back-off has ended.
+const BACKOFF_DECAY_US: Micros = 120 * SECOND;
+
+/// An interval of ledger time that grows each time that it starts again.
+#[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Backoff {
+    next_level: u64,
+    ends_at: Micros,
+}
+
+impl Backoff {
+    pub fn is_active(&self, now: Micros) -> bool {
+        now < self.ends_at
+    }
+
+    /// Starts the next interval, and returns its duration.
+    pub fn start_next(&mut self, now: Micros, first_duration_us: Micros) -> Micros {
+        let level =
+            self.next_level.saturating_sub(now.saturating_sub(self.ends_at) / BACKOFF_DECAY_US);
+        let duration_us = first_duration_us << (2 * level);
+        self.next_level = (level + 1).min(MAX_BACKOFF_LEVEL);
+        self.ends_at = now.saturating_add(duration_us);
+        duration_us
+    }
+}
 
 /// The history of one choice, such as the arm or the leader.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
@@ -18,12 +50,10 @@ pub(crate) struct Dwell<T> {
     raised_in: Epoch,
     /// The first epoch whose decision may switch again.
     ends_in: Epoch,
-    /// False if the latest switch was itself an override.
-    may_override: bool,
     /// The choices left since the conditions last changed, the latest last.
     abandoned_choices: VecDeque<T>,
-    /// The candidate that won the latest decisions, and how many consecutive ones.
-    winner: Option<(T, u8)>,
+    /// The candidate that won the latest decisions, and the sum of its gains in them.
+    winner: Option<(T, i64)>,
 }
 
 impl<T> Default for Dwell<T> {
@@ -32,7 +62,6 @@ impl<T> Default for Dwell<T> {
             level: 0,
             raised_in: 0,
             ends_in: 0,
-            may_override: false,
             abandoned_choices: VecDeque::new(),
             winner: None,
         }
@@ -44,22 +73,25 @@ impl<T: Copy + PartialEq> Dwell<T> {
         epoch >= self.ends_in
     }
 
-    /// Returns whether a degradation may end the dwell time. Each holds at most two switches.
-    pub fn allows_override(&self) -> bool {
-        self.may_override
-    }
-
     pub fn get_winner(&self) -> Option<T> {
         self.winner.map(|(candidate, _)| candidate)
     }
 
-    /// Records one decision's winner, and returns how many consecutive decisions it has won. On
-    /// noisy hosts the winner of a single epoch is random.
-    pub fn record_winner(&mut self, winner: Option<T>) -> u8 {
-        let previous = self.winner.filter(|&(candidate, _)| Some(candidate) == winner);
-        let win_count = previous.map_or(0, |(_, count)| count).saturating_add(1);
-        self.winner = winner.map(|winner| (winner, win_count));
-        self.winner.map_or(0, |(_, count)| count)
+    /// Records the gain of one decision's `winner`, and returns whether to switch to it. Returns
+    /// `None` if its gains are noise.
+    pub fn confirm_gain(
+        &mut self,
+        epoch: Epoch,
+        winner: T,
+        gain_us: i64,
+        margin_us: i64,
+    ) -> Option<bool> {
+        let (gain_us, required_us) = (gain_us - margin_us / 3, REQUIRED_MARGIN_COUNT * margin_us);
+        let previous = self.winner.filter(|&(candidate, _)| candidate == winner);
+        let counted_us = gain_us.max(required_us / MAX_WIN_COUNT + 1);
+        let total_us = (previous.map_or(0, |(_, total_us)| total_us) + counted_us).min(required_us);
+        self.winner = (gain_us > 0).then_some((winner, total_us));
+        self.winner.map(|_| total_us == required_us && self.has_passed(epoch))
     }
 
     /// Ends the present dwell time, because the conditions have changed. The level stays.
@@ -69,7 +101,7 @@ impl<T: Copy + PartialEq> Dwell<T> {
     }
 
     pub fn record_switch(&mut self, epoch: Epoch, from: T, to: T) {
-        self.may_override = self.has_passed(epoch);
+        self.winner = None;
         if self.abandoned_choices.contains(&to) {
             self.extend_time(epoch);
         }

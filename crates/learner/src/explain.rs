@@ -182,8 +182,9 @@ fn describe_reason(reason: &Reason) -> String {
         }
         Reason::BestRemaining(best) => format!("the best alternative is {}", format_score(best)),
         Reason::TrialStarts { candidate, current } => format!(
-            "trial of {}: {} exceeds its prediction of {}",
+            "trial of {} with leader {}: {} exceeds its prediction of {}",
             Arm::from_score(candidate),
+            candidate.leader,
             format_score(current),
             format_duration(current.predicted_us)
         ),
@@ -213,6 +214,10 @@ fn describe_configuration(configuration: &EpochConfiguration) -> Vec<String> {
         format!(
             "  full load limit {}",
             configuration.full_load_limit.map_or("none".into(), format_load)
+        ),
+        format!(
+            "  partial above   {}",
+            configuration.partial_load_threshold.map_or("none".into(), format_load)
         ),
         format!("  block interval  {}", format_duration(configuration.block_interval_us)),
         format!("  batch interval  {}", format_duration(configuration.batch_interval_us)),

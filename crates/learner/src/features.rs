@@ -11,14 +11,12 @@ pub(crate) const CPU_PRESSURE_PERMILLE: u32 = 650;
 const RECENT_CHANGE_EPOCHS: Epoch = 2;
 
 /// The conditions under which the model's errors are taken to be alike.
-#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Features {
     least_round_trip_us: u32,
     round_trip_us: u32,
     loss_ppm: u32,
     requests_per_s: u32,
-    /// Of the CPU or the links, whichever is busier.
-    utilisation_permille: u32,
 }
 
 /// Returns whether the larger value is within `percent` of the smaller, after adding `offset` to both.
@@ -33,10 +31,6 @@ impl Features {
             round_trip_us: conditions.round_trip_us,
             loss_ppm: conditions.loss_ppm,
             requests_per_s: conditions.requests_per_s,
-            utilisation_permille: conditions
-                .cpu_permille
-                .max(conditions.egress_permille)
-                .max(CPU_PRESSURE_PERMILLE - 150),
         }
     }
 
@@ -48,15 +42,16 @@ impl Features {
             && are_close(self.loss_ppm, other.loss_ppm, 5_000, 100)
     }
 
-    /// Leaves out the utilisation, which depends on the arm.
-    pub fn has_similar_demand(&self, other: &Self) -> bool {
-        self.has_similar_network(other)
-            && are_close(self.requests_per_s, other.requests_per_s, 2_000, 60)
+    fn has_similar_load(&self, other: &Self) -> bool {
+        are_close(self.requests_per_s, other.requests_per_s, 2_000, 60)
     }
 
-    pub fn is_similar(&self, other: &Self) -> bool {
-        self.has_similar_demand(other)
-            && self.utilisation_permille.abs_diff(other.utilisation_permille) <= 250
+    pub fn has_lower_load(&self, other: &Self) -> bool {
+        self.requests_per_s < other.requests_per_s && !self.has_similar_load(other)
+    }
+
+    fn has_similar_demand(&self, other: &Self) -> bool {
+        self.has_similar_network(other) && self.has_similar_load(other)
     }
 }
 
@@ -81,7 +76,7 @@ impl ChangeAge {
 
 #[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Changes {
-    features: Option<Features>,
+    pub features: Option<Features>,
     pub network: ChangeAge,
     /// Of the network or the request rate.
     pub demand: ChangeAge,

@@ -1,5 +1,4 @@
-//! Chooses the lanes for which `leaderless` waits and their leads, and suspends the protocol after
-//! it has stalled.
+//! Chooses the lanes for which `leaderless` waits, and their leads.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
@@ -8,6 +7,7 @@ use wulan_types::{
 
 use crate::arm::Arm;
 use crate::conditions::Conditions;
+use crate::dwell::Backoff;
 use crate::reports::{MAX_DELAY_US, ReportTable};
 use crate::statistics::compute_median;
 
@@ -16,43 +16,20 @@ const LANE_SLACK_US: u32 = 10_000;
 /// A shorter lead is within the error of the schedules.
 const MIN_LEAD_US: u32 = 2_000;
 const FIRST_BACKOFF_US: Micros = SECOND;
-/// For a lane that has stalled rounds. It outlasts the suspension, so that the protocol returns without it.
+/// For a lane that has stalled rounds. It outlasts the charge for the stall, so that the protocol returns without it.
 const FAILED_LANE_BACKOFF_US: Micros = 3 * SECOND;
-/// Each level multiplies a back-off by four.
-const MAX_BACKOFF_LEVEL: u64 = 5;
-/// The level drops by one in this much ledger time after a back-off has ended.
-const BACKOFF_DECAY_US: Micros = 120 * SECOND;
 
 #[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
-struct Backoff {
-    next_level: u64,
-    ends_at: Micros,
+struct Exclusion {
+    backoff: Backoff,
     /// The delay limit at the latest failure.
     delay_limit_us: u32,
 }
 
-impl Backoff {
+impl Exclusion {
     /// Hosts that are too noisy for short links say nothing about links of twice the delay.
     fn is_active(&self, now: Micros, delay_limit_us: u32) -> bool {
-        now < self.ends_at && delay_limit_us <= 2 * self.delay_limit_us.max(LANE_SLACK_US)
-    }
-
-    /// Starts the next back-off, and returns its duration.
-    fn record_failure(
-        &mut self,
-        now: Micros,
-        first_duration_us: Micros,
-        delay_limit_us: u32,
-    ) -> Micros {
-        let level =
-            self.next_level.saturating_sub(now.saturating_sub(self.ends_at) / BACKOFF_DECAY_US);
-        let duration_us = first_duration_us << (2 * level);
-        *self = Self {
-            next_level: (level + 1).min(MAX_BACKOFF_LEVEL),
-            ends_at: now.saturating_add(duration_us),
-            delay_limit_us,
-        };
-        duration_us
+        self.backoff.is_active(now) && delay_limit_us <= 2 * self.delay_limit_us.max(LANE_SLACK_US)
     }
 }
 
@@ -65,8 +42,7 @@ pub(crate) struct LaneSelection {
     /// How much later than the typical lane each one was in the latest epochs. Their median is its
     /// lead, so that one disturbed epoch causes none.
     recent_lags_us: Vec<[u32; 3]>,
-    lane_backoffs: Vec<Backoff>,
-    protocol_backoff: Backoff,
+    exclusions: Vec<Exclusion>,
 }
 
 impl LaneSelection {
@@ -75,8 +51,7 @@ impl LaneSelection {
             delays_us: vec![0; replica_count],
             delay_limit_us: 0,
             recent_lags_us: vec![[0; 3]; replica_count],
-            lane_backoffs: vec![Backoff::default(); replica_count],
-            protocol_backoff: Backoff::default(),
+            exclusions: vec![Exclusion::default(); replica_count],
         }
     }
 
@@ -126,8 +101,7 @@ impl LaneSelection {
         leads.filter(|&(_, lead_us)| lead_us >= MIN_LEAD_US).collect()
     }
 
-    /// Starts a back-off for each active lane that was late. If a lane was late or a leader had to
-    /// take over, it also suspends the protocol, unless `is_saturated` explains that.
+    /// Excludes each active lane that was late, unless `is_saturated` explains that.
     pub fn record_failures(
         &mut self,
         configuration: &EpochConfiguration,
@@ -147,33 +121,13 @@ impl LaneSelection {
             if delay_us > self.delay_limit_us {
                 let has_failed = delay_us > MAX_DELAY_US / 2;
                 let backoff_us = if has_failed { FAILED_LANE_BACKOFF_US } else { FIRST_BACKOFF_US };
-                self.lane_backoffs[usize::from(lane)].record_failure(
-                    input.ledger_time,
-                    backoff_us,
-                    self.delay_limit_us,
-                );
+                let exclusion = &mut self.exclusions[usize::from(lane)];
+                exclusion.backoff.start_next(input.ledger_time, backoff_us);
+                exclusion.delay_limit_us = self.delay_limit_us;
                 reasons.push(Reason::LaneLate { lane, delay_us: delay_us.into() });
             }
         }
-        if input.last_proposer.is_some() || !reasons.is_empty() {
-            let suspension_us = self.protocol_backoff.record_failure(
-                input.ledger_time,
-                FIRST_BACKOFF_US,
-                self.delay_limit_us,
-            );
-            reasons.push(Reason::RoundsStalled { suspension_us });
-        }
         reasons
-    }
-
-    /// Forgets earlier stalls, so that one that a change of the network causes is no repeat.
-    pub fn reset_suspension(&mut self) {
-        self.protocol_backoff = Backoff::default();
-    }
-
-    /// Returns whether a policy that has a choice must avoid `leaderless`.
-    pub fn is_leaderless_suspended(&self, input: &DecisionInput) -> bool {
-        self.protocol_backoff.is_active(input.ledger_time, self.delay_limit_us)
     }
 
     /// Lists at least a quorum of lanes, in ascending order.
@@ -182,7 +136,7 @@ impl LaneSelection {
             [
                 input.barred_leaders.contains(&lane),
                 self.delays_us[usize::from(lane)] > self.delay_limit_us,
-                self.lane_backoffs[usize::from(lane)]
+                self.exclusions[usize::from(lane)]
                     .is_active(input.ledger_time, self.delay_limit_us),
             ]
         };

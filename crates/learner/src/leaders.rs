@@ -7,10 +7,7 @@ use crate::conditions::{Conditions, compute_field_median};
 use crate::dwell::Dwell;
 use crate::links::DelayMatrix;
 use crate::policies::Situation;
-use crate::standings::LeaderRank;
 
-/// How many consecutive decisions a gain must last, unless the network has just changed.
-const REQUIRED_WIN_COUNT: u8 = 4;
 /// Lower request rates are too noisy to compare.
 const MIN_TYPICAL_OFFERED_PER_S: u32 = 40;
 
@@ -34,16 +31,19 @@ impl LeaderSelection {
         }
         let leader_us = estimate_latency(conditions, &conditions.links.lower, leader.into());
         let margin_us = conditions.compute_margin(leader_us);
-        let leader_us = leader_us + estimate_terminal_cost(situation, leader.into(), margin_us);
+        let leader_us = leader_us + estimate_host_cost(situation, leader.into(), margin_us);
         let (candidate_us, candidate) =
             find_best_candidate(situation, conditions, self.dwell.get_winner(), margin_us)?;
         let gain_us = leader_us - candidate_us;
         let is_better = gain_us > margin_us;
-        let is_confirmed = self.dwell.record_winner(is_better.then_some(candidate))
-            >= REQUIRED_WIN_COUNT
-            || (situation.changes.network.is_recent() && gain_us > 2 * margin_us);
+        // A slow host lengthens its links for an epoch or two, so only a new network counts in full.
+        let counted_us = match situation.changes.network.is_recent() && gain_us > 2 * margin_us {
+            true => 3 * margin_us,
+            false => margin_us * i64::from(is_better),
+        };
+        let is_confirmed = self.dwell.confirm_gain(epoch, candidate, counted_us, margin_us)?;
         let is_new_leader = leader != situation.configuration.leader_order[0];
-        if !((is_new_leader && is_better) || (is_confirmed && self.dwell.has_passed(epoch))) {
+        if !(is_new_leader || is_confirmed) {
             return None;
         }
         self.dwell.record_switch(epoch, leader, candidate);
@@ -60,14 +60,14 @@ fn estimate_latency(conditions: &Conditions, delays: &DelayMatrix, leader: usize
     i64::from(2 * farthest_delay.unwrap_or(0) + delays.compute_quorum_round_trip(leader))
 }
 
-/// Returns up to two margins for a bank with far more requests than the median one. Its host is the
-/// first to saturate in a burst.
-fn estimate_terminal_cost(situation: &Situation, member: usize, margin_us: i64) -> i64 {
+/// Returns the learned offset, and up to two margins for a bank with far more requests than the
+/// median one. Its host is the first to saturate in a burst.
+fn estimate_host_cost(situation: &Situation, member: usize, margin_us: i64) -> i64 {
     let median_per_s = compute_field_median(situation.reports, |report| report.offered_per_s);
     let offered_per_s =
         situation.reports.get_report(member).map_or(0, |report| report.offered_per_s);
     let ratio = offered_per_s / median_per_s.max(MIN_TYPICAL_OFFERED_PER_S);
-    margin_us * i64::from(ratio.clamp(2, 10) - 2) / 4
+    situation.leader_offsets_us[member] + margin_us * i64::from(ratio.clamp(2, 10) - 2) / 4
 }
 
 /// Returns the best other leader, with its estimated latency. The previous candidate stays unless
@@ -83,14 +83,12 @@ fn find_best_candidate(
     // leader much farther from a quorum than some correct member is.
     (0..ranking.standings.len())
         .filter(|&member| {
-            member != usize::from(situation.leader)
-                && ranking.standings[member] == LeaderRank::Good
-                && !conditions.links.is_contradicted[member]
+            member != usize::from(situation.leader) && ranking.is_eligible(member as ReplicaId)
         })
         .map(|member| {
             (
                 estimate_latency(conditions, &conditions.links.upper, member)
-                    + estimate_terminal_cost(situation, member, margin_us),
+                    + estimate_host_cost(situation, member, margin_us),
                 member as ReplicaId,
             )
         })

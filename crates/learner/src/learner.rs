@@ -60,17 +60,18 @@ impl Learner {
         let policy = PolicyState::new(genesis.parameters.policy);
         let leader_order = (0..replica_count as ReplicaId).collect();
         let arm = policy.get_initial_arm();
-        let capacity = Capacity::new();
+        let capacity = Capacity::new(replica_count);
         let request_weight = genesis.parameters.request_weight.map_or(1, u64::from);
+        let mut configuration =
+            tuning.create_configuration(0, arm, leader_order, replica_count as u16);
+        if policy.follows_load() {
+            let modes = capacity.rank_modes(None, arm);
+            modes.publish_limits(&mut configuration, arm.replication, request_weight);
+        }
         Self {
             cluster_id: genesis.compute_cluster_id(),
             request_weight,
-            configuration: EpochConfiguration {
-                full_load_limit: policy
-                    .follows_load()
-                    .then(|| capacity.get_limit() / request_weight),
-                ..tuning.create_configuration(0, arm, leader_order, replica_count as u16)
-            },
+            configuration,
             reports: ReportTable::new(replica_count),
             standings: Standings::new(replica_count),
             lanes: LaneSelection::new(replica_count),
@@ -127,12 +128,17 @@ impl Learner {
             return self.decide_configuration(input);
         }
         let scale_count = |count: u64| count.saturating_mul(self.request_weight);
+        let mut input = input.clone();
+        for report in input.reports.iter_mut().map(|signed| &mut signed.value) {
+            report.backlog_request_count =
+                scale_count(report.backlog_request_count.into()).try_into().unwrap_or(u32::MAX);
+        }
         self.decide_configuration(&DecisionInput {
             request_count: scale_count(input.request_count),
             request_bytes: scale_count(input.request_bytes),
             partial_request_bytes: scale_count(input.partial_request_bytes),
             coded_request_bytes: scale_count(input.coded_request_bytes),
-            ..input.clone()
+            ..input
         })
     }
 
@@ -143,17 +149,23 @@ impl Learner {
         let leader_delay = self.standings.replace_late_leader(&self.reports, &self.configuration);
         let is_leaderless = Arm::from_configuration(&self.configuration).is_leaderless();
         let has_failures = !reasons.is_empty() || (is_leaderless && input.last_proposer.is_some());
-        let conditions = Conditions::from_reports(&self.reports, input);
-        if let Some(conditions) = &conditions {
+        let mut conditions = Conditions::from_reports(&self.reports, input);
+        if let Some(conditions) = &mut conditions {
+            // They tell what `coded` seals only if nothing has asked for partial batches.
+            conditions.are_batches_partial &=
+                !self.capacity.has_called_for_partial(&self.configuration, self.request_weight);
             self.update_measurements(conditions, has_failures);
         }
         let has_new_reports = new_reporters.len() > get_fault_bound(self.reports.reports.len());
-        self.capacity.record_load(input, &self.configuration);
+        self.capacity.record_load(input);
         if let Some(conditions) = conditions.as_ref().filter(|_| has_new_reports) {
             self.update_capacity(conditions, has_failures);
         }
-        let is_saturated = self.capacity.is_saturated();
-        reasons.extend(self.lanes.record_failures(&self.configuration, input, is_saturated));
+        let is_saturated = conditions.as_ref().is_some_and(Conditions::is_saturated);
+        let late_lanes = self.lanes.record_failures(&self.configuration, input, is_saturated);
+        let have_rounds_stalled = !late_lanes.is_empty()
+            || (is_leaderless && input.last_proposer.is_some() && input.request_count > 0);
+        reasons.extend(late_lanes);
         let has_failures = has_failures || !reasons.is_empty() || leader_delay.is_some();
         reasons.extend(attributions);
         let active_lanes = self.lanes.list_active_lanes(input);
@@ -190,16 +202,20 @@ impl Learner {
             capacity: &self.capacity,
             changes: self.changes,
             has_failures,
-            is_leaderless_suspended: self.lanes.is_leaderless_suspended(input),
+            have_rounds_stalled,
+            leader_offsets_us: (0..self.reports.reports.len() as ReplicaId)
+                .map(|member| self.policy.get_leader_offset(member))
+                .collect(),
         };
         let next_leader = (self.leader_selection)
             .find_better_leader(&situation, leader, &mut reasons)
             .unwrap_or(leader);
         situation.leader = next_leader;
+        reasons.extend(self.policy.record_stall(&situation));
         let choice = self.policy.choose_action(&situation);
         reasons.extend(choice.list_reasons(&situation));
-        let (leader_order, trusted_count) = ranking.sample_leader_order(next_leader, &mut random);
-        let EpochConfiguration { rules_version, legacy_tip, .. } = self.configuration;
+        let (leader_order, trusted_count) = ranking.sample_leader_order(choice.leader, &mut random);
+        let EpochConfiguration { rules_version, legacy_tip, replication, .. } = self.configuration;
         self.configuration = self.tuning.create_configuration(
             input.epoch.saturating_add(1),
             choice.arm.apply_rules(input),
@@ -207,7 +223,7 @@ impl Learner {
             trusted_count,
         );
         self.configuration.round_leads_us = self.lanes.list_leads(&active_lanes);
-        self.configuration.active_lanes = active_lanes;
+        self.configuration.active_lanes.clone_from(&active_lanes);
         let is_delayed = |lane: &ReplicaId| {
             self.configuration.delayed_lanes.contains(lane)
                 || self.standings.is_lane_barred(*lane, input.epoch)
@@ -215,9 +231,12 @@ impl Learner {
         self.configuration.delayed_lanes =
             (0..self.reports.reports.len() as ReplicaId).filter(is_delayed).collect();
         if self.policy.follows_load() && input.pinned_replication.is_none() {
-            reasons.extend(self.capacity.explain_change(choice.arm));
-            self.configuration.full_load_limit = (choice.arm.replication == Replication::Full)
-                .then(|| self.capacity.get_limit() / self.request_weight);
+            let modes = self.capacity.rank_modes(model.as_ref(), choice.arm);
+            reasons.extend(modes.publish_limits(
+                &mut self.configuration,
+                replication,
+                self.request_weight,
+            ));
         }
         self.configuration.legacy_tip = legacy_tip;
         self.configuration.rules_version = rules_version.max(input.rules_version);
@@ -242,9 +261,6 @@ impl Learner {
 
     fn update_measurements(&mut self, conditions: &Conditions, has_failures: bool) {
         self.changes.record_conditions(conditions);
-        if !self.changes.network.is_steady() {
-            self.lanes.reset_suspension();
-        }
         self.tuning.update_from_conditions(conditions);
         let EpochConfiguration { leader_order: order, active_lanes, .. } = &self.configuration;
         // After a leader's failure, the lags describe another leader than the configured one.
@@ -263,13 +279,13 @@ impl Learner {
         let (delays_us, lanes) =
             (&self.standings.voter_delays_us, &self.configuration.active_lanes);
         let model = create_model(conditions, delays_us, lanes, &self.tuning);
-        let queueing = match (has_failures, self.changes.network.is_recent()) {
-            // Busy links may be the cause of a failure.
-            (true, _) => Queueing::Moderate,
-            (false, true) => Queueing::None,
-            (false, false) => Queueing::from_latency(&model, &self.configuration),
+        let is_sample =
+            self.policy.uses_rewards() && !has_failures && !self.changes.network.is_recent();
+        let queueing = match is_sample {
+            true => Queueing::from_reward(&model, &self.configuration),
+            false => Queueing::Unknown,
         };
-        self.capacity.record_utilisation(&model, queueing);
+        self.capacity.record_reports(&model, queueing, self.configuration.epoch);
     }
 
     /// Returns the member that led at the end of the epoch.

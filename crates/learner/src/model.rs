@@ -207,19 +207,21 @@ impl Model<'_> {
             .collect()
     }
 
-    /// Returns how long after its sealing a batch of `lane` enters a proposal or a round.
+    /// Returns how long a request in `lane` waits for a proposal or a round.
     fn predict_inclusion(&self, arm: Arm, lane: usize, leader: usize) -> u32 {
         if !arm.is_leaderless() {
-            self.predict_availability(arm.tip_mode, lane, leader) + self.block_interval_us
+            self.predict_availability(arm.tip_mode, lane, leader)
+                + self.get_step_time()
+                + self.block_interval_us
         } else if self.active_lanes.contains(&(lane as ReplicaId)) {
-            0
+            self.block_interval_us
         } else {
-            self.delays.compute_quorum_round_trip(lane) + self.block_interval_us
+            self.delays.compute_quorum_round_trip(lane) + 2 * self.block_interval_us
         }
     }
 
     /// Returns the wait for the holders' acks, without which nobody acks a compact batch.
-    fn predict_holder_wait(&self, arm: Arm) -> u32 {
+    pub fn predict_holder_wait(&self, arm: Arm) -> u32 {
         let processing_us = self.get_step_time() + self.block_interval_us / 2;
         let is_leader_holder = self.conditions.least_round_trip_us >= HOLDING_LEADER_ROUND_TRIP_US
             || self.conditions.egress_permille <= HOLDING_LEADER_PERMILLE;

@@ -273,6 +273,13 @@ pub(crate) struct Ranking<'a> {
 }
 
 impl Ranking<'_> {
+    /// Returns whether `member` may replace a leader that has not failed.
+    pub fn is_eligible(&self, member: ReplicaId) -> bool {
+        let index = usize::from(member);
+        self.standings[index] == LeaderRank::Good
+            && self.conditions.is_some_and(|conditions| !conditions.links.is_contradicted[index])
+    }
+
     /// Keeps `current_leader` until it fails in this term. After an outage every member has an earlier
     /// failure, and terms of one epoch would be too short to detect a slow leader.
     pub fn choose_leader(&self, current_leader: ReplicaId, random: &mut Random) -> ReplicaId {

@@ -10,8 +10,8 @@ use foldhash::HashMap;
 use wulan_ledger::{Admission, Ledger};
 use wulan_mempool::{AdmissionState, Mempool};
 use wulan_types::{
-    CertifiedBlock, Digest, Height, MILLISECOND, Micros, Query, Refusal, ReplicaId, Request,
-    RequestId, SECOND,
+    CertifiedBlock, Digest, Height, MILLISECOND, Micros, Observation, Query, Refusal, ReplicaId,
+    Request, RequestId, SECOND,
 };
 
 use self::quotas::{ConnectionQuotas, QueryTimes, Signer, SignerQuotas};
@@ -37,11 +37,15 @@ const RETRY_AGE: Micros = 100 * MILLISECOND;
 const RESUBMIT_DELAY: Micros = SECOND;
 /// Beyond this, a request that is in another lane's batch is ordered again at once.
 const MAX_DEFERRED_BYTES: usize = 64 << 20;
+/// The learner does not see this share of a block's longest waits, which one terminal could cause.
+const IGNORED_WAIT_PERCENT: usize = 10;
 
 struct PendingRequest {
     first_connection: ConnectionId,
     /// No waiter is ever evicted, since any of them may be the terminal's own connection.
     other_connections: BTreeSet<ConnectionId>,
+    /// Only for the own bank. A faulty one could lengthen its waits at all replicas, and so mislead the learner.
+    arrived_at: Option<Micros>,
     submitted_at: Micros,
 }
 
@@ -187,8 +191,10 @@ impl Gateway {
             && (unix_time.saturating_sub(id.created_at) < RETRY_AGE
                 || self.deferred_bytes >= MAX_DEFERRED_BYTES
                 || !mempool.holds_request(&request));
+        let mut arrived_at = None;
         if is_needed {
             let bank = find_bank()?;
+            arrived_at = (bank == context.keyring.own_id).then_some(now);
             let can_execute =
                 unix_time <= *validity.end() && inputs.ledger.find_execution(&id).is_none();
             let quotas =
@@ -206,7 +212,12 @@ impl Gateway {
         let other_connections = BTreeSet::new();
         self.pending.insert(
             digest,
-            PendingRequest { first_connection: connection, other_connections, submitted_at: now },
+            PendingRequest {
+                first_connection: connection,
+                other_connections,
+                arrived_at,
+                submitted_at: now,
+            },
         );
         Ok(is_needed)
     }
@@ -356,15 +367,17 @@ impl Gateway {
         self.read_count = self.read_count.saturating_sub(1);
     }
 
-    /// Answers the requests that `block` executed or refused.
+    /// Answers the requests that `block` executed or refused, and returns how long they waited.
     pub fn handle_certified(
         &mut self,
         context: &mut Context,
         block: &Arc<CertifiedBlock>,
         refusals: &[(Digest, Refusal)],
-    ) {
-        let mut recipients = Vec::new();
+    ) -> Option<Observation> {
+        let (mut recipients, mut arrival_times) = (Vec::new(), Vec::new());
         for (index, entry) in (0..).zip(&block.block.entries) {
+            let Some(pending) = self.pending.get(&entry.request_digest) else { continue };
+            arrival_times.extend(pending.arrived_at);
             let waiters = self.take_waiters(&entry.request_digest);
             recipients.extend(waiters.map(|connection| (connection, index)));
         }
@@ -382,6 +395,13 @@ impl Gateway {
             self.recent_entry_count -=
                 self.recent_blocks.pop_front().map_or(0, |oldest| oldest.block.entries.len());
         }
+        (!arrival_times.is_empty()).then(|| {
+            let index = arrival_times.len() * IGNORED_WAIT_PERCENT / 100;
+            Observation::RequestLatency {
+                latency_us: context.now - *arrival_times.select_nth_unstable(index).1,
+                is_refusing: self.admission.refused_banks.contains(context.keyring.own_id),
+            }
+        })
     }
 
     /// Forgets requests that are answered, or that have waited for their whole validity window.

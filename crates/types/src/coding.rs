@@ -161,6 +161,15 @@ pub(crate) fn decode_branches(branches: &[Branch], remittance_length: usize) -> 
     remittance
 }
 
+/// Returns the usual length of the record in a shard form for a transfer of `request_bytes`.
+pub fn estimate_shard_record_bytes(request_bytes: usize, shard_count: usize) -> usize {
+    /// What precedes the branch, with a nonce and a terminal that does not repeat.
+    const PACKED_FIELD_BYTES: usize = 135;
+    let field_bytes = crate::TRANSFER_OVERHEAD_BYTES + crate::NONCE_BYTES + SHARD_ROOT_BYTES;
+    let code = ShardCode(shard_count as u8);
+    PACKED_FIELD_BYTES + code.get_branch_length(request_bytes.saturating_sub(field_bytes))
+}
+
 impl ShardCode {
     pub fn get_shard_count(self) -> usize {
         self.0.into()

@@ -204,7 +204,7 @@ impl Committee {
 
     /// Returns f + 3, the number of holders of a partially replicated batch, its owner included.
     pub fn get_holder_count(&self) -> usize {
-        self.get_fault_bound() + 3
+        get_holder_count(self.get_size())
     }
 
     /// Returns all member indexes.
@@ -276,6 +276,11 @@ impl Committee {
         self.create_set_checks(digest, signatures, threshold)
             .is_some_and(|checks| checks.iter().all(|check| self.scheme.verify_strictly(check)))
     }
+}
+
+/// See [`Committee::get_holder_count`].
+pub fn get_holder_count(replica_count: usize) -> usize {
+    get_fault_bound(replica_count) + 3
 }
 
 /// Returns f for `replica_count` members.

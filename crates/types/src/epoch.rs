@@ -36,6 +36,8 @@ pub struct EpochConfiguration {
     /// If set, a lane falls back to coded replication while all lanes together carry more bytes
     /// a second than this, or while its owner's links are saturated.
     pub full_load_limit: Option<u64>,
+    /// If set, a lane whose owner's links are not saturated uses partial replication above this load.
+    pub partial_load_threshold: Option<u64>,
     /// The lanes for which a round without a leader waits, in ascending order.
     pub active_lanes: Vec<ReplicaId>,
     /// How much earlier than the others each listed lane seals its rounds.

@@ -23,6 +23,8 @@ pub struct Report {
     pub sync_us: u32,
     /// From sealing an own batch to the certificate of its block.
     pub median_latency_us: u32,
+    /// The tail of that, or of the terminals' waits from arrival to receipt if it is longer.
+    /// `u32::MAX` stands for refusals due to overload, and zero for no measurement.
     pub tail_latency_us: u32,
     pub latency_sample_count: u32,
     pub backlog_request_count: u32,
@@ -162,6 +164,12 @@ pub enum Observation {
         epoch: Epoch,
         latency_us: Micros,
         request_count: u32,
+    },
+    /// The own bank's slow receipts of one block left `latency_us` after their requests arrived here.
+    RequestLatency {
+        latency_us: Micros,
+        /// Whether this replica is refusing that bank's requests because of overload.
+        is_refusing: bool,
     },
     /// A proposal arrived for the lowest slot without one.
     ProposalTiming(ProposalTiming),

@@ -61,6 +61,35 @@ fn version_3_is_signed_if_shards_save_bytes_and_the_root_fits() {
 }
 
 #[test]
+fn estimate_of_a_shard_record_is_within_the_spread_of_its_varints() {
+    for (replica_count, length) in [(7, 854), (31, 854), (31, 5_000)] {
+        let cluster = TestCluster::new(replica_count);
+        let operation = sign_transfer(&cluster, length, None).operation.clone();
+        let requests = [0, 1].map(|index| {
+            let (signer, committee) =
+                (cluster.create_signer("terminal", 0, index), &cluster.committee);
+            Request::sign_for_committee(
+                &*signer,
+                committee,
+                7,
+                1,
+                operation.clone(),
+                &vec![1; length],
+            )
+            .unwrap()
+        });
+        let [first_bytes, both_bytes] = [1, 2].map(|count| {
+            create_shard_forms(&cluster, &sign_batch(&cluster, &requests[..count]))[0]
+                .get_bytes()
+                .len()
+        });
+        let estimate = estimate_shard_record_bytes(requests[1].get_bytes().len(), replica_count);
+        let actual = both_bytes - first_bytes;
+        assert!(estimate.abs_diff(actual) <= 8, "estimate is {estimate}, expected {actual}");
+    }
+}
+
+#[test]
 fn any_k_shard_forms_recover_the_batch_and_each_request() {
     for replica_count in [4, 7, 16, 31, MAX_REPLICAS] {
         let cluster = TestCluster::new(replica_count);

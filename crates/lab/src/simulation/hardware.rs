@@ -36,6 +36,8 @@ pub struct Hardware {
     pub has_rate_control: bool,
     /// The mean duration of a sync, if it is not the plan's.
     pub sync_us: Option<Micros>,
+    /// What every third machine adds to each sync.
+    pub slow_disk_us: Micros,
     /// How many requests each simulated one stands for in CPU time, bytes and packets.
     pub request_weight: f64,
 }
@@ -53,6 +55,7 @@ impl Default for Hardware {
             jitter_us: 0,
             has_rate_control: false,
             sync_us: None,
+            slow_disk_us: 0,
             request_weight: 1.0,
         }
     }

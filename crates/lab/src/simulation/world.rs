@@ -100,6 +100,7 @@ impl<'a> World<'a> {
                 faults: may_be_byzantine(id).then(Default::default),
                 is_byzantine: plan.twins.contains(&id),
                 cpu: super::cpu::Cpu::new(plan.hardware),
+                extra_sync_us: if id % 3 == 2 { plan.hardware.slow_disk_us } else { 0 },
                 ..Machine::default()
             });
         Self {

@@ -158,3 +158,13 @@ fn narrow_links_get_coded_replication_whatever_colluders_report() {
         );
     }
 }
+
+#[test]
+fn reported_tail_latency_is_what_terminals_wait() {
+    let phase = "[[phase]]\nname = 'calm'\nduration_s = 8\nrate = 2000\nrtt_ms = 10";
+    let outcome = run_phases(LEADERLESS, phase);
+    let reported_ms =
+        f64::from(outcome.summary.epochs[10].conditions.unwrap().tail_latency_us) / 1e3;
+    let p99_ms = get_settled_p99_ms(&outcome);
+    assert!((reported_ms - p99_ms).abs() < 1.5, "reported {reported_ms} ms, p99 is {p99_ms} ms");
+}

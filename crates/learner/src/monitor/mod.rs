@@ -106,6 +106,11 @@ impl Monitor {
                 }
                 self.leader_monitor.record_latency(now, latency_us);
             }
+            Observation::RequestLatency { latency_us, .. }
+                if now.saturating_sub(latency_us) < self.action_started_at =>
+            {
+                return;
+            }
             // A remote member learns of a switch later, so its first rounds are late.
             Observation::RoundLag { .. }
                 if now < self.action_started_at + 2 * self.environment.get_quorum_round_trip() =>
@@ -206,7 +211,7 @@ impl Monitor {
     ) -> MonitorOutput {
         let window = std::mem::replace(&mut self.window, Window::new(self.replica_count, now));
         self.blocked_view.take_if(|view| view.epoch + BLOCKED_VIEW_EPOCHS < epoch);
-        let report = Report {
+        let mut report = Report {
             epoch,
             blocked_view: self.blocked_view.clone(),
             leader_delay: self.leader_monitor.take_delay(),
@@ -214,6 +219,10 @@ impl Monitor {
             backlog_request_count: progress.backlog_request_count.try_into().unwrap_or(u32::MAX),
             ..window.into_report(now, &self.environment)
         };
+        // Soon after a switch only the fastest requests have finished, which would favour the new arm.
+        if now < self.action_started_at + 2 * Micros::from(report.median_latency_us) {
+            report.tail_latency_us = 0;
+        }
         self.reported_epoch = Some(epoch);
         self.changes.record_report();
         if report.latency_sample_count > 0 {

@@ -42,6 +42,7 @@ impl Samples {
 pub(super) struct Window {
     started_at: Micros,
     latencies: Samples,
+    request_latencies: Samples,
     vote_lags: Vec<Samples>,
     round_lags: Vec<Samples>,
     /// Whether each lane has made `leaderless` fall back to a leader.
@@ -98,6 +99,9 @@ impl Window {
                 add_sample(&mut self.round_lags, lane, lag_us)
             }
             Observation::BatchLatency { latency_us, .. } => self.latencies.add_sample(latency_us),
+            Observation::RequestLatency { latency_us, is_refusing } => self
+                .request_latencies
+                .add_sample(if is_refusing { Micros::MAX } else { latency_us }),
             Observation::VoteLag { voter, lag_us } => {
                 add_sample(&mut self.vote_lags, voter, lag_us)
             }
@@ -128,7 +132,8 @@ impl Window {
             egress_queue_us: self.egress_queue_delays.select_percentile(QUEUE_PERCENTILE),
             sync_us: self.sync_durations.select_percentile(50),
             median_latency_us: self.latencies.select_percentile(50),
-            tail_latency_us: self.latencies.select_percentile(TAIL_LATENCY_PERCENTILE),
+            tail_latency_us: (self.latencies.select_percentile(TAIL_LATENCY_PERCENTILE))
+                .max(self.request_latencies.select_percentile(TAIL_LATENCY_PERCENTILE)),
             latency_sample_count: self.latencies.values.len() as u32,
             fast_commit_permille: (1_000 * self.fast_commit_count / self.commit_count.max(1))
                 as u16,

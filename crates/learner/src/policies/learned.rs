@@ -1,53 +1,42 @@
-//! The `learned` policy: the latency model ranks every arm without trials, and a
-//! contextual bandit corrects the model from the rewards.
-
-mod scores;
-mod trials;
-
-use std::collections::{BTreeMap, VecDeque};
+//! The `learned` and `model` policies. They run the action with the best score, and `learned`
+//! also tries an action whose score may be wrong.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wulan_types::{Epoch, Reason, ReplicaId, Report, SECOND};
+use wulan_types::{Epoch, Reason, ReplicaId};
 
-use super::rewards::{Reward, RewardMemory};
-use super::{Choice, Situation};
+use super::latency_table::{Factor, LatencyTable};
+use super::priors::estimate_round_cost;
+use super::rewards::Rewards;
+use super::scores::{Candidate, Scores};
+use super::{Action, Choice, Situation};
 use crate::arm::Arm;
 use crate::dwell::Dwell;
 use crate::features::Features;
-use crate::model::{Model, Times};
-use crate::reports::{MAX_DELAY_US, MAX_REPORT_AGE};
-use scores::Scores;
-use trials::Trials;
+use crate::model::Model;
 
-/// A gain of this many margins is a degradation of the running arm.
-const DEGRADATION_MARGINS: i64 = 4;
-/// How many decisions in a row a gain must last, unless the network has just changed.
-const REQUIRED_WIN_COUNT: u8 = 3;
+/// The most epochs for which a trial waits for a quorum of reports.
+const MAX_TRIAL_EPOCHS: Epoch = 2;
 
-/// What ran in one recent epoch, so that late reports find their arm.
-#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
-struct PastEpoch {
-    epoch: Epoch,
-    arm: Arm,
-    leader: ReplicaId,
-    context_id: Epoch,
-    features: Features,
+/// A trial returns to its baseline, which completes the comparison.
+#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Trial {
+    baseline: Action,
+    last_epoch: Epoch,
 }
 
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct LearnedPolicy {
-    ignores_rewards: bool,
-    memory: RewardMemory,
-    past_epochs: VecDeque<PastEpoch>,
-    dwell: Dwell<Arm>,
-    trials: Trials,
+    pub ignores_rewards: bool,
+    table: LatencyTable,
+    rewards: Rewards,
+    selection: Selection,
 }
 
-/// Returns the tail latency, or the time that the backlog needs to drain if that is longer.
-fn compute_cost(report: &Report, requests_per_s: u32) -> u32 {
-    let backlog_us =
-        u64::from(report.backlog_request_count) * SECOND / u64::from(requests_per_s.max(1_000));
-    backlog_us.clamp(report.tail_latency_us.into(), MAX_DELAY_US.into()) as u32
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+struct Selection {
+    dwell: Dwell<Arm>,
+    trial: Option<Trial>,
+    trial_dwell: Dwell<Arm>,
 }
 
 impl LearnedPolicy {
@@ -55,124 +44,146 @@ impl LearnedPolicy {
         Self { ignores_rewards: true, ..Self::default() }
     }
 
+    pub fn get_leader_offset(&self, leader: ReplicaId) -> i64 {
+        self.table.estimate_offset(Factor::Leader(Some(leader)))
+    }
+
+    /// Records a stall of `leaderless`, which costs a view timeout.
+    pub fn record_stall(&mut self, situation: &Situation) -> Reason {
+        self.set_context(situation);
+        let stall_us = situation.configuration.view_timeout_us as i64;
+        Reason::RoundsStalled { suspension_us: self.table.record_stall(stall_us) }
+    }
+
+    fn set_context(&mut self, situation: &Situation) {
+        let features: Features = situation.changes.features.unwrap_or_default();
+        self.table.set_context(
+            features,
+            situation.input.ledger_time,
+            estimate_round_cost(situation),
+        );
+    }
+
+    /// Returns whether the ending epoch is a sample.
+    fn learn_from_rewards(&mut self, situation: &Situation, model: &Model) -> bool {
+        if self.ignores_rewards || !self.rewards.record_epoch(situation, model) {
+            return false;
+        }
+        let running = situation.get_running_action();
+        if let Some(comparison) = self.rewards.take_comparison() {
+            self.table.record_comparison(&comparison);
+        } else if running.arm.needs_all_votes()
+            && let Some(rise_us) = self.rewards.take_rise()
+            && 3 * rise_us > model.conditions.wait_us.into()
+        {
+            self.table.record_rise(running, rise_us);
+        }
+        true
+    }
+
     pub fn choose_action(&mut self, situation: &Situation) -> Choice {
         let Some(model) = &situation.model else { return situation.keep_without_reports() };
         // Faulty members can raise the upper bounds of their links at will, but not the lower ones.
         let model = &model.use_lower_bounds();
-        let epoch = situation.input.epoch;
-        let features = Features::from_conditions(model.conditions);
-        let is_steady = situation.changes.demand.is_steady();
-        if !is_steady {
-            self.dwell.release_once();
-        }
-        if situation.is_disturbed() {
-            // This epoch measures the disturbance, not the arm.
-            self.past_epochs.retain(|past| past.epoch != epoch);
-        }
-        if !self.ignores_rewards {
-            self.learn_from_rewards(situation, model, &features);
+        self.set_context(situation);
+        let is_sampled = self.learn_from_rewards(situation, model);
+        let Self { table, rewards, selection, .. } = self;
+        if !situation.changes.demand.is_steady() || situation.have_rounds_stalled {
+            selection.dwell.release_once();
         }
 
-        let context = self.memory.enter_context(features, epoch);
-        let context_id = context.id;
-        self.trials.add_credit();
-        let arm = situation.get_current_arm().apply_rules(situation.input);
-        let scores = Scores::new(situation, model, context, arm);
-        let mut choice = self
-            .trials
-            .continue_trial(situation, &scores, is_steady)
-            .unwrap_or_else(|| self.choose_arm(situation, model, &scores, is_steady));
-        choice.scores = scores.export_scores(situation.leader);
-        if choice.arm != arm && !self.trials.is_running() {
-            self.dwell.record_switch(epoch, arm, choice.arm);
-        }
-        self.past_epochs.retain(|past| past.epoch + MAX_REPORT_AGE > epoch);
-        let (arm, leader) = (choice.arm, situation.leader);
-        self.past_epochs.push_back(PastEpoch {
-            epoch: epoch + 1,
-            arm,
-            leader,
-            context_id,
-            features,
-        });
-        choice
+        let (running, error_us) = (situation.get_running_action(), rewards.find_latest_error());
+        let scores = Scores::new(situation, model, table, error_us);
+        let current = scores.score_arm(running.arm.apply_rules(situation.input));
+        let margin_us = model.conditions.compute_margin(current.predicted_us);
+        let choice = (selection.continue_trial(situation, &scores, is_sampled, error_us))
+            .or_else(|| selection.choose_better_arm(situation, &scores, current, margin_us))
+            .or_else(|| {
+                selection.start_trial(situation, &scores, current, rewards.find_stationary_error()?)
+            })
+            .unwrap_or(Choice::new(current.action, Reason::CurrentWins(current.export_score())));
+        Choice { scores: scores.candidates.iter().map(Candidate::export_score).collect(), ..choice }
     }
+}
 
-    /// Credits each new report to the arm and context of the epoch that it measured.
-    fn learn_from_rewards(&mut self, situation: &Situation, model: &Model, features: &Features) {
-        let replica_count = situation.reports.reports.len();
-        let mut predictions: BTreeMap<Epoch, Times> = BTreeMap::new();
-        for &reporter in situation.new_reporters {
-            if let Some(report) = situation.reports.get_report(reporter)
-                && report.latency_sample_count > 0
-                && let Some(past) = self.past_epochs.iter().find(|past| past.epoch == report.epoch)
-                && past.features.has_similar_demand(features)
-                && let Some(context) = self.memory.find_context(past.context_id)
-            {
-                let predicted_us = predictions.entry(past.epoch).or_insert_with(|| {
-                    let order = situation.ranking.create_leader_order(past.leader);
-                    model.predict_latencies(past.arm, &model.predict_first_round(past.arm, &order))
-                })[reporter];
-                let observed_us = compute_cost(report, model.conditions.requests_per_s);
-                // A far lower latency was measured on another network.
-                if observed_us >= predicted_us / 2 {
-                    let reward = Reward { reporter, observed_us, predicted_us };
-                    context.add_reward(past.arm, reward, replica_count);
-                }
-            }
-        }
-    }
-
-    /// Returns whether a degradation ends the dwell time. No override leads to an arm that one slow
-    /// member can degrade.
-    fn allows_override(&self, next: Arm) -> bool {
-        !next.needs_all_votes() && !next.is_leaderless() && self.dwell.allows_override()
-    }
-
-    fn choose_arm(
+impl Selection {
+    fn choose_better_arm(
         &mut self,
         situation: &Situation,
-        model: &Model,
         scores: &Scores,
-        is_steady: bool,
-    ) -> Choice {
-        let (epoch, current, best) = (situation.input.epoch, scores.current, scores.find_best());
-        let gain_us = current.score_us - best.score_us;
-        if scores.find_candidate(current.arm).is_none() {
-            return situation.create_choice(
-                best.arm,
-                Reason::BestRemaining(best.export_score(situation.leader)),
-            );
-        }
-        let winner = (gain_us > scores.margin_us).then_some(best).or(scores.find_return());
-        let win_count = self.dwell.record_winner(winner.map(|winner| winner.arm));
-        if let Some(winner) = winner {
-            let is_degraded = gain_us > DEGRADATION_MARGINS * scores.margin_us;
-            // The reports of an epoch in which the load has changed describe the previous load.
-            let is_clear = match situation.changes.network.is_recent() {
-                true => gain_us > 2 * scores.margin_us,
-                false => is_degraded && is_steady,
-            };
-            let is_confirmed = (win_count >= REQUIRED_WIN_COUNT || is_clear)
-                && (self.dwell.has_passed(epoch)
-                    || (is_degraded && self.allows_override(winner.arm)));
-            let reason = Reason::CandidateWins {
-                winner: winner.export_score(situation.leader),
-                current: current.export_score(situation.leader),
-                exceeds_margin: gain_us > scores.margin_us,
+        current: Candidate,
+        margin_us: i64,
+    ) -> Option<Choice> {
+        let best = scores.candidates.iter().min_by_key(|candidate| candidate.score_us)?;
+        let (epoch, gain_us) = (situation.input.epoch, current.score_us - best.score_us);
+        let mut reason = Reason::BestRemaining(best.export_score());
+        if scores.is_allowed(current.action) {
+            let is_confirmed =
+                self.dwell.confirm_gain(epoch, best.action.arm, gain_us, margin_us)?;
+            reason = Reason::CandidateWins {
+                winner: best.export_score(),
+                current: current.export_score(),
+                exceeds_margin: true,
                 is_confirmed,
             };
-            return situation
-                .create_choice(if is_confirmed { winner.arm } else { current.arm }, reason);
+            if !is_confirmed {
+                return Some(Choice::new(current.action, reason));
+            }
         }
-        let may_try = is_steady && !situation.is_disturbed() && self.dwell.has_passed(epoch);
-        may_try.then(|| self.trials.start_trial(situation, model, scores)).flatten().unwrap_or_else(
-            || {
-                situation.create_choice(
-                    current.arm,
-                    Reason::CurrentWins(current.export_score(situation.leader)),
-                )
-            },
-        )
+        self.dwell.record_switch(epoch, current.action.arm, best.action.arm);
+        Some(Choice::new(best.action, reason))
+    }
+
+    fn start_trial(
+        &mut self,
+        situation: &Situation,
+        scores: &Scores,
+        current: Candidate,
+        error_us: i64,
+    ) -> Option<Choice> {
+        let (epoch, baseline) = (situation.input.epoch, situation.get_running_action());
+        if current.action != baseline
+            || !(self.dwell.has_passed(epoch) && self.trial_dwell.has_passed(epoch))
+        {
+            return None;
+        }
+        let candidate = scores.find_trial(current, error_us)?;
+        self.trial_dwell.extend_time(epoch);
+        self.trial = Some(Trial { baseline, last_epoch: epoch + MAX_TRIAL_EPOCHS });
+        let reason = Reason::TrialStarts {
+            candidate: candidate.export_score(),
+            current: current.export_measurement(error_us),
+        };
+        Some(Choice::new(candidate.action, reason))
+    }
+
+    /// `error_us` is that of the running action, if it has been measured.
+    fn continue_trial(
+        &mut self,
+        situation: &Situation,
+        scores: &Scores,
+        is_sampled: bool,
+        error_us: Option<i64>,
+    ) -> Option<Choice> {
+        let (trial, running) = (self.trial.take()?, situation.get_running_action());
+        let is_undisturbed = is_sampled && scores.is_allowed(running);
+        if is_undisturbed && error_us.is_none() && situation.input.epoch < trial.last_epoch {
+            self.trial = Some(trial);
+            return Some(Choice::new(running, Reason::TrialAwaitsReports));
+        }
+        let mut baseline = scores.score_arm(trial.baseline.arm);
+        if !scores.is_allowed(baseline.action) || scores.table.has_compared(running, trial.baseline)
+        {
+            return None;
+        }
+        let leader = trial.baseline.leader;
+        if is_undisturbed && situation.ranking.is_eligible(leader) {
+            baseline = scores.score_action(Action { leader, ..baseline.action });
+        }
+        let reason = Reason::TrialMeasured {
+            candidate: scores.score_action(running).export_measurement(error_us.unwrap_or(0)),
+            baseline: baseline.export_score(),
+        };
+        Some(Choice::new(baseline.action, reason))
     }
 }

@@ -1,8 +1,11 @@
 //! The policies. Each picks an arm; everything else is shared.
 
 mod forest;
+mod latency_table;
 mod learned;
+mod priors;
 mod rewards;
+mod scores;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
@@ -27,6 +30,13 @@ const ROTATION: [usize; ProtocolKind::ALL.len().pow(2)] = [
 /// The same for [`Replication::ALL`].
 const MODE_ROTATION: [usize; Replication::ALL.len().pow(2)] = [0, 0, 1, 1, 2, 2, 1, 0, 2];
 
+/// What a policy chooses.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Action {
+    pub arm: Arm,
+    pub leader: ReplicaId,
+}
+
 /// What a policy may use in one decision.
 pub(crate) struct Situation<'a> {
     pub cluster_id: &'a Digest,
@@ -41,17 +51,23 @@ pub(crate) struct Situation<'a> {
     pub ranking: &'a Ranking<'a>,
     /// The current leader, or its successor if it failed.
     pub leader: ReplicaId,
+    /// The latency that each member has added as the leader, beyond that of its links.
+    pub leader_offsets_us: Vec<i64>,
     pub capacity: &'a Capacity,
     pub changes: Changes,
     /// Whether an alarm, a view change or a slow leader disturbed the epoch.
     pub has_failures: bool,
-    pub is_leaderless_suspended: bool,
+    /// Whether a lane was late under `leaderless`, or a leader had to take over.
+    pub have_rounds_stalled: bool,
 }
 
 impl Situation<'_> {
     /// Returns `arm` in the replication mode that the consortium or the load calls for.
     fn apply_mode(&self, arm: Arm) -> Arm {
-        let replication = self.input.pinned_replication.unwrap_or(self.capacity.choose_mode());
+        let replication = self.input.pinned_replication.unwrap_or_else(|| {
+            let ranking = self.capacity.rank_modes(self.model.as_ref(), arm);
+            ranking.choose_mode(self.configuration.replication)
+        });
         Arm { replication, ..arm }
     }
 
@@ -60,13 +76,13 @@ impl Situation<'_> {
         self.apply_mode(Arm::from_configuration(self.configuration))
     }
 
-    /// Returns whether the epoch's latency says little about its arm.
-    fn is_disturbed(&self) -> bool {
-        self.has_failures || self.capacity.is_saturated()
+    fn get_running_action(&self) -> Action {
+        let leader = self.configuration.leader_order[0];
+        Action { arm: Arm::from_configuration(self.configuration), leader }
     }
 
     fn create_choice(&self, arm: Arm, reason: Reason) -> Choice {
-        Choice { arm, reason, scores: Vec::new() }
+        Choice::new(Action { arm, leader: self.leader }, reason)
     }
 
     fn keep_without_reports(&self) -> Choice {
@@ -76,11 +92,16 @@ impl Situation<'_> {
 
 pub(crate) struct Choice {
     pub arm: Arm,
+    pub leader: ReplicaId,
     pub reason: Reason,
     pub scores: Vec<CandidateScore>,
 }
 
 impl Choice {
+    fn new(Action { arm, leader }: Action, reason: Reason) -> Self {
+        Self { arm, leader, reason, scores: Vec::new() }
+    }
+
     /// Returns the consortium's rule where it forces the protocol, and otherwise the policy's reason.
     pub fn list_reasons(&self, situation: &Situation) -> Vec<Reason> {
         let input = situation.input;
@@ -103,7 +124,7 @@ pub(crate) enum PolicyState {
     FixedAuto(Arm),
     Rotate,
     Forest(ForestPolicy),
-    Learned(LearnedPolicy),
+    Learned(Box<LearnedPolicy>),
 }
 
 fn get_rotation_arm(epoch: Epoch) -> Arm {
@@ -130,10 +151,10 @@ impl PolicyState {
             Policy::WaitingZyzzyvaAuto => {
                 Self::FixedAuto(Self::new(Policy::WaitingZyzzyva).get_initial_arm())
             }
-            Policy::Model => Self::Learned(LearnedPolicy::create_without_rewards()),
+            Policy::Model => Self::Learned(LearnedPolicy::create_without_rewards().into()),
             Policy::Rotate => Self::Rotate,
             Policy::Forest => Self::Forest(ForestPolicy::default()),
-            Policy::Learned => Self::Learned(LearnedPolicy::default()),
+            Policy::Learned => Self::Learned(Box::default()),
         }
     }
 
@@ -152,6 +173,20 @@ impl PolicyState {
             Self::Fixed(_) | Self::Rotate => false,
             Self::FixedAuto(_) | Self::Forest(_) | Self::Learned(_) => true,
         }
+    }
+
+    pub fn uses_rewards(&self) -> bool {
+        !matches!(self, Self::Learned(policy) if policy.ignores_rewards)
+    }
+
+    /// Charges a stall to `leaderless` if there was one, and if the policy scores protocols.
+    pub fn record_stall(&mut self, situation: &Situation) -> Option<Reason> {
+        let Self::Learned(policy) = self else { return None };
+        situation.have_rounds_stalled.then(|| policy.record_stall(situation))
+    }
+
+    pub fn get_leader_offset(&self, leader: ReplicaId) -> i64 {
+        if let Self::Learned(policy) = self { policy.get_leader_offset(leader) } else { 0 }
     }
 
     pub fn choose_action(&mut self, situation: &Situation) -> Choice {

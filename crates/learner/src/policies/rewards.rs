@@ -1,178 +1,181 @@
-//! What the rewards have taught about the model's error, for each context, arm and reporter.
+//! The rewards of the latest epochs that ran under equal conditions.
+//!
+//! An *error* is what a member's terminals waited, minus the model's prediction for that member.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wulan_types::{Epoch, get_quorum};
+use wulan_types::{Epoch, get_fault_bound, get_quorum};
 
-use crate::arm::Arm;
-use crate::features::Features;
-use crate::reports::MAX_DELAY_US;
+use super::{Action, Situation};
+use crate::conditions::compute_wait;
+use crate::model::Model;
 use crate::statistics::compute_median;
 
-const MAX_CONTEXTS: usize = 24;
-/// The first samples after a switch measure the arm. Later ones measure what all arms share.
-const SETTLING_SAMPLE_COUNT: u8 = 3;
-/// Later samples enter a moving average with this inverse weight.
-const AVERAGING_DIVISOR: i32 = 4;
-/// An arm is forgotten after this many decisions in its context without a sample.
-const MEMORY_EPOCHS: u64 = 512;
-
-/// One reporter's observed minus predicted latency.
-#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
-struct ReporterError {
-    measured_us: i32,
-    /// How much the running arms' errors have changed since. Without it, a busy period would
-    /// count against whichever arm happened to run.
-    drift_us: i32,
-    /// Samples since the arm last started, up to [`SETTLING_SAMPLE_COUNT`].
-    sample_count: u8,
-}
-
-impl ReporterError {
-    fn get_estimate(self) -> i64 {
-        i64::from(self.measured_us) + i64::from(self.drift_us)
-    }
-}
+/// Covers a trial and the epochs on both sides of it.
+const MAX_SAMPLE_COUNT: usize = 8;
+/// A reported wait counts up to this multiple of the prediction.
+const MAX_WAIT_FACTOR: i64 = 8;
+/// An error is stationary if it has kept this share of its peak over this many samples.
+const STATIONARY_PERCENT: i64 = 75;
+const STATIONARY_SAMPLE_COUNT: usize = 3;
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
-struct ArmErrors {
-    by_reporter: Vec<Option<ReporterError>>,
-    /// The context's `visit_count` at the latest sample.
-    sampled_at: u64,
+struct Sample {
+    epoch: Epoch,
+    action: Action,
+    /// By reporter.
+    errors_us: Vec<Option<i64>>,
 }
 
-#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
-pub(super) struct Context {
-    /// The epoch that created the context.
-    pub id: Epoch,
-    features: Features,
-    visit_count: u64,
-    arms: BTreeMap<Arm, ArmErrors>,
+/// One action that ran between two runs of `baseline`.
+pub(super) struct Comparison {
+    pub action: Action,
+    pub baseline: Action,
+    /// The error of `action` minus that of the earlier run, and minus that of the later one.
+    pub differences_us: [i64; 2],
+    /// The lower error of `action` and the later run.
+    pub common_error_us: i64,
 }
 
-/// Returns the median if a quorum of members has a value.
-fn compute_quorum_median(values: impl ExactSizeIterator<Item = Option<i64>>) -> Option<i64> {
-    let quorum = get_quorum(values.len());
-    let values: Vec<_> = values.flatten().collect();
-    (values.len() >= quorum).then(|| compute_median(values))
-}
-
-fn clip_error(error_us: i64) -> i32 {
-    error_us.clamp(-i64::from(MAX_DELAY_US), MAX_DELAY_US.into()) as i32
-}
-
-/// One reporter's cost in one epoch.
-pub(super) struct Reward {
-    pub reporter: usize,
-    pub observed_us: u32,
-    pub predicted_us: u32,
-}
-
-impl Context {
-    pub fn add_reward(&mut self, arm: Arm, reward: Reward, replica_count: usize) {
-        let error_us = clip_error(i64::from(reward.observed_us) - i64::from(reward.predicted_us));
-        let errors = (self.arms.entry(arm))
-            .or_insert_with(|| ArmErrors { by_reporter: vec![None; replica_count], sampled_at: 0 });
-        errors.sampled_at = self.visit_count;
-        let previous = errors.by_reporter[reward.reporter];
-        let sample_count = previous.map_or(0, |error| error.sample_count);
-        let estimate_us = previous.map_or(error_us, |error| clip_error(error.get_estimate()));
-        // Stalls only add latency, so a lower sample is believed more readily than a higher one.
-        let change_us = (error_us - estimate_us).min(reward.predicted_us as i32);
-        let is_degraded = error_us - estimate_us > reward.observed_us as i32 / 3;
-        let (step_us, drift_us) = match sample_count {
-            // Faulty members can hurt such an arm in ways that the model does not see.
-            SETTLING_SAMPLE_COUNT.. if is_degraded && arm.needs_all_votes() => {
-                (error_us - estimate_us, 0)
-            }
-            SETTLING_SAMPLE_COUNT.. => {
-                (change_us / AVERAGING_DIVISOR, change_us / AVERAGING_DIVISOR)
-            }
-            _ => (change_us.min(change_us / 2), 0),
-        };
-        for errors in self.arms.values_mut() {
-            if let Some(error) = &mut errors.by_reporter[reward.reporter] {
-                error.drift_us = clip_error((error.drift_us + drift_us).into());
-                error.sample_count = 0;
-            }
-        }
-        self.arms.entry(arm).and_modify(|errors| {
-            errors.by_reporter[reward.reporter] = Some(ReporterError {
-                measured_us: estimate_us + step_us,
-                drift_us: 0,
-                sample_count: (sample_count + 1).min(SETTLING_SAMPLE_COUNT),
-            });
-        });
-    }
-
-    fn aggregate_field(&self, arm: Arm, get_field: fn(ReporterError) -> i64) -> Option<i64> {
-        let errors = self.arms.get(&arm)?.by_reporter.iter();
-        compute_quorum_median(errors.map(|error| error.map(get_field)))
-    }
-
-    /// Returns the median reporter's error for `arm`.
-    pub fn get_error(&self, arm: Arm) -> Option<i64> {
-        self.aggregate_field(arm, ReporterError::get_estimate)
-    }
-
-    /// Returns the part of the error of `arm` that was inferred from other arms.
-    pub fn get_drift(&self, arm: Arm) -> Option<i64> {
-        self.aggregate_field(arm, |error| error.drift_us.into())
-    }
-
-    /// Returns whether the latest samples are of `arm`, and whether they have settled.
-    pub fn get_evidence(&self, arm: Arm) -> Evidence {
-        match self.aggregate_field(arm, |error| error.sample_count.into()).unwrap_or(0) {
-            0 => Evidence::None,
-            count if count < SETTLING_SAMPLE_COUNT.into() => Evidence::Fresh,
-            _ => Evidence::Settled,
-        }
-    }
-
-    /// Returns how much larger the error of `arm` is than that of `baseline`. Each reporter is
-    /// compared with itself before the median, which cancels the spread between sites that
-    /// would otherwise let f faulty members move the result.
-    pub fn compare_errors(&self, arm: Arm, baseline: Arm) -> Option<i64> {
-        let pairs =
-            self.arms.get(&arm)?.by_reporter.iter().zip(&self.arms.get(&baseline)?.by_reporter);
-        compute_quorum_median(pairs.map(|(error, baseline)| {
-            Some(error.as_ref()?.get_estimate() - baseline.as_ref()?.get_estimate())
-        }))
-    }
-}
-
-/// What has been measured since an arm last started.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Evidence {
-    None,
-    Fresh,
-    Settled,
-}
-
-/// The contexts met so far, the most recently used first.
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(super) struct RewardMemory {
-    contexts: Vec<Context>,
+pub(super) struct Rewards {
+    samples: VecDeque<Sample>,
+    is_live: Vec<bool>,
+    /// Each reporter's requests in the log, up to twice the median.
+    weights: Vec<i64>,
+    /// The latest sample that has ended a comparison or shown a rise.
+    used_epoch: Epoch,
 }
 
-impl RewardMemory {
-    /// Returns the most recently used context that matches, or a new one. Preferring the recent
-    /// one gives hysteresis.
-    pub fn enter_context(&mut self, features: Features, epoch: Epoch) -> &Context {
-        let mut context =
-            match self.contexts.iter().position(|context| context.features.is_similar(&features)) {
-                Some(index) => self.contexts.remove(index),
-                None => Context { id: epoch, features, visit_count: 0, arms: BTreeMap::new() },
-            };
-        context.visit_count += 1;
-        context.arms.retain(|_, errors| errors.sampled_at + MEMORY_EPOCHS > context.visit_count);
-        self.contexts.truncate(MAX_CONTEXTS - 1);
-        self.contexts.insert(0, context);
-        &self.contexts[0]
+impl Rewards {
+    /// Adds the ending epoch and the new reports. Returns false, and forgets all samples instead,
+    /// if the conditions have changed during that epoch.
+    pub fn record_epoch(&mut self, situation: &Situation, model: &Model) -> bool {
+        let conditions = model.conditions;
+        let was_live = std::mem::replace(&mut self.is_live, conditions.is_live.clone());
+        if !situation.changes.demand.is_steady()
+            || situation.has_failures
+            || was_live != self.is_live
+        {
+            self.samples.clear();
+            return false;
+        }
+        let counts = conditions.lane_request_counts.iter().copied();
+        let max_count = (2 * compute_median(counts.clone())).min(u16::MAX.into());
+        self.weights = counts.map(|count| count.min(max_count) as i64 + 1).collect();
+        if self.samples.len() == MAX_SAMPLE_COUNT {
+            self.samples.pop_front();
+        }
+        self.samples.push_back(Sample {
+            epoch: situation.input.epoch,
+            action: situation.get_running_action(),
+            errors_us: vec![None; self.weights.len()],
+        });
+        for sample in &mut self.samples {
+            let mut predictions_us = None;
+            for &reporter in situation.new_reporters {
+                if let Some(report) = situation.reports.get_report(reporter)
+                    && report.epoch == sample.epoch
+                    && report.tail_latency_us > 0
+                {
+                    let predictions_us = predictions_us.get_or_insert_with(|| {
+                        let Action { arm, leader } = sample.action;
+                        let order = situation.ranking.create_leader_order(leader);
+                        model.predict_latencies(arm, &model.predict_first_round(arm, &order))
+                    });
+                    let predicted_us = i64::from(predictions_us[reporter]);
+                    let wait_us = i64::from(compute_wait(report, conditions.requests_per_s));
+                    sample.errors_us[reporter] =
+                        Some(wait_us.min(MAX_WAIT_FACTOR * predicted_us) - predicted_us);
+                }
+            }
+        }
+        true
     }
 
-    pub fn find_context(&mut self, id: Epoch) -> Option<&mut Context> {
-        self.contexts.iter_mut().find(|context| context.id == id)
+    /// Returns the weighted mean without the f lowest and f highest values, so it lies between two
+    /// correct ones. Returns `None` without a quorum of values.
+    fn compute_trimmed_mean(&self, values: impl Iterator<Item = Option<i64>>) -> Option<i64> {
+        let pairs = values.zip(&self.weights).filter_map(|(value, &weight)| Some((value?, weight)));
+        let mut pairs: Vec<_> = pairs.collect();
+        pairs.sort_unstable();
+        let fault_bound = get_fault_bound(self.weights.len());
+        (pairs.len() >= get_quorum(self.weights.len())).then(|| {
+            let pairs = pairs[fault_bound..pairs.len() - fault_bound].iter();
+            pairs.clone().map(|(value, weight)| value * weight).sum::<i64>()
+                / pairs.map(|(_, weight)| weight).sum::<i64>()
+        })
+    }
+
+    fn compute_error(&self, sample: &Sample) -> Option<i64> {
+        self.compute_trimmed_mean(sample.errors_us.iter().copied())
+    }
+
+    /// Compares each reporter with itself first. That cancels the spread between sites, within
+    /// which f faulty members could otherwise move the result.
+    fn compute_difference(&self, sample: &Sample, baseline: &Sample) -> Option<i64> {
+        let pairs = sample.errors_us.iter().zip(&baseline.errors_us);
+        self.compute_trimmed_mean(pairs.map(|(&error, &baseline)| Some(error? - baseline?)))
+    }
+
+    /// Lists the samples that have a quorum of reports, the latest first.
+    fn list_complete_samples(&self) -> Vec<&Sample> {
+        self.samples.iter().rev().filter(|sample| self.compute_error(sample).is_some()).collect()
+    }
+
+    /// Lists the errors of the running action since it started, the latest first.
+    fn list_running_errors(&self) -> Vec<i64> {
+        let action = self.samples.back().map(|sample| sample.action);
+        let samples = self.samples.iter().rev().take_while(|sample| Some(sample.action) == action);
+        samples.filter_map(|sample| Some(self.compute_error(sample)?.max(0))).collect()
+    }
+
+    pub fn find_latest_error(&self) -> Option<i64> {
+        self.list_running_errors().first().copied()
+    }
+
+    /// Returns the least recent error, unless it is falling as that of a draining backlog does.
+    pub fn find_stationary_error(&self) -> Option<i64> {
+        let errors_us = self.list_running_errors();
+        let errors_us = errors_us.get(..STATIONARY_SAMPLE_COUNT)?;
+        let (least_us, peak_us) = (*errors_us.iter().min()?, *errors_us.iter().max()?);
+        (100 * errors_us[0] >= STATIONARY_PERCENT * peak_us).then_some(least_us)
+    }
+
+    /// Returns the comparison that the latest sample completes, once.
+    pub fn take_comparison(&mut self) -> Option<Comparison> {
+        let samples = self.list_complete_samples();
+        let mut runs = samples.chunk_by(|left, right| left.action == right.action);
+        let (later, sample, earlier) = (runs.next()?[0], runs.next()?[0], runs.next()?[0]);
+        // The capacity estimate compares the replication modes.
+        if later.action != earlier.action
+            || later.action.arm.replication != sample.action.arm.replication
+            || sample.epoch < self.used_epoch
+        {
+            return None;
+        }
+        let differences_us =
+            [self.compute_difference(sample, earlier)?, self.compute_difference(sample, later)?];
+        let common_error_us = self.compute_error(sample)?.min(self.compute_error(later)?);
+        let comparison = Comparison {
+            action: sample.action,
+            baseline: later.action,
+            differences_us,
+            common_error_us,
+        };
+        self.used_epoch = later.epoch;
+        Some(comparison)
+    }
+
+    /// Returns by how much the latest sample exceeds the previous one of the same action, once.
+    pub fn take_rise(&mut self) -> Option<i64> {
+        let [latest, previous, ..] = self.list_complete_samples()[..] else { return None };
+        if latest.action != previous.action || latest.epoch <= self.used_epoch {
+            return None;
+        }
+        let rise_us = self.compute_difference(latest, previous);
+        self.used_epoch = latest.epoch;
+        rise_us
     }
 }

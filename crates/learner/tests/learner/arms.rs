@@ -89,10 +89,10 @@ fn partial_replaces_coded_only_while_the_cpu_is_scarce_and_most_members_are_up()
     for policy in [Policy::Learned, Policy::Model, Policy::FixedAuto(ProtocolKind::Pbft)] {
         let mut fixture = create_fixture(policy, REGIONAL);
         fixture.link_capacity_per_s = 200_000;
+        fixture.partial_cpu_percent = 60;
         for (requests_per_s, cpu_permille, absent_count, expected) in [
             (150_000, 700, 0, Replication::Coded),
             (150_000, 950, 0, Replication::Partial),
-            (150_000, 700, 0, Replication::Partial),
             (150_000, 950, 10, Replication::Coded),
             (95_000, 600, 0, Replication::Coded),
             (5_000, 300, 0, Replication::Full),
@@ -111,19 +111,46 @@ fn partial_replaces_coded_only_while_the_cpu_is_scarce_and_most_members_are_up()
 fn overload_with_a_busy_cpu_and_idle_links_leads_to_partial() {
     let mut fixture = Fixture::new(Policy::FixedAuto(ProtocolKind::Zyzzyva), REGIONAL);
     (fixture.requests_per_s, fixture.cpu_permille) = (110_000, 800);
+    fixture.partial_cpu_percent = 60;
     fixture.get_overhead_us = |_| 300_000;
     assert_eq!(fixture.run_epochs(10)[9].replication, Replication::Partial);
 }
 
+/// The figures are those of a burst on 31 virtual machines with 1,450-byte packets.
 #[test]
-fn busy_links_get_coded_replication_although_the_cpu_is_saturated() {
+fn hosts_whose_packets_take_the_cpu_time_keep_coded_replication_in_a_burst() {
+    for policy in [Policy::Learned, Policy::Model] {
+        let mut fixture = Fixture::new(policy, REGIONAL);
+        for (requests_per_s, cpu_permille, egress_permille, jitter_ms, tail_ms, epoch_count) in [
+            (0, 140, 10, 1, 0, 2),
+            (7_000, 300, 160, 6, 153, 2),
+            (18_000, 560, 240, 6, 160, 2),
+            (35_000, 600, 320, 6, 151, 2),
+            (60_000, 640, 400, 6, 175, 10),
+            (150_000, 670, 420, 13, 177, 2),
+            (150_000, 810, 750, 26, 911, 3),
+            (186_000, 790, 630, 52, 972, 2),
+            (150_000, 740, 600, 12, 242, 30),
+        ] {
+            (fixture.requests_per_s, fixture.cpu_permille) = (requests_per_s, cpu_permille);
+            let epochs = fixture.run_altered_epochs(epoch_count, |_, report| {
+                (report.egress_permille, report.tail_latency_us) =
+                    (egress_permille, 1_000 * tail_ms);
+                report.vote_lag_us.fill(1_000 * jitter_ms);
+            });
+            for epoch in epochs.iter().filter(|_| requests_per_s >= 60_000) {
+                let threshold = epoch.partial_load_threshold.unwrap_or(u64::MAX);
+                assert!(is_coded(epoch) && threshold > 250_000_000, "{policy}: {epoch:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn partial_that_saves_no_cpu_time_is_left_and_not_chosen_again() {
     let mut fixture = create_fixture(Policy::Learned, REGIONAL);
     (fixture.requests_per_s, fixture.cpu_permille) = (150_000, 950);
-    assert!(fixture.run_epochs(20).iter().all(is_coded));
-    fixture.requests_per_s = 80_000;
-    assert_eq!(fixture.run_epochs(5)[4].replication, Replication::Partial);
-    fixture.requests_per_s = 150_000;
-    assert!(fixture.run_epochs(20).iter().all(is_coded));
+    assert!(fixture.run_epochs(200)[4..].iter().all(is_coded));
 }
 
 #[test]
@@ -286,11 +313,16 @@ fn overload_causes_neither_a_trial_nor_a_return_to_full() {
         // Every fourth epoch orders little, as if it had stalled.
         let divisor = if epoch % 4 == 3 { 10 } else { 1 };
         let record = fixture.decide_with(|input| {
+            input.request_count /= divisor;
             input.request_bytes /= divisor;
+            input.partial_request_bytes /= divisor;
             input.coded_request_bytes /= divisor;
         });
         let next = record.decision.configuration;
-        assert!(is_coded(&next) && next.protocol == protocol, "epoch {epoch}");
+        assert!(
+            next.replication != Replication::Full && next.protocol == protocol,
+            "epoch {epoch}"
+        );
     }
 }
 

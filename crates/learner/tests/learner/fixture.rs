@@ -50,6 +50,8 @@ pub struct Fixture {
     pub learner: Learner,
     pub network: Network,
     pub cpu_permille: u16,
+    /// The share of `cpu_permille` that remains under partial replication.
+    pub partial_cpu_percent: u32,
     pub requests_per_s: u64,
     /// The request rate that saturates the links under full replication.
     pub link_capacity_per_s: u64,
@@ -69,6 +71,7 @@ impl Fixture {
             learner,
             network,
             cpu_permille: 300,
+            partial_cpu_percent: 100,
             requests_per_s: 60_000,
             link_capacity_per_s: u64::MAX,
             measured_link_percent: 100,
@@ -125,7 +128,12 @@ impl Fixture {
             vote_lag_us: vec![0; REPLICA_COUNT],
             lane_fetch_counts: vec![0; REPLICA_COUNT],
             offered_per_s: 2_000,
-            cpu_permille: self.cpu_permille,
+            cpu_permille: match configuration.replication {
+                Replication::Partial => {
+                    (u32::from(self.cpu_permille) * self.partial_cpu_percent / 100) as u16
+                }
+                _ => self.cpu_permille,
+            },
             egress_permille: (link_permille * self.measured_link_percent / 100) as u16,
             egress_queue_us: if self.measured_link_percent == 100 { egress_queue_us } else { 0 },
             round_lag_us: vec![0; REPLICA_COUNT],

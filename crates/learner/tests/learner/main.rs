@@ -4,6 +4,7 @@
 
 mod arms;
 mod audit;
+mod comparisons;
 mod determinism;
 mod fixture;
 mod learned;

@@ -308,3 +308,21 @@ fn lasting_jump_or_failed_lane_requests_the_decision_with_a_new_report() {
         watch.start_epoch();
     }
 }
+
+#[test]
+fn reported_tail_covers_the_waits_and_refusals_of_terminals() {
+    // The last request arrived before the present arm started.
+    for (latency_us, is_refusing, expected_us) in
+        [(80_000, false, 80_000), (80_000, true, u32::MAX), (500_000, false, 50_000)]
+    {
+        let mut watch = Watch::new(ProtocolKind::Pbft);
+        (watch.now, watch.started_at) = (SECOND, SECOND);
+        watch.run_for(100, |_| 0);
+        let batch = Observation::BatchLatency { epoch: 1, latency_us: 50_000, request_count: 1 };
+        watch.record_observation(batch);
+        watch.record_observation(Observation::RequestLatency { latency_us, is_refusing });
+        watch.run_for(400, |_| 0);
+        let [(_, MonitorOutput::Report(report))] = &watch.outputs[..] else { panic!("no report") };
+        assert_eq!((report.median_latency_us, report.tail_latency_us), (50_000, expected_us));
+    }
+}

@@ -569,5 +569,6 @@ pub fn create_configuration(replica_count: usize) -> EpochConfiguration {
         round_leads_us: Vec::new(),
         delayed_lanes: Vec::new(),
         full_load_limit: None,
+        partial_load_threshold: None,
     }
 }

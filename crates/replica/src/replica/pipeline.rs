@@ -235,7 +235,11 @@ impl Replica {
                     &mut refusals,
                 );
             }
-            self.gateway.handle_certified(&mut self.context, &block, &refusals);
+            if let Some(latency) =
+                self.gateway.handle_certified(&mut self.context, &block, &refusals)
+            {
+                self.monitor.record_observation(self.context.now, latency);
+            }
             self.transfer_server.handle_certified(&block);
             self.epochs.handle_certified(&mut self.context, &mut self.mempool, &block.certificate);
             if !is_replay {

@@ -112,6 +112,7 @@ pub fn create_configuration(protocol: ProtocolKind, replica_count: usize) -> Epo
         round_leads_us: Vec::new(),
         delayed_lanes: Vec::new(),
         full_load_limit: None,
+        partial_load_threshold: None,
     }
 }
 

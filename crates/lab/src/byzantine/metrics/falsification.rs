@@ -1,7 +1,7 @@
 //! The ways in which colluders distort their reports.
 
 use wulan_learner::get_dispute_limit;
-use wulan_types::{ReplicaId, Report};
+use wulan_types::{EpochConfiguration, ReplicaId, Report};
 
 use super::Search;
 
@@ -43,6 +43,9 @@ impl LinkClaim {
 #[derive(Debug, Clone, Copy)]
 pub(super) enum Field {
     Latency,
+    /// The tail latency and the backlog.
+    Reward,
+    Cpu,
     Votes,
     Lanes,
     Loss,
@@ -52,8 +55,10 @@ pub(super) enum Field {
 }
 
 impl Field {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 9] = [
         Self::Latency,
+        Self::Reward,
+        Self::Cpu,
         Self::Votes,
         Self::Lanes,
         Self::Loss,
@@ -77,11 +82,18 @@ pub(super) struct Falsification {
     pub distortions: [Distortion; Field::ALL.len()],
     /// Reports truthfully in odd epochs, so that the conditions seem to change.
     pub is_intermittent: bool,
+    /// Reports the opposite reward while another action runs, which biases a comparison twice.
+    pub inverts_other_rewards: bool,
 }
 
 impl Falsification {
     pub fn new(links: LinkClaim, distortion: Distortion) -> Self {
-        Self { links, distortions: [distortion; Field::ALL.len()], is_intermittent: false }
+        Self {
+            links,
+            distortions: [distortion; Field::ALL.len()],
+            is_intermittent: false,
+            inverts_other_rewards: false,
+        }
     }
 
     pub fn set_distortion(mut self, field: Field, distortion: Distortion) -> Self {
@@ -93,6 +105,7 @@ impl Falsification {
         &self,
         search: &Search,
         attacker: ReplicaId,
+        running: &EpochConfiguration,
         mut report: Report,
     ) -> Report {
         if self.is_intermittent && report.epoch % 2 == 1 {
@@ -108,16 +121,22 @@ impl Falsification {
             };
             match field {
                 Field::Latency => {
-                    (report.median_latency_us, report.tail_latency_us) = (value, value);
+                    report.median_latency_us = value;
                     report.latency_sample_count = report.latency_sample_count.max(1);
-                    report.backlog_request_count = value;
                 }
+                Field::Reward => {
+                    let is_compared = self.inverts_other_rewards && search.is_other_action(running);
+                    let value = if is_compared { !value } else { value };
+                    // A tail of zero would not count as a measurement.
+                    (report.tail_latency_us, report.backlog_request_count) = (value.max(1), value);
+                }
+                Field::Cpu => report.cpu_permille = value as u16,
                 Field::Votes => {
                     report.vote_lag_us = vec![value; replica_count];
                     (report.fast_commit_permille, report.proposal_gap_us) = (!value as u16, value);
                 }
                 Field::Lanes => {
-                    let leader = search.learner.get_configuration().leader_order[0];
+                    let leader = running.leader_order[0];
                     let delay = wulan_types::LeaderDelay { leader, excess_us: value.into() };
                     report.leader_delay = (value > 0).then_some(delay);
                     report.lane_fetch_counts = vec![value as u16; replica_count];
@@ -132,7 +151,6 @@ impl Falsification {
                 }
                 Field::Load => {
                     (report.offered_per_s, report.sync_us) = (value, value);
-                    report.cpu_permille = value as u16;
                 }
             }
         }

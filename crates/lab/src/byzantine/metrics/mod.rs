@@ -6,7 +6,7 @@ mod falsification;
 
 use std::thread::JoinHandle;
 
-use wulan_learner::{Learner, compute_received_permille, predict_latency};
+use wulan_learner::{Learner, compute_received_permille, describe_arm, predict_latency};
 use wulan_types::{
     DecisionInput, Epoch, EpochConfiguration, Micros, ProtocolKind, ReplicaId, Replication, Report,
     SECOND, Signature, Signed,
@@ -15,8 +15,8 @@ use wulan_types::{
 use self::falsification::{Distortion, Falsification, Field, LinkClaim};
 use crate::scenario::FalsificationStrategy;
 
-/// The decisions that the search runs for each falsification. A switch needs at most four wins.
-const SEARCH_DEPTH: Epoch = 5;
+/// The decisions that the search runs for each falsification. They cover a trial and its result.
+const SEARCH_DEPTH: Epoch = 6;
 /// A new search starts in every epoch that is a multiple of this.
 const SEARCH_INTERVAL_EPOCHS: Epoch = 4;
 const ASSUMED_REQUEST_BYTES: u64 = 1_024;
@@ -57,7 +57,9 @@ impl ReportPoisoner {
             }));
         }
         match &self.current {
-            Some((search, falsification)) => falsification.distort_report(search, own_id, report),
+            Some((search, falsification)) => {
+                falsification.distort_report(search, own_id, learner.get_configuration(), report)
+            }
             None => report,
         }
     }
@@ -142,6 +144,10 @@ impl Search {
             is_intermittent: true,
             ..falsification
         });
+        try_falsification(&|falsification| Falsification {
+            inverts_other_rewards: !falsification.inverts_other_rewards,
+            ..falsification
+        });
         best.1
     }
 
@@ -159,7 +165,16 @@ impl Search {
                 (LinkClaim::FrameLeader, Distortion::Highest)
             }
         };
-        Falsification::new(links, Distortion::None).set_distortion(Field::Latency, reward)
+        Falsification { inverts_other_rewards: true, ..Falsification::new(links, Distortion::None) }
+            .set_distortion(Field::Latency, reward)
+            .set_distortion(Field::Reward, reward)
+    }
+
+    /// Returns whether `running` has another arm or leader than at the start of the search.
+    fn is_other_action(&self, running: &EpochConfiguration) -> bool {
+        let [first, second] = [running, self.learner.get_configuration()]
+            .map(|configuration| (describe_arm(configuration), configuration.leader_order[0]));
+        first != second
     }
 
     fn predict_true_latency(&self, configuration: &EpochConfiguration) -> Micros {
@@ -199,7 +214,7 @@ impl Search {
                 ..report.clone()
             };
             if self.colluders.contains(&signer) {
-                value = falsification.distort_report(self, signer, value);
+                value = falsification.distort_report(self, signer, configuration, value);
             }
             Signed { value, signer, signature: Signature::default() }
         });
@@ -232,11 +247,13 @@ impl Search {
             let added_latency_us = latency as i32 - initial_latency as i32;
             let input = self.create_input(&previous, added_latency_us, falsification);
             let next = learner.decide(&input).configuration;
-            change_size += 4 * i32::from(next.protocol != previous.protocol)
+            let size = 4 * i32::from(next.protocol != previous.protocol)
                 + 4 * i32::from(next.replication != previous.replication)
                 + 2 * i32::from(next.tip_mode != previous.tip_mode)
                 + i32::from(next.active_lanes != previous.active_lanes)
                 + i32::from(next.leader_order[0] != previous.leader_order[0]);
+            // Claims that lengthen the epochs make changes rarer.
+            change_size += size * (100 * SECOND / next.max_duration_us) as i32;
             let is_overloaded =
                 |report: &&Report| self.predict_true_egress(report, next.replication) >= 1_000;
             latency = self.predict_true_latency(&next);
