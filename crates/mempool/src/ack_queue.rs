@@ -7,7 +7,7 @@ use crate::DeliveryTag;
 /// How long a delivery, or the ack of an empty batch, waits for a message that is sent anyway.
 pub const DEFERRED_ACK_DELAY: Micros = 20 * MILLISECOND;
 /// How often the latest ack of every lane is repeated, in case a message was lost.
-const REFRESH_INTERVAL: Micros = 250 * MILLISECOND;
+pub const REFRESH_INTERVAL: Micros = 250 * MILLISECOND;
 
 /// The most deliveries of one sender in one message. The latest one also frees earlier batches.
 pub const MAX_DELIVERIES: usize = 16;

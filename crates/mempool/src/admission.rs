@@ -18,6 +18,8 @@ use crate::request_index::compute_fingerprint;
 const OVERLOAD_QUEUEING_DELAY: Micros = 150 * MILLISECOND;
 /// After this long, the rate at which a queue is served predicts its delay.
 const PREDICTION_DELAY: Micros = 300 * MILLISECOND;
+/// The delay limit while members fail or return, which causes a backlog below capacity too.
+const OUTAGE_DELAY_PERCENT: u64 = 250;
 /// An overload ends after this long without a refusal.
 const OVERLOAD_TIMEOUT: Micros = 3 * SECOND;
 
@@ -112,6 +114,15 @@ impl EntryQueue {
         self.schedule.iter().map(|&bank| self.banks[usize::from(bank)].requests.len()).sum()
     }
 
+    /// Returns the longest wait among the banks that are not overloaded.
+    pub fn get_delay_ms(&self, context: &Context) -> u16 {
+        let time = context.progress.get_time();
+        let queues = self.schedule.iter().map(|&bank| &self.banks[usize::from(bank)]);
+        let ages = (queues.filter(|queue| time >= queue.overloaded_until))
+            .map(|queue| queue.get_oldest_age(time));
+        u16::try_from(ages.max().unwrap_or(0) / MILLISECOND).unwrap_or(u16::MAX)
+    }
+
     /// A bank may use as much memory as remains free, so it cannot exclude the others.
     fn is_full(&self, context: &Context, queue: &BankQueue) -> bool {
         queue.memory_bytes + self.memory_bytes >= context.limits.entry_queue_memory
@@ -163,9 +174,14 @@ impl EntryQueue {
 
     /// Serves the banks in weighted round robin: n requests of the own bank for one of each other.
     /// A bank whose terminals have spread over all replicas then gets one lane's worth too.
+    /// Another n go to the longest queues that are not overloaded, so that a backlog delays all alike.
     fn pop_scheduled(&mut self, context: &Context) -> Option<Request> {
         let bank = *self.schedule.front()?;
-        let quantum = if bank == context.keyring.own_id { self.banks.len() } else { 1 };
+        let (queue, bank_count) = (&self.banks[usize::from(bank)], self.banks.len());
+        let mut quantum = if bank == context.keyring.own_id { bank_count } else { 1 };
+        if context.progress.get_time() >= queue.overloaded_until {
+            quantum += bank_count * queue.memory_bytes / self.memory_bytes;
+        }
         self.served_count += 1;
         if self.served_count >= quantum {
             self.served_count = 0;
@@ -194,17 +210,21 @@ impl EntryQueue {
     /// their bank. So does a queue whose last request will wait that long. Also drops those whose
     /// `created_at` has fallen below `min_created_at` while they waited.
     ///
+    /// `has_outage` means that members have failed. Throughput then dips, so it predicts no delay.
+    ///
     /// Returns the banks whose new requests must be refused, and the dropped digests.
     pub fn update_admission(
         &mut self,
         context: &Context,
         min_created_at: Micros,
+        has_outage: bool,
     ) -> (ReplicaSet, Vec<Digest>) {
         self.min_created_at = min_created_at;
         // A few requests with many approvals occupy a lane as long as many payments do.
         let min_cost = context.limits.compute_payload_cost(MIN_QUEUE_MEMORY, 0);
         let time = context.progress.get_time();
-        let max_delay = context.config.max_queueing_delay_us;
+        let delay_percent = if has_outage { OUTAGE_DELAY_PERCENT } else { 100 };
+        let max_delay = context.config.max_queueing_delay_us.saturating_mul(delay_percent) / 100;
         let (mut refused_banks, mut expired) = (ReplicaSet::default(), Vec::new());
         for bank in self.schedule.iter().copied().collect::<ReplicaSet>().list_members() {
             let index = usize::from(bank);
@@ -222,7 +242,8 @@ impl EntryQueue {
             }
             let queue = &mut self.banks[index];
             let is_overloaded = time < queue.overloaded_until
-                || (queue.cost > min_cost
+                || (!has_outage
+                    && queue.cost > min_cost
                     && queue.get_oldest_age(time) > PREDICTION_DELAY
                     && queue.is_longer_than(context.now, max_delay));
             if is_overloaded && queue.is_longer_than(context.now, OVERLOAD_QUEUEING_DELAY) {

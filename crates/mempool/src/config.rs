@@ -49,7 +49,7 @@ pub struct MempoolConfig {
     pub is_forwarding_enabled: bool,
     /// A replica forwards once its egress exceeds this share of the mean over all live lanes.
     pub egress_share_percent: u64,
-    /// A replica whose egress is below this forwards nothing, however idle the others are.
+    /// The initial egress below which a replica forwards nothing. Each replica then learns its own.
     pub min_egress_bytes_per_s: u64,
     /// What this replica serves to each fetching peer. All peers together get three times as much.
     pub fetch_bytes_per_s: u64,

@@ -3,20 +3,16 @@
 use std::sync::Arc;
 
 use wulan_types::{
-    Batch, Environment, Generations, Keyring, Micros, Recipients, ReplicaId, ReplicaSet, Threshold,
-    Tip,
+    Batch, Environment, Generations, Keyring, LinkLoad, Micros, Recipients, ReplicaId, ReplicaSet,
+    Threshold, Tip,
 };
 
 use crate::ack_queue::AckQueue;
 use crate::config::Limits;
-use crate::rate::ProgressClock;
+use crate::rate::{ProgressClock, update_average};
 use crate::replication::ReplicationSelector;
 use crate::timing::Timing;
 use crate::{MempoolConfig, Message, Output};
-
-/// A leader that holds every lane has 1.6 times the traffic of other members, in both directions
-/// together. Above this utilisation of theirs it would be saturated.
-const MAX_EGRESS_PERMILLE: u64 = 625;
 
 pub struct Context {
     /// The latest time that the driver has passed in.
@@ -41,10 +37,8 @@ pub struct Context {
     /// Whether that member stays the leader, and proposes uncertified tips.
     pub has_optimistic_leader: bool,
     pub progress: ProgressClock,
-    /// The pending memory size that the cluster's capacity currently allows for one lane.
-    pub lane_window: usize,
     /// The mean of [`Environment::egress_permille`] over about 0.4 s.
-    pub mean_egress_permille: u64,
+    mean_egress_permille: u64,
     /// Held batches that have become weakly certified since the previous poll.
     pub weakly_certified_batches: Vec<Arc<Batch>>,
     /// Own batches that are newly acked here, so that they may be sent, and not weakly certified.
@@ -60,7 +54,6 @@ impl Context {
             now: 0,
             generations: Generations::new(committee.get_size()),
             progress: ProgressClock::default(),
-            lane_window: limits.send_window,
             limits,
             timing: Timing::new(&config),
             environment: Environment::default(),
@@ -84,6 +77,17 @@ impl Context {
         self.now = self.now.max(now);
     }
 
+    pub fn set_environment(&mut self, environment: &Environment) {
+        self.environment.clone_from(environment);
+        self.timing.set_environment(environment);
+        self.replication.set_environment(self.now, environment);
+        update_average(&mut self.mean_egress_permille, environment.egress_permille.into());
+    }
+
+    pub fn get_mean_link_load(&self) -> LinkLoad {
+        LinkLoad::new(self.mean_egress_permille, self.environment.egress_queue_us)
+    }
+
     /// Returns whether the links hold batches for so long that their receivers fetch them.
     pub fn is_egress_queueing(&self) -> bool {
         self.environment.egress_queue_us > self.timing.get_fetch_delay()
@@ -92,7 +96,7 @@ impl Context {
     /// Returns the leader, if it saves a message delay by receiving every batch in full.
     pub fn get_verifying_leader(&self) -> Option<ReplicaId> {
         let is_delay_long = self.timing.base_round_trip >= self.config.holding_leader_round_trip_us;
-        let has_capacity = self.mean_egress_permille <= MAX_EGRESS_PERMILLE
+        let has_capacity = self.get_mean_link_load() <= LinkLoad::Moderate
             && !self.is_egress_queueing()
             && !self.timing.is_cpu_saturated();
         let max_load = self.limits.compute_payload_cost(self.config.holding_leader_bytes_per_s, 0);

@@ -1,51 +1,39 @@
-//! What this replica has measured of another lane as the target of forwards.
+//! What another lane offers as the target of forwards, and what this replica has measured of it.
 
-use wulan_types::{MILLISECOND, Micros, Nanos, SECOND};
+use wulan_types::{MILLISECOND, Micros, SECOND};
 
 use crate::LaneStatus;
 use crate::context::Context;
 use crate::rate::RateMeter;
 
-/// The lag that is as bad as the median load.
-const MEDIAN_LOAD_LAG: Micros = 12 * MILLISECOND;
-/// The same for each median load beyond 1.25 of them.
-const EXCESS_LOAD_LAG: Micros = 600 * MILLISECOND;
-const QUEUEING_LAG: Micros = 100 * MILLISECOND;
 const MAX_LAG: Micros = 200 * MILLISECOND;
-/// A target gets no more forwards if it has sent no status for this long after one.
-const STATUS_TIMEOUT: Micros = 500 * MILLISECOND;
 /// Lag decays without samples, so a lane that has recovered is tried again.
 const LAG_TIME_CONSTANT: Micros = 4 * SECOND;
+/// A delay of this or half a batch interval halves a target's weight. Three times that leaves a tenth.
+const MIN_HALVING_DELAY: Micros = 5 * MILLISECOND;
+const SENT_TIME_CONSTANT: Micros = 100 * MILLISECOND;
 
 #[derive(Clone, Default)]
 pub struct ForwardTarget {
     status: LaneStatus,
     /// Under load a status arrives in every batch interval, so a gap shows a pause or a crash.
     status_at: Micros,
-    /// The time of the first forward since `status_at`.
-    unanswered_since: Option<Micros>,
-    /// Whether the epoch orders this lane a round trip later than the active ones.
-    pub is_inactive: bool,
-    /// Whether the leader does the same, because the lane has made voters wait.
-    pub is_delayed: bool,
     /// How much longer forwards take to execute here than in the fastest lanes. What delays all
     /// lanes alike, such as a stall or a longer round trip, does not change it.
     lag: Micros,
-    load: RateMeter,
-    /// The part of `load` that this replica has forwarded.
-    own_load: RateMeter<{ 100 * MILLISECOND }>,
-    /// The cost of the forwards that `load` counts, and that no batch has matched yet.
-    unmatched_cost: Nanos,
+    sent_memory: RateMeter<SENT_TIME_CONSTANT>,
     outstanding_memory: usize,
-    /// Limits `outstanding_memory` from the first failure on.
-    window: Option<usize>,
+    /// Limits `outstanding_memory` from the first failure on, whatever the target claims.
+    max_outstanding_memory: Option<usize>,
 }
 
 impl ForwardTarget {
-    pub fn has_capacity(&self, now: Micros) -> bool {
-        self.status.accepts_forwards
-            && self.unanswered_since.is_none_or(|time| now < time + STATUS_TIMEOUT)
-            && self.window.is_none_or(|window| self.outstanding_memory <= window)
+    /// The status does not count the forwards of the last round trip yet.
+    pub fn has_credit(&self, context: &Context) -> bool {
+        let sent_rate = self.sent_memory.get_rate(context.now);
+        self.status.spare_percent > 0
+            && sent_rate * context.timing.round_trip / SECOND < self.status.free_bytes.into()
+            && self.max_outstanding_memory.is_none_or(|limit| self.outstanding_memory <= limit)
     }
 
     pub fn get_status(&self) -> LaneStatus {
@@ -53,45 +41,53 @@ impl ForwardTarget {
     }
 
     pub fn record_status(&mut self, now: Micros, status: LaneStatus) {
-        (self.status, self.status_at, self.unanswered_since) = (status, now, None);
+        (self.status, self.status_at) = (status, now);
+    }
+
+    pub fn record_decline(&mut self) {
+        self.status.free_bytes = 0;
+    }
+
+    pub fn get_status_time(&self) -> Micros {
+        self.status_at
+    }
+
+    /// Discards a status from before `min_time`, and returns whether there is no later one.
+    pub fn expire_status(&mut self, min_time: Micros) -> bool {
+        if self.status_at < min_time {
+            self.status = LaneStatus::default();
+        }
+        self.status_at < min_time
     }
 
     pub fn get_lag(&self) -> Micros {
         self.lag
     }
 
-    pub fn get_load(&self, now: Micros) -> u64 {
-        self.load.get_rate(now)
+    /// Returns the lag plus the delays that it does not show yet.
+    pub fn estimate_delay(&self, context: &Context) -> Micros {
+        let status_delay =
+            context.now.saturating_sub(self.status_at + 2 * context.timing.batch_interval);
+        self.lag + status_delay + self.status.get_queueing_delay()
     }
 
-    pub fn get_own_load(&self, now: Micros) -> u64 {
-        self.own_load.get_rate(now)
+    /// Returns the recent bytes, with `memory_bytes` more, divided by the target's weight. Choosing
+    /// the lowest score divides the forwards in proportion to the weights.
+    pub fn compute_score(
+        &self,
+        context: &Context,
+        memory_bytes: usize,
+        excess_delay: Micros,
+    ) -> u64 {
+        let sent_memory = self.sent_memory.get_rate(context.now) * SENT_TIME_CONSTANT / SECOND;
+        let halving_delay = MIN_HALVING_DELAY.max(context.timing.batch_interval / 2);
+        let penalty_percent = 100 + (10 * excess_delay.min(SECOND) / halving_delay).pow(2);
+        (sent_memory + memory_bytes as u64) * penalty_percent
+            / u64::from(self.status.spare_percent.clamp(1, 100))
     }
 
-    /// Returns the expected extra delay, plus a term that spreads the load. The lowest score wins.
-    /// `random` changes the load by up to an eighth, so that the senders do not all choose the same lane.
-    pub fn compute_score(&self, context: &Context, median_load: u64, random: u8) -> Micros {
-        let (now, timing) = (context.now, &context.timing);
-        let status_delay = now.saturating_sub(self.status_at + 2 * timing.batch_interval);
-        let ordering_delay =
-            if self.is_inactive || self.is_delayed { timing.round_trip } else { 0 };
-        let queueing_delay = if self.status.is_queueing { QUEUEING_LAG } else { 0 };
-        let load = self.get_load(now) * (896 + u64::from(random)) / 1_024;
-        let excess = load.saturating_sub(median_load + median_load / 4);
-        let load_term = (load * MEDIAN_LOAD_LAG + excess * EXCESS_LOAD_LAG) / median_load.max(1);
-        self.lag + status_delay + ordering_delay + queueing_delay + load_term
-    }
-
-    pub fn record_batch(&mut self, now: Micros, cost: Nanos) {
-        self.load.add_amount(now, cost.saturating_sub(self.unmatched_cost));
-        self.unmatched_cost = self.unmatched_cost.saturating_sub(cost);
-    }
-
-    pub fn record_forward(&mut self, now: Micros, cost: Nanos, memory_bytes: usize) {
-        self.load.add_amount(now, cost);
-        self.own_load.add_amount(now, cost);
-        self.unanswered_since.get_or_insert(now);
-        self.unmatched_cost += cost;
+    pub fn record_forward(&mut self, now: Micros, memory_bytes: usize) {
+        self.sent_memory.add_amount(now, memory_bytes as u64);
         self.outstanding_memory += memory_bytes;
     }
 
@@ -100,7 +96,8 @@ impl ForwardTarget {
         let divisor = if lag > self.lag { 4 } else { 16 };
         self.lag = ((divisor - 1) * self.lag + lag.min(MAX_LAG)) / divisor;
         self.outstanding_memory -= memory_bytes;
-        self.window = self.window.map(|window| window.saturating_add(memory_bytes / 2));
+        self.max_outstanding_memory =
+            self.max_outstanding_memory.map(|limit| limit.saturating_add(memory_bytes / 2));
     }
 
     /// Records the lag so far of a forward that is still outstanding.
@@ -112,9 +109,8 @@ impl ForwardTarget {
     /// target cannot keep a low lag by failing quickly.
     pub fn record_failure(&mut self, memory_bytes: usize, delay: Micros) {
         self.lag = (self.lag + delay / 4).min(MAX_LAG);
-        self.unmatched_cost = 0;
         self.outstanding_memory -= memory_bytes;
-        self.window = Some(self.outstanding_memory);
+        self.max_outstanding_memory = Some(self.outstanding_memory);
     }
 
     pub fn decay_lag(&mut self, elapsed: Micros) {

@@ -4,11 +4,11 @@
 //! in a batch that loses to a fork, or that is never certified. See `journal/forwarding.md`.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use foldhash::HashMap;
-use wulan_types::{Batch, MILLISECOND, Micros, ReplicaId, Request};
+use wulan_types::{Batch, MILLISECOND, Micros, ReplicaId, ReplicaSet, Request};
 
+use crate::ack_queue::REFRESH_INTERVAL;
 use crate::config::compute_request_memory;
 use crate::context::Context;
 use crate::forward_target::ForwardTarget;
@@ -20,10 +20,13 @@ use crate::{LaneStatus, Message};
 const FORWARD_MEMORY: usize = 64 * 1024;
 /// The least time between two forwards that are not full.
 const COALESCING_INTERVAL: Micros = MILLISECOND;
-/// The lag that is as bad as sending a target one more even share of the own forwards.
-const UNEVEN_SHARE_LAG: Micros = 120 * MILLISECOND;
+/// Forwards count as faster than the own lane if they save this much.
+const MIN_SAVING: i64 = 2 * MILLISECOND as i64;
+const MAX_SAVING: i64 = 100 * MILLISECOND as i64;
 const HEDGE_MARGIN: Micros = 30 * MILLISECOND;
 const QUEUEING_HEDGE_MARGIN: Micros = 800 * MILLISECOND;
+/// A target is unresponsive if its status is this much older than the median one.
+const STATUS_TIMEOUT: Micros = REFRESH_INTERVAL + 100 * MILLISECOND;
 /// After this many targets have failed, the own lane is preferred to a further one.
 const MAX_ATTEMPT_COUNT: u32 = 2;
 
@@ -57,7 +60,13 @@ pub struct Forwarder {
     /// What was sent until this time should have executed. A forward *lags* by how much older it is.
     due_sent_at: Micros,
     median_lag: Micros,
-    median_load: u64,
+    median_delay: Micros,
+    /// The lanes that are ordered a round trip later than the others.
+    late_lanes: ReplicaSet,
+    /// From sealing the latest executed own batch to its execution.
+    own_latency: Micros,
+    /// The mean by which forwards beat `own_latency`. Their extra hop normally makes it negative.
+    saving: i64,
     updated_at: Micros,
 }
 
@@ -70,47 +79,63 @@ impl Forwarder {
         self.memory_bytes
     }
 
-    pub fn get_target(&self, lane: ReplicaId) -> &ForwardTarget {
-        &self.targets[usize::from(lane)]
+    pub fn get_status(&self, lane: ReplicaId) -> LaneStatus {
+        self.targets[usize::from(lane)].get_status()
     }
 
-    pub fn get_target_mut(&mut self, lane: ReplicaId) -> &mut ForwardTarget {
+    pub fn record_status(&mut self, now: Micros, lane: ReplicaId, status: LaneStatus) {
+        self.get_target_mut(lane).record_status(now, status);
+    }
+
+    fn get_target_mut(&mut self, lane: ReplicaId) -> &mut ForwardTarget {
         &mut self.targets[usize::from(lane)]
     }
 
-    pub fn count_queueing_lanes(&self) -> usize {
-        self.targets.iter().filter(|target| target.get_status().is_queueing).count()
+    pub fn set_late_lanes(&mut self, lanes: ReplicaSet) {
+        self.late_lanes = lanes;
+    }
+
+    pub fn is_lane_late(&self, lane: ReplicaId) -> bool {
+        self.late_lanes.contains(lane)
+    }
+
+    pub fn is_faster_than_own_lane(&self) -> bool {
+        self.saving > MIN_SAVING
     }
 
     /// Returns whether half of the lanes queue. Second copies would then only lengthen the queues.
     pub fn is_cluster_queueing(&self) -> bool {
-        self.count_queueing_lanes() >= self.targets.len() / 2
+        let queueing = self.targets.iter().filter(|target| target.get_status().is_queueing);
+        queueing.count() >= self.targets.len() / 2
     }
 
-    /// Updates the targets' lags, and returns the mean load of the live lanes.
-    pub fn update_targets(&mut self, context: &Context) -> u64 {
-        let now = context.now;
-        let elapsed = now - std::mem::replace(&mut self.updated_at, now);
+    pub fn get_median_queueing_delay(&self) -> Micros {
+        compute_median(self.targets.iter().map(|target| target.get_status().get_queueing_delay()))
+    }
+
+    pub fn update_targets(&mut self, context: &Context) {
+        let elapsed = context.now - std::mem::replace(&mut self.updated_at, context.now);
         self.targets.iter_mut().for_each(|target| target.decay_lag(elapsed));
-        let live = || self.list_live_lanes(context);
-        let total_load: u64 = live().map(|target| target.get_load(now)).sum();
-        (self.median_lag, self.median_load) = (
-            compute_median(live().map(ForwardTarget::get_lag)),
-            compute_median(live().map(|target| target.get_load(now))),
-        );
-        total_load / self.count_live_lanes(context) as u64
+        self.saving -= self.saving / 16;
+        self.withdraw_from_unresponsive_targets(context.now);
+        let offering = self.targets.iter().filter(|target| target.get_status().spare_percent > 0);
+        self.median_lag = compute_median(offering.clone().map(ForwardTarget::get_lag));
+        self.median_delay = compute_median(offering.map(|target| target.estimate_delay(context)));
     }
 
-    /// Lists the lanes that carry load or offer to.
-    fn list_live_lanes(&self, context: &Context) -> impl Iterator<Item = &ForwardTarget> {
-        let connected = (0..).zip(&self.targets).filter(|(peer, _)| context.is_connected(*peer));
-        connected.map(|(_, target)| target).filter(|target| {
-            target.get_status().accepts_forwards || target.get_load(context.now) > 0
-        })
-    }
-
-    pub fn count_live_lanes(&self, context: &Context) -> usize {
-        self.list_live_lanes(context).count().max(1)
+    /// A link outlasts a crash by seconds. If no block executes meanwhile, the live lanes fill up, and
+    /// only the crashed ones would still seem to have capacity.
+    fn withdraw_from_unresponsive_targets(&mut self, now: Micros) {
+        let median_time = compute_median(self.targets.iter().map(ForwardTarget::get_status_time));
+        let min_time = median_time.saturating_sub(STATUS_TIMEOUT);
+        let unresponsive: ReplicaSet = ((0..).zip(&mut self.targets))
+            .filter_map(|(peer, target)| target.expire_status(min_time).then_some(peer))
+            .collect();
+        let lost: Vec<_> = (self.forwards.iter())
+            .filter_map(|(&number, forward)| Some((number, forward.target?)))
+            .filter(|&(_, peer)| unresponsive.contains(peer))
+            .collect();
+        lost.into_iter().for_each(|(number, peer)| self.withdraw_forward(peer, number, now));
     }
 
     fn list_candidates(
@@ -118,28 +143,22 @@ impl Forwarder {
         context: &Context,
     ) -> impl Iterator<Item = (ReplicaId, &ForwardTarget)> {
         let targets = (0..).zip(&self.targets);
-        targets.filter(|(peer, target)| {
-            target.has_capacity(context.now) && context.is_connected(*peer)
-        })
+        targets.filter(|(peer, target)| target.has_credit(context) && context.is_connected(*peer))
     }
 
     /// Senders see each other's forwards only a round trip later, so all would fill the best lane at
-    /// once. Each therefore also spreads its own forwards.
-    fn choose_target(&self, context: &Context, sequence_number: u64) -> Option<ReplicaId> {
-        let (total_load, count) = (self.list_candidates(context))
-            .fold((0, 0), |(load, count), (_, target)| {
-                (load + target.get_own_load(context.now), count + 1)
-            });
-        let mean_load = total_load.checked_div(count)?.max(1);
-        let best = self.list_candidates(context).min_by_key(|(peer, target)| {
-            let random = BuildHasherDefault::<DefaultHasher>::new().hash_one((
-                context.keyring.own_id,
-                peer,
-                sequence_number,
-            ));
-            let excess = target.get_own_load(context.now).saturating_sub(mean_load + mean_load / 8);
-            target.compute_score(context, self.median_load, random as u8)
-                + excess * UNEVEN_SHARE_LAG / mean_load
+    /// once. Each therefore uses all lanes, and prefers none for being faster than the median.
+    fn choose_target(&self, context: &Context, memory_bytes: usize) -> Option<ReplicaId> {
+        let best = self.list_candidates(context).min_by_key(|&(peer, target)| {
+            let ordering_delay =
+                if self.is_lane_late(peer) { context.timing.round_trip } else { 0 };
+            let delay = target.estimate_delay(context) + ordering_delay;
+            let score = target.compute_score(
+                context,
+                memory_bytes,
+                delay.saturating_sub(self.median_delay),
+            );
+            (score, peer.wrapping_sub(context.keyring.own_id))
         });
         best.map(|(peer, _)| peer)
     }
@@ -177,7 +196,9 @@ impl Forwarder {
             self.closed_at = context.now;
         }
         while let Some(&sequence_number) = self.waiting.front() {
-            let peer = self.choose_target(context, sequence_number);
+            let forward = self.forwards.get(&sequence_number);
+            let peer =
+                self.choose_target(context, forward.map_or(0, |forward| forward.memory_bytes));
             if peer.is_none() && !has_own_capacity {
                 return None;
             }
@@ -195,8 +216,7 @@ impl Forwarder {
             (forward.target, forward.sent_at) = (Some(peer), context.now);
             forward.unexecuted_count = requests.len();
             forward.attempt_count += 1;
-            let cost = context.limits.compute_requests_cost(&requests);
-            self.targets[usize::from(peer)].record_forward(context.now, cost, forward.memory_bytes);
+            self.targets[usize::from(peer)].record_forward(context.now, forward.memory_bytes);
             context.send_message(peer, Message::Forward { sequence_number, requests });
         }
         None
@@ -225,12 +245,12 @@ impl Forwarder {
     }
 
     pub fn handle_decline(&mut self, now: Micros, peer: ReplicaId, sequence_number: u64) {
-        self.get_target_mut(peer).record_status(now, LaneStatus::default());
+        self.get_target_mut(peer).record_decline();
         self.withdraw_forward(peer, sequence_number, now);
     }
 
     /// Ends the forwards whose last requests are in the executed `batch`, which may be of any lane.
-    pub fn record_execution(&mut self, batch: &Batch) {
+    pub fn record_execution(&mut self, now: Micros, batch: &Batch) {
         if self.unexecuted.is_empty() {
             return;
         }
@@ -244,6 +264,8 @@ impl Forwarder {
             if forward.unexecuted_count == 0 {
                 if peer == batch.id.lane && forward.attempt_count == 1 {
                     self.executed_sent_at = self.executed_sent_at.max(sent_at);
+                    let saving = self.own_latency as i64 - (now - sent_at) as i64;
+                    self.saving += (saving.clamp(-MAX_SAVING, MAX_SAVING) - self.saving) / 32;
                 }
                 let lag = self.due_sent_at.saturating_sub(sent_at);
                 self.get_target_mut(peer).record_execution(memory_bytes, lag);
@@ -256,7 +278,7 @@ impl Forwarder {
     /// sealing time of that block's last own batch.
     pub fn hedge_forwards(&mut self, context: &Context, own_sealed_at: Option<Micros>) {
         if let Some(sealed_at) = own_sealed_at {
-            self.executed_sealed_at = sealed_at;
+            (self.executed_sealed_at, self.own_latency) = (sealed_at, context.now - sealed_at);
             // This holds if all targets fail: one more hop takes less than half the batch's latency.
             self.due_sent_at =
                 self.due_sent_at.max(sealed_at.saturating_sub((context.now - sealed_at) / 2));

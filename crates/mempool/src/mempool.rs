@@ -19,7 +19,6 @@ use crate::context::Context;
 use crate::fetcher::{FETCH_BURST, Fetcher};
 use crate::lane::Lane;
 use crate::producer::Producer;
-use crate::rate::update_average;
 use crate::recent_batches::RecentBatches;
 use crate::request_index::RequestIndex;
 use crate::router::Router;
@@ -145,15 +144,12 @@ impl Mempool {
 
     /// Takes the driver's latest measurements.
     pub fn set_environment(&mut self, environment: &Environment) {
-        self.context.environment.clone_from(environment);
-        self.context.timing.set_environment(environment);
-        if self.context.timing.has_round_trip_jumped() && !self.context.is_egress_queueing() {
+        let previous_mode = self.get_replication();
+        self.context.set_environment(environment);
+        if self.context.timing.has_round_trip_jumped && !self.context.is_egress_queueing() {
             self.sender.clear_holder_timeouts();
             self.lanes.iter_mut().for_each(|lane| lane.ordering.restore_optimism());
         }
-        update_average(&mut self.context.mean_egress_permille, environment.egress_permille.into());
-        let previous_mode = self.get_replication();
-        self.context.replication.set_environment(self.context.now, environment);
         if self.get_replication() != previous_mode {
             self.select_holders();
         }
@@ -164,9 +160,15 @@ impl Mempool {
         self.context.replication.get_mode()
     }
 
+    /// Returns the least interval between own batches or proposals while the batches of most
+    /// lanes queue, and otherwise zero.
+    pub fn get_congestion_interval(&self) -> Micros {
+        self.context.timing.get_congestion_interval()
+    }
+
     /// Takes the batch interval, the modes and the delayed lanes of the latest epoch.
     pub fn set_configuration(&mut self, configuration: &EpochConfiguration) {
-        self.context.timing.batch_interval = configuration.batch_interval_us.min(SECOND);
+        self.context.timing.set_epoch_interval(configuration.batch_interval_us);
         self.context.timing.is_optimistic = configuration.tip_mode == TipMode::Optimistic;
         self.context.replication.set_configuration(configuration);
         self.context.has_optimistic_leader = self.context.timing.is_optimistic
@@ -270,7 +272,7 @@ impl Mempool {
         self.producer.record_backlog(&self.context, self.get_backlog_request_count());
         self.producer.seal_batches(&mut self.context, &mut self.lanes[own_index]);
         self.encode_sealed_batches();
-        self.router.record_stages(now, &self.lanes[own_index], self.producer.get_tip());
+        self.router.record_stages(&self.context, &self.lanes[own_index], self.producer.get_tip());
         self.process_lanes(now);
         self.sender.send_own_batches(&mut self.context, &self.lanes[own_index]);
         if now >= self.context.ack_queue.get_deadline() {

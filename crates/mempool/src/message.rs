@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use strum::EnumDiscriminants;
-use wulan_types::{Batch, BatchForm, BatchId, ReplicaId, Request};
+use wulan_types::{Batch, BatchForm, BatchId, MILLISECOND, Micros, ReplicaId, Request};
 
 /// A message on an authenticated link. Loss, duplication and reordering cost only time.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, EnumDiscriminants)]
@@ -33,13 +33,30 @@ pub enum Message {
 /// What a replica reports of its own lane, so that others can choose where to forward.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LaneStatus {
-    pub accepts_forwards: bool,
+    /// The memory size of the forwards that the lane's window takes now.
+    pub free_bytes: u32,
+    /// The unused part of an idle lane's share. Senders divide their forwards in this proportion.
+    pub spare_percent: u8,
     /// Whether all recent batches were late to be certified.
     pub is_queueing: bool,
+    /// The mean time that they spent in queues until then.
+    pub queueing_delay_ms: u16,
+    /// How long requests have waited in the entry queue, without those of overloaded banks.
+    pub entry_delay_ms: u16,
 }
 
 impl LaneStatus {
-    pub const AVAILABLE: Self = Self { accepts_forwards: true, is_queueing: false };
+    pub const AVAILABLE: Self = Self {
+        free_bytes: u32::MAX,
+        spare_percent: 100,
+        is_queueing: false,
+        queueing_delay_ms: 0,
+        entry_delay_ms: 0,
+    };
+
+    pub(crate) fn get_queueing_delay(self) -> Micros {
+        Micros::from(self.queueing_delay_ms) * MILLISECOND
+    }
 }
 
 impl Message {

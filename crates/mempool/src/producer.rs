@@ -123,7 +123,7 @@ impl Producer {
         self.queued_memory
     }
 
-    pub fn is_open(&self, context: &Context, lane: &Lane) -> bool {
+    fn is_open(&self, context: &Context, lane: &Lane) -> bool {
         self.is_producing && !lane.is_closed && !context.environment.is_disk_full
     }
 
@@ -133,18 +133,11 @@ impl Producer {
         cost / NANOS_PER_MICRO < context.timing.batch_interval + MAX_QUEUE_DELAY / divisor
     }
 
-    /// Returns whether the lane is open, and holds less than `window`. `divisor` shortens the
-    /// limit of its queue.
-    pub fn has_capacity(
-        &self,
-        context: &Context,
-        lane: &Lane,
-        window: usize,
-        divisor: u64,
-    ) -> bool {
-        self.is_open(context, lane)
-            && lane.pending_memory + self.queued_memory < window
-            && self.is_queue_short(context, divisor)
+    /// Returns the memory size of the lane and its queue, unless the lane is closed or the queue has
+    /// reached `1 / divisor` of its limit.
+    pub fn get_used_memory(&self, context: &Context, lane: &Lane, divisor: u64) -> Option<usize> {
+        (self.is_open(context, lane) && self.is_queue_short(context, divisor))
+            .then_some(lane.pending_memory + self.queued_memory)
     }
 
     pub fn push_request(&mut self, request: Request) {

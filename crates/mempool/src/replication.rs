@@ -3,14 +3,12 @@
 //! A burst fills the queues of full replication long before the next decision. A batch's header
 //! fixes its mode, so an owner needs no agreement to fall back to coded replication.
 
-use wulan_types::{Environment, EpochConfiguration, MILLISECOND, Micros, Replication, SECOND};
+use wulan_types::{
+    Environment, EpochConfiguration, LinkLoad, MILLISECOND, Micros, Replication, SECOND,
+};
 
 use crate::rate::RateMeter;
 
-/// Links with both this queueing delay and this utilisation are saturated. A queue alone may
-/// result from a pause of the host.
-const SATURATED_QUEUE_DELAY: Micros = 15 * MILLISECOND;
-const SATURATED_PERMILLE: u16 = 850;
 /// Long enough for the learner to decide on reports that show the saturation.
 const FALLBACK_DURATION: Micros = 2 * SECOND;
 
@@ -39,9 +37,7 @@ impl ReplicationSelector {
     }
 
     pub fn set_environment(&mut self, now: Micros, environment: &Environment) {
-        if environment.egress_queue_us >= SATURATED_QUEUE_DELAY
-            && environment.egress_permille >= SATURATED_PERMILLE
-        {
+        if environment.get_link_load() == LinkLoad::Saturated {
             self.saturated_until = now + FALLBACK_DURATION;
         }
         self.are_links_saturated = now < self.saturated_until;

@@ -1,40 +1,46 @@
 //! Moves requests from the entry queue to the own lane or to another, as far as lanes have capacity.
 
 use wulan_types::{
-    Digest, EpochConfiguration, Leadership, MILLISECOND, Micros, NANOS_PER_SECOND, RateLimiter,
-    Refusal, ReplicaId, ReplicaSet, Request, SECOND, Tip,
+    Digest, EpochConfiguration, Leadership, MILLISECOND, Micros, NANOS_PER_SECOND, Refusal,
+    ReplicaId, ReplicaSet, Request, SECOND, Tip,
 };
 
 use crate::LaneStatus;
 use crate::admission::{AdmissionState, EntryQueue};
-use crate::config::{compute_batch_memory, compute_request_memory};
+use crate::config::compute_batch_memory;
 use crate::context::Context;
 use crate::forwarder::Forwarder;
 use crate::lane::{Lane, PendingBatch, get_parent_tip};
-use crate::lane_share::{LaneShare, LaneState};
+use crate::lane_credit::{Congestion, LaneCredit};
 use crate::lane_window::LaneWindow;
 use crate::producer::Producer;
+use crate::rate::{RateMeter, compute_median};
 
-/// A receiver takes from one sender at most its lane's rate divided by this.
-const QUOTA_DIVISOR: u64 = 2;
-const QUOTA_BURST: Micros = 400 * MILLISECOND;
+/// A lane without credit counts as live for this long after its latest batch.
+const LIVE_LANE_TIMEOUT: Micros = SECOND;
+/// Receivers take a lane with 1.5 times the median window for a flood.
+const MAX_WEIGHT_PERCENT: usize = 140;
+/// An outage lasts while a peer is silent for this much longer than the median one, and for a
+/// timeout afterwards, in which it catches up.
+const OUTAGE_SILENCE: Micros = SECOND;
+const OUTAGE_TIMEOUT: Micros = 20 * SECOND;
 /// The load is high above the cluster's rate limits divided by this, and for a timeout afterwards.
 const HIGH_LOAD_DIVISOR: u64 = 6;
 const HIGH_LOAD_TIMEOUT: Micros = 5 * SECOND;
-const FULL_EGRESS_PERMILLE: u16 = 850;
 
 pub struct Router {
     entry_queue: EntryQueue,
-    share: LaneShare,
+    credit: LaneCredit,
     window: LaneWindow,
     forwarder: Forwarder,
-    forward_quotas: Vec<RateLimiter>,
-    is_own_lane_inactive: bool,
-    is_own_lane_delayed: bool,
+    /// The cost of all lanes' weakly certified batches, and the time of each lane's latest.
+    total_load: RateMeter,
+    batch_times: Vec<Micros>,
+    inactive_lanes: ReplicaSet,
     is_lagging: bool,
-    /// Whether only citations order the own lane, which takes one delay more than a forward.
-    needs_citations: bool,
+    is_leaderless: bool,
     high_load_until: Micros,
+    outage_until: Micros,
     /// Whether own terminals' requests wait for a lane. They go before other replicas' forwards.
     has_backlog: bool,
     /// What the current block has executed in the own lane, and in all lanes.
@@ -47,15 +53,16 @@ impl Router {
         let replica_count = context.get_replica_count();
         Self {
             entry_queue: EntryQueue::new(replica_count),
-            share: LaneShare::new(context),
-            window: LaneWindow::new(),
+            credit: LaneCredit::new(context),
+            window: LaneWindow::new(context),
             forwarder: Forwarder::new(replica_count),
-            forward_quotas: vec![RateLimiter::new(QUOTA_BURST); replica_count],
-            is_own_lane_inactive: false,
-            is_own_lane_delayed: false,
+            total_load: RateMeter::default(),
+            batch_times: vec![0; replica_count],
+            inactive_lanes: ReplicaSet::default(),
             is_lagging: false,
-            needs_citations: false,
+            is_leaderless: false,
             high_load_until: 0,
+            outage_until: 0,
             has_backlog: false,
             own_block_memory: 0,
             total_block_memory: 0,
@@ -76,7 +83,11 @@ impl Router {
         context: &Context,
         min_created_at: Micros,
     ) -> (AdmissionState, Vec<Digest>) {
-        let (refused_banks, expired) = self.entry_queue.update_admission(context, min_created_at);
+        let (refused_banks, expired) = self.entry_queue.update_admission(
+            context,
+            min_created_at,
+            context.now < self.outage_until,
+        );
         let is_load_high = context.now < self.high_load_until;
         let is_cluster_queueing = self.forwarder.is_cluster_queueing();
         (
@@ -103,7 +114,7 @@ impl Router {
     }
 
     pub fn get_deadline(&self, now: Micros) -> Micros {
-        let ready_at = Some(self.window.get_ready_at()).filter(|&ready_at| ready_at > now);
+        let ready_at = Some(self.credit.get_ready_at()).filter(|&ready_at| ready_at > now);
         self.forwarder.get_deadline().min(ready_at.unwrap_or(Micros::MAX))
     }
 
@@ -113,81 +124,79 @@ impl Router {
         producer: &Producer,
         own_lane: &Lane,
     ) -> LaneStatus {
-        let window = self.window.get_advertised_window(context);
+        let used_memory =
+            producer.get_used_memory(context, own_lane, 8).filter(|_| !self.is_lagging);
+        // The margin holds the forwards of several senders that use the same credit.
+        let free_bytes =
+            self.get_free_bytes(context, used_memory).saturating_sub(self.window.get_size() / 4);
         LaneStatus {
-            accepts_forwards: producer.has_capacity(context, own_lane, window, 8)
-                && self.can_take_forward(context.now)
-                && self.share.has_spare_egress()
-                && !self.is_lagging,
+            free_bytes: u32::try_from(free_bytes).unwrap_or(u32::MAX),
+            spare_percent: used_memory.map_or(0, |_| self.credit.get_spare_percent()),
             is_queueing: self.window.is_queueing(context),
+            queueing_delay_ms: (self.window.get_queueing_delay() / MILLISECOND) as u16,
+            entry_delay_ms: self.entry_queue.get_delay_ms(context),
         }
     }
 
     /// Returns whether the batches of `lane`, or those of most lanes, queue on their way.
     pub fn is_lane_queueing(&self, context: &Context, lane: ReplicaId) -> bool {
         self.forwarder.is_cluster_queueing()
-            || self.forwarder.get_target(lane).get_status().is_queueing
+            || self.forwarder.get_status(lane).is_queueing
             || (lane == context.keyring.own_id && self.window.is_queueing(context))
     }
 
     pub fn set_configuration(&mut self, context: &Context, configuration: &EpochConfiguration) {
-        let is_inactive = |lane| !configuration.active_lanes.contains(&lane);
-        self.is_own_lane_inactive = is_inactive(context.keyring.own_id);
-        self.needs_citations = self.is_own_lane_inactive
-            && configuration.protocol.get_leadership() == Leadership::Fallback;
-        for peer in context.keyring.get_peers() {
-            self.forwarder.get_target_mut(peer).is_inactive = is_inactive(peer);
-        }
+        self.inactive_lanes = (context.keyring.committee.get_ids())
+            .filter(|lane| !configuration.active_lanes.contains(lane))
+            .collect();
+        self.is_leaderless = configuration.protocol.get_leadership() == Leadership::Fallback;
     }
 
     /// Sets the lanes that the leader orders a round trip late. Requests avoid them while they are few.
     pub fn set_delayed_lanes(&mut self, context: &Context, lanes: ReplicaSet) {
-        let is_avoided =
-            |lane| lanes.contains(lane) && lanes.get_count() <= context.get_replica_count() / 4;
-        self.is_own_lane_delayed = is_avoided(context.keyring.own_id);
-        for peer in context.keyring.get_peers() {
-            self.forwarder.get_target_mut(peer).is_delayed = is_avoided(peer);
-        }
+        let are_few = lanes.get_count() <= context.get_replica_count() / 4;
+        let late_lanes =
+            if are_few { lanes.unite(self.inactive_lanes) } else { self.inactive_lanes };
+        self.forwarder.set_late_lanes(late_lanes);
     }
 
     pub fn record_status(&mut self, now: Micros, peer: ReplicaId, status: LaneStatus) {
-        self.forwarder.get_target_mut(peer).record_status(now, status);
+        self.forwarder.record_status(now, peer, status);
     }
 
     /// Lists the peers that accept no forwards.
     pub fn list_busy_peers(&self, context: &Context) -> ReplicaSet {
         let peers = context.keyring.get_peers();
-        peers
-            .filter(|&peer| !self.forwarder.get_target(peer).get_status().accepts_forwards)
-            .collect()
+        peers.filter(|&peer| self.forwarder.get_status(peer).spare_percent == 0).collect()
     }
 
     pub fn handle_decline(&mut self, now: Micros, peer: ReplicaId, sequence_number: u64) {
         self.forwarder.handle_decline(now, peer, sequence_number);
     }
 
-    pub fn get_forward_window(&self, context: &Context) -> usize {
-        self.window.get_forward_window(context)
-    }
-
-    /// Charges a received forward to its sender's quota, unless it must be declined.
+    /// Charges a received forward, unless it must be declined.
     pub fn admit_forward(
         &mut self,
         context: &Context,
-        from: ReplicaId,
+        used_memory: Option<usize>,
+        sender: ReplicaId,
         requests: &[Request],
     ) -> bool {
-        let cost = context.limits.compute_requests_cost(requests).saturating_mul(QUOTA_DIVISOR);
-        let is_admitted = self.can_take_forward(context.now)
-            && self.forward_quotas[usize::from(from)].admit_cost(context.now, cost);
-        if is_admitted {
-            self.window.charge_forward(context, requests.iter().map(compute_request_memory).sum());
-        }
-        is_admitted
+        self.get_free_bytes(context, used_memory) > 0
+            && self.credit.admit_forward(context, &self.window, sender, requests)
     }
 
-    fn can_take_forward(&self, now: Micros) -> bool {
-        !self.has_backlog && self.window.can_take_forward(now)
+    fn get_free_bytes(&self, context: &Context, used_memory: Option<usize>) -> usize {
+        (used_memory.filter(|_| !self.has_backlog))
+            .map_or(0, |memory| self.credit.get_free_bytes(context, &self.window, memory))
+    }
+
+    /// Counts the lanes that carry load or offer to.
+    fn count_live_lanes(&self, now: Micros) -> usize {
+        let live = (0..).zip(&self.batch_times).filter(|&(lane, &time)| {
+            now < time + LIVE_LANE_TIMEOUT || self.forwarder.get_status(lane).free_bytes > 0
+        });
+        live.count().max(1)
     }
 
     pub fn update_share(&mut self, context: &mut Context) {
@@ -195,23 +204,45 @@ impl Router {
         if self.window.is_reduced() && self.forwarder.is_cluster_queueing() {
             context.progress.record_progress(context.now);
         }
-        let mean_load = self.forwarder.update_targets(context);
-        context.total_load = mean_load * self.forwarder.count_live_lanes(context) as u64;
+        self.forwarder.update_targets(context);
+        let heard_times = || {
+            context
+                .keyring
+                .get_peers()
+                .map(|peer| context.heard_times[usize::from(peer)])
+                .filter(|&time| time > 0)
+        };
+        if heard_times()
+            .min()
+            .is_some_and(|time| time + OUTAGE_SILENCE < compute_median(heard_times()))
+        {
+            self.outage_until = context.now + OUTAGE_TIMEOUT;
+        }
+        let median_delay = self.forwarder.get_median_queueing_delay();
+        // Rounds have a common clock, so a longer interval would only delay their acks.
+        context.timing.set_queueing_delay(if self.is_leaderless { 0 } else { median_delay });
+        context.total_load = self.total_load.get_rate(context.now);
         if context.total_load * HIGH_LOAD_DIVISOR
             > NANOS_PER_SECOND * context.get_replica_count() as u64
         {
             self.high_load_until = context.now + HIGH_LOAD_TIMEOUT;
         }
-        let is_alone = self.forwarder.count_queueing_lanes() < context.get_replica_count() / 4;
-        let state = match self.window.is_queueing(context) {
-            _ if self.is_own_lane_inactive || self.is_own_lane_delayed => LaneState::Inactive,
-            true if is_alone => LaneState::Slow,
-            false if context.environment.egress_permille < FULL_EGRESS_PERMILLE => {
-                LaneState::Normal
-            }
-            _ => LaneState::Queueing,
+        let is_late = self.forwarder.is_lane_late(context.keyring.own_id);
+        if is_late {
+            self.credit.reset_share();
+        }
+        let congestion = match self.window.is_queueing(context) {
+            _ if self.forwarder.is_cluster_queueing() => Congestion::Cluster,
+            true if !is_late => Congestion::OwnLane,
+            _ => Congestion::None,
         };
-        self.share.update_share(context, mean_load, state);
+        // Forwards may be absent, or wait in the own links too. The lanes' delays then predict their gain.
+        let hop_delay = context.timing.get_dissemination_delay() + context.timing.batch_interval;
+        let are_forwards_faster = is_late
+            || self.forwarder.is_faster_than_own_lane()
+            || self.window.get_queueing_delay() > 2 * median_delay + hop_delay;
+        let mean_load = context.total_load / self.count_live_lanes(context.now) as u64;
+        self.credit.update_share(context, mean_load, congestion, are_forwards_faster);
     }
 
     /// Forwards that have failed go first, because their requests are the oldest.
@@ -228,13 +259,15 @@ impl Router {
             }
             let cost =
                 context.limits.compute_payload_cost(batch.get_full_length(), batch.requests.len());
-            self.forwarder.get_target_mut(batch.id.lane).record_batch(context.now, cost);
+            self.total_load.add_amount(context.now, cost);
+            self.batch_times[usize::from(batch.id.lane)] = context.now;
         }
         self.window.record_certification(context, own_lane, own_memory);
+        // Citations take one delay more than a forward.
+        let needs_citations = self.is_leaderless && self.inactive_lanes.contains(own_lane.owner);
         loop {
-            let has_own_capacity =
-                producer.has_capacity(context, own_lane, self.window.get_own_window(context), 1)
-                    && self.window.get_ready_at() <= context.now;
+            let has_own_capacity = (producer.get_used_memory(context, own_lane, 1))
+                .is_some_and(|memory| self.credit.has_own_credit(context, &self.window, memory));
             if let Some(requests) = self.forwarder.send_forwards(context, has_own_capacity) {
                 requests
                     .into_iter()
@@ -249,7 +282,7 @@ impl Router {
             }
             let Some(request) = self.entry_queue.pop_request(context) else { return };
             let cost = context.limits.compute_requests_cost(std::slice::from_ref(&request));
-            let is_within_share = self.share.admit_cost(context.now, cost) && !self.needs_citations;
+            let is_within_share = self.credit.admit_cost(context.now, cost) && !needs_citations;
             if has_own_capacity && (is_within_share || !can_forward) {
                 self.push_to_lane(context, producer, request);
             } else {
@@ -259,13 +292,13 @@ impl Router {
     }
 
     fn push_to_lane(&mut self, context: &Context, producer: &mut Producer, request: Request) {
-        self.window.charge_own_request(context, compute_request_memory(&request));
+        self.credit.charge_own_request(context, &self.window, &request);
         producer.push_request(request);
     }
 
     /// Records the progress of the own batches, of which `sealed` is the highest.
-    pub fn record_stages(&mut self, now: Micros, own_lane: &Lane, sealed: Tip) {
-        self.window.record_stages(now, own_lane, sealed.position);
+    pub fn record_stages(&mut self, context: &Context, own_lane: &Lane, sealed: Tip) {
+        self.window.record_stages(context, own_lane, sealed.position);
     }
 
     pub fn record_missing_batch(&mut self) {
@@ -279,7 +312,7 @@ impl Router {
         for batch in removed.iter().rev().map(|stored| &stored.batch) {
             if batch.id.get_tip() == executed {
                 executed = get_parent_tip(batch);
-                self.forwarder.record_execution(batch);
+                self.forwarder.record_execution(context.now, batch);
                 self.entry_queue.record_execution(batch);
                 self.total_block_memory += compute_batch_memory(batch);
                 if lane.owner == context.keyring.own_id {
@@ -289,15 +322,31 @@ impl Router {
         }
     }
 
-    /// Ends a block that `own_lane` has passed.
-    pub fn finish_block(&mut self, context: &mut Context, own_lane: &Lane) {
+    /// Gives a lane more of a backlogged cluster if its requests wait longer than others'. With equal
+    /// parts, the busiest entry replicas would reach the delay limit while the others drain.
+    fn compute_weight_percent(&self, context: &Context) -> usize {
+        let peers = context.keyring.get_peers();
+        let median_ms = compute_median(
+            peers
+                .filter(|&peer| context.is_connected(peer))
+                .map(|peer| self.forwarder.get_status(peer).entry_delay_ms),
+        );
+        let excess_ms = self.entry_queue.get_delay_ms(context).saturating_sub(median_ms);
+        (100 + usize::from(excess_ms) / 5).min(MAX_WEIGHT_PERCENT)
+    }
+
+    /// Ends a block that `lanes` have passed.
+    pub fn finish_block(&mut self, context: &mut Context, lanes: &mut [Lane]) {
+        let own_lane = &lanes[usize::from(context.keyring.own_id)];
         context.progress.record_progress(context.now);
         let own_memory = std::mem::take(&mut self.own_block_memory);
         let mean_memory =
-            std::mem::take(&mut self.total_block_memory) / self.forwarder.count_live_lanes(context);
-        // Lanes that share a bottleneck converge to equal windows, because each moves to the mean.
+            std::mem::take(&mut self.total_block_memory) / self.count_live_lanes(context.now);
+        // Lanes that share a bottleneck converge to these parts of it.
+        let fair_memory = mean_memory * self.compute_weight_percent(context) / 100;
         let own_sealed_at =
-            self.window.record_block(context, own_lane, own_memory.midpoint(mean_memory));
+            self.window.record_block(context, own_lane, own_memory.midpoint(fair_memory));
         self.forwarder.hedge_forwards(context, own_sealed_at);
+        self.window.restrict_flooding_lanes(context, lanes);
     }
 }

@@ -4,6 +4,7 @@ use wulan_types::{Environment, LinkLoad, MILLISECOND, Micros, SECOND};
 
 use crate::MempoolConfig;
 use crate::ack_queue::DEFERRED_ACK_DELAY;
+use crate::propagation::PropagationEstimate;
 use crate::rate::update_average;
 
 const MAX_MEASURED_DELAY: Micros = 10 * SECOND;
@@ -14,18 +15,25 @@ const JITTER_MARGIN: Micros = 15 * MILLISECOND;
 const UNSTRETCHED_BATCH_INTERVAL: Micros = 20 * MILLISECOND;
 /// Only a lack of CPU time at the median member raises the batch interval above this.
 const SATURATED_BATCH_INTERVAL: Micros = 50 * MILLISECOND;
+/// The congestion interval is the queueing delay divided by this, so it adds little to that delay.
+const CONGESTION_INTERVAL_DIVISOR: u64 = 4;
 
 #[derive(Default)]
 pub struct Timing {
     /// The round trip within which a quorum answers.
     pub round_trip: Micros,
-    /// Follows `round_trip` down at once, and up over several samples, so it excludes short stalls.
+    /// The same without queueing.
     pub base_round_trip: Micros,
+    /// Whether `round_trip` has just risen so much that the timeouts before were too short.
+    pub has_round_trip_jumped: bool,
     /// Peers with a shorter round trip count as equally near. Never zero.
     pub near_round_trip: Micros,
     pub batch_interval: Micros,
     pub heartbeat_interval: Micros,
     pub is_optimistic: bool,
+    propagation_estimates: Vec<PropagationEstimate>,
+    epoch_interval: Micros,
+    congestion_interval: Micros,
     ack_interval: Micros,
     sync_duration: Micros,
     verification_duration: Micros,
@@ -37,6 +45,7 @@ impl Timing {
         Self {
             near_round_trip: NEAR_MARGIN,
             batch_interval: 5 * MILLISECOND,
+            epoch_interval: 5 * MILLISECOND,
             heartbeat_interval: config.heartbeat_interval_us.clamp(MILLISECOND, 3_600 * SECOND),
             ack_interval: config.ack_interval_us.min(SECOND),
             ..Self::default()
@@ -45,8 +54,7 @@ impl Timing {
 
     pub fn set_environment(&mut self, environment: &Environment) {
         self.round_trip = environment.get_quorum_round_trip().min(MAX_MEASURED_DELAY);
-        self.base_round_trip =
-            ((15 * self.base_round_trip + self.round_trip) / 16).min(self.round_trip);
+        self.update_base_round_trip(environment);
         let round_trips = environment.links.iter().map(|link| link.round_trip_us);
         let nearest = round_trips.filter(|&round_trip| round_trip > 0).min().unwrap_or(0);
         self.near_round_trip = nearest.min(MAX_MEASURED_DELAY) * 3 / 2 + NEAR_MARGIN;
@@ -54,9 +62,41 @@ impl Timing {
         update_average(&mut self.mean_cpu_permille, environment.cpu_permille.into());
     }
 
-    /// Returns whether the round trip has just risen so much that the timeouts before were too short.
-    pub fn has_round_trip_jumped(&self) -> bool {
-        self.round_trip > 2 * self.base_round_trip + 2 * JITTER_MARGIN
+    fn update_base_round_trip(&mut self, environment: &Environment) {
+        let is_saturated = environment.get_link_load() == LinkLoad::Saturated;
+        let estimates = &mut self.propagation_estimates;
+        estimates.resize_with(environment.links.len(), PropagationEstimate::default);
+        for (estimate, link) in estimates.iter_mut().zip(&environment.links) {
+            estimate.add_sample(link.round_trip_us.min(MAX_MEASURED_DELAY), is_saturated);
+        }
+        let [base, earlier] =
+            [PropagationEstimate::get_round_trip, PropagationEstimate::get_oldest_sample].map(
+                |get_value| environment.select_quorum_round_trip(estimates.iter().map(get_value)),
+            );
+        self.base_round_trip = base;
+        self.has_round_trip_jumped =
+            earlier > 0 && self.round_trip > 2 * earlier + 2 * JITTER_MARGIN;
+    }
+
+    pub fn set_epoch_interval(&mut self, interval: Micros) {
+        self.epoch_interval = interval.min(SECOND);
+        self.update_batch_interval();
+    }
+
+    /// Each batch and block costs every member packets and CPU time. Fewer of them leave more for
+    /// requests, and the epoch's interval follows a burst only after seconds.
+    pub fn set_queueing_delay(&mut self, delay: Micros) {
+        self.congestion_interval =
+            (delay / CONGESTION_INTERVAL_DIVISOR).min(SATURATED_BATCH_INTERVAL);
+        self.update_batch_interval();
+    }
+
+    pub fn get_congestion_interval(&self) -> Micros {
+        self.congestion_interval
+    }
+
+    fn update_batch_interval(&mut self) {
+        self.batch_interval = self.epoch_interval.max(self.congestion_interval);
     }
 
     pub fn record_verification(&mut self, duration: Micros) {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use wulan_network::LinkConditions;
 use wulan_replica::Event;
 use wulan_storage::Storage;
-use wulan_types::Environment;
+use wulan_types::{Environment, MILLISECOND, Micros};
 
 use crate::Gateway;
 use crate::activity::Activity;
@@ -21,6 +21,8 @@ use crate::peers::Peers;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 /// The kernel counts CPU time in ticks of 10 ms, so a reading needs several intervals.
 const SAMPLES_PER_CPU_READING: u64 = 4;
+const SAMPLES_PER_LOG_LINE: u64 = 20;
+const LOGGED_QUEUE_DELAY: Micros = 30 * MILLISECOND;
 const CONDITIONS_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(crate) struct Sampler {
@@ -46,6 +48,24 @@ impl Sampler {
         })]);
     }
 
+    fn log_congestion(&self, cpu_permille: u16) {
+        let links = (0..).zip(self.peers.network.get_link_statistics());
+        let congested: Vec<_> = (links
+            .filter(|(_, link)| link.queue_delay_us > LOGGED_QUEUE_DELAY))
+        .map(|(peer, link): (u16, _)| (peer, link.queue_delay_us, link.rate_limit))
+        .collect();
+        if !congested.is_empty() {
+            let egress = self.peers.network.get_egress_statistics();
+            tracing::info!(
+                cpu_permille,
+                egress.sent_bytes_per_s,
+                egress.rate_limit,
+                ?congested,
+                "batches queue on links (peer, queue_delay_us, rate_limit)"
+            );
+        }
+    }
+
     /// Samples until the process ends.
     pub fn run_samples(self) {
         let mut meter = CpuMeter::new("/");
@@ -60,6 +80,9 @@ impl Sampler {
             }
             self.send_environment(cpu_permille);
             self.activity.take_sample();
+            if sample_index % SAMPLES_PER_LOG_LINE == 0 {
+                self.log_congestion(cpu_permille);
+            }
         }
     }
 }

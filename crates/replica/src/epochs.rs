@@ -75,7 +75,9 @@ fn measure_proposal(
     stable_leader: Option<ReplicaId>,
 ) -> ProposalTiming {
     let leader = stable_leader.filter(|&leader| leader == cut.proposer && !cut.tips.is_empty());
-    let measure_wait = |since: Option<Micros>| since.map_or(0, |at| proposed_at.saturating_sub(at));
+    // A correct leader proposes less often while lanes queue.
+    let due_at = proposed_at.saturating_sub(mempool.get_congestion_interval());
+    let measure_wait = |since: Option<Micros>| since.map_or(0, |at| due_at.saturating_sub(at));
     ProposalTiming {
         leader: leader.unwrap_or(NO_LEADER),
         proposed_at,

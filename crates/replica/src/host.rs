@@ -149,7 +149,12 @@ impl Host for InstanceHost<'_> {
     fn create_cut(&mut self, must_be_available: bool) -> Option<Cut> {
         let now = self.context.now;
         // The next epoch's blocks wait for the closing cut, so it is not paced.
-        let interval = if self.is_closing { 0 } else { self.configuration.block_interval_us };
+        let interval = match self.is_closing {
+            true => 0,
+            false => {
+                self.configuration.block_interval_us.max(self.mempool.get_congestion_interval())
+            }
+        };
         if !self.pacer.wait_for_interval(now, interval) {
             return None;
         }

@@ -134,6 +134,10 @@ impl Environment {
         now.saturating_add_signed(self.clock_offset_us)
     }
 
+    pub fn get_link_load(&self) -> LinkLoad {
+        LinkLoad::new(self.egress_permille.into(), self.egress_queue_us)
+    }
+
     /// Returns the round trip to `peer`, or zero before its first measurement.
     pub fn get_round_trip(&self, peer: ReplicaId) -> Micros {
         self.links.get(usize::from(peer)).map_or(0, |link| link.round_trip_us)
@@ -142,12 +146,13 @@ impl Environment {
     /// Returns the round trip within which a quorum answers. Faulty peers cannot raise it above
     /// that of the farthest correct one while all correct peers are connected.
     pub fn get_quorum_round_trip(&self) -> Micros {
-        let mut round_trips: Vec<_> = self
-            .links
-            .iter()
-            .filter(|link| link.is_connected)
-            .map(|link| link.round_trip_us)
-            .collect();
+        self.select_quorum_round_trip(self.links.iter().map(|link| link.round_trip_us))
+    }
+
+    /// Returns the same for other `estimates` of the round trips, one for each link.
+    pub fn select_quorum_round_trip(&self, estimates: impl Iterator<Item = Micros>) -> Micros {
+        let connected = estimates.zip(&self.links).filter(|(_, link)| link.is_connected);
+        let mut round_trips: Vec<_> = connected.map(|(estimate, _)| estimate).collect();
         round_trips.sort_unstable();
         let quorum = crate::get_quorum(self.links.len());
         round_trips.get(quorum - 1).or(round_trips.last()).copied().unwrap_or(0)

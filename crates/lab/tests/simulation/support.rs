@@ -46,12 +46,12 @@ pub fn create_partition(
 }
 
 pub fn create_ack(id: BatchId) -> PeerMessage {
-    let (acks, incarnation, accepts_forwards) = (vec![id], 0, false);
+    let (acks, incarnation) = (vec![id], 0);
     PeerMessage::Mempool(wulan_mempool::Message::Acks {
         acks,
         incarnation,
         deliveries: Vec::new(),
-        lane_status: wulan_mempool::LaneStatus { accepts_forwards, is_queueing: false },
+        lane_status: wulan_mempool::LaneStatus::default(),
     })
 }
 

@@ -9,7 +9,6 @@ use wulan_types::{
 
 use super::Mempool;
 use crate::lane::{Lane, Need, PendingBatch, get_parent_tip};
-use crate::lane_window::enforce_window;
 use crate::{LaneProgress, Output};
 
 /// How much later than expected a certification must be to count as an outage.
@@ -374,8 +373,6 @@ impl Mempool {
             }
         }
         self.executed_batches.evict_expired(context.now, context.config.retention_us);
-        let own_lane = &self.lanes[self.get_own_index()];
-        self.router.finish_block(&mut self.context, own_lane);
-        enforce_window(&self.context, &mut self.lanes);
+        self.router.finish_block(&mut self.context, &mut self.lanes);
     }
 }

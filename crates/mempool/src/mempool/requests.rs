@@ -63,13 +63,8 @@ impl Mempool {
         if requests.is_empty() || memory_bytes > MAX_BATCH_BYTES {
             return;
         }
-        if self.producer.has_capacity(
-            &self.context,
-            self.get_own_lane(),
-            self.router.get_forward_window(&self.context),
-            1,
-        ) && self.router.admit_forward(&self.context, from, &requests)
-        {
+        let used_memory = self.producer.get_used_memory(&self.context, self.get_own_lane(), 1);
+        if self.router.admit_forward(&self.context, used_memory, from, &requests) {
             self.context.outputs.push(Output::VerifyForward { from, requests });
         } else {
             self.context.send_message(from, Message::Decline { sequence_number });

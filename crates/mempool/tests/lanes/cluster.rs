@@ -157,7 +157,7 @@ impl Cluster {
                 batch_queue_delay: 0,
                 queued_sender: None,
                 forward_delay: 0,
-                egress_permille: 0,
+                egress_permille: 500,
                 executing_until: 0,
                 is_refusing: false,
             }

@@ -120,6 +120,94 @@ fn short_stall_refuses_nothing() {
 }
 
 #[test]
+fn backlog_of_an_outage_near_capacity_drains_without_refusals() {
+    // The entry queues then hold as many seconds of load as those of 31 replicas.
+    let default = MempoolConfig::default();
+    let config =
+        MempoolConfig { cluster_window_bytes: default.cluster_window_bytes * 31 / 7, ..default };
+    let mut cluster = scale_down_cluster(50 * MILLISECOND, config);
+    cluster.executions_per_s = 5_000;
+    cluster.set_load(4_000, 20);
+    cluster.run_for(2 * SECOND);
+    cluster.replicas[6].is_up = false;
+    cluster.set_load(4_000, 23);
+    cluster.executions_per_s = 1_500;
+    cluster.run_for(3 * SECOND);
+    cluster.executions_per_s = 5_000;
+    cluster.run_for(9 * SECOND);
+    assert!(cluster.outstanding.len() < 600, "{}", cluster.outstanding.len());
+    assert_eq!(cluster.results.refused_count, 0);
+    // The backlog of 7,500 requests alone takes 1.9 s.
+    let latency = cluster.results.compute_percentile(99);
+    assert!(latency < 2_400 * MILLISECOND, "{latency}");
+}
+
+#[test]
+fn largest_bank_stops_forwarding_while_its_links_are_lightly_loaded() {
+    let mut cluster = create_small_cluster(100 * MILLISECOND);
+    cluster.set_load(1_600, 60);
+    for (egress_permille, expected_ms) in [(500, 250..280), (100, 200..225), (700, 250..280)] {
+        cluster.replicas[0].egress_permille = egress_permille;
+        cluster.run_for(3 * SECOND);
+        cluster.results = Results::default();
+        cluster.run_for(SECOND);
+        let latency_ms = cluster.results.compute_percentile(99) / MILLISECOND;
+        assert!(expected_ms.contains(&latency_ms), "{latency_ms} ms at {egress_permille}");
+    }
+}
+
+#[test]
+fn owner_forwards_its_requests_if_that_is_faster() {
+    let mut cluster = create_small_cluster(50 * MILLISECOND);
+    cluster.tip_mode = TipMode::Certified;
+    cluster.set_load(1_400, 14);
+    cluster.replicas[3].rate = 450;
+    // The share is 325. Neither delay counts as queueing, and a forward costs 25 ms.
+    for (queue_delay_ms, expected_count) in [(10, 110..140), (45, 400..450), (0, 110..140)] {
+        for replica in &mut cluster.replicas {
+            (replica.queued_sender, replica.batch_queue_delay) =
+                (Some(3), queue_delay_ms * MILLISECOND);
+        }
+        cluster.run_for(4 * SECOND);
+        cluster.replicas[3].counters.forwarded_requests = 0;
+        cluster.run_for(SECOND);
+        let count = cluster.replicas[3].counters.forwarded_requests;
+        assert!(expected_count.contains(&count), "{count} at {queue_delay_ms} ms");
+    }
+}
+
+#[test]
+fn forwards_leave_crashed_targets_during_a_stall() {
+    let mut cluster = create_small_cluster(50 * MILLISECOND);
+    cluster.set_load(3_000, 60);
+    cluster.run_for(SECOND);
+    cluster.is_stalled = true;
+    cluster.replicas[5..].iter_mut().for_each(|replica| replica.is_up = false);
+    cluster.run_for(SECOND / 2);
+    let cutoff = cluster.now;
+    cluster.run_for(SECOND / 2);
+    cluster.is_stalled = false;
+    cluster.run_for(100 * MILLISECOND);
+    let waiting = cluster.outstanding.values();
+    let stall = cutoff - SECOND / 2 + 1..cutoff;
+    assert_eq!(waiting.filter(|accepted_at| stall.contains(accepted_at)).count(), 0);
+}
+
+#[test]
+fn interval_grows_with_a_queue_and_not_with_distance() {
+    let mut cluster = create_small_cluster(200 * MILLISECOND);
+    cluster.set_load(1_400, 14);
+    for (queue_delay_ms, expected_ms) in [(0, 0..1), (220, 25..35), (0, 0..1)] {
+        for replica in &mut cluster.replicas {
+            replica.batch_queue_delay = queue_delay_ms * MILLISECOND;
+        }
+        cluster.run_for(2 * SECOND);
+        let interval_ms = cluster.replicas[1].mempool.get_congestion_interval() / MILLISECOND;
+        assert!(expected_ms.contains(&interval_ms), "{interval_ms} ms at {queue_delay_ms} ms");
+    }
+}
+
+#[test]
 fn long_stall_keeps_memory_flat_and_ends_at_once() {
     let mut cluster = create_small_cluster(20 * MILLISECOND);
     cluster.is_stalled = true;

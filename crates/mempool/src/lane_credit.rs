@@ -1,0 +1,234 @@
+//! Decides what the own lane takes from its terminals and from other replicas' forwards.
+//!
+//! The window limits the lane's unexecuted bytes, and the *share* its rate. A *load* is a cost for
+//! each second: `NANOS_PER_SECOND` is a lane at its rate limits.
+
+use wulan_types::{
+    LinkLoad, MILLISECOND, Micros, NANOS_PER_SECOND, Nanos, RateLimiter, ReplicaId, Replication,
+    Request,
+};
+
+use crate::config::compute_request_memory;
+use crate::context::Context;
+use crate::lane_window::LaneWindow;
+use crate::rate::{Penalty, RateMeter};
+
+const SHARE_BURST: Micros = 50 * MILLISECOND;
+const PACING_BURST: Micros = 30 * MILLISECOND;
+/// A receiver takes from one sender at most its lane's rate divided by this.
+const QUOTA_DIVISOR: u64 = 2;
+const QUOTA_BURST: Micros = 400 * MILLISECOND;
+const MAX_SHARE: u64 = NANOS_PER_SECOND / 10 * 9;
+/// The own lane keeps this fraction of the fair egress, so that its delay is still measured.
+const MIN_SHARE_DIVISOR: u64 = 16;
+/// Serving a request takes about as many packets as sending it to this many peers: the request,
+/// the receipt, the forward, and the acks of terminals that use TCP.
+const TERMINAL_COPY_COUNT: u64 = 6;
+/// How many compact copies of a usual request have the size of a full one.
+const COMPACT_COPIES_PER_COPY: usize = 10;
+
+/// Returns the egress of a request in the own lane, in multiples of its size.
+fn count_copies(context: &Context) -> u64 {
+    let replica_count = context.get_replica_count();
+    let holder_count = match context.replication.get_mode() {
+        Replication::Full => replica_count,
+        Replication::Partial | Replication::Coded => context.keyring.committee.get_holder_count(),
+    };
+    (holder_count - 1 + (replica_count - holder_count).div_ceil(COMPACT_COPIES_PER_COPY)) as u64
+}
+
+/// An *egress* is a load times its number of copies.
+fn compute_initial_egress(context: &Context) -> u64 {
+    context.limits.compute_payload_cost(context.config.min_egress_bytes_per_s as usize, 0)
+}
+
+/// Whose batches queue on their way to the peers.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Congestion {
+    None,
+    OwnLane,
+    /// This says nothing about the own host, so the learned egress is only suspended.
+    Cluster,
+}
+
+pub struct LaneCredit {
+    /// The egress that this host has shown to sustain without delaying its requests.
+    learned_egress: u64,
+    /// Suspends its fast growth after a queue, in case the link load misses the bottleneck.
+    growth_penalty: Penalty,
+    /// Scales the share. It changes slowly, so that lanes do not overload each other in turn.
+    scale_percent: u64,
+    share: u64,
+    spare_percent: u8,
+    offered_load: RateMeter,
+    forwarded_load: RateMeter,
+    forwarded_memory: RateMeter<{ 500 * MILLISECOND }>,
+    share_limiter: RateLimiter,
+    own_pacer: RateLimiter,
+    total_pacer: RateLimiter,
+    sender_quotas: Vec<RateLimiter>,
+}
+
+impl LaneCredit {
+    pub fn new(context: &Context) -> Self {
+        let mut credit = Self {
+            learned_egress: compute_initial_egress(context),
+            growth_penalty: Penalty::default(),
+            scale_percent: 100,
+            share: MAX_SHARE,
+            spare_percent: 0,
+            offered_load: RateMeter::default(),
+            forwarded_load: RateMeter::default(),
+            forwarded_memory: RateMeter::default(),
+            share_limiter: RateLimiter::new(SHARE_BURST),
+            own_pacer: RateLimiter::new(PACING_BURST),
+            total_pacer: RateLimiter::new(3 * PACING_BURST),
+            sender_quotas: vec![RateLimiter::new(QUOTA_BURST); context.get_replica_count()],
+        };
+        credit.update_share(context, 0, Congestion::None, false);
+        credit
+    }
+
+    /// Lets this replica send little more than one whose lane has `mean_load`, or the learned egress
+    /// if that is more. Its terminals count too, so the largest bank's lane carries the least.
+    pub fn update_share(
+        &mut self,
+        context: &Context,
+        mean_load: u64,
+        congestion: Congestion,
+        are_forwards_faster: bool,
+    ) {
+        let copy_count = count_copies(context);
+        let compute_egress = |load: u64| load * (copy_count + TERMINAL_COPY_COUNT);
+        let offered = self.offered_load.get_rate(context.now);
+        let initial_egress = compute_initial_egress(context);
+        let fair_egress =
+            compute_egress(mean_load).saturating_mul(context.config.egress_share_percent) / 100;
+        let min_egress = fair_egress.max(initial_egress / 4) / MIN_SHARE_DIVISOR;
+        self.learn_egress(context, compute_egress(offered), min_egress, congestion);
+        let learned_egress =
+            if congestion == Congestion::Cluster { 0 } else { self.learned_egress };
+        self.scale_percent = match are_forwards_faster {
+            true => self.scale_percent.saturating_sub(2),
+            false => (self.scale_percent + 2).min(100),
+        };
+        let compute_share = |egress: u64| {
+            let lane_egress = egress.max(fair_egress).saturating_sub(offered * TERMINAL_COPY_COUNT);
+            (lane_egress / copy_count).min(MAX_SHARE) * self.scale_percent / 100
+        };
+        self.share = compute_share(learned_egress).max(min_egress / copy_count).clamp(1, MAX_SHARE);
+        // What a large bank has learned beyond the initial egress is for its own terminals.
+        let unused =
+            (compute_share(learned_egress.min(initial_egress)) / 4 * 5).saturating_sub(offered);
+        let spare = unused.saturating_sub(self.forwarded_load.get_rate(context.now));
+        let max_spare = (fair_egress.max(initial_egress) / copy_count).min(MAX_SHARE) / 4 * 5;
+        self.spare_percent = (100 * spare / max_spare.max(1)).clamp((unused > 0).into(), 100) as u8;
+    }
+
+    /// `needed_egress` would carry all requests of the own terminals.
+    fn learn_egress(
+        &mut self,
+        context: &Context,
+        needed_egress: u64,
+        min_egress: u64,
+        congestion: Congestion,
+    ) {
+        let (egress, initial_egress) = (self.learned_egress, compute_initial_egress(context));
+        let link_load = context.environment.get_link_load();
+        // Packets cost CPU time too, and a burst needs its reserve.
+        let cpu_load = LinkLoad::new(context.environment.cpu_permille.into(), 0);
+        let is_light = link_load.max(context.get_mean_link_load()).max(cpu_load) == LinkLoad::Light;
+        let should_grow = egress < needed_egress / 2 * 3 && self.scale_percent == 100;
+        let adjusted = if congestion == Congestion::OwnLane || link_load >= LinkLoad::Full {
+            self.growth_penalty.record_failure(context.now);
+            // A nearly empty lane is not the cause.
+            if needed_egress <= min_egress { egress } else { egress.min(needed_egress) / 8 * 7 }
+        } else if should_grow && is_light && !self.growth_penalty.is_active(context.now) {
+            egress + egress / 24
+        } else if egress < initial_egress {
+            (egress + egress.max(min_egress * MIN_SHARE_DIVISOR) / 256).min(initial_egress)
+        } else if link_load == LinkLoad::High {
+            (egress / 8 * 7).max(initial_egress)
+        } else {
+            egress
+        };
+        self.learned_egress = adjusted.max(min_egress);
+    }
+
+    /// Reduces the share at once, because the lane is known to be ordered late.
+    pub fn reset_share(&mut self) {
+        self.scale_percent = 0;
+    }
+
+    /// Returns the unused part of an idle lane's share. It is zero if the own terminals need all.
+    pub fn get_spare_percent(&self) -> u8 {
+        self.spare_percent
+    }
+
+    /// Charges a request's `cost` to the share, and returns false if it exceeds it.
+    pub fn admit_cost(&mut self, now: Micros, cost: Nanos) -> bool {
+        self.offered_load.add_amount(now, cost);
+        self.share_limiter.admit_cost(now, cost.saturating_mul(NANOS_PER_SECOND) / self.share)
+    }
+
+    /// Returns when the lane may take the next request of its own terminals.
+    pub fn get_ready_at(&self) -> Micros {
+        self.own_pacer.get_ready_at()
+    }
+
+    /// Returns whether a lane that holds `used_memory` takes a request of its own terminals. Its
+    /// forwards do not count, so they only fill what is left.
+    pub fn has_own_credit(
+        &self,
+        context: &Context,
+        window: &LaneWindow,
+        used_memory: usize,
+    ) -> bool {
+        let forwarded_memory = window.estimate_memory(self.forwarded_memory.get_rate(context.now));
+        used_memory < window.get_size() + forwarded_memory && self.own_pacer.is_ready(context.now)
+    }
+
+    /// Returns the memory size of the forwards that a lane that holds `used_memory` takes.
+    pub fn get_free_bytes(
+        &self,
+        context: &Context,
+        window: &LaneWindow,
+        used_memory: usize,
+    ) -> usize {
+        match self.total_pacer.is_ready(context.now) {
+            true => window.get_size().saturating_sub(used_memory),
+            false => 0,
+        }
+    }
+
+    pub fn charge_own_request(
+        &mut self,
+        context: &Context,
+        window: &LaneWindow,
+        request: &Request,
+    ) {
+        let cost = window.compute_pacing_cost(compute_request_memory(request));
+        self.own_pacer.charge_cost(context.now, cost);
+        self.total_pacer.charge_cost(context.now, cost);
+    }
+
+    /// Charges a forward, and returns false if it exceeds the quota of its sender.
+    pub fn admit_forward(
+        &mut self,
+        context: &Context,
+        window: &LaneWindow,
+        sender: ReplicaId,
+        requests: &[Request],
+    ) -> bool {
+        let (now, cost) = (context.now, context.limits.compute_requests_cost(requests));
+        let quota = &mut self.sender_quotas[usize::from(sender)];
+        let is_admitted = quota.admit_cost(now, cost.saturating_mul(QUOTA_DIVISOR));
+        if is_admitted {
+            let memory_bytes = requests.iter().map(compute_request_memory).sum();
+            self.total_pacer.charge_cost(now, window.compute_pacing_cost(memory_bytes));
+            self.forwarded_memory.add_amount(now, memory_bytes as u64);
+            self.forwarded_load.add_amount(now, cost);
+        }
+        is_admitted
+    }
+}
