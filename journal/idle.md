@@ -40,6 +40,17 @@ include the pages that each sync rewrites.
 The written bytes probably differ by whether a round of heartbeats takes one block or two. The goals of 0.05 cores and 20 GB are missed.
 The links use 0.055 cores, for keep-alives every 100 ms and their emulated delay.
 
+## A trickle under partial replication
+
+Any outstanding custody ack counted as activity, so one request in 20 s prevented idleness. Now only an ack that is 3 s late does. Seven local replicas,
+one request a second, one run each on a busy machine:
+
+| | Idle samples of 30 | Blocks a second | Written in a year |
+|---|---|---|---|
+| Before | 0 | 18.9 | 2,254 GB |
+| Only late acks count | 30 | 10.5 | 893 GB |
+| An ack follows its block at once, not each member's own timer | 30 | 5.9 | 572 GB |
+
 ## Costs
 
 - A stall of an idle cluster is reported after 5 s instead of 3. A fault that leaves all members audible shows at the next heartbeat.

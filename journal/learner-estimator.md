@@ -58,4 +58,4 @@ Rewards made it 10% slower than `model`, mostly in one overloaded phase. Seven t
 - An unmeasured protocol must not be credited with another's gain: after `sbft` won a trial, a first version moved to `pbft`, then `cheapbft`.
 
 Seventeen runs with coded batches, on days 3002, 3004 and 3010, failed the final check: replica 0 still lacked a share 60 s after an overload.
-The one that was repeated passes with unscaled `history_fill_bytes_per_s` and `served_bytes_per_s`. So the rebuild is slow, not stuck.
+The one that was repeated passes with unscaled `history_fill_bytes_per_s` and `served_bytes_per_s`. So the rebuild was slow, not stuck, and [has since been made faster](payload-repair.md#the-speed-of-a-rebuild).

@@ -30,7 +30,8 @@ for four, so nobody acked it. They now assert the acks, and all 11 fail with the
 ## The rule for repaired members
 
 Requiring a key change after a lie is sound: the attacker had the key. The clause on pending compact batches is different. It assumes
-[a trace of the model](model-checking.md#what-it-found-in-the-fixed-rules) away, no code enforces it, and the fault margin does not see it. The guarantees now say so.
+[a trace of the model](model-checking.md#what-it-found-in-the-fixed-rules) away, no code enforces it, and the fault margin does not see it. The guarantees said so until a replica
+withheld its claim of the repair's epoch while it held such a batch, or one restored from its log. The `lane` model checks that rule in place of the assumption.
 They had also left two limits to other pages: a lost share counts until it is rebuilt, and retired keys count for ever towards backdated receipts.
 
 ## Read without a finding

@@ -62,6 +62,9 @@ missed the later incarnation, and hit the key change once, in a run with more th
 - **"Every acked compact form has a correct verifier."** An ack of a child also counts for a forked parent at a position that the acker has executed. That parent can
   never execute, so the check covers only later positions.
 - **"A rotating member is correct."** The adversary wiped another member meanwhile, which exceeds f. It now waits for the rotation.
+- **"A member that sends a batch of its lane has signed it."** In seed 26469 at n = 7, the thief's fork won a position. After a repair of its disk the member
+  fetched that batch and served it, as it must. The check exempted only batches of replaced keys. It now exempts exactly the batches that were sent in the member's
+  name while it was faulty, and still fails if the member signs another for that position.
 
 ## Not solved
 

@@ -101,6 +101,7 @@ impl Context {
         let mut loads: Vec<_> = claims.chain([self.load_permille]).collect();
         loads.sort_unstable();
         self.median_load_permille = loads[loads.len() / 2];
+        self.fetches.set_background_rate(self.get_background_rate());
         self.environment = environment;
     }
 

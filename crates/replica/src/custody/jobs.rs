@@ -18,8 +18,6 @@ use crate::ConnectionId;
 use crate::queries::IncompleteReceipts;
 use crate::transfer::{FetchedPayload, MissingPayload};
 
-/// A scan ends after the block that reaches this size, or its `max_missing_bytes`.
-const MAX_READ_BYTES: usize = 4 << 20;
 /// What reading a block costs besides its entries.
 const BLOCK_COST_BYTES: usize = 8 << 10;
 const MAX_ABSENT_RUNS: usize = 64;
@@ -56,7 +54,9 @@ pub(crate) enum CustodyResult {
 pub(crate) struct Scan {
     pub duty: Duty,
     pub heights: Vec<Height>,
+    /// The scan ends after the block that reaches either limit.
     pub max_missing_bytes: usize,
+    pub max_read_bytes: usize,
     pub replacements: Replacements,
     pub recent_blocks: RecentBlocks,
 }
@@ -115,7 +115,7 @@ impl Scan {
         let (mut result, mut local_payloads, mut missing_bytes) =
             (ScanResult::default(), Vec::new(), 0);
         for &height in &self.heights {
-            if result.read_bytes >= MAX_READ_BYTES || missing_bytes >= self.max_missing_bytes {
+            if result.read_bytes >= self.max_read_bytes || missing_bytes >= self.max_missing_bytes {
                 result.unscanned_heights.push(height);
                 continue;
             }
@@ -261,8 +261,14 @@ mod tests {
         let cluster = TestCluster::new(4);
         let shares = [1, 2].map(|lane| create_coded_batch(&cluster, lane).create_share(0).unwrap());
         let (heights, replacements, recent_blocks) = Default::default();
-        let scan =
-            Scan { duty: Duty::Party, heights, max_missing_bytes: 0, replacements, recent_blocks };
+        let scan = Scan {
+            duty: Duty::Party,
+            heights,
+            max_missing_bytes: 0,
+            max_read_bytes: 0,
+            replacements,
+            recent_blocks,
+        };
         let digests = HashSet::from_iter([shares[0].requests[0].digest]);
         let missing = scan.list_missing_payloads(&cluster.create_keyring(0), 1, &shares, digests);
         assert_eq!(missing.len(), 2);

@@ -40,7 +40,8 @@ const SCRUB_INTERVAL: Micros = 3_600 * SECOND;
 const ACCUSED_SCRUB_INTERVAL: Micros = 10 * SECOND;
 /// The rate at which a repair reads blocks, which is about 200,000 entries a second.
 const SCAN_BYTES_PER_S: u64 = 20_000_000;
-const MAX_ROUND_BYTES: usize = 16 << 20;
+const MAX_ROUND_BYTES: usize = 64 << 20;
+const MIN_SCAN_BYTES: usize = 4 << 20;
 /// Each holds up to 1 MiB of an answer.
 const MAX_WAITING_QUERIES: usize = 32;
 
@@ -306,18 +307,26 @@ impl Custody {
     fn start_rounds(&mut self, context: &mut Context, certified_height: Height) {
         let is_replaced =
             self.replacements.get_members(Height::MAX).contains(context.keyring.own_id);
+        // New blocks wait for the running round, and must not leave the holders' memory.
+        let round_bytes = MAX_ROUND_BYTES.min(context.get_background_rate().div_ceil(2) as usize);
         for duty in Duty::ALL {
-            let max_missing_bytes = match duty {
-                Duty::NewShare | Duty::Scrub => MAX_ROUND_BYTES,
+            let (max_missing_bytes, max_read_bytes) = match duty {
+                Duty::NewShare | Duty::Scrub => (MAX_ROUND_BYTES / 4, MIN_SCAN_BYTES),
                 // Members that return together would copy each other's shares just before that ends.
                 Duty::Substitute if is_replaced => continue,
-                // New blocks wait for the running round, and must not leave the holders' memory.
-                _ => MAX_ROUND_BYTES.min(context.get_background_rate().div_ceil(2) as usize),
+                _ => (round_bytes, MIN_SCAN_BYTES.max(round_bytes / 2)),
             };
             if let Some(heights) = self.get_queue(duty).start_round(context.now, certified_height) {
                 let (replacements, recent_blocks) =
                     (self.replacements.clone(), self.recent_blocks.clone());
-                let scan = Scan { duty, heights, max_missing_bytes, replacements, recent_blocks };
+                let scan = Scan {
+                    duty,
+                    heights,
+                    max_missing_bytes,
+                    max_read_bytes,
+                    replacements,
+                    recent_blocks,
+                };
                 run_task(context, CustodyTask::Scan(scan));
             }
         }
@@ -454,13 +463,15 @@ impl Custody {
 
     fn handle_scan(&mut self, context: &Context, duty: Duty, result: ScanResult) {
         let (now, queue) = (context.now, self.get_queue(duty));
-        result.unscanned_heights.iter().for_each(|&height| queue.add_heights(height..=height));
         let scan_rate = match duty {
             Duty::NewShare => u64::MAX,
             Duty::Scrub => context.get_background_rate(),
             _ => SCAN_BYTES_PER_S.max(context.get_background_rate()),
         };
-        queue.delay_round(now + result.read_bytes as u64 * SECOND / scan_rate);
+        queue.finish_scan(
+            &result.unscanned_heights,
+            now + result.read_bytes as u64 * SECOND / scan_rate,
+        );
         self.absent_heights.extend(result.absent_heights.iter().map(|&height| height..=height));
         if duty == Duty::Scrub || result.missing_payloads.is_empty() {
             for (missing_duty, payload) in result.missing_payloads {

@@ -129,9 +129,12 @@ impl RepairQueue {
         Some(self.active.clone()).filter(|heights| !heights.is_empty())
     }
 
-    /// Holds back the next round until `time`.
-    pub fn delay_round(&mut self, time: Micros) {
-        self.next_round_at = self.next_round_at.max(time);
+    /// Holds back the next round until `time`. One that has a backlog waits for nothing else.
+    pub fn finish_scan(&mut self, unscanned_heights: &[Height], time: Micros) {
+        unscanned_heights.iter().for_each(|&height| self.add_heights(height..=height));
+        let has_backlog = !unscanned_heights.is_empty()
+            || (self.active.len() == MAX_ROUND_HEIGHTS && !self.waiting.is_empty());
+        self.next_round_at = if has_backlog { time } else { self.next_round_at.max(time) };
     }
 
     pub fn finish_round(&mut self) {

@@ -16,6 +16,8 @@ use crate::job::Task;
 const SEARCH_INTERVAL: Micros = 2 * SECOND;
 const STALL_TIMEOUT: Micros = 10 * SECOND;
 const CHILD_RETRY_INTERVAL: Micros = SECOND / 2;
+/// Several responses of metadata, so that batches arrive in the meantime.
+const MAX_WINDOW_LENGTH: u64 = 4 * MAX_ITEM_COUNT as u64;
 const KIND: FetchKind = FetchKind::Blocks(Purpose::History);
 
 pub(crate) struct HistoryFill {
@@ -124,7 +126,7 @@ impl HistoryFill {
             .filter(|heights| !heights.is_empty() && result.invalid_source.is_none());
         self.search_at = context.now + if self.heights.is_some() { STALL_TIMEOUT } else { 0 };
         if stored_count > 0 {
-            self.window_length = (self.window_length + stored_count).min(MAX_ITEM_COUNT as u64);
+            self.window_length = (self.window_length + stored_count).min(MAX_WINDOW_LENGTH);
             self.skip_length = 1;
         }
         if result.is_child_missing {

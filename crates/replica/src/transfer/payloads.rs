@@ -1,7 +1,6 @@
 //! Fetches shares and single requests of executed blocks, from the holders of the full form first.
 
 use std::collections::BTreeMap;
-use std::hash::BuildHasher;
 
 use wulan_types::{Height, Micros, Payload, ReplicaId, ReplicaSet, SECOND};
 
@@ -17,7 +16,7 @@ const MAX_HOLDER_FAILURES: usize = 2;
 /// How long a fetch waits for the owners of coded batches. Decoding takes three times the packets
 /// of a request from the owner, and nine times those of a share.
 const OWNER_TIMEOUT: Micros = 2 * SECOND;
-/// Each payload extends that time by this multiple of its cost, since fetches share the rate.
+/// Each payload restores this multiple of its cost to that time, since fetches share the rate.
 const OWNER_TIMEOUT_FACTOR: u64 = 4;
 const INTERACTIVE_TIMEOUT: Micros = 4 * SECOND;
 /// A fetch that completes no payload for this long sends no further request. Asking a slow peer for
@@ -103,6 +102,17 @@ impl<T> Fetch<T> {
         }
     }
 
+    /// Owners that deliver the guaranteed rate keep their deadline away, however high the spare rate is.
+    fn extend_owner_deadline(&mut self, context: &Context, byte_count: usize) {
+        let Some(deadline) = &mut self.owner_deadline else { return };
+        let rate = (context.get_background_rate() / OWNER_TIMEOUT_FACTOR)
+            .min(context.config.min_history_fill_bytes_per_s);
+        let backlog = context.fetches.get_background_backlog(context.now, KIND);
+        // Fast owners must not earn time for a slow one.
+        let limit = context.now + OWNER_TIMEOUT + OWNER_TIMEOUT_FACTOR * backlog;
+        *deadline = limit.clamp(*deadline, *deadline + byte_count as u64 * SECOND / rate.max(1));
+    }
+
     fn is_exhausted(&self, live_peers: ReplicaSet) -> bool {
         let sources = self.get_sources(live_peers);
         self.items.values().all(|item| {
@@ -133,9 +143,8 @@ impl<T> PayloadFetcher<T> {
         policy: FetchPolicy,
         mut missing: Vec<MissingPayload>,
     ) {
-        // A retry must not stall on the same unavailable payloads again.
-        let offset = foldhash::quality::FixedState::default().hash_one(self.next_fetch_id);
-        let first_index = offset as usize % missing.len().max(1);
+        // Steps of the golden ratio keep a retry from stalling on the same unavailable payloads.
+        let first_index = (self.next_fetch_id * 610 % 987) as usize * missing.len() / 987;
         missing.rotate_left(first_index);
         let create_item =
             |missing| Item { missing, asked_peers: ReplicaSet::default(), failure_count: 0 };
@@ -302,12 +311,8 @@ impl<T> PayloadFetcher<T> {
                 }
                 Progress::Incomplete => item.failure_count -= usize::from(is_late),
                 Progress::Complete(fetched) => {
-                    let duration = item.missing.estimate_bytes() as u64 * SECOND
-                        / context.get_background_rate();
-                    fetch
-                        .owner_deadline
-                        .iter_mut()
-                        .for_each(|time| *time += OWNER_TIMEOUT_FACTOR * duration);
+                    let item_bytes = item.missing.estimate_bytes();
+                    fetch.extend_owner_deadline(context, item_bytes);
                     fetch.stalled_us = 0;
                     fetch.payloads.push(fetched);
                     fetch.items.remove(&index);

@@ -80,5 +80,5 @@ fn peer_that_never_answers_does_not_hold_back_a_fetched_payload() {
 
 #[test]
 fn retries_of_a_stalled_fetch_reach_its_last_payload() {
-    assert!(fetch_only_available_share(100, |_| 900 * MILLISECOND).is_some());
+    assert!(fetch_only_available_share(300, |_| 900 * MILLISECOND).is_some());
 }

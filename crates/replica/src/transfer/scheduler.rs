@@ -27,8 +27,10 @@ const LATE_RESPONSE_TIMEOUT: Micros = 120 * SECOND;
 const DELAY_UNIT: Micros = 25 * MILLISECOND;
 /// One less than the reads that a server runs for a peer, which leaves one for a lease.
 const MAX_PIPELINE_DEPTH: usize = super::server::MAX_JOB_COUNT - 1;
-/// What one background request asks for at most, so that its response delays no batch for long.
+/// What one background request asks for under load, so that its response delays no batch for long.
 const MAX_BACKGROUND_BYTES: usize = 256 * 1024;
+/// How much of the background rate may be in flight from one peer.
+const BACKGROUND_WINDOW: Micros = 30 * MILLISECOND;
 /// How far requests may run ahead of the background rate.
 const BACKGROUND_BURST: Micros = 10 * MILLISECOND;
 
@@ -95,6 +97,7 @@ pub(crate) struct FetchScheduler {
     backoffs: BTreeMap<(FetchKind, ReplicaId), Backoff>,
     latest_send_times: BTreeMap<FetchKind, Micros>,
     background_bytes: SharedLimiter<FetchKind>,
+    background_window_bytes: usize,
 }
 
 impl FetchScheduler {
@@ -106,7 +109,12 @@ impl FetchScheduler {
             backoffs: BTreeMap::new(),
             latest_send_times: BTreeMap::new(),
             background_bytes: SharedLimiter::default(),
+            background_window_bytes: 0,
         }
+    }
+
+    pub fn set_background_rate(&mut self, bytes_per_s: u64) {
+        self.background_window_bytes = (bytes_per_s / (SECOND / BACKGROUND_WINDOW)) as usize;
     }
 
     pub(super) fn list_in_flight(&self) -> impl Iterator<Item = &PendingRequest> {
@@ -127,20 +135,26 @@ impl FetchScheduler {
 
     /// Returns the bytes that a request of `kind` should ask `peer` for.
     pub(super) fn get_request_bytes(&self, kind: FetchKind, peer: ReplicaId) -> usize {
-        let max_bytes = if kind.is_background() { MAX_BACKGROUND_BYTES } else { usize::MAX };
+        let max_bytes = if kind.is_background() {
+            MAX_BACKGROUND_BYTES.max(self.background_window_bytes / MAX_PIPELINE_DEPTH)
+        } else {
+            usize::MAX
+        };
         self.peers[peer].get_request_bytes().min(max_bytes)
     }
 
     /// Returns those of `peers` that may be sent one more large request. Each kind always has one,
-    /// and the kinds that a vote waits for also fill the window.
+    /// and further ones fill the window.
     pub(super) fn select_ready_peers(&self, kind: FetchKind, peers: ReplicaSet) -> ReplicaSet {
+        let max_bytes =
+            if kind.is_background() { self.background_window_bytes } else { usize::MAX };
         let is_ready = |&peer: &ReplicaId| {
             let list_requests =
                 || self.list_peer_requests(peer).filter(|request| request.expected_bytes > 0);
             list_requests().all(|request| request.tag.get_kind() != Some(kind))
-                || (!kind.is_background()
-                    && list_requests().count() < MAX_PIPELINE_DEPTH
-                    && self.sum_expected_bytes(peer) < self.peers[peer].get_window_bytes())
+                || (list_requests().count() < MAX_PIPELINE_DEPTH
+                    && self.sum_expected_bytes(peer)
+                        < self.peers[peer].get_window_bytes().min(max_bytes))
         };
         peers.list_members().filter(is_ready).collect()
     }

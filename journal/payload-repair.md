@@ -1,0 +1,55 @@
+# Payloads that were never regained
+
+## Problem
+
+At 6ad88cc, 19 of 200,032 seeds ended with a replica that lacked a payload which its peers could supply. We printed each failure's
+repair queues, open fetches, stored forms and faulty members.
+
+## Was anything lost?
+
+The payload that the check named was recoverable in all 19. But in 17, the correct members could no longer supply *other* payloads. Each of those losses came
+after more than f members were Byzantine or rebuilding at once, at a fault margin below zero.
+
+The simulator caused that. Its adversary counted a wiped member only until it voted, and its operator rotated onto empty disks at any time. The check for
+lost payloads then switched itself off without a sign. It also counted a twin as two members, so it was off in every run with a twin at n = 4.
+Now even seeds wait for rebuilds, and the mark `payload_faults_exceed_bound` counts the exempt runs. Odd seeds still exceed f, since that found the first two causes.
+
+## Causes
+
+| Seeds at 9d5b2bc | Cause | Fix |
+|---|---|---|
+| n = 4: 22866, 23836, 27390, 49146, 49205, 55675, 65565, 70825, 73550, 90436, 95206; n = 7: 28776, 29351 | A retried request was in two batches of one block. Its payer or payee asked only for the first, which was lost. Queries did the same. | Each batch with the request is asked for it |
+| n = 4: 12202, 36571, 59620, 95940 | A round stored nothing until every peer had been asked for every lost payload. A holder that answered "none", or a silent peer, was in back-off for 3.2 s after each request. | "None" causes no back-off. A fetch ends after 5 s without progress, and its retry starts at another payload. |
+| n = 7: 52336, 75790, both within f | After damage to its log, a replica executed a block again, now with the owner's full form, and so queued no fetch. Reads still returned the shard form from before. The real store had that order too. | A read returns the most complete form |
+
+Reading the code found two more, which no seed had reached:
+
+| Cause | Fix |
+|---|---|
+| One faulty owner could deny a payee its copy for good. It was asked first in every round, and its forged signature showed only after the round. | The answer must have the signatures of the own shard form, which also spares their verification |
+| With more than 512 failing heights, only the highest were retried. | Retries continue below the previous one |
+
+Each fix has a test that fails without it. Our first guess, an inconsistent encoding, was wrong in all 19.
+
+## The speed of a rebuild
+
+Three simulated days of `fixed:zyzzyva:coded` at n = 7 (3002, 3004 and 3010, at a rate scale of 0.02) failed the final check: the largest bank still lacked payloads after 60 s.
+Rates that follow the load fixed all three. But the scaled simulator hides every limit that does not scale. So we also ran n = 4 unscaled, at 20,000 requests
+a second, stopped one member for 10 s, and ended the load at its return. One run each, in virtual time:
+
+| Seconds until the run's final check passed, at least 5 | Round trip of 10 ms | 200 ms |
+|---|---|---|
+| A fixed 20 MB/s | 15.5 | Over 65 |
+| Rates that follow the load | 9.5 | Over 65 |
+| And the changes below, which were measured only together | 6 | 21 |
+
+- A peer got one request of 256 KB in each round trip. It may now have 30 ms of the spare rate in flight, which at saturation is still one request.
+- A round read at most 4 MB and fetched 16, every 200 ms. It now grows to 32 and 64 MB with the spare rate, and a backlog skips the interval.
+- The history fill fetched the metadata of 64 blocks, then their batches. A window of 256 overlaps the two.
+- A larger round would outlast the owners' deadline on a slow link, and decode everything at nine times the bytes. Owners now keep their turn at the guaranteed rate.
+
+## Known weaknesses
+
+- After a real loss, each member that lacks its share stays `missing_payloads` until the block's retention ends. No command accepts a loss.
+- Payers' and payees' copies are not served to peers, so they repair no loss.
+- The history fill has one request for metadata in flight.
