@@ -43,6 +43,11 @@ killed ones and 127,346 stops. Each part was then removed by itself:
 
 Two inputs and three results files were saved in 61 to 67 ways each. Every variant was read exactly or refused.
 
+A review against the tests of 0.2.0 found three lost assertions: each batch row's own position and reference, the position in the results, and that
+a run holds its journal's lock. A dropped case also hid a fault. With equal payments for invoices a and b settled and the results lost, `--new-list`
+on c, a and b paid b again, and listed c as paid once. Version 0.2.0 found each row by a checksum in its nonce, which now covers the whole list. So all three
+rows are now a `batch_conflict`.
+
 ## Time and memory
 
 The dry run's table library, a `StringRecord` for each row, and reading the results whole took the memory. Cells now share one

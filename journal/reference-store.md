@@ -57,12 +57,50 @@ setup and the final table. The first two rows are from different sets of machine
 
 Each link read its chunk's header, 6,100 reads with a cold cache. Without that, a snapshot's job went from 3.1 to 4.0 s to 1.6 to 2.0 s.
 
-**The p99 target is missed: 22% and 32% above the runs without references.** p50 is 15 to 18 ms higher, and half or more of that appears before
+**With 350 bytes, p99 was 164, 167 and 173 ms against 134 and 131 without references.** p50 is 15 to 18 ms higher, and half or more of that appears before
 any repeat, so disk reads are not the main cause. References add 0.08 cores on the core thread, 0.23 for lookups and 0.05 for snapshots,
 beside a user-space tunnel in which the two client hops already take 28 to 33 ms. We did not isolate the stage: the runs were so long
-that their host summaries dropped the traces. The next run should omit the two fault phases.
+that their host summaries dropped the traces.
 
-**State transfer at 60,000 a second did not finish.** In the first run, the three remaining replicas refused 8%, the pages took 223 s, which outlasted the load,
+**State transfer at 60,000 a second did not finish under `full` replication.** In the first run, the three remaining replicas refused 8%, the pages took 223 s, which outlasted the load,
 and the wiped replica was still behind at the end, which fails the check. Memory had reached 2,950 MB during the restart before it. The
-final runs lower the rate to 20,000 for the faults, and fetch about 48 MB/s of the 150 that three peers allow. Each peer has one page of
-0.85 MB in flight; pipelining is untried. A restart reads every page twice, to choose the snapshot and to load it.
+next runs lowered the rate to 20,000 for the faults, and fetched about 48 MB/s of the 150 that three peers allow. Each peer had one page of
+0.85 MB in flight. A restart reads every page twice, to choose the snapshot and to load it.
+
+## Where the time goes
+
+These runs have 1 KB transfers, `fixed:pbft:coded` and 60,000 a second. We suspected the table: its reads, its filter or its snapshots.
+That was wrong. With an empty table and a reference on every transfer, p99 was 255 ms; with 100 million, 234; without references, 158 and 160.
+
+| Mean, ms | `admission` | `vote` | `execution` | `block_sync` | `commit` | Total |
+|---|---|---|---|---|---|---|
+| No references | 0.8 | 2.1 | 1.6 | 2.4 | 37.2 | 113 |
+| References, before the changes | 2.2 | 7.0 | 4.8 | 5.5 | 40.6 | 136 |
+
+Every stage that waits for the core thread grows. On the slower hosts it is busy for 60 to 76% of the time without references, and
+for up to 88% with them. Its profile shows about 2 to 3 µs more for each request, mostly cache misses. The slowest
+host's lane is then inactive in most epochs, instead of a tenth, and its bank's requests take a forward as well.
+
+| Change | By itself |
+|---|---|
+| The prefetch job also hashes each payment, and returns one result for each request. That replaces the set of absent keys. | SHA-256 and the set were about 7% of the core thread's samples |
+| The operation holds an `Arc`, and a request's own encoding is not decoded again | Removes two allocations for each copy and each length query. With the first change, p99 on an empty table went from 255 to 243 ms, which is noise: the last release of an `Arc` misses the cache as the `Box` did. Two runs with 100 million had 281 and 264 ms. |
+| A thread becomes the last owner of blocks and batches, and frees them | Freeing was about 8% of the core thread's samples. The thread takes 0.02 cores. |
+| The job loads the filter's buckets in independent loops | Probes were 777 of the job threads' 2,080 samples, and the lookups now about 300. Those threads still take 0.16 cores more than without references, which we did not explain. |
+| The same for the hash index on the core thread | No visible gain: its first load is still 5% of the samples |
+
+Together, alternating with 9d5b2bc for 10 s each on an empty table with snapshots every 4 s. The newer binary also shares parsed requests
+among a batch's forms, and sends fewer packets.
+
+| ms | Before | After |
+|---|---|---|
+| `execution` | 4.1, 4.4, 3.8 | 2.2, 2.7, 2.3 |
+| p50 | 127, 134, 124 | 109, 118, 107 |
+| p99 | 191, 208, 183 | 152, 185, 168 |
+
+**The p99 target is still missed, by a median of 46% above no references.** At 30,000 a second, one short pair had 133 ms with 100 million
+references and 150 without, so the cost matters only near the core thread's limit. Untried: execution on its own thread, fewer and
+larger prefetch jobs, and an index whose insertions can be prefetched. The lab also takes 0.1 cores to measure the disk use of the linked pages.
+
+**State transfer now finishes at 60,000 a second, but a serving peer reached 2,078 MB.** At 40,000, before these changes, it took 98 s and
+1,665 MB. The peers' memory rises by 150 to 200 MB for about 20 s at a time. We suspect filter merges and the allocator's purge delay, and did not trace it.
