@@ -82,12 +82,15 @@ impl Lane {
         } else {
             timing.get_fetch_delay()
         };
-        let missing = self.track_missing(tip);
+        let (owner, missing) = (self.owner, self.track_missing(tip));
         if missing.need >= Some(need) {
             return;
         }
         // A fetch that went only to the owner says nothing about the ackers.
-        if missing.fetch.attempt_count == 0 || missing.need == Some(Need::Announced) {
+        if missing.fetch.attempt_count == 0
+            || missing.need == Some(Need::Announced)
+            || missing.fetch.sources == [owner]
+        {
             missing.fetch.due_at = missing.fetch.due_at.min(context.now + delay);
             missing.fetch.attempt_count = 0;
         }
