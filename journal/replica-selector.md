@@ -53,6 +53,63 @@ A shortened `close-outage.toml` in the simulator at n = 31, with `fixed:zyzzyva:
 | 10,750 | 363 | 385 / 922 | 12% |
 | 8,000 (chosen) | 324 | 346 / 733 | 13% |
 
+## Eighteen failing seeds
+
+| Seeds at 6ad88cc | Cause | Change |
+|---|---|---|
+| Six with open submissions, such as 66859 at n = 4 | A livelock of the check. Every probe was answered, but a distant replica still lacked its block, and the check sent the next probe at once because a replica was idle. | It waits for the block without probing. |
+| Twelve with one slow bank, such as 23794 at n = 4 | The home replica redirected, and a faulty standby added 300 to 500 ms. That was within a baseline that earlier faults had raised, and which the standby's own samples kept up. | The terminal replaces a standby that was late between two timely receipts of the home replica. |
+| One of those, 2177 with `--adversary` | Both other replicas were still avoided, so the replacement was the same replica. | The terminal then ignores the redirect. |
+
+Lowering the baseline to the home replica's latency was not built: a second faulty standby raises it again by declining the hedge. Two more
+faults appeared on the way. Requests with a fixed replica renewed a redirect, which suppressed the tests of the home replica. And a terminal
+returned to a failed standby after 30 s.
+
+Variants of these plans, with other seeds, delays, port rates and faulty members, failed 13 times in 300 before, and never in 2,500 afterwards.
+
+## Terminals added load when the cluster slowed down
+
+Three runs of `close-outage.toml` on 31 machines at 6ad88cc:
+
+| | Steady 150,000/s | The step | The kill |
+|---|---|---|---|
+| Packets a second from a load machine, in the first 2 s | 10,000 | 13,000 to 20,000 | 13,000 to 21,000 |
+| Growth of a survivor's peak of open files in the phase | | 860 to 1,490 | 1,140 to 1,780 |
+| Mean send lag in the worst second, ms | 1 | 41 to 43 | 94 to 96 |
+
+Each row is from two of the runs. The connections spread evenly. But in the step about every terminal opened a third one, probably
+because a redirected terminal hedges to a new replica, which then declined. Each decline raised the baseline by only 40%, so more hedges followed.
+
+| 100 terminals on virtual time, with a backlog of up to 1.3 s | Copies | Of those, accepted |
+|---|---|---|
+| Before | 500 | 0 |
+| A decline empties the retry budget | 301 | 96 |
+| A decline counts as a reported delay (chosen) | 100 | 0 |
+
+Terminals now connect to two standbys in advance, which costs each replica 1,300 idle connections. A hedge opens no connection, and a lost
+standby is replaced only if it is needed and the entry replica reports no delay.
+
+The send lag was no single hot spot. A load process at n = 4 spent 34% of its time in the kernel, about 9% each on signing and on verification, and 5% on
+hashing. On the machines a request cost 143 µs, so each of two threads used 0.67 cores, and had no room for handshakes or a backlog's receipts. There are now four.
+
+## Backpressure before refusal
+
+After the kill, one `Busy` ended a request with 29 s of validity left, and refused up to 16 more unsent, although the backlog drained within 8 s. The terminal
+now defers them. Deferring without a limit would give every request of a sustained overload the latency of its validity, so beyond 24 requests or 8 s it sheds load as before.
+On virtual time, 4 s in which every replica refuses everything now fail no request, and the replicas see at most one message for each request and one for each terminal.
+
+## A slow host
+
+A shortened `slow-host.toml` in the simulator at n = 31, with `standard-frames.toml`, 800 terminals and a rate scale of 0.02. One run each, at 62f1558.
+The normal p99 is 229 to 230 ms. No change was needed.
+
+| p99, ms: its bank / other banks | 50% of its CPU | 15% |
+|---|---|---|
+| Replica 3 | 247 / 240 | 313 / 257 |
+| Replica 0 | 287 / 228 | 350 / 249 |
+
+The simulator stops only the core thread of a slow host, so this shows nothing about saturated verifiers or network threads.
+
 ## Not solved
 
-A faulty standby that answers everything just within an inflated baseline, at most 1 s, keeps a redirected terminal's latency there.
+While the home replica is down, a faulty standby that answers just within an inflated baseline, at most 1 s, keeps a terminal's latency there.

@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use wulan_client::Completion;
+use wulan_client::{Completion, ConnectionFailure};
 use wulan_types::*;
 
 use crate::harness::*;
@@ -293,16 +293,24 @@ fn redirected_terminals_leave_slow_standbys() {
     }
 }
 
+/// The whole cluster is slow for 2 s, which sets the latency estimate. The standby stays slow.
 #[test]
-fn redirected_terminals_return_home_if_the_only_reachable_standby_is_slow() {
-    let run = run_terminals(NORMAL_INTERVAL / 2, |_, replica, _| match replica {
-        0 => Redirect,
-        1 => Queue(600 * MILLISECOND),
-        _ => React(Disconnect),
-    });
-    // A terminal sends 15 requests between two tests of its home replica.
-    let slow_count = run.trace.count_sends(0, 1);
-    assert!(slow_count <= 2 * 15 * TERMINAL_COUNT, "{slow_count} of 12,000 requests");
+fn redirected_terminal_leaves_a_standby_that_answers_within_an_inflated_estimate() {
+    for are_others_avoided in [false, true] {
+        let (keys, mut terminals) = create_independent_terminals(1);
+        let standby = terminals[0].select_standby_replicas(0)[0];
+        for other in
+            (1..REPLICA_COUNT as ReplicaId).filter(|&id| are_others_avoided && id != standby)
+        {
+            terminals[0].handle_disconnected(0, other, ConnectionFailure::Unreachable);
+        }
+        let due_times = (1..25 * SECOND).step_by(SECOND as usize / 5);
+        let trace = run_requests((keys, terminals), due_times, |now, replica| {
+            let is_slow = now < 2 * SECOND || replica == standby;
+            NotifyAndAnswer(Notice::Redirect, MEDIAN_LATENCY * if is_slow { 4 } else { 1 })
+        });
+        assert_eq!(trace.get_worst_latency(12 * SECOND), MEDIAN_LATENCY, "{are_others_avoided}");
+    }
 }
 
 /// The home replica redirects, and each terminal's first standby is dead.

@@ -74,6 +74,7 @@ impl Progress {
                     };
                     status.epoch >= epoch + 2 && statuses.iter().all(has_lane_advanced)
                 };
+                let is_idle = statuses.iter().any(|status| status.is_idle);
                 if probes.iter().any(|probe| !matches!(probe.answer, Answer::Receipt { .. })) {
                     world.stage = Stage::Recovery;
                 } else if statuses.iter().all(has_advanced)
@@ -86,7 +87,8 @@ impl Progress {
                         self.finish_recovery(world);
                         return check_absences(world, terminals);
                     }
-                } else if statuses.iter().any(|status| status.is_idle) {
+                    wulan_types::mark_coverage("idle_run_waits_for_exported_block", is_idle);
+                } else if is_idle {
                     // Epochs pass only under load.
                     statuses
                         .iter()

@@ -78,18 +78,3 @@ fn jump_of_the_round_trip_causes_few_copies_and_no_search() {
     // The home replica and two standbys each. The progress check's terminal probes the other four.
     assert_eq!(counts["terminal_connections"], 3 * TERMINAL_COUNT + 4);
 }
-
-/// Each probe's first receipt precedes its block at the distant replica, and the cluster stays idle.
-#[test]
-fn progress_check_ends_although_a_distant_replica_always_lags() {
-    let text = "name = 'distant'\nseed = 1\nreplicas = 4\nterminals = 4\naccounts = 16\n\
-        request_bytes = 200\nsites = { near = [0, 1, 3], far = [2] }\n\
-        [[phase]]\nname = 'load'\nduration_s = 1\nrate = 20\nrtt_ms = 5\n\
-        link = [{ between = ['near', 'far'], rtt_ms = 600 }]";
-    let policy = Policy::Fixed(ProtocolKind::Pbft);
-    let mut plan = Plan::from_scenario(Scenario::parse_toml(text).unwrap(), policy, 0);
-    plan.noise.tick_us = MILLISECOND;
-    plan.parameters.epoch_duration_us = 500 * MILLISECOND;
-    plan.config.idle_timeout_us = 200 * MILLISECOND;
-    run_checked(&plan);
-}
