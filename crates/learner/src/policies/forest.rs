@@ -121,7 +121,8 @@ impl ForestPolicy {
             let latencies: Vec<_> = (situation.reports.iterate_reports())
                 .filter(|(_, report)| report.epoch == pending.epoch)
                 .filter(|(_, report)| report.latency_sample_count > 0)
-                .map(|(_, report)| report.tail_latency_us)
+                // The first report after a switch may lack the tail.
+                .map(|(_, report)| report.tail_latency_us.max(report.median_latency_us))
                 .collect();
             if latencies.len() < quorum {
                 return pending.epoch + MAX_REPORT_AGE > epoch;

@@ -23,10 +23,14 @@ fn rotation_visits_all_ordered_pairs_even_without_reports() {
 
 #[test]
 fn forest_tries_every_protocol_and_settles_on_the_best() {
-    let mut fixture = Fixture::new(Policy::Forest, Network::Uniform { round_trip_ms: 50 });
-    let early: BTreeSet<_> = fixture.run_epochs(60).iter().map(|epoch| epoch.protocol).collect();
-    assert_eq!(early.len(), ProtocolKind::ALL.len());
-    assert!(fixture.run_epochs(20).iter().all(|epoch| epoch.protocol == ProtocolKind::Leaderless));
+    for has_tail in [true, false] {
+        let mut fixture = Fixture::new(Policy::Forest, Network::Uniform { round_trip_ms: 50 });
+        let epochs = fixture
+            .run_altered_epochs(80, |_, report| report.tail_latency_us *= u32::from(has_tail));
+        let early: BTreeSet<_> = epochs[..60].iter().map(|epoch| epoch.protocol).collect();
+        assert_eq!(early.len(), ProtocolKind::ALL.len());
+        assert!(epochs[60..].iter().all(|epoch| epoch.protocol == ProtocolKind::Leaderless));
+    }
 }
 
 #[test]
