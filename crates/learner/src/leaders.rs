@@ -81,7 +81,7 @@ fn find_best_candidate(
     let ranking = situation.ranking;
     // Remote members are left out, so faulty members that pose as distant banks cannot pull the
     // leader much farther from a quorum than some correct member is.
-    (0..ranking.standings.len())
+    (0..ranking.ranks.len())
         .filter(|&member| {
             member != usize::from(situation.leader) && ranking.is_eligible(member as ReplicaId)
         })

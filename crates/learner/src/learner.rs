@@ -15,8 +15,8 @@ use crate::lanes::LaneSelection;
 use crate::leaders::LeaderSelection;
 use crate::model::Model;
 use crate::policies::{PolicyState, Situation};
+use crate::ranking::{MemberRecords, Ranking};
 use crate::reports::ReportTable;
-use crate::standings::{Ranking, Standings};
 use crate::statistics::{Random, Stream};
 use crate::tuning::Tuning;
 
@@ -27,7 +27,7 @@ pub struct Learner {
     request_weight: u64,
     configuration: EpochConfiguration,
     reports: ReportTable,
-    standings: Standings,
+    member_records: MemberRecords,
     lanes: LaneSelection,
     capacity: Capacity,
     changes: Changes,
@@ -73,7 +73,7 @@ impl Learner {
             request_weight,
             configuration,
             reports: ReportTable::new(replica_count),
-            standings: Standings::new(replica_count),
+            member_records: MemberRecords::new(replica_count),
             lanes: LaneSelection::new(replica_count),
             capacity,
             changes: Changes::default(),
@@ -144,9 +144,10 @@ impl Learner {
 
     fn decide_configuration(&mut self, input: &DecisionInput) -> Decision {
         let new_reporters = self.reports.add_reports(input);
-        let attributions = self.standings.delay_blocking_lanes(&self.reports, input.epoch);
-        let mut reasons = self.standings.record_failures(&self.configuration, input);
-        let leader_delay = self.standings.replace_late_leader(&self.reports, &self.configuration);
+        let attributions = self.member_records.delay_blocking_lanes(&self.reports, input.epoch);
+        let mut reasons = self.member_records.record_failures(&self.configuration, input);
+        let leader_delay =
+            self.member_records.replace_late_leader(&self.reports, &self.configuration);
         let is_leaderless = Arm::from_configuration(&self.configuration).is_leaderless();
         let has_failures = !reasons.is_empty() || (is_leaderless && input.last_proposer.is_some());
         let mut conditions = Conditions::from_reports(&self.reports, input);
@@ -169,7 +170,7 @@ impl Learner {
         let has_failures = has_failures || !reasons.is_empty() || leader_delay.is_some();
         reasons.extend(attributions);
         let active_lanes = self.lanes.list_active_lanes(input);
-        let voter_delays_us = &self.standings.voter_delays_us;
+        let voter_delays_us = &self.member_records.voter_delays_us;
         let model = conditions.as_ref().map(|conditions| {
             create_model(conditions, voter_delays_us, &active_lanes, &self.tuning)
         });
@@ -177,8 +178,8 @@ impl Learner {
             model.map(|model| model.conditions.export_summary(model.compute_host_jitter()));
         let current_leader = self.find_current_leader(input);
         let ranking = Ranking {
-            standings: self.standings.list_standings(input, conditions.as_ref(), current_leader),
-            records: &self.standings,
+            ranks: self.member_records.list_ranks(input, conditions.as_ref(), current_leader),
+            records: &self.member_records,
             conditions: conditions.as_ref(),
             previous_order: &self.configuration.leader_order,
         };
@@ -226,7 +227,7 @@ impl Learner {
         self.configuration.active_lanes.clone_from(&active_lanes);
         let is_delayed = |lane: &ReplicaId| {
             self.configuration.delayed_lanes.contains(lane)
-                || self.standings.is_lane_barred(*lane, input.epoch)
+                || self.member_records.is_lane_barred(*lane, input.epoch)
         };
         self.configuration.delayed_lanes =
             (0..self.reports.reports.len() as ReplicaId).filter(is_delayed).collect();
@@ -267,9 +268,9 @@ impl Learner {
         if !has_failures {
             let no_delays = vec![0; order.len()];
             let model = create_model(conditions, &no_delays, active_lanes, &self.tuning);
-            self.standings.update_voter_delays(&model, &self.reports, &self.configuration);
+            self.member_records.update_voter_delays(&model, &self.reports, &self.configuration);
         }
-        let voter_delays_us = &self.standings.voter_delays_us;
+        let voter_delays_us = &self.member_records.voter_delays_us;
         self.lanes.update_delays(&self.configuration, conditions, &self.reports, voter_delays_us);
         let model = create_model(conditions, voter_delays_us, active_lanes, &self.tuning);
         self.tuning.update_vote_lag(&model, order);
@@ -277,7 +278,7 @@ impl Learner {
 
     fn update_capacity(&mut self, conditions: &Conditions, has_failures: bool) {
         let (delays_us, lanes) =
-            (&self.standings.voter_delays_us, &self.configuration.active_lanes);
+            (&self.member_records.voter_delays_us, &self.configuration.active_lanes);
         let model = create_model(conditions, delays_us, lanes, &self.tuning);
         let is_sample =
             self.policy.uses_rewards() && !has_failures && !self.changes.network.is_recent();

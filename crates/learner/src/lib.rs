@@ -18,8 +18,8 @@ mod links;
 mod model;
 mod monitor;
 mod policies;
+mod ranking;
 mod reports;
-mod standings;
 mod statistics;
 mod tuning;
 

@@ -17,8 +17,8 @@ use crate::arm::Arm;
 use crate::capacity::Capacity;
 use crate::features::Changes;
 use crate::model::Model;
+use crate::ranking::Ranking;
 use crate::reports::ReportTable;
-use crate::standings::Ranking;
 use forest::ForestPolicy;
 use learned::LearnedPolicy;
 

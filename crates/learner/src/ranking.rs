@@ -83,7 +83,7 @@ pub(crate) enum LeaderRank {
 }
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Standings {
+pub(crate) struct MemberRecords {
     records: Vec<MemberRecord>,
     replacement_backoff: EpochBackoff,
     /// A barred lane is delayed, so leaders propose only its certified tips.
@@ -94,7 +94,7 @@ pub(crate) struct Standings {
     pub voter_delays_us: Vec<u32>,
 }
 
-impl Standings {
+impl MemberRecords {
     pub fn new(replica_count: usize) -> Self {
         Self {
             records: vec![MemberRecord::default(); replica_count],
@@ -228,7 +228,7 @@ impl Standings {
         self.records[member].exclusion.failure_count
     }
 
-    pub fn list_standings(
+    pub fn list_ranks(
         &self,
         input: &DecisionInput,
         conditions: Option<&Conditions>,
@@ -241,7 +241,7 @@ impl Standings {
         let is_live = conditions.map(|conditions| &conditions.is_live).filter(|is_live| {
             is_live.iter().filter(|&&is_live| is_live).count() >= get_quorum(is_live.len())
         });
-        let get_standing = |(member, record): (usize, &MemberRecord)| {
+        let get_leader_rank = |(member, record): (usize, &MemberRecord)| {
             if input.barred_leaders.contains(&(member as ReplicaId)) {
                 LeaderRank::Barred
             } else if record.replaced_until > input.epoch
@@ -260,14 +260,14 @@ impl Standings {
                 LeaderRank::Good
             }
         };
-        self.records.iter().enumerate().map(get_standing).collect()
+        self.records.iter().enumerate().map(get_leader_rank).collect()
     }
 }
 
 /// Orders the members for one decision.
 pub(crate) struct Ranking<'a> {
-    pub standings: Vec<LeaderRank>,
-    pub records: &'a Standings,
+    pub ranks: Vec<LeaderRank>,
+    pub records: &'a MemberRecords,
     pub conditions: Option<&'a Conditions>,
     pub previous_order: &'a [ReplicaId],
 }
@@ -276,14 +276,14 @@ impl Ranking<'_> {
     /// Returns whether `member` may replace a leader that has not failed.
     pub fn is_eligible(&self, member: ReplicaId) -> bool {
         let index = usize::from(member);
-        self.standings[index] == LeaderRank::Good
+        self.ranks[index] == LeaderRank::Good
             && self.conditions.is_some_and(|conditions| !conditions.links.is_contradicted[index])
     }
 
     /// Keeps `current_leader` until it fails in this term. After an outage every member has an earlier
     /// failure, and terms of one epoch would be too short to detect a slow leader.
     pub fn choose_leader(&self, current_leader: ReplicaId, random: &mut Random) -> ReplicaId {
-        match self.standings[usize::from(current_leader)] {
+        match self.ranks[usize::from(current_leader)] {
             LeaderRank::Good | LeaderRank::Remote | LeaderRank::Excluded { .. } => current_leader,
             _ => self.sample_successor(current_leader, random),
         }
@@ -297,9 +297,9 @@ impl Ranking<'_> {
             let is_contradicted =
                 self.conditions.is_some_and(|conditions| conditions.links.is_contradicted[member]);
             (
-                self.standings[member] >= LeaderRank::Unavailable,
+                self.ranks[member] >= LeaderRank::Unavailable,
                 id == current_leader,
-                self.standings[member],
+                self.ranks[member],
                 self.records.get_failure_count(member),
                 is_contradicted,
             )
@@ -320,7 +320,7 @@ impl Ranking<'_> {
             let distance = self.conditions.map(|conditions| {
                 conditions.links.upper.get_row(leader.into())[usize::from(member)]
             });
-            (member != leader, self.standings[usize::from(member)], distance)
+            (member != leader, self.ranks[usize::from(member)], distance)
         });
         order
     }
@@ -334,8 +334,7 @@ impl Ranking<'_> {
     ) -> (Vec<ReplicaId>, u16) {
         let mut order = self.create_leader_order(leader);
         let quorum = get_quorum(order.len());
-        let is_good =
-            |&&member: &&ReplicaId| self.standings[usize::from(member)] == LeaderRank::Good;
+        let is_good = |&&member: &&ReplicaId| self.ranks[usize::from(member)] == LeaderRank::Good;
         let good_count = 1 + order[1..].iter().filter(is_good).count();
         if self.conditions.is_some() {
             for index in 2..good_count.min(quorum) {
