@@ -47,3 +47,21 @@ Blocks in 4 s with 10 members and a 50 ms round trip. A healthy cluster commits 
 One simulated run for each fixed protocol, with 31 replicas and 300 requests a second. The jump from 5 to 200 ms and 2% loss
 caused no view change. Killing the leader at 50 ms gave a longest gap between receipts of 118 to 276 ms (`hotstuff2`: 52 ms)
 and a p99 of 287 to 404 ms over the five seconds around it.
+
+## With exactly a quorum
+
+On 31 hosts with ten down, pauses of the slowest survivor caused five view changes. We first multiplied two timeouts by four while only a quorum responded.
+That also gave a mute leader four timeouts, and did not apply while the ten were connected but catching up.
+
+The timeouts now add three times the *quorum lag*: the time by which the certification of f + 1 lanes is overdue. No leader is involved in certification, and the
+value rises during a pause, not after it. We rejected the measured commit time, which a slow leader can raise.
+
+The time for recovering coded batches followed the epoch's mode, although lanes also fall back to `coded` by themselves. It now follows the pending batches.
+Its test showed that it had ended at the new leader's first proposal, when the shorter progress timeout took over. It now extends both.
+
+Three runs of `close-outage.toml` at 6ad88cc show how little of the dip after the kill is the view change. Two lost their leader, and replica 0 was in the next
+view 0.41 s after the kill. The third had no view change, and its first three seconds saved 225,000 requests, against 178,000 and 250,000.
+For four seconds, requests waited about 400 ms for their proposal and 570 ms for their commit, on hosts that were 6 to 40% idle.
+
+While every vote is needed, leaders propose only certified tips, so the slowest member is waited for twice. Optimistic tips lowered the simulated p99 with four
+of 13 down from 369 to 328 ms, and from 426 to 365 ms with two slow hosts (one run each). The simulator never showed the view changes that the rule is for, so only hosts can decide.

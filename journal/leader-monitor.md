@@ -22,12 +22,13 @@ We had guessed that the last cause explained the seven. It explained none.
 
 We logged every complaint of a correct replica about a correct leader, which precedes any wrong exclusion, and skipped the faults before the stable stage.
 More delivery rules and withholding found nothing in 2,800 plans, but also nothing in 300 with the fixes above reverted: the faulty lanes carried too few requests.
-With 50 requests a second for the faulty members and a mostly correct leader, two more causes appeared within 700 plans at n = 7.
+With 50 requests a second for the faulty members and a mostly correct leader, three more causes appeared within 2,200 plans at n = 7.
 
 | Cause | Change | Test |
 |---|---|---|
 | The next epoch delayed a lane while its batch blocked the old one. Replicas judged the old proposal by the new configuration, and blamed the leader. | The lane must be delayed in both epochs. Such a stall also fills no bucket. | `lane_is_withheld_only_with_a_signed_header_an_old_proposal_and_no_delay` |
 | Under `cheapbft`, passive members decided on faulty members' votes that three others lacked. They then voted in one slot for each retransmission, until the censorship timeout. | They vote in every slot that the stalled peers lack | `passive_members_vote_in_every_slot_that_stalled_peers_lack` |
+| A coded tip was certified at one voter only. The leader had asked for shards too early, and backed off for 760 ms although another member had acked since. That voter refused its next cut as censorship. | A new ack ends that back-off | `new_ack_ends_the_back_off_of_requests_for_shards` |
 
 ## The design
 

@@ -325,6 +325,10 @@ impl Lane {
             }
             let parent = Tip { position: tip.position - 1, digest: pending.parent_digest };
             if !pending.is_logged && lacks_shard(&pending.batch) {
+                // The acker's shard may make the batch decodable, so the back-off ends.
+                let fetch = &mut pending.shard_fetch;
+                fetch.attempt_count = fetch.attempt_count.min(1);
+                fetch.due_at = fetch.due_at.min(context.now + context.timing.get_fetch_timeout(0));
                 self.fetch_at = context.now;
             }
             if acks.equals_threshold(generations, Threshold::BatchValidity) {

@@ -142,3 +142,15 @@ fn shards_of_an_undecodable_batch_are_requested_rarely_until_a_vote_needs_them()
     assert!(!fixture.can_vote(&create_cut(compact.id)));
     assert_eq!(count_attempts(&mut fixture), 20);
 }
+
+#[test]
+fn new_ack_ends_the_back_off_of_requests_for_shards() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    let compact = create_forms(&fixture, Tip::default()).swap_remove(4);
+    fixture.store_batch(&compact);
+    fixture.mempool.mark_cut_weakly_certified(fixture.now, &create_cut(compact.id));
+    (0..20).for_each(|_| _ = fixture.run_iteration(SECOND));
+    fixture.receive_ack(2, compact.id);
+    // One request goes to the owner in any case.
+    assert!(fixture.run_iteration(SECOND / 10).fetched.len() > 1);
+}
