@@ -31,6 +31,9 @@ Reading the code found two more, which no seed had reached:
 
 Each fix has a test that fails without it. Our first guess, an inconsistent encoding, was wrong in all 19.
 
+The failing plans with other seeds are a sharp test: before the fixes a payload stayed missing in 29 of 200 such runs, and afterwards none of 1,000 failed.
+Neither did it in 9,600 sampled plans under `coded` or `partial` with at least two disk losses. One of those stalled in the simulator's own probes, on a healthy cluster.
+
 ## The speed of a rebuild
 
 Three simulated days of `fixed:zyzzyva:coded` at n = 7 (3002, 3004 and 3010, at a rate scale of 0.02) failed the final check: the largest bank still lacked payloads after 60 s.
