@@ -41,7 +41,16 @@ With 50 requests a second for the faulty members and a mostly correct leader, th
 | Exclude on f + 1 complaints, to catch a leader that serves a minority late | Ten liars and one slow link would exclude a correct leader |
 | Every alarm ends the epoch | After a crash the alarm comes when the successor already leads, and would void its proposals |
 
-With 5/8 of a round trip as the expected delay, the leader that adds 20 ms lasted 1.7 s, against 1.0 s under the old rules.
+With 5/8 of a round trip as the expected delay, the leader that adds 20 ms lasted 1.7 s.
+
+| Seconds until the next leader's epoch, `reaction.toml` under `fixed:zyzzyva` at 1% of the rate | 80 ms late | 20 ms late | Ten lanes 60 ms late | Equivocation |
+|---|---|---|---|---|
+| The old rules | 1.05 | 1.04 | 1.00 | 0.21 |
+| The monitor | 0.71 | 1.24 | 0.70 | 0.20 |
+
+In its first run on 31 hosts, the monitor excluded a correct leader four seconds after ten members were killed. The bounds allow for overload by the latency of own batches,
+but samples from before a term were discarded, and their average halved every 250 ms while batches took over a second. We inferred this from the reports,
+which had no latency for six epochs. Both are corrected.
 
 ## What remains
 

@@ -18,7 +18,7 @@ const DRAIN_DIVISOR: Micros = 10;
 const EXPECTED_SLACK_US: Micros = 5 * MILLISECOND;
 const MAX_SLACK_US: Micros = 15 * MILLISECOND;
 const MAX_SLACK_DOUBLING_COUNT: usize = 6;
-/// An idle bank has no new latency samples, so their average halves this often.
+/// An idle bank has no new latency samples, so their average halves in this time, or in one latency.
 const LATENCY_HALF_LIFE_US: Micros = 250 * MILLISECOND;
 
 /// A leader's time up to one proposal, and the part of it in which a proposal was overdue.
@@ -99,7 +99,8 @@ impl LeaderMonitor {
 
     fn get_latency(&self, now: Micros) -> Micros {
         let (latency_us, sampled_at) = self.latency;
-        latency_us >> (now.saturating_sub(sampled_at) / LATENCY_HALF_LIFE_US).min(32)
+        latency_us
+            >> (now.saturating_sub(sampled_at) / LATENCY_HALF_LIFE_US.max(latency_us)).min(32)
     }
 
     /// Keeps the stall of a view that a lane has blocked from counting against its leader.

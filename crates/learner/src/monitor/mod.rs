@@ -101,10 +101,11 @@ impl Monitor {
             // A heartbeat may wait for the idle interval, which no request does.
             Observation::BatchLatency { request_count: 0, .. } => return,
             Observation::BatchLatency { latency_us, .. } => {
+                // A new leader inherits the overload.
+                self.leader_monitor.record_latency(now, latency_us);
                 if now.saturating_sub(latency_us) < self.action_started_at {
                     return;
                 }
-                self.leader_monitor.record_latency(now, latency_us);
             }
             Observation::RequestLatency { latency_us, .. }
                 if now.saturating_sub(latency_us) < self.action_started_at =>

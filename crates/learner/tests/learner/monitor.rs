@@ -228,6 +228,22 @@ fn leader_is_not_blamed_for_a_small_share_of_the_latency() {
 }
 
 #[test]
+fn overload_from_before_a_term_excuses_its_leader_although_blocks_are_rare() {
+    let mut watch = Watch::new(ProtocolKind::Pbft);
+    watch.run_for(2_000, |_| 0);
+    watch.start_epoch();
+    watch.configuration.leader_order.swap(0, 1);
+    watch.run_step(1, &|_| 0);
+    let observation =
+        Observation::BatchLatency { epoch: 2, latency_us: 2 * SECOND, request_count: 1 };
+    for _ in 0..2 {
+        (0..10).for_each(|_| watch.record_observation(observation));
+        (0..180).for_each(|_| watch.run_step(1, &|_| 300));
+    }
+    assert_eq!(watch.list_accused(), NOBODY);
+}
+
+#[test]
 fn rotating_leader_is_blamed_only_for_its_own_delay_or_lost_view() {
     let mut watch = Watch::new(ProtocolKind::HotStuff2);
     for leader in (0..30).cycle().take(300) {
