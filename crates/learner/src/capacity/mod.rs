@@ -197,19 +197,20 @@ impl Capacity {
             || configuration.partial_load_threshold.is_some_and(is_near)
     }
 
-    fn predict_delay(&self, mode: Replication, load: u64) -> u64 {
-        let work = self.compute_work(mode, load);
+    fn predict_link_delay(&self, work: Work) -> u64 {
         let link_permille = self.link_cost.predict_permille(work.links);
         // Below the limit, the links are a queue whose service time varies with the hosts' jitter.
         let busy_permille = (900 * link_permille / self.link_limit.permille).min(900);
         let service_us = 3_000 + 6 * u64::from(self.host_jitter_us);
-        let queue_us = service_us * busy_permille.pow(2) / (1_000 * (1_000 - busy_permille));
-        let backlog_us = self.link_limit.predict_backlog_delay(link_permille)
-            + self.cpu_limit.predict_backlog_delay(self.cpu_cost.predict_permille(work.cpu));
-        let jitter_us = u64::from(self.host_jitter_us) * work.links / JITTER_WORK;
-        queue_us
-            + jitter_us
-            + backlog_us
+        service_us * busy_permille.pow(2) / (1_000 * (1_000 - busy_permille))
+            + self.link_limit.predict_backlog_delay(link_permille)
+    }
+
+    fn predict_delay(&self, mode: Replication, load: u64) -> u64 {
+        let work = self.compute_work(mode, load);
+        self.predict_link_delay(work)
+            + self.cpu_limit.predict_backlog_delay(self.cpu_cost.predict_permille(work.cpu))
+            + u64::from(self.host_jitter_us) * work.links / JITTER_WORK
             + u64::from(self.mode_penalty_us) * u64::from(mode != Replication::Full)
     }
 
@@ -230,6 +231,11 @@ impl Capacity {
     /// Returns the queueing delay of `mode` at the present load.
     pub fn predict_queueing(&self, mode: Replication) -> u64 {
         self.predict_delay(mode, self.load)
+    }
+
+    /// Returns the part of that delay in the links' queues.
+    pub fn predict_link_queueing(&self, mode: Replication) -> u64 {
+        self.predict_link_delay(self.compute_work(mode, self.load))
     }
 }
 

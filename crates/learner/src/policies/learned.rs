@@ -95,7 +95,7 @@ impl LearnedPolicy {
         let (running, error_us) = (situation.get_running_action(), rewards.find_latest_error());
         let scores = Scores::new(situation, model, table, error_us);
         let current = scores.score_arm(running.arm.apply_rules(situation.input));
-        let margin_us = model.conditions.compute_margin(current.predicted_us);
+        let margin_us = scores.compute_margin(current);
         let choice = (selection.continue_trial(situation, &scores, is_sampled, error_us))
             .or_else(|| selection.choose_better_arm(situation, &scores, current, margin_us))
             .or_else(|| {

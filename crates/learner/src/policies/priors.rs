@@ -22,11 +22,12 @@ pub(super) fn estimate_round_cost(situation: &Situation) -> i64 {
     i64::from(situation.capacity.host_jitter_us) * member_count / MEMBERS_PER_JITTER
 }
 
-/// Returns the expected cost of a step of the load, which stalls rounds on noisy hosts with busy
-/// links. No reward shows it before that step.
-pub(super) fn estimate_stall_risk(situation: &Situation, conditions: &Conditions) -> i64 {
+/// Returns the expected cost of stalled rounds on busy links. A round waits for the longest of
+/// their queues, and on noisy hosts a step of the load stalls it. No reward shows that beforehand.
+pub(super) fn estimate_stall_risk(situation: &Situation, conditions: &Conditions, arm: Arm) -> i64 {
     let permille = i64::from(conditions.egress_permille).min(STALL_RISK_PERMILLE);
     estimate_round_cost(situation) * permille.pow(2) / STALL_RISK_PERMILLE.pow(2)
+        + situation.capacity.predict_link_queueing(arm.replication) as i64 / 2
 }
 
 /// Returns the messages that a replica handles for one block, in percent of `pbft`'s.

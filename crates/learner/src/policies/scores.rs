@@ -90,7 +90,7 @@ impl<'a> Scores<'a> {
         let penalty_us = match arm.is_leaderless() {
             true => {
                 table.estimate_offset(Factor::Stall)
-                    + estimate_stall_risk(situation, model.conditions)
+                    + estimate_stall_risk(situation, model.conditions, arm)
             }
             false => network_us * i64::from(!is_racing) * PENALTY_PERCENT / 100,
         };
@@ -101,6 +101,13 @@ impl<'a> Scores<'a> {
     pub fn score_arm(&self, arm: Arm) -> Candidate {
         let Self { situation, .. } = self;
         self.score_action(Action { arm: situation.apply_mode(arm), leader: situation.leader })
+    }
+
+    /// Returns the gain that justifies leaving `current`. All protocols share its queueing, which
+    /// must not make a switch harder in an overload.
+    pub fn compute_margin(&self, current: Candidate) -> i64 {
+        let queueing_us = self.situation.capacity.predict_queueing(current.action.arm.replication);
+        self.model.conditions.compute_margin(current.predicted_us - queueing_us as i64)
     }
 
     pub fn is_allowed(&self, action: Action) -> bool {

@@ -294,6 +294,17 @@ fn burst_on_regional_links_gets_leaderless_with_coded_replication() {
 }
 
 #[test]
+fn links_that_coded_replication_saturates_end_leaderless_at_once() {
+    for policy in [Policy::Learned, Policy::Model] {
+        let mut fixture = create_fixture(policy, REGIONAL);
+        (fixture.requests_per_s, fixture.link_capacity_per_s) = (30_000, 45_000);
+        assert!(fixture.run_epochs(10).iter().all(is_leaderless));
+        fixture.requests_per_s = 150_000;
+        assert!(!fixture.run_epochs(30).iter().any(is_leaderless), "{policy}");
+    }
+}
+
+#[test]
 fn limit_follows_the_bandwidth_down_and_up() {
     let mut fixture = create_fixture(Policy::Learned, REGIONAL);
     fixture.requests_per_s = 30_000;
