@@ -9,13 +9,18 @@ estimated 14 µs: 13 holders under `partial`, and all 31 members under `full`. A
 |---|---|---|
 | The request carries its root, and only admission checks it. | Decoding a full form builds no tree. | 17 bytes. A faulty owner can put a wrong root into any batch. That request stays whole in shard forms, and is its own proof. |
 | Admission keeps the tree for the batch's shard forms. | The owner encodes once: 4.3 µs instead of 9.4. | About 5 KB for each queued 1 KB request, up to 128 MiB in all. A forwarded request drops its tree. |
-| A shard record has 16 bytes of the remittance digest, not 32. They are also the tree's salt. | 16 bytes and one hash | See below |
+| A shard record has a 16-byte digest of the id and the remittance, not 32 bytes. It is also the tree's salt. | 16 bytes | See below |
 | A node is one SHA-256 block, and a leaf of up to 97 bytes is two. A batch's paths are hashed level by level, 16 at a time. | 0.7 µs for a shard record, against 1.4 in a batch of 4, where the header weighs more too | Needs AVX-512 and 7 records |
 | Packing is a marker after the header, not a signed field. | Every digest is as before, and stored batches convert to packed forms. | A batch has several encodings, so it is compared by id and form. |
 
 Two remittances under one signature need a collision of the salt and, under that salt, of the root. Each salt collision costs 2^64 and then matches the root
 with probability 2^−128, so the cheapest attack that we see costs 2^128. That is an argument, not a proof. A terminal can still collide one node with 2^64 work,
-and make both a remittance and a true proof exist. A proof against a correct terminal needs a second preimage of a node.
+and make both a remittance and a true proof exist. A proof against a correct terminal needs a second preimage of a node or of the salt.
+
+The first salt was half of the remittance's digest, and the argument missed a case. A whole record only states its root, so any other bytes with the same salt
+give the signed digest, and are a proof. A payee that supplies the remittance could prepare such a pair with 2^64 work, and anyone could attack N requests
+with 2^128 / N. Only transfers with a reference were safe, by their 32-byte digest. The salt now covers the request id, for two more SHA-256 blocks in each
+whole or referenced record. The costs below precede that.
 
 ## The field arithmetic
 

@@ -97,13 +97,14 @@ class Signer:
         else:
             remittance_digest = compute_hash(b"remittance", remittance.encode())
             operation = b"\x04" + fields + encode_bytes(reference.encode()) + remittance_digest
-        head = self.cluster_id + self.create_id(reference is not None) + operation
+        request_id = self.create_id(reference is not None)
+        head = self.cluster_id + request_id + operation
         data = remittance.encode()
         if self.member_count is None or len(data) < MIN_CODED_BYTES:
             body = b"\x02" + head + encode_bytes(data)
             return (body + self.create_signature(b"request", body)).hex()
         head = b"\x03" + head + struct.pack("<I", len(data))
-        salt = compute_hash(b"remittance", data)[:16]
+        salt = compute_hash(b"salt", request_id + compute_hash(b"remittance", data))[:16]
         root = bytes([self.member_count]) + compute_root(data, salt, self.member_count)
         signature = self.create_signature(b"coded-request", head + salt + root)
         return (head + data + root + signature).hex()

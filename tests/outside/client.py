@@ -160,6 +160,7 @@ class Client:
         reference = operation.reference if isinstance(operation, Transfer) else b""
         remittance = create_remittance(reference or self.generator.randbytes(4))
         is_coded = request_id.created_at % 5 != 0
+        encoded_id = encode_request_id(request_id)
         request = sign_request_body(
             self.genesis.cluster_id,
             signer,
@@ -167,7 +168,7 @@ class Client:
             operation,
             remittance,
             request_id.nonce,
-            encode_root(remittance, len(self.genesis.members)) if is_coded else b"",
+            encode_root(encoded_id, remittance, len(self.genesis.members)) if is_coded else b"",
         )
         self.request_ids.add(request_id)
         self.requests[request.digest] = request

@@ -41,8 +41,8 @@ def encode_shards(remittance: bytes, shard_count: int) -> list[bytes]:
     return [interpolate_shard(data, index) for index in range(shard_count)]
 
 
-def compute_salt(remittance: bytes) -> bytes:
-    return compute_hash("remittance", remittance)[:NODE_BYTES]
+def compute_salt(encoded_id: bytes, remittance: bytes) -> bytes:
+    return compute_hash("salt", encoded_id + compute_hash("remittance", remittance))[:NODE_BYTES]
 
 
 def compute_node(salt: bytes, shards: list[bytes], node_index: int) -> bytes:
@@ -55,6 +55,6 @@ def compute_node(salt: bytes, shards: list[bytes], node_index: int) -> bytes:
 
 
 @lru_cache(maxsize=1 << 16)
-def encode_root(remittance: bytes, shard_count: int) -> bytes:
+def encode_root(encoded_id: bytes, remittance: bytes, shard_count: int) -> bytes:
     shards = encode_shards(remittance, shard_count)
-    return bytes([shard_count]) + compute_node(compute_salt(remittance), shards, 1)
+    return bytes([shard_count]) + compute_node(compute_salt(encoded_id, remittance), shards, 1)

@@ -303,10 +303,13 @@ def sign_new_key(cluster_id: bytes, bank: int, role: str) -> NewKey:
     return NewKey(old_key, signer.public_key, proof)
 
 
-def compute_request_digest(fields: bytes, remittance: bytes, root: bytes) -> bytes:
+def compute_request_digest(
+    request_id: RequestId, fields: bytes, remittance: bytes, root: bytes
+) -> bytes:
     if not root:
         return compute_hash("request", fields + remittance)
-    return compute_hash("coded-request", fields + compute_salt(remittance) + root)
+    salt = compute_salt(encode_request_id(request_id), remittance)
+    return compute_hash("coded-request", fields + salt + root)
 
 
 def encode_request_body(
@@ -320,7 +323,7 @@ def encode_request_body(
         + encode_operation(operation)
         + encode_integer(len(remittance), 4)
     )
-    return compute_request_digest(fields, remittance, root), fields + remittance + root
+    return compute_request_digest(request_id, fields, remittance, root), fields + remittance + root
 
 
 def sign_request(
@@ -344,6 +347,6 @@ def read_request(reader: Reader) -> Request:
     length = reader.read_integer(4)
     fields, remittance = reader.get_bytes_since(start), reader.read_fixed(length)
     root = reader.read_fixed(1 + NODE_BYTES if version == 3 else 0)
-    digest = compute_request_digest(fields, remittance, root)
+    digest = compute_request_digest(request_id, fields, remittance, root)
     reader.read_fixed(64)  # The signature.
     return Request(request_id, operation, digest, reader.get_bytes_since(start))

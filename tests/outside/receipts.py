@@ -350,7 +350,7 @@ def find_receipt_error(genesis: Genesis, receipt: Receipt) -> str | None:
 
 def verify_remittance(genesis: Genesis, entry: Entry, remittance: bytes) -> bool:
     fields = genesis.cluster_id, entry.id, entry.operation, remittance
-    roots = b"", encode_root(remittance, len(genesis.members))
+    roots = b"", encode_root(encode_request_id(entry.id), remittance, len(genesis.members))
     return any(encode_request_body(*fields, root)[0] == entry.request_digest for root in roots)
 
 

@@ -17,7 +17,7 @@ from .messages import (
     encode_statement_query,
     sign_query,
 )
-from .operations import Account, ReadBalance, RequestId, sign_request
+from .operations import Account, ReadBalance, RequestId, encode_request_id, sign_request
 from .receipts import Position
 
 REPLICA = 0
@@ -89,8 +89,10 @@ def test_only_a_consistent_encoding_executes(client: Client, defect: str | None)
     shards = encode_shards(remittance, shard_count + (defect == "shard_count"))
     if defect in ("data_shard", "parity_shard"):
         shards[0 if defect == "data_shard" else -1] = bytes(len(shards[0]))
-    root = bytes([len(shards)]) + compute_node(compute_salt(remittance), shards, 1)
-    arguments = client.genesis.cluster_id, ADMIN, client.get_time_us(), ReadBalance(Account(0, 0))
+    created_at = client.get_time_us()
+    salt = compute_salt(encode_request_id(RequestId(ADMIN.public_key, created_at)), remittance)
+    root = bytes([len(shards)]) + compute_node(salt, shards, 1)
+    arguments = client.genesis.cluster_id, ADMIN, created_at, ReadBalance(Account(0, 0))
     request = sign_request(*arguments, remittance, root=root)
     client.requests[request.digest] = request
     reply = exchange_message(client, request.digest, encode_request_message(request))

@@ -9,7 +9,7 @@ from .coding import encode_root
 from .encoding import DecodeError, Signer, decode_value, derive_lab_signer
 from .genesis import Genesis
 from .messages import ReplyDecoder, encode_lookup, sign_query
-from .operations import Account, Transfer, read_request, sign_request
+from .operations import Account, Transfer, encode_request_id, read_request, sign_request
 from .receipts import Receipt, compute_header_digest, encode_receipt, find_receipt_error
 
 PAGE = (Path(__file__).parents[2] / "docs" / "wire-format.md").read_text()
@@ -38,7 +38,8 @@ def test_request_and_lookup_match_vectors() -> None:
 def test_coded_request_matches_vector(shard_count: int) -> None:
     template = decode_value(get_vector("request"), read_request)
     remittance = bytes(index % 251 for index in range(854))
-    signer, root = Signer(get_vector("terminal_seed")), encode_root(remittance, shard_count)
+    signer = Signer(get_vector("terminal_seed"))
+    root = encode_root(encode_request_id(template.id._replace(nonce=1)), remittance, shard_count)
     request = sign_request(
         GENESIS.cluster_id, signer, template.id.created_at, template.operation, remittance, 1, root
     )

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use rustfs_erasure_codec::galois_8;
 
 use crate::hash::HashQueue;
-use crate::{DecodeError, Digest, hash_remittance};
+use crate::{DecodeError, Digest, RequestId, hash_remittance, hash_value};
 
 /// The bytes that a [`ShardRoot`] adds to a request.
 pub const SHARD_ROOT_BYTES: usize = 1 + NODE_BYTES;
@@ -22,10 +22,16 @@ const MAX_SHARD_COUNT: usize = 128;
 const VECTOR_BYTES: usize = 64;
 
 pub(crate) type Node = [u8; NODE_BYTES];
-/// The first half of a remittance's digest. Every node of the tree depends on it.
+/// Commits to a remittance. Every node of the tree depends on it.
 pub(crate) type Salt = [u8; 16];
 
-pub(crate) fn get_first_half(digest: &Digest) -> [u8; 16] {
+/// Other bytes with the same salt would prove a correct terminal's root wrong. With `id` in it,
+/// they cannot be computed in advance as a collision, or searched for many requests at once.
+pub(crate) fn compute_salt(id: &RequestId, remittance_digest: &Digest) -> Salt {
+    get_first_half(&hash_value("salt", &(id, remittance_digest)))
+}
+
+fn get_first_half(digest: &Digest) -> [u8; 16] {
     std::array::from_fn(|index| digest.0[index])
 }
 
@@ -251,8 +257,8 @@ pub(crate) struct ShardTree {
 }
 
 impl ShardTree {
-    pub fn new(code: ShardCode, remittance: &[u8]) -> Self {
-        let salt = get_first_half(&hash_remittance(remittance));
+    pub fn new(code: ShardCode, id: &RequestId, remittance: &[u8]) -> Self {
+        let salt = compute_salt(id, &hash_remittance(remittance));
         let shard_length = code.get_shard_length(remittance.len());
         let stride = get_stride(shard_length);
         let mut shards = vec![0; code.get_shard_count() * stride];
@@ -319,7 +325,11 @@ mod tests {
             (crate::testing::TestCluster::new(4).committee.get_shard_code(), vec![0; 1 << 17]);
         let create_cache = || {
             let cache = TreeCache::default();
-            cache.store_tree(ShardTree::new(code, &remittance));
+            cache.store_tree(ShardTree::new(
+                code,
+                &RequestId::new(crate::PublicKey([0; 32]), 0),
+                &remittance,
+            ));
             cache
         };
         let max_count = MAX_CACHED_TREE_BYTES / (2 * remittance.len());

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use borsh::BorshDeserialize;
 use integer_encoding::VarInt;
 
-use crate::coding::{Branch, Salt, ShardRoot, get_first_half};
+use crate::coding::{Branch, Salt, ShardRoot, compute_salt};
 use crate::request::check_size;
 use crate::request_record::{Content, RequestFields, RequestRecord, split_field};
 use crate::{
@@ -55,8 +55,8 @@ fn parse_account(rest: &mut &[u8]) -> Result<AccountId, DecodeError> {
 }
 
 /// Returns the salt if `operation` determines it. A record then omits it.
-fn derive_salt(operation: &Operation) -> Option<Salt> {
-    operation.get_remittance_digest().map(get_first_half)
+fn derive_salt(id: &RequestId, operation: &Operation) -> Option<Salt> {
+    operation.get_remittance_digest().map(|digest| compute_salt(id, digest))
 }
 
 /// Encodes the records of one batch in order.
@@ -154,7 +154,7 @@ impl RecordWriter {
             }
             Content::Shard(Branch { salt, bytes: branches, .. })
             | Content::Proof { salt, branches, .. } => {
-                if derive_salt(operation).is_none() {
+                if operation.get_remittance_digest().is_none() {
                     bytes.extend_from_slice(&salt);
                 }
                 bytes.extend_from_slice(branches);
@@ -241,7 +241,7 @@ impl RecordReader {
             self.remittance_length = parse_varint(rest)?;
         }
         let signature = Signature::deserialize(rest)?;
-        let content = self.parse_content(rest, flags & CONTENT_MASK, &operation)?;
+        let content = self.parse_content(rest, flags & CONTENT_MASK, &id, &operation)?;
         let Self { cluster_id, remittance_length, .. } = *self;
         let fields = RequestFields { cluster_id, id, operation, remittance_length };
         let record = RequestRecord { fields, content, signature };
@@ -254,6 +254,7 @@ impl RecordReader {
         &self,
         rest: &mut &'a [u8],
         kind: u8,
+        id: &RequestId,
         operation: &Operation,
     ) -> Result<Content<'a>, DecodeError> {
         let length = self.remittance_length as usize;
@@ -267,7 +268,7 @@ impl RecordReader {
         let (code, index) = (self.shard)
             .filter(|&(code, index)| usize::from(index) < code.get_shard_count())
             .ok_or_else(|| DecodeError("a shard has no index below shard_count".into()))?;
-        let salt = derive_salt(operation).map_or_else(|| Salt::deserialize(rest), Ok)?;
+        let salt = derive_salt(id, operation).map_or_else(|| Salt::deserialize(rest), Ok)?;
         let branch_length = code.get_branch_length(length);
         Ok(if kind == SHARD_CONTENT {
             Content::Shard(Branch {

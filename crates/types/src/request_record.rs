@@ -3,7 +3,7 @@
 use borsh::BorshDeserialize;
 
 use crate::coding::{
-    Branch, Salt, ShardRoot, ShardTree, compute_roots, decode_branches, get_first_half,
+    Branch, Salt, ShardRoot, ShardTree, compute_roots, compute_salt, decode_branches,
 };
 use crate::hash::HashQueue;
 use crate::reference::REMITTANCE_DOMAIN;
@@ -72,7 +72,7 @@ impl<'a> RequestRecord<'a> {
         code: Option<ShardCode>,
     ) -> Self {
         let remittance_length = remittance.len() as u32;
-        let root = code.map(|code| ShardTree::new(code, remittance).get_root());
+        let root = code.map(|code| ShardTree::new(code, &id, remittance).get_root());
         Self {
             fields: RequestFields { cluster_id: *cluster_id, id, operation, remittance_length },
             content: Content::Whole { remittance, root },
@@ -208,14 +208,15 @@ impl<'a> RequestRecord<'a> {
     /// Returns the shards of a whole record, if its terminal has signed their root under `code`.
     pub fn create_tree(&self, code: ShardCode) -> Option<ShardTree> {
         let Content::Whole { remittance, root: Some(root) } = self.content else { return None };
-        Some(ShardTree::new(code, remittance)).filter(|tree| tree.get_root() == root)
+        Some(ShardTree::new(code, &self.fields.id, remittance))
+            .filter(|tree| tree.get_root() == root)
     }
 
     /// Returns the remittance that `branches` yield, if it is the one that the terminal has signed.
     pub fn decode_remittance(&self, branches: &[Branch]) -> Option<Vec<u8>> {
         let remittance = decode_branches(branches, self.fields.remittance_length as usize);
         let digest = hash_remittance(&remittance);
-        (get_first_half(&digest) == branches[0].salt
+        (compute_salt(&self.fields.id, &digest) == branches[0].salt
             && self.fields.operation.check_remittance_digest(digest).is_ok())
         .then_some(remittance)
     }
@@ -286,7 +287,9 @@ pub(crate) fn compute_digests(records: &[RequestRecord]) -> Result<Vec<Digest>, 
                     });
                     continue;
                 }
-                Content::Whole { root, .. } => digest.as_ref().map(get_first_half).zip(root),
+                Content::Whole { root, .. } => {
+                    digest.map(|digest| compute_salt(&record.fields.id, &digest)).zip(root)
+                }
                 Content::Shard(branch) => Some(branch.salt).zip(roots.next()),
                 Content::Proof { code, salt, branches } => {
                     Some((salt, record.verify_proof(code, &salt, branches)?))

@@ -182,7 +182,8 @@ pub fn create_header(height: Height, entries: &[Entry]) -> BlockHeader {
 }
 
 fn create_inconsistent_tree(committee: &Committee, request: &Request) -> ShardTree {
-    ShardTree::new(committee.get_shard_code(), request.get_remittance()).corrupt_shard(0)
+    ShardTree::new(committee.get_shard_code(), &request.id, request.get_remittance())
+        .corrupt_shard(0)
 }
 
 /// Signs `request` again as version 3, with a root over a corrupt shard 0. It needs a remittance.

@@ -166,6 +166,31 @@ fn records_of_a_correct_terminal_are_no_proof() {
     }
 }
 
+/// Any other bytes with a request's salt are a proof against its terminal. If the remittance alone
+/// determined the salt, a payee that supplies it would need only a collision.
+#[test]
+fn salt_of_one_remittance_differs_between_requests() {
+    let cluster = TestCluster::new(4);
+    let (signer, template) =
+        (cluster.create_signer("terminal", 0, 0), sign_transfer(&cluster, 200, None));
+    let salts = [(7, 0), (8, 0), (7, 1)].map(|(created_at, nonce)| {
+        let (operation, remittance) = (template.operation.clone(), template.get_remittance());
+        let request = Request::sign_for_committee(
+            &*signer,
+            &cluster.committee,
+            created_at,
+            nonce,
+            operation,
+            remittance,
+        );
+        let forms = create_shard_forms(&cluster, &sign_batch(&cluster, &[request.unwrap()]));
+        let bytes = select_records(&forms, 0)[0].get_bytes().clone();
+        // A record ends with its salt, its shard and two siblings.
+        bytes[bytes.len() - (16 + 100 + 2 * 16)..][..16].to_vec()
+    });
+    assert_eq!(std::collections::BTreeSet::from(salts).len(), 3);
+}
+
 #[test]
 fn request_with_a_wrong_root_is_not_admitted_and_stays_whole() {
     let cluster = TestCluster::new(7);
