@@ -147,6 +147,20 @@ fn hosts_whose_packets_take_the_cpu_time_keep_coded_replication_in_a_burst() {
 }
 
 #[test]
+fn busy_links_get_coded_replication_although_the_cpu_is_saturated() {
+    // Partial replication needs 37% of the links at the first rate, and 110% at the second.
+    for (requests_per_s, expected) in
+        [(80_000, Replication::Partial), (240_000, Replication::Coded)]
+    {
+        let mut fixture = create_fixture(Policy::Learned, REGIONAL);
+        (fixture.requests_per_s, fixture.cpu_permille) = (requests_per_s, 950);
+        fixture.partial_cpu_percent = 60;
+        // The costs are unknown until the load has been steady.
+        assert!(fixture.run_epochs(60)[3..].iter().all(|epoch| epoch.replication == expected));
+    }
+}
+
+#[test]
 fn partial_that_saves_no_cpu_time_is_left_and_not_chosen_again() {
     let mut fixture = create_fixture(Policy::Learned, REGIONAL);
     (fixture.requests_per_s, fixture.cpu_permille) = (150_000, 950);
@@ -330,10 +344,9 @@ fn overload_causes_neither_a_trial_nor_a_return_to_full() {
             input.coded_request_bytes /= divisor;
         });
         let next = record.decision.configuration;
-        assert!(
-            next.replication != Replication::Full && next.protocol == protocol,
-            "epoch {epoch}"
-        );
+        // Partial replication runs once, until the reports show that it saves no CPU time.
+        let is_probe = epoch < 5 && next.replication == Replication::Partial;
+        assert!((is_coded(&next) || is_probe) && next.protocol == protocol, "epoch {epoch}");
     }
 }
 
