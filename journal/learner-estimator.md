@@ -21,7 +21,7 @@ but bars it only two epochs later, and not at all if f + 1 reports name a lane b
 | Reward | The p95 over blocks of each block's p90 wait from arrival to receipt, infinite while the replica refuses requests, clipped at eight times the prediction |
 | Aggregation | Paired by reporter, without the f highest and f lowest, weighted by the lanes' requests in the log. Saturated epochs count. |
 | Score | Prediction + prior + one offset each for protocol, replication mode and leader + a shared error |
-| Learning | Only when one choice ran between two runs of another, with equal network, load and live members. The estimate becomes the median of itself and both differences. |
+| Learning | Only when one choice ran between two runs of another, with equal network and load. The estimate becomes the median of itself and both differences. |
 | Trials | After three epochs of a steady error, if the best case gains 10% |
 | Dwell | Consecutive gains must add up to three margins, for protocols and leaders alike |
 | Model | The leader's own sync, which the model lacks. On a tuning day with syncs of 4 ms, the whole change then lowered p99 from 113 to 91 ms. |

@@ -41,7 +41,6 @@ pub(super) struct Comparison {
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Rewards {
     samples: VecDeque<Sample>,
-    is_live: Vec<bool>,
     /// Each reporter's requests in the log, up to twice the median.
     weights: Vec<i64>,
     /// The latest sample that has ended a comparison or shown a rise.
@@ -50,14 +49,11 @@ pub(super) struct Rewards {
 
 impl Rewards {
     /// Adds the ending epoch and the new reports. Returns false, and forgets all samples instead,
-    /// if the conditions have changed during that epoch.
+    /// if the conditions have changed during that epoch. The set of live members is no such
+    /// condition, because one faulty member can change it in every epoch.
     pub fn record_epoch(&mut self, situation: &Situation, model: &Model) -> bool {
         let conditions = model.conditions;
-        let was_live = std::mem::replace(&mut self.is_live, conditions.is_live.clone());
-        if !situation.changes.demand.is_steady()
-            || situation.has_failures
-            || was_live != self.is_live
-        {
+        if !situation.changes.demand.is_steady() || situation.has_failures {
             self.samples.clear();
             return false;
         }

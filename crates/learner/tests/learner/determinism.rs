@@ -36,7 +36,7 @@ fn golden_vectors_hold_with_and_without_restores() {
     let policies = [Policy::Learned, Policy::Forest, Policy::Fixed(ProtocolKind::Sbft)];
     for is_restored in [false, true] {
         let digests = policies.map(|policy| run_golden_history(policy, is_restored));
-        assert_eq!(digests, ["82f606a5342481ff", "f6e61080510d9817", "74f306fca3156401"]);
+        assert_eq!(digests, ["2f75837724d395d6", "f6e61080510d9817", "74f306fca3156401"]);
     }
 }
 

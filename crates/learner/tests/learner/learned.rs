@@ -207,6 +207,24 @@ fn colluders_cannot_hide_a_slow_protocol() {
 }
 
 #[test]
+fn colluders_that_pause_their_lanes_in_turn_cannot_hide_a_slow_protocol() {
+    for pausing_members in [&[4][..], &COLLUDERS] {
+        let mut fixture = Fixture::new(Policy::Learned, NEAR);
+        fixture.get_overhead_us =
+            |configuration| 60_000 * u32::from(configuration.protocol == ProtocolKind::Leaderless);
+        for epoch in 0..300 {
+            let record = fixture.decide_with(|input| {
+                if let Some(&member) = pausing_members.get(epoch % (pausing_members.len() + 1)) {
+                    input.lane_batch_counts[member] = 0;
+                }
+            });
+            let protocol = record.decision.configuration.protocol;
+            assert!(epoch < 30 || protocol != ProtocolKind::Leaderless, "epoch {epoch}");
+        }
+    }
+}
+
+#[test]
 fn dwell_time_bounds_switches_when_members_sabotage_only_the_fast_path() {
     for mut fixture in create_fixtures(NEAR) {
         fixture.cpu_permille = 800;
