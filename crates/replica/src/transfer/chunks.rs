@@ -114,17 +114,8 @@ impl ChunkDownload {
     fn choose_chunk(&self, context: &Context, peer: ReplicaId) -> Option<u32> {
         let interrupted = (self.partial_chunks.keys())
             .find(|&&(index, other)| other == peer && !is_in_flight(context, index, peer));
-        if let Some(&(index, _)) = interrupted {
-            return Some(index);
-        }
-        // Two chunks share their peer's rate, so each of the last ones waits for an idle peer.
-        let started_count = self.verifying.len() + self.partial_chunks.len();
-        if self.missing.len() < started_count + context.get_committee().get_size()
-            && self.partial_chunks.keys().any(|&(_, other)| other == peer)
-        {
-            return None;
-        }
-        self.find_new_chunk().or_else(|| self.find_slow_chunk(context, peer))
+        (interrupted.map(|&(index, _)| index).or_else(|| self.find_new_chunk()))
+            .or_else(|| self.find_slow_chunk(context, peer))
     }
 
     /// Returns a started chunk that `peer` is expected to deliver sooner than its working peers.
