@@ -279,11 +279,10 @@ fn only_a_member_that_lacks_old_blocks_signs_a_page_of_their_headers() {
     add_disruption(&mut plan, 1..3 * SECOND, create_fault(FaultKind::Wipe, &[3]));
     add_changes(&mut plan, &[(7_000, 0, Rotation)]);
     let (mut headers, mut is_requested, mut signatures) = (Vec::new(), false, Vec::new());
-    run_scripted(&plan, |transit| match &transit.message {
-        PeerMessage::TransferRequest {
-            request: TransferRequest::Metadata { first_height, .. },
-            ..
-        } => transit.drop_if(transit.time < 9 * SECOND && *first_height < 20),
+    run_scripted(&plan, |transit| match &mut transit.message {
+        PeerMessage::TransferRequest { request: TransferRequest::Batches(ids), .. } => {
+            ids.retain(|&(height, _)| height > 100 || transit.time > 9 * SECOND)
+        }
         PeerMessage::TransferResponse { id: 0, response: TransferResponse::Headers(list) } => {
             headers = list.clone()
         }

@@ -96,6 +96,31 @@ fn peers_that_trickle_valid_data_do_not_pace_the_catch_up() {
     assert!(duration < 4 * SECOND, "{duration} us");
 }
 
+/// The Byzantine replicas are the nearest, and answer every request at once with one valid item.
+#[test]
+fn near_peers_that_truncate_their_responses_do_not_pace_the_catch_up() {
+    let mut plan = plan_outage(FaultKind::Isolate, 1_000 * SECOND, 4 * SECOND);
+    plan.scenario.sites =
+        toml::from_str("near = [0, 1]\nfar = [2, 3, 4, 5]\nvictim = [6]").unwrap();
+    let phase = &mut plan.scenario.phases[0];
+    phase.rate = Rate::Constant(400.0);
+    phase.links.push(toml::from_str("between = ['far', 'victim']\nrtt_ms = 40").unwrap());
+    let [complete_duration, durations @ ..] = [[64, 64], [1, 64], [64, 1]].map(|max_counts| {
+        let truncate_response = |transit: &mut Transit| match get_response(transit) {
+            Some(TransferResponse::Metadata(metadata_list)) => {
+                metadata_list.truncate(max_counts[0])
+            }
+            Some(TransferResponse::Batches(batches)) => batches.truncate(max_counts[1]),
+            _ => {}
+        };
+        measure_catch_up(&plan, truncate_response).0
+    });
+    assert!(
+        durations.iter().all(|&duration| duration < complete_duration + SECOND),
+        "{durations:?} us"
+    );
+}
+
 /// The Byzantine replicas alternate between a height that does not exist and a low one, and serve nothing.
 #[test]
 fn false_heights_do_not_pin_the_catch_up() {

@@ -3,6 +3,7 @@
 //! A timeout only lets another peer be asked. The late response still counts, so a slow link
 //! makes progress whatever the timeout is.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
 use wulan_types::{
@@ -261,8 +262,16 @@ fn estimate_delay(context: &Context, peer: ReplicaId) -> Micros {
     context.environment.get_round_trip(peer).max(progress.response_time).max(wait) + queue_delay
 }
 
-/// Returns the live one of `peers` that is expected to answer first. One that has timed out is
-/// the last resort, or it would hold up a share of every transfer.
+/// Returns whether `peer` has timed out, and the class of its expected delay.
+fn rank_peer(context: &Context, peer: ReplicaId) -> (bool, u32) {
+    // A busy peer's payments suffer from a transfer before its responses do.
+    let load_penalty = if context.is_peer_busy(peer) { 2 } else { 0 };
+    let delay_class = (1 + estimate_delay(context, peer) / DELAY_UNIT).ilog2();
+    (context.fetches.peers[peer].reliability < 0, delay_class + load_penalty)
+}
+
+/// Returns the live one of `peers` to ask next. All that rank as well as the median peer take
+/// turns, or faulty ones that answer at once with one item would get every request.
 pub(super) fn choose_peer(
     context: &Context,
     kind: FetchKind,
@@ -280,20 +289,22 @@ pub(super) fn choose_peer(
             && context.is_peer_live(peer)
             && (is_fallback_due || find_backoff(peer).is_none())
     });
+    let median_rank = LazyCell::new(|| {
+        let mut ranks =
+            Vec::from_iter(context.keyring.get_peers().map(|peer| rank_peer(context, peer)));
+        ranks.sort_unstable();
+        ranks[ranks.len() / 2]
+    });
     candidates.min_by_key(|&peer| {
-        let progress = &scheduler.peers[peer];
-        let has_timed_out = progress.reliability < 0;
+        let rank @ (has_timed_out, _) = rank_peer(context, peer);
         wulan_types::mark_coverage(
             "timed_out_peer_ranks_last",
             has_timed_out && find_backoff(peer).is_none(),
         );
-        // A busy peer's payments suffer from a transfer before its responses do.
-        let load_penalty = if context.is_peer_busy(peer) { 2 } else { 0 };
         (
             find_backoff(peer).map(|backoff| backoff.failed_at),
-            has_timed_out,
-            (1 + estimate_delay(context, peer) / DELAY_UNIT).ilog2() + load_penalty,
-            progress.request_number,
+            rank.max(*median_rank),
+            scheduler.peers[peer].request_number,
             peer.wrapping_sub(own_id),
         )
     })
