@@ -57,6 +57,7 @@ pub use replica::recovery::Recovery;
 pub use snapshot_chunks::decode_snapshot_learner;
 pub use status::{MemberHealth, Problem};
 pub use status::{MemberStatus, ReplicaStatus, Standing};
+pub use transfer::StoredChunks;
 pub use wulan_mempool::AdmissionState;
 
 /// The driver's name for a terminal's connection.

@@ -124,6 +124,7 @@ pub struct Progress {
     pub load_permille: u16,
     /// Whether the sender is too far behind to store new batches.
     pub declines_batches: bool,
+    pub stored_chunks: Option<crate::StoredChunks>,
     /// The rest is only for the operator's status.
     pub standing: Standing,
     /// The latest epoch that it has entered with no compact batch pending from before a repair.

@@ -563,3 +563,34 @@ fn download_outruns_a_load_that_exceeds_the_spare_rates() {
     );
     assert!(duration < 20 * SECOND, "{duration} us");
 }
+
+#[test]
+fn members_that_return_together_supply_each_other_with_chunks() {
+    const PAGE_COUNT: usize = 96;
+    const RETURNING_IDS: [ReplicaId; 2] = [5, 6];
+    let mut plan = create_plan(7, Policy::Fixed(ProtocolKind::Pbft), RETURN_TIME + 8 * SECOND);
+    (plan.scenario.phases[0].rate, plan.scenario.phases[0].rtt_ms) = (Rate::Constant(5.0), 50.0);
+    plan.parameters.snapshot_interval_us = 2 * SECOND;
+    plan.parameters.synthetic_reference_count = (PAGE_COUNT * REFERENCE_PAGE_LENGTH) as u32;
+    add_disruption(&mut plan, 0..RETURN_TIME, create_fault(FaultKind::Wipe, &RETURNING_IDS));
+    let (mut delay_response, mut byte_counts) = (create_slow_links(5_000_000), [0; 2]);
+    run_scripted(&plan, |transit| {
+        let is_returning = RETURNING_IDS.contains(&transit.from);
+        match get_response(transit) {
+            Some(TransferResponse::Chunk(piece)) => {
+                byte_counts[usize::from(is_returning)] += piece.len();
+                if !is_returning {
+                    delay_response(transit);
+                }
+            }
+            Some(TransferResponse::Metadata(metadata_list)) => metadata_list
+                .retain(|block| block.results.is_some() || block.certificate.header.height > 1),
+            _ => {}
+        }
+    });
+    let [from_survivors, from_each_other] = byte_counts.map(|count| count / REFERENCE_PAGE_BYTES);
+    assert!(
+        from_survivors < PAGE_COUNT * 9 / 5 && from_each_other > PAGE_COUNT / 3,
+        "{byte_counts:?}"
+    );
+}

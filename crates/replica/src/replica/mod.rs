@@ -280,6 +280,10 @@ impl Replica {
         let collects_batches = self.mempool.get_replication() == wulan_types::Replication::Full
             && !(self.declines_batches || self.mempool.has_full_lane());
         self.declines_batches = self.is_behind && is_catching_up && !collects_batches;
+        if self.declines_batches {
+            // No payment passes here, so all capacity is spare for other members that catch up.
+            self.context.load_permille = 0;
+        }
         if self.is_behind || !self.epochs.is_voting() {
             return;
         }

@@ -31,6 +31,7 @@ impl Replica {
             key_change_count: self.context.key_history.get_change_count(),
             load_permille: self.context.load_permille,
             declines_batches: self.declines_batches,
+            stored_chunks: self.snapshot_fetch.get_stored_chunks(),
             standing: self.get_standing(),
             repair_epoch: self.repair_epoch,
             is_disk_full: self.context.environment.is_disk_full,

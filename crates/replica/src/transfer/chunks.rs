@@ -4,15 +4,17 @@
 //! the digest differs.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::BuildHasher;
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_ledger::REFERENCE_PAGE_BYTES;
 use wulan_types::{Height, MAX_CHUNK_BYTES, Micros, ReplicaId, SECOND, SnapshotCertificate};
 
 use super::scheduler::{FetchKind, FetchTag, choose_peer, send_request};
 use crate::context::Context;
 use crate::job::Task;
-use crate::{TransferRequest, TransferResponse};
+use crate::{Progress, TransferRequest, TransferResponse};
 
 const KIND: FetchKind = FetchKind::Chunks;
 /// The most chunks that wait for the disk.
@@ -20,6 +22,28 @@ const MAX_VERIFYING_COUNT: usize = 16;
 /// Once every chunk is on its way, idle peers repeat the slow ones. Each further peer on a chunk
 /// waits this much longer than the last, since the own link may be the slow one.
 const HEDGING_DELAY: Micros = SECOND;
+
+/// Each replica fetches the chunks of a group in its own order, so that those that fetch the same
+/// snapshot can supply each other.
+const GROUP_LENGTH: u32 = 64;
+
+/// The chunks that a replica has of a snapshot that it is fetching.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StoredChunks {
+    height: Height,
+    /// All chunks from this one on are stored.
+    first_index: u32,
+    /// Bit `i` stands for chunk `first_index - 1 - i`.
+    preceding_bits: [u8; 16],
+}
+
+impl StoredChunks {
+    fn contains_chunk(&self, index: u32) -> bool {
+        self.first_index.checked_sub(index + 1).is_none_or(|bit| {
+            self.preceding_bits.get(bit as usize / 8).is_some_and(|byte| byte >> (bit % 8) & 1 == 1)
+        })
+    }
+}
 
 /// What a request asked for.
 #[derive(Clone, Copy)]
@@ -72,7 +96,25 @@ impl ChunkDownload {
 
     /// Returns whether every missing chunk is on its way.
     pub fn is_ending(&self) -> bool {
-        self.find_new_chunk().is_none()
+        self.list_new_chunks().next().is_none()
+    }
+
+    pub fn get_stored_chunks(&self) -> StoredChunks {
+        let first_index = self.missing.last().map_or(0, |index| index + 1);
+        let missing_bits = (self.missing.iter().rev())
+            .map_while(|index| 1u128.checked_shl(first_index - 1 - index));
+        let preceding_bits = (!missing_bits.sum::<u128>()).to_le_bytes();
+        StoredChunks { height: self.certificate.manifest.height, first_index, preceding_bits }
+    }
+
+    /// Returns what `progress` claims of this snapshot, if its sender fetches that too.
+    fn find_stored_chunks(&self, progress: &Progress) -> Option<StoredChunks> {
+        progress.stored_chunks.filter(|stored| stored.height == self.certificate.manifest.height)
+    }
+
+    fn may_have_chunk(&self, context: &Context, peer: ReplicaId, index: u32) -> bool {
+        let stored = self.find_stored_chunks(&context.peers.get_peer(peer).progress);
+        stored.is_none_or(|stored| stored.contains_chunk(index))
     }
 
     /// Most chunks of a large snapshot are pages, and both kinds are about equally long.
@@ -83,7 +125,10 @@ impl ChunkDownload {
     /// Fills the windows of all peers, so the faulty ones cannot set the pace.
     pub fn send_requests(&mut self, context: &mut Context) {
         let height = self.certificate.manifest.height;
-        let mut peers = context.peers.select_peers(|peer| peer.progress.snapshot_height >= height);
+        let mut peers = context.peers.select_peers(|peer| {
+            peer.progress.snapshot_height >= height
+                || self.find_stored_chunks(&peer.progress).is_some()
+        });
         while self.verifying.len() < MAX_VERIFYING_COUNT.min(self.missing.len())
             && let Some(peer) =
                 choose_peer(context, KIND, context.fetches.select_ready_peers(KIND, peers))
@@ -103,18 +148,31 @@ impl ChunkDownload {
         entries.map(|(&(_, peer), partial)| (peer, partial))
     }
 
-    /// Returns a missing chunk that no peer has started. The own pages are the oldest, so it is the last.
-    fn find_new_chunk(&self) -> Option<u32> {
-        let mut candidates =
-            self.missing.iter().rev().copied().filter(|index| !self.verifying.contains(index));
-        candidates.find(|&index| self.list_partial_chunks(index).next().is_none())
+    /// Lists the missing chunks that no peer has started. The own pages are the oldest, so it descends.
+    fn list_new_chunks(&self) -> impl Iterator<Item = u32> {
+        self.missing.iter().rev().copied().filter(|&index| {
+            !self.verifying.contains(&index) && self.list_partial_chunks(index).next().is_none()
+        })
+    }
+
+    /// Prefers a chunk that no other fetching replica has, since their links are idle.
+    fn find_new_chunk(&self, context: &Context, peer: ReplicaId) -> Option<u32> {
+        let claims = context.keyring.get_peers().map(|peer| &context.peers.get_peer(peer).progress);
+        let claims: Vec<_> =
+            claims.filter_map(|progress| self.find_stored_chunks(progress)).collect();
+        let hasher = foldhash::quality::FixedState::with_seed(context.keyring.own_id.into());
+        let candidates = self.list_new_chunks().take(2 * GROUP_LENGTH as usize);
+        candidates.filter(|&index| self.may_have_chunk(context, peer, index)).max_by_key(|&index| {
+            let is_rare = !claims.iter().any(|stored| stored.contains_chunk(index));
+            (is_rare, index / GROUP_LENGTH, hasher.hash_one(index))
+        })
     }
 
     /// Prefers an interrupted chunk of `peer`, a new one, and then the one with the fewest working peers.
     fn choose_chunk(&self, context: &Context, peer: ReplicaId) -> Option<u32> {
         let interrupted = (self.partial_chunks.keys())
             .find(|&&(index, other)| other == peer && !is_in_flight(context, index, peer));
-        (interrupted.map(|&(index, _)| index).or_else(|| self.find_new_chunk()))
+        (interrupted.map(|&(index, _)| index).or_else(|| self.find_new_chunk(context, peer)))
             .or_else(|| self.find_slow_chunk(context, peer))
     }
 
@@ -131,7 +189,8 @@ impl ChunkDownload {
                 context.now >= partial.started_at + HEDGING_DELAY * working.len() as u64
                     && remaining_bytes * get_window(peer) > REFERENCE_PAGE_BYTES * get_window(other)
             };
-            working.iter().all(is_slow).then_some((working.len(), index))
+            (self.may_have_chunk(context, peer, index) && working.iter().all(is_slow))
+                .then_some((working.len(), index))
         });
         slow_chunks.min().map(|(_, index)| index)
     }

@@ -21,6 +21,7 @@ pub(crate) use block::DownloadedBlock;
 pub(crate) use block::{
     FillResult, find_missing_heights, rebuild_block, rebuild_entries, store_blocks,
 };
+pub use chunks::StoredChunks;
 pub(crate) use download::{Downloader, Purpose};
 pub(crate) use header_chain::HeaderChain;
 pub(crate) use history::HistoryFill;

@@ -9,7 +9,7 @@ use wulan_types::{
 };
 
 use super::Downloader;
-use super::chunks::{ChunkDownload, Piece};
+use super::chunks::{ChunkDownload, Piece, StoredChunks};
 use super::scheduler::{FetchKind, FetchTag, choose_peer, send_request};
 use crate::context::Context;
 use crate::executor::Executor;
@@ -83,6 +83,10 @@ impl SnapshotFetch {
 
     pub fn is_installing(&self) -> bool {
         self.fetch.as_ref().is_some_and(|fetch| fetch.is_installing)
+    }
+
+    pub fn get_stored_chunks(&self) -> Option<StoredChunks> {
+        Some(self.fetch.as_ref()?.download.as_ref()?.get_stored_chunks())
     }
 
     /// Returns the first block for `downloader`, which is `next_height` unless the fetch supersedes
@@ -261,7 +265,10 @@ impl SnapshotFetch {
         let Some(download) = &mut fetch.download else { return };
         if download.handle_response(context, peer, piece, response) {
             fetch.refusing_peers.remove(&peer);
-            fetch.confirmed_at.set_statement(&context.generations, author, context.now);
+            // A peer that fetches the snapshot too does not prove that all of it is available.
+            if context.peers.get_peer(peer).progress.snapshot_height >= piece.height {
+                fetch.confirmed_at.set_statement(&context.generations, author, context.now);
+            }
             fetch.progressed_at = context.now;
         } else {
             fetch.refusing_peers.insert(peer);
