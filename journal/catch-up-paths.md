@@ -32,6 +32,4 @@ from rules version 1 now also uses the replica's one downloader.
 `Decided` repairs a lost commit in one round trip, before the block has a certificate. No test depends on it. Its gain under loss has not been
 measured, and it was [removed later](stale-statements.md).
 
-Peer choice is still written twice. The lane fetcher asks a few near ackers, and stays with one that delivers, because a vote waits. Transfers spread
-bytes over all peers by measured throughput. Ordering the fetcher's peers as transfers do failed no test, but the sweep's stable links are
-uniform, so it says nothing about latency between regions. A shared type that kept both orders would hold only the rotation.
+Peer choice was later [merged](fetch-scheduler.md).

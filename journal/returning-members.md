@@ -53,7 +53,6 @@ Time until a wiped member votes, at n = 4 and 50 ms, with the download of blocks
 
 One run of the first version, together with other changes: the ten voted after 24-27 s, and 8% were refused. The learner chose `partial` for
 much of it, whose batches are not paused. One member spent 9.2 s on its own log before its first message, 12.4 s on two snapshots, and 3 s on blocks.
-The replay reads, decodes and executes each segment in turn; overlapping those is untried.
 
 ## What failed
 
@@ -61,4 +60,26 @@ The replay reads, decodes and executes each segment in turn; overlapping those i
   which cost the same, and the fetch stopped. Pacing now counts only the bytes sent.
 - **Blocks always wait for an available snapshot.** With many references and a short history, a wiped member took 20.1 s instead of 8.1.
 
-One scheduler for all of a replica's fetches is not built. They share the load estimate, but each still finds a bad peer by itself.
+## Overlapping the steps
+
+At 150,000/s the duplicate table grows by 5.4 MB/s and compact blocks by 13 MB/s. A member that missed 20 s needs about 100 MB of chunks,
+and then the blocks since that snapshot, so each second lost early costs about 1.5 s.
+
+| Change | Gain by itself |
+|---|---|
+| Other threads read, decode and index the log ahead of its execution | 4.0-5.5 to 2.3-3.6 s for 1.6 million requests on a busy machine |
+| Skipped batches are synced in groups, not one by one | Not measured |
+| Chunks arrive while the own pages are stored, and blocks while the snapshot installs | With the [scheduler](fetch-scheduler.md): from the installation to the vote, 2.9-5.4 to 1.0-2.0 s in the runs below |
+| Members that fetch one snapshot supply each other, and one that declines batches serves at its full rate | Two members took 129 MB from the survivors instead of 164, and 52 MB from each other |
+
+Seven replicas on one otherwise idle 32-core machine, 100,000/s of 512 bytes, two killed for 20 s, alternating runs without the last row:
+the slower voted after 14.8, 8.5 and 8.1 s before, and after 8.1, 7.6 and 6.1 s. The machine refused requests in every phase, so these
+runs say nothing about the cost to the burst.
+
+On the same 31 hosts, one run each and again without the last row, the last of the ten voted after 26.7 s before and 17.6 s after. It
+took one snapshot: 4.8 s of replay, 0.7 s to connect, 4.6 s of chunks, 2.3 s to install and 5.0 s of blocks. The survivors' links set
+the last three, while those of the ten were idle.
+
+The first pipeline gave each of four segments a thread and a new buffer. It spent 55% of its CPU time on zeroing new pages, so the readers now
+reuse two buffers. Not executing the own log would save about 2.5 s, but by calculation cost 70 MB more of chunks, or 3 s. Fetching during
+the replay would hide up to 4 s, and is not built.
