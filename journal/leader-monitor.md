@@ -30,6 +30,9 @@ With 50 requests a second for the faulty members and a mostly correct leader, th
 | Under `cheapbft`, passive members decided on faulty members' votes that three others lacked. They then voted in one slot for each retransmission, until the censorship timeout. | They vote in every slot that the stalled peers lack | `passive_members_vote_in_every_slot_that_stalled_peers_lack` |
 | A coded tip was certified at one voter only. The leader had asked for shards too early, and backed off for 760 ms although another member had acked since. That voter refused its next cut as censorship. | A new ack ends that back-off | `new_ack_ends_the_back_off_of_requests_for_shards` |
 
+With these fixes, 2,000 new biased plans had no such complaint. One in an earlier 4,000 is not traced: a single replica complained under `hotstuff2`,
+after voters had taken 300 ms to vote for a block.
+
 ## The design
 
 [The manual](../docs/learner.md#the-leader) has the rules. These alternatives were rejected by reasoning, and not built:
