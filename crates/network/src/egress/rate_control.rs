@@ -33,6 +33,8 @@ const FULL_BUFFER_US: f64 = 50_000.0;
 const CONFIRMATION_TIME: Micros = 150 * MILLISECOND;
 const MAX_SIGNAL_GAP: Micros = 100 * MILLISECOND;
 const DELIVERY_TIME_CONSTANT_US: f64 = 60_000.0;
+/// The peak delivery rate is that of the current period of this length and the previous one.
+const PEAK_PERIOD: Micros = SECOND;
 /// A drain removes this multiple of the measured queue, at this share of the capacity.
 const DRAIN_MARGIN: f64 = 1.25;
 const DRAIN_GAIN: f64 = 0.8;
@@ -77,6 +79,8 @@ pub struct RateController {
     /// Zero unless loss has outlasted a drain.
     random_loss: f64,
     delivery_rate: f64,
+    /// Latest first.
+    peak_rates: [f64; 2],
     /// The first and the last time of the current episode of congestion.
     episode: Option<(Micros, Micros)>,
     cycle: Option<Cycle>,
@@ -91,12 +95,23 @@ impl RateController {
 
     /// Returns the rate limit in bytes per second, which may be infinite.
     pub fn get_rate(&self, now: Micros) -> f64 {
-        let gain = match self.get_probe_progress(now) {
-            None => DRAIN_GAIN,
-            Some(progress) => (INITIAL_PROBE_GAIN + progress.powi(3)) / (1.0 - self.random_loss),
-        };
+        let gain = self.get_gain(now);
         let rate = self.cycle.as_ref().map_or(f64::INFINITY, |cycle| gain * cycle.capacity);
         rate.min(self.overflow_limit.get_rate(now)).max(MIN_RATE)
+    }
+
+    /// Returns the same, but takes the peak rate of the last second or two for the capacity. A stall
+    /// of either host looks like a very slow path, and a bare quorum waits for every link.
+    pub fn get_link_rate(&self, now: Micros) -> f64 {
+        let peak_rate = self.peak_rates[0].max(self.peak_rates[1]);
+        self.get_rate(now).max(self.get_gain(now) * peak_rate)
+    }
+
+    fn get_gain(&self, now: Micros) -> f64 {
+        match self.get_probe_progress(now) {
+            None => DRAIN_GAIN,
+            Some(progress) => (INITIAL_PROBE_GAIN + progress.powi(3)) / (1.0 - self.random_loss),
+        }
     }
 
     /// Returns the recent delivery rate in bytes per second.
@@ -163,10 +178,16 @@ impl RateController {
     }
 
     fn update_estimates(&mut self, now: Micros, feedback: Feedback) {
+        match now / PEAK_PERIOD - self.updated_at / PEAK_PERIOD {
+            0 => {}
+            1 => self.peak_rates = [0.0, self.peak_rates[0]],
+            _ => self.peak_rates = [0.0; 2],
+        }
         let elapsed_us = (now - std::mem::replace(&mut self.updated_at, now)).max(1) as f64;
         let rate = feedback.delivered_bytes as f64 * SECOND as f64 / elapsed_us;
         let weight = elapsed_us / (elapsed_us + DELIVERY_TIME_CONSTANT_US);
         self.delivery_rate += weight * (rate - self.delivery_rate);
+        self.peak_rates[0] = self.peak_rates[0].max(self.delivery_rate);
         let step_us = (feedback.delay_us - self.last.delay_us).min(MAX_QUEUE_STEP_US);
         let queue_us = (self.congestion.queue_us * QUEUE_DECAY + step_us).max(0.0);
         if queue_us == 0.0 {

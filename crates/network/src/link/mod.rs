@@ -231,7 +231,7 @@ impl Link {
     /// Sets the rate limit and the share of parity. `shared` is the congestion of the egress.
     pub fn update_rates(&mut self, now: Micros, feedback: Feedback, shared: Congestion) {
         self.controller.record_feedback(now, feedback, shared);
-        self.pacer.set_rate(now, self.controller.get_rate(now).min(self.config.max_rate));
+        self.pacer.set_rate(now, self.controller.get_link_rate(now).min(self.config.max_rate));
         self.update_parity();
     }
 

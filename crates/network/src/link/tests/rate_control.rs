@@ -105,6 +105,24 @@ fn slow_peers_limit_only_their_own_links() {
 }
 
 #[test]
+fn link_keeps_its_rate_through_a_dip_and_yields_to_a_lasting_bottleneck() {
+    let mut simulation = create_simulation();
+    simulation.set_conditions(50, 0, None);
+    simulation.run_traffic(2 * SECOND);
+    simulation.set_slow_peers(1, 2);
+    simulation.run_traffic(500 * MILLISECOND);
+    simulation.set_slow_peers(1, 1_000);
+    let period = simulation.run_traffic(2 * SECOND);
+    simulation.run_traffic(2 * SECOND);
+    let max_delay = simulation.get_delay_quantile(Priority::Batch, &period, 1.0);
+    assert!(max_delay < 600 * MILLISECOND, "a batch took {max_delay} us");
+
+    simulation.set_slow_peers(1, 2);
+    simulation.run_traffic(3 * SECOND);
+    assert_eq!(simulation.sum_statistic(|link| (link.rate_limit < 500_000).into()), 1);
+}
+
+#[test]
 fn measures_the_utilization_before_a_queue_stands() {
     for (capacity_mbit, expected_percent) in
         [(None, 0..10), (Some(560), 42..58), (Some(350), 70..90)]
