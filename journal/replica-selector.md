@@ -92,6 +92,17 @@ standby is replaced only if it is needed and the entry replica reports no delay.
 The send lag was no single hot spot. A load process at n = 4 spent 34% of its time in the kernel, about 9% each on signing and on verification, and 5% on
 hashing. On the machines a request cost 143 µs, so each of two threads used 0.67 cores, and had no room for handshakes or a backlog's receipts. There are now four.
 
+One run at f40dc25, on other machines and with the replicas' changes too: the step's send lag was 3.4 ms at p99 instead of 138 to 229, and a survivor's open files grew by
+360 to 580. The load machines sent 225,000 packets a second in its first 2 s instead of 265,000, against 164,000 later, so about three copies of each terminal
+remain. The threads cost CPU: 20 cores instead of 12 at 60,000/s.
+
+In the simulator at n = 13, most remaining hedges are accepted. Declining them under a high load unless they are twice as old as the port's latency
+cut them only from 1,039 to 968, and was dropped.
+
+With ten killed, the slowest machines limited that run, and other banks' terminals ignored their redirects. A standby's redirect now
+moves a terminal to its second standby, if that is connected. In the simulator at n = 13 and 112,000/s with four killed, three seeds had a p99 of 582, 619 and 578 ms
+instead of 598, 709 and 647. It has not been measured on machines.
+
 ## Backpressure before refusal
 
 After the kill, one `Busy` ended a request with 29 s of validity left, and refused up to 16 more unsent, although the backlog drained within 8 s. The terminal

@@ -363,7 +363,7 @@ impl Terminal {
                 true
             }
             ServerMessage::Notice { notice: Notice::Redirect, .. } => {
-                self.router.record_redirect(now, replica);
+                self.router.record_redirect(now, &self.cluster.lock_selector(), replica);
                 true
             }
             ServerMessage::Notice { notice: Notice::Delayed, .. } => {

@@ -3,7 +3,9 @@
 //! Faulty replicas can inflate the latency estimate while a terminal is away. They cannot inflate
 //! the latency of the request that tests, every few seconds, whether the redirect still applies.
 
-use wulan_types::{Micros, SECOND};
+use std::collections::BTreeMap;
+
+use wulan_types::{Micros, ReplicaId, SECOND};
 
 use crate::selector::{compute_late_threshold, compute_remote_threshold};
 
@@ -26,8 +28,8 @@ enum State {
 pub(super) struct RedirectTracker {
     state: State,
     home_latency: Option<Micros>,
-    /// Positive if the standby has mostly been late since `home_latency` was measured.
-    late_score: i64,
+    /// Positive if a standby has mostly been late since `home_latency` was measured.
+    late_scores: BTreeMap<ReplicaId, i64>,
 }
 
 impl RedirectTracker {
@@ -56,18 +58,21 @@ impl RedirectTracker {
         }
     }
 
-    pub fn record_standby_latency(&mut self, now: Micros, latency: Micros) {
+    pub fn record_standby_latency(&mut self, now: Micros, standby: ReplicaId, latency: Micros) {
         if let Some(home_latency) = self.home_latency.filter(|_| self.is_redirected(now)) {
             let threshold = compute_remote_threshold(compute_late_threshold(home_latency));
-            self.late_score += if latency > threshold { 1 } else { -TIMELY_WEIGHT };
+            *self.late_scores.entry(standby).or_default() +=
+                if latency > threshold { 1 } else { -TIMELY_WEIGHT };
         }
     }
 
-    /// Returns whether the standby was late between two timely receipts of the home replica.
+    /// Returns the standbys that were late between two timely receipts of the home replica.
     /// With only one, the latency of the whole cluster may have changed.
-    pub fn record_home_latency(&mut self, latency: Micros) -> bool {
+    pub fn record_home_latency(&mut self, latency: Micros) -> Vec<ReplicaId> {
         let previous_latency = self.home_latency.replace(latency);
-        std::mem::take(&mut self.late_score) > 0
-            && previous_latency.is_some_and(|previous| latency <= compute_late_threshold(previous))
+        let is_timely =
+            previous_latency.is_some_and(|previous| latency <= compute_late_threshold(previous));
+        let scores = std::mem::take(&mut self.late_scores).into_iter();
+        scores.filter(|&(_, score)| is_timely && score > 0).map(|(standby, _)| standby).collect()
     }
 }

@@ -123,11 +123,26 @@ impl Router {
         MAX_HEDGE_DELAY.min(if is_home { threshold } else { compute_remote_threshold(threshold) })
     }
 
-    /// A redirect names no target and counts only from the home replica, so it attracts nobody.
-    pub(super) fn record_redirect(&mut self, now: Micros, replica: ReplicaId) {
+    /// A redirect names no target, so it attracts nobody. A standby's must cost no handshake.
+    pub(super) fn record_redirect(
+        &mut self,
+        now: Micros,
+        selector: &ReplicaSelector,
+        replica: ReplicaId,
+    ) {
         if replica == self.get_home_replica() {
             self.redirect.record_redirect(now + self.apply_jitter(REDIRECT_DURATION_RANGE));
+        } else if let [first, second] = self.list_standbys(now, selector)[..]
+            && first == replica
+            && self.connected_replicas.contains(second)
+        {
+            self.promote_standby(second);
         }
+    }
+
+    /// Makes `replica` the first standby, unless it is the home replica.
+    fn promote_standby(&mut self, replica: ReplicaId) {
+        self.order[1..].sort_by_key(|&other| other != replica);
     }
 
     /// Moves avoided standbys to the end of the order. Returning to one when its avoidance expires
@@ -138,13 +153,18 @@ impl Router {
         others.rotate_left(index.unwrap_or(0));
     }
 
-    /// Without another standby, the terminal uses its home replica despite the redirect.
-    fn replace_slow_standby(&mut self, now: Micros, selector: &mut ReplicaSelector) {
+    /// If no replica can replace `standby`, it is avoided, even if only the home replica remains.
+    fn demote_slow_standby(
+        &mut self,
+        now: Micros,
+        selector: &mut ReplicaSelector,
+        standby: ReplicaId,
+    ) {
         mark_coverage("terminal_replaces_slow_standby", true);
-        if self.order[2..].iter().all(|&other| selector.is_avoided(now, other)) {
-            selector.get_breaker_mut(self.order[1]).record_failure(now);
+        self.order[1..].sort_by_key(|&other| other == standby);
+        if self.list_standbys(now, selector).contains(&standby) {
+            selector.get_breaker_mut(standby).record_failure(now);
         }
-        self.order[1..].rotate_left(1);
     }
 
     fn is_overloaded(&self, now: Micros, selector: &ReplicaSelector) -> bool {
@@ -437,11 +457,13 @@ impl Router {
         // Not from `winner.sent_at`: a replica that has failed may have got the request ordered.
         let latency = now - submission.submitted_at;
         if replica != self.get_home_replica() {
-            self.redirect.record_standby_latency(now, latency);
-        } else if self.redirect.record_home_latency(latency)
-            && !selector.has_reported_delay(now, replica)
-        {
-            self.replace_slow_standby(now, selector);
+            self.redirect.record_standby_latency(now, replica, now - winner.sent_at);
+        } else {
+            for standby in self.redirect.record_home_latency(latency) {
+                if !selector.has_reported_delay(now, replica) {
+                    self.demote_slow_standby(now, selector, standby);
+                }
+            }
         }
         if submission.list_waiting().count() < 2 {
             selector.latency.record_single_sample(now, latency);
@@ -463,9 +485,7 @@ impl Router {
                 _ => selector.get_breaker_mut(loser.replica).record_late_request(now),
             }
             // The winner precedes the replicas that failed, also after their avoidance has expired.
-            if let Some(index) = self.order[1..].iter().position(|&other| other == replica) {
-                self.order[1..=index + 1].rotate_right(1);
-            }
+            self.promote_standby(replica);
         }
     }
 }

@@ -145,7 +145,7 @@ fn censoring_home_does_not_keep_its_terminals() {
 }
 
 #[test]
-fn redirect_moves_the_excess_without_copies_and_only_from_the_home_replica() {
+fn redirect_moves_the_excess_without_copies_and_only_to_the_two_standbys() {
     let mut next_admission_at = 0;
     let run = run_terminals(NORMAL_INTERVAL, |elapsed, replica, _| {
         if replica != 0 || elapsed + SECOND / 5 < next_admission_at {
@@ -157,8 +157,20 @@ fn redirect_moves_the_excess_without_copies_and_only_from_the_home_replica() {
     let home_count =
         run.trace.count_sends(FAULT_END - 10 * SECOND, 0) - run.trace.count_sends(FAULT_END, 0);
     assert!((500..750).contains(&home_count), "{home_count} of 1,500, with a limit of 500");
-    assert_eq!((run.count_copies(), run.handshake_count), (0, 0));
+    assert_eq!((run.count_copies(), run.handshake_count), (0, TERMINAL_COUNT));
     assert_eq!(run.trace.get_worst_latency(FAULT_END + 5 * SECOND), LATENCY_RANGE.1);
+}
+
+#[test]
+fn standby_that_redirects_loses_its_terminals_to_their_second_standby() {
+    let (mut standbys, mut standby_request_count) = (HashMap::new(), 0);
+    run_terminals(NORMAL_INTERVAL, |_, replica, request| {
+        let is_standby =
+            replica != 0 && *standbys.entry(request.id.terminal).or_insert(replica) == replica;
+        standby_request_count += usize::from(is_standby);
+        if replica == 0 || is_standby { Redirect } else { Serve(0, 0) }
+    });
+    assert_eq!(standby_request_count, TERMINAL_COUNT);
 }
 
 #[test]
