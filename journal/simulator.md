@@ -71,3 +71,14 @@ A seed's run changes with the code and with the drawing, so each product bug als
 The aim was 20 to 50 ms for a seed at n = 4, and it takes 70 ms on a busy machine: 20,000 events at 3.5 µs. The profile is flat
 (allocation 9%, copies 6%, SHA-256 4%, then nothing above 2.2%), so only shorter runs would gain much, and they would see fewer
 view changes. At n = 31 a flooding seed takes minutes, because every flood message reaches 30 replicas for the whole run.
+
+## The sweep at 6ad88cc
+
+| Sweep at 6ad88cc | Seeds | Failures | Slowest recovery | Slowest request on a stable network |
+|---|---|---|---|---|
+| `--replicas 4` | `0..100016` | 21 | 44.7 s | 8.4 s |
+| `--replicas 7` | `0..100016` | 23 | 47.6 s | 9.5 s |
+| `--replicas 31 --all-byzantine` | `0..1034` | 0 | 24.6 s | 4.9 s |
+
+None reports a fork. In 19 a replica never regains a payload, in 6 submissions stay open, in 11 one bank stays slow, in 7 a correct leader is
+barred, and in one a repaired replica is charged with a batch that its thief signed.
