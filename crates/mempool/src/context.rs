@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use wulan_types::{
-    Batch, Environment, Generations, Keyring, LinkLoad, Micros, Recipients, ReplicaId, ReplicaSet,
-    Threshold, Tip,
+    Batch, Environment, Generations, Keyring, LinkLoad, MILLISECOND, Micros, Recipients, ReplicaId,
+    ReplicaSet, Threshold, Tip,
 };
 
 use crate::ack_queue::AckQueue;
@@ -13,6 +13,9 @@ use crate::rate::{ProgressClock, update_average};
 use crate::replication::ReplicationSelector;
 use crate::timing::Timing;
 use crate::{MempoolConfig, Message, Output};
+
+/// Bounds the effect of one pause of the host.
+const MAX_EGRESS_DELAY_SAMPLE: Micros = 100 * MILLISECOND;
 
 pub struct Context {
     /// The latest time that the driver has passed in.
@@ -39,6 +42,8 @@ pub struct Context {
     pub progress: ProgressClock,
     /// The mean of [`Environment::egress_permille`] over about 0.4 s.
     mean_egress_permille: u64,
+    /// The mean of [`Environment::egress_queue_us`] over about 1.6 s.
+    mean_egress_delay: Micros,
     /// Held batches that have become weakly certified since the previous poll.
     pub weakly_certified_batches: Vec<Arc<Batch>>,
     /// Own batches that are newly acked here, so that they may be sent, and not weakly certified.
@@ -64,6 +69,7 @@ impl Context {
             holders: None,
             leader: None,
             mean_egress_permille: 0,
+            mean_egress_delay: 0,
             has_optimistic_leader: false,
             weakly_certified_batches: Vec::new(),
             acked_own_tips: Vec::new(),
@@ -82,6 +88,12 @@ impl Context {
         self.timing.set_environment(environment);
         self.replication.set_environment(self.now, environment);
         update_average(&mut self.mean_egress_permille, environment.egress_permille.into());
+        let delay = environment.egress_queue_us.min(MAX_EGRESS_DELAY_SAMPLE);
+        self.mean_egress_delay = (31 * self.mean_egress_delay + delay) / 32;
+    }
+
+    pub fn get_egress_delay_ms(&self) -> u8 {
+        (self.mean_egress_delay / MILLISECOND) as u8
     }
 
     pub fn get_mean_link_load(&self) -> LinkLoad {

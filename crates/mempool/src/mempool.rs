@@ -291,7 +291,7 @@ impl Mempool {
         let now = self.context.now;
         self.maintenance_at = now + MAINTENANCE_INTERVAL;
         self.router.set_delayed_lanes(&self.context, self.list_delayed_lanes());
-        self.router.update_share(&mut self.context);
+        self.router.run_maintenance(&mut self.context);
         self.sender.measure_peer_lags(&self.context, self.router.list_busy_peers(&self.context));
         self.select_holders();
         self.fetcher.evict_expired(now);

@@ -43,6 +43,8 @@ pub struct LaneStatus {
     pub queueing_delay_ms: u16,
     /// How long requests have waited in the entry queue, without those of overloaded banks.
     pub entry_delay_ms: u16,
+    /// The mean time that batches wait for the own links.
+    pub egress_delay_ms: u8,
 }
 
 impl LaneStatus {
@@ -52,6 +54,7 @@ impl LaneStatus {
         is_queueing: false,
         queueing_delay_ms: 0,
         entry_delay_ms: 0,
+        egress_delay_ms: 0,
     };
 
     pub(crate) fn get_queueing_delay(self) -> Micros {

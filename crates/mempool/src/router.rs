@@ -24,6 +24,8 @@ const MAX_WEIGHT_PERCENT: usize = 140;
 /// timeout afterwards, in which it catches up.
 const OUTAGE_SILENCE: Micros = SECOND;
 const OUTAGE_TIMEOUT: Micros = 20 * SECOND;
+const SLOW_LINK_MARGIN_MS: u16 = 15;
+const EXHAUSTED_CPU_PERMILLE: u16 = 970;
 /// The load is high above the cluster's rate limits divided by this, and for a timeout afterwards.
 const HIGH_LOAD_DIVISOR: u64 = 6;
 const HIGH_LOAD_TIMEOUT: Micros = 5 * SECOND;
@@ -38,6 +40,9 @@ pub struct Router {
     batch_times: Vec<Micros>,
     inactive_lanes: ReplicaSet,
     is_lagging: bool,
+    /// Whether the own links queue far more than most members'. With a bare quorum all lanes are
+    /// certified equally late, so nothing else shows which member should shed load.
+    has_slow_links: bool,
     is_leaderless: bool,
     high_load_until: Micros,
     outage_until: Micros,
@@ -60,6 +65,7 @@ impl Router {
             batch_times: vec![0; replica_count],
             inactive_lanes: ReplicaSet::default(),
             is_lagging: false,
+            has_slow_links: false,
             is_leaderless: false,
             high_load_until: 0,
             outage_until: 0,
@@ -95,7 +101,7 @@ impl Router {
                 refused_banks,
                 is_cluster_queueing,
                 is_load_high,
-                is_lagging: self.is_lagging,
+                is_lagging: self.should_shed_load(),
             },
             expired,
         )
@@ -103,6 +109,10 @@ impl Router {
 
     pub fn set_lagging(&mut self, is_lagging: bool) {
         self.is_lagging = is_lagging;
+    }
+
+    fn should_shed_load(&self) -> bool {
+        self.is_lagging || self.has_slow_links
     }
 
     pub fn get_queued_count(&self) -> usize {
@@ -125,7 +135,7 @@ impl Router {
         own_lane: &Lane,
     ) -> LaneStatus {
         let used_memory =
-            producer.get_used_memory(context, own_lane, 8).filter(|_| !self.is_lagging);
+            producer.get_used_memory(context, own_lane, 8).filter(|_| !self.should_shed_load());
         // The margin holds the forwards of several senders that use the same credit.
         let free_bytes =
             self.get_free_bytes(context, used_memory).saturating_sub(self.window.get_size() / 4);
@@ -135,6 +145,7 @@ impl Router {
             is_queueing: self.window.is_queueing(context),
             queueing_delay_ms: (self.window.get_queueing_delay() / MILLISECOND) as u16,
             entry_delay_ms: self.entry_queue.get_delay_ms(context),
+            egress_delay_ms: context.get_egress_delay_ms(),
         }
     }
 
@@ -199,12 +210,23 @@ impl Router {
         live.count().max(1)
     }
 
-    pub fn update_share(&mut self, context: &mut Context) {
-        // Behind standing queues, a long gap between blocks is part of the overload.
-        if self.window.is_reduced() && self.forwarder.is_cluster_queueing() {
+    fn compute_peer_median(&self, context: &Context, get_value: fn(LaneStatus) -> u16) -> u16 {
+        let peers = context.keyring.get_peers().filter(|&peer| context.is_connected(peer));
+        compute_median(peers.map(|peer| get_value(self.forwarder.get_status(peer))))
+    }
+
+    /// Updates the slowly changing estimates.
+    pub fn run_maintenance(&mut self, context: &mut Context) {
+        // Behind standing queues or without CPU time, a long gap between blocks is part of the overload.
+        if (self.window.is_reduced() && self.forwarder.is_cluster_queueing())
+            || context.environment.cpu_permille >= EXHAUSTED_CPU_PERMILLE
+        {
             context.progress.record_progress(context.now);
         }
         self.forwarder.update_targets(context);
+        let median_ms = self.compute_peer_median(context, |status| status.egress_delay_ms.into());
+        self.has_slow_links =
+            u16::from(context.get_egress_delay_ms()) > 2 * median_ms + SLOW_LINK_MARGIN_MS;
         let heard_times = || {
             context
                 .keyring
@@ -227,6 +249,10 @@ impl Router {
         {
             self.high_load_until = context.now + HIGH_LOAD_TIMEOUT;
         }
+        self.update_share(context, median_delay);
+    }
+
+    fn update_share(&mut self, context: &Context, median_delay: Micros) {
         let is_late = self.forwarder.is_lane_late(context.keyring.own_id);
         if is_late {
             self.credit.reset_share();
@@ -239,6 +265,7 @@ impl Router {
         // Forwards may be absent, or wait in the own links too. The lanes' delays then predict their gain.
         let hop_delay = context.timing.get_dissemination_delay() + context.timing.batch_interval;
         let are_forwards_faster = is_late
+            || self.has_slow_links
             || self.forwarder.is_faster_than_own_lane()
             || self.window.get_queueing_delay() > 2 * median_delay + hop_delay;
         let mean_load = context.total_load / self.count_live_lanes(context.now) as u64;
@@ -325,12 +352,7 @@ impl Router {
     /// Gives a lane more of a backlogged cluster if its requests wait longer than others'. With equal
     /// parts, the busiest entry replicas would reach the delay limit while the others drain.
     fn compute_weight_percent(&self, context: &Context) -> usize {
-        let peers = context.keyring.get_peers();
-        let median_ms = compute_median(
-            peers
-                .filter(|&peer| context.is_connected(peer))
-                .map(|peer| self.forwarder.get_status(peer).entry_delay_ms),
-        );
+        let median_ms = self.compute_peer_median(context, |status| status.entry_delay_ms);
         let excess_ms = self.entry_queue.get_delay_ms(context).saturating_sub(median_ms);
         (100 + usize::from(excess_ms) / 5).min(MAX_WEIGHT_PERCENT)
     }

@@ -99,3 +99,37 @@ fn inactive_lanes_get_no_forwards_and_forward_their_own_load() {
         assert!(replica.counters.sealed_requests < 150, "{}", replica.counters.sealed_requests);
     }
 }
+
+#[test]
+fn member_sheds_load_only_if_its_links_queue_more_than_the_others() {
+    for (other_queue_ms, expected) in [(5, true), (50, false)] {
+        let mut cluster = create_small_cluster(50 * MILLISECOND);
+        for replica in &mut cluster.replicas {
+            replica.egress_queue_us = other_queue_ms * MILLISECOND;
+        }
+        cluster.replicas[3].egress_queue_us = 60 * MILLISECOND;
+        cluster.set_load(1_400, 14);
+        cluster.run_for(4 * SECOND);
+        reset_measurements(&mut cluster);
+        cluster.run_for(SECOND);
+        let replica = &mut cluster.replicas[3];
+        assert_eq!(replica.mempool.update_admission(0).0.is_lagging, expected);
+        assert_eq!(replica.counters.forwarded_requests > 150, expected);
+    }
+}
+
+#[test]
+fn stall_counts_as_an_overload_only_if_the_cpu_is_exhausted() {
+    for (cpu_permille, expected) in [(800, false), (1_000, true)] {
+        let mut cluster = Cluster::new(
+            4,
+            20 * MILLISECOND,
+            MempoolConfig { cluster_requests_per_s: 2_000, ..MempoolConfig::default() },
+        );
+        cluster.cpu_permille = cpu_permille;
+        cluster.is_stalled = true;
+        cluster.set_load(10_000, 25);
+        cluster.run_for(SECOND);
+        assert_eq!(cluster.results.refused_count > 0, expected);
+    }
+}

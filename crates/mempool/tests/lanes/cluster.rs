@@ -85,6 +85,7 @@ pub struct Replica {
     /// Added to the delay of each forward on its way here.
     pub forward_delay: Micros,
     pub egress_permille: u16,
+    pub egress_queue_us: Micros,
     executing_until: Micros,
     is_refusing: bool,
 }
@@ -158,6 +159,7 @@ impl Cluster {
                 queued_sender: None,
                 forward_delay: 0,
                 egress_permille: 500,
+                egress_queue_us: 0,
                 executing_until: 0,
                 is_refusing: false,
             }
@@ -305,6 +307,7 @@ impl Cluster {
                 sync_us: SYNC_DURATION,
                 cpu_permille: self.cpu_permille,
                 egress_permille: replica.egress_permille,
+                egress_queue_us: replica.egress_queue_us,
                 ..Environment::default()
             };
             replica.mempool.set_environment(&environment);
