@@ -1,8 +1,8 @@
 //! Chooses what to fetch, and passes each response or timeout to the fetch that sent the request.
 
-use wulan_types::{Author, Height, MILLISECOND, Micros};
+use wulan_types::{Author, Height, MILLISECOND, Micros, ReplicaSet};
 
-use crate::transfer::{FetchTag, Purpose, take_request};
+use crate::transfer::{FetchKind, FetchTag, Purpose, take_request};
 use crate::{Replica, TransferResponse};
 
 /// With a round trip, how much later than a peer a replica may commit before it fetches the block.
@@ -30,8 +30,13 @@ impl Replica {
             self.snapshots.abandon_snapshot();
         }
         match self.snapshot_fetch.find_download_start(context, &self.downloader, first_height) {
-            Some(height) if height == first_height => {}
+            Some(height) if height == first_height => {
+                self.downloader.reserved_peers = ReplicaSet::default()
+            }
             Some(height) => {
+                // The blocks after a snapshot must not delay its last chunks.
+                self.downloader.reserved_peers =
+                    context.fetches.select_active_peers(FetchKind::Chunks);
                 let heights = height..=Height::MAX;
                 return self
                     .downloader

@@ -148,6 +148,11 @@ impl ChunkDownload {
         entries.map(|(&(_, peer), partial)| (peer, partial))
     }
 
+    /// The chunks of `peer` share its rate.
+    fn count_partial_chunks(&self, peer: ReplicaId) -> usize {
+        self.partial_chunks.keys().filter(|&&(_, other)| other == peer).count()
+    }
+
     /// Lists the missing chunks that no peer has started. The own pages are the oldest, so it descends.
     fn list_new_chunks(&self) -> impl Iterator<Item = u32> {
         self.missing.iter().rev().copied().filter(|&index| {
@@ -157,6 +162,10 @@ impl ChunkDownload {
 
     /// Prefers a chunk that no other fetching replica has, since their links are idle.
     fn find_new_chunk(&self, context: &Context, peer: ReplicaId) -> Option<u32> {
+        // The own pages may leave fewer missing chunks than peers.
+        if self.is_storing_pages && self.count_partial_chunks(peer) > 0 {
+            return None;
+        }
         let claims = context.keyring.get_peers().map(|peer| &context.peers.get_peer(peer).progress);
         let claims: Vec<_> =
             claims.filter_map(|progress| self.find_stored_chunks(progress)).collect();
@@ -176,8 +185,11 @@ impl ChunkDownload {
             .or_else(|| self.find_slow_chunk(context, peer))
     }
 
-    /// Returns a started chunk that `peer` is expected to deliver sooner than its working peers.
+    /// Returns a started chunk that the idle `peer` is expected to deliver first.
     fn find_slow_chunk(&self, context: &Context, peer: ReplicaId) -> Option<u32> {
+        if self.count_partial_chunks(peer) > 0 {
+            return None;
+        }
         let get_window = |peer| context.fetches.peers[peer].get_window_bytes();
         let slow_chunks = self.missing.difference(&self.verifying).filter_map(|&index| {
             let working: Vec<_> = (self.list_partial_chunks(index))
@@ -187,7 +199,8 @@ impl ChunkDownload {
                 let remaining_bytes =
                     REFERENCE_PAGE_BYTES - partial.bytes.len() % REFERENCE_PAGE_BYTES;
                 context.now >= partial.started_at + HEDGING_DELAY * working.len() as u64
-                    && remaining_bytes * get_window(peer) > REFERENCE_PAGE_BYTES * get_window(other)
+                    && remaining_bytes * self.count_partial_chunks(other) * get_window(peer)
+                        > REFERENCE_PAGE_BYTES * get_window(other)
             };
             (self.may_have_chunk(context, peer, index) && working.iter().all(is_slow))
                 .then_some((working.len(), index))

@@ -53,6 +53,8 @@ pub(crate) enum Purpose {
 pub(crate) struct Downloader {
     pub purpose: Purpose,
     pub header_chain: HeaderChain,
+    /// The peers that are asked for no batches.
+    pub reserved_peers: ReplicaSet,
     blocks: BTreeMap<Height, DownloadedBlock>,
     buffered_bytes: usize,
     /// The moving average size of the received batches.
@@ -77,6 +79,7 @@ impl Downloader {
         Self {
             purpose,
             header_chain: HeaderChain::default(),
+            reserved_peers: ReplicaSet::default(),
             blocks: BTreeMap::new(),
             buffered_bytes: 0,
             mean_batch_bytes: 0,
@@ -255,8 +258,11 @@ impl Downloader {
         while let Some(&(height, ..)) = missing.peek()
             && let peers =
                 context.peers.select_peers(|peer| peer.progress.certified_height >= height)
-            && let Some(peer) =
-                choose_peer(context, kind, context.fetches.select_ready_peers(kind, peers))
+            && let Some(peer) = choose_peer(
+                context,
+                kind,
+                context.fetches.select_ready_peers(kind, peers.subtract(self.reserved_peers)),
+            )
         {
             let count = (context.fetches.get_request_bytes(kind, peer) / batch_bytes)
                 .clamp(1, MAX_ITEM_COUNT);

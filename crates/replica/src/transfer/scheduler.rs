@@ -130,6 +130,11 @@ impl FetchScheduler {
         self.in_flight.range((peer, 0)..=(peer, u64::MAX)).map(|(_, request)| request)
     }
 
+    pub fn select_active_peers(&self, kind: FetchKind) -> ReplicaSet {
+        let requests = self.list_in_flight().filter(|request| request.tag.get_kind() == Some(kind));
+        requests.map(|request| request.peer).collect()
+    }
+
     fn sum_expected_bytes(&self, peer: ReplicaId) -> usize {
         self.list_peer_requests(peer).map(|request| request.expected_bytes).sum()
     }
