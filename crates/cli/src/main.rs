@@ -30,9 +30,9 @@ use clap::{Args, Parser, Subcommand};
 
 use crate::output::{EXIT_CODE_HELP, Exit, Printer};
 
-/// How long freed memory stays with the process. Each page that the kernel gets back costs a page
-/// fault and zeroing when it is needed again. See `journal/single-machine.md`.
-const PURGE_DELAY_MS: std::ffi::c_long = 10_000;
+/// Freed memory stays with the process. Each page that the kernel gets back would cost a page
+/// fault in the next burst. See `journal/memory-reserve.md`.
+const NO_PURGE: std::ffi::c_long = -1;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -152,7 +152,7 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitCode> {
 }
 
 fn main() -> ExitCode {
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, NO_PURGE);
     let arguments = match Arguments::try_parse() {
         Ok(arguments) => arguments,
         Err(error) if error.use_stderr() => error.exit(),

@@ -39,6 +39,10 @@ pub struct NodeConfig {
     pub data_directory: Option<PathBuf>,
     /// The cores to size thread pools for. Defaults to all cores of the machine.
     pub thread_count: Option<usize>,
+    /// Under load the process grows ahead of need, up to this size, so that a burst causes no page
+    /// faults. Defaults to 256 MiB for each of `thread_count`, and at most 1.5 GiB. Keep it below
+    /// a container's memory limit.
+    pub max_reserved_memory_bytes: Option<u64>,
     /// `"text"` or `"json"`. The variable `WULAN_LOG` sets the level, such as `WULAN_LOG=debug`.
     pub log_format: LogFormat,
     /// Turns on link emulation, for tests of a slow or lossy network. It is off because it delays
@@ -69,6 +73,7 @@ impl Default for NodeConfig {
             operator_listen_address: (Ipv4Addr::LOCALHOST, 7402).into(),
             data_directory: None,
             thread_count: None,
+            max_reserved_memory_bytes: None,
             log_format: LogFormat::default(),
             link_conditions_file: None,
             history_file: None,
@@ -88,6 +93,11 @@ impl NodeConfig {
     pub fn get_thread_count(&self) -> usize {
         let count_cores = || std::thread::available_parallelism().map_or(1, usize::from);
         self.thread_count.unwrap_or_else(count_cores).max(1)
+    }
+
+    pub(crate) fn get_max_reserved_memory_bytes(&self) -> u64 {
+        let default_bytes = self.get_thread_count().min(6) as u64 * (256 << 20);
+        self.max_reserved_memory_bytes.unwrap_or(default_bytes)
     }
 }
 

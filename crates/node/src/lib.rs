@@ -21,6 +21,7 @@ mod home;
 mod inbox;
 mod key_changes;
 mod logging;
+mod memory_reserve;
 mod offenders;
 mod operator;
 mod pacing;

@@ -19,6 +19,7 @@ use crate::history::HistoryWriter;
 use crate::inbox::Inbox;
 use crate::key_changes::KeyChangeHandler;
 use crate::logging::{flush_log, start_logging};
+use crate::memory_reserve::grow_reserve;
 use crate::operator::serve_operator_port;
 use crate::peers::{Decoder, Peers};
 use crate::process::{
@@ -259,6 +260,9 @@ impl Node {
         // The core handles completions first, so this precedes every other event.
         sampler.send_environment(0);
         spawn_thread("sampler", move || sampler.run_samples())?;
+        let executed_requests = self.activity.counters.executed_requests.clone();
+        let max_bytes = config.get_max_reserved_memory_bytes();
+        spawn_thread("reserve", move || grow_reserve(&executed_requests, max_bytes))?;
         self.verifier.start_workers((config.get_thread_count() / 2).clamp(2, 8))?;
         self.start_client_port()?;
         let open_history = |path: &Path| {

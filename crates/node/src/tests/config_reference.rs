@@ -28,6 +28,7 @@ operator_listen_address = "127.0.0.1:7402"
 const EXAMPLE_LINES: &str = r#"
 data_directory = "data"
 thread_count = 8
+max_reserved_memory_bytes = 1610612736
 link_conditions_file = "links.toml"
 history_file = "history.bin"
 trace_file = "trace.bin"
