@@ -1,6 +1,9 @@
 //! The Merkle tree over a block's entries. A node without a sibling moves up unchanged.
 
-use crate::{Digest, Entry, Hasher, encode_into, hash_each, hash_value};
+use borsh::BorshSerialize;
+
+use crate::hash::HashQueue;
+use crate::{Digest, Entry, Hasher, encode_into, hash_value};
 
 /// All levels of a tree, leaves first.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -12,23 +15,25 @@ const LEAF_DOMAIN: &str = "leaf";
 const NODE_DOMAIN: &str = "node";
 /// The encoded size of a settled transfer's entry, rounded up.
 const TYPICAL_ENTRY_BYTES: usize = 128;
+/// Few enough messages that they stay in the first-level cache.
+const HASH_GROUP_LENGTH: usize = 128;
 
-fn hash_leaves(entries: &[Entry]) -> Vec<Digest> {
-    let mut buffer = Vec::with_capacity(entries.len() * TYPICAL_ENTRY_BYTES);
-    let encode_entry = |entry| {
-        let start = buffer.len();
-        encode_into(&mut buffer, entry);
-        start..buffer.len()
-    };
-    let ranges: Vec<_> = entries.iter().map(encode_entry).collect();
-    hash_each(LEAF_DOMAIN, &ranges.into_iter().map(|range| &buffer[range]).collect::<Vec<_>>())
+/// Hashes the encoding of each of `values`.
+fn hash_values(domain: &str, values: &[impl BorshSerialize]) -> Vec<Digest> {
+    let mut queue = HashQueue::new(values.len().min(HASH_GROUP_LENGTH), TYPICAL_ENTRY_BYTES);
+    let mut digests = Vec::with_capacity(values.len() + 1);
+    for group in values.chunks(HASH_GROUP_LENGTH) {
+        for value in group {
+            queue.add_message(domain, |bytes| encode_into(bytes, value));
+        }
+        digests.extend(queue.take_digests());
+    }
+    digests
 }
 
 fn hash_level(level: &[Digest]) -> Vec<Digest> {
     let (pairs, unpaired) = level.as_chunks::<2>();
-    let pairs: Vec<_> = pairs.iter().map(|[left, right]| [left.0, right.0]).collect();
-    let messages: Vec<_> = pairs.iter().map(|pair| pair.as_flattened()).collect();
-    let mut parents = hash_each(NODE_DOMAIN, &messages);
+    let mut parents = hash_values(NODE_DOMAIN, pairs);
     parents.extend(unpaired);
     parents
 }
@@ -40,7 +45,7 @@ fn hash_children(left: &Digest, right: &Digest) -> Digest {
 impl MerkleTree {
     /// Builds the tree over `entries`.
     pub fn new(entries: &[Entry]) -> Self {
-        let mut levels = vec![hash_leaves(entries)];
+        let mut levels = vec![hash_values(LEAF_DOMAIN, entries)];
         while let Some(level) = levels.last().filter(|level| level.len() > 1) {
             levels.push(hash_level(level));
         }
