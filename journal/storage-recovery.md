@@ -31,7 +31,7 @@ every subset of the last group's pages. Real power loss is outside this crate's 
 ## Where replay starts
 
 Replay starts at the first segment with a record that the snapshot does not cover. Two kinds of record
-could hold that segment forever. The newest `Standing` is repeated at the start of every segment. A
+could hold that segment forever. The newest `RejoinState` is repeated at the start of every segment. A
 batch that never executes, such as the last one of a crashed lane, is written again at the log's end.
 
 The first version moved such batches after the commit, once they were older than the previous

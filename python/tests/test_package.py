@@ -77,7 +77,7 @@ def test_refusals_and_timeouts_are_not_final(network):
     assert network.read_credit("1-4") == 7
 
 
-def test_a_client_fails_over_from_a_silent_replica(network):
+def test_a_client_fails_over_from_an_unresponsive_replica(network):
     client = network.create_client(replica=3)
     with network.pause_replicas(3):
         result = client.submit_request(client.sign_transfer("0-5", "1-5", 1))

@@ -109,7 +109,7 @@ class Client:
         return self._terminal.sign_return(credit, amount, reason, reference, data)
 
     def read_currency(self) -> Currency | None:
-        """Read the ledger's verified currency. None is one replica's word that none is set yet."""
+        """Read the ledger's verified currency. None (not set yet) is an unverified response."""
         return self._terminal.read_currency()
 
     def submit_request(self, request: Request) -> Result:
@@ -143,8 +143,8 @@ class Client:
     def look_up_reference(self, reference: str, *, bank: int | None = None) -> Receipt | None:
         """Find the transfer that this bank settled under `reference` in the reference window.
 
-        None is one replica's word, and such a transfer may still settle. `bank` is the key's, and
-        is needed if the genesis does not list the key. It raises RefusedError or TimeoutError.
+        None is an unverified response, and such a transfer may still settle. `bank` is the key's,
+        and is needed if the genesis does not list the key. It raises RefusedError or TimeoutError.
         """
         return self._terminal.look_up_reference(reference, bank)
 
@@ -158,7 +158,7 @@ class Client:
     ) -> Page:
         """Read an account's debits and credits, each with its remittance and verified receipt.
 
-        That no row is missing is one replica's word. Like the other reads of history, it raises
+        The completeness of the rows is unverified. Like the other reads of history, it raises
         RefusedError or TimeoutError; and InvalidReceiptError for a row that its receipt refutes.
         """
         return create_page(*self._terminal.read_statement(account, start, row_limit, with_receipts))

@@ -13,7 +13,7 @@ use crate::{Client, ClientError};
 
 impl Client {
     /// Returns the ledger's currency, which is verified. Once known, it costs no query.
-    /// `None` is one replica's word that none is set yet.
+    /// `None` (not set yet) is one replica's unverified response.
     pub async fn read_currency(&self) -> Result<Option<Currency>, ClientError> {
         let cluster = &self.0.cluster;
         if cluster.get_currency().is_none()

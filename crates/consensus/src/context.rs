@@ -68,7 +68,7 @@ pub struct Context {
     leader_count: usize,
     peers: Vec<Peer>,
     bans_end_at: Micros,
-    offenders: BTreeSet<ReplicaId>,
+    violators: BTreeSet<ReplicaId>,
 }
 
 impl Context {
@@ -89,7 +89,7 @@ impl Context {
             leader_count: leader_count.max(1),
             peers: vec![Peer::default(); replica_count],
             bans_end_at: setup.now + BAN_PERIOD,
-            offenders: BTreeSet::new(),
+            violators: BTreeSet::new(),
         }
     }
 
@@ -276,13 +276,13 @@ impl Context {
         self.peers.get(usize::from(signer))?.latest_vote.clone()
     }
 
-    pub fn is_offender(&self, member: ReplicaId) -> bool {
-        self.offenders.contains(&member)
+    pub fn is_violator(&self, member: ReplicaId) -> bool {
+        self.violators.contains(&member)
     }
 
     /// Returns whether `member` is unresponsive or has equivocated in this epoch.
     pub fn has_failed(&self, member: ReplicaId) -> bool {
-        self.timeouts.is_unresponsive(member) || self.is_offender(member)
+        self.timeouts.is_unresponsive(member) || self.is_violator(member)
     }
 
     /// Records two verified proposals for one view, and reports the first such pair of a leader.
@@ -293,7 +293,7 @@ impl Context {
         second: &Signed<Vote>,
     ) {
         // Evidence needs equal slots, which two chain blocks of one view need not have.
-        if self.offenders.insert(first.signer) && first.value.slot == second.value.slot {
+        if self.violators.insert(first.signer) && first.value.slot == second.value.slot {
             host.emit(Output::Evidence(Evidence::Votes(first.clone(), second.clone())));
         }
     }

@@ -163,7 +163,7 @@ impl LaneModel {
         authors.flatten()
     }
 
-    /// Returns the state in which repeated acks and fetches end, if the faulty member stays silent.
+    /// Returns the state in which repeated acks and fetches end, if the faulty member stays unresponsive.
     fn run_stable_network(&self, mut state: State) -> State {
         let pairs = state.membership.list_correct().permutations(2).collect_vec();
         loop {

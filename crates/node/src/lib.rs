@@ -22,7 +22,6 @@ mod inbox;
 mod key_changes;
 mod logging;
 mod memory_reserve;
-mod offenders;
 mod operator;
 mod pacing;
 mod peers;
@@ -37,6 +36,7 @@ mod terminals;
 mod tests;
 pub mod trace;
 mod verifier;
+mod violators;
 mod workers;
 
 pub use clock::get_unix_time;
@@ -46,10 +46,10 @@ pub use home::{
     Home, ReplicaSecrets, create_home, create_home_with_config_text, read_genesis_file,
     read_private_file, write_new_file,
 };
-pub use offenders::Offenders;
 pub use process::{TerminationSignals, raise_file_limit};
 pub use run::run_node;
 pub use status::{NodeStatus, fetch_status};
 pub use terminals::Gateway;
 pub use verifier::MemberWork;
+pub use violators::Violators;
 pub use wulan_replica::Problem;

@@ -14,13 +14,13 @@ use crate::Home;
 use crate::activity::Counters;
 use crate::clock::Clock;
 use crate::inbox::Inbox;
-use crate::offenders::Offenders;
+use crate::violators::Violators;
 
 /// Runs on the network's threads, which thereby do all decoding and hashing of payloads.
 pub(crate) struct Decoder {
     pub inbox: Arc<Inbox>,
     pub counters: Arc<Counters>,
-    pub offenders: Arc<Offenders>,
+    pub violators: Arc<Violators>,
     pub clock: Clock,
 }
 
@@ -51,7 +51,7 @@ impl Receiver for Decoder {
     }
 
     fn is_suspended(&self, peer: ReplicaId) -> bool {
-        self.offenders.is_suspended(self.clock.get_time(), peer)
+        self.violators.is_suspended(self.clock.get_time(), peer)
     }
 }
 

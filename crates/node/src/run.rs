@@ -240,7 +240,7 @@ impl Node {
         let decoder = Decoder {
             inbox: self.inbox.clone(),
             counters: counters.clone(),
-            offenders: self.verifier.offenders.clone(),
+            violators: self.verifier.violators.clone(),
             clock: self.clock,
         };
         let peers = Peers::start_network(&self.home, self.keyring.clone(), decoder)?;

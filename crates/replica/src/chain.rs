@@ -32,7 +32,7 @@ pub(crate) struct MemberState {
     pub barred_until: Micros,
     /// Conflicting votes of earlier epochs are already punished.
     pub first_unpunished_epoch: Epoch,
-    pub offence_count: u32,
+    pub violation_count: u32,
     pub first_voting_epoch: Epoch,
     pub rejoin_nonce: Digest,
     pub advertised_rules_version: wulan_types::RulesVersion,

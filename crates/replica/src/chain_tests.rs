@@ -194,7 +194,7 @@ fn only_a_leaders_equivocation_ends_the_epoch_and_only_once() {
     assert_eq!(block.decision.get_record().unwrap().input.barred_leaders.len(), 2);
     chain.time += 2 * chain.cluster.genesis.parameters.lane_closure_us;
     chain.run_block(&evidence, false);
-    assert_eq!(chain.executor.state.get_member(leader).offence_count, 1);
+    assert_eq!(chain.executor.state.get_member(leader).violation_count, 1);
 }
 
 #[test]
@@ -345,7 +345,7 @@ fn lane_that_carries_a_forgery_causes_no_further_verification_until_the_next_dec
     let valid = [(0, Control::Rejoin(rejoin)), (0, chain.create_double_proposal(2))];
     let get_effects = |chain: &Chain| {
         let state = &chain.executor.state;
-        (state.get_member(3).first_voting_epoch, state.get_member(2).offence_count)
+        (state.get_member(3).first_voting_epoch, state.get_member(2).violation_count)
     };
     chain.run_block(&[forged], false);
     chain.run_block(&valid, false);

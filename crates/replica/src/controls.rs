@@ -109,9 +109,9 @@ impl ChainState {
         }
     }
 
-    /// Returns whether `evidence`, if valid, shows an offence that is not punished yet.
+    /// Returns whether `evidence`, if valid, shows a violation that is not punished yet.
     pub fn is_evidence_new(&self, evidence: &Evidence) -> bool {
-        self.members.get(usize::from(evidence.get_offender())).is_some_and(
+        self.members.get(usize::from(evidence.get_violator())).is_some_and(
             |member| match evidence {
                 Evidence::Version1Batches(..) => false,
                 Evidence::Batches(first, _) => {
@@ -128,13 +128,13 @@ impl ChainState {
     }
 
     fn apply_evidence(&mut self, parameters: &Parameters, evidence: &Evidence) {
-        let offender = evidence.get_offender();
+        let violator = evidence.get_violator();
         let latest = self.learner.get_configuration();
         // Without this test, members that never lead could end epochs at will.
-        let is_leader = self.input.proposal_counts[usize::from(offender)] > 0
-            || latest.leader_order.first() == Some(&offender);
-        let member = &mut self.members[usize::from(offender)];
-        member.offence_count = member.offence_count.saturating_add(1);
+        let is_leader = self.input.proposal_counts[usize::from(violator)] > 0
+            || latest.leader_order.first() == Some(&violator);
+        let member = &mut self.members[usize::from(violator)];
+        member.violation_count = member.violation_count.saturating_add(1);
         member.barred_until = self.ledger_time.saturating_add(parameters.lane_closure_us);
         match evidence {
             Evidence::Batches(..) | Evidence::Version1Batches(..) => {
@@ -144,7 +144,7 @@ impl ChainState {
             Evidence::Votes(first, _) => {
                 member.first_unpunished_epoch = latest.epoch + 1;
                 if is_leader && first.value.kind == VoteKind::Proposal {
-                    self.input.alarms.push(Alarm::Equivocation(offender));
+                    self.input.alarms.push(Alarm::Equivocation(violator));
                 }
             }
         }

@@ -11,7 +11,7 @@ use crate::chain::ChainState;
 use crate::context::Context;
 use crate::idle::IdleDetector;
 use crate::ledger_time::MAX_CLOCK_STEP;
-use crate::{MemberHealth, Problem, Progress, Standing};
+use crate::{MemberHealth, Problem, Progress, ReplicaState};
 
 /// Blocks, and every lane, normally advance ten times a second.
 const STALL_TIMEOUT: Micros = 3 * SECOND;
@@ -52,8 +52,8 @@ impl HealthInputs<'_> {
     fn get_active_members(&self, now: Micros) -> ReplicaSet {
         let is_active = |&id: &ReplicaId| {
             let claim = self.get_claim(id);
-            !is_silent(self.context, now, id)
-                && claim.standing == Standing::Voting
+            !is_unresponsive(self.context, now, id)
+                && claim.state == ReplicaState::Voting
                 && !claim.is_disk_full
         };
         self.context.get_committee().get_ids().filter(is_active).collect()
@@ -194,11 +194,11 @@ impl HealthMonitor {
             || custody.has_failed_spot_checks(inputs.context.get_committee(), id);
         let first_voting_epoch = inputs.state.get_member(id).first_voting_epoch;
         let conditions = [
-            (inputs.state.get_member(id).offence_count > 0, MemberHealth::Equivocated),
-            (is_silent(inputs.context, now, id), MemberHealth::Silent),
-            (claim.standing == Standing::Starting, MemberHealth::Starting),
-            (claim.standing == Standing::Rejoining, MemberHealth::Rejoining),
-            (claim.standing == Standing::CatchingUp, MemberHealth::CatchingUp),
+            (inputs.state.get_member(id).violation_count > 0, MemberHealth::Equivocated),
+            (is_unresponsive(inputs.context, now, id), MemberHealth::Silent),
+            (claim.state == ReplicaState::Starting, MemberHealth::Starting),
+            (claim.state == ReplicaState::Rejoining, MemberHealth::Rejoining),
+            (claim.state == ReplicaState::CatchingUp, MemberHealth::CatchingUp),
             (claim.is_disk_full, MemberHealth::DiskFull),
             (is_skewed, MemberHealth::ClockSkewed),
             (now > member.acknowledged_at + STALL_TIMEOUT, MemberHealth::BatchesLost),
@@ -216,7 +216,7 @@ impl HealthMonitor {
     /// Returns the first cause for which a request that arrives now would not settle.
     pub fn find_problem(&self, inputs: &HealthInputs, now: Micros) -> Option<Problem> {
         let (state, own_id) = (inputs.state, inputs.context.keyring.own_id);
-        let (standing, lane) = (inputs.own_claim.standing, &self.members[usize::from(own_id)]);
+        let (own_state, lane) = (inputs.own_claim.state, &self.members[usize::from(own_id)]);
         let jump = state.clocks.find_pending_jump(state.ledger_time);
         let has_clock_stepped = self.agreed_clock_offset_us.is_some_and(|offset| {
             offset.abs_diff(inputs.context.environment.clock_offset_us) > MAX_CLOCK_STEP
@@ -238,9 +238,9 @@ impl HealthMonitor {
             (!inputs.context.keyring.has_current_key(), Problem::UnknownKey),
             // No start, rejoin or catch-up ends during a stall, so they must not hide it.
             (is_block_overdue && !has_quorum && state.ledger_time > 0, Problem::Stalled),
-            (standing == Standing::Starting, Problem::Starting),
-            (standing == Standing::Rejoining, Problem::Rejoining),
-            (standing == Standing::CatchingUp, Problem::CatchingUp),
+            (own_state == ReplicaState::Starting, Problem::Starting),
+            (own_state == ReplicaState::Rejoining, Problem::Rejoining),
+            (own_state == ReplicaState::CatchingUp, Problem::CatchingUp),
             (inputs.context.environment.is_disk_full, Problem::DiskFull),
             (state.get_member(own_id).closed_until > state.ledger_time, Problem::LaneClosed),
             (now > lane.acknowledged_at + STALL_TIMEOUT, Problem::BatchesLost),
@@ -260,20 +260,24 @@ fn find_first_condition<T>(conditions: impl IntoIterator<Item = (bool, T)>) -> O
     conditions.into_iter().find_map(|(is_met, value)| is_met.then_some(value))
 }
 
-pub(crate) fn is_silent(context: &Context, now: Micros, id: ReplicaId) -> bool {
+pub(crate) fn is_unresponsive(context: &Context, now: Micros, id: ReplicaId) -> bool {
     let link = context.environment.links.get(usize::from(id));
     id != context.keyring.own_id
         && (!link.is_some_and(|link| link.is_connected)
             || now.saturating_sub(context.peers.get_peer(id).heard_at) > MAX_SILENCE)
 }
 
-/// Returns each member's clock minus the median clock, or `None` if the member is silent.
+/// Returns each member's clock minus the median clock, or `None` if the member is unresponsive.
 pub(crate) fn compute_clock_offsets(context: &Context, now: Micros) -> Vec<Option<i64>> {
     let get_offset = |id| {
         let offset = context.peers.get_peer(id).clock_offset_us;
         let own_offset = context.environment.clock_offset_us;
         let is_own = id == context.keyring.own_id;
-        if is_own { Some(own_offset) } else { offset.filter(|_| !is_silent(context, now, id)) }
+        if is_own {
+            Some(own_offset)
+        } else {
+            offset.filter(|_| !is_unresponsive(context, now, id))
+        }
     };
     let offsets: Vec<_> = context.get_committee().get_ids().map(get_offset).collect();
     let mut known: Vec<_> = offsets.iter().flatten().copied().collect();

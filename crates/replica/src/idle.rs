@@ -39,7 +39,7 @@ pub(crate) struct Activity {
     pub has_pending_work: bool,
     /// Whether something waits for ledger time or epochs to pass.
     pub needs_time: bool,
-    pub silent_member_count: usize,
+    pub unresponsive_member_count: usize,
 }
 
 #[derive(Default)]
@@ -48,7 +48,7 @@ pub(crate) struct IdleDetector {
     is_idle: bool,
     /// When the replica was last idle without pending work.
     pub unoccupied_at: Micros,
-    silent_member_count: usize,
+    unresponsive_member_count: usize,
     clock_offset_us: i64,
     /// The current second, and the requests that were certified in it.
     request_count: (Micros, usize),
@@ -93,10 +93,10 @@ impl IdleDetector {
         let is_stalled = self.is_idle && now > self.unoccupied_at + STALL_TIMEOUT;
         if activity.needs_time
             || is_stalled
-            || activity.silent_member_count != self.silent_member_count
+            || activity.unresponsive_member_count != self.unresponsive_member_count
             || clock_offset_us.abs_diff(self.clock_offset_us) > MAX_CLOCK_DRIFT
         {
-            self.silent_member_count = activity.silent_member_count;
+            self.unresponsive_member_count = activity.unresponsive_member_count;
             self.clock_offset_us = clock_offset_us;
             self.record_activity(context);
         }

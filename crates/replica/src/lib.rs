@@ -56,7 +56,7 @@ pub use replica::Replica;
 pub use replica::recovery::Recovery;
 pub use snapshot_chunks::decode_snapshot_learner;
 pub use status::{MemberHealth, Problem};
-pub use status::{MemberStatus, ReplicaStatus, Standing};
+pub use status::{MemberStatus, ReplicaState, ReplicaStatus};
 pub use transfer::StoredChunks;
 pub use wulan_mempool::AdmissionState;
 

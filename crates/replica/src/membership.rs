@@ -92,7 +92,7 @@ impl Membership {
         !context.is_synced(self.rejoin_record_count)
     }
 
-    pub fn restore_standing(&mut self, is_rejoining: bool) {
+    pub fn restore_rejoin_state(&mut self, is_rejoining: bool) {
         self.is_rejoining = is_rejoining;
     }
 
@@ -101,7 +101,7 @@ impl Membership {
     pub fn begin_rejoin(&mut self, context: &mut Context, cause: &str) {
         if !std::mem::replace(&mut self.is_rejoining, true) {
             tracing::warn!(cause, "the disk lacks signed statements; rejoining");
-            context.append_record(Record::Standing { is_rejoining: true });
+            context.append_record(Record::RejoinState { is_rejoining: true });
         }
     }
 
@@ -186,7 +186,7 @@ impl Membership {
         if self.is_rejoining && member.rejoin_nonce == self.nonce {
             tracing::info!(first_voting_epoch = member.first_voting_epoch, "rejoined");
             self.rejoin_record_count =
-                context.append_record(Record::Standing { is_rejoining: false });
+                context.append_record(Record::RejoinState { is_rejoining: false });
             self.is_rejoining = false;
             self.signed_position = position;
             self.nonce = hash_value("nonce", &self.nonce);

@@ -12,7 +12,7 @@ use wulan_types::{
     SnapshotCertificate, Tip, Vote, decode, get_leading_variant,
 };
 
-use crate::Standing;
+use crate::ReplicaState;
 
 /// A message on an authenticated link. Messages may be lost, repeated and reordered.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize, EnumDiscriminants)]
@@ -126,7 +126,7 @@ pub struct Progress {
     pub declines_batches: bool,
     pub stored_chunks: Option<crate::StoredChunks>,
     /// The rest is only for the operator's status.
-    pub standing: Standing,
+    pub state: ReplicaState,
     /// The latest epoch that it has entered with no compact batch pending from before a repair.
     pub repair_epoch: Epoch,
     pub is_disk_full: bool,

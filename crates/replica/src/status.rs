@@ -23,7 +23,7 @@ use crate::PendingJump;
     Deserialize,
 )]
 #[serde(rename_all = "snake_case")]
-pub enum Standing {
+pub enum ReplicaState {
     /// It waits for its peers' answers to the start-up handshake, or upgrades its state.
     #[default]
     Starting,
@@ -41,7 +41,7 @@ pub struct MemberStatus {
     pub certified_height: Height,
     /// Time since its last message.
     pub silence_us: Micros,
-    /// Its clock minus the median of all clocks. It is unknown while the member is silent.
+    /// Its clock minus the median of all clocks. It is unknown while the member is unresponsive.
     pub clock_offset_us: Option<i64>,
     pub link: LinkMeasurement,
     pub lane_position: u64,
@@ -58,7 +58,7 @@ pub struct MemberStatus {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
     pub replica_id: ReplicaId,
-    pub standing: Standing,
+    pub standing: ReplicaState,
     /// Whether requests settle here. `problem` says why not.
     pub is_ready: bool,
     /// Whether it also answers the queries that depend on the latest blocks.
@@ -116,7 +116,7 @@ pub enum MemberHealth {
     Rejoining,
     CatchingUp,
     DiskFull,
-    /// Its clock is far from the median of the members that are not silent.
+    /// Its clock is far from the median of the responsive members.
     ClockSkewed,
     /// Its short messages arrive, but its batches do not reach a quorum.
     BatchesLost,

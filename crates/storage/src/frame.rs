@@ -29,7 +29,7 @@ pub(crate) enum FrameKind {
     Block,
     Certificate,
     Consensus,
-    Standing,
+    RejoinState,
     /// Empty. Only reports a `synced_offset` when no record does.
     SyncPoint,
     /// Empty. Ends a segment whose successor already exists.

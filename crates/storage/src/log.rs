@@ -117,7 +117,7 @@ impl LogWriter {
     }
 
     fn process_commands(&mut self, commands: &Receiver<Command>) -> io::Result<()> {
-        self.repeat_standing()?;
+        self.repeat_rejoin_state()?;
         loop {
             let sync_point_deadline =
                 self.needs_sync_point.then(|| Instant::now() + SYNC_POINT_DELAY);
@@ -169,11 +169,11 @@ impl LogWriter {
         Ok(())
     }
 
-    /// Every segment starts with the latest `Standing`, so that none has to be kept for it.
-    fn repeat_standing(&mut self) -> io::Result<()> {
+    /// Every segment starts with the latest `RejoinState`, so that none has to be kept for it.
+    fn repeat_rejoin_state(&mut self) -> io::Result<()> {
         let is_rejoining = self.tracker.is_rejoining;
         is_rejoining
-            .map_or(Ok(()), |is_rejoining| self.push_record(&Record::Standing { is_rejoining }))
+            .map_or(Ok(()), |is_rejoining| self.push_record(&Record::RejoinState { is_rejoining }))
     }
 
     fn push_record(&mut self, record: &Record) -> io::Result<()> {
@@ -230,7 +230,7 @@ impl LogWriter {
         if let Some(successor) = successor {
             self.storage.usage.set_active_segment(successor.segment);
             (self.active, self.is_spare_requested) = (successor, false);
-            self.repeat_standing()?;
+            self.repeat_rejoin_state()?;
         }
         Ok(())
     }
@@ -257,7 +257,7 @@ impl LogWriter {
     }
 
     fn create_checkpoint(&mut self, snapshot: &SnapshotManifest) -> io::Result<Checkpoint> {
-        // A successor that this sync starts does not hold a durable `Standing` yet.
+        // A successor that this sync starts does not hold a durable `RejoinState` yet.
         let synced_segment = self.active.segment;
         self.sync_group()?;
         Ok(self.tracker.apply_snapshot(snapshot, synced_segment))

@@ -69,7 +69,7 @@ fn estimate_bytes(records: &[Record]) -> u64 {
         Record::Block(block) => size_of_val(&block.entries[..]),
         Record::Consensus { payload, .. } => payload.len(),
         Record::Certificate(_)
-        | Record::Standing { .. }
+        | Record::RejoinState { .. }
         | Record::Version1Tip(_)
         | Record::Upgrade(..) => 0,
     };

@@ -47,7 +47,9 @@ pub(crate) fn encode_record(
         Record::Consensus { epoch, payload } => {
             (FrameKind::Consensus, encode(&(epoch, payload)).into())
         }
-        Record::Standing { is_rejoining } => (FrameKind::Standing, encode(is_rejoining).into()),
+        Record::RejoinState { is_rejoining } => {
+            (FrameKind::RejoinState, encode(is_rejoining).into())
+        }
         Record::Version1Tip(tip) => (FrameKind::Version1Tip, encode(tip).into()),
         Record::Upgrade(step, tip) => (FrameKind::Upgrade, encode(&(step, tip)).into()),
     }
@@ -65,7 +67,7 @@ pub(crate) fn decode_record(kind: FrameKind, payload: &[u8]) -> io::Result<Optio
             let (epoch, payload) = borsh::from_slice(payload)?;
             Record::Consensus { epoch, payload }
         }
-        FrameKind::Standing => Record::Standing { is_rejoining: borsh::from_slice(payload)? },
+        FrameKind::RejoinState => Record::RejoinState { is_rejoining: borsh::from_slice(payload)? },
         FrameKind::Version1Tip => Record::Version1Tip(borsh::from_slice(payload)?),
         FrameKind::Upgrade => {
             let (step, tip) = borsh::from_slice(payload)?;

@@ -78,7 +78,7 @@ impl Tracker {
             Record::Consensus { epoch, .. } => {
                 self.epoch_segments.entry(*epoch).or_insert(segment);
             }
-            Record::Standing { is_rejoining } => self.is_rejoining = Some(*is_rejoining),
+            Record::RejoinState { is_rejoining } => self.is_rejoining = Some(*is_rejoining),
             // The record stays until a snapshot covers the block after `tip`.
             Record::Version1Tip(tip) | Record::Upgrade(_, tip) => {
                 self.pin_height(tip.position + 1, segment)

@@ -78,7 +78,7 @@ pub enum Evidence {
 
 impl Evidence {
     /// Returns the accused member.
-    pub fn get_offender(&self) -> ReplicaId {
+    pub fn get_violator(&self) -> ReplicaId {
         match self {
             Self::Version1Batches(first, _) => first.signer,
             Self::Batches(first, _) => first.signer,

@@ -121,7 +121,7 @@ pub struct DecisionInput {
     pub partial_request_bytes: u64,
     /// The part of `request_bytes` in coded batches.
     pub coded_request_bytes: u64,
-    /// Executed batches of each lane. Zero means that the member was silent or censored.
+    /// Executed batches of each lane. Zero means that the member was unresponsive or censored.
     pub lane_batch_counts: Vec<u32>,
     pub lane_request_counts: Vec<u32>,
     /// Blocks of this epoch that each member proposed.

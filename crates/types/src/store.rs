@@ -27,7 +27,7 @@ pub enum Record {
     /// Durable state of one epoch's protocol instance.
     Consensus { epoch: Epoch, payload: Vec<u8> },
     /// Whether this disk is known to lack statements that the replica has signed.
-    Standing { is_rejoining: bool },
+    RejoinState { is_rejoining: bool },
     /// The last block of rules version 1, which release 0.2.0 has accepted. Higher ones are void.
     Version1Tip(Tip),
     /// A step in the agreement on the last legacy block.
@@ -47,7 +47,7 @@ pub enum UpgradeStep {
 }
 
 impl Record {
-    /// Returns whether recovery from `snapshot` needs this record. Of the `Standing` records it
+    /// Returns whether recovery from `snapshot` needs this record. Of the `RejoinState` records it
     /// needs only the latest.
     pub fn is_needed_after(&self, snapshot: &SnapshotManifest) -> bool {
         match self {
@@ -58,7 +58,7 @@ impl Record {
             Self::Block(block) => block.header.height > snapshot.height,
             Self::Certificate(certificate) => certificate.header.height > snapshot.height,
             Self::Consensus { epoch, .. } => *epoch >= snapshot.next_epoch,
-            Self::Standing { .. } => true,
+            Self::RejoinState { .. } => true,
             Self::Version1Tip(tip) | Self::Upgrade(_, tip) => tip.position >= snapshot.height,
         }
     }

@@ -39,7 +39,7 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn address_after_a_silent_and_a_refusing_one_is_reached() {
+    async fn address_after_an_unresponsive_and_a_refusing_one_is_reached() {
         let attempts = (0..3).map(|index| async move {
             match index {
                 0 => std::future::pending().await,

@@ -66,7 +66,7 @@ fn forging_home_is_quarantined_and_failover_spreads_evenly() {
 }
 
 #[test]
-fn ten_silent_replicas_cost_only_time() {
+fn ten_unresponsive_replicas_cost_only_time() {
     let trace = run_load(create_terminals(620, 31), MILLISECOND, |_, replica| match replica {
         0..10 => Ignore,
         _ => AnswerAfter(LATENCY),
@@ -116,7 +116,7 @@ fn request_is_saved_although_the_first_ten_replicas_are_faulty() {
 }
 
 #[test]
-fn terminal_keeps_away_from_silent_replicas() {
+fn terminal_keeps_away_from_unresponsive_replicas() {
     let due_times = (1..50 * SECOND).step_by(SECOND as usize);
     let trace = run_requests(create_terminals(1, 1), due_times, fail_first_ten(|_, _| Ignore));
     assert_eq!(trace.get_worst_latency(7 * SECOND), LATENCY);
@@ -134,7 +134,7 @@ fn terminal_leaves_three_replicas_that_answer_everything_late() {
     }
 }
 
-/// Slow receipts raise a replica's timeout to its limit, and keep it from being suspected as silent.
+/// Slow receipts raise a replica's timeout to its limit, and keep it from being suspected as unresponsive.
 #[test]
 fn request_is_saved_although_ten_slow_replicas_drop_some_requests() {
     for (terminal_count, interval) in [(1, 500 * MILLISECOND), (1, MILLISECOND), (500, MILLISECOND)]
@@ -320,7 +320,7 @@ fn absence_needs_eleven_signers() {
 }
 
 #[test]
-fn absence_is_proved_although_ten_of_the_first_eleven_replicas_are_silent() {
+fn absence_is_proved_although_ten_of_the_first_eleven_replicas_are_unresponsive() {
     let (keys, mut terminals) = create_terminals(1, 1);
     let terminal = &mut terminals[0];
     let id = terminal.sign_request(1, READ, &[]).unwrap().id;

@@ -165,7 +165,7 @@ impl HotStuff2 {
         if self.count_vote(host, vote, false)
             && let Some(block) = self.chain.get_proposal(ballot.view)
             && block.get_ballot() != ballot
-            && !self.context.is_offender(block.vote.signer)
+            && !self.context.is_violator(block.vote.signer)
         {
             // If the voter is correct, its block proves that the leader equivocated.
             self.context.fetch_value(host, &ballot, [from].into_iter());
@@ -252,7 +252,7 @@ impl HotStuff2 {
             || !self.context.is_proposal(&block.vote)
             || self.chain.get_block(&ballot.digest).is_some()
             || ballot.slot <= self.context.get_checkpoint_slot()
-            || (first_vote.is_some() && !is_missing && self.context.is_offender(leader))
+            || (first_vote.is_some() && !is_missing && self.context.is_violator(leader))
         {
             return;
         }

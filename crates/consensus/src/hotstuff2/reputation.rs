@@ -30,7 +30,7 @@ impl Reputation {
         let has_recent_commit = current_view.saturating_sub(self.committed_view)
             < context.get_threshold(Threshold::Liveness) as View + 2;
         context.timeouts.is_unresponsive(member)
-            || context.is_offender(member)
+            || context.is_violator(member)
             || (has_recent_commit && self.failed_leaders.contains(&member))
     }
 }

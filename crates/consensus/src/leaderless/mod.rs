@@ -194,7 +194,7 @@ impl Rounds {
         let is_useful = match stored {
             None => from == lane || (is_active && lane != context.get_own_id()),
             Some(stored) => {
-                is_active && stored.vote.value != header.vote.value && !context.is_offender(lane)
+                is_active && stored.vote.value != header.vote.value && !context.is_violator(lane)
             }
         };
         if !is_useful || round < get_first_retained_round(context) {
@@ -376,7 +376,7 @@ impl Rounds {
             self.withheld_rounds.get(round).is_none_or(|&time| time < named_before)
         });
         self.lag_monitor.check_timeout(context, now, blocked_round)
-            || context.configuration.active_lanes.iter().any(|&lane| context.is_offender(lane))
+            || context.configuration.active_lanes.iter().any(|&lane| context.is_violator(lane))
     }
 
     /// Lists the lanes that this replica has seen cause the end of view 0. Half of the allowance

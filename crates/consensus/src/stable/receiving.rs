@@ -22,7 +22,7 @@ impl StableLeader {
         let is_new =
             match state.and_then(|state| state.proposals.get(&leader)).map(Proposal::get_ballot) {
                 Some(stored) if stored.view == ballot.view => {
-                    stored != ballot && !self.context.is_offender(leader)
+                    stored != ballot && !self.context.is_violator(leader)
                 }
                 Some(stored) => stored.view < ballot.view,
                 None => true,
@@ -131,7 +131,7 @@ impl StableLeader {
             && let Some(proposal) = state.get_proposal(context, ballot.view)
             && proposal.get_ballot() != ballot
             && proposal.vote.signer != NO_LEADER
-            && !context.is_offender(proposal.vote.signer)
+            && !context.is_violator(proposal.vote.signer)
         {
             // If the voter is correct, its proposal proves that the leader equivocated.
             context.fetch_value(host, &ballot, [from].into_iter());

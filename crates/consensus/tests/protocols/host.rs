@@ -19,7 +19,7 @@ pub struct TestHost {
     pub now: Micros,
     pub environment: Environment,
     /// When each member's heartbeats stopped arriving.
-    pub silent_since: Vec<Option<Micros>>,
+    pub unresponsive_since: Vec<Option<Micros>>,
     /// `None` if the host creates no cuts.
     pub cut_interval: Option<Micros>,
     pub next_cut_at: Micros,
@@ -74,7 +74,7 @@ impl Host for TestHost {
     }
 
     fn get_silence(&self, peer: ReplicaId) -> Micros {
-        self.silent_since[usize::from(peer)].map_or(0, |time| self.now.saturating_sub(time))
+        self.unresponsive_since[usize::from(peer)].map_or(0, |time| self.now.saturating_sub(time))
     }
 
     fn was_replaced(&self, member: ReplicaId) -> bool {
@@ -85,7 +85,7 @@ impl Host for TestHost {
         let interval = self.cut_interval.filter(|_| self.now >= self.next_cut_at)?;
         self.next_cut_at = self.now + interval;
         self.next_position += 1;
-        let mut cut = create_cut(self.silent_since.len(), self.own_id, self.next_position);
+        let mut cut = create_cut(self.unresponsive_since.len(), self.own_id, self.next_position);
         if let Some(lane) =
             self.coded_lane.filter(|_| !must_be_available || self.ignores_failed_views)
         {

@@ -194,17 +194,19 @@ fn prime_keeps_a_leader_that_f_members_call_slow() {
 
 #[test]
 fn hotstuff2_skips_a_failed_member() {
-    for (is_silent, trusted_count, min_slot) in [(true, 10, 75), (false, 10, 65), (false, 9, 77)] {
+    for (is_unresponsive, trusted_count, min_slot) in
+        [(true, 10, 75), (false, 10, 65), (false, 9, 77)]
+    {
         let mut cluster = Cluster::new(EpochConfiguration {
             trusted_count,
             ..create_configuration(HotStuff2, 10)
         });
         cluster.nodes.iter_mut().for_each(|node| node.host.oldest_unproposed_at = Some(0));
-        cluster.crash_node(9, is_silent);
+        cluster.crash_node(9, is_unresponsive);
         cluster.run_for(4 * SECOND);
         // A healthy cluster commits 78 blocks. A mute leader costs one timeout in the epoch.
         let slot = cluster.get_executed_slot();
-        println!("silent: {is_silent}, trusted_count: {trusted_count}, blocks: {slot}");
+        println!("unresponsive: {is_unresponsive}, trusted_count: {trusted_count}, blocks: {slot}");
         assert!(slot >= min_slot, "{slot} blocks");
     }
 }
@@ -232,7 +234,7 @@ fn equivocation_is_proven_through_the_votes_of_others() {
             cluster.inject_message(0, index, message);
         }
         cluster.assert_progress(5, 2 * SECOND);
-        assert!(cluster.offenders.contains(&0), "{protocol}");
+        assert!(cluster.violators.contains(&0), "{protocol}");
     }
 }
 

@@ -82,10 +82,10 @@ fn crash_of_an_inactive_lane_causes_no_fallback() {
 
 #[test]
 fn stopped_lane_is_omitted_without_a_view_change() {
-    for is_silent in [true, false] {
+    for is_unresponsive in [true, false] {
         let mut cluster = Cluster::with_defaults(Leaderless, 7);
         cluster.run_for(SECOND);
-        cluster.crash_node(4, is_silent);
+        cluster.crash_node(4, is_unresponsive);
         cluster.nodes[4].is_faulty = true;
         cluster.run_for(SECOND);
         assert_omission(&cluster, 4);
@@ -193,7 +193,7 @@ fn forked_round_is_evidence_against_its_signer_alone() {
         true
     });
     cluster.run_for(SECOND);
-    assert_eq!(cluster.offenders, [3].into());
+    assert_eq!(cluster.violators, [3].into());
     assert_fallback(&cluster, 3);
 }
 

@@ -149,9 +149,9 @@ fn slots_above_the_last_slot_do_not_commit() {
 #[test]
 fn one_failed_backup_costs_no_view_change() {
     for protocol in STABLE_PROTOCOLS {
-        for is_silent in [true, false] {
+        for is_unresponsive in [true, false] {
             let mut cluster = Cluster::with_defaults(protocol, 7);
-            cluster.crash_node(2, is_silent);
+            cluster.crash_node(2, is_unresponsive);
             cluster.run_for(2 * SECOND);
             assert_eq!(cluster.get_instance(1).get_view(), 0, "{protocol}");
             assert!(cluster.get_executed_slot() >= 185, "{protocol}");

@@ -81,8 +81,8 @@ fn inject_faults(cluster: &mut Cluster) {
     let crash_probability = [0.0, 0.0, 0.0, 0.2, 0.2, 1.0][cluster.random.random_range(0..6)];
     for index in 0..cluster.nodes.len() {
         if cluster.random.random_bool(crash_probability) {
-            let is_silent = cluster.random.random();
-            cluster.crash_node(index, is_silent);
+            let is_unresponsive = cluster.random.random();
+            cluster.crash_node(index, is_unresponsive);
         }
         if cluster.nodes[index].instance.is_none() && cluster.random.random_bool(0.7) {
             cluster.restart_node(index);

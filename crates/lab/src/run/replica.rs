@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinSet, spawn_blocking};
 use wulan_network::{LinkConditions, PeerConditions};
 use wulan_node::{NodeStatus, get_unix_time};
-use wulan_replica::Standing;
+use wulan_replica::ReplicaState;
 use wulan_types::{Micros, ReplicaId};
 
 use super::child::Child;
@@ -310,7 +310,7 @@ impl Supervisor {
         if let Some(usage) = self.meter.get_usage() {
             usage.view_changes += status.view_change_count.saturating_sub(previous_count);
         }
-        if status.standing != Standing::Voting {
+        if status.standing != ReplicaState::Voting {
             return Ok(());
         }
         // Ledger time proves that the replica has caught up, and that the status is not stale.

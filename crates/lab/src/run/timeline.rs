@@ -32,7 +32,7 @@ const COPY_LEAD_TIME: Micros = 35 * SECOND;
 const CATCH_UP_TIMEOUT: Micros = 60 * SECOND;
 /// Keeps a quorum up for hosts that end a little later.
 const REMOTE_LINGER: Duration = Duration::from_secs(2);
-/// A member that is silent for this long has ended its run.
+/// A member that is unresponsive for this long has ended its run.
 const DEPARTURE_SILENCE: Micros = 3 * SECOND;
 
 /// The latest status of each local replica; `None` while it does not answer.
@@ -146,12 +146,12 @@ impl Timeline {
     async fn start_cluster(&self, load_process_count: usize) -> Result<()> {
         self.send_desired_states(None);
         let list_unready_replicas = || -> Vec<_> {
-            let standings = self.statuses.keys().filter_map(|&id| match self.get_status(id) {
+            let states = self.statuses.keys().filter_map(|&id| match self.get_status(id) {
                 Some(status) if status.is_ready => None,
                 Some(status) => Some(format!("{id} ({:?})", status.standing)),
                 None => Some(format!("{id} (no status)")),
             });
-            standings.collect()
+            states.collect()
         };
         let count_connected = || self.load_progress.borrow().connected_count;
         let is_ready =
@@ -277,7 +277,7 @@ impl Timeline {
         wait_until(deadline, || holds_for_all(&has_final_time)).await;
         let heights = ids.iter().filter_map(|&id| Some(self.get_status(id)?.executed_height));
         let height = heights.max().unwrap_or(0);
-        // A member that falls silent above `early_height` has finished. One that is silent below
+        // A member that becomes unresponsive above `early_height` has finished. One that is unresponsive below
         // it is still restarting, and will need this host to catch up.
         let has_finished = |(id, member): (ReplicaId, &MemberStatus)| {
             member.certified_height >= height

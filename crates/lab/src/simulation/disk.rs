@@ -196,10 +196,10 @@ impl DiskContents {
         }
     }
 
-    /// Destroys the synced records at `indexes`. The real log keeps several copies of the standing.
+    /// Destroys the synced records at `indexes`. The real log keeps several copies of `RejoinState`.
     pub fn damage_records(&mut self, indexes: Range<usize>) {
         self.damaged_height = Some(self.synced_height);
-        let is_exposed = |record: &mut Record| !matches!(record, Record::Standing { .. });
+        let is_exposed = |record: &mut Record| !matches!(record, Record::RejoinState { .. });
         for record in self.synced_records.extract_if(indexes, is_exposed).collect::<Vec<_>>() {
             if let Record::Block(block) = record {
                 self.remove_block(block.header.height);

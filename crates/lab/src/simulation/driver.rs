@@ -28,7 +28,7 @@ pub(super) fn handle_process_event(
         return Ok(());
     }
     let event = match event {
-        ProcessEvent::Deliver { from, .. } if process.offenders.is_suspended(now, from) => {
+        ProcessEvent::Deliver { from, .. } if process.violators.is_suspended(now, from) => {
             return Ok(());
         }
         ProcessEvent::Deliver { from, key_generation, message, .. } => {
@@ -203,7 +203,7 @@ fn finish_verification(world: &mut World, index: MachineIndex, work: MemberWork)
     if !is_valid
         && !world.plan.skips_suspension
         && let Some(process) = &world.machines[index].process
-        && let Some(duration) = process.offenders.record_offence(world.queue.now, member)
+        && let Some(duration) = process.violators.record_violation(world.queue.now, member)
     {
         require!(world.invariants.has_been_faulty(member), "suspended correct member {member}");
         world.trace_event(index, format_args!("suspends member {member} for {duration} µs"));
@@ -234,8 +234,8 @@ fn append_record(world: &mut World, index: MachineIndex, mut record: Record) -> 
                 world.invariants.choices.add_cut(*epoch, &cut);
             }
         }
-        Record::Standing { is_rejoining: false } => machine.has_state_loss = false,
-        Record::Standing { is_rejoining: true } => require!(
+        Record::RejoinState { is_rejoining: false } => machine.has_state_loss = false,
+        Record::RejoinState { is_rejoining: true } => require!(
             machine.is_byzantine || machine.has_lost_disk,
             "found that its intact disk lacks a statement that it had sent"
         ),

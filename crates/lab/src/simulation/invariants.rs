@@ -246,7 +246,7 @@ impl Invariants {
             if let Control::Evidence(evidence) = control {
                 require!(
                     !evidence.verify_conflict(&self.committee)
-                        || self.has_been_faulty(evidence.get_offender()),
+                        || self.has_been_faulty(evidence.get_violator()),
                     "executed evidence against a correct member: {evidence:?}"
                 );
             }

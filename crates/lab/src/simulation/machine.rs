@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use wulan_node::Offenders;
+use wulan_node::Violators;
 use wulan_node::trace::{RequestTrace, Tracer};
 use wulan_replica::{Action, Core, ReplicaStatus};
 use wulan_types::{Block, Height, LinkMeasurement, Micros, ReplicaId};
@@ -28,7 +28,7 @@ pub(super) struct Process {
     /// When each peer was last reachable.
     pub reached_at: Vec<Micros>,
     /// The peers whose links are closed after an invalid signature.
-    pub offenders: Offenders,
+    pub violators: Violators,
     /// Verifies batches.
     pub committee: Arc<wulan_types::Committee>,
     /// The events that arrived during a pause.
@@ -129,7 +129,7 @@ impl Machine {
 
     /// Returns whether the process has closed its link to `peer`.
     pub fn has_suspended(&self, now: Micros, peer: ReplicaId) -> bool {
-        self.process.as_ref().is_some_and(|process| process.offenders.is_suspended(now, peer))
+        self.process.as_ref().is_some_and(|process| process.violators.is_suspended(now, peer))
     }
 
     pub fn get_status(&self, now: Micros) -> Option<ReplicaStatus> {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use wulan_replica::Standing;
+use wulan_replica::ReplicaState;
 use wulan_types::{
     Addresses, BankAction, ClientMessage, ConsortiumAction, KeyHistory, MILLISECOND, MemberChange,
     Micros, Operation, Outcome, Rejection, ReplicaId, ReplicaSet, Request,
@@ -235,7 +235,7 @@ fn complete_change(world: &mut World, change: &mut Change, number: usize) {
             .get_status(world.queue.now)
             .filter(|status| status.confirmed_change_count as usize >= number);
         let is_starting = status.as_ref().is_some_and(|status| {
-            status.standing == Standing::Starting && status.certified_height < height
+            status.standing == ReplicaState::Starting && status.certified_height < height
         });
         wulan_types::mark_coverage(
             "starting_replica_confirms_change",

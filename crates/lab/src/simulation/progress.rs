@@ -1,6 +1,6 @@
 //! Moves a run through its stages, and demands progress after the healing.
 
-use wulan_replica::{ReplicaStatus, Standing};
+use wulan_replica::{ReplicaState, ReplicaStatus};
 use wulan_types::{Micros, ReplicaId, SECOND};
 
 use super::availability::check_availability;
@@ -240,7 +240,9 @@ pub(super) fn record_recoveries(world: &mut World) {
     for fault in &mut world.observations.faults {
         if !fault.kind.is_byzantine() && fault.voting_after_s.is_none() && elapsed_s > fault.end_s {
             let status = world.machines[usize::from(fault.replica)].get_status(world.queue.now);
-            if status.is_some_and(|status| status.standing == Standing::Voting && status.is_ready) {
+            if status
+                .is_some_and(|status| status.standing == ReplicaState::Voting && status.is_ready)
+            {
                 fault.voting_after_s = Some(elapsed_s - fault.end_s);
             }
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use wulan_client::ConnectionFailure;
-use wulan_node::Offenders;
+use wulan_node::Violators;
 use wulan_replica::{Core, Event, Recovery, Setup};
 use wulan_types::testing::{HashScheme, TestCluster};
 use wulan_types::{
@@ -275,7 +275,7 @@ impl<'a> World<'a> {
             is_syncing: false,
             links: vec![LinkMeasurement::default(); replica_count],
             reached_at: vec![0; replica_count],
-            offenders: Offenders::new(replica_count),
+            violators: Violators::new(replica_count),
             committee: history.get_committee().clone(),
             deferred_events: Vec::new(),
             connections: Default::default(),

@@ -97,7 +97,7 @@ fn create_pbft_plan(replica_count: usize, duration: Micros) -> Plan {
     plan
 }
 
-/// Lets `attack` act for f Byzantine replicas, who then fall silent. `interfere` sees all later messages.
+/// Lets `attack` act for f Byzantine replicas, who then become unresponsive. `interfere` sees all later messages.
 /// Returns the outcome, and the index in the chain of the withheld proposal's slot.
 fn run_takeover(
     mut plan: Plan,

@@ -94,7 +94,7 @@ fn replicas_with_different_proofs_of_the_last_block_start_the_same_epoch() {
     assert_eq!(outcome.coverage.counts["view_changes"], 0);
 }
 
-/// Only the Byzantine replica and replica 1 commit the last block. The Byzantine replica then falls silent, and replica 1,
+/// Only the Byzantine replica and replica 1 commit the last block. The Byzantine replica then becomes unresponsive, and replica 1,
 /// which has left the epoch, restarts. The other two are no quorum.
 #[test]
 fn only_holder_of_the_last_certificate_serves_it_after_a_restart() {

@@ -248,7 +248,7 @@ fn rotating_leader_cannot_make_its_successor_look_slow() {
 }
 
 #[test]
-fn ten_silent_leaders_in_a_row_stall_31_replicas_for_under_three_seconds() {
+fn ten_unresponsive_leaders_in_a_row_stall_31_replicas_for_under_three_seconds() {
     let mut plan = create_attack_plan(31, PBFT, &[]);
     plan.noise.tick_us = 2 * MILLISECOND;
     plan.scenario.phases[0].rate = Rate::Constant(20.0);
@@ -314,7 +314,7 @@ fn slow_rotating_leader_is_accused_although_it_announces_the_parent_certificate(
 /// Member 9 sends a chain to the leader alone. Every voter gets an unconnected batch with an
 /// invalid signature at each of those positions, and must still fetch the chain in time.
 #[test]
-fn forged_forks_do_not_depose_a_correct_leader() {
+fn forged_forks_do_not_replace_a_correct_leader() {
     const OWNER: ReplicaId = 9;
     let (mut tip, mut has_attacked) = (Tip::default(), false);
     let outcome = run_scripted(&create_attack_plan(10, PBFT, &[OWNER]), |transit| {
@@ -386,7 +386,7 @@ fn leader_that_censors_three_lanes_periodically_is_replaced() {
     assert_leader_is_replaced(&run_periodic_censorship(PBFT));
 }
 
-/// Member 1 collects the votes for a closing cut and withholds their certificate. It is silent
+/// Member 1 collects the votes for a closing cut and withholds their certificate. It is unresponsive
 /// towards the cut's proposer, and joins that member's request to skip the next view.
 #[test]
 fn collector_of_a_closing_cut_causes_no_complaint_about_its_proposer() {

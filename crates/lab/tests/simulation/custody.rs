@@ -307,7 +307,7 @@ fn repair_is_pending_until_the_ackers_of_a_compact_batch_have_its_full_form() {
     run_with_hidden_batch(|transit| {
         let is_relayed = matches!(&transit.message, PeerMessage::Batch(batch) if batch.is_full() && batch.id.lane == 12 && transit.from != 12);
         transit.drop_if(is_relayed && transit.time < 8 * SECOND);
-        // A silent owner would keep every repair pending.
+        // An unresponsive owner would keep every repair pending.
         if matches!(transit.message, PeerMessage::Progress(_)) {
             transit.delay = Some(0);
         }

@@ -135,7 +135,7 @@ fn member_with_a_full_disk_counts_as_faulty() {
 }
 
 #[test]
-fn stall_names_the_silent_members() {
+fn stall_names_the_unresponsive_members() {
     let plan = create_faulty_plan([create_fault(FaultKind::Crash, &[2, 3])]);
     let health = [Healthy, Healthy, Silent, Silent];
     check_status(&collect_statuses(&plan, |_| {})[0], Some(Problem::Stalled), -1, health);

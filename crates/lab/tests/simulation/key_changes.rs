@@ -29,15 +29,16 @@ fn new_keys_shut_out_the_thief_and_clear_the_record_under_every_protocol() {
         plan.parameters.lane_closure_us = 3_600 * SECOND;
         add_disruption(&mut plan, 0..NEVER, create_fault(FaultKind::Equivocate, &[0]));
         add_changes(&mut plan, &[(1_000, 0, Theft)]);
-        let mut has_offended = false;
+        let mut has_violation = false;
         let outcome = run_scripted(&plan, |transit| {
-            has_offended = has_offended
+            has_violation = has_violation
                 || (transit.get_status)(1)
                     .is_some_and(|status| status.members[0].offence_count > 0);
         });
-        assert_eq!((has_offended, count_changes(&outcome)), (true, 1), "{protocol}");
-        let offence_counts = outcome.statuses.iter().map(|status| status.members[0].offence_count);
-        assert_eq!(offence_counts.collect::<Vec<_>>(), [0; 4], "{protocol}");
+        assert_eq!((has_violation, count_changes(&outcome)), (true, 1), "{protocol}");
+        let violation_counts =
+            outcome.statuses.iter().map(|status| status.members[0].offence_count);
+        assert_eq!(violation_counts.collect::<Vec<_>>(), [0; 4], "{protocol}");
     }
 }
 

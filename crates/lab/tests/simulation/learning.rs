@@ -111,7 +111,7 @@ fn slow_or_equivocating_lane_stops_delaying_leaderless_within_two_epochs() {
             let outcome = run_phases(
                 policy,
                 &format!(
-                    "[[phase]]\nname = 'calm'\nduration_s = 6\nrate = 300\nrtt_ms = 50\n\
+                    "[[phase]]\nname = 'stable'\nduration_s = 6\nrate = 300\nrtt_ms = 50\n\
                  fault = [{{ kind = {fault}, replicas = [5], at_s = 3 }}]"
                 ),
             );
@@ -161,7 +161,7 @@ fn narrow_links_get_coded_replication_whatever_colluders_report() {
 
 #[test]
 fn reported_tail_latency_is_what_terminals_wait() {
-    let phase = "[[phase]]\nname = 'calm'\nduration_s = 8\nrate = 2000\nrtt_ms = 10";
+    let phase = "[[phase]]\nname = 'stable'\nduration_s = 8\nrate = 2000\nrtt_ms = 10";
     let outcome = run_phases(LEADERLESS, phase);
     let reported_ms =
         f64::from(outcome.summary.epochs[10].conditions.unwrap().tail_latency_us) / 1e3;

@@ -60,7 +60,7 @@ fn recovery_time_does_not_depend_on_the_length_of_an_outage() {
 }
 
 #[test]
-fn wiped_replica_rejoins_from_a_snapshot_beside_a_silent_server() {
+fn wiped_replica_rejoins_from_a_snapshot_beside_an_unresponsive_server() {
     let mut plan = create_plan(7, Policy::Rotate, 2 * SECOND);
     plan.parameters.snapshot_interval_us = 200 * MILLISECOND;
     add_disruption(&mut plan, 0..NEVER, create_fault(FaultKind::WithholdData, &[0]));

@@ -553,7 +553,7 @@ fn download_outruns_a_load_that_exceeds_the_spare_rates() {
     let duration = measure_return(
         &plan,
         |progress| {
-            progress.standing == wulan_replica::Standing::Voting && progress.certified_height > 200
+            progress.state == wulan_replica::ReplicaState::Voting && progress.certified_height > 200
         },
         |transit| {
             transit.drop_if(

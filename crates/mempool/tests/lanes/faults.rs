@@ -107,7 +107,7 @@ fn forked_lane_executes_one_chain_and_yields_evidence() {
     assert!(!evidence.is_empty());
     assert!(
         evidence.iter().all(
-            |proof| proof.get_offender() == 6 && proof.verify_conflict(&cluster.keys.committee)
+            |proof| proof.get_violator() == 6 && proof.verify_conflict(&cluster.keys.committee)
         )
     );
 }
@@ -135,7 +135,7 @@ fn bad_client_signature_that_all_byzantine_replicas_ack_never_executes() {
 }
 
 #[test]
-fn weakly_certified_batch_is_fetched_past_silent_ackers_and_certified_everywhere() {
+fn weakly_certified_batch_is_fetched_past_unresponsive_ackers_and_certified_everywhere() {
     let mut cluster = create_cluster_with_byzantine_replicas();
     cluster.is_stalled = true;
     let chain = create_chain(&mut cluster, 20);

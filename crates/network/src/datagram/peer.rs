@@ -2,8 +2,8 @@
 //!
 //! Both replicas dial, so a link needs only one direction that can be dialed, and a restarted
 //! replica does not wait for its peer's backoff. The one with the lower index is the selector: it
-//! takes the first handshake that finishes while it has no link or its link is silent. The other
-//! dials only while it has no link, answers only while its link is silent, and takes each handshake
+//! takes the first handshake that finishes while it has no link or its link is unresponsive. The other
+//! dials only while it has no link, answers only while its link is unresponsive, and takes each handshake
 //! that the selector has finished.
 //! So a restarted peer is found without waiting for a timeout, and a short outage loses no message.
 
@@ -24,7 +24,7 @@ use crate::dial_schedule::DialSchedule;
 use crate::link::Link;
 use crate::{LinkStatistics, MILLISECOND, Micros, NetworkError, SECOND, tls};
 
-/// The selector looks for a new connection when its link has been silent for this long.
+/// The selector looks for a new connection when its link has been unresponsive for this long.
 const REDIAL_SILENCE: Micros = 250 * MILLISECOND;
 const HANDSHAKE_TIMEOUT: Micros = 2 * SECOND;
 /// Limit on one peer's concurrent handshakes that it dials. A correct dialer stays below it.

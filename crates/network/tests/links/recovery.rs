@@ -54,12 +54,12 @@ fn dropping_the_last_handle_closes_the_links() {
 #[test]
 fn suspension_by_either_side_closes_the_link_until_it_ends() {
     let replicas = start_cluster(&create_configs(2, &NetworkOptions::default()));
-    for (receiver, offender) in [(&replicas[0], 1), (&replicas[1], 0)] {
-        *receiver.recorder.suspended_peer.lock() = Some(offender);
+    for (receiver, violator) in [(&replicas[0], 1), (&replicas[1], 0)] {
+        *receiver.recorder.suspended_peer.lock() = Some(violator);
         wait_until(|| !replicas[0].get_link(1).connected && !replicas[1].get_link(0).connected);
         let connection_count = receiver.count_connections();
-        let rejected_count = receiver.get_link(offender).rejected_handshake_count;
-        wait_until(|| receiver.get_link(offender).rejected_handshake_count >= rejected_count + 6);
+        let rejected_count = receiver.get_link(violator).rejected_handshake_count;
+        wait_until(|| receiver.get_link(violator).rejected_handshake_count >= rejected_count + 6);
         assert_eq!(receiver.count_connections(), connection_count);
         *receiver.recorder.suspended_peer.lock() = None;
         wait_for_links(&replicas);

@@ -89,7 +89,7 @@ paths:
               properties: {query: {$ref: "#/components/schemas/SignedBytes"}}
       responses:
         "200":
-          description: The answer. Pages and net positions are this replica's word.
+          description: The answer. Pages and net positions are this replica's unverified response.
           content: {application/json: {schema: {$ref: "#/components/schemas/QueryResult"}}}
         "400": {$ref: "#/components/responses/InvalidInput"}
         "408": {$ref: "#/components/responses/SlowBody"}
@@ -247,12 +247,12 @@ components:
         status: {const: receipts}
         receipts: {type: array, minItems: 1, items: {$ref: "#/components/schemas/Receipt"}}
     UnusedReference:
-      description: This replica's word that no transfer holds the reference after block `height`. Not final.
+      description: This replica's unverified response that no transfer holds the reference after block `height`. Not final.
       type: object
       required: [status, height]
       properties: {status: {const: unused_reference}, height: {$ref: "#/components/schemas/Integer"}}
     ReferenceStatuses:
-      description: This replica's word on each transfer of the query, after block `height`.
+      description: This replica's unverified response for each transfer of the query, after block `height`.
       type: object
       required: [status, height, window_us, statuses]
       properties:

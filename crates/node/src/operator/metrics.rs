@@ -7,7 +7,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use wulan_network::{EgressStatistics, PacketCounts};
-use wulan_replica::{MemberHealth, MemberStatus, Standing};
+use wulan_replica::{MemberHealth, MemberStatus, ReplicaState};
 use wulan_types::{Micros, ProtocolKind, SECOND};
 
 use crate::activity::{Activity, Label};
@@ -82,7 +82,7 @@ fn register_activity(registry: &mut Registry, activity: &Activity) {
 
 fn register_status(registry: &mut Registry, status: &NodeStatus) {
     let replica = &status.replica;
-    let is_voting = replica.standing == Standing::Voting;
+    let is_voting = replica.standing == ReplicaState::Voting;
     let requested_bytes = status.requested_socket_buffer_bytes;
     let buffer_ratio =
         status.socket_buffer_bytes.map_or(1.0, |bytes| bytes as f64 / requested_bytes as f64);

@@ -57,10 +57,10 @@ fn an_invalid_signature_fails_only_its_own_work() {
     let results: Vec<_> = fixture.wait_for_events(4).into_iter().map(get_result).collect();
     assert_eq!(results, [(0, true), (1, false), (2, true), (3, false)]);
     assert_eq!(fixture.activity.counters.signature_groups.get(), 1);
-    let suspensions = [0, 1, 2, 3].map(|member| fixture.verifier.offenders.is_suspended(0, member));
+    let suspensions = [0, 1, 2, 3].map(|member| fixture.verifier.violators.is_suspended(0, member));
     assert_eq!(suspensions, [false, true, false, true]);
 
-    // The offender's next batch no longer shares a group with that of a correct member.
+    // The violator's next batch no longer shares a group with that of a correct member.
     let mut works = [0, 1]
         .map(|lane| Work::Member(MemberWork::Batch(create_batch(&fixture, lane, Vec::new()))))
         .into();

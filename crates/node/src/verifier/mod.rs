@@ -21,11 +21,11 @@ use self::work::{Work, verify_group};
 use crate::activity::Activity;
 use crate::clock::{Clock, get_unix_time};
 use crate::inbox::Inbox;
-use crate::offenders::Offenders;
 use crate::pacing::Pacing;
 use crate::process::spawn_thread;
 use crate::terminals::Session;
 use crate::trace::Milestone;
+use crate::violators::Violators;
 
 /// The signature threads and their queues.
 pub(crate) struct Verifier {
@@ -33,7 +33,7 @@ pub(crate) struct Verifier {
     /// For connections that have not yet shown an enrolled key.
     new_pool: Pool,
     suspect_pool: Pool,
-    pub offenders: Arc<Offenders>,
+    pub violators: Arc<Violators>,
     pub pacing: Arc<Pacing>,
     committee: RwLock<Arc<Committee>>,
     inbox: Arc<Inbox>,
@@ -53,7 +53,7 @@ impl Verifier {
             new_pool: Pool::default(),
             suspect_pool: Pool::default(),
             pacing: Arc::default(),
-            offenders: Arc::new(Offenders::new(committee.get_size())),
+            violators: Arc::new(Violators::new(committee.get_size())),
             committee: committee.into(),
             inbox,
             activity,
@@ -81,7 +81,7 @@ impl Verifier {
     pub fn submit_member_work(&self, works: &mut Vec<Work>) {
         let now = self.clock.get_time();
         let is_suspect = |work: &mut Work| {
-            work.get_member().is_some_and(|member| self.offenders.is_suspected(now, member))
+            work.get_member().is_some_and(|member| self.violators.is_suspected(now, member))
         };
         let mut suspect_works = works.extract_if(.., is_suspect).collect();
         self.suspect_pool.push_member_work(&mut suspect_works);
@@ -116,8 +116,8 @@ impl Verifier {
         }
     }
 
-    fn record_offence(&self, member: ReplicaId) {
-        if let Some(duration_us) = self.offenders.record_offence(self.clock.get_time(), member) {
+    fn record_violation(&self, member: ReplicaId) {
+        if let Some(duration_us) = self.violators.record_violation(self.clock.get_time(), member) {
             self.activity.counters.peer_suspensions.inc();
             tracing::warn!(member, duration_us, "suspending the link after an invalid signature");
         }
@@ -145,7 +145,7 @@ impl Verifier {
         let mut results = GroupResults::default();
         for (work, is_valid) in group.drain(..).zip(validities) {
             if !is_valid && let Some(member) = work.get_member() {
-                self.record_offence(member);
+                self.record_violation(member);
             }
             self.trace_work(Milestone::Verified, &work);
             results.add_result(&committee, work, is_valid);

@@ -36,7 +36,7 @@ impl SpotChecker {
         self.next_check_at.filter(|&time| time <= context.now)?;
         self.next_check_at = Some(context.now + CHECK_INTERVAL);
         let (state, own_id) = (&chain.custody, context.keyring.own_id);
-        // A silent holder becomes overdue instead.
+        // An unresponsive holder becomes overdue instead.
         let is_candidate = |&id: &ReplicaId| {
             context.is_peer_live(id)
                 && state.get_accusation_expiry(id, own_id)

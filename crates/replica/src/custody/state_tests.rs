@@ -75,7 +75,7 @@ fn f_accusers_replace_nobody_and_one_more_does_until_the_accusations_expire() {
 }
 
 #[test]
-fn a_silent_member_is_replaced_above_its_ack_and_after_an_hour_everywhere() {
+fn an_unresponsive_member_is_replaced_above_its_ack_and_after_an_hour_everywhere() {
     let mut fixture = Fixture::new();
     fixture.execute_blocks(10, 0);
     fixture.execute_blocks(6, 1);

@@ -55,7 +55,7 @@ impl Replica {
             return;
         }
         // Faulty members can let only some replicas commit. The others must follow within a view's
-        // timeout, or those ahead depose a correct leader that is behind.
+        // timeout, or those ahead replace a correct leader that is behind.
         let is_excluded = context.peers.measure_lag(context.now, self.certifier.certified_height)
             > EXCLUSION_MARGIN + context.environment.get_quorum_round_trip()
             && is_certified

@@ -30,7 +30,7 @@ use crate::epochs::Epochs;
 use crate::executor::Executor;
 use crate::gateway::{Gateway, ServiceLevel};
 use crate::handover::HandoverFetch;
-use crate::health::{HealthMonitor, is_silent};
+use crate::health::{HealthMonitor, is_unresponsive};
 use crate::idle::{Activity, IdleDetector};
 use crate::job::Task;
 use crate::membership::Membership;
@@ -39,7 +39,7 @@ use crate::prefetcher::Prefetcher;
 use crate::replica::upgrade::Upgrade;
 use crate::snapshots::Snapshots;
 use crate::transfer::{Downloader, HistoryFill, Purpose, SnapshotFetch, TransferServer};
-use crate::{Action, Core, Event, Hooks, PeerMessage, ReplicaStatus, Setup, Standing};
+use crate::{Action, Core, Event, Hooks, PeerMessage, ReplicaState, ReplicaStatus, Setup};
 
 const MAINTENANCE_INTERVAL: Micros = 50 * MILLISECOND;
 const MONITOR_INTERVAL: Micros = 5 * MILLISECOND;
@@ -239,12 +239,12 @@ impl Replica {
             && self
                 .context
                 .peers
-                .get_peer_mut(evidence.get_offender())
+                .get_peer_mut(evidence.get_violator())
                 .evidence_limit
                 .try_pass(now, PEER_DEMAND_INTERVAL)
         {
             tracing::warn!(
-                offender = evidence.get_offender(),
+                offender = evidence.get_violator(),
                 "a member signed conflicting statements"
             );
             self.mempool.submit_control(now, Control::Evidence(Box::new(evidence)));
@@ -401,7 +401,8 @@ impl Replica {
         let (context, state) = (&self.context, &self.executor.state);
         let has_late_ack = self.custody.check_late_acks(context.now, &state.custody);
         let (committee, height) = (context.get_committee(), self.certifier.certified_height);
-        let heard_ids = || committee.get_ids().filter(|&id| !is_silent(context, context.now, id));
+        let heard_ids =
+            || committee.get_ids().filter(|&id| !is_unresponsive(context, context.now, id));
         let own_position = state.get_member(context.keyring.own_id).executed.position;
         let inputs = self.create_health_inputs();
         let activity = Activity {
@@ -416,10 +417,10 @@ impl Replica {
                 },
             needs_time: !self.is_serving()
                 || has_late_ack
-                || heard_ids().any(|id| inputs.get_claim(id).standing != Standing::Voting)
+                || heard_ids().any(|id| inputs.get_claim(id).state != ReplicaState::Voting)
                 || state.members.iter().any(|member| member.closed_until > state.ledger_time)
                 || state.clocks.find_pending_jump(state.ledger_time).is_some(),
-            silent_member_count: committee.get_size() - heard_ids().count(),
+            unresponsive_member_count: committee.get_size() - heard_ids().count(),
         };
         self.idle.check_activity(&mut self.context, &mut self.mempool, state, &activity);
     }

@@ -80,7 +80,7 @@ impl Replica {
         let downloaded = self.downloader.get_block_mut(height).filter(|_| is_disk_ready)?;
         let cut = Arc::new(downloaded.metadata.cut.clone());
         if !downloaded.is_complete() {
-            // The mempool fetches recent batches too, and replaces a silent source much sooner.
+            // The mempool fetches recent batches too, and replaces an unresponsive source much sooner.
             return if self.is_behind { None } else { self.execute_cut(cut) };
         }
         downloaded

@@ -103,7 +103,9 @@ impl<'a> Recovery<'a> {
                 replica.certify_blocks(true);
             }
             Record::Consensus { epoch, payload } => replica.epochs.restore_record(epoch, payload),
-            Record::Standing { is_rejoining } => replica.membership.restore_standing(is_rejoining),
+            Record::RejoinState { is_rejoining } => {
+                replica.membership.restore_rejoin_state(is_rejoining)
+            }
         }
     }
 

@@ -4,22 +4,22 @@ use wulan_types::{Height, Micros, TipMode};
 
 use crate::gateway::ServiceLevel;
 use crate::health::{HealthInputs, compute_clock_offsets};
-use crate::{MemberHealth, MemberStatus, Progress, Replica, ReplicaStatus, Standing};
+use crate::{MemberHealth, MemberStatus, Progress, Replica, ReplicaState, ReplicaStatus};
 
 impl Replica {
-    pub(super) fn get_standing(&self) -> Standing {
+    pub(super) fn get_replica_state(&self) -> ReplicaState {
         let state = &self.executor.state;
         let voting_epochs = self.membership.get_voting_epochs(&self.context, state);
         if self.membership.is_starting() || self.upgrade.is_some() {
-            Standing::Starting
+            ReplicaState::Starting
         } else if !voting_epochs.contains(&state.configuration.epoch)
             || self.membership.is_rejoin_volatile(&self.context)
         {
-            Standing::Rejoining
+            ReplicaState::Rejoining
         } else if self.is_behind {
-            Standing::CatchingUp
+            ReplicaState::CatchingUp
         } else {
-            Standing::Voting
+            ReplicaState::Voting
         }
     }
 
@@ -32,7 +32,7 @@ impl Replica {
             load_permille: self.context.load_permille,
             declines_batches: self.declines_batches,
             stored_chunks: self.snapshot_fetch.get_stored_chunks(),
-            standing: self.get_standing(),
+            state: self.get_replica_state(),
             repair_epoch: self.repair_epoch,
             is_disk_full: self.context.environment.is_disk_full,
             is_idle: self.idle.is_idle(),
@@ -93,14 +93,14 @@ impl Replica {
                 lane_position: member.executed.position,
                 is_lane_closed: member.closed_until > state.ledger_time,
                 is_suspended: self.executor.ledger.is_suspended(id),
-                offence_count: member.offence_count,
+                offence_count: member.violation_count,
                 supported_rules_version: member.get_supported_rules_version(),
                 references: self.executor.ledger.get_reference_usage(id),
             }
         });
         ReplicaStatus {
             replica_id: own_id,
-            standing: self.get_standing(),
+            standing: self.get_replica_state(),
             is_ready: problem.is_none(),
             is_current: self.get_service_level(now) == ServiceLevel::Current,
             is_idle: self.idle.is_idle(),

@@ -42,7 +42,7 @@ fn generate_sample() {
     drop(harness);
 
     let mut harness = Harness::open(&directory, &create_sample_config());
-    harness.append_and_sync(vec![Record::Standing { is_rejoining: true }]);
+    harness.append_and_sync(vec![Record::RejoinState { is_rejoining: true }]);
     harness.fill_blocks(&chain, 500..=510);
     harness.append_blocks(&chain, 511..=523);
     harness.commit_snapshot(520);
@@ -68,7 +68,7 @@ fn opens_the_sample_of_every_version() {
             FORMAT_VERSION.to_le_bytes(),
             "an older program must refuse it"
         );
-        assert_eq!(harness.recovered.records[0], Record::Standing { is_rejoining: true });
+        assert_eq!(harness.recovered.records[0], Record::RejoinState { is_rejoining: true });
         assert_eq!(harness.recovered.records[1..], chain.create_records(521..=523));
         assert_eq!(harness.store.read_chunk(520, 0).unwrap(), create_chunks(520)[0]);
         assert_eq!(harness.store.find_missing_heights(u64::MAX), Some(256..=499));

@@ -109,6 +109,6 @@ fn a_full_disk_is_reported_before_a_write_fails_and_loses_nothing() {
     let mut harness = Harness::open(&directory, &config);
     assert!(!harness.recovered.is_damaged);
     harness.assert_stored(&chain, 1..=synced_height);
-    harness.append_and_sync(vec![Record::Standing { is_rejoining: false }]);
+    harness.append_and_sync(vec![Record::RejoinState { is_rejoining: false }]);
     assert_eq!(harness.store.find_missing_heights(u64::MAX), None);
 }

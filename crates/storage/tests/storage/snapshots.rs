@@ -15,8 +15,8 @@ fn replays_only_what_follows_the_snapshot_and_reads_no_older_segment() {
     let (directory, chain, config) = (tempdir().unwrap(), Chain::new(100), create_config(8192));
     let mut harness = Harness::open(directory.path(), &config);
     harness.append_and_sync(vec![
-        Record::Standing { is_rejoining: false },
-        Record::Standing { is_rejoining: true },
+        Record::RejoinState { is_rejoining: false },
+        Record::RejoinState { is_rejoining: true },
     ]);
     harness.append_blocks(&chain, 1..=65);
     harness.commit_snapshot(50);
@@ -25,9 +25,11 @@ fn replays_only_what_follows_the_snapshot_and_reads_no_older_segment() {
 
     let recovered = recover_directory(directory.path());
     assert_eq!((recovered.snapshot_height, recovered.is_damaged), (Some(50), false));
-    let (standings, others): (Vec<_>, Vec<_>) =
-        recovered.records.into_iter().partition(|record| matches!(record, Record::Standing { .. }));
-    assert_eq!(standings.last(), Some(&Record::Standing { is_rejoining: true }));
+    let (rejoin_states, others): (Vec<_>, Vec<_>) = recovered
+        .records
+        .into_iter()
+        .partition(|record| matches!(record, Record::RejoinState { .. }));
+    assert_eq!(rejoin_states.last(), Some(&Record::RejoinState { is_rejoining: true }));
     assert_eq!(others, chain.create_records(51..=65));
 }
 

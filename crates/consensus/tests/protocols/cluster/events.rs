@@ -118,13 +118,13 @@ impl Cluster {
                 );
             }
             Output::Evidence(evidence) => {
-                let offender = evidence.get_offender();
+                let violator = evidence.get_violator();
                 assert!(evidence.verify_conflict(&self.keys.committee));
                 assert!(
-                    self.nodes[usize::from(offender)].is_faulty,
-                    "evidence against correct member {offender}"
+                    self.nodes[usize::from(violator)].is_faulty,
+                    "evidence against correct member {violator}"
                 );
-                self.offenders.insert(offender);
+                self.violators.insert(violator);
             }
             Output::Observation(Observation::VoteLag { voter, lag_us }) => {
                 _ = self.vote_lags.insert(voter, lag_us)

@@ -74,7 +74,7 @@ pub struct Cluster {
     pub commits: BTreeMap<Slot, (Arc<Cut>, Vec<Micros>)>,
     /// The votes that correct nodes have sent, by signer, kind, view and slot.
     pub sent_votes: BTreeMap<(ReplicaId, VoteKind, View, Slot), Signed<Vote>>,
-    pub offenders: BTreeSet<ReplicaId>,
+    pub violators: BTreeSet<ReplicaId>,
     pub speculation_count: usize,
     /// The real time spent in all instances.
     pub busy_time: Duration,
@@ -138,7 +138,7 @@ impl Cluster {
             filter: Box::new(|_, _, _| true),
             commits: BTreeMap::new(),
             sent_votes: BTreeMap::new(),
-            offenders: BTreeSet::new(),
+            violators: BTreeSet::new(),
             speculation_count: 0,
             busy_time: Duration::ZERO,
             vote_lags: BTreeMap::new(),
@@ -164,7 +164,7 @@ impl Cluster {
         let host = TestHost {
             own_id,
             environment: Environment { links: vec![link; replica_count], ..Environment::default() },
-            silent_since: vec![None; replica_count],
+            unresponsive_since: vec![None; replica_count],
             cut_interval: Some(self.configuration.block_interval_us),
             next_position: (self.nodes.len() as u64) << 32,
             ..TestHost::default()
@@ -201,8 +201,8 @@ impl Cluster {
         self.schedule_poll(index, self.now);
     }
 
-    /// Stops a node and drops its unsynced writes. Its peers notice only if `is_silent`.
-    pub fn crash_node(&mut self, index: usize, is_silent: bool) {
+    /// Stops a node and drops its unsynced writes. Its peers notice only if `is_unresponsive`.
+    pub fn crash_node(&mut self, index: usize, is_unresponsive: bool) {
         let (node, now) = (&mut self.nodes[index], self.now);
         node.instance = None;
         node.crash_count += 1;
@@ -211,9 +211,11 @@ impl Cluster {
         node.checkpoint.take_if(|checkpoint| {
             Some(checkpoint.header.slot) > node.blocks.last().map(|block| block.1)
         });
-        let (id, silent_since) =
-            (usize::from(node.host.own_id), is_silent.then_some(now + self.delay));
-        self.nodes.iter_mut().for_each(|peer| peer.host.silent_since[id] = silent_since);
+        let (id, unresponsive_since) =
+            (usize::from(node.host.own_id), is_unresponsive.then_some(now + self.delay));
+        self.nodes
+            .iter_mut()
+            .for_each(|peer| peer.host.unresponsive_since[id] = unresponsive_since);
     }
 
     pub fn restart_node(&mut self, index: usize) {
@@ -221,7 +223,7 @@ impl Cluster {
         let id = self.nodes[index].host.own_id;
         for peer_index in 0..self.nodes.len() {
             let peer_id = self.nodes[peer_index].host.own_id;
-            self.nodes[peer_index].host.silent_since[usize::from(id)] = None;
+            self.nodes[peer_index].host.unresponsive_since[usize::from(id)] = None;
             if peer_id != id {
                 self.call_instance(index, |instance, host| {
                     instance.handle_connected(host, peer_id)

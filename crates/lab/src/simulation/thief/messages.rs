@@ -11,8 +11,8 @@ use wulan_mempool::{
 };
 use wulan_replica::{
     BlockMetadata, BlockResults, HandshakeAnswer, HeightSignature, PayloadKey, PeerMessage,
-    PeerMessageKind, Progress, Standing, TransferRequest, TransferRequestKind, TransferResponse,
-    TransferResponseKind, UpgradeMessage, UpgradeMessageKind, UpgradeStatus,
+    PeerMessageKind, Progress, ReplicaState, TransferRequest, TransferRequestKind,
+    TransferResponse, TransferResponseKind, UpgradeMessage, UpgradeMessageKind, UpgradeStatus,
 };
 use wulan_types::{
     BatchId, BlockHeader, CertifiedChange, ClockReading, Cut, Digest, KeyChange, Payload, Rejoin,
@@ -141,7 +141,7 @@ impl Forger<'_> {
                 snapshot_height: height * rng.random_range(0..2),
                 key_change_count,
                 repair_epoch: self.subject.epoch,
-                standing: Standing::Voting,
+                state: ReplicaState::Voting,
                 unix_time,
                 ..Progress::default()
             }),

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use wulan_types::{Micros, ReplicaId, SECOND};
 
-/// How long after an offence the member's work is verified apart, and another offence counts as
+/// How long after a violation the member's work is verified apart, and another violation counts as
 /// a repetition.
 const SUSPICION_DURATION: Micros = 60 * SECOND;
 /// The suspension doubles with each repetition. The cap lets a repaired member return soon.
@@ -21,15 +21,15 @@ struct Record {
 }
 
 /// One record for each member. A race between threads can only change a suspension's duration.
-pub struct Offenders(Vec<Record>);
+pub struct Violators(Vec<Record>);
 
-impl Offenders {
+impl Violators {
     pub fn new(replica_count: usize) -> Self {
         Self((0..replica_count).map(|_| Record::default()).collect())
     }
 
     /// Suspends `member`, unless it is suspended already. Returns the duration of a new suspension.
-    pub fn record_offence(&self, now: Micros, member: ReplicaId) -> Option<Micros> {
+    pub fn record_violation(&self, now: Micros, member: ReplicaId) -> Option<Micros> {
         let record = self.0.get(usize::from(member)).filter(|_| !self.is_suspended(now, member))?;
         let duration = if self.is_suspected(now, member) {
             (2 * record.suspension_duration.load(Relaxed)).clamp(MIN_SUSPENSION, MAX_SUSPENSION)
@@ -60,15 +60,15 @@ mod tests {
 
     #[test]
     fn suspension_doubles_up_to_its_cap_and_resets_with_the_suspicion() {
-        let offenders = Offenders::new(4);
+        let violators = Violators::new(4);
         let mut now = SECOND;
         for expected in [2, 4, 8, 16, 16].map(|seconds| seconds * SECOND) {
-            assert_eq!(offenders.record_offence(now, 1), Some(expected));
+            assert_eq!(violators.record_violation(now, 1), Some(expected));
             now += expected;
-            assert_eq!(offenders.record_offence(now - 1, 1), None);
-            assert!(offenders.is_suspended(now - 1, 1) && !offenders.is_suspended(now - 1, 2));
-            assert!(offenders.is_suspected(now, 1) && !offenders.is_suspended(now, 1));
+            assert_eq!(violators.record_violation(now - 1, 1), None);
+            assert!(violators.is_suspended(now - 1, 1) && !violators.is_suspended(now - 1, 2));
+            assert!(violators.is_suspected(now, 1) && !violators.is_suspended(now, 1));
         }
-        assert_eq!(offenders.record_offence(now + SUSPICION_DURATION, 1), Some(MIN_SUSPENSION));
+        assert_eq!(violators.record_violation(now + SUSPICION_DURATION, 1), Some(MIN_SUSPENSION));
     }
 }
