@@ -33,3 +33,5 @@ At 2.4 MB/s of blocks and 1 MB/s of spare rate, the test's member votes after 15
 - **Pausing only while a lane is full.** The pause flapped, and with it the served rate: 33 s instead of 15.
 - **One of the last chunks for each peer.** It shortened the return from 10-13 s to 9-10 s at `--rate-scale` 0.06, where a chunk stands for 14 MB.
   At 0.25 it lengthened it from 4.6 to 6.1 s.
+- **Hedges and later blocks from any peer with a free window.** They slowed the last chunks, which each depend on one peer. At n = 13 and
+  `--rate-scale` 0.06 the last of four members voted after 12.4 s, against 8.8 before the scheduler. Both now go only to idle peers: 8.6 s.
