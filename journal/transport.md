@@ -66,7 +66,8 @@ Unordered delivery alone removes the median penalty. Redundancy removes the tail
 
 `udp`. It keeps its tail under loss, which TCP does not, for 22% less CPU than `quic`. The others stay behind `transport`.
 
-`quic` later became the default, and `mixed` is now `quic_and_tcp`: see `path-mtu.md`.
+`quic` later became the default: see `path-mtu.md`. `mixed`, released as `quic_and_tcp`, is deleted: it used more CPU than
+`udp` or `tcp`, and had the worst batch p99 under loss.
 
 ## Why 150 MB/s stalls at 200 ms with 2% loss
 

@@ -55,9 +55,6 @@ pub enum Transport {
     /// all later messages by a round trip, and because the emulator cannot drop its packets.
     /// Use it where UDP is blocked, or on a network without loss.
     Tcp,
-    /// Control messages as in `Quic`, batches and bulk data as in `Tcp`. It is off because batches
-    /// get no parity. Use it where packets are costly and loss is rare.
-    QuicAndTcp,
 }
 
 /// The links between replicas.
@@ -70,8 +67,8 @@ pub struct NetworkOptions {
     /// Threads that share the peers and one port. The default is 2 with at least 6 cores and 16
     /// members, and otherwise 1. More than one needs Linux.
     pub thread_count: Option<usize>,
-    /// `"quic"`, `"udp"`, `"tcp"` or `"quic_and_tcp"`; `docs/links.md` compares them. The last two
-    /// must be set on all replicas.
+    /// `"quic"`, `"udp"` or `"tcp"`; `docs/links.md` compares them. `"tcp"` must be set on all
+    /// replicas.
     pub transport: Transport,
     /// Whether lossy links add parity packets.
     pub redundancy: bool,

@@ -12,16 +12,19 @@ use crate::peer_keys::PeerKeys;
 use crate::tcp::TcpTransport;
 use crate::{
     EgressStatistics, LinkConditions, LinkStatistics, MAX_MESSAGE_BYTES, NetworkConfig,
-    NetworkError, Outgoing, Peer, Priority, Receiver, Transport, tls,
+    NetworkError, Outgoing, Peer, Receiver, Transport, tls,
 };
 
 /// The links from one replica to all others. Dropping the last clone shuts them down.
 #[derive(Clone)]
 pub struct Network {
     context: Arc<Context>,
-    /// At least one is present. With both, `datagram` sends only control messages.
-    datagram: Option<Arc<DatagramTransport>>,
-    tcp: Option<Arc<TcpTransport>>,
+    backend: Arc<Backend>,
+}
+
+enum Backend {
+    Datagram(DatagramTransport),
+    Tcp(TcpTransport),
 }
 
 impl Network {
@@ -49,17 +52,13 @@ impl Network {
             started_at,
             addresses,
         });
-        let start_datagram = || DatagramTransport::start(&context).map(Arc::new).map(Some);
-        let start_tcp =
-            |priorities| TcpTransport::start(&context, priorities).map(Arc::new).map(Some);
-        let (datagram, tcp) = match context.config.options.transport {
-            Transport::Udp | Transport::Quic => (start_datagram()?, None),
-            Transport::Tcp => (None, start_tcp(&Priority::ALL)?),
-            Transport::QuicAndTcp => {
-                (start_datagram()?, start_tcp(&[Priority::Batch, Priority::Bulk])?)
+        let backend = match context.config.options.transport {
+            Transport::Udp | Transport::Quic => {
+                Backend::Datagram(DatagramTransport::start(&context)?)
             }
+            Transport::Tcp => Backend::Tcp(TcpTransport::start(&context)?),
         };
-        Ok(Self { context, datagram, tcp })
+        Ok(Self { context, backend: Arc::new(backend) })
     }
 
     /// Queues `messages`. Those for one peer share packets, and each thread wakes at most once.
@@ -72,25 +71,18 @@ impl Network {
             }
             length <= MAX_MESSAGE_BYTES
         });
-        if let Some(tcp) = &self.tcp {
-            let is_for_tcp = |outgoing: &mut Outgoing| {
-                self.datagram.is_none() || outgoing.priority != Priority::Control
-            };
-            tcp.send(messages.extract_if(.., is_for_tcp).collect());
-        }
-        if let Some(datagram) = &self.datagram {
-            datagram.send(messages);
+        match &*self.backend {
+            Backend::Datagram(datagram) => datagram.send(messages),
+            Backend::Tcp(tcp) => tcp.send(messages),
         }
     }
 
     /// Returns the statistics of every link by replica index. The own entry is the default.
     pub fn get_link_statistics(&self) -> Vec<LinkStatistics> {
-        let datagram = self.datagram.iter().map(|datagram| datagram.get_link_statistics());
-        let tcp = self.tcp.iter().map(|tcp| tcp.get_link_statistics());
-        let merge_links = |first: Vec<LinkStatistics>, second| {
-            first.into_iter().zip(second).map(|(link, other)| link.merge_with(other)).collect()
+        let mut links = match &*self.backend {
+            Backend::Datagram(datagram) => datagram.get_link_statistics(),
+            Backend::Tcp(tcp) => tcp.get_link_statistics(),
         };
-        let mut links = datagram.chain(tcp).reduce(merge_links).unwrap_or_default();
         for (index, _) in self.context.config.list_remote_peers() {
             let link = &mut links[usize::from(index)];
             link.is_address_unresolved =
@@ -101,12 +93,18 @@ impl Network {
 
     /// Returns the load on the own interface. TCP connections are not included.
     pub fn get_egress_statistics(&self) -> EgressStatistics {
-        self.datagram.as_ref().map(|datagram| datagram.get_egress_statistics()).unwrap_or_default()
+        match &*self.backend {
+            Backend::Datagram(datagram) => datagram.get_egress_statistics(),
+            Backend::Tcp(_) => EgressStatistics::default(),
+        }
     }
 
     /// Returns how much of `socket_buffer_bytes` the kernel granted, or `None` with `tcp`.
     pub fn get_socket_buffer_bytes(&self) -> Option<usize> {
-        self.datagram.as_ref().map(|datagram| datagram.get_socket_buffer_bytes())
+        match &*self.backend {
+            Backend::Datagram(datagram) => Some(datagram.get_socket_buffer_bytes()),
+            Backend::Tcp(_) => None,
+        }
     }
 
     /// Replaces the keys and addresses of the other replicas, by index. The link to a retired key
@@ -121,13 +119,17 @@ impl Network {
 
     /// Replaces the emulated conditions. They apply to every message sent after this call.
     pub fn set_link_conditions(&self, conditions: LinkConditions) {
-        self.datagram.iter().for_each(|datagram| datagram.set_link_conditions(&conditions));
-        self.tcp.iter().for_each(|tcp| tcp.set_link_conditions(&conditions));
+        match &*self.backend {
+            Backend::Datagram(datagram) => datagram.set_link_conditions(&conditions),
+            Backend::Tcp(tcp) => tcp.set_link_conditions(&conditions),
+        }
     }
 
     /// Closes every link, and waits up to a second for the threads to release the port.
     pub fn shut_down(&self) {
-        self.datagram.iter().for_each(|datagram| datagram.shut_down());
-        self.tcp.iter().for_each(|tcp| tcp.shut_down());
+        match &*self.backend {
+            Backend::Datagram(datagram) => datagram.shut_down(),
+            Backend::Tcp(tcp) => tcp.shut_down(),
+        }
     }
 }

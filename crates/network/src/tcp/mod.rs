@@ -38,8 +38,7 @@ pub struct TcpTransport {
 }
 
 impl TcpTransport {
-    /// Starts a transport that sends `priorities`.
-    pub fn start(context: &Arc<Context>, priorities: &[Priority]) -> Result<Self, NetworkError> {
+    pub fn start(context: &Arc<Context>) -> Result<Self, NetworkError> {
         let config = &context.config;
         let runtime = Builder::new_multi_thread()
             .worker_threads(config.options.get_thread_count())
@@ -56,7 +55,7 @@ impl TcpTransport {
         };
         handle.spawn(acceptor::Acceptor::bind(context, transport.conditions.subscribe())?.run());
         for (index, _) in config.list_remote_peers() {
-            let channels: Vec<_> = (priorities.iter())
+            let channels: Vec<_> = (Priority::ALL.iter())
                 .map(|priority| Arc::new(Channel::new(context.clone(), index, *priority)))
                 .collect();
             transport.channels[usize::from(index)] = channels.clone();

@@ -160,9 +160,20 @@ fn small_socket_buffers_are_reported_and_lose_no_message() {
 }
 
 #[test]
-fn the_released_transport_names_are_accepted() {
-    for (name, expected) in [("udp", Transport::Udp), ("quic_and_tcp", Transport::QuicAndTcp)] {
+fn documented_transport_names_are_accepted() {
+    for (name, expected) in
+        [("quic", Transport::Quic), ("udp", Transport::Udp), ("tcp", Transport::Tcp)]
+    {
         let options: NetworkOptions = toml::from_str(&format!("transport = '{name}'")).unwrap();
         assert_eq!(options.transport, expected);
+    }
+}
+
+#[test]
+fn removed_transport_names_are_refused_with_the_valid_ones() {
+    for name in ["quic_and_tcp", "mixed"] {
+        let error = toml::from_str::<NetworkOptions>(&format!("transport = '{name}'")).unwrap_err();
+        let expected = format!("`{name}`, expected one of `quic`, `udp`, `tcp`");
+        assert!(error.to_string().contains(&expected), "{error}");
     }
 }
