@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use procfs::process::Status;
+use procfs::{FromRead, ProcessCGroups};
 use wulan_types::Micros;
 
 /// Cumulative CPU time under one limit, in any one unit.
@@ -45,14 +47,11 @@ impl CpuMeter {
 
     /// Counts all processes on the allowed cores, since their time is not available either.
     fn read_cores(&self) -> Option<(String, Usage)> {
-        let status = self.read_file("proc/self/status")?;
-        let core_list = find_value(&status, "Cpus_allowed_list:")?;
-        let parse_range = |range: &str| {
-            let (first, last) = range.split_once('-').unwrap_or((range, range));
-            Some(first.parse::<u32>().ok()?..=last.parse().ok()?)
-        };
-        let ranges: Vec<_> = core_list.split(',').filter_map(parse_range).collect();
+        let status = Status::from_file(self.root_directory.join("proc/self/status")).ok()?;
+        let ranges: Vec<_> =
+            status.cpus_allowed_list?.into_iter().map(|(first, last)| first..=last).collect();
         let mut usage = Usage::default();
+        // `procfs::KernelStats` drops the core ids, which have gaps if a core is offline.
         for line in self.read_file("proc/stat")?.lines() {
             let mut fields = line.split_whitespace();
             let core = fields.next().and_then(|name| name.strip_prefix("cpu")?.parse().ok());
@@ -65,22 +64,20 @@ impl CpuMeter {
                 }
             }
         }
-        Some((core_list.into(), usage))
+        Some((format!("{ranges:?}"), usage))
     }
 
     /// Reads the own control group and its ancestors, of either version.
     fn read_quotas(&self, now: Micros) -> BTreeMap<String, Usage> {
         let mut usages = BTreeMap::new();
-        for line in self.read_file("proc/self/cgroup").unwrap_or_default().lines() {
-            let [_, controllers, path] = line.splitn(3, ':').collect::<Vec<_>>()[..] else {
-                continue;
-            };
-            let read_quota = match controllers {
-                "" => Self::read_version_2_quota,
-                _ if controllers.split(',').any(|name| name == "cpu") => Self::read_version_1_quota,
+        let groups = ProcessCGroups::from_file(self.root_directory.join("proc/self/cgroup"));
+        for own_group in groups.into_iter().flatten() {
+            let read_quota = match &own_group.controllers[..] {
+                [] => Self::read_version_2_quota,
+                names if names.iter().any(|name| name == "cpu") => Self::read_version_1_quota,
                 _ => continue,
             };
-            for group in Path::new(path.trim_start_matches('/')).ancestors() {
+            for group in Path::new(own_group.pathname.trim_start_matches('/')).ancestors() {
                 if let Some([quota_us, period_us, used]) = read_quota(self, group)
                     && let Some(available) =
                         (u128::from(now) * u128::from(quota_us)).checked_div(period_us.into())

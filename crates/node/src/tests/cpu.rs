@@ -6,12 +6,17 @@ use wulan_types::SECOND;
 
 use crate::cpu::CpuMeter;
 
+const REQUIRED_STATUS_FIELDS: &str = "Name:\twulan\nState:\tR (running)\nTgid:\t1\nPid:\t1\n\
+    PPid:\t0\nTracerPid:\t0\nUid:\t0\t0\t0\t0\nGid:\t0\t0\t0\t0\nFDSize:\t64\nGroups:\t\n\
+    Threads:\t1\nSigQ:\t0/1\nSigPnd:\t0\nShdPnd:\t0\nSigBlk:\t0\nSigIgn:\t0\nSigCgt:\t0\n\
+    CapInh:\t0\nCapPrm:\t0\nCapEff:\t0\n";
+
 /// Reads twice, a second apart, in which core 1 of four is busy. `{used}` in a file becomes 0 and
 /// then `used`.
 fn measure_permille(core_list: &str, files: &[(&str, &str)], used: u64) -> Option<u16> {
     let directory = tempfile::tempdir().unwrap();
     let mut meter = CpuMeter::new(directory.path());
-    let status = format!("Name:\twulan\nCpus_allowed_list:\t{core_list}\n");
+    let status = format!("{REQUIRED_STATUS_FIELDS}Cpus_allowed_list:\t{core_list}\n");
     let mut measure_at = |second: u64| {
         let format_core = |core| {
             let (busy, idle) = if core == 1 { (100 * second, 0) } else { (0, 100 * second) };
