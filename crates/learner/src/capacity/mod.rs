@@ -151,7 +151,10 @@ impl Capacity {
         }
         self.cpu_cost.record_sample(Sample { work: self.work.cpu, permille: cpu_permille }, epoch);
         if self.work.links > 0 {
-            self.link_cost.record_sample(Sample { work: self.work.links, permille: link_permille });
+            self.link_cost.record_sample(
+                Sample { work: self.work.links, permille: link_permille },
+                self.load,
+            );
         }
         match (previous, queueing) {
             (Queueing::None, Queueing::None) => {

@@ -35,9 +35,12 @@ impl LinkCost {
         Self(PRIOR_LINK_SAMPLE)
     }
 
-    pub fn record_sample(&mut self, Sample { work, permille }: Sample) {
-        if permille.max(self.predict_permille(work)) > MIN_LINK_PERMILLE {
-            self.0 = Sample { work, permille: permille.max(MIN_LINK_PERMILLE) };
+    /// The bound refers to `load`, so that idle links give the same cost under every mode.
+    pub fn record_sample(&mut self, Sample { work, permille }: Sample, load: u64) {
+        let min_permille = (MIN_LINK_PERMILLE * work).div_ceil(load.max(work));
+        if permille > MIN_LINK_PERMILLE || self.predict_permille(work) > permille.max(min_permille)
+        {
+            self.0 = Sample { work, permille: permille.max(min_permille) };
         }
     }
 
