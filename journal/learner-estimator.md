@@ -7,12 +7,12 @@ Under `coded` every replica verifies every signature, so `partial` wins where th
 | Rule for `partial` | Result |
 |---|---|
 | The median CPU is 85% busy for two epochs | Too late on three simulated cores, whose verifiers saturate at a total of 80%: an infinite p99 from about 110,000/s. Wrong on the 31 hosts, where packets take the CPU time: the burst ran `partial`, and the mode flapped while ten members returned. |
-| An overload with the CPU over 65% and the links under 30%, until the links reach 45% (chosen) | Its first half lowered three phases of day 3010 from 2,441, 2,834 and infinite to 913, 188 and 209 ms. The second half has only a unit test. Neither was run with 31 replicas on one machine. |
+| An overload with the CPU over 65% and the links under 30%, until the links reach 45% (until the second estimator) | Its first half lowered three phases of day 3010 from 2,441, 2,834 and infinite to 913, 188 and 209 ms. The second half has only a unit test. Neither was run with 31 replicas on one machine. |
 
 The decision after a view change usually precedes the reports that name a withheld lane. So a lost view deposes its leader at once,
 but bars it only two epochs later, and not at all if f + 1 reports name a lane by then.
 
-## The estimator: built, measured and not adopted
+## A first estimator: built, measured and not adopted
 
 **Problem.** Rewards hardly changed a decision. They omitted admission and forwarding, and trouble in an arm's first three epochs was charged to that arm.
 
@@ -59,3 +59,60 @@ Rewards made it 10% slower than `model`, mostly in one overloaded phase. Seven t
 
 Seventeen runs with coded batches, on days 3002, 3004 and 3010, failed the final check: replica 0 still lacked a share 60 s after an overload.
 The one that was repeated passes with unscaled `history_fill_bytes_per_s` and `served_bytes_per_s`. So the rebuild was slow, not stuck, and [has since been made faster](payload-repair.md#the-speed-of-a-rebuild).
+
+## The second estimator
+
+The six fixed arms ran once on days 1 to 16, before the simulator's hosts were calibrated. The rules were 1.254 times the oracle, and 1.237 without rewards.
+
+| Phases with the most regret | What the learner knew | Change | p99 in ms, before and after (oracle) |
+|---|---|---|---|
+| Three cores at 100,000/s, day 13 | CPU at 82% and a growing wait. The rule also required links under 30%. | A queueing term for each resource. Rewards move its limit. | 1,950 to 88 (92) |
+| A ramp on three cores, day 10 | The CPU's slope, 4 s before the overload | Lanes get `partial_load_threshold` | 1,180 to 391 (371) |
+| All of day 4 | A gain near the margin, which never lasted three epochs | Gains add up, and the model has the leader's sync | 123 to 101 (100) |
+| A member turns mute or slow under `leaderless` | Nothing beforehand | None | 1.2 to 1.9 times the oracle |
+
+These were measured together, and gave 1.10. Nearly all of that is the prior: `model` reached 1.09.
+
+| Wrong guess | Correction |
+|---|---|
+| The CPU's utilisation is proportional to the load | On the 31 hosts it is 14% when idle, 56% at 18,000/s and 74% at 150,000/s. Replaying that chose `partial` at 35,000/s. The estimate is now a curve, which flattens with the idle share. |
+| The median CPU under `partial` predicts that under `coded` | Holders are uneven, and the mode flapped. A prediction is now at least any sample at less work. |
+| The first report after a switch measures the new arm | Only its fastest requests have finished. That report now omits the tail. |
+| Two protocols can be compared across modes | `leaderless` was charged 27 ms in a CPU overload. |
+| `leaderless` costs seven times the jitter | With 7 simulated members it costs under one. The factor is now (n - 4) / 5. |
+| Measured latency suffices to choose `leaderless` | With 31 members it gained 6% at 60,000/s, and lost the following step (606 against 436 ms). The score has a risk term. |
+| All banks' waits count | One flooding bank could raise every report. Only the own bank's count. |
+
+### Held-out days
+
+Days 4001 to 4020 on 18b741f gave 1.122 for `learned`, 1.128 for `model` and 1.102 for `fixed:zyzzyva:coded`. One phase was infinite against 1,548 ms:
+saturated links raised every score and so the margin, and `leaderless` stayed for 4 s. The first estimator had the same fault. With a margin that leaves
+out the queueing, and half of the links' queueing charged to `leaderless`, that phase has 1,475 ms.
+
+That fix used up those days, so [the manual's figures](../docs/learner.md#measurements) are days 4021 to 4040, on 18b741f with only that fix. There the rules give 1.162, and 1.152 without
+rewards; on the small hosts 1.106 and 1.102. Four trials ran in 20 days, and learning removes 5% of `model`'s distance from the oracle.
+
+| 31 replicas, `standard-frames.toml`, one run | p99 of each phase in ms, under the rules | Under the estimator |
+|---|---|---|
+| `close-outage.toml` | 234, 237, 479, 680, 1,106, 434 | 232, 234, 436, 643, 1,106, 479 |
+| `swings.toml` | 120, 293, 598, 516, 283, 228, 108, 659, 610 | 119, 147, 606, 518, 234, 229, 112, 705, 614 |
+
+Both runs of `close-outage.toml` failed the final check, since a replica still lacked a payload after 60 s.
+
+Why rewards gain so little:
+
+- 120 ms set the p99 of a 12 s phase, and a comparison takes 3 s. It pays only when its conditions return, which four random phases rarely do.
+- Slow disks on a third of the hosts are exactly the f reporters that are trimmed.
+- At 0.3 of the rates two cores hardly saturate, so there is no limit to learn. Only a unit test shows that gain.
+
+Two later changes are in none of these figures: samples survive a change of the live members, and the bound for idle links refers to the load.
+
+### The demo
+
+At a round trip of 10 ms `leaderless` ran from the start, so its first phase now has 1 ms. p99 in ms of the seconds before and after each switch, one run each:
+
+| Switch | Simulated, 31 replicas | Four cores of a busy machine, 7 replicas |
+|---|---|---|
+| To `leaderless` at 200 ms | 485, 387 | 606, 422 |
+| To `zyzzyva` with a slow member | 1,106, 676 | 1,098, 786 |
+| Back to `leaderless` | 582, 377 | 528, 528 and then 430 |
