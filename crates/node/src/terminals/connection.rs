@@ -37,6 +37,9 @@ const ACCEPT_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_CLOSING_COUNT: usize = 16;
 /// The messages of one read cost a segment, its reply, and an ack for each.
 const PACKETS_PER_READ: usize = 4;
+/// A refusal costs CPU time too, so each pauses the reading of its connection for this long.
+const REFUSAL_PAUSE: Duration = Duration::from_micros(500);
+const MAX_PAUSE_COUNT: u32 = 100;
 
 /// Creates the TLS configuration of the client port.
 pub(crate) fn create_acceptor(
@@ -184,6 +187,7 @@ impl ClientPort {
     ) -> io::Result<()> {
         let mut reader = FrameReader::default();
         let mut frame_deadline = None;
+        let mut paused_until = None;
         let mut certified_height = None;
         while !session.is_closed() {
             let is_last_write = session.has_exceeded_invalid_signatures();
@@ -196,7 +200,11 @@ impl ClientPort {
             }
             let mut input = tokio::select! {
                 biased;
-                input = stream.fill_buf(), if session.can_read() => input?,
+                input = stream.fill_buf(), if session.can_read() && paused_until.is_none() => input?,
+                () = wait_for_deadline(paused_until) => {
+                    paused_until = None;
+                    continue;
+                }
                 () = session.wait_for_change() => continue,
                 () = wait_for_deadline(frame_deadline) => return Err(io::ErrorKind::TimedOut.into()),
             };
@@ -217,6 +225,8 @@ impl ClientPort {
                 }
             }
             stream.consume(input_length);
+            let pause = REFUSAL_PAUSE * session.take_refusal_count().min(MAX_PAUSE_COUNT);
+            paused_until = (!pause.is_zero()).then(|| Instant::now() + pause);
         }
         Ok(())
     }

@@ -96,6 +96,7 @@ pub(crate) struct Session {
     change: Notify,
     unverified_count: AtomicU32,
     invalid_count: AtomicU32,
+    refusal_count: AtomicU32,
     is_closed: AtomicBool,
     total_outbox_bytes: Arc<AtomicUsize>,
     counters: Arc<Counters>,
@@ -118,6 +119,7 @@ impl Session {
             change: Notify::new(),
             unverified_count: AtomicU32::new(0),
             invalid_count: AtomicU32::new(0),
+            refusal_count: AtomicU32::new(0),
             is_closed: AtomicBool::new(false),
             total_outbox_bytes,
             counters,
@@ -170,7 +172,13 @@ impl Session {
         }
     }
 
+    /// Returns the number of [`Self::send_refusal`] calls since the previous call.
+    pub fn take_refusal_count(&self) -> u32 {
+        self.refusal_count.swap(0, Relaxed)
+    }
+
     pub fn send_refusal(&self, digest: Digest, reason: Refusal) {
+        self.refusal_count.fetch_add(1, Relaxed);
         self.push_delivery(Delivery::Message(ServerMessage::Refusal { digest, reason }));
     }
 
