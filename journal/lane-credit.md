@@ -12,7 +12,7 @@ From the sampled stages and the machines' counters of three runs at 6ad88cc, and
 | Observation | Conclusion |
 |---|---|
 | In the step's first 2 s a machine already sends 74 MB/s, against 70 later. Requests wait 9 to 23 ms for their batch, and 300 to 420 ms in `vote` and `commit`. | No window or pacer holds the step back. All suspects were wrong. |
-| Idle CPU falls to 0.9 of 6 cores, against 1.5 later, and every local stage takes several times as long. The epoch's conditions show the new load after 2 s. | The machines run the burst at the short interval of 60,000/s. System time is also 0.45 cores higher, while terminals open 40,000 connections. |
+| Idle CPU falls to 0.9 of 6 cores, against 1.5 later, and every local stage takes several times as long. The epoch's conditions show the new load after 2 s. | The machines run the burst at the short interval of 60,000/s. System time is also 0.45 cores higher, from page faults: touching 1.6 GB beforehand later took the p99 from 1,737 to 1,098 ms (one run each). |
 | After the kill, the slowest requests spend over 2 s before their batch is sealed, with no recorded forward. | Inferred from the code: once the live lanes were full, the dead ones were the only targets for 3 s, and hedging waited 800 ms more. |
 | The entry queue served 31 own requests for one of each other bank, and predicted its delay from the last 250 ms. | Inferred too: the banks that had failed over were refused first, at any dip. |
 | With ten down, most seconds have links that queue for 0.2 to 2 s in our own pacer, at limits down to 0.1 MB/s, also towards fast machines. | A link's controller took a stall of the sender for the capacity. A bare quorum needs every link. |
@@ -23,7 +23,7 @@ Unless stated, figures are from tests in virtual time.
 
 | Change | Its own gain |
 |---|---|
-| The batch and block interval is at least a quarter of the median lane's queueing delay | Not isolated. It is the probable cause of the step's gain below, where CPU for each request fell from 35-38 to 28-29 µs. |
+| The batch and block interval is at least a quarter of the median lane's queueing delay | Not isolated, and not visible on 31 machines (1,622 against 1,712 ms). It is the probable cause of the step's gain below, where CPU for each request fell from 35-38 to 28-29 µs. |
 | Forwards leave a silent target | Simulator, 4 of 13 killed, with a first form of the row above: p99 541 to 479 ms |
 | In an outage the entry delay may be 2.5 s, and is not predicted | A dip to 38% of the load for 3 s refuses nothing |
 | Longer queues get more service, and their lanes up to 1.4 windows | The windows' part, in a first form of that test: p99 2,544 to 2,271 ms. The backlog alone takes 1,900. |

@@ -9,6 +9,7 @@ mod admission;
 mod coding;
 mod config;
 mod context;
+mod fetch_server;
 mod fetcher;
 mod forward_target;
 mod forwarder;

@@ -16,6 +16,7 @@ use wulan_types::{
 
 use crate::ack_queue::MAX_DELIVERIES;
 use crate::context::Context;
+use crate::fetch_server::{BatchSources, FetchServer};
 use crate::fetcher::{FETCH_BURST, Fetcher};
 use crate::lane::Lane;
 use crate::producer::Producer;
@@ -35,7 +36,6 @@ const MAX_ACKS_PER_LANE: usize = 64;
 #[derive(Clone)]
 struct PeerQuotas {
     acks: RateLimiter,
-    fetches: RateLimiter,
     /// Covers relayed batches without weak certification: the core thread verifies their headers.
     relays: RateLimiter,
     forks: RateLimiter,
@@ -48,6 +48,7 @@ pub struct Mempool {
     quotas: Vec<PeerQuotas>,
     producer: Producer,
     fetcher: Fetcher,
+    fetch_server: FetchServer,
     router: Router,
     sender: Sender,
     executed_batches: RecentBatches,
@@ -74,7 +75,6 @@ impl Mempool {
         }
         let quotas = PeerQuotas {
             acks: RateLimiter::new(ACK_BURST),
-            fetches: RateLimiter::new(FETCH_BURST),
             relays: RateLimiter::new(FETCH_BURST),
             forks: RateLimiter::new(SECOND),
         };
@@ -82,6 +82,7 @@ impl Mempool {
             quotas: vec![quotas; replica_count],
             producer: Producer::new(lanes[usize::from(context.keyring.own_id)].executed),
             fetcher: Fetcher::new(replica_count),
+            fetch_server: FetchServer::new(replica_count),
             router: Router::new(&context),
             sender: Sender::new(&context),
             executed_batches: RecentBatches::new(context.config.retention_bytes),
@@ -104,7 +105,8 @@ impl Mempool {
     /// pending batches.
     pub fn set_producing(&mut self, now: Micros, is_producing: bool) {
         self.context.set_time(now);
-        let was_producing = std::mem::replace(&mut self.producer.is_producing, is_producing);
+        let was_producing = self.producer.is_producing();
+        self.producer.set_producing(is_producing);
         if is_producing && !was_producing {
             if let Some((&highest, _)) = self.get_own_lane().batches.last_key_value() {
                 self.producer.raise_tip(highest);
@@ -217,7 +219,11 @@ impl Mempool {
                 self.router.record_status(self.context.now, from, lane_status);
                 self.record_acks(Author { incarnation, ..author }, &acks);
             }
-            Message::Fetch(ranges) => self.serve_fetch(from, &ranges),
+            Message::Fetch(ranges) => {
+                let Self { context, lanes, executed_batches, sender, .. } = self;
+                let mut sources = BatchSources { lanes, executed_batches, sender };
+                self.fetch_server.serve_fetch(context, &mut sources, from, &ranges);
+            }
             Message::Forward { sequence_number, requests } => {
                 self.handle_forward(from, sequence_number, requests);
             }
@@ -282,7 +288,7 @@ impl Mempool {
 
     /// Encodes the new own batches while they are synced.
     fn encode_sealed_batches(&mut self) {
-        for batch in std::mem::take(&mut self.producer.sealed_batches) {
+        for batch in self.producer.take_sealed_batches() {
             self.sender.start_encoding(&mut self.context, &batch);
         }
     }
@@ -310,7 +316,8 @@ impl Mempool {
         }
         let own_lane = &self.lanes[usize::from(context.keyring.own_id)];
         for tip in std::mem::take(&mut context.acked_own_tips) {
-            if let Some(pending) = own_lane.batches.get(&tip).filter(|_| self.producer.is_producing)
+            if let Some(pending) =
+                own_lane.batches.get(&tip).filter(|_| self.producer.is_producing())
             {
                 self.sender.add_own_batch(context, pending);
             }

@@ -43,9 +43,9 @@ fn should_code(context: &Context, requests: &[Request]) -> bool {
 }
 
 pub struct Producer {
-    pub is_producing: bool,
+    is_producing: bool,
     /// The new batches that the sender has not seen.
-    pub sealed_batches: Vec<Arc<Batch>>,
+    sealed_batches: Vec<Arc<Batch>>,
     /// The latest batch that this replica has sealed, restored or executed in its own lane.
     tip: Tip,
     requests: VecDeque<Request>,
@@ -80,6 +80,18 @@ impl Producer {
             quiet_batch_count: 0,
             throttle: RateLimiter::new(SEND_BURST),
         }
+    }
+
+    pub fn is_producing(&self) -> bool {
+        self.is_producing
+    }
+
+    pub fn set_producing(&mut self, is_producing: bool) {
+        self.is_producing = is_producing;
+    }
+
+    pub fn take_sealed_batches(&mut self) -> Vec<Arc<Batch>> {
+        std::mem::take(&mut self.sealed_batches)
     }
 
     pub fn get_tip(&self) -> Tip {

@@ -3,22 +3,15 @@
 use std::sync::Arc;
 
 use wulan_types::{
-    Author, Batch, BatchForm, BatchId, Micros, PeerTable, ReplicaId, Tip, compute_cost,
-    get_incarnation,
+    Author, Batch, BatchId, Micros, PeerTable, ReplicaId, Tip, compute_cost, get_incarnation,
 };
 
 use super::Mempool;
-use crate::config::{MAX_RESPONSE_MEMORY, compute_batch_memory, compute_form_memory};
-use crate::fetcher::MAX_RANGES_PER_MESSAGE;
-use crate::lane::{Need, OwnerKey, Validity, convert_to_compact, get_parent_tip};
-use crate::{CodingResult, DeliveryTag, FetchRange};
+use crate::lane::{Need, OwnerKey, Validity, get_parent_tip};
+use crate::{CodingResult, DeliveryTag};
 
 /// How many headers of forks one owner can make this replica verify.
 const FORK_CHECKS_PER_S: u64 = 100;
-/// What a fetch is charged for each range, even if it finds nothing.
-const RANGE_OVERHEAD_BYTES: usize = 256;
-/// How many peers are served at `fetch_bytes_per_s`. More of them share that total evenly.
-const FULL_RATE_PEER_COUNT: u64 = 3;
 
 impl Mempool {
     /// Restores a batch from the log: it is synced but unverified. No limit applies.
@@ -161,7 +154,7 @@ impl Mempool {
     /// Returns the least need for which a batch of `owner`'s lane is taken from other members.
     /// A passive replica must not refill its own lane, because that would hide an old disk.
     fn get_min_need(&self, owner: ReplicaId) -> Need {
-        let is_passive = owner == self.context.keyring.own_id && !self.producer.is_producing;
+        let is_passive = owner == self.context.keyring.own_id && !self.producer.is_producing();
         if is_passive { Need::Blocking } else { Need::Announced }
     }
 
@@ -246,82 +239,5 @@ impl Mempool {
                 }
             }
         }
-    }
-
-    pub(super) fn serve_fetch(&mut self, peer: ReplicaId, ranges: &[FetchRange]) {
-        let now = self.context.now;
-        let busy_count = self.quotas.iter().filter(|quotas| quotas.fetches.is_busy(now)).count();
-        let bytes_per_s =
-            self.context.config.fetch_bytes_per_s.saturating_mul(FULL_RATE_PEER_COUNT)
-                / FULL_RATE_PEER_COUNT.max(busy_count as u64);
-        for range in ranges.iter().take(MAX_RANGES_PER_MESSAGE) {
-            let mut id = range.tip;
-            let mut response_memory = 0;
-            while id.position > range.above_position && response_memory < MAX_RESPONSE_MEMORY {
-                if !self.quotas[usize::from(peer)].fetches.is_ready(now)
-                    || self.sender.is_window_closed(&self.context, peer)
-                {
-                    return;
-                }
-                let response =
-                    self.prepare_response(peer, &id, range.needs_full_form).filter(|(batch, _)| {
-                        !range.needs_full_form || batch.get_form() != BatchForm::Compact
-                    });
-                let memory_bytes = response
-                    .as_ref()
-                    .map_or(RANGE_OVERHEAD_BYTES, |(batch, _)| compute_form_memory(batch));
-                let cost = compute_cost(memory_bytes, bytes_per_s);
-                self.quotas[usize::from(peer)].fetches.charge_cost(now, cost);
-                let Some((batch, known_at)) = response else { break };
-                let parent = get_parent_tip(&batch);
-                id = BatchId { lane: id.lane, position: parent.position, digest: parent.digest };
-                response_memory += compute_batch_memory(&batch);
-                if !self.sender.send_response(&mut self.context, peer, batch, known_at) {
-                    break;
-                }
-            }
-        }
-    }
-
-    /// Returns the smallest form of the batch `id` that helps `peer` to ack it, and a time by
-    /// which it was here.
-    fn prepare_response(
-        &self,
-        peer: ReplicaId,
-        id: &BatchId,
-        needs_full_form: bool,
-    ) -> Option<(Arc<Batch>, Micros)> {
-        let Some(pending) = self.lanes.get(usize::from(id.lane))?.batches.get(&id.get_tip()) else {
-            // The cut has committed, so `peer` executes it without verifying its batches.
-            // Until the block is certified, it may need a shard to vote for that cut again.
-            let batch = self.executed_batches.get_batch(id)?;
-            let response = match needs_full_form {
-                true => (batch.is_coded() && self.executed_batches.is_pinned(id))
-                    .then(|| batch.clone())?,
-                false => convert_to_compact(batch),
-            };
-            return Some((response, self.executed_batches.get_insertion_time(id)?));
-        };
-        // An own batch counts as its ack, and before its sync a crash could have it signed again.
-        if id.lane == self.context.keyring.own_id && !pending.is_acked {
-            return None;
-        }
-        // The acks of f + 1 correct replicas are on their way to `peer`. That lasts only until the
-        // ackers restart: they cannot repeat the ack of a compact form without f + 1 others.
-        let timeout = self.context.timing.get_fetch_timeout(0);
-        let has_acks_in_flight =
-            pending.certified_at.is_some_and(|time| self.context.now < time + timeout);
-        let batch = &pending.batch;
-        let is_holder = batch.get_assigned_form(peer) == BatchForm::Full;
-        let response = match needs_full_form {
-            _ if batch.is_coded() && id.lane == self.context.keyring.own_id => {
-                self.sender.find_share(batch, peer)?
-            }
-            true if has_acks_in_flight && !batch.is_coded() => return None,
-            true => batch.clone(),
-            false if is_holder && !pending.is_weakly_certified => batch.clone(),
-            false => convert_to_compact(batch),
-        };
-        Some((response, pending.stored_at))
     }
 }

@@ -15,7 +15,7 @@ impl Mempool {
         request: Request,
     ) -> Result<(), Refusal> {
         self.context.set_time(now);
-        if !self.producer.is_producing {
+        if !self.producer.is_producing() {
             return Err(Refusal::NotReady);
         }
         if self.context.environment.is_disk_full {
