@@ -56,6 +56,10 @@ The same commits in the simulator, with 13 replicas, `standard-frames.toml`, sho
 `overload.toml` with 10 simulated replicas peaks at 167,000/s, against 153,000. At three times that load it saves 122,000/s, as before, which misses 90%:
 the model charges a refused request as many packets as a saved one. Latency is normal 5 s later.
 
+Seven replicas on one core, with terminals that ignore `busy`, stopped saving in a flood of 150,000/s. Without blocks the flood counted as a stall, so all of it
+was verified. Exhausted CPU now counts as an overload, which left stalls of 3 or 4 s in three runs. With a pause in reading after each refusal, three runs
+saved under 1,500 only in the first second, and 3,500 to 12,400 afterwards. With other processes on that core, a stall still lasted 7 s.
+
 ## Tried and dropped
 
 | Option | Result |

@@ -119,7 +119,11 @@ impl Forwarder {
         self.saving -= self.saving / 16;
         self.withdraw_from_unresponsive_targets(context.now);
         let offering = self.targets.iter().filter(|target| target.get_status().spare_percent > 0);
-        self.median_lag = compute_median(self.targets.iter().map(ForwardTarget::get_lag));
+        // Lanes without credit have no lag. Behind queues they must not make hedges earlier.
+        self.median_lag = match self.is_cluster_queueing() {
+            true => compute_median(offering.clone().map(ForwardTarget::get_lag)),
+            false => compute_median(self.targets.iter().map(ForwardTarget::get_lag)),
+        };
         self.median_delay = compute_median(offering.map(|target| target.estimate_delay(context)));
     }
 
