@@ -80,6 +80,9 @@ On the same 31 hosts, one run each and again without the last row, the last of t
 took one snapshot: 4.8 s of replay, 0.7 s to connect, 4.6 s of chunks, 2.3 s to install and 5.0 s of blocks. The survivors' links set
 the last three, while those of the ten were idle.
 
+A later run with the last row and other changes refused nothing, but did not return sooner: the first member voted after 6.2 s and the last
+after 19.2 s, so the required 15 s is missed. A typical one took 4.3 s of replay, 4.8 s of chunks, 1 s to install and 6.6 s of blocks.
+
 The first pipeline gave each of four segments a thread and a new buffer. It spent 55% of its CPU time on zeroing new pages, so the readers now
 reuse two buffers. Not executing the own log would save about 2.5 s, but by calculation cost 70 MB more of chunks, or 3 s. Fetching during
 the replay would hide up to 4 s, and is not built.
