@@ -37,6 +37,9 @@ The send windows, the lag of targets and the limit on a target that has failed s
 
 ## Results
 
+One run of 6792ebb on 31 machines saved every request, with a p99 of 1,114 ms in the burst, 1,810 with ten killed and 3,179 at their return.
+It also had the memory reserve and changes to terminals, verification and catch-up.
+
 13 replicas and the load on 28 cores of one machine without IFMA, 50 ms, a step from 20,000 to 52,000/s, which is near its capacity. Three alternating runs:
 
 | | d95e19e | 18b741f |
