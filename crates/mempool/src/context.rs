@@ -128,7 +128,7 @@ impl Context {
         id != self.keyring.own_id && usize::from(id) < self.get_replica_count()
     }
 
-    /// Returns from when `peer` counts as silent. Its link outlasts a crash by seconds.
+    /// Returns from when `peer` counts as unresponsive. Its link outlasts a crash by seconds.
     pub fn get_silence_time(&self, peer: ReplicaId) -> Micros {
         self.heard_times[usize::from(peer)] + self.timing.get_fetch_timeout(0)
     }

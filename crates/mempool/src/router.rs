@@ -20,7 +20,7 @@ use crate::rate::{RateMeter, compute_median};
 const LIVE_LANE_TIMEOUT: Micros = SECOND;
 /// Receivers take a lane with 1.5 times the median window for a flood.
 const MAX_WEIGHT_PERCENT: usize = 140;
-/// An outage lasts while a peer is silent for this much longer than the median one, and for a
+/// An outage lasts while a peer is unresponsive for this much longer than the median one, and for a
 /// timeout afterwards, in which it catches up.
 const OUTAGE_SILENCE: Micros = SECOND;
 const OUTAGE_TIMEOUT: Micros = 20 * SECOND;

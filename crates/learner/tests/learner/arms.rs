@@ -29,7 +29,7 @@ fn is_leaderless_and_full(configuration: &EpochConfiguration) -> bool {
 }
 
 #[test]
-fn calm_links_get_leaderless_from_the_first_decision() {
+fn stable_links_get_leaderless_from_the_first_decision() {
     for network in [FAR, REGIONAL] {
         let mut fixture = Fixture::new(Policy::Learned, network);
         assert!(fixture.run_epochs(300).iter().all(is_leaderless));
@@ -256,17 +256,17 @@ fn slow_lane_ends_leaderless_in_one_decision_until_it_recovers_or_carries_nothin
 #[test]
 fn colluders_that_stall_leaderless_whenever_it_runs_affect_under_one_percent_of_epochs() {
     // They may also behave for a while, so that the back-off decays.
-    for calm_epoch_count in [0, 10, 250, 1_300] {
+    for stable_epoch_count in [0, 10, 250, 1_300] {
         let mut fixture = create_fixture(Policy::Learned, FAR);
         let (mut stall_count, mut run_length) = (0, 0);
         for _ in 0..1_400 {
             run_length =
                 if is_leaderless(fixture.get_configuration()) { run_length + 1 } else { 0 };
-            let leader = (run_length > calm_epoch_count).then_some(fixture.get_leader());
+            let leader = (run_length > stable_epoch_count).then_some(fixture.get_leader());
             stall_count += usize::from(leader.is_some());
             fixture.decide_with(|input| input.last_proposer = input.last_proposer.or(leader));
         }
-        assert!((1..=7).contains(&stall_count), "{stall_count} stalls after {calm_epoch_count}");
+        assert!((1..=7).contains(&stall_count), "{stall_count} stalls after {stable_epoch_count}");
     }
 }
 

@@ -19,7 +19,7 @@ fn run_shared_delays(fixture: &mut Fixture, delays_ms: &[u32], lagging: &[usize]
     delays_ms.iter().map(run_epoch).collect()
 }
 
-/// Measures `protocol` in calm conditions after `zyzzyva`, which then starts again.
+/// Measures `protocol` in stable conditions after `zyzzyva`, which then starts again.
 fn measure_protocol(fixture: &mut Fixture, protocol: ProtocolKind) {
     let barred_protocols = fixture.barred_protocols.clone();
     for (allowed, epoch_count) in

@@ -162,7 +162,7 @@ fn vote_lags_of_a_leader_change_blame_nobody() {
 }
 
 #[test]
-fn lane_is_delayed_only_on_the_word_of_a_correct_member() {
+fn lane_is_delayed_only_on_the_report_of_a_correct_member() {
     for (reporter_count, expected) in [(10, vec![]), (11, vec![7])] {
         let epochs = Fixture::new(PBFT, NEAR).run_altered_epochs(1, |member, report| {
             report.lane_fetch_counts[7] = if member < reporter_count { 50 } else { 0 };

@@ -1,6 +1,6 @@
 //! Gets the own shard of a coded batch: from its owner, or by decoding other members' shards.
 //!
-//! Decoding downloads k shards for one. So it starts at once only if the owner is silent. While
+//! Decoding downloads k shards for one. So it starts at once only if the owner is unresponsive. While
 //! its messages still arrive, the shard is probably queued, and a rate limit applies.
 
 use std::sync::Arc;

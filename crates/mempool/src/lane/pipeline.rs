@@ -116,7 +116,7 @@ impl PendingBatch {
         self.is_unverifiable() || lacks_shard(&self.batch) || needs_copy
     }
 
-    /// Returns whether the own ack may rest on the word of a member that has since been repaired.
+    /// Returns whether the own ack may depend on the verification by a member that has since been repaired.
     pub fn is_at_risk(&self) -> bool {
         self.has_outlived_disk && self.is_compact()
     }

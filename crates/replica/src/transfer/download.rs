@@ -20,7 +20,7 @@ use crate::{BlockMetadata, TransferRequest, TransferResponse};
 const MAX_BLOCK_COUNT: usize = 512;
 const MAX_BUFFERED_BYTES: usize = 128 * 1024 * 1024;
 /// Metadata is requested from one more peer after two round trips and this margin. Otherwise
-/// each silent peer would stop the download for a whole timeout.
+/// each unresponsive peer would stop the download for a whole timeout.
 const HEDGING_MARGIN: Micros = 100 * MILLISECOND;
 const MAX_METADATA_REQUEST_COUNT: usize = 4;
 /// Peers time out on a replica that is kept behind. So the metadata of the next few blocks is requested from a
