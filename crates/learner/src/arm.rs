@@ -119,6 +119,15 @@ impl Arm {
         self.protocol.get_leadership() == Leadership::Fallback
     }
 
+    /// Returns whether a one-round path and a two-round path start together.
+    pub fn has_concurrent_commit_paths(self) -> bool {
+        use ProtocolKind::*;
+        match self.protocol {
+            Zyzzyva => !self.waits_for_fast_path,
+            Pbft | Sbft | CheapBft | Prime | HotStuff2 | Leaderless => false,
+        }
+    }
+
     /// Returns whether one slow voter adds a wait to every block.
     pub fn needs_all_votes(self) -> bool {
         match self.protocol {

@@ -86,13 +86,14 @@ impl<'a> Scores<'a> {
             true => self.running_error_us,
             false => table.estimate_own_error(action),
         };
-        let is_racing = arm.protocol == ProtocolKind::Zyzzyva && !arm.waits_for_fast_path;
         let penalty_us = match arm.is_leaderless() {
             true => {
                 table.estimate_offset(Factor::Stall)
                     + estimate_stall_risk(situation, model.conditions, arm)
             }
-            false => network_us * i64::from(!is_racing) * PENALTY_PERCENT / 100,
+            false => {
+                network_us * i64::from(!arm.has_concurrent_commit_paths()) * PENALTY_PERCENT / 100
+            }
         };
         Candidate { action, predicted_us, error_us, score_us: predicted_us + error_us + penalty_us }
     }
