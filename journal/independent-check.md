@@ -85,6 +85,27 @@ Two rehearsals ran on two-core virtual machines, with one-way partitions, clock 
 The view-change reports and the safe-value rule were read against the corrected dual-path rule of SBFT, and the lag monitor and lane omission of `leaderless` against
 its safety argument. Neither reading found a fault.
 
+## Version 3: repeats, returns and coded remittances
+
+A model that had written none of the product added these checks from the manual alone. The wire-format page had one error: it said that a
+`leaderless` epoch's headers name `zyzzyva`. The checker had followed it, and so accepted a rotation with only six protocols.
+
+| Choice | Alternative | Reason |
+|---|---|---|
+| Repeat payments during a freeze, and with keys that may not debit | Wait for a repeat to meet a rejection by chance | The record now has over 100 such repeats, and `coverage` requires some. |
+| `--replication` selects the mode for most faults | Split one run between the modes | Losing a payload takes all wipes in turn under one mode. |
+| An inconsistent request goes to one replica | Send it to all | Its execution then identifies the replica that admitted it. |
+
+Sending inconsistent encodings to replicas with `skip_admission` or `withhold_full_forms` failed: they refuse them too. Nor was there one among 1,598
+remittance proofs of the lab's load under those faults. So the verifier of these proofs has not yet read one that the product made.
+
+The runs had 7 replicas on four cores of one busy machine, with data on tmpfs. Both checkers passed each. The service bound was 7.0 s.
+
+| Policy, mode, load | This client's requests | Proven remittances; version 3 in `coded` epochs | Repeated returns | Slowest probe |
+|---|---|---|---|---|
+| `rotate`, `coded`, 600/s | 5,455 | 1,082; 685 | 213 | 370 ms |
+| `learned`, `coded`, 3,000/s, also with a pause of four replicas and a crash of all | 5,655 | 1,078; 586 | 204 | 542 ms |
+
 ## Does it catch real bugs?
 
 Tampered records test only the checker. To test the traffic too, seven bugs were put into the product, one at a time, and the

@@ -7,9 +7,12 @@ from itertools import pairwise
 
 from . import consortium_promises, payment_promises, promises
 from .conditions import Conditions
+from .genesis import PROTOCOLS, REPLICATION_MODES
 from .history import History
 from .messages import Refusal
-from .operations import ReadBalance, Transfer
+from .model import Ledger
+from .operations import Proposal, ReadBalance, Transfer
+from .receipts import OutcomeKind, Rejection
 from .record import EventKind, Record
 
 MINIMUM_COUNTS = {
@@ -28,6 +31,9 @@ MINIMUM_COUNTS = {
     "reference_conflict": 3,
     "references_found": 3,
     "return_exceeds_original": 1,
+    "repeated_returns": 1,
+    "repeats_despite_rejection_cause": 3,
+    "inconsistent_requests": 3,
     "remittances_from_third_parties": 10,
     "epochs": 3,
     "amount_limit_exceeded": 1,
@@ -35,9 +41,11 @@ MINIMUM_COUNTS = {
     "insufficient_approvals": 1,
     "revoked_key_refusals": 1,
     "closed_days": 3,
-    "already_applied": 3,
+    "repeated_proposals": 3,
     "certified_statements": 6,
 }
+REPEAT_REJECTIONS = {Rejection.ACCOUNT_FROZEN, Rejection.NOT_AUTHORIZED}
+"""The causes of a rejection that the workload creates for repeats on purpose."""
 MAX_PRINTED_VIOLATIONS = 3
 
 
@@ -75,6 +83,9 @@ def count_evidence(history: History) -> Counter[str]:
     expected_statements = promises.collect_statement_rows(history)
     counts = Counter(requests=len(history.requests))
     counts.update(row.entry.outcome.get_name() for row in rows)
+    epochs = (history.conditions.summary or {}).get("epochs", [])
+    modes = {epoch["epoch"]: epoch["replication"] for epoch in epochs if epoch["requests"]}
+    ledger = Ledger(history.genesis)
     for row in rows:
         entry_replicas = history.get_replicas(row, EventKind.RECEIPT)
         final_replicas = history.get_replicas(row, EventKind.FINAL_RECEIPT)
@@ -86,13 +97,29 @@ def count_evidence(history: History) -> Counter[str]:
         counts["pruned_at_end"] += is_missing and history.is_pruned(row.entry.id)
         counts["rows_sharing_a_block"] += rows_by_height[row.position.height] > 1
         counts["references_found"] += bool(history.get_replicas(row, EventKind.REFERENCE_RECEIPT))
+        if isinstance(row.entry.operation, Proposal):
+            counts["repeated_proposals"] += row.entry.outcome.kind == OutcomeKind.ALREADY_APPLIED
         if isinstance(transfer := row.entry.operation, Transfer):
             sources = history.get_replicas(row, EventKind.FINAL_REMITTANCE)
             parties = {transfer.source.bank, transfer.target.bank}
             counts["remittances_from_payees"] += transfer.target.bank in sources
             counts["remittances_from_third_parties"] += bool(sources - parties)
+            mode = modes.get(history.epochs[row.position.height])
+            if mode and history.requests[row.entry.request_digest].root:
+                counts[f"{mode}_remittances"] += bool(sources)
+            proofs = history.get_replicas(row, EventKind.FINAL_INVALID_REMITTANCE)
+            counts["invalid_remittance_proofs"] += bool(proofs)
+            is_enrolled = row.entry.id.terminal in ledger.authorities
+            if is_enrolled and row.entry.outcome.kind == OutcomeKind.ALREADY_SETTLED:
+                counts["repeated_returns"] += transfer.original is not None
+                causes = REPEAT_REJECTIONS.intersection(
+                    ledger.find_rejections(row.entry, row.ledger_time)
+                )
+                counts["repeats_despite_rejection_cause"] += bool(causes)
+        ledger.apply_row(row)
     probes = list(payment_promises.measure_probes(history))
     counts.update(
+        inconsistent_requests=len(history.inconsistent_digests),
         probes=len(probes),
         served_banks=len({event.replica for event, latency_us in probes if latency_us}),
         slowest_probe_ms=max((latency_us or 0 for _, latency_us in probes), default=0) // 1000,
@@ -119,21 +146,20 @@ def count_evidence(history: History) -> Counter[str]:
         // 1000,
     )
     counts.update(f"{fault.kind}_faults" for fault in history.conditions.faults)
-    for epoch in (history.conditions.summary or {}).get("epochs", []):
-        if epoch["requests"] and epoch["replication"]:
-            counts[f"{epoch['replication']}_epochs"] += 1
+    counts.update(f"{mode}_epochs" for mode in modes.values() if mode)
     return counts
 
 
 def check_coverage(history: History, counts: Counter[str]) -> Iterator[str]:
     """The record has enough of each kind of evidence, and the fate of every request."""
     minimum_counts = MINIMUM_COUNTS | {
-        "protocols": 6 if history.genesis.policy == "rotate" else 1,
+        "protocols": len(PROTOCOLS) if history.genesis.policy == "rotate" else 1,
         "new_key_signatures": counts["replace_keys_faults"],
         "served_banks": len(history.genesis.members) - len(history.byzantine_members),
     }
     if history.conditions.summary is not None:
-        minimum_counts |= {"full_epochs": 3, "partial_epochs": 3}
+        minimum_counts |= {f"{mode}_epochs": 3 for mode in REPLICATION_MODES}
+        minimum_counts |= {f"{mode}_remittances": 10 for mode in REPLICATION_MODES}
     for name, minimum in minimum_counts.items():
         if counts[name] < minimum:
             yield f"{name}={counts[name]} is below the minimum of {minimum}"
@@ -170,6 +196,9 @@ def check_record(record: Record, conditions: Conditions) -> CheckResult:
         "finality": promises.check_finality(history),
         "headers": promises.check_headers(history),
         "references": payment_promises.check_references(history),
+        "repeats": payment_promises.check_repeats(history),
+        "returns": payment_promises.check_returns(history),
+        "encodings": payment_promises.check_encodings(history),
         "remittances": payment_promises.check_remittances(history),
         "service": payment_promises.check_service(history),
         "key_changes": consortium_promises.check_key_changes(history),

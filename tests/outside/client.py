@@ -9,11 +9,12 @@ from collections.abc import AsyncIterator, Iterator
 from dataclasses import replace
 from functools import partial
 
-from .coding import encode_root
+from .coding import commit_shards, compute_salt, encode_root, encode_shards
 from .connection import Connection
 from .days import ClosedDay, SignedSummary, encode_summary, find_closed_day_error, verify_summary
 from .encoding import Signer, compute_hash, encode_bytes, encode_integer, encode_list
 from .genesis import Genesis
+from .invalid_remittances import InvalidRemittance, find_record_error
 from .key_changes import apply_key_change
 from .messages import (
     KeyChanges,
@@ -174,6 +175,18 @@ class Client:
         self.requests[request.digest] = request
         return request
 
+    def sign_inconsistent_request(self, request: Request) -> Request:
+        """Signs `request` again, with the root of a code word that has one altered shard."""
+        shards = encode_shards(request.remittance, len(self.genesis.members))
+        index = self.generator.randrange(len(shards))
+        shards[index] = bytes(byte ^ 1 for byte in shards[index])
+        salt = compute_salt(encode_request_id(request.id), request.remittance)
+        terminal, created_at, nonce = request.id
+        fields = self.genesis.cluster_id, self.signers[terminal], created_at, request.operation
+        request = sign_request_body(*fields, request.remittance, nonce, commit_shards(salt, shards))
+        self.requests[request.digest] = request
+        return request
+
     def append_event(self, kind: EventKind, replica: int, data: bytes, is_accepted: bool) -> None:
         self.record.events.append(Event(kind, self.get_time_us(), replica, data, is_accepted))
 
@@ -200,6 +213,15 @@ class Client:
                 kind = self.remittance_kinds.get(digest, EventKind.REMITTANCE)
                 results = [self.accept_remittance(kind, replica, proof) for proof in proofs]
                 is_accepted = all(results)
+            case InvalidRemittance(receipt, record):
+                is_final = self.remittance_kinds.get(digest) == EventKind.FINAL_REMITTANCE
+                kind = (
+                    EventKind.FINAL_INVALID_REMITTANCE if is_final else EventKind.INVALID_REMITTANCE
+                )
+                is_proof = find_record_error(self.genesis, reply) is None
+                is_accepted = is_proof and self.accept_receipt(receipt)
+                data = encode_receipt(receipt) + encode_bytes(record)
+                self.append_event(kind, replica, data, is_accepted)
             case KeyChanges(changes):
                 for change in changes:
                     is_accepted = apply_key_change(self.genesis, change) is None
@@ -235,6 +257,8 @@ class Client:
                 return find_receipt_error(self.genesis, reply) is None
             case Remittances(proofs):
                 return all(self.has_valid_signatures(proof.receipt) for proof in proofs)
+            case InvalidRemittance(receipt):
+                return self.has_valid_signatures(receipt)
             case _:
                 return not isinstance(reply, Absence) or verify_absence(self.genesis, reply)
 
@@ -345,6 +369,8 @@ class Client:
             reply = await self.read_history(replica, signer, query, kind)
             proofs = reply.proofs if isinstance(reply, Remittances) else ()
             proven_positions = {proof.receipt.get_position() for proof in proofs}
+            if isinstance(reply, InvalidRemittance):
+                proven_positions = {reply.receipt.get_position()}
             if positions.isdisjoint(proven_positions):
                 break
             positions = positions - proven_positions

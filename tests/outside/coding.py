@@ -41,8 +41,25 @@ def encode_shards(remittance: bytes, shard_count: int) -> list[bytes]:
     return [interpolate_shard(data, index) for index in range(shard_count)]
 
 
+def derive_salt(encoded_id: bytes, remittance_digest: bytes) -> bytes:
+    return compute_hash("salt", encoded_id + remittance_digest)[:NODE_BYTES]
+
+
 def compute_salt(encoded_id: bytes, remittance: bytes) -> bytes:
-    return compute_hash("salt", encoded_id + compute_hash("remittance", remittance))[:NODE_BYTES]
+    return derive_salt(encoded_id, compute_hash("remittance", remittance))
+
+
+def hash_node(salt: bytes, node_index: int, data: bytes) -> bytes:
+    return compute_hash("code", salt + bytes([node_index]) + data)[:NODE_BYTES]
+
+
+def compute_path_root(salt: bytes, index: int, shard: bytes, path: list[bytes]) -> bytes:
+    node_index = (1 << len(path)) + index
+    node = hash_node(salt, node_index, shard)
+    for sibling in path:
+        node_index, is_right = divmod(node_index, 2)
+        node = hash_node(salt, node_index, sibling + node if is_right else node + sibling)
+    return node
 
 
 def compute_node(salt: bytes, shards: list[bytes], node_index: int) -> bytes:
@@ -51,10 +68,14 @@ def compute_node(salt: bytes, shards: list[bytes], node_index: int) -> bytes:
         data = shards[index] if index < len(shards) else b""
     else:
         data = b"".join(compute_node(salt, shards, 2 * node_index + side) for side in (0, 1))
-    return compute_hash("code", salt + bytes([node_index]) + data)[:NODE_BYTES]
+    return hash_node(salt, node_index, data)
+
+
+def commit_shards(salt: bytes, shards: list[bytes]) -> bytes:
+    return bytes([len(shards)]) + compute_node(salt, shards, 1)
 
 
 @lru_cache(maxsize=1 << 16)
 def encode_root(encoded_id: bytes, remittance: bytes, shard_count: int) -> bytes:
-    shards = encode_shards(remittance, shard_count)
-    return bytes([shard_count]) + compute_node(compute_salt(encoded_id, remittance), shards, 1)
+    salt = compute_salt(encoded_id, remittance)
+    return commit_shards(salt, encode_shards(remittance, shard_count))

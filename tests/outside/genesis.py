@@ -7,7 +7,7 @@ from typing import Any
 from .encoding import compute_hash, encode_bytes, encode_integer, encode_list
 
 PROTOCOLS = ("pbft", "zyzzyva", "sbft", "cheapbft", "prime", "hotstuff2", "leaderless")
-REPLICATION_MODES = ("full", "partial")
+REPLICATION_MODES = ("full", "partial", "coded")
 POLICY_ENCODINGS = {
     "learned": b"\x00",
     "forest": b"\x01",

@@ -16,6 +16,7 @@ from .days import (
 )
 from .encoding import Reader, decode_value
 from .genesis import Genesis
+from .invalid_remittances import find_record_error, read_invalid_remittance
 from .key_changes import apply_key_change, read_key_change
 from .messages import Refusal
 from .operations import (
@@ -73,6 +74,7 @@ class History:
         self.probes: dict[RequestId, Event] = {}
         self.unused_references: list[tuple[int, ReferenceKey, int]] = []
         self.requests: dict[bytes, Request] = {}
+        self.recipients: dict[bytes, set[int]] = defaultdict(set)
         self.first_sent_at: dict[bytes, int] = {}
         self.receipt_events: dict[Row, list[Event]] = defaultdict(list)
         self.headers: set[Header] = set()
@@ -85,6 +87,11 @@ class History:
             if error := self.add_event(event):
                 self.invalid_replies.append((event, error))
         self.rows = sorted(self.receipt_events, key=lambda row: row.position)
+        self.epochs = {header.height: header.epoch for header in self.headers}
+        shard_count = len(self.genesis.members)
+        self.inconsistent_digests = {
+            digest for digest, item in self.requests.items() if item.is_inconsistent(shard_count)
+        }
         self.executions: dict[RequestId, list[Row]] = {}
         self.settlements: dict[ReferenceKey, list[Row]] = {}
         for row in self.rows:
@@ -100,6 +107,7 @@ class History:
             case EventKind.SENT_REQUEST | EventKind.SENT_PROBE:
                 request = read_request(reader)
                 self.requests[request.digest] = request
+                self.recipients[request.digest].add(event.replica)
                 self.first_sent_at.setdefault(request.digest, event.time_us)
                 if event.kind == EventKind.SENT_PROBE:
                     self.probes.setdefault(request.id, event)
@@ -110,6 +118,10 @@ class History:
                 if not verify_remittance(self.genesis, receipt.proof.entry, reader.read_bytes()):
                     return "the remittance does not match request_digest"
                 return self.add_receipt(event, receipt)
+            case EventKind.INVALID_REMITTANCE | EventKind.FINAL_INVALID_REMITTANCE:
+                proof = read_invalid_remittance(reader)
+                error = find_record_error(self.genesis, proof)
+                return error or self.add_receipt(event, proof.receipt)
             case EventKind.REFERENCE_RECEIPT:
                 key, receipt = read_reference_key(reader), read_receipt(reader)
                 if receipt.proof.entry.get_settled_reference() != key:

@@ -21,6 +21,7 @@ from .encoding import (
     encode_list,
     encode_option,
 )
+from .invalid_remittances import InvalidRemittance, read_invalid_remittance
 from .key_changes import KeyChange, read_key_change
 from .operations import (
     Account,
@@ -99,6 +100,7 @@ Reply = (
     | Page
     | UnusedReference
     | Remittances
+    | InvalidRemittance
     | ClosedDay
     | SignedSummary
     | SummaryProgress
@@ -203,5 +205,7 @@ def read_answer(reader: Reader) -> Reply:
             return SummaryProgress(reader.get_bytes_since(start))
         case 11:
             return KeyChanges(reader.read_list(read_key_change))
+        case 14:
+            return read_invalid_remittance(reader)
         case tag:
             raise DecodeError(f"this client sends no query with answer {tag}")

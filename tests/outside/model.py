@@ -29,7 +29,7 @@ from .receipts import (
     Position,
     Rejection,
     Row,
-    encode_position,
+    create_repeat_outcome,
 )
 
 
@@ -81,6 +81,9 @@ class Ledger:
         if isinstance(entry.operation, Proposal) and self.is_applied(entry.operation):
             return {Outcome(OutcomeKind.ALREADY_APPLIED)}
         if rejections := self.find_rejections(entry, ledger_time):
+            match entry.operation:
+                case SetFrozen(account, value) if value == (account in self.frozen_accounts):
+                    return {Outcome(OutcomeKind.ALREADY_APPLIED)}
             return {Outcome(OutcomeKind.REJECTED, rejection) for rejection in rejections}
         match entry.operation:
             case Transfer():
@@ -113,8 +116,7 @@ class Ledger:
                 return None
             conflict = Outcome(OutcomeKind.REJECTED, Rejection.REFERENCE_CONFLICT)
             return conflict if authority.may_debit(transfer.source) else None
-        value = int.from_bytes(encode_position(position), "little")
-        return Outcome(OutcomeKind.ALREADY_SETTLED, value)
+        return create_repeat_outcome(position)
 
     def find_rejections(self, entry: Entry, ledger_time: int) -> list[Rejection]:
         authority = self.authorities[entry.id.terminal]

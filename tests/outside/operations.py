@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from .coding import NODE_BYTES, compute_salt
+from .coding import NODE_BYTES, compute_salt, encode_root
 from .encoding import (
     DecodeError,
     Reader,
@@ -153,6 +153,13 @@ class Request:
     operation: Operation
     digest: bytes
     encoding: bytes
+    remittance: bytes
+    root: bytes
+    """Present only in version 3."""
+
+    def is_inconsistent(self, shard_count: int) -> bool:
+        encoded_id = encode_request_id(self.id)
+        return self.root not in (b"", encode_root(encoded_id, self.remittance, shard_count))
 
 
 def encode_account(account: Account) -> bytes:
@@ -312,17 +319,20 @@ def compute_request_digest(
     return compute_hash("coded-request", fields + salt + root)
 
 
+def encode_request_fields(
+    version: int, cluster_id: bytes, request_id: RequestId, operation: Operation, length: int
+) -> bytes:
+    """Returns the body up to and including the remittance's `length`."""
+    fields = encode_request_id(request_id) + encode_operation(operation)
+    return bytes([version]) + cluster_id + fields + encode_integer(length, 4)
+
+
 def encode_request_body(
     cluster_id: bytes, request_id: RequestId, operation: Operation, remittance: bytes, root: bytes
 ) -> tuple[bytes, bytes]:
     """Returns the request digest and the body, which has version 3 if there is a `root`."""
-    fields = (
-        bytes([3 if root else 2 if request_id.nonce else 1])
-        + cluster_id
-        + encode_request_id(request_id)
-        + encode_operation(operation)
-        + encode_integer(len(remittance), 4)
-    )
+    version = 3 if root else 2 if request_id.nonce else 1
+    fields = encode_request_fields(version, cluster_id, request_id, operation, len(remittance))
     return compute_request_digest(request_id, fields, remittance, root), fields + remittance + root
 
 
@@ -337,7 +347,9 @@ def sign_request(
 ) -> Request:
     request_id = RequestId(signer.public_key, created_at, nonce)
     digest, body = encode_request_body(cluster_id, request_id, operation, remittance, root)
-    return Request(request_id, operation, digest, body + signer.sign_digest(digest))
+    return Request(
+        request_id, operation, digest, body + signer.sign_digest(digest), remittance, root
+    )
 
 
 def read_request(reader: Reader) -> Request:
@@ -349,4 +361,4 @@ def read_request(reader: Reader) -> Request:
     root = reader.read_fixed(1 + NODE_BYTES if version == 3 else 0)
     digest = compute_request_digest(request_id, fields, remittance, root)
     reader.read_fixed(64)  # The signature.
-    return Request(request_id, operation, digest, reader.get_bytes_since(start))
+    return Request(request_id, operation, digest, reader.get_bytes_since(start), remittance, root)

@@ -1,12 +1,14 @@
-"""The promises about references, remittances and service. Each yields every violation."""
+"""The promises about references, returns, remittances and service. Each yields its violations."""
 
 import math
+from collections import Counter
 from collections.abc import Iterator
 
+from .coding import count_data_shards
 from .history import History
-from .operations import ReplaceKeys
+from .operations import ReplaceKeys, Transfer
 from .promises import describe_row
-from .receipts import SETTLED
+from .receipts import SETTLED, OutcomeKind, Position, create_repeat_outcome
 from .record import Event, EventKind
 
 BOUND_BASE_US = 1_500_000
@@ -28,22 +30,72 @@ def check_references(history: History) -> Iterator[str]:
             )
 
 
+def check_repeats(history: History) -> Iterator[str]:
+    """Exactly the repeats of a settled payment are `already_settled`, and name its position.
+
+    The workload repeats a payment only with keys of the payer's bank.
+    """
+    for row in history.rows:
+        transfer, outcome = row.entry.operation, row.entry.outcome
+        if not isinstance(transfer, Transfer) or not row.entry.is_execution():
+            continue
+        first = history.settlements.get(transfer.get_reference_key(), [row])[0]
+        if first.position < row.position and first.entry.operation == transfer:
+            if outcome != create_repeat_outcome(first.position):
+                yield f"the repeat {describe_row(row)} contradicts {describe_row(first)}"
+        elif outcome.kind == OutcomeKind.ALREADY_SETTLED:
+            yield f"{describe_row(row)} repeats no earlier settlement"
+
+
+def check_returns(history: History) -> Iterator[str]:
+    """A settled return reverses a settled transfer, whose returns total at most its amount."""
+    credits: dict[Position, Transfer] = {}
+    totals: Counter[Position] = Counter()
+    for row in history.rows:
+        transfer = row.entry.operation
+        if not isinstance(transfer, Transfer) or row.entry.outcome != SETTLED:
+            continue
+        if transfer.original is None:
+            credits[row.position] = transfer
+            continue
+        position = Position(transfer.original.height, transfer.original.entry_index)
+        credit = credits.get(position)
+        totals[position] += transfer.amount
+        if credit is None or (credit.source, credit.target) != (transfer.target, transfer.source):
+            yield f"{describe_row(row)} reverses no settled transfer"
+        elif totals[position] > credit.amount:
+            yield f"{describe_row(row)} returns a total of {totals[position]} of {credit.amount}"
+
+
+def check_encodings(history: History) -> Iterator[str]:
+    """An inconsistent encoding enters a block only through a Byzantine member."""
+    for row in history.rows:
+        digest = row.entry.request_digest
+        recipients = history.recipients[digest]
+        if digest in history.inconsistent_digests and not recipients & history.byzantine_members:
+            yield f"correct replicas {sorted(recipients)} admitted inconsistent {describe_row(row)}"
+
+
 def check_remittances(history: History) -> Iterator[str]:
     """After all faults, each payee obtains a proof of each remittance, and no payload is lost.
 
-    The audits cover the lab's own requests too: any n - f - 2 members include a holder of each.
+    For an inconsistent encoding, that is the proof of the payer's fault. The audits cover the lab's
+    own requests too: any n - f - 2 members include a holder of each, and any k decode a coded one.
     """
     for row in history.rows:
-        if row.entry.outcome == SETTLED and not history.get_replicas(
-            row, EventKind.FINAL_REMITTANCE
-        ):
+        is_inconsistent = row.entry.request_digest in history.inconsistent_digests
+        kind = EventKind.FINAL_INVALID_REMITTANCE if is_inconsistent else EventKind.FINAL_REMITTANCE
+        if row.entry.outcome == SETTLED and not history.get_replicas(row, kind):
             yield f"no replica proved the remittance of {describe_row(row)} at the end"
     last_height = max((header.height for header in history.headers), default=0)
     passed_count = sum(
         audit.get("status") == "passed" and audit["last_height"] >= last_height
         for audit in history.conditions.audits.values()
     )
-    required_count = len(history.genesis.members) - history.genesis.fault_limit - 2
+    member_count = len(history.genesis.members)
+    required_count = max(
+        member_count - history.genesis.fault_limit - 2, count_data_shards(member_count)
+    )
     if passed_count < required_count:
         yield f"{passed_count} audits passed, and only {required_count} cover every payload"
 

@@ -119,8 +119,7 @@ def check_headers(history: History) -> Iterator[str]:
     policy = history.genesis.policy
     if policy.startswith("fixed:"):
         name = policy.split(":")[1].removesuffix("-wait")
-        expected_protocol = PROTOCOLS.index("zyzzyva" if name == "leaderless" else name)
-        if any(header.protocol != expected_protocol for header in headers):
+        if any(header.protocol != PROTOCOLS.index(name) for header in headers):
             yield f"a header's protocol contradicts the policy {policy}"
 
 

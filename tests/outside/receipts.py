@@ -278,6 +278,10 @@ def encode_position(position: Position) -> bytes:
     return encode_integer(position.height, 8) + encode_integer(position.entry_index, 4)
 
 
+def create_repeat_outcome(position: Position) -> Outcome:
+    return Outcome(OutcomeKind.ALREADY_SETTLED, int.from_bytes(encode_position(position), "little"))
+
+
 def read_row(reader: Reader) -> Row:
     return Row(read_position(reader), reader.read_integer(8), read_entry(reader))
 

@@ -31,6 +31,8 @@ class EventKind(IntEnum):
     KEY_CHANGE = 14  # CertifiedChange
     CLOSED_DAY = 15  # ClosedDay
     SUMMARY = 16  # A statement's Summary, signer, signature
+    INVALID_REMITTANCE = 17  # Receipt and record, in reply to a `receipts` query
+    FINAL_INVALID_REMITTANCE = 18  # The same, after the traffic has ended
 
 
 @dataclass(frozen=True)

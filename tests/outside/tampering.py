@@ -6,7 +6,7 @@ from dataclasses import replace
 from .checker import check_record
 from .encoding import compute_hash, derive_lab_signer
 from .history import History
-from .operations import Account, Operation, ReadBalance, RequestId, sign_request
+from .operations import Account, Operation, ReadBalance, RequestId, SetFrozen, sign_request
 from .receipts import (
     Absence,
     Certificate,
@@ -47,7 +47,9 @@ class TamperedRun:
         return "\n".join(result.violations[promise])
 
     def find_row(self, outcome_name: str) -> Row:
+        """Skips freezes, so `already_applied` yields the last repeated close of a day."""
         rows = reversed(self.history.rows)
+        rows = (row for row in rows if not isinstance(row.entry.operation, SetFrozen))
         return next(row for row in rows if row.entry.outcome.get_name() == outcome_name)
 
     def append_event(self, kind: EventKind, data: bytes, is_accepted: bool = True) -> None:
@@ -93,9 +95,10 @@ class TamperedRun:
         )
         return Receipt(Proof(entry, 0, ()), Certificate(header, signatures))
 
-    def append_receipt(self, entry: Entry, header: Header | None = None) -> None:
+    def append_receipt(self, entry: Entry, header: Header | None = None) -> Receipt:
         receipt = self.forge_receipt(entry, header or self.create_next_header())
         self.append_event(EventKind.FINAL_RECEIPT, encode_receipt(receipt))
+        return receipt
 
     def append_absence(self, request_id: RequestId, signer: int) -> None:
         digest = compute_absence_digest(self.genesis, request_id)

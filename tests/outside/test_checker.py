@@ -8,6 +8,7 @@ from .client import add_reference
 from .conditions import Fault
 from .conftest import BYZANTINE_MEMBERS
 from .encoding import encode_integer, encode_list
+from .genesis import PROTOCOLS
 from .operations import Account, ReadBalance, Transfer, encode_account, encode_reference_key
 from .payment_promises import compute_service_bound_us
 from .promises import collect_statement_rows
@@ -149,9 +150,18 @@ def test_rejects_second_header_at_one_height(tampered: TamperedRun) -> None:
 def test_rejects_second_protocol_in_one_epoch(tampered: TamperedRun) -> None:
     tampered.append_receipt(tampered.append_harmless_request())
     header = tampered.create_next_header()
-    header = replace(header, protocol=(header.protocol + 1) % 6)
+    header = replace(header, protocol=(header.protocol + 1) % len(PROTOCOLS))
     tampered.append_receipt(tampered.append_harmless_request(1), header)
     assert "two protocols in epoch" in tampered.find_violations("headers")
+
+
+def test_rejects_rotation_without_leaderless(tampered: TamperedRun) -> None:
+    history, protocol = tampered.history, PROTOCOLS.index("leaderless")
+    heights = {header.height for header in history.headers if header.protocol == protocol}
+    rows = (row for row in history.rows if row.position.height in heights)
+    events = {event for row in rows for event in history.receipt_events[row]}
+    tampered.remove_events(lambda event: event in events)
+    assert "protocols=6 is below the minimum of 7" in tampered.find_violations("coverage")
 
 
 def test_rejects_wrong_parent(tampered: TamperedRun) -> None:

@@ -6,7 +6,7 @@ import random
 import pytest
 
 from .client import Client
-from .coding import compute_node, compute_salt, encode_shards
+from .coding import commit_shards, compute_salt, encode_shards
 from .conftest import Run
 from .encoding import Signer, derive_lab_signer
 from .messages import (
@@ -91,7 +91,7 @@ def test_only_a_consistent_encoding_executes(client: Client, defect: str | None)
         shards[0 if defect == "data_shard" else -1] = bytes(len(shards[0]))
     created_at = client.get_time_us()
     salt = compute_salt(encode_request_id(RequestId(ADMIN.public_key, created_at)), remittance)
-    root = bytes([len(shards)]) + compute_node(salt, shards, 1)
+    root = commit_shards(salt, shards)
     arguments = client.genesis.cluster_id, ADMIN, created_at, ReadBalance(Account(0, 0))
     request = sign_request(*arguments, remittance, root=root)
     client.requests[request.digest] = request

@@ -42,7 +42,7 @@ BURST_SIZE = 6
 FINAL_LOOKUP_REPLICA_COUNT = 3
 FINAL_LOOKUP_CONCURRENCY = 64
 PROBE_INTERVAL_S = 1.0
-FULL, PARTIAL = map(REPLICATION_MODES.index, ("full", "partial"))
+FULL, PARTIAL, CODED = map(REPLICATION_MODES.index, ("full", "partial", "coded"))
 DAY_COUNT = 3
 STAGE_TIMEOUT_S = 120
 
@@ -61,6 +61,8 @@ class Schedule(NamedTuple):
     drain_s: float = STAGE_TIMEOUT_S
     start_us: int = 0
     """Unix time. 0 is as soon as the accounts exist."""
+    replication: int = PARTIAL
+    """The mode during most faults: `PARTIAL` or `CODED`."""
 
 
 def find_payee_bank(receipt: Receipt) -> int | None:
@@ -141,13 +143,15 @@ class Traffic:
         await self.execute_action(CloseDay(day, self.client.get_time_us() + 3600 * SECOND_US))
         await asyncio.gather(*(self.execute_action(CloseDay(day)) for _ in range(2)))
 
-    async def run_administration(self, start_us: int) -> None:
+    async def run_administration(self, start_us: int, mode: int) -> None:
         """Starts each step at its fraction of the traffic's duration.
 
-        In scenarios/outside-check.toml, replication is then partial during the wipes, the power
-        loss and the first Byzantine phase.
+        In scenarios/outside-check.toml, `mode` then applies during the wipes, the power loss and
+        most of each Byzantine phase.
         """
-        pins = {0.0: PARTIAL, 0.33: FULL, 0.42: None, 0.58: PARTIAL, 0.85: None}
+        other_mode = CODED if mode == PARTIAL else PARTIAL
+        pins = {0.0: mode, 0.33: FULL, 0.42: None, 0.5: other_mode}
+        pins |= {0.58: mode, 0.85: None, 0.92: mode}
         steps = {time: partial(self.execute_action, PinReplication(pins[time])) for time in pins}
         steps |= {0.27 * day: partial(self.close_day, day) for day in range(1, DAY_COUNT + 1)}
         for fraction, run_step in sorted(steps.items()):
@@ -219,6 +223,13 @@ class Traffic:
                     replica, self.terminals[bank], {receipt.get_position()}, EventKind.REMITTANCE
                 )
 
+    async def send_inconsistent_transfer(self) -> None:
+        """Acts as a faulty terminal. The request expires soon, so its absence is proven soon."""
+        request = self.sign_transfer(3 * SECOND_US - self.genesis.validity_after_us)
+        await self.client.send_request(self.client.sign_inconsistent_request(request))
+        await self.client.sleep_until(self.client.get_expiry(request.id))
+        await self.client.resolve_id(request.id)
+
     async def read_balance(self) -> None:
         account = self.generator.choice(self.accounts)
         request = self.client.sign_request(self.terminals[account.bank], ReadBalance(account))
@@ -250,10 +261,15 @@ class Traffic:
         await self.execute_operations(operations)
 
     async def freeze_account(self) -> None:
+        """Freezes twice at once, then repeats a payment, in bank 0 also with restricted keys."""
         account = self.generator.choice(self.accounts)
-        for is_frozen in (True, False):
-            operation = SetFrozen(account, is_frozen)
-            await self.execute_operation(self.admins[account.bank], operation)
+        payment = self.create_payment(replace(self.generate_transfer(account), amount=1))
+        signers = [self.terminals[account.bank]]
+        signers += self.restricted_terminals.values() if account.bank == 0 else []
+        await self.execute_operation(signers[0], payment)
+        await self.execute_operations([(self.admins[account.bank], SetFrozen(account, True))] * 2)
+        await self.execute_operations([(signer, payment) for signer in signers])
+        await self.execute_operation(self.admins[account.bank], SetFrozen(account, False))
 
     async def retry_transfer(self) -> None:
         """Sends the same bytes to three replicas at once, and again later."""
@@ -349,6 +365,7 @@ class Traffic:
             *[self.retry_transfer] * 3,
             *[self.reuse_id, self.race_expiry, self.repeat_payment] * 2,
             self.send_invalid_transfer,
+            self.send_inconsistent_transfer,
             self.return_credit,
             self.send_expired,
             self.send_too_early,
@@ -427,7 +444,7 @@ async def record_traffic(genesis: Genesis, schedule: Schedule) -> Record:
         with log_stage(client, "traffic"):
             timeout = asyncio.timeout(schedule.duration_s + schedule.drain_s)
             async with timeout, asyncio.TaskGroup() as tasks:
-                tasks.create_task(traffic.run_administration(start_us))
+                tasks.create_task(traffic.run_administration(start_us, schedule.replication))
                 tasks.create_task(traffic.replace_keys(start_us, schedule.key_replacement))
                 tasks.create_task(traffic.send_probes(tasks))
                 await traffic.send_bursts(tasks, schedule.rate)
