@@ -33,6 +33,23 @@ With 50 requests a second for the faulty members and a mostly correct leader, th
 With these fixes, 2,000 new biased plans had no such complaint. One in an earlier 4,000 is not traced: a single replica complained under `hotstuff2`,
 after voters had taken 300 ms to vote for a block.
 
+## A certificate that only one replica kept
+
+Seed 2798 at 5b5ddbe, n = 7, barred two correct leaders in turn. The monitor was right that their views failed. The cause was a fetch timeout.
+
+| Time | Event |
+|---|---|
+| 4.25 s | A faulty owner's partial batch has a quorum of acks. Only replica 4 of the correct ones has its full form. |
+| 4.28 s | Both faulty members crash, and four correct ones restart. Replica 0 keeps the certificate. The others get two acks, one too few to ack a compact form again. |
+| 5.19 s | Replica 0 refuses every new cut, because it omits that tip. Each quorum needs its vote. |
+| 5.66 s | The others fetch the full form, after the timeout of over a second that is meant for an owner's hedge. The second leader has already proposed. |
+
+A restored compact form now waits only as long as one that a vote needs. With that change alone on 5b5ddbe, the trace is identical until the fetch at 4.34 s,
+and the acks follow at 4.36 s instead of 5.68 s. The test is `restarted_ackers_certify_a_compact_form_again_within_the_view_timeout`.
+
+We did not log acks instead: that costs a second sync for each compact form. After a power loss of all under `partial`, more members may now fetch
+the pending batches in full. We have not measured that cost.
+
 ## The design
 
 [The manual](../docs/learner.md#the-leader) has the rules. These alternatives were rejected by reasoning, and not built:
@@ -60,3 +77,4 @@ which had no latency for six epochs. Both are corrected.
 - A leader that serves at most f members late stays. They fetch its proposals, and no quorum waits for them.
 - Ten liars and one correct member with a slow link can move a correct leader. That also uses up the back-off, and a leader within the limit then stays for up to 128 epochs.
 - A leader that faulty members keep behind can still lose its first view, and every replica sees that fail.
+- A leader that proposes between its restart and its fetch of a full form can still lose a view, if the tip is already overdue at a voter that every quorum needs. No seed has shown this.

@@ -101,6 +101,16 @@ impl PendingBatch {
         !self.is_weakly_certified && self.is_compact() && is_partial(&self.batch)
     }
 
+    /// Returns how long an unverifiable form that no vote here needs waits for acks before its fetch.
+    ///
+    /// An ack from before a restart may have certified it at a peer, which then refuses cuts without it.
+    fn get_ack_timeout(&self, context: &Context) -> Micros {
+        match self.is_at_risk() {
+            true => context.timing.get_weak_certification_timeout(),
+            false => context.timing.get_hedge_loss_timeout(),
+        }
+    }
+
     /// Returns whether the acks have shown that every correct member can fetch what it needs.
     pub fn is_retrievable(&self) -> bool {
         if self.batch.is_coded() { self.certified_at.is_some() } else { self.is_weakly_certified }
@@ -212,8 +222,7 @@ impl Lane {
             pending.is_admitted = true;
             self.admitted_memory += compute_batch_memory(&pending.batch);
             if pending.is_unverifiable() && !pending.is_awaited {
-                pending.payload_fetch.due_at =
-                    context.now + context.timing.get_hedge_loss_timeout();
+                pending.payload_fetch.due_at = context.now + pending.get_ack_timeout(context);
                 self.fetch_at = self.fetch_at.min(pending.payload_fetch.due_at);
             } else if lacks_shard(&pending.batch) {
                 (pending.payload_fetch.due_at, self.fetch_at) = (context.now, context.now);

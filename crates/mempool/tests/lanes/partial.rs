@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use wulan_mempool::{LaneStatus, MempoolConfig, Message};
-use wulan_types::{Batch, MILLISECOND, Micros, ReplicaId, Replication, SECOND, Tip, TipMode};
+use wulan_types::{
+    Batch, BatchId, MILLISECOND, Micros, ReplicaId, Replication, SECOND, Tip, TipMode,
+};
 
 use crate::cluster::{Cluster, Counters, Packet, Results};
 
@@ -25,6 +27,15 @@ fn create_short_link_config(holding_leader_bytes_per_s: usize) -> MempoolConfig 
         holding_leader_round_trip_us: 2 * ROUND_TRIP,
         ..MempoolConfig::default()
     }
+}
+
+fn create_ack(id: BatchId) -> Packet {
+    Packet::Message(Message::Acks {
+        acks: vec![id],
+        incarnation: 0,
+        deliveries: Vec::new(),
+        lane_status: LaneStatus::default(),
+    })
 }
 
 /// Resets the counters, and runs the load until all of it has executed.
@@ -228,12 +239,7 @@ fn send_faulty_batch(cluster: &mut Cluster, full_recipients: &[ReplicaId]) -> Ti
     let full = Batch::sign_with_holders(&keyring, parent, 0, Vec::new(), requests, holders);
     let (id, compact) = (full.id, full.create_compact_form().expect("the batch has holders"));
     let forms = [compact, full].map(|batch| Packet::Batch(Arc::new(batch)));
-    let acks = Packet::Message(Message::Acks {
-        acks: vec![id],
-        incarnation: 0,
-        deliveries: Vec::new(),
-        lane_status: LaneStatus::default(),
-    });
+    let acks = create_ack(id);
     for to in 0..FAULTY_OWNER {
         cluster.send_packet(FAULTY_OWNER, to, &forms[usize::from(full_recipients.contains(&to))]);
         (FAULTY_OWNER..31).for_each(|from| cluster.send_packet(from, to, &acks));
@@ -264,4 +270,32 @@ fn voters_fetch_a_full_form_that_only_the_leader_has() {
     let tip = send_faulty_batch(&mut cluster, &[0]);
     cluster.run_for(7 * ROUND_TRIP);
     assert_eq!(cluster.replicas[3].executed[usize::from(FAULTY_OWNER)], tip);
+}
+
+/// Replica 1 keeps the certificate and times the leader by it, so the restarted ackers must repeat
+/// their acks within the shortest view timeout.
+#[test]
+fn restarted_ackers_certify_a_compact_form_again_within_the_view_timeout() {
+    const VIEW_TIMEOUT: Micros = 200 * MILLISECOND;
+    let mut cluster = Cluster::new(7, 10 * MILLISECOND, MempoolConfig::default());
+    (cluster.replication, cluster.is_stalled) = (Replication::Partial, true);
+    cluster.replicas[5..].iter_mut().for_each(|replica| replica.is_up = false);
+    let (requests, holders) = (vec![cluster.create_request()], Some((2..7).collect()));
+    let keyring = cluster.keys.create_keyring(6);
+    let full = Batch::sign_with_holders(&keyring, Tip::default(), 0, Vec::new(), requests, holders);
+    let (id, compact) = (full.id, Packet::Batch(Arc::new(full.create_compact_form().unwrap())));
+    let ack = create_ack(id);
+    cluster.send_packet(6, 4, &Packet::Batch(Arc::new(full)));
+    for receiver in 0..4 {
+        cluster.send_packet(6, receiver, &compact);
+        cluster.send_packet(5, receiver, &ack);
+    }
+    for restarted_ids in [&[][..], &[0, 2, 3, 4]] {
+        restarted_ids.iter().for_each(|&replica_id| cluster.restart_replica(replica_id));
+        cluster.run_for(VIEW_TIMEOUT);
+        for (index, replica) in cluster.replicas[..5].iter_mut().enumerate() {
+            let tips = replica.mempool.get_proposal_tips(cluster.now, TipMode::Certified, false);
+            assert_eq!(tips[6], id.get_tip(), "replica {index} after restarting {restarted_ids:?}");
+        }
+    }
 }
