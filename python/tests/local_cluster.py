@@ -26,6 +26,10 @@ def wait_until(condition: Callable[[], bool]) -> None:
         time.sleep(0.01)
 
 
+def is_process_stopped(process_id: int) -> bool:
+    return "State:\tT" in Path(f"/proc/{process_id}/status").read_text()
+
+
 class LocalCluster:
     """Four replicas on loopback."""
 
@@ -89,6 +93,8 @@ class LocalCluster:
         for index in indexes:
             os.kill(self.process_ids[index], signal.SIGSTOP)
         try:
+            # The other threads run on until the one that receives the signal is scheduled.
+            wait_until(lambda: all(is_process_stopped(self.process_ids[i]) for i in indexes))
             yield
         finally:
             for index in indexes:
