@@ -146,6 +146,8 @@ fn create_cluster(
             operator_listen_address: operator,
             api: ApiConfig { listen_address: Some(api), ..ApiConfig::default() },
             thread_count: Some(NodeConfig::default().get_thread_count().div_ceil(replica_count)),
+            // The replicas share a workstation, where memory matters more than a burst.
+            max_reserved_memory_bytes: Some(0),
             ..NodeConfig::default()
         };
         homes.push((home_directory, secrets, config));

@@ -40,8 +40,8 @@ pub struct NodeConfig {
     /// The cores to size thread pools for. Defaults to all cores of the machine.
     pub thread_count: Option<usize>,
     /// Under load the process grows ahead of need, up to this size, so that a burst causes no page
-    /// faults. Defaults to 256 MiB for each of `thread_count`, and at most 1.5 GiB. Keep it below
-    /// a container's memory limit.
+    /// faults. Defaults to 256 MiB for each of `thread_count`, and at most 1.5 GiB. It never
+    /// exceeds a quarter of the machine's or the control group's memory.
     pub max_reserved_memory_bytes: Option<u64>,
     /// `"text"` or `"json"`. The variable `WULAN_LOG` sets the level, such as `WULAN_LOG=debug`.
     pub log_format: LogFormat,

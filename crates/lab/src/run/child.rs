@@ -22,7 +22,6 @@ pub(super) struct Child {
 }
 
 /// Makes the kernel kill the child when the spawning thread ends, even by SIGKILL.
-#[cfg(target_os = "linux")]
 #[allow(unsafe_code)]
 pub fn set_death_signal(command: &mut Command) {
     use rustix::process::{getpid, getppid, set_parent_process_death_signal};
@@ -34,10 +33,6 @@ pub fn set_death_signal(command: &mut Command) {
     // SAFETY: the closure makes two system calls, and neither allocates nor locks.
     unsafe { command.pre_exec(request_signal) };
 }
-
-/// Only Linux has a signal for the death of the parent.
-#[cfg(not(target_os = "linux"))]
-pub fn set_death_signal(_: &mut Command) {}
 
 impl Child {
     /// Starts a child whose standard error is appended to `NAME.log` in `log_directory`.
