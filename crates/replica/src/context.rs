@@ -12,7 +12,7 @@ use wulan_types::{
 use crate::job::Task;
 use crate::peers::Peers;
 use crate::transfer::FetchScheduler;
-use crate::transfer::spare_capacity::{compute_spare_rate, is_busy, update_load};
+use crate::transfer::spare_capacity::{LoadMeter, compute_spare_rate, is_busy};
 use crate::{Action, ConnectionId, Job, PeerMessage, ReplicaConfig, Setup};
 
 pub(crate) struct Context {
@@ -30,7 +30,8 @@ pub(crate) struct Context {
     pub actions: Vec<Action>,
     /// Once this is set, the replica sends and writes nothing more.
     pub stop_reason: Option<String>,
-    /// The recent utilisation of the cores or the links, whichever is higher.
+    pub load_meter: LoadMeter,
+    /// The recent utilisation of the cores or the links, whichever is higher, without payload repair.
     pub load_permille: u16,
     /// The median of that and of the live peers' claims.
     median_load_permille: u16,
@@ -62,6 +63,7 @@ impl Context {
             fetches: FetchScheduler::new(replica_count),
             actions: Vec::new(),
             stop_reason: None,
+            load_meter: LoadMeter::default(),
             load_permille: 0,
             median_load_permille: 0,
             appended_count: 0,
@@ -95,13 +97,16 @@ impl Context {
     }
 
     pub fn set_environment(&mut self, environment: Environment) {
-        self.load_permille = update_load(self.load_permille, &environment);
+        self.load_permille = self.load_meter.update_load(self.load_permille, &environment);
         let live_peers = self.keyring.get_peers().filter(|&id| self.is_peer_live(id));
         let claims = live_peers.map(|id| self.peers.get_peer(id).progress.load_permille);
         let mut loads: Vec<_> = claims.chain([self.load_permille]).collect();
         loads.sort_unstable();
         self.median_load_permille = loads[loads.len() / 2];
-        self.fetches.set_background_rate(self.get_background_rate());
+        self.fetches.set_background_rate(
+            self.get_background_rate(),
+            self.config.min_history_fill_bytes_per_s,
+        );
         self.environment = environment;
     }
 

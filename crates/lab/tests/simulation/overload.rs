@@ -1,9 +1,11 @@
 //! More load than the cluster carries, and disturbances that are no overload.
 
-use wulan_lab::scenario::Scenario;
+use wulan_lab::scenario::{FaultKind, Scenario};
 use wulan_lab::simulation::{Hardware, Plan, run_plan};
 use wulan_lab::summary::PhaseSummary;
-use wulan_types::{MILLISECOND, Policy, ProtocolKind};
+use wulan_types::{MILLISECOND, Policy, ProtocolKind, Replication, SECOND};
+
+use crate::support::{add_disruption, create_fault, run_checked};
 
 /// Seven links of 5 MB/s carry at most 710 requests of 8 KiB a second.
 const SCENARIO: &str = r#"
@@ -30,9 +32,9 @@ fn fetches_do_not_crowd_out_batches_on_saturated_links() {
     assert!(saved_per_s > 400.0, "saved_per_s is {saved_per_s}");
 }
 
-/// Runs 7 replicas through `phases`, each a name, seconds, a rate and further keys. Each simulated
+/// Plans `phases` for 7 replicas, each a name, seconds, a rate and further keys. Each simulated
 /// request stands for `hardware.request_weight` real ones.
-fn run_phases(hardware: Hardware, phases: &[(&str, u32, u32, &str)]) -> Vec<PhaseSummary> {
+fn plan_phases(hardware: Hardware, phases: &[(&str, u32, u32, &str)]) -> Plan {
     let phases: String = (phases.iter())
         .map(|(name, duration_s, rate, keys)| {
             format!("{{ name = '{name}', duration_s = {duration_s}, rate = {rate}, {keys} }},")
@@ -46,7 +48,11 @@ fn run_phases(hardware: Hardware, phases: &[(&str, u32, u32, &str)]) -> Vec<Phas
     let mut plan = Plan::from_scenario(Scenario::parse_toml(&text).unwrap(), policy, 0);
     plan.noise.tick_us = MILLISECOND;
     plan.set_hardware(hardware);
-    let summary = run_plan(&plan, false).summary;
+    plan
+}
+
+fn run_phases(hardware: Hardware, phases: &[(&str, u32, u32, &str)]) -> Vec<PhaseSummary> {
+    let summary = run_plan(&plan_phases(hardware, phases), false).summary;
     assert!(summary.check.passed, "{:?}", summary.check.violations);
     summary.phases
 }
@@ -121,4 +127,26 @@ fn nothing_is_refused_below_capacity() {
         assert_eq!(phase.saved, phase.offered, "{}", phase.name);
         assert!(phase.p99_ms.unwrap() < 2_000.0, "{}: {:?}", phase.name, phase.p99_ms);
     }
+}
+
+#[test]
+fn copies_that_a_burst_deferred_are_fetched_at_the_rate_of_idle_links() {
+    let hardware = Hardware {
+        core_count: 6,
+        entry_cost_us: 2,
+        packets_per_s: Some(135_000),
+        ..create_hardware()
+    };
+    let mut plan = plan_phases(hardware, &[("burst", 8, 2_200, "rtt_ms = 10")]);
+    plan.parameters.policy = Policy::FixedWith(ProtocolKind::Zyzzyva, Replication::Coded);
+    plan.parameters.epoch_duration_us = SECOND;
+    plan.parameters.snapshot_interval_us = SECOND;
+    // After a restart, only the scrub finds the copies that are still missing.
+    add_disruption(
+        &mut plan,
+        5 * SECOND..5 * SECOND + 200 * MILLISECOND,
+        create_fault(FaultKind::Crash, &[0]),
+    );
+    let recovery_time = run_checked(&plan).recovery_time;
+    assert!(recovery_time < 10 * SECOND, "recovery_time is {recovery_time} us");
 }

@@ -307,11 +307,14 @@ impl Custody {
     fn start_rounds(&mut self, context: &mut Context, certified_height: Height) {
         let is_replaced =
             self.replacements.get_members(Height::MAX).contains(context.keyring.own_id);
+        let bytes_per_s = context.get_background_rate() as usize;
         // New blocks wait for the running round, and must not leave the holders' memory.
-        let round_bytes = MAX_ROUND_BYTES.min(context.get_background_rate().div_ceil(2) as usize);
+        let round_bytes = MAX_ROUND_BYTES.min(bytes_per_s.div_ceil(2));
         for duty in Duty::ALL {
             let (max_missing_bytes, max_read_bytes) = match duty {
-                Duty::NewShare | Duty::Scrub => (MAX_ROUND_BYTES / 4, MIN_SCAN_BYTES),
+                Duty::NewShare => (MAX_ROUND_BYTES / 4, MIN_SCAN_BYTES),
+                // The current rate fixes the pause after a round, which must not outlast the load.
+                Duty::Scrub => (MAX_ROUND_BYTES / 4, MIN_SCAN_BYTES.min(bytes_per_s)),
                 // Members that return together would copy each other's shares just before that ends.
                 Duty::Substitute if is_replaced => continue,
                 _ => (round_bytes, MIN_SCAN_BYTES.max(round_bytes / 2)),

@@ -30,6 +30,8 @@ const DELAY_UNIT: Micros = 25 * MILLISECOND;
 const MAX_PIPELINE_DEPTH: usize = super::server::MAX_JOB_COUNT - 1;
 /// What one background request asks for under load, so that its response delays no batch for long.
 const MAX_BACKGROUND_BYTES: usize = 256 * 1024;
+/// The same limit as a duration of the guaranteed rate, so that it shrinks with a rate set for slow links.
+const BACKGROUND_REQUEST_DURATION: Micros = 66 * MILLISECOND;
 /// How much of the background rate may be in flight from one peer.
 const BACKGROUND_WINDOW: Micros = 30 * MILLISECOND;
 /// How far requests may run ahead of the background rate.
@@ -99,6 +101,7 @@ pub(crate) struct FetchScheduler {
     latest_send_times: BTreeMap<FetchKind, Micros>,
     background_bytes: SharedLimiter<FetchKind>,
     background_window_bytes: usize,
+    background_request_bytes: usize,
 }
 
 impl FetchScheduler {
@@ -111,11 +114,16 @@ impl FetchScheduler {
             latest_send_times: BTreeMap::new(),
             background_bytes: SharedLimiter::default(),
             background_window_bytes: 0,
+            background_request_bytes: MAX_BACKGROUND_BYTES,
         }
     }
 
-    pub fn set_background_rate(&mut self, bytes_per_s: u64) {
+    pub fn set_background_rate(&mut self, bytes_per_s: u64, min_bytes_per_s: u64) {
         self.background_window_bytes = (bytes_per_s / (SECOND / BACKGROUND_WINDOW)) as usize;
+        self.background_request_bytes = MAX_BACKGROUND_BYTES
+            .min((min_bytes_per_s / (SECOND / BACKGROUND_REQUEST_DURATION)) as usize)
+            .max(self.background_window_bytes / MAX_PIPELINE_DEPTH)
+            .max(1);
     }
 
     pub(super) fn list_in_flight(&self) -> impl Iterator<Item = &PendingRequest> {
@@ -141,11 +149,8 @@ impl FetchScheduler {
 
     /// Returns the bytes that a request of `kind` should ask `peer` for.
     pub(super) fn get_request_bytes(&self, kind: FetchKind, peer: ReplicaId) -> usize {
-        let max_bytes = if kind.is_background() {
-            MAX_BACKGROUND_BYTES.max(self.background_window_bytes / MAX_PIPELINE_DEPTH)
-        } else {
-            usize::MAX
-        };
+        let max_bytes =
+            if kind.is_background() { self.background_request_bytes } else { usize::MAX };
         self.peers[peer].get_request_bytes().min(max_bytes)
     }
 
@@ -354,6 +359,7 @@ pub(crate) fn take_request(
     let timely = scheduler.in_flight.remove(&(peer, id));
     let is_late = timely.is_none();
     let request = timely.or_else(|| scheduler.timed_out.remove(&(id, peer)))?;
+    context.load_meter.record_response(response);
     if request.tag.get_kind().is_some() && !matches!(response, TransferResponse::Unavailable) {
         let progress = &mut scheduler.peers[peer];
         progress.response_time = context.now.saturating_sub(request.sent_at).max(1);

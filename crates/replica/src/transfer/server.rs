@@ -184,6 +184,7 @@ impl TransferServer {
         byte_count: usize,
     ) {
         self.charge_request(context, peer, byte_count);
+        context.load_meter.record_response(&response);
         let message = PeerMessage::TransferResponse { id, response };
         // A delay that grew with the bytes read would make the peer ask for ever smaller pieces.
         let length = borsh::object_length(&message).unwrap_or(0);
