@@ -51,8 +51,35 @@ a second, stopped one member for 10 s, and ended the load at its return. One run
 - The history fill fetched the metadata of 64 blocks, then their batches. A window of 256 overlaps the two.
 - A larger round would outlast the owners' deadline on a slow link, and decode everything at nine times the bytes. Owners now keep their turn at the guaranteed rate.
 
+## Copies after the outage at market close
+
+Scaled runs of that outage still lacked a payload 60 s after the load. We printed each replica's queues, load, rate and requests, and found three causes.
+
+| Cause | Also unscaled? | Fix |
+|---|---|---|
+| Repair traffic counted as load. On an idle cluster the largest bank settled at a load of 25% and 40 MB/s, of 128. | Yes | Below 75%, the load excludes the part of repair, estimated from the bytes of payloads and of executed batches |
+| A request asked for 256 KiB at any rate. At a scale of 0.02 the response stands for 13 MB, and its queue counts as saturation. | With a lower guaranteed rate | At most 66 ms of the guaranteed rate, unless the spare rate allows more |
+| A scrub round read 4 MiB, and then paused for that at the rate of the moment: 100 s under load at a scale of 0.01. After a restart only the scrub finds the copies that were missing before the snapshot, so every other queue was empty. | With a lower guaranteed rate | A round reads at most 1 s of the rate |
+
+Virtual seconds from the end of the load until the final check passes, one run each. The first column is
+`copies_that_a_burst_deferred_are_fetched_at_the_rate_of_idle_links`. The others are a 27 s outage scenario at n = 13 on `standard-frames.toml`.
+
+| Fixes | n = 7 | 100,000/s, scale 0.02 | 112,000/s, scale 0.01 |
+|---|---|---|---|
+| None | 56.4 | 33 | Over 60 |
+| Only the load | | 21 | |
+| All but the load | 15.0 | | |
+| All but the request size | 12.1 | | |
+| All but the scrub | 46.8 | 16 | 19 |
+| All | 8.2 | 16 | 19 |
+
+At n = 13, the p99 of the burst and of the outage went from 430 and 506 ms to 490 and 483 ms, and from 635 and 635 ms to 635 and 639 ms.
+We rejected a steeper curve of rate against load without running it: it would also multiply the rate beside a moderate load of payments.
+
 ## Known weaknesses
 
+- A share is charged the bytes of its whole batch, so a rebuild of shares uses under half of the background rate on the links.
+- After a restart, `payload_backlog_blocks` omits missing payers' and payees' copies until the scrub has found them.
 - After a real loss, each member that lacks its share stays `missing_payloads` until the block's retention ends. No command accepts a loss.
 - Payers' and payees' copies are not served to peers, so they repair no loss.
 - The history fill has one request for metadata in flight.
