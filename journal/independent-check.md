@@ -105,6 +105,8 @@ The runs had 7 replicas on four cores of one busy machine, with data on tmpfs. B
 |---|---|---|---|---|
 | `rotate`, `coded`, 600/s | 5,455 | 1,082; 685 | 213 | 370 ms |
 | `learned`, `coded`, 3,000/s, also with a pause of four replicas and a crash of all | 5,655 | 1,078; 586 | 204 | 542 ms |
+| `fixed:leaderless`, `partial`, 1,800/s | 6,287 | 1,177; 69 | 207 | 284 ms |
+| `learned`, `coded`, 1,800/s, as eight lab hosts on loopback, seven of them killed and resumed | 6,314 | 1,205; 703 | 220 | 360 ms |
 
 ## Does it catch real bugs?
 
