@@ -50,6 +50,17 @@ and the acks follow at 4.36 s instead of 5.68 s. The test is `restarted_ackers_c
 We did not log acks instead: that costs a second sync for each compact form. After a power loss of all under `partial`, more members may now fetch
 the pending batches in full. We have not measured that cost.
 
+## A collector that serves one replica
+
+Seed 5916 at 6792ebb, n = 7, barred a correct leader under `sbft`. In every fifth slot the collector was faulty, and only one correct replica decided. The other four
+timed out and broadcast their votes, but needed that replica's votes too. A decided replica broadcast only after a `Status` from f + 1 stalled peers. None was sent:
+the four advanced by five slots every 130 to 200 ms, and each step restarted their retransmission timers. The view failed 850 ms after the open slot's proposal.
+
+A vote that bypasses the collector now counts as such a `Status`. The test is `decided_replica_follows_the_peers_that_bypass_a_collector`.
+
+We did not time the `Status` by the slot's age alone: under overload every slot is old, and each `Status` makes all peers resend up to 64 slots.
+Passive members of `cheapbft` still depend on the `Status`.
+
 ## The design
 
 [The manual](../docs/learner.md#the-leader) has the rules. These alternatives were rejected by reasoning, and not built:

@@ -124,7 +124,13 @@ impl StableLeader {
             return;
         }
         self.handle_late_lanes(host, from, ballot.slot, ReplicaSet::default());
+        let route = self.rules.route_vote(&self.context, VoteKind::Commit, &ballot);
         let (state, context) = self.mark_slot(host.get_time(), ballot.slot);
+        // A peer that bypasses the collector needs the own votes, even if it is not stalled long
+        // enough to send a `Status`.
+        if matches!(route, Recipients::One(collector) if collector != context.get_own_id()) {
+            context.set_statement(&mut state.stalled_peers, from, ());
+        }
         if vote.value.kind == VoteKind::Commit {
             state.commits.add_vote(context, vote, false);
         } else if state.prepares.add_timed_vote(context, host, vote, false)

@@ -91,7 +91,7 @@ pub struct SlotState {
     pub fetched_digest: Option<Digest>,
     /// The voters that were asked for the current view's late proposal.
     pub asked_voters: BTreeSet<ReplicaId>,
-    /// Peers that lacked this slot when their retransmission timer expired.
+    /// Peers that lacked this slot when their retransmission timer expired, or bypassed its collector.
     pub stalled_peers: Tally,
 }
 

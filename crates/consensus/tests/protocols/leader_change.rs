@@ -150,6 +150,21 @@ fn passive_members_vote_in_every_slot_that_stalled_peers_lack() {
     assert!(slot >= 80, "executed slot {slot}");
 }
 
+/// The collectors 5 and 6 give their certificates only to 2, whose votes the others need. A replica
+/// that block certificates advance one slot at a time sends no `Status`, so none is delivered.
+#[test]
+fn decided_replica_follows_the_peers_that_bypass_a_collector() {
+    let mut cluster = Cluster::with_defaults(Sbft, 7);
+    cluster.certifies_blocks = false;
+    cluster.filter = Box::new(|from, to, message| {
+        !matches!(message, Message::Status(_)) && (from < 5 || matches!(to, 2 | 5 | 6))
+    });
+    cluster.run_for(SECOND);
+    let slot = cluster.nodes[1].get_executed_slot();
+    assert_eq!(cluster.get_instance(1).get_view(), 0);
+    assert!(slot >= 80, "executed slot {slot}");
+}
+
 #[test]
 fn timeout_with_a_minimal_quorum_follows_its_lag_up_to_a_limit() {
     for (lag_duration, timeout) in [(0, 600 * MILLISECOND), (60 * SECOND, 4 * SECOND)] {
