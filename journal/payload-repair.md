@@ -76,6 +76,10 @@ Virtual seconds from the end of the load until the final check passes, one run e
 At n = 13, the p99 of the burst and of the outage went from 430 and 506 ms to 490 and 483 ms, and from 635 and 635 ms to 635 and 639 ms.
 We rejected a steeper curve of rate against load without running it: it would also multiply the rate beside a moderate load of payments.
 
+**`close-outage.toml` at n = 31 and a scale of 0.02 still fails.** The largest bank now has its copies within 44 s of the load's end. But returning
+member 1 lacks its shares of 1,026 blocks after 60 s, and completes about 26 a second. The background rate bounds it: it is charged 104 MB/s for whole batches,
+and receives 35 MB/s. Charging only a share's bytes is untried. Under load that would triple the owners' encoding for a rebuild, so it needs a measurement of the return's latency.
+
 ## Known weaknesses
 
 - A share is charged the bytes of its whole batch, so a rebuild of shares uses under half of the background rate on the links.
