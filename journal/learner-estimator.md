@@ -116,3 +116,12 @@ At a round trip of 10 ms `leaderless` ran from the start, so its first phase now
 | To `leaderless` at 200 ms | 485, 387 | 606, 422 |
 | To `zyzzyva` with a slow member | 1,106, 676 | 1,098, 786 |
 | Back to `leaderless` | 582, 377 | 528, 528 and then 430 |
+
+## On hosts, and an open regression
+
+One run each of `trading-day.toml` at f40dc25, on the same 31 machines: the geometric mean of p99 under `learned` is 1.05 times that of
+`fixed:zyzzyva:auto`. It loses where a transition meets `leaderless`. Two replicas' summaries of the fixed run were lost, so its history check is incomplete.
+
+On loopback the estimator chooses `leaderless` for a gain of about 1 ms, where the rules stayed on `zyzzyva`. Under a trickle, `leaderless` runs empty
+rounds: 34 transfers in 6 s took 2,324 blocks, against 136. So the default policy now writes far more there. A larger `MIN_MARGIN_US` failed two
+learner tests and was dropped. The rounds should stop while no lane has requests, which is not built.

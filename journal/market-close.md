@@ -75,3 +75,31 @@ What remains, in the first run of the last row:
 
 On one 32-core machine without IFMA, `steady.toml` at half load had a p99 of 864, 492 and 356 ms at 6430b58, and alternately 449, 422 and 344 at 515be6a.
 That is no proven gain. CPU time rose by 8% and memory by 26%.
+
+## Lane credit, fewer packets and a memory reserve
+
+`close-outage.toml`, one run for each row. Rows with the same letter share their machines. [The manual](../docs/performance.md) has the three runs of d6706e2 on B.
+
+| Machines, code | Burst p99, ms | Ten killed: p99; refused | Ten return: p99; refused | They vote after, s |
+|---|---|---|---|---|
+| A, 9d5b2bc | 1,712 | ∞; 5.0% | ∞; 6.4% | 26.7 |
+| A, f40dc25: lane credit, shared verification, fewer copies from terminals, the fetch scheduler | 1,622 | 5,440; 0.6% | 4,325; 0.1% | 17.6 |
+| A, with optimistic tips at a bare quorum (dropped) | 1,458 | ∞; 2.7% | ∞; 17.9% | |
+| B, 6792ebb: also the [memory reserve](memory-reserve.md), a floor on link rates, shedding by the own queue | 1,114 | 1,810; 0 | 3,179; 0 | 19.2 |
+| B, with snapshots every 5 s instead of 15 (dropped) | 1,122 | 1,737; 0 | ∞; 3.0% | 24.6 |
+| B, d6706e2 with half of `min_served_bytes_per_s` (dropped) | 1,262 | 2,589; 0 | ∞; 2.9% | 28.8 |
+
+With ten down, every machine has an idle core, and the slowest survivor sets the pace, because every vote is needed.
+While the ten return, the survivors send a mean of 104 to 112 MB/s, against a limit of about 115. Serving them more slowly only prolongs that.
+So the next step is to send them fewer bytes, and to fetch during the 4 to 5 s of log replay.
+
+`swings.toml` on B, in the order of the runs. 9d5b2bc is the code that had 134 and 246 ms on earlier machines, and misses the 5 ms target here.
+The loss phases are slower than before in every run. We did not isolate that.
+
+| Code | 5 ms | 50 ms | 200 ms | Jump with loss | 200 ms with loss |
+|---|---|---|---|---|---|
+| 6792ebb | 161 | 249 | 680 | 901 | 680 |
+| 9d5b2bc | 164 | 255 | 623 | 827 | 643 |
+| d6706e2, median of three | 185 | 281 | 651 | 938 | 746 |
+| 9d5b2bc | 174 | 283 | 999 | 864 | 672 |
+| d6706e2, a fourth run | 137 | 268 | 664 | 885 | 688 |
