@@ -85,7 +85,12 @@ def encode_genesis(fields: dict[str, Any]) -> bytes:
         + b"".join(encode_integer(parameters[name], 8) for name in DURATION_FIELDS)
         + encode_list([encode_member(member) for member in fields["members"]])
         + encode_currency(parameters.get("currency"))
+        + encode_rules_version(parameters.get("rules_version"))
     )
+
+
+def encode_rules_version(version: int | None) -> bytes:
+    return b"" if version is None else encode_bytes(b"rules") + encode_integer(version, 2)
 
 
 def encode_currency(currency: dict[str, Any] | None) -> bytes:

@@ -142,7 +142,7 @@ impl Workload {
         });
         Genesis {
             name: format!("lab-{}-{}", self.scenario.name, self.scenario.seed),
-            parameters: Parameters { policy, ..Parameters::default() },
+            parameters: Parameters::create_with_latest_rules(policy),
             members: members.collect(),
         }
     }

@@ -64,6 +64,7 @@ impl Learner {
         let request_weight = genesis.parameters.request_weight.map_or(1, u64::from);
         let mut configuration =
             tuning.create_configuration(0, arm, leader_order, replica_count as u16);
+        configuration.rules_version = genesis.parameters.get_initial_rules_version();
         if policy.follows_load() {
             let modes = capacity.rank_modes(None, arm);
             modes.publish_limits(&mut configuration, arm.replication, request_weight);

@@ -169,7 +169,7 @@ impl State {
             references: (0..genesis.members.len() as ReplicaId)
                 .map(|bank| ReferenceTable::new(bank, genesis.get_reference_limits()))
                 .collect(),
-            rules_version: wulan_types::BASE_RULES_VERSION,
+            rules_version: genesis.parameters.get_initial_rules_version(),
             loaded_extents: ReferenceExtents::default(),
             missing_reads: ReferenceReads::default(),
             undo_log: Vec::new(),

@@ -9,8 +9,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Committee, DecodeError, Digest, Hasher, Micros, ProtocolKind, PublicKey, ReferenceLimits,
-    ReplicaId, Replication, SECOND, SignatureScheme,
+    BASE_RULES_VERSION, Committee, DecodeError, Digest, Hasher, LATEST_RULES_VERSION, Micros,
+    ProtocolKind, PublicKey, ReferenceLimits, ReplicaId, Replication, RulesVersion, SECOND,
+    SignatureScheme,
 };
 
 /// The fewest members that tolerate a fault.
@@ -184,6 +185,10 @@ pub struct Parameters {
     #[borsh(skip)]
     #[serde(skip_serializing_if = "is_zero")]
     pub synthetic_reference_count: u32,
+    /// The rules version of the first epoch. Only if it is present does the cluster id cover it.
+    #[borsh(skip)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rules_version: Option<RulesVersion>,
     /// How many requests each one stands for in the learner's limits. Only the simulator sets it.
     #[borsh(skip)]
     #[serde(skip)]
@@ -207,17 +212,28 @@ impl Default for Parameters {
             currency: None,
             references: None,
             synthetic_reference_count: 0,
+            rules_version: None,
             request_weight: None,
         }
     }
 }
 
 impl Parameters {
-    /// Returns the parameters of a new cluster. They name the reference limits, because a genesis
-    /// without any keeps the smaller ones of earlier releases.
+    /// Returns the parameters of a new cluster. They name the reference limits and the rules
+    /// version, because a genesis without them keeps those of earlier releases.
     pub fn new(policy: Policy, member_count: usize) -> Self {
         let references = ReferenceLimits::divide_capacity(NEW_REFERENCE_CAPACITY, member_count);
-        Self { policy, references: Some(references), ..Self::default() }
+        Self { references: Some(references), ..Self::create_with_latest_rules(policy) }
+    }
+
+    /// Returns the default parameters, with `policy` and the latest rules version.
+    pub fn create_with_latest_rules(policy: Policy) -> Self {
+        Self { policy, rules_version: Some(LATEST_RULES_VERSION), ..Self::default() }
+    }
+
+    /// Returns the rules version of the first epoch.
+    pub fn get_initial_rules_version(&self) -> RulesVersion {
+        self.rules_version.unwrap_or(BASE_RULES_VERSION)
     }
 
     /// Returns the ledger times at which a request created at `created_at` may execute.
@@ -263,6 +279,9 @@ impl Genesis {
         }
         if self.parameters.synthetic_reference_count > 0 {
             hasher.add_value(&self.parameters.synthetic_reference_count);
+        }
+        if let Some(version) = self.parameters.rules_version {
+            hasher.add_value(&("rules", version));
         }
         hasher.finish()
     }
@@ -315,6 +334,12 @@ impl Genesis {
                     "{name} is {value}, expected one millisecond to one day"
                 )));
             }
+        }
+        let rules_version = parameters.get_initial_rules_version();
+        if !(BASE_RULES_VERSION..=LATEST_RULES_VERSION).contains(&rules_version) {
+            return Err(GenesisError(format!(
+                "rules_version is {rules_version}, expected {BASE_RULES_VERSION} to {LATEST_RULES_VERSION}"
+            )));
         }
         self.get_reference_limits().validate_ranges().map_err(GenesisError)?;
         let mut keys = BTreeSet::new();

@@ -119,10 +119,11 @@ pub type View = u64;
 /// Numbers the replicated rules: everything that determines a block from its cut.
 pub type RulesVersion = u16;
 
-/// The rules version of a new cluster. Earlier ones are *legacy*: this program orders no such block.
+/// The rules version of a genesis that names none. Earlier ones are *legacy*: this program orders
+/// no such block.
 pub const BASE_RULES_VERSION: RulesVersion = 3;
 /// The latest rules version that this program executes.
-pub const LATEST_RULES_VERSION: RulesVersion = 3;
+pub const LATEST_RULES_VERSION: RulesVersion = 4;
 /// The first epoch after the upgrade exceeds that of the last legacy block by this much. No legacy
 /// vote has such an epoch, even after a step of [`version_1::EPOCH_GAP`].
 pub const UPGRADE_EPOCH_GAP: Epoch = 2 * version_1::EPOCH_GAP;

@@ -318,7 +318,7 @@ impl Plan {
         });
         Self {
             seed: scenario.seed,
-            parameters: Parameters { policy, ..Parameters::default() },
+            parameters: Parameters::create_with_latest_rules(policy),
             config: ReplicaConfig::default(),
             noise: Noise::default(),
             hardware: Hardware::default(),

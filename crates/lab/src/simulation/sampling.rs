@@ -274,13 +274,12 @@ impl PlanSampler {
             _ => Policy::Learned,
         };
         Parameters {
-            policy,
             validity_after_us: self.choose_item(&[2, 30, 30]) * SECOND,
             duplicate_grace_us: self.choose_item(&[1, 5]) * SECOND,
             epoch_duration_us: self.choose_item(&[20, 100, 100, 250, 500]) * MILLISECOND,
             snapshot_interval_us: self.choose_item(&[200, 1_000, 15_000]) * MILLISECOND,
             lane_closure_us: self.choose_item(&[300, 1_500]) * MILLISECOND,
-            ..Parameters::default()
+            ..Parameters::create_with_latest_rules(policy)
         }
     }
 

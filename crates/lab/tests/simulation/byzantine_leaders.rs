@@ -20,7 +20,7 @@ const ATTACK_START: Micros = SECOND;
 /// Plans a light load under the default parameters.
 fn create_attack_plan(replica_count: usize, policy: Policy, byzantine: &[ReplicaId]) -> Plan {
     let mut plan = create_plan(replica_count, policy, 6 * SECOND);
-    plan.parameters = Parameters { policy, ..Parameters::default() };
+    plan.parameters = Parameters::create_with_latest_rules(policy);
     plan.scenario.terminals = plan.scenario.terminals.max(replica_count as u32);
     mark_byzantine(&mut plan, byzantine);
     plan

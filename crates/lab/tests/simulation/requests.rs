@@ -227,7 +227,7 @@ fn latency_beside_a_dead_replica_settles_near_its_healthy_value() {
 fn timeout_of_a_home_replica_whose_batches_are_lost_does_not_grow() {
     let policy = Policy::Fixed(ProtocolKind::Pbft);
     let mut plan = create_plan(10, policy, 20 * SECOND);
-    plan.parameters = Parameters { policy, ..Parameters::default() };
+    plan.parameters = Parameters::create_with_latest_rules(policy);
     let partition = create_partition(&[9], &Vec::from_iter(0..9), Traffic::Batches);
     add_disruption(&mut plan, SECOND..20 * SECOND, partition);
     let worst_p99_ms = run_checked(&plan).summary.phases[0].worst_bank_p99_ms.unwrap();
