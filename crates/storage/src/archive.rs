@@ -158,6 +158,10 @@ impl Archive {
         }
     }
 
+    pub fn list_archived_heights(&self) -> RangeInclusiveSet<Height> {
+        self.state.lock().archived.clone().unwrap_or_default()
+    }
+
     /// Returns the lowest archived height that is at least `height`.
     pub fn find_next_archived(&self, height: Height) -> Option<Height> {
         let (state, later_heights) = (self.state.lock(), height..=Height::MAX);

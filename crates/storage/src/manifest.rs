@@ -55,6 +55,7 @@ pub(crate) struct Manifest {
     pub scrub_height: Height,
     /// Peers may still need this replica's payloads above this height.
     pub pruning_limit: Option<Height>,
+    pub complete_heights: wulan_types::CompleteHeights,
 }
 
 fn get_manifest_path(root: &Path) -> PathBuf {
@@ -162,6 +163,17 @@ impl ManifestFile {
     /// Makes a change that may be lost. The next [`Self::save_change`] stores it.
     pub fn stage_change(&self, change: impl FnOnce(&mut Manifest)) {
         change(&mut self.manifest.lock());
+    }
+
+    /// Sets a field for which a lower `height` is the safer one, so only a decrease is saved at once.
+    pub fn set_height(
+        &self,
+        height: Height,
+        get_field: impl Fn(&mut Manifest) -> &mut Height,
+    ) -> io::Result<()> {
+        let mut manifest = self.manifest.lock();
+        let previous_height = std::mem::replace(get_field(&mut manifest), height);
+        if height < previous_height { manifest.save_file(&self.root) } else { Ok(()) }
     }
 
     /// Durably makes a change, or none if it fails. No other change runs until `on_saved` returns.

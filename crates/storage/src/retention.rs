@@ -120,7 +120,7 @@ impl Pruner {
         let is_needed_by_peers = previous.pruning_limit.is_some_and(|limit| {
             plan.oldest_height > previous.oldest_height.max(limit.saturating_add(1))
         });
-        if is_needed_by_peers && archive.is_none() && !usage.is_disk_full() {
+        if is_needed_by_peers && archive.is_none() {
             return self.release_blocks(&previous, &coverage, start).map(|()| false);
         }
         *self.deferred_steps.lock() = None;

@@ -11,14 +11,14 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use wulan_types::{
     Batch, BatchId, Block, BlockCertificate, BlockInventory, CheckpointPage, Chunk, ChunkRange,
-    Digest, EntryPosition, Height, Micros, Page, PageScope, Payload, ReplicaId, Request, RequestId,
-    RequestSearch, SnapshotCertificate, Store,
+    CompleteHeights, Digest, EntryPosition, Height, Micros, Page, PageScope, Payload, ReplicaId,
+    Request, RequestId, RequestSearch, SnapshotCertificate, Store,
 };
 
 use crate::StorageConfig;
 use crate::allocator::Allocator;
 use crate::archive::Archive;
-use crate::catalog::{Catalog, clip_ranges, count_heights};
+use crate::catalog::{Catalog, Coverage, clip_ranges, count_heights};
 use crate::checkpoints::CheckpointFiles;
 use crate::chunks::{ChunkStore, read_in_parallel};
 use crate::full_block::FullBlock;
@@ -268,8 +268,30 @@ impl Store for Storage {
         self.get_oldest_height().max(self.pruner.get_released_height())
     }
 
-    fn set_pruning_limit(&self, height: Height) {
-        self.manifest.stage_change(|manifest| manifest.pruning_limit = Some(height));
+    fn set_pruning_limit(&self, height: Height) -> io::Result<()> {
+        self.manifest
+            .set_height(height, |manifest| manifest.pruning_limit.get_or_insert(Height::MAX))
+    }
+
+    fn list_absent_heights(&self) -> Vec<RangeInclusive<Height>> {
+        // Pruning only raises the oldest height, so this order reports no pruned height as absent.
+        let Coverage { mut missing, oldest_height, .. } = self.catalog.get_coverage();
+        missing.insert(0..=oldest_height - 1);
+        missing.remove(0..=self.get_oldest_height() - 1);
+        for heights in self.archive.iter().flat_map(|archive| archive.list_archived_heights()) {
+            missing.remove(heights);
+        }
+        missing.into_iter().collect()
+    }
+
+    fn set_complete_heights(&self, heights: CompleteHeights) -> io::Result<()> {
+        heights.into_iter().enumerate().try_for_each(|(index, height)| {
+            self.manifest.set_height(height, |manifest| &mut manifest.complete_heights[index])
+        })
+    }
+
+    fn get_complete_heights(&self) -> CompleteHeights {
+        self.manifest.get_manifest().complete_heights
     }
 
     fn find_request(&self, id: &RequestId, window: RangeInclusive<Micros>) -> RequestSearch {

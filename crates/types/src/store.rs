@@ -82,6 +82,10 @@ pub type CheckpointPage = (u64, [u64; CHECKPOINT_PAGE_LENGTH]);
 /// The digest of a snapshot chunk, and offsets in its bytes.
 pub type ChunkRange = (Digest, Range<usize>);
 
+/// The heights up to which the stored blocks lack none of the own share and the own bank's requests,
+/// of the copies of partial batches that others have released, and of those of coded batches.
+pub type CompleteHeights = [Height; 3];
+
 /// What the index knows of a request.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum RequestSearch {
@@ -158,8 +162,17 @@ pub trait Store: Send + Sync {
     /// Returns what [`Self::get_oldest_height`] would be without the pruning limit.
     fn get_released_height(&self) -> Height;
 
-    /// Keeps the blocks above `height`, here or in the archive, unless the disk is full.
-    fn set_pruning_limit(&self, height: Height);
+    /// Keeps the blocks above `height`, here or in the archive, also on a full disk.
+    fn set_pruning_limit(&self, height: Height) -> io::Result<()>;
+
+    /// Returns the heights from [`Self::get_oldest_height`] on whose blocks neither the data
+    /// directory nor the archive holds durably.
+    fn list_absent_heights(&self) -> Vec<RangeInclusive<Height>>;
+
+    /// A crash may undo an increase, but no decrease.
+    fn set_complete_heights(&self, heights: CompleteHeights) -> io::Result<()>;
+
+    fn get_complete_heights(&self) -> CompleteHeights;
 
     /// Reads the requests with `digests` that the stored `block` executed. An element is `None` if
     /// this replica does not hold that request's bytes; another replica may.

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use wulan_types::{
     Batch, BatchId, Block, BlockCertificate, BlockInventory, CheckpointPage, Chunk, ChunkRange,
-    Cut, Digest, EntryPosition, Height, Micros, Page, PageScope, Payload, Record, ReplicaId,
-    Request, RequestId, RequestSearch, SnapshotCertificate, SnapshotLeases, Store,
+    CompleteHeights, Cut, Digest, EntryPosition, Height, Micros, Page, PageScope, Payload, Record,
+    ReplicaId, Request, RequestId, RequestSearch, SnapshotCertificate, SnapshotLeases, Store,
 };
 
 /// A certified block with its batches, in the form that every member stores.
@@ -51,6 +51,7 @@ pub(super) struct DiskContents {
     chunks: BTreeMap<(Height, u32), Chunk>,
     checkpoints: BTreeMap<Height, BTreeMap<u64, u64>>,
     leases: SnapshotLeases,
+    complete_heights: CompleteHeights,
 }
 
 impl DiskContents {
@@ -300,7 +301,24 @@ impl Store for Disk {
     }
 
     // This disk prunes nothing.
-    fn set_pruning_limit(&self, _: Height) {}
+    fn set_pruning_limit(&self, _: Height) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn list_absent_heights(&self) -> Vec<RangeInclusive<Height>> {
+        let find_next_run =
+            |run: &RangeInclusive<Height>| self.find_missing_heights(run.start() - 1);
+        std::iter::successors(self.find_missing_heights(Height::MAX), find_next_run).collect()
+    }
+
+    fn set_complete_heights(&self, heights: CompleteHeights) -> io::Result<()> {
+        self.0.lock().complete_heights = heights;
+        Ok(())
+    }
+
+    fn get_complete_heights(&self) -> CompleteHeights {
+        self.0.lock().complete_heights
+    }
 
     fn find_request(&self, id: &RequestId, window: RangeInclusive<Micros>) -> RequestSearch {
         let (mut previous_height, mut is_covered) = (0, true);

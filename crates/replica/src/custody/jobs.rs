@@ -75,7 +75,7 @@ impl CustodyTask {
     pub fn run_task(self, store: &dyn Store, keyring: &Keyring) -> io::Result<CustodyResult> {
         Ok(match self {
             Self::Survey { pruning_limit, first_height } => {
-                store.set_pruning_limit(pruning_limit);
+                store.set_pruning_limit(pruning_limit)?;
                 CustodyResult::Surveyed {
                     absent_heights: list_absent_heights(store, first_height),
                     oldest_height: store.get_oldest_height(),

@@ -208,7 +208,7 @@ fn payloads_move_to_the_archive_and_can_be_added_there() {
         (tempdir().unwrap(), tempdir().unwrap(), Chain::create_partial(400));
     let mut harness = Harness::open(directory.path(), &create_archiving_config(archive.path()));
     // Moving a payload to the archive waits for no peer.
-    harness.store.set_pruning_limit(0);
+    harness.store.set_pruning_limit(0).unwrap();
     append_blocks(&mut harness, &chain, 1..=20);
     add_payloads(&harness, &chain, 10);
     append_blocks(&mut harness, &chain, 21..=800);
@@ -244,7 +244,7 @@ fn pruning_keeps_the_full_forms_of_blocks_that_were_archived_in_compact_form() {
 fn pruning_stops_at_its_limit_also_after_a_restart() {
     let (directory, chain) = (tempdir().unwrap(), Chain::create_partial(400));
     let mut harness = Harness::open(directory.path(), &create_config(64 * 1024));
-    harness.store.set_pruning_limit(100);
+    harness.store.set_pruning_limit(100).unwrap();
     append_blocks(&mut harness, &chain, 1..=800);
     drop(harness);
 
@@ -253,8 +253,24 @@ fn pruning_stops_at_its_limit_also_after_a_restart() {
     append_blocks(&mut harness, &chain, 801..=1_500);
     wait_until(|| harness.store.get_released_height() > 1_000);
     assert!(harness.store.get_oldest_height() <= 101);
-    harness.store.set_pruning_limit(1_500);
+    harness.store.set_pruning_limit(1_500).unwrap();
     assert!(wait_for_pruning(&harness) > 1_000);
+}
+
+#[test]
+fn full_disk_does_not_override_the_pruning_limit() {
+    let (directory, chain) = (tempdir().unwrap(), Chain::create_partial(400));
+    let mut harness = Harness::open(directory.path(), &create_config(64 * 1024));
+    append_blocks(&mut harness, &chain, 1..=1_500);
+    harness.store.set_pruning_limit(100).unwrap();
+    drop(harness);
+
+    let config =
+        wulan_storage::StorageConfig { reserve_bytes: Some(u64::MAX), ..create_pruning_config() };
+    let harness = Harness::open(directory.path(), &config);
+    wait_until(|| harness.store.get_released_height() > 1_000);
+    assert!(harness.store.get_statistics().is_disk_full);
+    assert!(harness.store.get_oldest_height() <= 101);
 }
 
 #[test]
