@@ -1,14 +1,16 @@
 //! The threads that keep indexing, allocation, archiving, pruning and the scrub off the log thread.
 
+use std::fs::File;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{self, JoinHandle, Thread};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::Storage;
 use crate::log_queue::Command;
 use crate::manifest::Manifest;
+use crate::retries::Retries;
 
 const STEP_INTERVAL: Duration = Duration::from_millis(100);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -73,6 +75,13 @@ impl Workers {
             start_worker("wulan-allocate", "cannot prepare the next segment", run_allocator_step)?;
         let mut others =
             vec![start_worker("wulan-index", "cannot write an index", run_indexer_step)?];
+        let (checked_storage, mut retries) = (storage.clone(), Retries::default());
+        others.push(Worker::start_thread("wulan-check", "cannot check the history", move || {
+            if let Err(error) = run_check_step(&checked_storage, &mut retries) {
+                checked_storage.log_queue.send_command(Command::Fail(error)).ok();
+            }
+            Ok(STEP_INTERVAL)
+        })?);
         if storage.config.retention_bytes.is_some() {
             let run_step = |storage: &Storage| storage.pruner.prune_oldest();
             others.push(start_worker(
@@ -116,6 +125,28 @@ fn run_indexer_step(storage: &Storage) -> io::Result<bool> {
         |manifest: &Manifest| storage.usage.measure_live_bytes(manifest.get_replay_segment());
     storage.manifest.try_read(measure_segments).transpose()?;
     storage.key_index.build_next_key_file()
+}
+
+/// Checks that the directory is in place, and reads damaged blocks again.
+fn run_check_step(storage: &Storage, retries: &mut Retries) -> io::Result<()> {
+    storage.check_directory()?;
+    let (damaged, started_at) = (storage.catalog.get_coverage().damaged, Instant::now());
+    retries.retain_keys(|height| damaged.contains(&height));
+    for height in damaged.into_iter().flatten() {
+        if retries.is_due(height) {
+            if !storage.history.adopt_block(height) {
+                retries.record_failure(height);
+            }
+            if started_at.elapsed() >= STEP_INTERVAL {
+                break;
+            }
+        }
+    }
+    // Exhausted descriptors must not stop the replica.
+    if File::open(&storage.layout.root).is_err() {
+        return Ok(());
+    }
+    storage.snapshots.sync_history()
 }
 
 fn run_archiver_step(storage: &Storage) -> io::Result<bool> {

@@ -95,9 +95,16 @@ pub(crate) struct Coverage {
     pub missing: RangeInclusiveSet<Height>,
     /// The missing heights that were stored once. Parts of their blocks may still be on the disk.
     pub damaged: RangeInclusiveSet<Height>,
+    /// Heights that were missing and are readable, but that a power loss would make missing again.
+    pub unsynced: RangeInclusiveSet<Height>,
 }
 
 impl Coverage {
+    /// Returns the heights that must not be reported as stored.
+    pub fn list_undurable_heights(&self) -> RangeInclusiveSet<Height> {
+        &self.missing | &self.unsynced
+    }
+
     pub fn contains_height(&self, height: Height) -> bool {
         (self.oldest_height..=self.latest_height).contains(&height)
             && !self.missing.contains(&height)
@@ -152,6 +159,7 @@ impl Catalog {
             latest_height: manifest.durable_height,
             missing: manifest.missing_heights.iter().cloned().collect(),
             damaged: manifest.damaged_heights.iter().cloned().collect(),
+            unsynced: RangeInclusiveSet::new(),
         };
         coverage.remove_missing(0..=manifest.oldest_height - 1);
         let state = State {
@@ -206,6 +214,25 @@ impl Catalog {
             }
         }
         self.height_published.notify_all();
+    }
+
+    /// Makes the block of a missing height readable.
+    pub fn publish_replacement(&self, slot: Slot, block: Arc<Block>) {
+        let (state, height) = (&mut *self.state.lock(), block.header.height);
+        if state.coverage.missing.contains(&height) {
+            state.coverage.remove_missing(height..=height);
+            state.coverage.unsynced.insert(height..=height);
+            state.unwritten.insert(height, (slot, block));
+        }
+    }
+
+    pub fn mark_synced(&self, heights: RangeInclusiveSet<Height>) {
+        let unsynced = &mut self.state.lock().coverage.unsynced;
+        heights.into_iter().for_each(|run| unsynced.remove(run));
+    }
+
+    pub fn is_missing(&self, height: Height) -> bool {
+        self.state.lock().coverage.missing.contains(&height)
     }
 
     pub fn mark_damaged(&self, height: Height) -> bool {

@@ -2,7 +2,7 @@
 
 use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use crate::error::PathContext;
@@ -11,6 +11,9 @@ use crate::error::PathContext;
 pub(crate) const SYNC_INTERVAL_BYTES: u64 = 4 * 1024 * 1024;
 /// The permission bits of the group and of others.
 const SHARED_MODE: u32 = 0o077;
+const SECTOR_BYTES: usize = 512;
+/// More errors in one file indicate an outage of the volume, which a later start may outlast.
+const MAX_UNREADABLE_BYTES: usize = 256 * 1024;
 
 /// Converts `NotFound` to `None`.
 pub(crate) fn allow_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
@@ -129,4 +132,34 @@ pub(crate) fn evict_file_pages(_path: &Path) {
     if let Ok(file) = File::open(_path) {
         _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
     }
+}
+
+/// Fails unless `path` still names `file`. Writes and syncs of a deleted file succeed.
+pub(crate) fn check_file_identity(file: &File, path: &Path) -> io::Result<()> {
+    let (opened, named) = (file.metadata().with_path(path)?, fs::metadata(path).with_path(path)?);
+    if (opened.dev(), opened.ino()) != (named.dev(), named.ino()) {
+        return Err(io::Error::other("the file was replaced while in use")).with_path(path);
+    }
+    Ok(())
+}
+
+/// Reads `path` into `buffer`, with zeros for unreadable sectors. Returns the end of the last one.
+pub(crate) fn read_intact_sectors(path: &Path, buffer: &mut Vec<u8>) -> io::Result<Option<usize>> {
+    let mut file = File::open(path)?;
+    buffer.clear();
+    let Err(error) = io::Read::read_to_end(&mut file, buffer) else { return Ok(None) };
+    let (start, length) = (buffer.len() / SECTOR_BYTES, file.metadata()?.len() as usize);
+    let (mut unreadable_bytes, mut unreadable_end) = (0, None);
+    buffer.resize(length, 0);
+    for (index, sector) in buffer.chunks_mut(SECTOR_BYTES).enumerate().skip(start) {
+        if file.read_exact_at(sector, (index * SECTOR_BYTES) as u64).is_err() {
+            sector.fill(0);
+            unreadable_bytes += sector.len();
+            unreadable_end = Some(index * SECTOR_BYTES + sector.len());
+            if unreadable_bytes >= MAX_UNREADABLE_BYTES.min(length) {
+                return Err(error);
+            }
+        }
+    }
+    Ok(unreadable_end)
 }

@@ -1,7 +1,7 @@
 //! Reads the blocks of the data directory, and stores those that replace missing ones.
 //!
 //! A replacement goes to its bucket's `.fill` file, so it neither delays the log nor takes part in
-//! replay. Until a snapshot's manifest says otherwise, a restart regards it as missing again.
+//! replay.
 
 use std::fs::File;
 use std::io;
@@ -10,7 +10,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use wulan_types::{Batch, BatchId, Block, BlockCertificate, BlockInventory, Height, Record};
 
-use crate::catalog::{Catalog, CertifiedHeight, Coverage, Slot};
+use crate::catalog::{Catalog, Coverage, Slot};
 use crate::error::PathContext;
 use crate::files::{SYNC_INTERVAL_BYTES, open_for_writing};
 use crate::frame::FrameGroup;
@@ -20,7 +20,8 @@ use crate::packed_block::read_block;
 use crate::records::{BlockLocations, encode_record, read_certificate};
 use crate::usage::DiskUsage;
 
-/// Each read returns `None` unless the height is stored. A failed read marks it as damaged.
+/// Each read returns `None` unless the height is stored. A failed read marks it as damaged, until
+/// it is filled or adopted.
 pub(crate) struct History {
     layout: Layout,
     catalog: Arc<Catalog>,
@@ -92,6 +93,16 @@ impl History {
         self.read_stored(height, |slot| slot.read_full_block(&self.layout, height))
     }
 
+    /// Makes the missing `height` stored if its slot and frames are valid. Returns whether it did.
+    pub fn adopt_block(&self, height: Height) -> bool {
+        let _guard = self.fill_lock.lock();
+        let read_block = |slot: Slot| Ok((slot, slot.read_full_block(&self.layout, height)?.block));
+        self.catalog.is_missing(height)
+            && (Slot::read_file(&self.layout, height).and_then(read_block))
+                .map(|(slot, block)| self.catalog.publish_replacement(slot, block))
+                .is_ok()
+    }
+
     /// Stores `full_block` if its height is missing.
     pub fn fill_block(&self, full_block: FullBlock) -> io::Result<()> {
         let FullBlock { block, certificate, batches } = full_block;
@@ -125,7 +136,7 @@ impl History {
         }
         self.usage.add_settled_bytes(group.end_offset - start_offset);
         let slot = Slot { ledger_time, block: locations.block, certificate, first_segment: None };
-        self.catalog.publish_heights([CertifiedHeight { height, stored: Some((slot, block)) }]);
+        self.catalog.publish_replacement(slot, block);
         Ok(())
     }
 }

@@ -69,13 +69,16 @@ pub(crate) struct KeyIndex {
 /// For each offset in a bucket, whether the block has a key. `None` if the block is not indexed.
 type Matches = [Option<bool>; BUCKET_HEIGHTS as usize];
 
+/// Covers `seed`, because the file of another data directory would exclude the wrong blocks.
 fn compute_partition_crc(
+    seed: u64,
     bucket: BucketId,
     partition: usize,
     covered: &[u8],
     postings: &[u8],
 ) -> u32 {
     let mut hasher = crc32fast::Hasher::new();
+    hasher.update(&seed.to_le_bytes());
     for part in [&bucket.to_le_bytes(), &(partition as u64).to_le_bytes(), covered, postings] {
         hasher.update(part);
     }
@@ -189,7 +192,8 @@ impl KeyIndex {
         }
         let mut postings = vec![0; length as usize];
         file.read_exact_at(&mut postings, offset)?;
-        if compute_partition_crc(bucket, key.get_partition(), &covered, &postings) != crc {
+        if compute_partition_crc(self.seed, bucket, key.get_partition(), &covered, &postings) != crc
+        {
             return Err(create_data_error("invalid partition checksum"));
         }
         let mut matches = std::array::from_fn(|offset| {
@@ -237,8 +241,10 @@ impl KeyIndex {
                 block_keys.insert(height, self.compute_keys(&block));
             }
         }
-        let (path, bytes) =
-            (self.layout.get_bucket_path(bucket, "keys"), encode_key_file(bucket, &block_keys));
+        let (path, bytes) = (
+            self.layout.get_bucket_path(bucket, "keys"),
+            encode_key_file(self.seed, bucket, &block_keys),
+        );
         create_parents(&path)?;
         let (mut file, temporary_path) = create_temporary_file(&path)?;
         let replaced_bytes = get_file_length(&path)?;
@@ -259,7 +265,11 @@ impl OpenBucket {
 }
 
 /// Encodes a key file. Partitions are not sorted: a search reads a whole one anyway.
-fn encode_key_file(bucket: BucketId, block_keys: &BTreeMap<Height, Arc<[Key]>>) -> Vec<u8> {
+fn encode_key_file(
+    seed: u64,
+    bucket: BucketId,
+    block_keys: &BTreeMap<Height, Arc<[Key]>>,
+) -> Vec<u8> {
     let key_count: usize = block_keys.values().map(|keys| keys.len()).sum();
     let capacity = key_count / PARTITION_COUNT * 9 / 8;
     let mut partitions: Vec<Vec<[u8; 4]>> =
@@ -280,7 +290,7 @@ fn encode_key_file(bucket: BucketId, block_keys: &BTreeMap<Height, Arc<[Key]>>) 
     bytes.extend(covered);
     let mut first_posting = 0;
     for (partition, postings) in partitions.iter().enumerate() {
-        let crc = compute_partition_crc(bucket, partition, &covered, postings.as_flattened());
+        let crc = compute_partition_crc(seed, bucket, partition, &covered, postings.as_flattened());
         encode_into(&mut bytes, &(first_posting, postings.len() as u32, crc));
         first_posting += postings.len() as u32;
     }

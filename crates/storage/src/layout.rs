@@ -138,6 +138,23 @@ impl Layout {
         decode_batch(self.read_payload(location, FrameKind::Batch)?)
     }
 
+    /// Lists those of `buckets` that have a file with `extension`.
+    pub fn list_bucket_files(
+        &self,
+        buckets: RangeInclusive<BucketId>,
+        extension: &str,
+    ) -> io::Result<Vec<BucketId>> {
+        let mut files = Vec::new();
+        for shard in buckets.start() / SHARD_SIZE..=buckets.end() / SHARD_SIZE {
+            let entries =
+                list_numbered_entries(&get_shard_path(&self.get_history_directory(), shard))?;
+            files.extend(entries.into_iter().filter_map(|(bucket, path)| {
+                (buckets.contains(&bucket) && path.extension()? == extension).then_some(bucket)
+            }));
+        }
+        Ok(files)
+    }
+
     /// Returns the highest existing segment that is at least `first_segment`.
     pub fn find_last_segment(&self, first_segment: SegmentId) -> io::Result<Option<SegmentId>> {
         let mut last_segment = None;

@@ -32,6 +32,7 @@ mod records;
 mod recovery;
 mod reference_search;
 mod retention;
+mod retries;
 mod scrub;
 mod segment_scan;
 mod segment_writer;

@@ -36,6 +36,8 @@ pub(crate) enum LogItem {
     End {
         offset: u64,
         is_sealed: bool,
+        /// The bytes before `offset` that no frame reports as synced.
+        unsynced_bytes: Vec<u8>,
     },
 }
 
@@ -110,7 +112,11 @@ impl LogReader<'_> {
                 self.decoders.install(|| items.collect::<io::Result<_>>()).with_path(&path)?,
             )?;
         }
-        send_group(vec![LogItem::End { offset: scan.end_offset, is_sealed: scan.is_sealed() }])?;
+        send_group(vec![LogItem::End {
+            offset: scan.end_offset,
+            is_sealed: scan.is_sealed(),
+            unsynced_bytes: scan.get_unsynced_bytes().into(),
+        }])?;
         *buffer = scan.into_buffer();
         evict_file_pages(&path);
         Ok(())

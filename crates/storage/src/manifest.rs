@@ -14,7 +14,9 @@ use parking_lot::Mutex;
 use wulan_types::{Digest, Height, ReplicaId, SnapshotCertificate, encode};
 
 use crate::error::PathContext;
-use crate::files::{allow_missing, get_file_length, open_for_writing, replace_file};
+use crate::files::{
+    allow_missing, get_file_length, open_for_writing, read_intact_sectors, replace_file,
+};
 use crate::layout::{BucketId, SegmentId};
 use crate::{FORMAT_VERSION, StorageError};
 
@@ -75,14 +77,19 @@ impl Manifest {
 
     fn load_with_version(root: &Path) -> Result<(Self, u32), StorageError> {
         let path = get_manifest_path(root);
-        let bytes = allow_missing(std::fs::read(&path)).with_path(&path)?.unwrap_or_default();
+        let mut bytes = Vec::new();
+        let result = allow_missing(read_intact_sectors(&path, &mut bytes));
+        let has_unreadable_sector = result.with_path(&path)?.flatten().is_some();
         let (first, second) = bytes.split_at(bytes.len() / 2);
-        match parse_copy(first).or_else(|| parse_copy(second)) {
+        // The length of a truncated file does not tell where its first copy ends.
+        let prefixes = (1..=bytes.len() / PAGE_BYTES).map(|count| &bytes[..count * PAGE_BYTES]);
+        match [first, second].into_iter().chain(prefixes).find_map(parse_copy) {
             Some((version @ 1..=FORMAT_VERSION, body)) => {
                 let manifest = Self::deserialize_reader(&mut body.chain(io::repeat(0)));
                 Ok((manifest.with_path(&path)?, version))
             }
             Some((found, _)) => Err(StorageError::UnsupportedVersion { path, found }),
+            None if has_unreadable_sector => Ok(Err(rustix::io::Errno::IO).with_path(&path)?),
             None => Err(StorageError::InvalidManifest(path)),
         }
     }

@@ -187,29 +187,28 @@ impl PayloadFiles {
             .map(drop)
     }
 
-    /// Stores `payloads`, and syncs the batches. Returns the bytes added to the data directory.
+    /// Durably stores `payloads`. Returns the bytes added to the data directory, and the heights
+    /// that are not stored.
     pub fn add_payloads(
         &self,
         payloads: Vec<(Height, Payload)>,
         get_oldest_height: impl Fn() -> Height,
-    ) -> io::Result<u64> {
+    ) -> io::Result<(u64, Vec<Height>)> {
         let mut buckets = BTreeMap::<_, Vec<_>>::new();
         for item in payloads {
             buckets.entry(get_bucket(item.0)).or_default().push(item);
         }
-        let (_guard, mut byte_count) = (self.write_lock.lock(), 0);
+        let (_guard, mut byte_count, mut unstored) = (self.write_lock.lock(), 0, Vec::new());
         for (bucket, payloads) in buckets {
             if bucket >= get_bucket(get_oldest_height()) {
-                let has_batch =
-                    payloads.iter().any(|(_, payload)| matches!(payload, Payload::Batch(_)));
-                byte_count +=
-                    self.append_frames(&self.get_live_path(bucket), &payloads, has_batch)?;
+                byte_count += self.append_frames(&self.get_live_path(bucket), &payloads, true)?;
             } else if let Err(error) = self.append_to_archive(bucket, &payloads) {
-                // A failed archive does not stop the replica. Its next scan fetches them again.
+                // A failed archive does not stop the replica.
                 tracing::error!(%error, "cannot add payloads to the archive");
+                unstored.extend(payloads.iter().map(|&(height, _)| height));
             }
         }
-        Ok(byte_count)
+        Ok((byte_count, unstored))
     }
 
     /// Returns the bytes freed. The caller holds `write_lock`.

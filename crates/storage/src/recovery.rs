@@ -1,18 +1,22 @@
 //! Opening a data directory: choosing the snapshot, replaying the log after it, closing its tail.
 
 use std::fs::TryLockError;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::sync_channel;
 use std::{io, thread};
 
 use bytes::Bytes;
+use rangemap::RangeInclusiveSet;
 use wulan_types::{Digest, Record, ReplicaId, SnapshotCertificate};
 
 use crate::error::PathContext;
-use crate::files::{open_for_writing, restrict_permissions, sync_parent, sync_path};
+use crate::files::{
+    evict_file_pages, open_for_writing, restrict_permissions, sync_parent, sync_path,
+};
 use crate::frame::{FrameGroup, FrameKind};
-use crate::layout::{FileId, Location, SegmentId};
+use crate::layout::{FileId, Location, SegmentId, get_bucket, get_bucket_heights};
 use crate::log_reader::{LogItem, read_log};
 use crate::manifest::ManifestFile;
 use crate::tracker::Tracker;
@@ -45,6 +49,8 @@ struct Replay {
     summary: ReplaySummary,
     /// The trailing segments that lack a seal, with their valid lengths.
     open_segments: Vec<(SegmentId, u64)>,
+    /// The segment, the end offset and the bytes of the last group, whose sync may have failed.
+    last_group: Option<(SegmentId, u64, Vec<u8>)>,
     next_segment: SegmentId,
 }
 
@@ -115,6 +121,13 @@ impl Recovery {
         on_synced: Box<dyn Fn(Result<u64, StorageError>) + Send>,
     ) -> Result<Log, StorageError> {
         let replay = self.replay.take().map_or_else(|| self.replay_segments(&mut drop), Ok)?;
+        // A failed sync leaves its pages cached and clean, so no later sync would write them.
+        if let Some((segment, end_offset, bytes)) = &replay.last_group {
+            let path = self.storage.layout.get_segment_path(*segment);
+            let (file, offset) = (open_for_writing(&path)?, end_offset - bytes.len() as u64);
+            file.write_all_at(bytes, offset).and_then(|()| file.sync_data()).with_path(&path)?;
+        }
+        self.adopt_missing_blocks()?;
         // The successor comes first, so that a seal always proves its existence.
         let active = self.storage.allocator.create_segment(replay.next_segment, 0)?;
         for (segment, length) in replay.open_segments {
@@ -137,7 +150,10 @@ impl Recovery {
                 scope.spawn(move || index_receiver.iter().try_for_each(|()| self.index_blocks()));
             read_log(layout, segments, snapshot, |segment, item| match item {
                 LogItem::Damage(cause) => replay.report_damage(segment, &cause),
-                LogItem::End { offset, is_sealed } => {
+                LogItem::End { offset, is_sealed, unsynced_bytes } => {
+                    if offset > 0 {
+                        replay.last_group = Some((segment, offset, unsynced_bytes));
+                    }
                     replay.end_segment(segment, offset, is_sealed)
                 }
                 LogItem::Record { offset, record } => {
@@ -160,6 +176,22 @@ impl Recovery {
             replay.next_segment += 1;
         }
         Ok(replay)
+    }
+
+    /// Finds the blocks that were filled after the manifest was saved, or that a read error hid.
+    fn adopt_missing_blocks(&self) -> io::Result<()> {
+        let Storage { layout, history, snapshots, .. } = &*self.storage;
+        let gaps = history.get_coverage().missing.into_iter();
+        let buckets = gaps.map(|gap| get_bucket(*gap.start())..=get_bucket(*gap.end()));
+        for run in RangeInclusiveSet::from_iter(buckets) {
+            for bucket in layout.list_bucket_files(run, "heights")? {
+                // The cached pages may be those of a failed sync.
+                evict_file_pages(&layout.get_file_path(FileId::Fill(bucket)));
+                get_bucket_heights(bucket).for_each(|height| _ = history.adopt_block(height));
+                self.index_blocks()?;
+            }
+        }
+        snapshots.sync_history()
     }
 
     fn index_blocks(&self) -> io::Result<()> {

@@ -8,7 +8,7 @@ use std::io::{self, Read};
 use std::ops::Range;
 
 use crate::error::PathContext;
-use crate::files::allow_missing;
+use crate::files::{allow_missing, read_intact_sectors};
 use crate::frame::{FrameHeader, FrameKind, HEADER_BYTES, Marker, read_header};
 use crate::layout::{FileId, Layout, SegmentId};
 
@@ -23,6 +23,7 @@ pub(crate) struct SegmentScan {
     pub frames: Vec<ScannedFrame>,
     /// Where the torn tail or the unused space starts.
     pub end_offset: u64,
+    synced_offset: usize,
     /// Where the first invalid bytes start that were synced.
     damage_offset: Option<usize>,
 }
@@ -40,10 +41,14 @@ impl SegmentScan {
         mut buffer: Vec<u8>,
     ) -> io::Result<Option<Self>> {
         let path = layout.get_segment_path(segment);
-        buffer.clear();
-        let result = File::open(&path).and_then(|mut file| file.read_to_end(&mut buffer));
-        let length = allow_missing(result).with_path(&path)?;
-        Ok(length.map(|_| Self::scan_bytes(buffer, layout.get_marker(FileId::Segment(segment)))))
+        let marker = layout.get_marker(FileId::Segment(segment));
+        let result = allow_missing(read_intact_sectors(&path, &mut buffer)).with_path(&path)?;
+        Ok(result.map(|unreadable_end| Self::scan_bytes(buffer, marker, unreadable_end)))
+    }
+
+    /// Returns the valid bytes before `end_offset` that no frame reports as synced.
+    pub fn get_unsynced_bytes(&self) -> &[u8] {
+        self.bytes.get(self.synced_offset..self.end_offset as usize).unwrap_or_default()
     }
 
     pub fn into_buffer(self) -> Vec<u8> {
@@ -64,8 +69,13 @@ impl SegmentScan {
         }
     }
 
-    fn scan_bytes(bytes: Vec<u8>, marker: Marker) -> Self {
-        let (mut frames, synced_offset) = find_frames(&bytes, marker);
+    fn scan_bytes(bytes: Vec<u8>, marker: Marker, unreadable_end: Option<usize>) -> Self {
+        let (mut frames, mut synced_offset) = find_frames(&bytes, marker);
+        // An unreadable sector may hold synced frames, unless it follows the seal.
+        let seal = frames.last().filter(|frame| frame.kind == FrameKind::Seal);
+        if let Some(end) = unreadable_end {
+            synced_offset = synced_offset.max(seal.map_or(end, |seal| seal.range.start));
+        }
         let (mut end_offset, mut damage_offset, mut frame_count) = (0, None, 0);
         for frame in &frames {
             if frame.range.start != end_offset {
@@ -81,7 +91,8 @@ impl SegmentScan {
         }
         frames.truncate(frame_count);
         let damage_offset = damage_offset.or((end_offset < synced_offset).then_some(end_offset));
-        Self { bytes, frames, end_offset: end_offset.max(synced_offset) as u64, damage_offset }
+        let end_offset = end_offset.max(synced_offset) as u64;
+        Self { bytes, frames, end_offset, synced_offset, damage_offset }
     }
 
     pub fn is_damaged(&self) -> bool {

@@ -6,6 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use crate::error::PathContext;
+use crate::files::check_file_identity;
 use crate::frame::FrameGroup;
 use crate::layout::{FileId, Layout, SegmentId};
 
@@ -41,6 +42,7 @@ impl SegmentWriter {
     /// Makes the written frames durable.
     pub fn sync_data(&mut self) -> io::Result<()> {
         self.file.sync_data().with_path(&self.path)?;
+        check_file_identity(&self.file, &self.path)?;
         self.group.synced_offset = self.group.start_offset;
         Ok(())
     }

@@ -83,7 +83,7 @@ impl Snapshots {
     }
 
     pub fn commit_snapshot(&self, certificate: &SnapshotCertificate) -> io::Result<()> {
-        let CommittedParts { manifest, catalog, chunks, key_index, usage, .. } = &self.parts;
+        let CommittedParts { manifest, catalog, chunks, usage, .. } = &self.parts;
         let (_guard, height) = (self.commit_lock.lock(), certificate.manifest.height);
         let mut valid_snapshots = manifest.get_manifest().snapshots.into_iter();
         let previous = valid_snapshots.rfind(|snapshot| {
@@ -103,12 +103,8 @@ impl Snapshots {
         let record_snapshot = |manifest: &mut Manifest| {
             let replay_segment = self.advance_replay_segment(&certificate.manifest)?;
             catalog.publish_heights([CertifiedHeight { height, stored: None }]);
-            let coverage = catalog.get_coverage();
             manifest.durable_height = manifest.durable_height.max(height);
-            manifest.missing_heights = clip_ranges(&coverage.missing, manifest.durable_height);
-            manifest.damaged_heights = clip_ranges(&coverage.damaged, manifest.durable_height);
-            key_index.index_new_blocks()?;
-            catalog.sync_slots()?;
+            self.record_coverage(manifest)?;
 
             let old_segment = manifest.get_replay_segment();
             usage.add_settled_bytes(usage.sum_segment_bytes(old_segment..replay_segment)?);
@@ -127,6 +123,31 @@ impl Snapshots {
             usage.measure_live_bytes(manifest.get_replay_segment())?;
             self.delete_snapshots(manifest, height)
         })
+    }
+
+    /// Syncs the stored blocks, and enters the missing ones in `manifest`.
+    fn record_coverage(&self, manifest: &mut Manifest) -> io::Result<()> {
+        let coverage = self.parts.catalog.get_coverage();
+        manifest.missing_heights = clip_ranges(&coverage.missing, manifest.durable_height);
+        manifest.damaged_heights = clip_ranges(&coverage.damaged, manifest.durable_height);
+        self.parts.key_index.index_new_blocks()?;
+        self.parts.catalog.sync_slots()
+    }
+
+    /// Makes the filled blocks durable without a snapshot, which an idle cluster does not take.
+    pub fn sync_history(&self) -> io::Result<()> {
+        let CommittedParts { manifest, catalog, usage, .. } = &self.parts;
+        let unsynced_heights = catalog.get_coverage().unsynced;
+        if unsynced_heights.is_empty() {
+            return Ok(());
+        }
+        let record_history = |manifest: &mut Manifest| {
+            manifest.settled_bytes = usage.get_settled_bytes();
+            self.record_coverage(manifest)
+        };
+        manifest.save_change(record_history, |_| Ok(()))?;
+        catalog.mark_synced(unsynced_heights);
+        Ok(())
     }
 
     /// Deletes the snapshots below `height_limit` that are neither in `manifest` nor leased.

@@ -21,6 +21,8 @@ use crate::archive::Archive;
 use crate::catalog::{Catalog, Coverage, clip_ranges, count_heights};
 use crate::checkpoints::CheckpointFiles;
 use crate::chunks::{ChunkStore, read_in_parallel};
+use crate::error::PathContext;
+use crate::files::check_file_identity;
 use crate::full_block::FullBlock;
 use crate::history::History;
 use crate::key_index::KeyIndex;
@@ -80,7 +82,7 @@ pub struct Storage {
     pub(crate) snapshots: Arc<Snapshots>,
     pub(crate) archive: Option<Arc<Archive>>,
     pub(crate) pruner: Pruner,
-    history: Arc<History>,
+    pub(crate) history: Arc<History>,
     payloads: Arc<PayloadFiles>,
     chunks: Arc<ChunkStore>,
     scrub_pass_count: Arc<AtomicU64>,
@@ -178,7 +180,7 @@ impl Storage {
             oldest_height: coverage.oldest_height,
             indexed_height: coverage.latest_height,
             history: HistoryHealth {
-                missing_height_count: count_heights(coverage.missing.iter()),
+                missing_height_count: count_heights(coverage.list_undurable_heights().iter()),
                 damaged_height_count: count_heights(coverage.damaged.iter()),
                 unarchived_height_count: archive
                     .map_or(0, |archive| archive.count_missing_heights(&coverage)),
@@ -197,6 +199,17 @@ impl Storage {
             self.manifest.clone(),
             self.scrub_pass_count.clone(),
         )
+    }
+
+    /// Fails if the data directory or the active segment has been deleted or replaced.
+    pub(crate) fn check_directory(&self) -> io::Result<()> {
+        check_file_identity(&self.lock_file, &self.layout.root.join("lock"))?;
+        let segment = self.usage.get_active_segment();
+        let path = self.layout.get_segment_path(segment);
+        if matches!(path.try_exists(), Ok(false)) && segment == self.usage.get_active_segment() {
+            return Err(io::ErrorKind::NotFound).with_path(&path);
+        }
+        Ok(())
     }
 
     /// Waits until the queued certificates are visible.
@@ -252,10 +265,11 @@ impl Store for Storage {
         self.payloads.read_requests(height)
     }
 
-    fn add_payloads(&self, payloads: Vec<(Height, Payload)>) -> io::Result<()> {
+    fn add_payloads(&self, payloads: Vec<(Height, Payload)>) -> io::Result<Vec<Height>> {
         let get_oldest_height = || self.catalog.get_coverage().oldest_height;
-        self.usage.add_settled_bytes(self.payloads.add_payloads(payloads, get_oldest_height)?);
-        Ok(())
+        let (byte_count, unstored) = self.payloads.add_payloads(payloads, get_oldest_height)?;
+        self.usage.add_settled_bytes(byte_count);
+        Ok(unstored)
     }
 
     fn get_oldest_height(&self) -> Height {
@@ -329,7 +343,7 @@ impl Store for Storage {
             return None;
         }
         let coverage = self.catalog.get_coverage();
-        clip_ranges(&coverage.missing, max_height).pop().or_else(|| {
+        clip_ranges(&coverage.list_undurable_heights(), max_height).pop().or_else(|| {
             clip_ranges(&self.archive.as_ref()?.list_requested_heights(&coverage), max_height).pop()
         })
     }
@@ -341,7 +355,7 @@ impl Store for Storage {
         batches: Vec<Arc<Batch>>,
     ) -> io::Result<()> {
         let mut block = FullBlock::new(block, certificate, batches)?;
-        // A filled block is durable only with the next snapshot, but a share counts at once.
+        // A share counts as soon as it is readable, so it is synced before its block.
         let (height, mut payloads) = (block.get_height(), Vec::new());
         for batch in &mut block.batches {
             let share = match batch.is_compact() {
@@ -353,6 +367,7 @@ impl Store for Storage {
             let share = share.filter(|_| !self.payloads.has_payload(height, batch));
             payloads.extend(share.map(|batch| (height, Payload::Batch(batch))));
         }
+        // Custody fetches a share again that the archive could not take.
         self.add_payloads(payloads)?;
         if block.get_height() >= self.catalog.get_coverage().oldest_height {
             return self.history.fill_block(block);
@@ -361,6 +376,10 @@ impl Store for Storage {
             archive.add_fetched_block(block);
         }
         Ok(())
+    }
+
+    fn sync_history(&self) -> io::Result<()> {
+        self.snapshots.sync_history()
     }
 
     fn write_chunk(&self, height: Height, index: u32, chunk: &Chunk) -> io::Result<()> {

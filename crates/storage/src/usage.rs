@@ -60,6 +60,10 @@ impl DiskUsage {
         self.settled_bytes.update(Relaxed, Relaxed, |bytes| bytes.saturating_sub(byte_count));
     }
 
+    pub fn get_active_segment(&self) -> SegmentId {
+        self.active_segment.load(Relaxed)
+    }
+
     pub fn set_active_segment(&self, segment: SegmentId) {
         self.active_segment.store(segment, Relaxed);
     }

@@ -153,8 +153,9 @@ pub trait Store: Send + Sync {
     /// Reads the single requests that [`Self::add_payloads`] stored for `height`.
     fn read_added_requests(&self, height: Height) -> Vec<Request>;
 
-    /// Stores verified payloads, each with the height that executed it. Batches are synced.
-    fn add_payloads(&self, payloads: Vec<(Height, Payload)>) -> io::Result<()>;
+    /// Stores verified payloads, each with the height that executed it, and syncs them.
+    /// Returns the heights that are not stored because the archive has failed.
+    fn add_payloads(&self, payloads: Vec<(Height, Payload)>) -> io::Result<Vec<Height>>;
 
     /// Returns the lowest height that the data directory or the archive is to hold.
     fn get_oldest_height(&self) -> Height;
@@ -215,13 +216,17 @@ pub trait Store: Send + Sync {
     fn read_checkpoint(&self, heights: RangeInclusive<Height>, index: u64)
     -> Option<(Height, u64)>;
 
-    /// Stores a verified block of a missing height.
+    /// Stores a verified block of a missing height. It is readable at once, but counts as missing
+    /// until [`Self::sync_history`] returns.
     fn fill_history(
         &self,
         block: Arc<Block>,
         certificate: BlockCertificate,
         batches: Vec<Arc<Batch>>,
     ) -> io::Result<()>;
+
+    /// Makes the blocks of all finished calls of [`Self::fill_history`] durable.
+    fn sync_history(&self) -> io::Result<()>;
 
     /// Stores one chunk of the snapshot at `height`. It writes no bytes if [`Self::link_chunk`] succeeds.
     fn write_chunk(&self, height: Height, index: u32, chunk: &Chunk) -> io::Result<()>;

@@ -278,7 +278,7 @@ impl Store for Disk {
         self.0.lock().added_requests.get(&height).cloned().unwrap_or_default()
     }
 
-    fn add_payloads(&self, payloads: Vec<(Height, Payload)>) -> io::Result<()> {
+    fn add_payloads(&self, payloads: Vec<(Height, Payload)>) -> io::Result<Vec<Height>> {
         let mut contents = self.0.lock();
         for (height, payload) in payloads {
             match payload {
@@ -289,6 +289,10 @@ impl Store for Disk {
                 }
             }
         }
+        Ok(Vec::new())
+    }
+
+    fn sync_history(&self) -> io::Result<()> {
         Ok(())
     }
 

@@ -45,8 +45,8 @@ pub(crate) enum CustodyResult {
         absent_heights: RangeInclusiveSet<Height>,
     },
     Scanned(Duty, ScanResult),
-    /// Holds the height and the source of each payload with an invalid signature.
-    Stored(Duty, Vec<(Height, ReplicaId)>),
+    /// Holds the height of each payload that is not stored, with its source if it is invalid.
+    Stored(Duty, Vec<(Height, Option<ReplicaId>)>),
     Answered(ConnectionId, ServerMessage),
     Sampled(ReplicaId, Option<MissingPayload>),
 }
@@ -66,7 +66,7 @@ pub(crate) struct ScanResult {
     /// Only a scrub lists other duties than its own.
     pub missing_payloads: Vec<(Duty, MissingPayload)>,
     pub absent_heights: Vec<Height>,
-    /// The heights beyond the limits of one scan.
+    /// The heights beyond the limits of one scan, and those whose payloads it could not store.
     pub unscanned_heights: Vec<Height>,
     pub read_bytes: usize,
 }
@@ -171,7 +171,7 @@ impl Scan {
                 result.missing_payloads.push((duty, payload));
             }
         }
-        store.add_payloads(local_payloads)?;
+        result.unscanned_heights.extend(store.add_payloads(local_payloads)?);
         Ok(result)
     }
 
@@ -211,7 +211,7 @@ fn store_payloads(
     store: &dyn Store,
     keyring: &Keyring,
     mut fetched: Vec<FetchedPayload>,
-) -> io::Result<Vec<(Height, ReplicaId)>> {
+) -> io::Result<Vec<(Height, Option<ReplicaId>)>> {
     let (committee, mut valid, mut invalid) = (&keyring.committee, Vec::new(), Vec::new());
     fetched.sort_by_key(|item| item.source);
     for items in fetched.chunk_by(|left, right| left.source == right.source) {
@@ -226,7 +226,7 @@ fn store_payloads(
         {
             valid.extend(payloads);
         } else {
-            invalid.extend(items.iter().map(|item| (item.height, item.source)));
+            invalid.extend(items.iter().map(|item| (item.height, Some(item.source))));
         }
     }
     // One frame for all requests of a block is one read for each later query.
@@ -246,7 +246,8 @@ fn store_payloads(
             requests.retain(|request| digests.insert(request.digest));
         }
     }
-    store.add_payloads(valid).map(|()| invalid)
+    let unstored = store.add_payloads(valid)?.into_iter().map(|height| (height, None));
+    Ok(unstored.chain(invalid).collect())
 }
 
 #[cfg(test)]

@@ -444,9 +444,11 @@ impl Custody {
                 self.absent_heights = absent_heights;
             }
             CustodyResult::Scanned(duty, result) => self.handle_scan(context, duty, result),
-            CustodyResult::Stored(duty, invalid) => {
-                for (height, source) in invalid {
-                    context.fetches.penalize_peer(now, FetchKind::Payloads, source);
+            CustodyResult::Stored(duty, unstored) => {
+                for (height, invalid_source) in unstored {
+                    if let Some(source) = invalid_source {
+                        context.fetches.penalize_peer(now, FetchKind::Payloads, source);
+                    }
                     self.get_queue(duty).defer_height(now, height);
                 }
                 self.get_queue(duty).finish_round();

@@ -71,8 +71,17 @@ pub(crate) struct FillResult {
     pub is_child_missing: bool,
 }
 
-/// Stores `blocks`, up to the first invalid one.
+/// Durably stores `blocks`, up to the first invalid one.
 pub(crate) fn store_blocks(
+    store: &dyn Store,
+    committee: &Committee,
+    blocks: Vec<DownloadedBlock>,
+) -> io::Result<FillResult> {
+    let result = fill_blocks(store, committee, blocks)?;
+    store.sync_history().map(|()| result)
+}
+
+fn fill_blocks(
     store: &dyn Store,
     committee: &Committee,
     blocks: Vec<DownloadedBlock>,

@@ -17,19 +17,19 @@ const FRAME_HEADER_BYTES: usize = 29;
 const PAGE_BYTES: usize = 4096;
 
 /// A log of one segment, as it is while the sync of its last group is in progress.
-struct UnsyncedLog {
-    directory: TempDir,
-    segment_path: PathBuf,
-    bytes: Vec<u8>,
-    records: Vec<Record>,
+pub struct UnsyncedLog {
+    pub directory: TempDir,
+    pub segment_path: PathBuf,
+    pub bytes: Vec<u8>,
+    pub records: Vec<Record>,
     synced_count: usize,
-    synced_length: usize,
+    pub synced_length: usize,
     /// Where each record of the last group ends.
     end_offsets: Vec<usize>,
 }
 
 impl UnsyncedLog {
-    fn new(remittance_bytes: usize) -> Self {
+    pub fn new(remittance_bytes: usize) -> Self {
         // Thousands of recoveries, each with its syncs, are too slow on a busy disk.
         let directory = tempfile::tempdir_in("/dev/shm").or_else(|_| tempdir()).unwrap();
         let chain = Chain::new(remittance_bytes);
@@ -186,6 +186,11 @@ fn the_manifest_survives_the_loss_of_either_copy() {
         assert_eq!(recover_directory(directory.path()).records, chain.create_records(1..=2));
         flip_byte(&path, offset);
     }
+    let bytes = fs::read(&path).unwrap();
+    for length in [PAGE_BYTES, PAGE_BYTES + 100, bytes.len()] {
+        fs::write(&path, &bytes[..length]).unwrap();
+        assert_eq!(recover_directory(directory.path()).records, chain.create_records(1..=2));
+    }
     let open_directory = || {
         Recovery::open_directory(directory.path(), CLUSTER_ID, 0, StorageConfig::default()).err()
     };
@@ -194,4 +199,22 @@ fn the_manifest_survives_the_loss_of_either_copy() {
     assert!(matches!(open_directory(), Some(StorageError::InvalidManifest(_))));
     fs::remove_file(path).unwrap();
     assert!(matches!(open_directory(), Some(StorageError::InvalidManifest(_))));
+}
+
+#[test]
+fn a_deleted_log_reports_no_record_as_synced() {
+    let (directory, chain) = (tempdir().unwrap(), Chain::new(0));
+    let mut harness = Harness::open(directory.path(), &StorageConfig::default());
+    harness.append_blocks(&chain, 1..=2);
+    fs::remove_dir_all(directory.path().join("log")).unwrap();
+    assert!(harness.try_append_and_sync(chain.create_records(3..=3)).is_err());
+}
+
+#[test]
+fn an_idle_log_stops_when_its_directory_is_replaced() {
+    let (directory, destination) = (tempdir().unwrap(), tempdir().unwrap());
+    let mut harness = Harness::open(directory.path(), &StorageConfig::default());
+    fs::rename(&directory, &destination).unwrap();
+    copy_directory(destination.path(), directory.path());
+    assert!(harness.try_append_and_sync(Vec::new()).is_err());
 }

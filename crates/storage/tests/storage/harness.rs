@@ -98,6 +98,7 @@ impl Harness {
         for block in heights.map(|height| chain.create_block(height)) {
             self.store.fill_history(block.block, block.certificate, block.batches).unwrap();
         }
+        self.store.sync_history().unwrap();
     }
 
     #[track_caller]

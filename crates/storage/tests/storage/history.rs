@@ -2,10 +2,12 @@
 
 use tempfile::tempdir;
 use wulan_storage::{HistoryReader, StorageError};
-use wulan_types::{Digest, Store, encode};
+use wulan_types::{Digest, RequestSearch, Store, encode};
 
 use crate::chain::Chain;
-use crate::harness::{Harness, corrupt_bytes, create_config, find_files, flip_byte, read_heights};
+use crate::harness::{
+    Harness, corrupt_bytes, create_config, find_files, flip_byte, read_heights, wait_until,
+};
 
 #[test]
 fn a_fetched_snapshot_leaves_a_gap_that_survives_restarts_until_it_is_filled() {
@@ -112,4 +114,39 @@ fn the_reader_sees_every_synced_block_of_a_running_replica() {
         .map(|height| chain.create_block(height))
         .map(|block| (block.block, block.certificate));
     assert_eq!(blocks, expected.collect::<Vec<_>>());
+}
+
+#[test]
+fn filled_blocks_survive_a_restart_without_a_snapshot() {
+    let (directory, chain, config) = (tempdir().unwrap(), Chain::new(0), create_config(65536));
+    let (harness, manifest_path) =
+        (Harness::open(directory.path(), &config), directory.path().join("manifest"));
+    harness.commit_snapshot(300);
+    let old_manifest = std::fs::read(&manifest_path).unwrap();
+    harness.fill_blocks(&chain, (11..=300).rev());
+    drop(harness);
+    // A crash may come before the manifest is saved.
+    for manifest in [std::fs::read(&manifest_path).unwrap(), old_manifest] {
+        std::fs::write(&manifest_path, manifest).unwrap();
+        let harness = Harness::open(directory.path(), &config);
+        assert_eq!(harness.store.find_missing_heights(u64::MAX), Some(1..=10));
+        harness.assert_stored(&chain, 11..=300);
+    }
+}
+
+#[test]
+fn the_key_index_of_another_directory_hides_no_request() {
+    let (directories, chain) = ([(); 2].map(|()| tempdir().unwrap()), Chain::new(0));
+    let [old_path, new_path] = directories.each_ref().map(|directory| {
+        let mut harness = Harness::open(directory.path(), &create_config(65536));
+        harness.append_blocks(&chain, 1..=300);
+        harness.commit_snapshot(300);
+        wait_until(|| !find_files(directory.path(), "keys").is_empty());
+        find_files(directory.path(), "keys").remove(0)
+    });
+    std::fs::copy(old_path, new_path).unwrap();
+    let harness = Harness::open(directories[1].path(), &create_config(65536));
+    let search =
+        harness.store.find_request(&chain.create_block(10).block.entries[0].id, 0..=99_000);
+    assert!(matches!(search, RequestSearch::Executed(_)), "{search:?}");
 }

@@ -5,6 +5,7 @@ mod archive;
 mod chain;
 mod crashes;
 mod damage;
+mod faults;
 mod format;
 mod full_disk;
 mod harness;

@@ -1,0 +1,109 @@
+//! Disk errors. A test that needs them starts itself again with the library of `faults.c`.
+#![cfg(target_os = "linux")]
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use tempfile::tempdir;
+use wulan_storage::StorageConfig;
+use wulan_types::{Height, Store};
+
+use crate::archive::get_health;
+use crate::chain::Chain;
+use crate::damage::UnsyncedLog;
+use crate::harness::{
+    Harness, create_config, find_files, find_offset, recover_directory, wait_until,
+};
+
+/// Returns true in the child. In the parent, runs the child and returns false.
+fn preload_fault_library() -> bool {
+    if std::env::var_os("WULAN_TEST_FAULTS").is_some() {
+        return true;
+    }
+    let directory = tempdir().unwrap();
+    let library = directory.path().join("faults.so");
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/storage/faults.c");
+    let status = Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status();
+    assert!(status.unwrap().success());
+    let output = Command::new(std::env::current_exe().unwrap())
+        .args([std::thread::current().name().unwrap(), "--exact"])
+        .env("LD_PRELOAD", library)
+        .env("WULAN_TEST_FAULTS", "1")
+        .output()
+        .unwrap();
+    let text = String::from_utf8_lossy(&output.stdout);
+    assert!(text.contains("ok. 1 passed"), "the child failed:\n{text}");
+    false
+}
+
+fn set_unreadable_sector(path: &Path, offset: Option<usize>) {
+    let text = offset.map_or(String::new(), |offset| (offset / 512 * 512).to_string());
+    fs::write(path.with_added_extension("unreadable"), text).unwrap();
+}
+
+#[test]
+fn a_group_whose_sync_failed_is_written_again_before_it_is_sealed() {
+    if !preload_fault_library() {
+        return;
+    }
+    let log = UnsyncedLog::new(2500);
+    let medium_path = log.segment_path.with_added_extension("medium");
+    fs::write(&log.segment_path, &log.bytes).unwrap();
+    fs::write(&medium_path, &log.bytes[..log.synced_length]).unwrap();
+    drop(Harness::open(log.directory.path(), &StorageConfig::default()));
+
+    let mut durable_bytes = fs::read(medium_path).unwrap();
+    durable_bytes.resize(log.bytes.len(), 0);
+    durable_bytes.extend(&fs::read(&log.segment_path).unwrap()[log.bytes.len()..]);
+    fs::write(&log.segment_path, durable_bytes).unwrap();
+    let recovered = recover_directory(log.directory.path());
+    assert!(!recovered.is_damaged);
+    assert_eq!(recovered.records, log.records);
+}
+
+#[test]
+fn a_block_is_stored_again_once_its_read_error_ends() {
+    if !preload_fault_library() {
+        return;
+    }
+    let (directory, chain, config) = (tempdir().unwrap(), Chain::new(50), create_config(8192));
+    let mut harness = Harness::open(directory.path(), &config);
+    harness.append_blocks(&chain, 1..=60);
+    let (path, batch) = (&find_files(directory.path(), "log")[0], chain.create_batch(0, 2));
+    let offset = find_offset(&fs::read(path).unwrap(), batch.get_bytes());
+    for is_restarted in [false, true] {
+        set_unreadable_sector(path, offset);
+        assert_eq!(harness.store.read_batch(2, &batch.id), None);
+        assert_eq!(get_health(&harness).damaged_height_count, 1);
+        if is_restarted {
+            harness.commit_snapshot(60);
+            drop(harness);
+            harness = Harness::open(directory.path(), &config);
+        }
+        set_unreadable_sector(path, None);
+        wait_until(|| harness.store.find_missing_heights(Height::MAX).is_none());
+        harness.assert_stored(&chain, 1..=60);
+    }
+}
+
+#[test]
+fn an_unreadable_sector_costs_one_manifest_copy_or_counts_as_log_damage() {
+    if !preload_fault_library() {
+        return;
+    }
+    let log = UnsyncedLog::new(2500);
+    fs::write(&log.segment_path, &log.bytes).unwrap();
+    for offset in [Some(0), Some(8000), None] {
+        set_unreadable_sector(&log.directory.path().join("manifest"), offset);
+        let recovered = recover_directory(log.directory.path());
+        assert_eq!((recovered.is_damaged, &recovered.records), (false, &log.records));
+    }
+    // The last group may have been synced, although no frame says so.
+    for offset in [600, log.bytes.len() - 600] {
+        set_unreadable_sector(&log.segment_path, Some(offset));
+        assert!(recover_directory(log.directory.path()).is_damaged, "offset {offset}");
+    }
+    drop(Harness::open(log.directory.path(), &StorageConfig::default()));
+    assert!(recover_directory(log.directory.path()).is_damaged);
+}
