@@ -24,10 +24,10 @@ use crate::{Action, ConnectionId};
 const MAX_READ_COUNT: usize = 64;
 /// Repeated messages leave the other reads to new queries.
 const MAX_REPEAT_READ_COUNT: usize = 48;
-/// The certified blocks, and their entries, kept in memory for retries. They cover the several
+/// The certified blocks, and their bytes, kept in memory for retries. They cover the several
 /// seconds over which terminals retry, since each receipt from disk hashes its whole block.
 const RECENT_BLOCK_COUNT: usize = 1_024;
-const RECENT_ENTRY_COUNT: usize = 600_000;
+const RECENT_BLOCK_BYTES: usize = 128 << 20;
 /// Terminals are redirected while f + 1 peers are further ahead than both of these.
 const MAX_LAG: Micros = 200 * MILLISECOND;
 const MIN_LAG_BLOCK_COUNT: u64 = 4;
@@ -39,6 +39,11 @@ const RESUBMIT_DELAY: Micros = SECOND;
 const MAX_DEFERRED_BYTES: usize = 64 << 20;
 /// The learner does not see this share of a block's longest waits, which one terminal could cause.
 const IGNORED_WAIT_PERCENT: usize = 10;
+
+/// Returns the memory of the entries and of their Merkle tree.
+fn estimate_block_bytes(CertifiedBlock { block, .. }: &CertifiedBlock) -> usize {
+    block.estimate_entry_bytes() + 2 * size_of::<Digest>() * block.entries.len()
+}
 
 struct PendingRequest {
     first_connection: ConnectionId,
@@ -58,7 +63,7 @@ pub(crate) struct Gateway {
     deferred: VecDeque<(Micros, Request)>,
     deferred_bytes: usize,
     recent_blocks: VecDeque<Arc<CertifiedBlock>>,
-    recent_entry_count: usize,
+    recent_block_bytes: usize,
     /// The total size of all `other_connections`.
     other_waiter_count: usize,
     signer_quotas: SignerQuotas,
@@ -387,13 +392,13 @@ impl Gateway {
         for &(digest, reason) in refusals {
             self.refuse_pending(context, digest, reason);
         }
-        self.recent_entry_count += block.block.entries.len();
+        self.recent_block_bytes += estimate_block_bytes(block);
         self.recent_blocks.push_back(block.clone());
         while self.recent_blocks.len() > RECENT_BLOCK_COUNT
-            || (self.recent_entry_count > RECENT_ENTRY_COUNT && self.recent_blocks.len() > 1)
+            || (self.recent_block_bytes > RECENT_BLOCK_BYTES && self.recent_blocks.len() > 1)
         {
-            self.recent_entry_count -=
-                self.recent_blocks.pop_front().map_or(0, |oldest| oldest.block.entries.len());
+            self.recent_block_bytes -=
+                self.recent_blocks.pop_front().map_or(0, |oldest| estimate_block_bytes(&oldest));
         }
         (!arrival_times.is_empty()).then(|| {
             let index = arrival_times.len() * IGNORED_WAIT_PERCENT / 100;

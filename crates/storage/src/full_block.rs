@@ -52,7 +52,7 @@ impl FullBlock {
 
     pub fn estimate_bytes(&self) -> u64 {
         let batch_bytes: usize = self.batches.iter().map(|batch| batch.get_bytes().len()).sum();
-        (batch_bytes + size_of_val(&self.block.entries[..])) as u64
+        (batch_bytes + self.block.estimate_entry_bytes()) as u64
     }
 
     pub fn get_height(&self) -> Height {

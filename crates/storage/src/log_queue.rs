@@ -66,7 +66,7 @@ impl LogQueue {
 fn estimate_bytes(records: &[Record]) -> u64 {
     let estimate_record = |record: &Record| match record {
         Record::Batch(batch) => batch.get_bytes().len(),
-        Record::Block(block) => size_of_val(&block.entries[..]),
+        Record::Block(block) => block.estimate_entry_bytes(),
         Record::Consensus { payload, .. } => payload.len(),
         Record::Certificate(_)
         | Record::RejoinState { .. }

@@ -86,6 +86,12 @@ impl Block {
         }
     }
 
+    /// Returns the memory of the entries, each of which can hold up to 128 KiB.
+    pub fn estimate_entry_bytes(&self) -> usize {
+        let heap_sizes = self.entries.iter().map(|entry| entry.operation.estimate_heap_bytes());
+        size_of_val(&self.entries[..]) + heap_sizes.sum::<usize>()
+    }
+
     /// Returns whether every field matches the header.
     pub fn verify_contents(&self) -> bool {
         let header = &self.header;

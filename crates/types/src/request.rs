@@ -27,6 +27,9 @@ pub const TRANSFER_OVERHEAD_BYTES: usize = 162;
 pub const MAX_REMITTANCE_BYTES: usize =
     MAX_REQUEST_BYTES - TRANSFER_OVERHEAD_BYTES - NONCE_BYTES - (4 + MAX_REFERENCE_BYTES + 32);
 
+/// Exceeds every operation that can take effect, without its approvals or a return's signatures.
+const MAX_UNSIGNED_OPERATION_BYTES: usize = 2_048;
+
 pub(crate) const SIGNATURE_BYTES: usize = 64;
 const CLUSTER_ID_RANGE: std::ops::Range<usize> = 1..33;
 
@@ -124,6 +127,27 @@ impl Operation {
                 from, to, amount, reference, remittance,
             ))),
         }
+    }
+
+    /// Returns the memory outside the enum itself, which only the size of a request limits.
+    pub fn estimate_heap_bytes(&self) -> usize {
+        match self {
+            Self::Transfer { .. } | Self::Balance { .. } => 0,
+            // A constant spares the core thread a cache miss for each entry.
+            Self::ReferencedTransfer(_) => {
+                size_of::<ReferencedTransfer>() + MAX_REFERENCE_BYTES / 2
+            }
+            Self::Bank(_) | Self::Consortium(_) | Self::Return(_) => {
+                borsh::object_length(self).unwrap_or(MAX_REQUEST_BYTES)
+            }
+        }
+    }
+
+    /// Returns whether only padding explains the size. Admission refuses such an operation, but
+    /// it still decodes and executes, because stored batches may hold one.
+    pub fn is_oversized(&self, member_count: usize) -> bool {
+        self.estimate_heap_bytes()
+            > MAX_UNSIGNED_OPERATION_BYTES + member_count * size_of::<crate::Approval>()
     }
 
     /// Returns `from`, `to` and `amount` of a transfer or a return.

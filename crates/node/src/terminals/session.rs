@@ -12,9 +12,9 @@ use wulan_types::{CertifiedBlock, Digest, Height, Micros, Refusal, ServerMessage
 use super::datagram_path::DatagramPath;
 use crate::activity::Counters;
 
-/// Reading pauses while this many messages await verification, so that one connection cannot
+/// Reading pauses while this many signatures await verification, so that one connection cannot
 /// fill the queue. The first value holds until the connection has shown an enrolled key.
-const UNVERIFIED_LIMITS: (u32, u32) = (64, 1_024);
+const UNVERIFIED_LIMITS: (usize, usize) = (64, 1_024);
 const MAX_INVALID_SIGNATURES: u32 = 16;
 /// A connection is closed when its unsent replies exceed this.
 const MAX_OUTBOX_BYTES: usize = 32 * 1024 * 1024;
@@ -70,7 +70,11 @@ impl Delivery {
         size_of::<Self>()
             + match self {
                 Self::Message(message) => borsh::object_length(message).unwrap_or(0),
-                Self::Receipt { .. } => SHORT_RECEIPT_BYTES,
+                Self::Receipt { block, index } => {
+                    let entry = block.block.entries.get(*index as usize);
+                    SHORT_RECEIPT_BYTES
+                        + entry.map_or(0, |entry| entry.operation.estimate_heap_bytes())
+                }
             }
     }
 }
@@ -94,7 +98,7 @@ pub(crate) struct Session {
     pub(super) datagram_path: OnceLock<DatagramPath>,
     outbox: Mutex<Outbox>,
     change: Notify,
-    unverified_count: AtomicU32,
+    unverified_count: AtomicUsize,
     invalid_count: AtomicU32,
     refusal_count: AtomicU32,
     is_closed: AtomicBool,
@@ -117,7 +121,7 @@ impl Session {
             datagram_path: OnceLock::new(),
             outbox: Mutex::default(),
             change: Notify::new(),
-            unverified_count: AtomicU32::new(0),
+            unverified_count: AtomicUsize::new(0),
             invalid_count: AtomicU32::new(0),
             refusal_count: AtomicU32::new(0),
             is_closed: AtomicBool::new(false),
@@ -158,16 +162,20 @@ impl Session {
         self.unverified_count.load(Relaxed) < limit
     }
 
-    pub fn start_verification(&self) {
-        self.unverified_count.fetch_add(1, Relaxed);
+    pub fn start_verification(&self, signature_count: usize) {
+        self.unverified_count.fetch_add(signature_count, Relaxed);
     }
 
-    pub fn finish_verification(&self, is_valid: bool) {
+    pub fn finish_verification(&self, signature_count: usize, is_valid: bool) {
         if !is_valid {
             self.invalid_count.fetch_add(1, Relaxed);
         }
-        let previous_count = self.unverified_count.fetch_sub(1, Relaxed);
-        if [UNVERIFIED_LIMITS.0, UNVERIFIED_LIMITS.1].contains(&previous_count) {
+        let previous_count = self.unverified_count.fetch_sub(signature_count, Relaxed);
+        let passed_counts = previous_count - signature_count + 1..=previous_count;
+        if [UNVERIFIED_LIMITS.0, UNVERIFIED_LIMITS.1]
+            .iter()
+            .any(|limit| passed_counts.contains(limit))
+        {
             self.change.notify_one();
         }
     }

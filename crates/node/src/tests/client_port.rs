@@ -426,3 +426,28 @@ async fn a_hedge_is_declined_only_while_requests_of_its_age_are_waiting() {
     };
     assert!(port.wait_for_requests(2).iter().all(|(_, request)| request.digest != digest));
 }
+
+fn sign_proposal(fixture: &Fixture, approval_count: usize) -> Request {
+    let (cluster, action) = (&fixture.cluster, ConsortiumAction::PinReplication(None));
+    let admin = cluster.create_signer("admin", 0, 0);
+    let operation = cluster.approve_action(action, 0, vec![admin.clone(); approval_count]);
+    Request::sign(&*admin, &cluster.committee.cluster_id, 1, operation, &[]).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_oversized_operation_is_refused_before_verification() {
+    let port = Port::start_port(ClientPortConfig::default());
+    let mut connection = port.open_connection().await;
+    let requests = [1_300, 4].map(|count| sign_proposal(&port.fixture, count));
+    connection.send_requests(&requests).await;
+    assert_eq!(port.wait_for_requests(1)[0].1.digest, requests[1].digest);
+    connection.expect_refusal(requests[0].digest, Refusal::Malformed).await;
+    assert_eq!(port.fixture.activity.counters.verified_signatures.get(), 5);
+}
+
+#[test]
+fn approvals_count_towards_a_group_of_signatures() {
+    let requests = vec![sign_proposal(&Fixture::new(), 4); 3];
+    let work = crate::verifier::MemberWork::Forward { from: 1, requests };
+    assert_eq!(work.get_signature_count(), 15);
+}

@@ -12,11 +12,15 @@ pub enum MemberWork {
 }
 
 impl MemberWork {
-    /// Returns the number of signatures, without approvals, and at least 1.
+    /// Returns the number of signatures, and at least 1.
     pub fn get_signature_count(&self) -> usize {
         match self {
-            Self::Batch(batch) => batch.requests.len() + 1,
-            Self::Forward { requests, .. } => requests.len().max(1),
+            Self::Batch(batch) => {
+                batch.requests.iter().map(|request| request.count_signatures()).sum::<usize>() + 1
+            }
+            Self::Forward { requests, .. } => {
+                requests.iter().map(|request| request.count_signatures()).sum::<usize>().max(1)
+            }
         }
     }
 
@@ -33,7 +37,8 @@ impl MemberWork {
         match self {
             Self::Batch(batch) => batch.add_checks(committee, checks),
             Self::Forward { requests, .. } => requests.iter().all(|request| {
-                request.add_checks(&committee.cluster_id, checks)
+                !request.operation.is_oversized(committee.get_size())
+                    && request.add_checks(&committee.cluster_id, checks)
                     && request.has_valid_root(committee.get_shard_code())
             }),
         }

@@ -93,18 +93,24 @@ impl Verifier {
         self.trusted_pool.remove_batch(id);
     }
 
-    /// Queues a terminal's message, or refuses it as busy.
+    /// Queues a terminal's message, or refuses it as busy or malformed.
     pub fn submit_terminal_message(&self, session: &Arc<Session>, message: ClientMessage) {
+        if let ClientMessage::Request(request) = &message
+            && request.operation.is_oversized(self.committee.read().get_size())
+        {
+            return session.send_refusal(request.digest, Refusal::Malformed);
+        }
         let pool = match (session.has_sent_invalid_signature(), session.is_authenticated()) {
             (true, _) => &self.suspect_pool,
             (false, true) => &self.trusted_pool,
             (false, false) => &self.new_pool,
         };
-        session.start_verification();
         let work = Work::Terminal { session: session.clone(), message };
+        let signature_count = work.get_signature_count();
+        session.start_verification(signature_count);
         self.trace_work(Milestone::Received, &work);
         if let Some(Work::Terminal { message, .. }) = pool.push_terminal_work(work) {
-            session.finish_verification(true);
+            session.finish_verification(signature_count, true);
             let digest = message.compute_digest(&self.committee.read().cluster_id);
             session.send_refusal(digest, Refusal::Busy);
         }
@@ -166,11 +172,12 @@ struct GroupResults {
 impl GroupResults {
     fn add_result(&mut self, committee: &Committee, work: Work, is_valid: bool) {
         self.terminal_bytes += work.get_terminal_bytes();
+        let signature_count = work.get_signature_count();
         match work {
             Work::Member(work) => self.completions.push(work.into_event(is_valid)),
             Work::Terminal { session, message } => {
                 let digest = message.compute_digest(&committee.cluster_id);
-                session.finish_verification(is_valid);
+                session.finish_verification(signature_count, is_valid);
                 if !is_valid {
                     return session.send_refusal(digest, Refusal::InvalidSignature);
                 }

@@ -19,6 +19,9 @@ impl Work {
     pub fn get_signature_count(&self) -> usize {
         match self {
             Self::Member(work) => work.get_signature_count(),
+            Self::Terminal { message: ClientMessage::Request(request), .. } => {
+                request.count_signatures()
+            }
             Self::Terminal { .. } => 1,
         }
     }
@@ -29,7 +32,9 @@ impl Work {
             Self::Terminal { message: ClientMessage::Request(request), .. } => {
                 request.get_bytes().len() + MESSAGE_OVERHEAD_BYTES
             }
-            Self::Terminal { .. } => MESSAGE_OVERHEAD_BYTES,
+            Self::Terminal { message, .. } => {
+                borsh::object_length(message).unwrap_or(0) + MESSAGE_OVERHEAD_BYTES
+            }
             Self::Member(_) => 0,
         }
     }

@@ -10,9 +10,8 @@ use crate::{BlockMetadata, BlockResults, PayloadKey, TransferRequest, TransferRe
 
 /// A response ends once this many bytes have been read for it.
 const READ_BYTE_LIMIT: usize = 3 * 1024 * 1024;
-/// What the metadata of a block costs for each entry, and for the rest. Finding and decoding a block takes as
+/// What the metadata of a block costs besides its entries. Finding and decoding a block takes as
 /// long as serving this many bytes of batches.
-const ENTRY_BYTES: usize = 100;
 const METADATA_BYTES: usize = 16 * 1024;
 /// What it costs to find a batch on the disk, and to pass over one request of a batch in memory.
 const BATCH_LOOKUP_BYTES: usize = 4 * 1024;
@@ -43,7 +42,7 @@ pub(crate) fn create_metadata(
 }
 
 fn estimate_read_bytes(block: &Block) -> usize {
-    METADATA_BYTES + ENTRY_BYTES * block.entries.len()
+    METADATA_BYTES + block.estimate_entry_bytes()
 }
 
 /// Reads items, each with its size, until one is unavailable or a limit is reached.
