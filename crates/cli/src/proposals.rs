@@ -211,10 +211,29 @@ impl ProposalFile {
         self.proposal.compute_digest(&self.cluster_id)
     }
 
+    /// The ledger orders proposals by `created_at`, and only the approvers can tell that it does
+    /// not follow their decision.
+    fn check_creation_time(&self) -> Result<()> {
+        let Some(created_at) = self.proposal.created_at else {
+            bail!(
+                "the proposal has no created_at, so it could undo a later decision; create it again with `wulan admin propose`"
+            );
+        };
+        let now = get_unix_time();
+        ensure!(
+            created_at <= now,
+            "the proposal's created_at is {}, after this clock's {}, so it could undo a later decision; check both clocks",
+            format_time(created_at),
+            format_time(now)
+        );
+        Ok(())
+    }
+
     fn describe_proposal(&self) -> String {
         format!(
-            "proposal: {}\n  expires   {}\n  digest    {}",
+            "proposal: {}\n  created   {}\n  expires   {}\n  digest    {}",
             describe_consortium_action(&self.proposal.action),
+            self.proposal.created_at.map_or_else(|| "unknown".into(), format_time),
             format_time(self.proposal.expires_at),
             self.compute_digest()
         )
@@ -313,6 +332,7 @@ pub fn run_approve(arguments: ApproveArguments, printer: Printer) -> Result<Exit
         );
         return Ok(Exit::Success);
     };
+    file.check_creation_time()?;
     let approval = Approval { key, signature: signer.request_signature(&file.compute_digest())? };
     write_json_file(path, &approval)?;
     let text = format!("{description}\nWrote the approval of bank {bank} to {}.", path.display());

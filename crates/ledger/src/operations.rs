@@ -231,7 +231,10 @@ impl State {
         require_condition(named_bank == bank, Rejection::NotAuthorized)?;
         let is_valid = permissions.first_account <= permissions.last_account;
         require_condition(is_valid, Rejection::InvalidArgument)?;
-        self.admit_terminal(bank, terminal, is_explicit)?;
+        // A repeat must not move the enrolment time, by which a key replacement revokes terminals.
+        let is_unchanged = self.rules_version >= 4
+            && self.find_authority(&terminal).is_some_and(|old| old.permissions == permissions);
+        self.admit_terminal(bank, terminal, is_explicit && !is_unchanged)?;
         self.record_enrolment_time(terminal);
         let authority = Authority { permissions, ..Authority::new(bank, Role::Terminal) };
         Ok(Undo::Key(self.keys.set_value(terminal, authority)))
@@ -282,6 +285,12 @@ impl State {
         require_condition(is_new, Rejection::AlreadyExists)?;
         let is_current = self.totals.ledger_time <= request.proposal.expires_at;
         require_condition(is_current, Rejection::ProposalExpired)?;
+        // A future creation time would override every decision that is made before it.
+        let max_created_at =
+            self.totals.ledger_time.saturating_add(self.committee.validity_before_us);
+        let is_postdated =
+            self.rules_version >= 4 && request.proposal.created_at > Some(max_created_at);
+        require_condition(!is_postdated, Rejection::InvalidArgument)?;
         self.write_setting(write, |state| {
             state.apply_consortium_action(&request.proposal.action, height)
         })?;

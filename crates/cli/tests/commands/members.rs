@@ -185,3 +185,20 @@ fn a_replacement_is_confirmed_by_other_members_and_a_second_one_waits_for_its_re
     run_wulan(path, "status --home bank-3 --wait 60", 0);
     run_wulan(path, &submit_second, 0);
 }
+
+#[test]
+fn a_proposal_is_approved_only_after_its_creation_time() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    let _testnet = Testnet::start_cluster(path);
+    let mut file = run_wulan(path, "admin propose reinstate --bank 3 --output proposal.json", 0);
+    let created_at = file["proposal"]["created_at"].as_u64().unwrap();
+    let approve = "admin approve edited.json --key bank-0/admin.key --output approval.json";
+    for edited_time in [Some(created_at + 3_600_000_000), None] {
+        file["proposal"]["created_at"] = edited_time.into();
+        fs::write(path.join("edited.json"), file.to_string()).unwrap();
+        expect_error(path, approve, "created_at");
+        assert!(!path.join("approval.json").exists());
+    }
+    run_wulan(path, &approve.replace("edited", "proposal"), 0);
+}

@@ -19,6 +19,8 @@ const OUTCOME_COUNT: usize = 9;
 pub(super) struct LedgerModel<'a> {
     genesis: &'a Genesis,
     authority: AuthorityModel,
+    /// The rules version of the latest decided epoch.
+    decided_rules_version: wulan_types::RulesVersion,
     /// The creation times of the executed requests, by key and nonce.
     executions: HashMap<(PublicKey, u64), Vec<Micros>>,
     /// By bank and account number.
@@ -62,6 +64,7 @@ impl<'a> LedgerModel<'a> {
         Self {
             genesis,
             authority: AuthorityModel::new(genesis),
+            decided_rules_version: genesis.parameters.get_initial_rules_version(),
             executions: HashMap::new(),
             balances,
             opened_balances: HashMap::new(),
@@ -73,6 +76,16 @@ impl<'a> LedgerModel<'a> {
                 .collect(),
             returns: ReturnModel::default(),
             claims: Vec::new(),
+        }
+    }
+
+    /// Selects the rules of the block after `block`.
+    pub fn follow_rules_version(&mut self, block: &crate::records::BlockRecord) {
+        if let Some(record) = block.decision.get_record() {
+            self.decided_rules_version = record.decision.configuration.rules_version;
+        }
+        if block.header.ends_epoch {
+            self.authority.rules_version = self.decided_rules_version;
         }
     }
 

@@ -396,11 +396,15 @@ impl Model {
             }
             BankAction::EnrolRestricted { enrolment, permissions } => {
                 let terminal = enrolment.terminal;
+                let is_repeat = self.parameters.get_initial_rules_version() >= 4
+                    && self.owners.contains_key(&terminal)
+                    && !self.revoked.contains(&terminal)
+                    && self.get_permissions(&terminal) == permissions;
                 find_rejection(&[
                     (enrolment.bank != bank, NotAuthorized),
                     (permissions.first_account > permissions.last_account, InvalidArgument),
                     (self.owners.get(&terminal).is_some_and(|&owner| owner != bank), AlreadyExists),
-                    (self.admins.contains_key(&terminal), AlreadyExists),
+                    (self.admins.contains_key(&terminal) || is_repeat, AlreadyExists),
                 ])?;
                 self.owners.insert(terminal, bank);
                 self.revoked.remove(&terminal);

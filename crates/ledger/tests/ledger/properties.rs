@@ -243,7 +243,11 @@ fn assert_same_committed_state(ledger: &Ledger, model: &Model) {
 }
 
 fn run_history(seed: u64) {
-    let fixture = Fixture::with_reference_limits(30 * SECOND, 3);
+    let mut genesis =
+        Genesis::clone(&Fixture::with_reference_limits(30 * SECOND, 3).cluster.genesis);
+    genesis.parameters.rules_version = seed.is_multiple_of(2).then_some(LATEST_RULES_VERSION);
+    let scheme = std::sync::Arc::new(testing::HashScheme);
+    let fixture = Fixture::from_cluster(testing::TestCluster::from_genesis(genesis, scheme));
     let genesis = &fixture.cluster.genesis;
     let random = ChaCha8Rng::seed_from_u64(seed);
     let mut generator =

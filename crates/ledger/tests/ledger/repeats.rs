@@ -135,3 +135,40 @@ fn revocation_that_executes_after_its_repeat_is_not_rejected() {
     let entries = fixture.commit_requests(&requests).entries;
     assert_eq!([entries[0].outcome, entries[1].outcome], [Applied, AlreadyApplied]);
 }
+
+#[test]
+fn repeated_enrolment_with_limits_is_a_repeat_from_version_4() {
+    for accounts in [None, Some((1, 2))] {
+        for (version, expected) in [(3, Applied), (4, AlreadyApplied)] {
+            let mut fixture = Fixture::new();
+            fixture.ledger.set_rules_version(version);
+            let outcomes = [5, 5, 6].map(|max_amount| {
+                fixture.run_bank_action(0, create_update(&fixture, accounts, Some(max_amount)))
+            });
+            assert_eq!(outcomes, [Applied, expected, Applied]);
+        }
+    }
+}
+
+/// See `journal/bug-k27-authority-gaps.md`.
+#[test]
+#[should_panic(expected = "the outcomes disclose the amount")]
+fn narrowed_key_cannot_confirm_a_guessed_payment() {
+    let mut fixture = Fixture::new();
+    let create_payment = |amount| add_reference(create_transfer((0, 0), (1, 0), amount), "A", b"");
+    assert_eq!(fixture.run_bank_action(0, create_update(&fixture, Some((5, 5)), Some(0))), Applied);
+    assert_eq!(fixture.run_operation(ADMIN, create_payment(9)), Settled);
+    let outcomes = [8, 9].map(|amount| fixture.run_operation(TERMINAL, create_payment(amount)));
+    assert_eq!(outcomes[0], outcomes[1], "the outcomes disclose the amount");
+}
+
+/// See `journal/bug-k27-authority-gaps.md`.
+#[test]
+#[should_panic(expected = "the barred key has paid through a terminal")]
+fn barred_admin_key_cannot_enrol_a_terminal_that_pays() {
+    let (mut fixture, terminal) = (Fixture::new(), ("terminal", 0, 10));
+    assert_eq!(fixture.run_bank_action(0, BankAction::BarAdminPayments), Applied);
+    fixture.run_bank_action(0, fixture.create_enrolment(terminal, 0));
+    let outcome = fixture.run_operation(terminal, create_transfer((0, 0), (1, 0), 9));
+    assert_ne!(outcome, Settled, "the barred key has paid through a terminal");
+}

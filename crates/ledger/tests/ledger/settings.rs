@@ -143,3 +143,21 @@ fn proposal_without_a_creation_time_undoes_none_that_has_one() {
         assert_eq!(outcome, expected, "nonce {nonce}");
     }
 }
+
+#[test]
+fn proposal_with_a_future_creation_time_undoes_no_suspension() {
+    let mut fixture = Fixture::new();
+    fixture.ledger.set_rules_version(4);
+    for (created_at, is_suspended, expected) in [
+        (START_TIME, true, Applied),
+        (START_TIME + 11 * SECOND, false, Rejected(Rejection::InvalidArgument)),
+        (START_TIME + 10 * SECOND, false, Applied),
+    ] {
+        let action = ConsortiumAction::SetSuspended { bank: 0, is_suspended };
+        let (created_at, expires_at) = (Some(created_at), Micros::MAX);
+        let proposal = ConsortiumProposal { created_at, action, nonce: 0, expires_at };
+        let operation =
+            fixture.approve_proposal(proposal, &[0, 1, 2].map(|bank| ("admin", bank, 0)));
+        assert_eq!(fixture.run_operation(ADMIN, operation), expected, "{created_at:?}");
+    }
+}
