@@ -123,6 +123,11 @@ impl Mempool {
         self.producer.set_idle(is_idle);
     }
 
+    /// Sets whether requests stay in the queue, while heartbeats and controls are still sealed.
+    pub fn set_requests_paused(&mut self, is_paused: bool) {
+        self.producer.set_requests_paused(is_paused);
+    }
+
     /// Seals a batch soon, unless the latest own batch is younger than `min_age`.
     pub fn request_heartbeat(&mut self, now: Micros, min_age: Micros) {
         self.producer.request_heartbeat(now, min_age);

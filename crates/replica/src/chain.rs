@@ -155,7 +155,7 @@ impl ChainState {
 
     /// Moves to the next slot, and counts its cut and batches.
     pub fn begin_block(&mut self, cut: &Cut, batches: &[Arc<Batch>], time: BlockTime) {
-        let BlockTime { ledger_time, idle_us } = time;
+        let BlockTime { ledger_time, idle_us, .. } = time;
         self.height += 1;
         self.slot += 1;
         if self.ledger_time == 0 {

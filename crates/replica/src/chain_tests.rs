@@ -268,7 +268,7 @@ fn rejoined_member_is_overdue_for_every_block_in_which_its_old_votes_count() {
     let state = &mut chain.executor.state;
     for (epoch, expected) in [(0, true), (1, true), (2, false)] {
         Arc::make_mut(&mut state.configuration).epoch = epoch;
-        let time = crate::ledger_time::BlockTime { ledger_time: state.ledger_time, idle_us: 0 };
+        let time = crate::ledger_time::BlockTime::from(state.ledger_time);
         state.begin_block(&Cut::default(), &batches, time);
         assert_eq!(state.custody.is_overdue(3), expected, "epoch {epoch}");
         state

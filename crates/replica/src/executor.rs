@@ -9,7 +9,7 @@ use std::sync::Arc;
 use wulan_ledger::{BlockExecution, Ledger, PrefetchedBatch, ReferenceReads};
 use wulan_types::{
     Batch, BatchId, Block, BlockHeader, Committee, Cut, DecisionRecord, Digest, Genesis,
-    MerkleTree, Parameters, Refusal, Signable, Slot, Tip, compute_summary_digest,
+    MerkleTree, Parameters, Refusal, RulesVersion, Signable, Slot, Tip, compute_summary_digest,
 };
 
 use crate::chain::ChainState;
@@ -33,11 +33,16 @@ struct Frontier {
 }
 
 impl Frontier {
-    fn add_batches(&mut self, committee: &Committee, batches: &[Arc<Batch>]) {
+    fn add_batches(
+        &mut self,
+        committee: &Committee,
+        version: RulesVersion,
+        batches: &[Arc<Batch>],
+    ) {
         for batch in batches {
             self.tips[usize::from(batch.id.lane)] = batch.id.get_tip();
         }
-        self.time = self.clocks.advance_time(committee, self.time.ledger_time, batches);
+        self.time = self.clocks.advance_time(committee, version, self.time.ledger_time, batches);
     }
 }
 
@@ -120,10 +125,11 @@ impl Executor {
                 time: self.state.ledger_time.into(),
             },
         };
-        frontier.add_batches(committee, &batches);
+        frontier.add_batches(committee, self.state.configuration.rules_version, &batches);
         let height = self.state.height + self.tentative_blocks.len() as u64 + 1;
         // While the time is in doubt, requests get no entry. Their terminals send them again.
-        let is_time_known = frontier.clocks.find_pending_jump(frontier.time.ledger_time).is_none();
+        let is_time_known = !frontier.time.is_stale
+            && frontier.clocks.find_pending_jump(frontier.time.ledger_time).is_none();
         let requests = (batches.iter().filter(|_| is_time_known))
             .map(|batch| (&batch.requests[..], self.prefetched_batches.get(&batch.id)));
         self.ledger.set_committee(committee);

@@ -22,6 +22,11 @@ const STALL_TIMEOUT: Micros = 2 * SECOND;
 /// This many requests in one second end idleness, so that the learner measures again.
 const BUSY_REQUEST_COUNT: usize = 5;
 const MAX_CLOCK_DRIFT: u64 = SECOND;
+/// After a start, or this long without a block, requests wait for a current ledger time.
+const MIN_OUTAGE_DURATION: Micros = 3 * SECOND;
+const MAX_TIME_LAG: Micros = SECOND;
+/// With a few round trips, this ends the wait after blocks resume, since the own clock may be wrong.
+const MAX_REQUEST_DELAY: Micros = SECOND;
 const MAX_DEFERRED_LOOKUPS: usize = 1_024;
 
 /// A query about a request or a period that has expired by the clock, but not yet by ledger time.
@@ -55,6 +60,9 @@ pub(crate) struct IdleDetector {
     /// The ledger time of the latest certified block, and when it last rose.
     certified_time: Micros,
     advanced_at: Micros,
+    /// When this process last certified a block, and the first one after the latest outage.
+    certified_at: Option<Micros>,
+    resumed_at: Micros,
     /// The latest valid reading of each peer that no own batch has carried.
     readings: Vec<(Option<Signed<ClockReading>>, IntervalLimit)>,
     send_limit: IntervalLimit,
@@ -136,12 +144,14 @@ impl IdleDetector {
     }
 
     /// Puts the peers' readings in the next own batch, if requests or lookups need a newer time.
+    /// After an outage there are none, so requests wait for the peers' batches instead.
     pub fn submit_readings(
         &mut self,
         context: &Context,
         mempool: &mut Mempool,
         state: &ChainState,
     ) {
+        mempool.set_requests_paused(self.is_ledger_time_stale(context, state));
         if (mempool.has_queued_requests() || !self.lookups.is_empty())
             && context.now > self.advanced_at + READING_INTERVAL
             && self.submit_limit.try_pass(context.now, READING_INTERVAL)
@@ -155,6 +165,19 @@ impl IdleDetector {
         }
     }
 
+    fn is_in_outage(&self, now: Micros) -> bool {
+        (self.certified_at)
+            .is_none_or(|time| now > time.max(self.unoccupied_at) + MIN_OUTAGE_DURATION)
+    }
+
+    /// Returns whether a request that is sealed now could get the ledger time from before an
+    /// outage. The first cuts after one may hold new batches of too few lanes to move the median.
+    fn is_ledger_time_stale(&self, context: &Context, state: &ChainState) -> bool {
+        let max_delay = MAX_REQUEST_DELAY + 4 * context.environment.get_quorum_round_trip();
+        context.get_unix_time().saturating_sub(state.ledger_time) > MAX_TIME_LAG
+            && (self.is_in_outage(context.now) || context.now < self.resumed_at + max_delay)
+    }
+
     /// Follows a certified block, and removes the `refusals` that only idleness has caused.
     pub fn handle_certified(
         &mut self,
@@ -164,6 +187,10 @@ impl IdleDetector {
         refusals: &mut Vec<(Digest, Refusal)>,
     ) {
         let (now, second) = (context.now, context.now / SECOND);
+        if self.is_in_outage(now) {
+            self.resumed_at = now;
+        }
+        self.certified_at = Some(now);
         let earlier_count = if self.request_count.0 == second { self.request_count.1 } else { 0 };
         self.request_count = (second, earlier_count + block.entries.len() + refusals.len());
         // A change of the consortium's rules may take effect only with the next epoch.

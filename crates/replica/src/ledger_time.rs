@@ -10,8 +10,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use wulan_types::{
-    Batch, ClockReading, Committee, Control, MILLISECOND, Micros, ReplicaId, SECOND, Signed,
-    Threshold, get_fault_bound,
+    Batch, ClockReading, Committee, Control, MILLISECOND, Micros, ReplicaId, RulesVersion, SECOND,
+    Signed, Threshold, get_fault_bound,
 };
 
 /// The largest step that needs no confirmation. It bounds the outage that a wrong one causes.
@@ -21,6 +21,8 @@ const MIN_HOLD_DURATION: Micros = 5 * SECOND;
 const HOLD_DIVISOR: Micros = 20_000;
 /// Exceeds the time between two batches of a replica that is not idle, also during a stall.
 const MAX_HEARTBEAT_GAP: Micros = 3 * SECOND;
+/// A lane that was further ahead of ledger time has a fast clock, and is no witness of a stall.
+const MAX_WITNESS_LEAD: Micros = 10 * SECOND;
 /// What one step of an idle cluster counts towards the next epoch and snapshot.
 const IDLE_STEP_DURATION: Micros = 10 * MILLISECOND;
 
@@ -38,11 +40,13 @@ pub(crate) struct BlockTime {
     pub ledger_time: Micros,
     /// The part of the step from the parent that brings the next epoch and snapshot no nearer.
     pub idle_us: Micros,
+    /// Whether f + 1 lanes show a stall whose end too few have confirmed. No request then executes.
+    pub is_stale: bool,
 }
 
 impl From<Micros> for BlockTime {
     fn from(ledger_time: Micros) -> Self {
-        Self { ledger_time, idle_us: 0 }
+        Self { ledger_time, idle_us: 0, is_stale: false }
     }
 }
 
@@ -160,9 +164,12 @@ impl LaneClocks {
     pub fn advance_time(
         &mut self,
         committee: &Committee,
+        rules_version: RulesVersion,
         previous: Micros,
         batches: &[Arc<Batch>],
     ) -> BlockTime {
+        let leads =
+            Vec::from_iter(self.0.iter().map(|lane| lane.timestamp.saturating_sub(previous)));
         let mut elapsed = vec![0; self.0.len()];
         for batch in batches {
             let lane = usize::from(batch.id.lane);
@@ -186,18 +193,24 @@ impl LaneClocks {
         let median_time = self.get_median().min(select_weakly_certified(trusted.clone()));
         // After a stall, the lanes that were down hold the median in the past, and would back-date
         // the block. The heartbeats of the other lanes prove how much time has passed.
-        let elapsed_times = trusted.iter().zip(elapsed);
-        let stall_end = select_weakly_certified(
-            elapsed_times
-                .map(|(&time, elapsed)| time.min(previous.saturating_add(elapsed)))
-                .collect(),
-        );
+        let end_times: Vec<_> = (trusted.iter().zip(elapsed))
+            .map(|(&time, elapsed)| time.min(previous.saturating_add(elapsed)))
+            .collect();
+        let witness_times = (end_times.iter().zip(leads))
+            .map(|(&time, lead)| if lead <= MAX_WITNESS_LEAD { time } else { 0 });
+        let witnessed_end = select_weakly_certified(witness_times.collect());
+        // Fast clocks look like the lanes of a stall, and any minority of the clocks may be fast.
+        let stall_end = match rules_version {
+            ..4 => select_weakly_certified(end_times),
+            _ => select_reached_by_half(end_times),
+        };
         let has_stalled = stall_end.saturating_sub(previous) > MAX_HEARTBEAT_GAP;
         let ledger_time = median_time.max(if has_stalled { stall_end } else { previous });
         let step = ledger_time - previous;
         let is_idle = !has_stalled && (has_readings || step > MAX_HEARTBEAT_GAP);
         let idle_us = if is_idle { step.saturating_sub(IDLE_STEP_DURATION) } else { 0 };
-        BlockTime { ledger_time, idle_us }
+        let is_stale = witnessed_end.saturating_sub(ledger_time) > MAX_HEARTBEAT_GAP;
+        BlockTime { ledger_time, idle_us, is_stale }
     }
 
     /// Returns the jump that suspends execution at `ledger_time`, if there is one.
@@ -237,5 +250,11 @@ impl LaneClocks {
 /// Returns the highest of `times` that f + 1 lanes have reached, of which one is correct.
 fn select_weakly_certified(mut times: Vec<Micros>) -> Micros {
     let index = times.len() - 1 - get_fault_bound(times.len());
+    *times.select_nth_unstable(index).1
+}
+
+/// Returns the highest of `times` that half of the lanes have reached.
+fn select_reached_by_half(mut times: Vec<Micros>) -> Micros {
+    let index = times.len() / 2;
     *times.select_nth_unstable(index).1
 }

@@ -37,7 +37,12 @@ impl Lanes {
     }
 
     fn execute_batches(&mut self, batches: &[Arc<Batch>]) {
-        let time = self.clocks.advance_time(&self.cluster.committee, self.ledger_time, batches);
+        let time = self.clocks.advance_time(
+            &self.cluster.committee,
+            LATEST_RULES_VERSION,
+            self.ledger_time,
+            batches,
+        );
         self.ledger_time = time.ledger_time;
     }
 
@@ -175,4 +180,64 @@ fn timestamps_of_retired_keys_do_not_move_ledger_time() {
     for time in false_times {
         assert_eq!(run_block(6..6 + BYZANTINE_COUNT, time, &[]).header.ledger_time, START_TIME);
     }
+}
+
+/// An executor of rules version 4 whose lanes are all at `START_TIME`.
+struct Chain {
+    cluster: TestCluster,
+    executor: Executor,
+}
+
+impl Chain {
+    fn new() -> Self {
+        let mut genesis = Genesis::clone(&TestCluster::new(31).genesis);
+        genesis.parameters.rules_version = Some(4);
+        let cluster = TestCluster::from_genesis(genesis, Arc::new(testing::HashScheme));
+        let executor = Executor::from_genesis(&cluster.genesis, cluster.committee.cluster_id);
+        let mut chain = Self { cluster, executor };
+        chain.run_block((0..31).map(|lane| (lane, START_TIME)));
+        chain
+    }
+
+    /// Executes a batch for each pair of a lane and a timestamp. All carry one new request.
+    fn run_block(&mut self, batches: impl Iterator<Item = (ReplicaId, Micros)>) -> Arc<Block> {
+        let Self { cluster, executor } = self;
+        let (committee, state) = (&cluster.committee, &executor.state);
+        let operation = Operation::Balance { account: AccountId { bank: 0, number: 0 } };
+        let signer = cluster.create_signer("terminal", 0, 0);
+        let created_at = state.ledger_time + state.height;
+        let request = Request::sign(&*signer, &committee.cluster_id, created_at, operation, &[]);
+        let requests = vec![request.unwrap()];
+        let batches = batches.map(|(lane, time)| {
+            let (keyring, tip) = (cluster.create_keyring(lane), state.get_member(lane).executed);
+            Batch::sign(&keyring, tip, time, Vec::new(), requests.clone()).into()
+        });
+        let batches = batches.collect();
+        executor.execute_tentatively(committee, Arc::default(), batches).unwrap();
+        executor.commit_block(committee, &cluster.genesis.parameters).unwrap().block
+    }
+}
+
+#[test]
+fn fifteen_fast_clocks_neither_move_ledger_time_nor_stop_requests() {
+    let mut chain = Chain::new();
+    for round in 1..20 {
+        let true_time = START_TIME + round * 100 * MILLISECOND;
+        let fast_times = (1..=4).map(|step| START_TIME + (4 * (round - 1) + step) * 2 * SECOND);
+        let fast_batches = fast_times.flat_map(|time| (0..15).map(move |lane| (lane, time)));
+        let block = chain.run_block(fast_batches.chain((15..31).map(|lane| (lane, true_time))));
+        assert_eq!(block.header.ledger_time, true_time);
+        assert!(round <= 2 || block.entries.len() == 1, "round {round}");
+    }
+}
+
+#[test]
+fn no_request_executes_until_most_lanes_confirm_the_end_of_a_stall() {
+    let mut chain = Chain::new();
+    let heartbeat_times = (1..=16).map(|step| START_TIME + step * 2 * SECOND);
+    let block = chain.run_block(heartbeat_times.flat_map(|time| (0..11).map(move |id| (id, time))));
+    assert_eq!((block.header.ledger_time, block.entries.len()), (START_TIME, 0));
+    let block = chain.run_block((11..16).map(|lane| (lane, START_TIME + 32 * SECOND)));
+    assert_eq!(block.header.ledger_time, START_TIME + 32 * SECOND);
+    assert_eq!(block.entries[0].outcome, Outcome::Rejected(Rejection::Expired));
 }

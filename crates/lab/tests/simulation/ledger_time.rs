@@ -108,3 +108,20 @@ fn request_that_waits_out_a_stall_is_not_back_dated() {
     let mut entries = outcome.chain.iter().flat_map(|block| &block.entries);
     assert!(entries.all(|entry| !entry.is_execution() || entry.id.created_at > recent_time));
 }
+
+#[test]
+fn request_after_an_outage_of_all_replicas_is_not_back_dated() {
+    let mut plan = create_phased_plan(4, &[(9 * SECOND, 0.0), (3 * SECOND, 200.0)]);
+    add_disruption(&mut plan, SECOND..9 * SECOND, create_fault(FaultKind::Crash, &[0, 1, 2, 3]));
+    // The first cuts after the outage lack two lanes, which hold the median in the past.
+    for (lane, others) in [(2, [0, 1, 3]), (3, [0, 1, 2])] {
+        let partition = create_partition(&[lane], &others, Traffic::Batches);
+        add_disruption(&mut plan, SECOND..9 * SECOND + SECOND / 2, partition);
+    }
+    for block in run_and_check_recovery(&plan).chain {
+        for entry in &block.entries {
+            let lag_us = entry.id.created_at.saturating_sub(block.header.ledger_time);
+            assert!(lag_us < SECOND, "block {} is {lag_us} us behind", block.header.height);
+        }
+    }
+}
