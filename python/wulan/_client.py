@@ -143,8 +143,8 @@ class Client:
     def look_up_reference(self, reference: str, *, bank: int | None = None) -> Receipt | None:
         """Find the transfer that this bank settled under `reference` in the reference window.
 
-        None is an unverified response, and such a transfer may still settle. `bank` is the key's,
-        and is needed if the genesis does not list the key. It raises RefusedError or TimeoutError.
+        f + 1 replicas agree on the result. After None, such a transfer may still settle. `bank` is
+        needed if the genesis does not list the key. It raises RefusedError or TimeoutError.
         """
         return self._terminal.look_up_reference(reference, bank)
 
@@ -158,7 +158,7 @@ class Client:
     ) -> Page:
         """Read an account's debits and credits, each with its remittance and verified receipt.
 
-        The completeness of the rows is unverified. Like the other reads of history, it raises
+        f + 1 replicas agree on unpruned rows. Like the other reads of history, it raises
         RefusedError or TimeoutError; and InvalidReceiptError for a row that its receipt refutes.
         """
         return create_page(*self._terminal.read_statement(account, start, row_limit, with_receipts))

@@ -3,12 +3,15 @@
 //! [`Terminal`] holds all the logic and does no I/O. [`Client`] drives it over TLS with tokio, and
 //! the simulator drives it on virtual time. `docs/client.md` explains how it chooses replicas.
 
+mod agreement;
 mod change_file;
 mod client;
 mod cluster;
 mod connection;
 mod currency;
+mod pages;
 mod payments;
+mod reference_lookup;
 mod returns;
 mod selector;
 mod settlement;
@@ -87,9 +90,7 @@ impl ClientError {
     pub fn is_transient(&self) -> bool {
         match self {
             Self::Connection { .. } | Self::Timeout => true,
-            Self::Refused(reason) => {
-                matches!(reason, Refusal::Busy | Refusal::NotReady | Refusal::Undecided)
-            }
+            Self::Refused(reason) => reason.is_transient(),
             Self::Remittances(cause) => cause.is_transient(),
             _ => false,
         }

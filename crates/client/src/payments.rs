@@ -6,9 +6,8 @@ use std::time::Duration;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 use wulan_types::{
-    BlockReceipts, EntryPosition, MAX_PAGE_ROWS, MAX_STATUS_TRANSFERS, Outcome, Page, PageScope,
-    QueryAnswer, QueryKind, Receipt, Reference, ReferenceStatus, ReferencedTransfer, ReplicaId,
-    StatementRow,
+    BlockReceipts, EntryPosition, MAX_PAGE_ROWS, MAX_STATUS_TRANSFERS, Outcome, QueryAnswer,
+    QueryKind, Receipt, ReferenceStatus, ReferencedTransfer, ReplicaId, StatementRow,
 };
 
 use crate::client::DEFAULT_QUERY_TIMEOUT;
@@ -66,34 +65,6 @@ impl Client {
         }
     }
 
-    /// Finds the transfer that this client's `bank` settled within the reference window under
-    /// `reference`, or else under another Unicode form of it. `None` is an unverified response, and
-    /// such a transfer may still settle.
-    pub async fn look_up_reference(
-        &self,
-        bank: ReplicaId,
-        reference: Reference,
-    ) -> Result<Option<Box<Receipt>>, ClientError> {
-        for form in reference.list_unicode_forms() {
-            if let Some(mut receipt) = self.find_settlement(bank, form).await? {
-                self.complete_receipt(&mut receipt).await;
-                return Ok(Some(receipt));
-            }
-        }
-        Ok(None)
-    }
-
-    pub(crate) async fn find_settlement(
-        &self,
-        bank: ReplicaId,
-        reference: Reference,
-    ) -> Result<Option<Box<Receipt>>, ClientError> {
-        match self.repeat_query(QueryKind::Reference { bank, reference }).await? {
-            QueryAnswer::Receipt(receipt) => Ok(Some(receipt)),
-            _ => Ok(None),
-        }
-    }
-
     /// Reads how each of `transfers` relates to the reference table. The response is unverified.
     pub async fn read_reference_statuses(
         &self,
@@ -113,37 +84,6 @@ impl Client {
         Ok(result)
     }
 
-    /// Reads up to `row_limit` unverified rows. A replica ends a page after a few milliseconds, so
-    /// this continues until the page is full or complete, or the query timeout has passed.
-    pub async fn read_page(
-        &self,
-        scope: PageScope,
-        start: EntryPosition,
-        row_limit: u32,
-    ) -> Result<Page, ClientError> {
-        let (mut page, started_at) = (Page { next: start, ..Page::default() }, Instant::now());
-        let mut missing_count = row_limit.clamp(1, MAX_PAGE_ROWS);
-        loop {
-            let part = match self.repeat_query(scope.create_query(page.next, missing_count)).await {
-                Ok(QueryAnswer::Page(part)) => part,
-                // The next call reports the error.
-                _ if page.next != start => return Ok(page),
-                result => return Err(result.err().unwrap_or(ClientError::Timeout)),
-            };
-            missing_count = missing_count.saturating_sub(part.rows.len() as u32);
-            let is_last = part.is_complete
-                || missing_count == 0
-                || part.next <= page.next
-                || start == EntryPosition::OLDEST_RETAINED
-                || started_at.elapsed() > self.get_query_timeout();
-            page.rows.extend(part.rows);
-            (page.next, page.is_complete) = (part.next, part.is_complete);
-            if is_last {
-                return Ok(page);
-            }
-        }
-    }
-
     /// Returns the receipt of each of a page's `rows`, with its remittance. That proves every row,
     /// but not that the page omits none.
     pub async fn prove_rows(&self, rows: &[StatementRow]) -> Result<Vec<Receipt>, ClientError> {
@@ -153,7 +93,9 @@ impl Client {
         }
         let take_receipt = |row: &StatementRow| {
             (fetched.receipts.remove(&row.position))
-                .filter(|receipt| receipt.proof.entry == row.entry)
+                .filter(|receipt| {
+                    receipt.proof.entry == row.entry && row.entry.get_movement().is_some()
+                })
                 .filter(|receipt| receipt.certificate.header.ledger_time == row.ledger_time)
                 .ok_or(ClientError::FalseRow(row.position))
         };

@@ -189,11 +189,10 @@ impl Client {
         if !request.operation.is_idempotent() {
             return Settlement::NeverExecuted;
         }
-        if let Some(transfer) = request.operation.get_referenced_transfer()
+        // Before the expiry, a correct replica's reference table may be older than the request.
+        if reason == Rejection::Expired
             // Boxed, so that the futures of all other requests stay small.
-            && let Ok(Some(receipt)) =
-                Box::pin(self.find_settlement(transfer.from.bank, transfer.reference.clone())).await
-            && receipt.is_result_of(request)
+            && let Some(receipt) = Box::pin(self.find_equal_settlement(request)).await
         {
             return Settlement::Saved(receipt);
         }

@@ -467,9 +467,6 @@ impl Terminal {
                 self.end_attempt(now, ticket, replica, AttemptState::Absent(Box::new(absence)));
                 return true;
             }
-            (QueryKind::Statement { .. } | QueryKind::Feed { .. }, page @ QueryAnswer::Page(_)) => {
-                Completion::Answer(Box::new(page))
-            }
             (QueryKind::Reference { bank, reference }, QueryAnswer::Receipt(receipt))
                 if receipt.proof.entry.is_settlement_of(*bank, reference)
                     && self.verify_receipt(&receipt) =>

@@ -6,9 +6,11 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use wulan_types::{
     BlockCertificate, BlockHeader, BlockReceipts, Committee, Digest, EntryPosition, Height,
-    KeyHistory, QueryAnswer, QueryKind, Receipt, ReplicaId, Signable, Signature, SignatureSet,
-    Threshold,
+    KeyHistory, PageScope, QueryAnswer, QueryKind, Receipt, ReplicaId, Signable, Signature,
+    SignatureSet, Threshold,
 };
+
+use crate::pages::is_valid_page;
 
 const MAX_CACHED_HEADERS: usize = 1_024;
 
@@ -89,8 +91,8 @@ impl Verifier {
         !answer.is_empty() && answer.iter().all(verify_block)
     }
 
-    /// Returns whether `answer` is a valid one of `replica` to a query for a closed day, a summary
-    /// or a table. A continuation must advance.
+    /// Returns whether `answer` is a valid one of `replica` to a query for a page, a closed day, a
+    /// summary or a table. A continuation must advance.
     pub(crate) fn verify_report(
         &self,
         replica: ReplicaId,
@@ -98,6 +100,12 @@ impl Verifier {
         answer: &QueryAnswer,
     ) -> bool {
         match (kind, answer) {
+            (&QueryKind::Statement { account, start, row_limit }, QueryAnswer::Page(page)) => {
+                is_valid_page(page, PageScope::Account(account), start, row_limit)
+            }
+            (&QueryKind::Feed { bank, start, row_limit }, QueryAnswer::Page(page)) => {
+                is_valid_page(page, PageScope::Bank(bank), start, row_limit)
+            }
             (QueryKind::ClosedDay { day }, QueryAnswer::ClosedDay(closed)) => {
                 closed.day == *day
                     && closed.verify_positions()

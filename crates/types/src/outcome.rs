@@ -144,6 +144,13 @@ pub enum Refusal {
     PeriodOpen,
 }
 
+impl Refusal {
+    /// Returns whether the cause ends by itself.
+    pub fn is_transient(self) -> bool {
+        matches!(self, Self::Busy | Self::NotReady | Self::Undecided)
+    }
+}
+
 /// An executed request: a leaf of its block's Merkle tree.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Entry {

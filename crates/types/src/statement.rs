@@ -5,8 +5,8 @@ use crate::{
     PageScope, Posting, QueryKind, ReplicaId, StatementRow,
 };
 
-/// With 128 members a return has almost 6 KB, and a page must fit one server message.
-const MAX_RETURN_ROWS: usize = 500;
+/// A page ends with the row that reaches this size, so that it fits one server message.
+const MAX_PAGE_BYTES: usize = crate::MAX_SERVER_MESSAGE_BYTES / 4;
 
 /// The money that one entry moved.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -105,7 +105,8 @@ impl Entry {
         self.is_in_scope(PageScope::Bank(bank))
     }
 
-    fn is_in_scope(&self, scope: PageScope) -> bool {
+    /// Returns whether this entry debited or credited an account of `scope`.
+    pub fn is_in_scope(&self, scope: PageScope) -> bool {
         self.get_moved_accounts().any(|account| scope.contains_account(account))
     }
 }
@@ -160,15 +161,63 @@ impl Page {
     /// Adds the rows of `block` from `self.next` on. Returns false if one does not fit.
     #[must_use]
     pub fn append_rows(&mut self, block: &Block, scope: PageScope, row_limit: usize) -> bool {
+        let measure_row = |row: &StatementRow| borsh::object_length(row).unwrap_or(MAX_PAGE_BYTES);
+        let mut byte_count: Option<usize> = None;
         for row in block.iterate_rows(scope, self.next.index) {
-            let is_oversized =
-                self.rows.len() >= MAX_RETURN_ROWS && row.entry.operation.get_return().is_some();
-            if self.rows.len() == row_limit || is_oversized {
+            let byte_count =
+                byte_count.get_or_insert_with(|| self.rows.iter().map(measure_row).sum());
+            if self.rows.len() == row_limit || *byte_count >= MAX_PAGE_BYTES {
                 self.next = row.position;
                 return false;
             }
+            *byte_count += measure_row(&row);
             self.rows.push(row);
         }
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{TestCluster, create_header};
+    use crate::{Digest, MAX_SERVER_MESSAGE_BYTES, PublicKey, RequestId, encode};
+
+    #[test]
+    fn pages_of_the_largest_entries_fit_a_server_message() {
+        let (keys, account) = (TestCluster::new(4), AccountId { bank: 1, number: 0 });
+        let admins = std::iter::repeat_n(keys.create_signer("admin", 0, 0), 1_360);
+        let entry = Entry {
+            id: RequestId::new(PublicKey::default(), 1),
+            request_digest: Digest::default(),
+            operation: keys.approve_action(
+                ConsortiumAction::Issue { account, amount: 1 },
+                0,
+                admins,
+            ),
+            outcome: Outcome::Applied,
+        };
+        let create_block = |height| Block {
+            header: create_header(height, &[]),
+            entries: vec![entry.clone(); 5],
+            cut: Default::default(),
+            batches: Vec::new(),
+            net_positions: Vec::new(),
+            decision: Default::default(),
+        };
+        let (mut next, mut positions) = (EntryPosition { height: 1, index: 0 }, Vec::new());
+        while next.height <= 10 {
+            let mut page = Page { next, ..Page::default() };
+            while page.next.height <= 10
+                && page.append_rows(&create_block(page.next.height), PageScope::Bank(1), 1_000)
+            {
+                page.next = EntryPosition { height: page.next.height + 1, index: 0 };
+            }
+            assert!(encode(&page).len() < MAX_SERVER_MESSAGE_BYTES / 2);
+            positions.extend(page.rows.iter().map(|row| row.position));
+            next = page.next;
+        }
+        assert_eq!(positions.len(), 50);
+        assert!(positions.is_sorted_by(|left, right| left < right));
     }
 }

@@ -1,4 +1,5 @@
 //! Scripted TLS servers on loopback that answer queries.
+#![allow(dead_code, reason = "each test binary uses a part")]
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,13 +7,35 @@ use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
+use wulan_client::{Client, ClientOptions, Cluster};
 use wulan_network::tls;
-use wulan_types::testing::{TestCluster, create_member, derive_seed};
+use wulan_types::testing::{TestCluster, create_header, create_member, derive_seed};
 use wulan_types::*;
 
 /// Starts four servers, and returns their keys and genesis.
 pub async fn start_servers(
     create_answer: impl Fn(&Keyring, QueryKind) -> QueryAnswer + Clone + Send + 'static,
+) -> TestCluster {
+    start_refusing_servers(move |keyring, kind| Ok(create_answer(keyring, kind))).await
+}
+
+pub async fn start_refusing_servers(
+    create_result: impl Fn(&Keyring, QueryKind) -> Result<QueryAnswer, Refusal> + Clone + Send + 'static,
+) -> TestCluster {
+    start_message_servers(move |keyring, message| {
+        let digest = message.compute_digest(&keyring.committee.cluster_id);
+        let ClientMessage::Query(signed) = message else { panic!("no query") };
+        Some(encode(&match create_result(keyring, signed.query.kind) {
+            Ok(answer) => ServerMessage::Answer { digest, answer },
+            Err(reason) => ServerMessage::Refusal { digest, reason },
+        }))
+    })
+    .await
+}
+
+/// `create_reply` returns the bytes of a message, or `None` to stay silent.
+pub async fn start_message_servers(
+    create_reply: impl Fn(&Keyring, ClientMessage) -> Option<Vec<u8>> + Clone + Send + 'static,
 ) -> TestCluster {
     let (mut members, mut listeners) = (Vec::new(), Vec::new());
     for id in 0..4 {
@@ -24,10 +47,10 @@ pub async fn start_servers(
     let genesis = Genesis { name: "test".into(), parameters: Parameters::default(), members };
     let keys = TestCluster::from_genesis(genesis, Arc::new(Ed25519));
     for (id, listener) in (0..).zip(listeners) {
-        let (keyring, create_answer) = (keys.create_keyring(id), create_answer.clone());
+        let (keyring, create_reply) = (keys.create_keyring(id), create_reply.clone());
         tokio::spawn(async move {
             while let Ok((stream, _)) = listener.accept().await {
-                tokio::spawn(serve_queries(keyring.clone(), create_answer.clone(), stream));
+                tokio::spawn(serve_queries(keyring.clone(), create_reply.clone(), stream));
             }
         });
     }
@@ -36,18 +59,37 @@ pub async fn start_servers(
 
 async fn serve_queries(
     keyring: Keyring,
-    create_answer: impl Fn(&Keyring, QueryKind) -> QueryAnswer,
+    create_reply: impl Fn(&Keyring, ClientMessage) -> Option<Vec<u8>>,
     stream: TcpStream,
 ) -> std::io::Result<()> {
     let config = tls::create_server_config(&derive_seed("transport", keyring.own_id, 0)).unwrap();
+    stream.set_nodelay(true)?;
     let mut stream = TlsAcceptor::from(Arc::new(config)).accept(stream).await?;
     loop {
         let mut frame = vec![0; stream.read_u32_le().await? as usize];
         stream.read_exact(&mut frame).await?;
-        let Ok(ClientMessage::Query(signed)) = decode(&frame) else { panic!("no query") };
-        let digest = signed.query.compute_digest(&keyring.committee.cluster_id);
-        let answer = create_answer(&keyring, signed.query.kind);
-        tokio::time::sleep(Duration::from_millis(1)).await;
-        stream.write_all(&encode(&encode(&ServerMessage::Answer { digest, answer }))).await?;
+        if let Some(reply) = create_reply(&keyring, decode(&frame).unwrap()) {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+            stream.write_all(&encode(&reply)).await?;
+        }
     }
+}
+
+/// Creates a client of bank 0, whose home replica is 0.
+pub fn create_client(keys: &TestCluster, timeout: Duration) -> Client {
+    let options = ClientOptions { timeout: Some(timeout), ..ClientOptions::default() };
+    let cluster = Cluster::new(keys.genesis.clone()).unwrap();
+    Client::new(cluster, keys.create_signer("terminal", 0, 0), 0, options)
+}
+
+/// Returns the receipt of a block that holds only `row`.
+pub fn certify_row(keyring: &Keyring, row: StatementRow) -> Receipt {
+    let StatementRow { position, ledger_time, entry } = row;
+    let header =
+        BlockHeader { ledger_time, ..create_header(position.height, std::slice::from_ref(&entry)) };
+    let digest = header.compute_digest(&keyring.committee.cluster_id);
+    let sign_header =
+        |id| (id, Ed25519.create_signer(&derive_seed("signing", id, 0)).sign_digest(&digest));
+    let certificate = BlockCertificate { header, signatures: [2, 3].map(sign_header).into() };
+    Receipt::new(EntryProof { entry, index: 0, path: Vec::new() }, certificate)
 }

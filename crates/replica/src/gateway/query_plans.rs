@@ -162,7 +162,7 @@ impl Gateway {
                 return Ok(Plan::Answer(QueryAnswer::Table(page)));
             }
             QueryKind::NetPositions { height } | QueryKind::LegacyNetPositions { height } => {
-                if height.is_none() {
+                if height.is_none_or(|height| height > inputs.certified_height) {
                     inputs.require_current_state()?;
                 }
                 match height.unwrap_or(inputs.certified_height) {
@@ -177,20 +177,23 @@ impl Gateway {
                 }
             }
             QueryKind::Reference { bank: payer_bank, ref reference } if payer_bank == bank => {
+                // A receipt is permanent, but its hold on the reference ends.
+                inputs.require_current_state()?;
                 let lookup = inputs.ledger.look_up_reference(bank, reference);
                 return ReferenceQuery::Receipt { height: inputs.certified_height, access, lookup }
-                    .create_plan(is_current);
+                    .create_plan();
             }
             QueryKind::ReferenceStatuses { ref transfers }
                 if transfers.iter().all(|transfer| access.can_read_account(transfer.from)) =>
             {
+                inputs.require_current_state()?;
                 return ReferenceQuery::from_transfers(
                     inputs.ledger,
                     inputs.certified_height,
                     bank,
                     transfers,
                 )?
-                .create_plan(is_current);
+                .create_plan();
             }
             QueryKind::Statement { .. }
             | QueryKind::Feed { .. }

@@ -42,14 +42,10 @@ impl ReferenceQuery {
         })
     }
 
-    /// Plans the answer, or the reads that it needs. `is_current` allows an answer that may change.
-    pub fn create_plan(self, is_current: bool) -> Result<Plan, Refusal> {
+    /// Plans the answer, or the reads that it needs.
+    pub fn create_plan(self) -> Result<Plan, Refusal> {
         self.resolve_lookups(&ReferenceExtents::default()).unwrap_or_else(|reads| {
-            Ok(Plan::Read(ReadKind::References(Box::new(ReferenceRead {
-                query: self,
-                reads,
-                is_current,
-            }))))
+            Ok(Plan::Read(ReadKind::References(Box::new(ReferenceRead { query: self, reads }))))
         })
     }
 
@@ -98,7 +94,6 @@ impl ReferenceQuery {
 pub(crate) struct ReferenceRead {
     query: ReferenceQuery,
     reads: ReferenceReads,
-    is_current: bool,
 }
 
 impl ReferenceRead {
@@ -106,7 +101,6 @@ impl ReferenceRead {
     pub fn read_references(self, store: &dyn Store) -> Result<Plan, Refusal> {
         let extents = self.reads.load_extents(|ranges| store.read_chunk_ranges(ranges));
         (extents.and_then(|extents| self.query.resolve_lookups(&extents).ok()))
-            .filter(|result| self.is_current || matches!(result, Ok(Plan::Read(_))))
             .unwrap_or(Err(Refusal::NotReady))
     }
 }

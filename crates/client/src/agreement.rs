@@ -1,0 +1,180 @@
+//! Answers that carry no proof, and so count only if f + 1 replicas give them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures_util::future::BoxFuture;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use tokio::time::{Instant, sleep, timeout};
+use wulan_types::{QueryAnswer, QueryKind, Refusal, ReplicaId, Threshold};
+
+use crate::settlement::{FIRST_BACKOFF, MAX_BACKOFF};
+use crate::{Client, ClientError};
+
+/// How long a poll waits for its first f + 1 replicas, and before it repeats an answered query.
+const POLL_DELAY: Duration = Duration::from_millis(250);
+
+type QueryResult = Result<QueryAnswer, ClientError>;
+
+/// One query to the home replica and f others, and to the rest if those do not suffice. Each
+/// replica is asked repeatedly until the query timeout, and its latest result counts.
+pub(crate) struct ReplicaPoll<'a> {
+    client: &'a Client,
+    kind: QueryKind,
+    started_at: Instant,
+    replica_count: usize,
+    asked_count: usize,
+    /// Each yields its replica, the backoff of its repetition, and its result.
+    queries: FuturesUnordered<BoxFuture<'a, (ReplicaId, Duration, QueryResult)>>,
+    results: BTreeMap<ReplicaId, QueryResult>,
+}
+
+impl<'a> ReplicaPoll<'a> {
+    pub(crate) fn new(client: &'a Client, kind: QueryKind) -> Self {
+        let mut poll = Self {
+            client,
+            kind,
+            started_at: Instant::now(),
+            replica_count: client.0.cluster.get_committee().get_size(),
+            asked_count: 0,
+            queries: FuturesUnordered::new(),
+            results: BTreeMap::new(),
+        };
+        poll.ask_replicas(poll.get_threshold(Threshold::ExecutionResult));
+        poll
+    }
+
+    pub(crate) fn get_threshold(&self, threshold: Threshold) -> usize {
+        threshold.get_size(self.replica_count)
+    }
+
+    fn ask_replicas(&mut self, count: usize) {
+        for offset in std::mem::replace(&mut self.asked_count, count)..count {
+            let replica = (usize::from(self.client.0.home_replica) + offset) % self.replica_count;
+            self.start_query(replica as ReplicaId, Duration::ZERO);
+        }
+    }
+
+    fn start_query(&mut self, replica: ReplicaId, delay: Duration) {
+        let (client, kind) = (self.client, self.kind.clone());
+        let query = async move {
+            if !delay.is_zero() {
+                sleep(delay).await;
+            }
+            let backoff = (2 * delay).clamp(FIRST_BACKOFF, MAX_BACKOFF);
+            (replica, backoff, client.send_query_to(kind, Some(replica)).await)
+        };
+        self.queries.push(query.boxed());
+    }
+
+    /// Waits for one more result. It fails at the timeout, or once a refusal is conclusive.
+    pub(crate) async fn receive_result(&mut self) -> Result<(), ClientError> {
+        if let Some(reason) = self.find_refusal().filter(|&reason| self.is_conclusive(reason)) {
+            return Err(ClientError::Refused(reason));
+        }
+        if self.results.len() == self.asked_count || self.results.values().any(Result::is_err) {
+            self.ask_replicas(self.replica_count);
+        }
+        let query_timeout = self.client.get_query_timeout();
+        let (replica, backoff, result) = loop {
+            let has_asked_all = self.asked_count == self.replica_count;
+            let limit =
+                if has_asked_all { query_timeout } else { POLL_DELAY.min(query_timeout / 4) };
+            let remaining_time = limit.saturating_sub(self.started_at.elapsed());
+            match timeout(remaining_time, self.queries.next()).await {
+                Ok(Some(completion)) => break completion,
+                _ if has_asked_all => {
+                    return Err(self
+                        .find_refusal()
+                        .map_or(ClientError::Timeout, ClientError::Refused));
+                }
+                _ => self.ask_replicas(self.replica_count),
+            }
+        };
+        if let Err(error @ ClientError::Signer(_)) = result {
+            return Err(error);
+        }
+        self.start_query(replica, if result.is_ok() { backoff.max(POLL_DELAY) } else { backoff });
+        self.results.insert(replica, result);
+        Ok(())
+    }
+
+    /// Lists the answers, first that of the home replica.
+    pub(crate) fn list_answers(&self) -> Vec<&QueryAnswer> {
+        let home = self.client.0.home_replica;
+        let results = self.results.range(home..).chain(self.results.range(..home));
+        results.filter_map(|(_, result)| result.as_ref().ok()).collect()
+    }
+
+    pub(crate) fn get_home_result(&self) -> Option<&QueryResult> {
+        self.results.get(&self.client.0.home_replica)
+    }
+
+    /// Returns whether every replica has a result, or has had ample time for one.
+    pub(crate) fn has_all_prompt_results(&self) -> bool {
+        self.results.len() == self.replica_count || self.started_at.elapsed() > 4 * POLL_DELAY
+    }
+
+    /// Returns the first answer whose key f + 1 answers have.
+    pub(crate) fn find_agreed_answer<Key: PartialEq>(
+        &self,
+        get_key: impl Fn(&QueryAnswer) -> Key,
+    ) -> Option<&QueryAnswer> {
+        let answers = self.list_answers();
+        let keys: Vec<_> = answers.iter().map(|answer| get_key(answer)).collect();
+        let threshold = self.get_threshold(Threshold::ExecutionResult);
+        let is_agreed = |key| keys.iter().filter(|&other| other == key).count() >= threshold;
+        keys.iter().position(is_agreed).map(|index| answers[index])
+    }
+
+    fn list_refusals(&self) -> impl Iterator<Item = Refusal> {
+        self.results.values().filter_map(|result| match result {
+            Err(ClientError::Refused(reason)) => Some(*reason),
+            _ => None,
+        })
+    }
+
+    pub(crate) fn count_refusals(&self, reason: Refusal) -> usize {
+        self.list_refusals().filter(|&other| other == reason).count()
+    }
+
+    /// Returns a reason that f + 1 replicas give. `TooOld` also needs a reply of the home replica,
+    /// whose archive may hold the only copy of its bank's history.
+    fn find_refusal(&self) -> Option<Refusal> {
+        let has_home_reply = (self.get_home_result())
+            .is_some_and(|result| !result.as_ref().is_err_and(ClientError::is_transient));
+        (self.list_refusals().filter(|&reason| reason != Refusal::TooOld || has_home_reply))
+            .filter(|&reason| self.count_refusals(reason) >= self.get_threshold(Threshold::Refusal))
+            .min_by_key(|reason| reason.is_transient())
+    }
+
+    /// Returns whether no further result can outweigh `reason`.
+    fn is_conclusive(&self, reason: Refusal) -> bool {
+        match reason {
+            // Any one replica may still hold the history.
+            Refusal::TooOld => {
+                self.results.len() == self.replica_count
+                    && !self.list_refusals().any(Refusal::is_transient)
+            }
+            _ => !reason.is_transient(),
+        }
+    }
+}
+
+impl Client {
+    /// Returns an answer to `kind` whose key f + 1 replicas agree on, so that one of them is correct.
+    pub(crate) async fn read_agreed_answer<Key: PartialEq>(
+        &self,
+        kind: QueryKind,
+        get_key: impl Fn(&QueryAnswer) -> Key,
+    ) -> QueryResult {
+        let mut poll = ReplicaPoll::new(self, kind);
+        loop {
+            poll.receive_result().await?;
+            if let Some(answer) = poll.find_agreed_answer(&get_key) {
+                return Ok(answer.clone());
+            }
+        }
+    }
+}

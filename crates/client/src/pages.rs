@@ -1,0 +1,149 @@
+//! Pages of a feed or a statement. A receipt proves its entry, but neither that the entry belongs
+//! to the page nor that no row is missing before `next`.
+
+use tokio::time::Instant;
+use wulan_types::{
+    EntryPosition, MAX_PAGE_ROWS, Page, PageScope, QueryAnswer, Refusal, StatementRow, Threshold,
+};
+
+use crate::agreement::ReplicaPoll;
+use crate::{Client, ClientError};
+
+/// Returns whether each row moved money in `scope`, and the positions increase from `start` to `next`.
+pub(crate) fn is_valid_page(
+    page: &Page,
+    scope: PageScope,
+    start: EntryPosition,
+    row_limit: u32,
+) -> bool {
+    let is_valid_row = |row: &StatementRow| {
+        row.entry.is_in_scope(scope) && (start..page.next).contains(&row.position)
+    };
+    page.next >= start.max(EntryPosition { height: 1, index: 0 })
+        && page.rows.len() <= row_limit.clamp(1, MAX_PAGE_ROWS) as usize
+        && page.rows.iter().all(is_valid_row)
+        && page.rows.is_sorted_by(|left, right| left.position < right.position)
+}
+
+fn get_rows_before(page: &Page, end: EntryPosition) -> &[StatementRow] {
+    &page.rows[..page.rows.partition_point(|row| row.position < end)]
+}
+
+/// Returns the longest prefix that `threshold` of `pages` share. Correct replicas end their pages
+/// at different positions.
+fn find_common_prefix(pages: &[&Page], threshold: usize) -> Option<Page> {
+    let mut candidates = pages.to_vec();
+    candidates.sort_by_key(|page| std::cmp::Reverse(page.next));
+    candidates.into_iter().skip(threshold - 1).find_map(|candidate| {
+        let has_prefix = |page: &&&Page| {
+            page.next >= candidate.next && get_rows_before(page, candidate.next) == candidate.rows
+        };
+        let matching: Vec<_> = pages.iter().filter(has_prefix).collect();
+        let complete_count = (matching.iter())
+            .filter(|page| page.is_complete && page.rows.len() == candidate.rows.len())
+            .count();
+        (matching.len() >= threshold)
+            .then(|| Page { is_complete: complete_count >= threshold, ..candidate.clone() })
+    })
+}
+
+fn list_pages<'a>(poll: &'a ReplicaPoll) -> Vec<&'a Page> {
+    let get_page = |answer: &'a QueryAnswer| match answer {
+        QueryAnswer::Page(page) => Some(page),
+        _ => None,
+    };
+    poll.list_answers().into_iter().filter_map(get_page).collect()
+}
+
+/// Returns whether f + 1 of the answers are from correct replicas.
+fn has_quorum_of_answers(poll: &ReplicaPoll) -> bool {
+    poll.list_answers().len() >= poll.get_threshold(Threshold::Liveness)
+}
+
+/// Returns the page that the results of `poll` justify so far.
+fn select_page(poll: &ReplicaPoll, start: EntryPosition) -> Option<Page> {
+    let pages = list_pages(poll);
+    let prefix = find_common_prefix(&pages, poll.get_threshold(Threshold::ExecutionResult))
+        .filter(|prefix| prefix.is_complete || prefix.next > start);
+    // A faulty replica among the first f + 1 could keep every prefix short.
+    let is_sufficient = |prefix: &Page| {
+        prefix.is_complete
+            || pages.iter().all(|page| page.rows.len() < 2 * prefix.rows.len())
+            || has_quorum_of_answers(poll)
+    };
+    if prefix.as_ref().is_some_and(is_sufficient) {
+        return prefix;
+    }
+    // Once a correct replica has pruned these blocks, one archive may hold the only copy.
+    let is_pruned = poll.count_refusals(Refusal::TooOld) >= poll.get_threshold(Threshold::Refusal);
+    let archived_page = (pages.iter().find(|page| is_pruned && page.next > start))
+        .map(|&page| Page { is_complete: false, ..page.clone() });
+    if archived_page.is_some() && poll.get_home_result().is_some_and(Result::is_ok) {
+        return archived_page;
+    }
+    prefix.or(archived_page).filter(|_| poll.has_all_prompt_results())
+}
+
+/// Returns the empty page that names the home replica's oldest block, or an older one if no
+/// correct replica has pruned as far.
+fn select_oldest_page(poll: &ReplicaPoll) -> Option<Page> {
+    let mut starts: Vec<_> = list_pages(poll).iter().map(|page| page.next).collect();
+    let home_start = poll.get_home_result().is_some_and(Result::is_ok).then(|| starts[0]);
+    starts.sort_unstable();
+    let bound = *starts.iter().nth_back(poll.get_threshold(Threshold::PeerProgress) - 1)?;
+    let next = (home_start.filter(|&start| start <= bound))
+        .or(has_quorum_of_answers(poll).then_some(bound))?;
+    Some(Page { next, ..Page::default() })
+}
+
+impl Client {
+    /// Reads up to `row_limit` rows. f + 1 replicas agree on them and on `next`, unless replicas
+    /// have pruned their blocks. A replica ends a page after a few milliseconds, so this continues
+    /// until the page is full or complete, or the query timeout has passed.
+    pub async fn read_page(
+        &self,
+        scope: PageScope,
+        start: EntryPosition,
+        row_limit: u32,
+    ) -> Result<Page, ClientError> {
+        let (mut page, started_at) = (Page { next: start, ..Page::default() }, Instant::now());
+        let mut missing_count = row_limit.clamp(1, MAX_PAGE_ROWS);
+        loop {
+            let part = match self.read_agreed_page(scope, page.next, missing_count).await {
+                Ok(part) => part,
+                // The next call reports the error.
+                Err(_) if page.next != start => return Ok(page),
+                Err(error) => return Err(error),
+            };
+            missing_count -= part.rows.len() as u32;
+            page.rows.extend(part.rows);
+            (page.next, page.is_complete) = (part.next, part.is_complete);
+            if page.is_complete
+                || missing_count == 0
+                || start == EntryPosition::OLDEST_RETAINED
+                || started_at.elapsed() > self.get_query_timeout()
+            {
+                return Ok(page);
+            }
+        }
+    }
+
+    async fn read_agreed_page(
+        &self,
+        scope: PageScope,
+        start: EntryPosition,
+        row_limit: u32,
+    ) -> Result<Page, ClientError> {
+        let mut poll = ReplicaPoll::new(self, scope.create_query(start, row_limit));
+        loop {
+            poll.receive_result().await?;
+            let page = match start {
+                EntryPosition::OLDEST_RETAINED => select_oldest_page(&poll),
+                _ => select_page(&poll, start),
+            };
+            if let Some(page) = page {
+                return Ok(page);
+            }
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! True receipts that answer another question, from scripted TLS servers on loopback.
+#![allow(clippy::unwrap_used)]
+
+#[path = "support/servers.rs"]
+mod servers;
+
+use std::time::Duration;
+
+use servers::{certify_row, create_client, start_refusing_servers};
+use wulan_client::{ClientError, Settlement};
+use wulan_types::*;
+
+const PAYER: AccountId = AccountId { bank: 0, number: 0 };
+const PAYEE: AccountId = AccountId { bank: 1, number: 0 };
+const DAY: Micros = 86_400 * SECOND;
+const TIMEOUT: Duration = Duration::from_secs(30);
+
+fn create_position(height: Height) -> EntryPosition {
+    EntryPosition { height, index: 0 }
+}
+
+/// The settlement of a standing order, on the day `height`.
+fn create_row(height: Height) -> StatementRow {
+    let entry = Entry {
+        id: RequestId::new(PublicKey::default(), height),
+        request_digest: Digest::default(),
+        operation: Operation::create_transfer(PAYER, PAYEE, 900, "RENT".parse().ok(), b""),
+        outcome: Outcome::Settled,
+    };
+    StatementRow { position: create_position(height), ledger_time: height * DAY, entry }
+}
+
+/// Settles a standing order that expired on day 30. `holders` has the height of the settlement that
+/// holds its reference at each replica, and `pruned_replicas` lack that block.
+async fn settle_expired_order(
+    holders: [Option<Height>; 4],
+    pruned_replicas: &'static [ReplicaId],
+) -> Option<Height> {
+    let keys = start_refusing_servers(move |keyring, kind| {
+        let holder = holders[usize::from(keyring.own_id)].map(create_row);
+        match (kind, holder) {
+            (QueryKind::Lookup { id }, _) => {
+                Ok(QueryAnswer::Absence(keyring.sign_value(Absence { id })))
+            }
+            (QueryKind::ReferenceStatuses { .. }, holder) => {
+                let status = holder.map(|row| ReferenceStatus::Settled(row.position));
+                let statuses = vec![status.unwrap_or(ReferenceStatus::Unused)];
+                Ok(QueryAnswer::ReferenceStatuses { height: 99, window_us: 7 * DAY, statuses })
+            }
+            (_, None) => Ok(QueryAnswer::UnusedReference { height: 99 }),
+            _ if pruned_replicas.contains(&keyring.own_id) => Err(Refusal::TooOld),
+            (_, Some(row)) => Ok(QueryAnswer::Receipt(certify_row(keyring, row).into())),
+        }
+    })
+    .await;
+    let (signer, operation) =
+        (keys.create_signer("terminal", 0, 0), create_row(30).entry.operation);
+    let request = Request::sign(&*signer, &keys.committee.cluster_id, 30 * DAY, operation, b"");
+    match create_client(&keys, TIMEOUT).settle_request(request.unwrap()).await {
+        Settlement::Saved(receipt) => Some(receipt.get_position().height),
+        Settlement::Inconclusive(Rejection::Expired) => None,
+        settlement => panic!("{settlement:?}"),
+    }
+}
+
+#[tokio::test]
+async fn a_settlement_of_another_reference_window_does_not_settle_an_expired_request() {
+    assert_eq!(settle_expired_order([Some(29); 4], &[]).await, Some(29));
+    assert_eq!(settle_expired_order([Some(1), None, None, None], &[]).await, None);
+    assert_eq!(settle_expired_order([Some(60); 4], &[]).await, None);
+    for home_holder in [None, Some(1)] {
+        let holders = [home_holder, Some(31), Some(31), Some(31)];
+        assert_eq!(settle_expired_order(holders, &[]).await, Some(31));
+        assert_eq!(settle_expired_order(holders, &[1, 2]).await, Some(31));
+    }
+}
+
+/// Returns the page of a history of 9 blocks with rows at heights 3 and 5.
+fn create_page(start: EntryPosition) -> Page {
+    let rows = [3, 5].map(create_row).into_iter().filter(|row| row.position >= start).collect();
+    Page { rows, next: create_position(10), is_complete: true }
+}
+
+type AlterPage = fn(&mut Page, EntryPosition);
+
+async fn start_feed_servers(liar: ReplicaId, alter_page: AlterPage) -> wulan_client::Client {
+    let keys = start_refusing_servers(move |keyring, kind| {
+        let QueryKind::Feed { start, .. } = kind else { return Err(Refusal::Malformed) };
+        let mut page = match start {
+            EntryPosition::OLDEST_RETAINED => Page { next: create_position(1), ..Page::default() },
+            _ => create_page(start),
+        };
+        if keyring.own_id == liar {
+            alter_page(&mut page, start);
+        }
+        Ok(QueryAnswer::Page(page))
+    })
+    .await;
+    create_client(&keys, TIMEOUT)
+}
+
+#[tokio::test]
+async fn a_page_with_a_wrong_outcome_scope_or_order_causes_a_failover() {
+    let alterations: [AlterPage; 8] = [
+        |page, _| page.rows[0].entry.outcome = Outcome::Rejected(Rejection::InsufficientFunds),
+        |page, _| page.rows[1].entry.outcome = Outcome::AlreadySettled { height: 3, index: 0 },
+        |page, _| {
+            let to = AccountId { bank: 2, number: 0 };
+            page.rows[0].entry.operation = Operation::Transfer { from: PAYEE, to, amount: 1 }
+        },
+        |page, _| page.rows.push(create_row(5)),
+        |page, _| page.rows.reverse(),
+        |page, _| page.rows.insert(0, create_row(1)),
+        |page, _| page.next = create_position(5),
+        |page, _| *page = Page::default(),
+    ];
+    for (index, alter_page) in alterations.into_iter().enumerate() {
+        let start = create_position(2);
+        let client = start_feed_servers(0, alter_page).await;
+        let answer = client.send_query(PageScope::Bank(0).create_query(start, 100)).await;
+        assert_eq!(answer.unwrap(), QueryAnswer::Page(create_page(start)), "{index}");
+    }
+}
+
+#[tokio::test]
+async fn one_replica_cannot_omit_invent_skip_or_stall_rows() {
+    let alterations: [AlterPage; 6] = [
+        |page, _| page.rows.clear(),
+        |page, _| page.rows.push(create_row(7)),
+        |page, _| page.next = create_position(Height::MAX),
+        |page, next| *page = Page { next, ..Page::default() },
+        |page, next| *page = Page { next, is_complete: true, rows: Vec::new() },
+        |page, start| {
+            let next = EntryPosition { index: start.index.saturating_add(1), ..start };
+            *page = Page { next, ..Page::default() }
+        },
+    ];
+    for (index, alter_page) in alterations.into_iter().enumerate() {
+        for liar in [0, 1] {
+            let (client, start) = (start_feed_servers(liar, alter_page).await, create_position(1));
+            let oldest = client.read_page(PageScope::Bank(0), EntryPosition::OLDEST_RETAINED, 1);
+            assert_eq!(oldest.await.unwrap().next, start, "{index}");
+            let page = client.read_page(PageScope::Bank(0), start, 100).await;
+            assert_eq!(page.unwrap(), create_page(start), "{index}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_page_is_too_old_only_if_the_home_replica_lacks_it_too() {
+    for (holder, home_refusal) in
+        [(Some(0), None), (Some(3), None), (None, None), (None, Some(Refusal::NotReady))]
+    {
+        let keys = start_refusing_servers(move |keyring, _| match keyring.own_id {
+            id if Some(id) == holder => Ok(QueryAnswer::Page(create_page(create_position(1)))),
+            id => Err(home_refusal.filter(|_| id == 0).unwrap_or(Refusal::TooOld)),
+        })
+        .await;
+        let timeout = if home_refusal.is_some() { Duration::from_secs(1) } else { TIMEOUT };
+        let client = create_client(&keys, timeout);
+        match client.read_page(PageScope::Bank(0), create_position(1), 2).await {
+            Ok(page) if holder.is_some() => assert_eq!(page.rows.len(), 2),
+            Err(ClientError::Timeout) if home_refusal.is_some() => {}
+            Err(ClientError::Refused(Refusal::TooOld))
+                if (holder, home_refusal) == (None, None) => {}
+            result => panic!("{holder:?}, {home_refusal:?}: {result:?}"),
+        }
+    }
+}
