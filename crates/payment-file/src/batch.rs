@@ -12,7 +12,6 @@ use unicode_normalization::UnicodeNormalization;
 use wulan_types::hash_value;
 
 use crate::list::{Payment, truncate_digest};
-use crate::sheet::normalize_name;
 use crate::spreadsheet::escape_cell;
 
 /// The payer's name for a list of payments.
@@ -64,13 +63,21 @@ impl BatchId {
     }
 }
 
-/// The indexes and normalized names of the columns that are not sent. Without references, only
+/// Returns the form of a column's name that content hashes cover. Results store those hashes, so
+/// it must not change.
+pub fn create_column_key(name: &str) -> String {
+    let name = name.trim().to_lowercase();
+    let short_name = name.replace(|symbol: char| !symbol.is_alphanumeric(), "");
+    Some(short_name.replace("account", "")).filter(|name| !name.is_empty()).unwrap_or(name)
+}
+
+/// The indexes and keys of the columns that are not sent. Without references, only
 /// they distinguish two rows with the same payment, by an invoice number for example.
 pub struct UnsentColumns(Vec<(usize, String)>);
 
 impl UnsentColumns {
     pub fn new<'a>(columns: impl Iterator<Item = (usize, &'a str)>, sent_names: &[String]) -> Self {
-        let columns = columns.map(|(index, name)| (index, normalize_name(name)));
+        let columns = columns.map(|(index, name)| (index, create_column_key(name)));
         Self(columns.filter(|(_, name)| !sent_names.contains(name)).collect())
     }
 

@@ -9,7 +9,7 @@ use wulan_types::{AccountId, Reference};
 use crate::amount::{AmountFormat, DeclaredCurrency};
 use crate::list::{ListBuilder, ListOptions, Payment, PaymentList};
 use crate::results::REQUEST_ID_COLUMN;
-use crate::sheet::{Sheet, SheetRow, find_columns, is_payment_like};
+use crate::sheet::{Sheet, SheetRow, count_accounts, find_columns, is_payment_row};
 
 const MAX_FILE_BYTES: u64 = 512 * 1024 * 1024;
 const MAX_REPORTED_ERRORS: usize = 10;
@@ -34,6 +34,13 @@ struct Columns {
     unknown: Vec<usize>,
 }
 
+/// If a column is spelt as `name`, those that are spelt otherwise are not meant.
+fn find_ignored_columns(header: &StringRecord, name: &str) -> Vec<usize> {
+    let is_exact = |&index: &usize| header[index].trim().eq_ignore_ascii_case(name.trim());
+    let (exact, similar): (Vec<_>, _) = find_columns(header, name).into_iter().partition(is_exact);
+    if exact.is_empty() { similar } else { exact }
+}
+
 impl Columns {
     fn new(header: &StringRecord, ignored_names: &[String], has_batch_id: bool) -> Result<Self> {
         ensure!(
@@ -41,7 +48,7 @@ impl Columns {
             "it has the column {REQUEST_ID_COLUMN}, so it holds the results of payments; to continue those, pass the original file"
         );
         let ignored: Vec<_> =
-            ignored_names.iter().flat_map(|name| find_columns(header, name)).collect();
+            ignored_names.iter().flat_map(|name| find_ignored_columns(header, name)).collect();
         let mut sent = Vec::new();
         let mut find_column = |name| {
             let mut indexes = find_columns(header, name);
@@ -111,7 +118,7 @@ fn check_merged_rows(cells: &StringRecord, delimiter: char) -> Result<()> {
     let contains_row = |cell: &str| {
         cell.contains('\n')
             && cell.split(delimiter).count() >= cells.len()
-            && is_payment_like(cell.split([delimiter, '\n']))
+            && count_accounts(cell.split([delimiter, '\n'])) >= 2
     };
     ensure!(
         !cells.iter().any(contains_row),
@@ -129,7 +136,7 @@ pub fn read_csv(
 ) -> Result<PaymentList> {
     let byte_count = input.seek(SeekFrom::End(0))?;
     ensure!(byte_count <= MAX_FILE_BYTES, "it exceeds {MAX_FILE_BYTES} bytes; split it");
-    let mut sheet = Sheet::read_header(input, &["from", "to", "amount"])?;
+    let mut sheet = Sheet::read_header(input, &["from", "to", "amount"], is_payment_row)?;
     let has_batch_id = list_options.batch_id.is_some();
     let mut columns = Columns::new(&sheet.header, &options.ignored_columns, has_batch_id)?;
     let mut builder = ListBuilder::new(list_options, &sheet.header, &columns.sent, sheet.delimiter);

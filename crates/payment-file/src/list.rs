@@ -12,10 +12,9 @@ use wulan_types::{
 };
 
 use crate::amount::DeclaredCurrency;
-use crate::batch::{BatchId, UnsentColumns};
+use crate::batch::{BatchId, UnsentColumns, create_column_key};
 use crate::iso20022::MessageIdentity;
 use crate::row_result::{RowResult, UNKNOWN_TAG};
-use crate::sheet::normalize_name;
 use crate::spreadsheet::escape_cell;
 
 /// Returns the first 64 bits of `digest`. They detect accidental changes only.
@@ -110,7 +109,7 @@ pub struct PaymentList {
     pub(crate) row_indexes: HashMap<u64, usize>,
     pub(crate) delimiter: u8,
     pub(crate) header: StringRecord,
-    /// The normalized names of the columns that are sent.
+    /// The [`create_column_key`] of each column that is sent.
     pub(crate) sent_names: Vec<String>,
     pub(crate) currency: DeclaredCurrency,
     /// Present if the list is an ISO 20022 message, which gets a status report.
@@ -188,7 +187,10 @@ impl<'a> ListBuilder<'a> {
             batch_id: options.batch_id.clone(),
             delimiter,
             header: header.clone(),
-            sent_names: sent_columns.iter().map(|&index| normalize_name(&header[index])).collect(),
+            sent_names: sent_columns
+                .iter()
+                .map(|&index| create_column_key(&header[index]))
+                .collect(),
             ..PaymentList::default()
         };
         let unsent_columns = UnsentColumns::new(header.iter().enumerate(), &list.sent_names);

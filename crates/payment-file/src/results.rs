@@ -13,7 +13,7 @@ use crate::batch::{UnsentColumns, parse_occurrence};
 use crate::list::{PaymentList, hash_reference};
 use crate::plan::get_modification_time;
 use crate::row_result::{Code, PendingRequests, RowResult, UNKNOWN_TAG};
-use crate::sheet::{Sheet, SheetRow, find_columns};
+use crate::sheet::{Sheet, SheetRow, find_columns, is_payment_row};
 use crate::spreadsheet::{BYTE_ORDER_MARK, escape_cell};
 
 /// Only a results file has this column.
@@ -79,7 +79,7 @@ pub struct ResultsReader<'a> {
 
 impl<'a> ResultsReader<'a> {
     pub fn new(file: &'a File, list: &'a PaymentList) -> Result<Self> {
-        let sheet = Sheet::read_header(file, &RESULT_COLUMNS[..6])?;
+        let sheet = Sheet::read_header(file, &RESULT_COLUMNS[..6], is_payment_row)?;
         // The input's columns come first, and may have the same names.
         let columns = RESULT_COLUMNS.map(|name| find_columns(&sheet.header, name).pop());
         let input_columns =

@@ -17,12 +17,20 @@ const MAX_TITLE_ROWS: usize = 100;
 const MAX_ROW_BYTES: usize = 1024 * 1024;
 const CHUNK_BYTES: u64 = 64 * 1024;
 
-/// Returns a column's name without case, spacing, punctuation and the word "account", unless that
-/// leaves nothing.
-pub fn normalize_name(name: &str) -> String {
+/// Returns a column's name without case, spacing and punctuation. Symbols stay, because they may
+/// state a currency or a unit.
+fn normalize_name(name: &str) -> String {
     let name = name.trim().to_lowercase();
-    let short_name = name.replace(|symbol: char| !symbol.is_alphanumeric(), "");
-    Some(short_name.replace("account", "")).filter(|name| !name.is_empty()).unwrap_or(name)
+    let is_padding = |symbol: char| {
+        symbol.is_whitespace() || "_-–.,:;/*#?!'\"()[]<>{}\u{200b}\u{feff}".contains(symbol)
+    };
+    match name.replace(is_padding, "").as_str() {
+        "" => name,
+        "fromaccount" | "accountfrom" => "from".into(),
+        "toaccount" | "accountto" => "to".into(),
+        "accountidentifier" => "identifier".into(),
+        short_name => short_name.into(),
+    }
 }
 
 /// Returns the indexes of the columns called `name`.
@@ -31,9 +39,20 @@ pub fn find_columns(header: &StringRecord, name: &str) -> Vec<usize> {
     (0..header.len()).filter(|&index| normalize_name(&header[index]) == name).collect()
 }
 
-/// Returns whether two of `cells` are accounts.
-pub fn is_payment_like<'a>(cells: impl Iterator<Item = &'a str>) -> bool {
-    cells.filter(|cell| cell.trim().parse::<AccountId>().is_ok()).count() >= 2
+pub fn count_accounts<'a>(cells: impl Iterator<Item = &'a str>) -> usize {
+    cells.filter(|cell| cell.trim().parse::<AccountId>().is_ok()).count()
+}
+
+/// A spreadsheet may have turned one of a payment's accounts into a date.
+pub fn is_payment_row(cells: &[&str]) -> bool {
+    let is_number = |cell: &&str| {
+        cell.trim().chars().all(|symbol| symbol.is_ascii_digit() || ".' ".contains(symbol))
+    };
+    match count_accounts(cells.iter().copied()) {
+        0 => false,
+        1 => cells.len() >= 3 && cells.iter().any(is_number),
+        _ => true,
+    }
 }
 
 /// Decodes UTF-8, or UTF-16 with a byte order mark, and splits it at LF, CRLF or CR.
@@ -128,13 +147,19 @@ impl<R: Read + Seek> Sheet<R> {
     }
 
     /// Reads `input` from its start to the first row that has the columns `required_names`.
-    pub fn read_header(mut input: R, required_names: &[&str]) -> Result<Self> {
+    /// `is_data_row` gets the filled cells of each earlier row, which must be a title.
+    pub fn read_header(
+        mut input: R,
+        required_names: &[&str],
+        is_data_row: fn(&[&str]) -> bool,
+    ) -> Result<Self> {
         let (delimiter, header_line) = find_header(&mut input, required_names)?;
         let (mut sheet, mut row) = (Self::new(input, delimiter)?, SheetRow::default());
         while sheet.read_filled_row(&mut row)? && row.line < header_line {
+            let cells = row.cells.iter().flat_map(|cell| cell.split(DELIMITERS.map(char::from)));
             ensure!(
-                !is_payment_like(row.cells.iter()),
-                "line {}: a payment precedes the header",
+                !is_data_row(&Vec::from_iter(cells.filter(|cell| !cell.trim().is_empty()))),
+                "line {}: a row of data precedes the header",
                 row.line
             );
         }

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use wulan_types::{AccountId, ReplicaId};
 
 use crate::csv_reader::parse_account;
-use crate::sheet::{Sheet, SheetRow, find_columns};
+use crate::sheet::{Sheet, SheetRow, count_accounts, find_columns};
 
 const COLUMNS: [&str; 2] = ["identifier", "account"];
 const BIC_LENGTH: usize = 11;
@@ -38,6 +38,13 @@ fn normalize_identifier(text: &str) -> Result<String> {
     Ok(identifier)
 }
 
+/// A BIC is no evidence, because any word of eight letters is one.
+fn is_map_row(cells: &[&str]) -> bool {
+    let is_iban =
+        |cell: &&str| normalize_identifier(cell).is_ok_and(|text| text.len() > BIC_LENGTH);
+    count_accounts(cells.iter().copied()) > 0 || cells.iter().any(is_iban)
+}
+
 /// Resolves BICs and IBANs to accounts, and back.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct AccountMap {
@@ -56,7 +63,7 @@ impl AccountMap {
     }
 
     fn parse_file(path: &Path) -> Result<Self> {
-        let mut sheet = Sheet::read_header(File::open(path)?, &COLUMNS)?;
+        let mut sheet = Sheet::read_header(File::open(path)?, &COLUMNS, is_map_row)?;
         let columns = COLUMNS.map(|name| find_columns(&sheet.header, name)).concat();
         let [identifier_column, account_column] = columns[..] else {
             bail!("the header repeats the column identifier or account");

@@ -38,3 +38,12 @@ fn an_invalid_row_is_refused_with_its_line() {
         assert!(message.contains("line 4") && message.contains(expected), "{message}");
     }
 }
+
+#[test]
+fn a_row_above_the_header_is_not_taken_for_a_title() {
+    for row in ["BBBBDEFF,1-1", "BBBBDEFF;1-1", "FR1420041010050500013M02606,Jan-02"] {
+        let message = format!("{:#}", read_map(&format!("{row}\n{CLEAN_MAP}")).unwrap_err());
+        assert!(message.contains("line 1: a row of data precedes the header"), "{message}");
+    }
+    assert_eq!(read_map(&format!("Accounts\n{CLEAN_MAP}")).unwrap(), read_map(CLEAN_MAP).unwrap());
+}

@@ -89,6 +89,12 @@ fn an_ambiguous_file_is_an_error_that_names_the_cause() {
         (b"from,to,amount,status\n0-1,1-1,5,cancelled", "\"cancelled\""),
         (b"from,to,amount\n0-1,1-1,5\n2-1,1-1,5", "line 3: from is 2-1, but line 2 debits bank 0"),
         (b"from,to,amount,reference\n0-1,1-1,5,a", "remove --batch-id"),
+        (b"0-1,Jan-07,5\nfrom,to,amount\n0-1,1-2,5", "precedes the header"),
+        (b"0-1;1-7;5\nfrom,to,amount\n0-1,1-2,5", "precedes the header"),
+        ("from,to,Amount (£)\n0-1,1-1,5".as_bytes(), "lacks the column amount"),
+        (b"from,to,Amount $\n0-1,1-1,5", "lacks the column amount"),
+        (b"from,to,Amount %\n0-1,1-1,5", "lacks the column amount"),
+        (b"from,to,Account amount\n0-1,1-1,5", "lacks the column amount"),
         (b"from,to,amount,wulan_request_id\n0-1,1-1,5,", "results"),
     ];
     for (bytes, expected) in cases {
@@ -138,6 +144,16 @@ fn an_unsent_column_is_accepted_if_it_is_empty_or_named() {
     assert!(is_accepted("#,from,to,amount,currency\n1,0-1,1-1,5,EUR"));
     assert!(!is_accepted("from,to,amount,currency,status\n0-1,1-1,5,EUR,held"));
     assert!(!is_accepted("from,to,amount,account\n0-1,1-1,5,2-1"));
+}
+
+#[test]
+fn ignoring_a_column_ignores_no_other_with_a_similar_name() {
+    for (ignored_name, other_name) in [("Account hold", "Hold"), ("Hold*", "Hold"), ("$", "£")] {
+        let text = format!("from,to,amount,{ignored_name},{other_name}\n0-1,1-1,5,no,yes");
+        let error =
+            read_rows(text, &[ignored_name], &create_list_options(Some("may"))).unwrap_err();
+        assert!(error.to_string().contains(&format!("column {other_name:?}")), "{error}");
+    }
 }
 
 #[test]
