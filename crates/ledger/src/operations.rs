@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use wulan_types::{
     AccountId, BankAction, CompactRequest, ConsortiumAction, ConsortiumRequest, Enrolment,
-    EntryPosition, Height, Leadership, Operation, Outcome, Permissions, ProtocolKind,
-    ProtocolRules, PublicKey, ReferenceStatus, ReferencedTransfer, Rejection, ReplicaId, Setting,
-    Signable, Threshold, WriteTime, hash_value,
+    EntryPosition, Leadership, Operation, Outcome, Permissions, ProtocolKind, ProtocolRules,
+    PublicKey, ReferenceStatus, ReferencedTransfer, Rejection, ReplicaId, Setting, Signable,
+    Threshold, WriteTime, hash_value,
 };
 
 use crate::accounts::{Account, pack_account};
@@ -84,7 +84,7 @@ impl State {
                     .map(|()| Outcome::Applied)
             }
             Operation::Consortium(request) => self
-                .apply_consortium_request(request, operation.get_setting_write(id), position.height)
+                .apply_consortium_request(request, operation.get_setting_write(id), position)
                 .map(|()| Outcome::Applied),
         }
     }
@@ -270,7 +270,7 @@ impl State {
         &mut self,
         request: &ConsortiumRequest,
         write: Option<(Setting, WriteTime)>,
-        height: Height,
+        position: EntryPosition,
     ) -> Result<(), Rejection> {
         let approving_banks: BTreeSet<_> = (request.approvals.iter())
             .filter_map(|approval| self.find_authority(&approval.key))
@@ -292,7 +292,7 @@ impl State {
             self.rules_version >= 4 && request.proposal.created_at > Some(max_created_at);
         require_condition(!is_postdated, Rejection::InvalidArgument)?;
         self.write_setting(write, |state| {
-            state.apply_consortium_action(&request.proposal.action, height)
+            state.apply_consortium_action(&request.proposal.action, position)
         })?;
         self.undo_log.push(Undo::Proposal(self.applied_proposals.set_value(digest, ())));
         Ok(())
@@ -302,7 +302,7 @@ impl State {
     fn apply_consortium_action(
         &mut self,
         action: &ConsortiumAction,
-        height: Height,
+        position: EntryPosition,
     ) -> Result<(), Rejection> {
         match *action {
             ConsortiumAction::Issue { account, amount } => {
@@ -322,11 +322,12 @@ impl State {
                 self.set_balance(account, account.balance - amount);
             }
             ConsortiumAction::CloseDay { day, not_before } => {
-                let is_open =
-                    day == self.closed_days.get_row_count() + 1 && !self.is_day_end(height);
+                let is_open = day == self.closed_days.get_row_count() + 1
+                    && !self.is_day_end(position.height);
                 require_condition(is_open, Rejection::WrongDay)?;
                 require_condition(self.totals.ledger_time >= not_before, Rejection::CloseTooEarly)?;
-                self.undo_log.push(Undo::ClosedDay(self.closed_days.set_value(day, height)));
+                self.undo_log
+                    .push(Undo::ClosedDay(self.closed_days.set_value(day, position.height)));
             }
             ConsortiumAction::SetDebitCap { bank, cap } => {
                 self.get_bank_totals(bank)?.debit_cap = cap;
@@ -363,7 +364,7 @@ impl State {
                     self.references.get_mut(usize::from(bank)).ok_or(Rejection::InvalidArgument)?;
                 let previous_limits = std::mem::replace(&mut table.limits, limits);
                 self.undo_log.push(Undo::ReferenceLimits(bank, previous_limits));
-                self.record_replaced_window(bank, previous_limits.window_us);
+                self.record_replaced_window(bank, previous_limits.window_us, position);
             }
         }
         Ok(())

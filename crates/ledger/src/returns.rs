@@ -8,6 +8,7 @@ use wulan_types::{
     CreditReturn, DecodeError, EntryPosition, Micros, Outcome, Rejection, ReplicaId,
 };
 
+use crate::Ledger;
 use crate::operations::require_condition;
 use crate::state::State;
 
@@ -29,24 +30,40 @@ pub(crate) struct CreditKey {
 #[derive(Clone, Default)]
 pub(crate) struct ReturnTable {
     returned_amounts: MapS<CreditKey, u64>,
-    /// Each earlier reference window, with the ledger time of its replacement.
-    replaced_windows: Vec<(Micros, Micros)>,
+    replaced_windows: Vec<ReplacedWindow>,
 }
+
+/// An earlier reference window.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ReplacedWindow {
+    window_us: Micros,
+    replaced_at: Micros,
+    /// That of the replacement. Consecutive blocks can have the same ledger time.
+    position: EntryPosition,
+}
+
+/// Rules version 3 orders a replacement after every credit with its ledger time.
+const LAST_POSITION: EntryPosition = EntryPosition { height: u64::MAX, index: u32::MAX };
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum ReturnItem {
     ReturnedAmount(CreditKey, u64),
+    /// The window and the time of one at [`LAST_POSITION`].
     ReplacedWindow((Micros, Micros)),
+    PositionedWindow(ReplacedWindow),
 }
 
 impl ReturnTable {
     /// A credit has the shortest reference window that has applied since it settled. So a window
     /// never reopens, and the reference of a return outlasts it.
-    fn compute_deadline(&self, credited_at: Micros, current_window_us: Micros) -> Micros {
-        let windows = self.replaced_windows.iter().filter(|(_, until)| *until >= credited_at);
-        let window_us =
-            windows.map(|(window_us, _)| *window_us).fold(current_window_us, Micros::min);
-        credited_at.saturating_add(window_us)
+    fn compute_deadline(&self, credit: &CreditKey, current_window_us: Micros) -> Micros {
+        let window_us = (self.replaced_windows.iter())
+            .filter(|window| {
+                (window.replaced_at, window.position) >= (credit.credited_at, credit.position)
+            })
+            .map(|window| window.window_us)
+            .fold(current_window_us, Micros::min);
+        credit.credited_at.saturating_add(window_us)
     }
 }
 
@@ -56,9 +73,26 @@ pub(crate) fn iterate_return_items(
     (0..).zip(tables).flat_map(|(bank, table)| {
         (table.returned_amounts.into_iter())
             .map(|(key, amount)| ReturnItem::ReturnedAmount(*key, *amount))
-            .chain(table.replaced_windows.iter().copied().map(ReturnItem::ReplacedWindow))
+            .chain(table.replaced_windows.iter().map(|&window| match window.position {
+                LAST_POSITION => ReturnItem::ReplacedWindow((window.window_us, window.replaced_at)),
+                _ => ReturnItem::PositionedWindow(window),
+            }))
             .map(move |item| (bank, item))
     })
+}
+
+impl Ledger {
+    /// Returns the time after a settlement of `bank` for which it surely holds the reference.
+    pub fn compute_assured_window(&self, bank: ReplicaId) -> Micros {
+        let (state, bank) = (&self.state, usize::from(bank));
+        let replaced_windows = state.totals.returns[bank]
+            .replaced_windows
+            .iter()
+            .map(|window| (window.window_us, window.replaced_at));
+        state.references[bank]
+            .limits
+            .compute_assured_window(replaced_windows, state.totals.ledger_time)
+    }
 }
 
 impl State {
@@ -105,15 +139,21 @@ impl State {
 
     fn is_returnable(&self, bank: usize, credit: &CreditKey) -> bool {
         let window_us = self.references[bank].limits.window_us;
-        self.totals.ledger_time
-            <= self.totals.returns[bank].compute_deadline(credit.credited_at, window_us)
+        self.totals.ledger_time <= self.totals.returns[bank].compute_deadline(credit, window_us)
     }
 
     /// Rules version 2 has no returns, and its snapshots do not record the change.
-    pub fn record_replaced_window(&mut self, bank: ReplicaId, window_us: Micros) {
+    pub fn record_replaced_window(
+        &mut self,
+        bank: ReplicaId,
+        window_us: Micros,
+        position: EntryPosition,
+    ) {
         if self.rules_version >= 3 {
-            let ledger_time = self.totals.ledger_time;
-            self.get_return_table_mut(bank.into()).replaced_windows.push((window_us, ledger_time));
+            let position = if self.rules_version >= 4 { position } else { LAST_POSITION };
+            let window =
+                ReplacedWindow { window_us, replaced_at: self.totals.ledger_time, position };
+            self.get_return_table_mut(bank.into()).replaced_windows.push(window);
         }
     }
 
@@ -141,7 +181,11 @@ impl State {
             ReturnItem::ReturnedAmount(key, amount) => {
                 _ = table.returned_amounts.insert_cow(key, amount)
             }
-            ReturnItem::ReplacedWindow(window) => table.replaced_windows.push(window),
+            ReturnItem::ReplacedWindow((window_us, replaced_at)) => {
+                let window = ReplacedWindow { window_us, replaced_at, position: LAST_POSITION };
+                table.replaced_windows.push(window)
+            }
+            ReturnItem::PositionedWindow(window) => table.replaced_windows.push(window),
         }
         Ok(())
     }

@@ -168,7 +168,7 @@ pub enum QueryAnswer {
     /// One status for each transfer of the query, after block `height`.
     ReferenceStatuses {
         height: Height,
-        /// The current window of the terminal's bank.
+        /// The terminal's bank's [`crate::ReferenceLimits::compute_assured_window`].
         window_us: Micros,
         statuses: Vec<ReferenceStatus>,
     },

@@ -23,7 +23,8 @@ pub const MAX_REFERENCE_CAPACITY: u32 = 250_000_000;
 /// The share that one key may hold of the capacity that the other keys of its bank leave free.
 pub const DEFAULT_REFERENCE_SHARE_PERCENT: u8 = 50;
 
-const DAY: Micros = 86_400 * SECOND;
+/// One day.
+pub const DAY: Micros = 86_400 * SECOND;
 
 /// The payer's name for a payment. References are compared byte for byte, so the text has no
 /// control character and no white space at either end, which a reader would not see.
@@ -165,6 +166,9 @@ pub enum ReferenceStatus {
     Conflict(EntryPosition),
 }
 
+/// The reference window of a genesis that names none.
+pub const DEFAULT_REFERENCE_WINDOW: Micros = 7 * DAY;
+
 /// The limits of one bank's reference table.
 #[derive(
     Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
@@ -181,7 +185,23 @@ impl ReferenceLimits {
     /// Returns a window of 7 days and an equal share of `total_capacity`, which bounds the memory
     /// and the disk of a cluster of any size.
     pub(crate) fn divide_capacity(total_capacity: u32, bank_count: usize) -> Self {
-        Self { window_us: 7 * DAY, capacity: total_capacity / bank_count.max(1) as u32 }
+        Self {
+            window_us: DEFAULT_REFERENCE_WINDOW,
+            capacity: total_capacity / bank_count.max(1) as u32,
+        }
+    }
+
+    /// Returns a window that holds for earlier settlements too, although no change of the limits
+    /// extends their references: one that settled at time t is held from `now` until t plus this
+    /// window. Each of `replaced_windows` comes with the time of its replacement.
+    pub fn compute_assured_window(
+        &self,
+        replaced_windows: impl Iterator<Item = (Micros, Micros)>,
+        now: Micros,
+    ) -> Micros {
+        replaced_windows
+            .map(|(window_us, replaced_at)| window_us.max(now.saturating_sub(replaced_at)))
+            .fold(self.window_us, Micros::min)
     }
 
     /// Checks the range of each value.

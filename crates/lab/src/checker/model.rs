@@ -112,7 +112,7 @@ impl<'a> LedgerModel<'a> {
                         [Some(Outcome::Rejected(Rejection::BankSuspended)); OUTCOME_COUNT]
                     }
                     Operation::Bank(_) | Operation::Consortium(_) => {
-                        self.execute_administration(ledger_time, entry)
+                        self.execute_administration(ledger_time, position, entry)
                     }
                     operation => {
                         let signer = (bank, self.authority.get_permissions(&terminal));
@@ -202,6 +202,7 @@ impl<'a> LedgerModel<'a> {
     fn execute_administration(
         &mut self,
         ledger_time: Micros,
+        position: EntryPosition,
         entry: &Entry,
     ) -> [Option<Outcome>; OUTCOME_COUNT] {
         let (signer, operation) = (&entry.id.terminal, &entry.operation);
@@ -223,7 +224,7 @@ impl<'a> LedgerModel<'a> {
         if rejections.is_empty() {
             self.authority.setting_times.extend(write);
             self.authority.apply_operation(ledger_time, signer, operation);
-            return [self.apply_administration(ledger_time, operation); OUTCOME_COUNT];
+            return [self.apply_administration(ledger_time, position, operation); OUTCOME_COUNT];
         }
         std::array::from_fn(|index| rejections.get(index).copied().map(Outcome::Rejected))
     }
@@ -232,6 +233,7 @@ impl<'a> LedgerModel<'a> {
     fn apply_administration(
         &mut self,
         ledger_time: Micros,
+        position: EntryPosition,
         operation: &Operation,
     ) -> Option<Outcome> {
         match operation {
@@ -259,7 +261,13 @@ impl<'a> LedgerModel<'a> {
                 }
                 ConsortiumAction::SetReferenceLimits { bank, limits } => {
                     let current = &mut self.references.get_mut(usize::from(bank))?.limits;
-                    self.returns.window_changes.push((bank, ledger_time, current.window_us));
+                    let position = (self.authority.rules_version >= 4).then_some(position);
+                    self.returns.window_changes.push((
+                        bank,
+                        ledger_time,
+                        position,
+                        current.window_us,
+                    ));
                     *current = limits;
                 }
                 ConsortiumAction::SetReferenceShare { bank, percent } => {

@@ -7,8 +7,9 @@ use wulan_types::{CreditReturn, EntryPosition, Micros, Outcome, Rejection, Repli
 #[derive(Default)]
 pub(super) struct ReturnModel {
     returned_amounts: HashMap<EntryPosition, u128>,
-    /// The bank, the ledger time of the change, and the reference window before it.
-    pub window_changes: Vec<(ReplicaId, Micros, Micros)>,
+    /// The bank, the ledger time of the change, its position from rules version 4 on, and the
+    /// reference window before it.
+    pub window_changes: Vec<(ReplicaId, Micros, Option<EntryPosition>, Micros)>,
 }
 
 impl ReturnModel {
@@ -26,7 +27,10 @@ impl ReturnModel {
         });
         let Some((.., credited_amount)) = credit else { return Some(Rejection::InvalidOriginal) };
         let mut windows = (self.window_changes.iter())
-            .filter(|&&(bank, time, _)| bank == transfer.from.bank && time >= header.ledger_time)
+            .filter(|&&(bank, time, ..)| bank == transfer.from.bank && time >= header.ledger_time)
+            .filter(|(_, _, position, _)| {
+                position.is_none_or(|position| position > credit_return.get_original_position())
+            })
             .map(|&(.., window_us)| window_us)
             .chain([window_us]);
         if windows.any(|window_us| ledger_time.saturating_sub(header.ledger_time) > window_us) {

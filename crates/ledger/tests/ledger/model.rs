@@ -155,7 +155,11 @@ impl Model {
             if let (Outcome::Settled, Some((_, to, amount))) =
                 (outcome, request.operation.get_transfer())
             {
-                let deadline = self.time + self.shortest_windows[usize::from(to.bank)];
+                let deadline = self.time
+                    + match self.parameters.get_initial_rules_version() {
+                        4.. => self.reference_limits[usize::from(to.bank)].window_us,
+                        _ => self.shortest_windows[usize::from(to.bank)],
+                    };
                 self.credits
                     .insert(self.next_position, (Entry::new(request, outcome), deadline, amount));
             }

@@ -91,6 +91,44 @@ fn a_longer_window_applies_only_to_later_credits() {
 }
 
 #[test]
+fn credits_at_the_ledger_time_of_a_change_get_the_window_of_their_position() {
+    for (rules_version, expected) in [(3, Rejected(ReturnWindowEnded)), (4, Settled)] {
+        let (mut fixture, credit) = settle_credit();
+        fixture.ledger.set_rules_version(rules_version);
+        let limits = ReferenceLimits { window_us: 10 * WINDOW, capacity: 100 };
+        fixture.time -= 1;
+        fixture.run_consortium_action(ConsortiumAction::SetReferenceLimits { bank: 1, limits });
+        let request = fixture.sign_request(
+            ("terminal", 0, 0),
+            fixture.time + 1,
+            create_transfer((0, 0), (1, 0), 100),
+        );
+        let entries = fixture.commit_requests(&[request]).entries;
+        let later_credit =
+            fixture.create_receipts(fixture.height, fixture.time, &entries).remove(0);
+        restart_ledger(&mut fixture);
+        fixture.time += WINDOW;
+        assert_eq!(run_return(&mut fixture, &credit, 1, "R1"), Rejected(ReturnWindowEnded));
+        assert_eq!(run_return(&mut fixture, &later_credit, 1, "R2"), expected);
+    }
+}
+
+#[test]
+fn the_assured_window_grows_only_as_fast_as_references_are_held() {
+    let (mut fixture, _) = settle_credit();
+    let limits = ReferenceLimits { window_us: 10 * WINDOW, capacity: 100 };
+    fixture.run_consortium_action(ConsortiumAction::SetReferenceLimits { bank: 1, limits });
+    let changed_at = fixture.time;
+    for (age, expected) in
+        [(WINDOW / 2, WINDOW), (3 * WINDOW, 3 * WINDOW), (20 * WINDOW, 10 * WINDOW)]
+    {
+        fixture.time = changed_at + age - 1;
+        add_credit(&mut fixture);
+        assert_eq!(fixture.ledger.compute_assured_window(1), expected);
+    }
+}
+
+#[test]
 fn a_returned_credit_leaves_the_state_with_its_window() {
     let measure_snapshot = |is_return: bool| {
         let (mut fixture, credit) = settle_credit();

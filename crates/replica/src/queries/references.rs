@@ -35,11 +35,7 @@ impl ReferenceQuery {
         let lookups = (transfers.iter())
             .map(|transfer| (transfer.clone(), ledger.look_up_reference(bank, &transfer.reference)))
             .collect();
-        Ok(Self::Statuses {
-            height,
-            window_us: ledger.get_reference_usage(bank).window_us,
-            lookups,
-        })
+        Ok(Self::Statuses { height, window_us: ledger.compute_assured_window(bank), lookups })
     }
 
     /// Plans the answer, or the reads that it needs.
