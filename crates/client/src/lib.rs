@@ -12,6 +12,7 @@ mod currency;
 mod pages;
 mod payments;
 mod reference_lookup;
+mod reference_statuses;
 mod returns;
 mod selector;
 mod settlement;
@@ -22,7 +23,8 @@ mod verifier;
 pub use change_file::{ChangeFile, ChangeFileError};
 pub use client::{Client, ClientOptions, DelayFunction, create_nonce, tag_idempotent_nonce};
 pub use cluster::Cluster;
-pub use payments::{FetchedReceipts, ReferenceStatuses};
+pub use payments::FetchedReceipts;
+pub use reference_statuses::ReferenceStatuses;
 pub use settlement::{SETTLEMENT_WINDOW, Settlement};
 pub use terminal::{Completion, ConnectionFailure, Output, Terminal, Ticket};
 use wulan_types::{

@@ -3,20 +3,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
 use wulan_types::{
-    BlockReceipts, EntryPosition, MAX_PAGE_ROWS, MAX_STATUS_TRANSFERS, Outcome, QueryAnswer,
-    QueryKind, Receipt, ReferenceStatus, ReferencedTransfer, ReplicaId, StatementRow,
+    BlockReceipts, EntryPosition, MAX_PAGE_ROWS, Outcome, QueryAnswer, QueryKind, Receipt,
+    ReplicaId, StatementRow,
 };
 
 use crate::client::DEFAULT_QUERY_TIMEOUT;
 use crate::settlement::{FIRST_BACKOFF, MAX_BACKOFF};
 use crate::{Client, ClientError};
 
-/// The queries of one call that are in flight. Receipts need the replica's disk; statuses do not.
+/// The queries of one call that are in flight. Receipts need the replica's disk.
 pub(crate) const RECEIPT_CONCURRENCY: usize = 4;
-const STATUS_CONCURRENCY: usize = 64;
 
 /// What [`Client::fetch_receipts`] obtained.
 #[derive(Debug, Default)]
@@ -25,15 +24,6 @@ pub struct FetchedReceipts {
     pub receipts: BTreeMap<EntryPosition, Receipt>,
     /// Why some are missing.
     pub error: Option<ClientError>,
-}
-
-/// What [`Client::read_reference_statuses`] obtained.
-#[derive(Debug)]
-pub struct ReferenceStatuses {
-    /// How long the bank's references last.
-    pub window: Duration,
-    /// One for each transfer.
-    pub statuses: Vec<ReferenceStatus>,
 }
 
 impl Client {
@@ -63,25 +53,6 @@ impl Client {
             sleep(backoff).await;
             backoff = (2 * backoff).min(MAX_BACKOFF);
         }
-    }
-
-    /// Reads how each of `transfers` relates to the reference table. The response is unverified.
-    pub async fn read_reference_statuses(
-        &self,
-        transfers: impl Iterator<Item = ReferencedTransfer>,
-    ) -> Result<ReferenceStatuses, ClientError> {
-        let mut answers = (stream::iter(transfers).chunks(MAX_STATUS_TRANSFERS))
-            .map(|transfers| self.repeat_query(QueryKind::ReferenceStatuses { transfers }))
-            .buffered(STATUS_CONCURRENCY);
-        let mut result = ReferenceStatuses { window: Duration::MAX, statuses: Vec::new() };
-        while let Some(answer) = answers.try_next().await? {
-            let QueryAnswer::ReferenceStatuses { window_us, statuses, .. } = answer else {
-                return Err(ClientError::Timeout);
-            };
-            result.window = result.window.min(Duration::from_micros(window_us));
-            result.statuses.extend(statuses);
-        }
-        Ok(result)
     }
 
     /// Returns the receipt of each of a page's `rows`, with its remittance. That proves every row,
