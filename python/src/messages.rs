@@ -3,7 +3,7 @@
 use std::future::pending;
 use std::path::{Path, PathBuf};
 
-use wulan_payment_file::iso20022::{AccountMap, read_message};
+use wulan_payment_file::iso20022::{AccountMap, archive_stale_report, read_message};
 use wulan_payment_file::{ClusterLedger, RerunOptions, Run, RunError};
 
 /// The fields of `wulan.TransactionResult`.
@@ -17,6 +17,7 @@ pub async fn pay_message(
     account_map_path: &Path,
     options: RerunOptions,
 ) -> Result<RawReport, RunError> {
+    archive_stale_report(path)?;
     let list = read_message(&ledger, path, &AccountMap::read_file(account_map_path)?).await?;
     let run = Run::prepare_payments(ledger, path, list, options, &|_| {}).await?;
     let report = run.pay_rows(pending(), &|_| {}).await;

@@ -1,11 +1,13 @@
 """Creates ISO 20022 messages between banks 0 and 1, and reads those that Wulan writes."""
 
+import datetime
 import uuid
 from decimal import Decimal
 from xml.etree import ElementTree
 
 BICS = ["AAAADEFFXXX", "BBBBFRPPXXX", "CCCCNL2AXXX"]
 IBAN = "FR1420041010050500013M02606"
+CREATION_TIME = datetime.datetime.now(datetime.UTC).isoformat()
 ACCOUNT_MAP = f"identifier,account\nAAAADEFF,0-1\nBBBBFRPP,1-1\nCCCCNL2A,2-1\n{IBAN},1-2\n"
 
 
@@ -20,7 +22,7 @@ def format_agent(name, bank):
 def format_message(definition, root_name, transactions, total_element=""):
     return f"""<?xml version="1.0" encoding="UTF-8"?>
 <Document xmlns="urn:iso:std:iso:20022:tech:xsd:{definition}"><{root_name}>
-<GrpHdr><MsgId>M&amp;1</MsgId><CreDtTm>2025-01-08T09:00:00Z</CreDtTm>
+<GrpHdr><MsgId>M&amp;1</MsgId><CreDtTm>{CREATION_TIME}</CreDtTm>
 <NbOfTxs>{len(transactions)}</NbOfTxs>{total_element}<IntrBkSttlmDt>2025-01-08</IntrBkSttlmDt>
 <SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>
 {"".join(transactions)}</{root_name}></Document>

@@ -8,6 +8,7 @@ import pytest
 from iso_messages import (
     ACCOUNT_MAP,
     BICS,
+    CREATION_TIME,
     IBAN,
     create_uetr,
     format_agent,
@@ -59,6 +60,12 @@ INVALID_EDITS = [
     ("CLRG", "COVE", 'SttlmMtd is "COVE"'),
     ("Dt>2025", "Dt>2999", "expected a date up to today"),
     ("pacs.008", "pacs.009", 'it is a "pacs.009.001.08"'),
+    ("001.08", "001.02", "expected pacs.008.001.08 or later"),
+    (IBAN, "DE99120300000000202051", 'IBAN "DE99120300000000202051" has wrong check digits'),
+    ("<Document", "<Document/><Document", "line 2: a second Document"),
+    ("<RmtInf>", '<RmtInf xmlns="urn:other">', 'RmtInf has the namespace "urn:other"'),
+    ("invoice", "&#1;", "XML does not allow the character"),
+    (CREATION_TIME, "today", 'CreDtTm is "today"'),
     ("urn:iso", "urn:other", "no element Document"),
     ("</Document>", "", "truncated"),
     ("</Document>", "</Document><Document/>", "a second Document"),
@@ -98,6 +105,8 @@ def test_every_serialization_of_a_message_is_the_same_payment(pay_text):
             MESSAGE.replace("12.50", " +012.5<!-- comment -->000 ").replace(">1<", ">1.<"),
             MESSAGE.replace("invoice", "<![CDATA[in]]>v&#111;ice").replace("XXX", ""),
             MESSAGE.replace(create_uetr(1), create_uetr(1).upper()),
+            MESSAGE.replace("urn:iso", "urn:is&#111;").replace("+00:00", ""),
+            MESSAGE.replace("</RmtInf>", '</RmtInf><SplmtryData><a xmlns="urn:a"/></SplmtryData>'),
         ]
     ):
         rows = pay_text(text, name=f"{index}.xml").transactions
@@ -116,6 +125,62 @@ def test_the_rerun_rule_covers_messages(pay_text):
     ]
 
 
+def test_a_changed_map_does_not_reject_a_settled_transaction(pay_text, tmp_path):
+    text = format_pacs_008((30, "1", "invoice", IBAN))
+    path = pay_text(text).status_report_path
+    (tmp_path / "map.csv").write_text(ACCOUNT_MAP.replace("1-2", "1-3"))
+    for name in ["message.xml", "copy.xml"]:
+        with pytest.raises(ValueError, match="to 1-2, and the account map now gives 0-1 and 1-3"):
+            pay_text(text, name=name)
+    assert read_fields(path, "TxInfAndSts", "TxSts") == [("ACSC",)]
+
+
+@pytest.mark.parametrize(
+    ("number", "name"),
+    [
+        (31, "message.xml"),
+        pytest.param(
+            32,
+            "copy.xml",
+            marks=pytest.mark.xfail(strict=True, reason="journal/bug-k8-rjct-is-retried.md"),
+        ),
+    ],
+)
+def test_a_rejected_transaction_stays_rejected(pay_text, tmp_path, number, name):
+    text = format_pacs_008((number, "1", "invoice", IBAN))
+    (tmp_path / "map.csv").write_text(ACCOUNT_MAP.replace("1-2", "1-999999"))
+    assert pay_text(text).transactions[0].code == "unknown_account"
+    (tmp_path / "map.csv").write_text(ACCOUNT_MAP)
+    for _ in range(2):
+        assert pay_text(text, name=name).transactions[0].code == "unknown_account"
+
+
+def test_a_late_delivery_has_the_age_of_its_message(pay_text):
+    text = format_pacs_008((33, "1")).replace(CREATION_TIME, "2025-01-08T09:00:00Z")
+    with pytest.raises(ValueError, match="--allow-old-file"):
+        pay_text(text)
+    assert pay_text(text, allow_old_file=True).transactions[0].status == "settled"
+
+
+def test_an_invalid_message_does_not_keep_the_report_of_another(pay_text, tmp_path):
+    path = pay_text(format_pacs_008((34, "1"))).status_report_path
+    report = path.read_text()
+    with pytest.raises(ValueError, match="not an amount"):
+        pay_text(format_pacs_008((34, "1"), (35, "1.001")))
+    assert not path.exists()
+    assert (tmp_path / "message.xml.pacs.002.1.xml").read_text() == report
+
+
+def test_a_wrong_position_is_blamed_on_its_own_return(pay_text):
+    height, index = pay_text(format_pacs_008((36, "5")), name="credit.xml").transactions[0].position
+    message = format_pacs_004("R36", 36, "1").replace("<NbOfTxs>1", "<NbOfTxs>2")
+    valid = re.search("<TxInf>.*</TxInf>", message, re.DOTALL)[0]
+    position = f"<OrgnlClrSysRef>{height}:{index + 77}</OrgnlClrSysRef>"
+    wrong = valid.replace("R36", "R37").replace("<Rtrd", position + "<Rtrd")
+    with pytest.raises(ValueError, match=f"the credit at {height}:{index + 77}"):
+        pay_text(message.replace(valid, valid + wrong), bank=1)
+
+
 def test_nothing_is_sent_while_an_earlier_status_report_remains(network, pay_text, tmp_path):
     (tmp_path / "message.xml.pacs.002.xml").mkdir()
     credit = network.read_credit("1-1")
@@ -128,6 +193,7 @@ def test_a_return_must_match_its_credit(pay_text):
     height, index = pay_text(format_pacs_008((20, "5")), name="credit.xml").transactions[0].position
     message = format_pacs_004("R20", 20, "3")
     position = f"<OrgnlClrSysRef>{height}:{index}</OrgnlClrSysRef>"
+    chain = f"<RtrChain>{format_agent('IntrmyAgt1', 2)}</RtrChain>"
     wrong_amount = '<OrgnlIntrBkSttlmAmt Ccy="EUR">6</OrgnlIntrBkSttlmAmt>'
     for text, expected in [
         (format_pacs_004("R20", 21, "3"), "has 0 credits from bank 0"),
@@ -135,6 +201,9 @@ def test_a_return_must_match_its_credit(pay_text):
         (format_pacs_004("R20", 21, "3").replace("<Rtrd", position + "<Rtrd"), "does not match"),
         (message.replace("<Rtrd", wrong_amount + "<Rtrd"), "it has 500 minor units"),
         (message.replace("<RtrId>R20</RtrId>", ""), "RtrId is missing"),
+        (message.replace("<Rtrd", "<SttlmTmReq><FrTm>23:00:00</FrTm></SttlmTmReq><Rtrd"), "FrTm"),
+        (message.replace("<Rtrd", chain + "<Rtrd"), "it has RtrChain/IntrmyAgt"),
+        (message.replace("closed", "x" * 130_697), "does not fit this return"),
     ]:
         with pytest.raises(ValueError, match=expected):
             pay_text(text, bank=1)

@@ -161,8 +161,8 @@ def test_a_rerun_after_a_signal_pays_each_row_once(network, path, number, stop_s
 def test_a_timeout_is_not_taken_for_unpaid(network, path, number, pause_s):
     path.write_text(HEADER + f"0-{number},1-{number},1,\n" * 600)
     options = ["--batch-id", f"timeout-{number}"]
-    with network.pause_replicas(1, 2, 3):
-        # Replica 0 still answers queries, but nothing commits.
+    with network.pause_replicas(2, 3):
+        # Replicas 0 and 1 still answer queries, but nothing commits.
         counts = pay_file(network, path, 5, *options, "--timeout", "1")["rows"]
         assert (counts["unknown"], counts["not_sent"]) == (512, 88)
         with network.pause_replicas(0):

@@ -17,6 +17,7 @@ use wulan_types::{
     Digest, EntryPosition, Micros, Reference, Rejection, Request, RequestId, SECOND, hash_bytes,
 };
 
+use crate::file_lock::FileLock;
 use crate::ledger::{Answer, Ledger};
 use crate::list::Payment;
 use crate::plan::get_modification_time;
@@ -79,7 +80,10 @@ pub struct Journal {
     /// Whether the payment file was written after the journal. Equal rows are then no
     /// evidence that it is the same list.
     pub is_superseded: bool,
+    /// Whether every request had a result when the journal was opened.
+    pub was_finished: bool,
     file: File,
+    _lock: FileLock,
     /// The length of the complete lines. An incomplete last line was never synced, so its request
     /// was never sent.
     length: u64,
@@ -108,14 +112,22 @@ impl Journal {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             result => result?,
         };
-        match file.try_lock() {
+        let lock = match FileLock::acquire_lock(&file) {
             Err(TryLockError::WouldBlock) => bail!("another process is paying this file"),
             result => result?,
-        }
+        };
         let new_records = vec![Record::Upgraded];
-        let mut journal =
-            Self { is_superseded: false, file, length: 0, attempts: Vec::new(), new_records };
+        let mut journal = Self {
+            is_superseded: false,
+            was_finished: false,
+            file,
+            _lock: lock,
+            length: 0,
+            attempts: Vec::new(),
+            new_records,
+        };
         journal.read_records(cluster_id)?;
+        journal.was_finished = journal.attempts.iter().all(|attempt| attempt.result.is_some());
         journal.is_superseded = input_modified_at
             > get_modification_time(&journal.file.metadata()?)? + TIMESTAMP_RESOLUTION;
         Ok(Some(journal))

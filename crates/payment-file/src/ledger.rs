@@ -1,6 +1,6 @@
 //! What a run needs from the cluster.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -8,14 +8,14 @@ use wulan_client::{
     Client, ClientError, Cluster, ReferenceStatuses, Settlement, tag_idempotent_nonce,
 };
 use wulan_types::{
-    CreditReturn, Currency, Digest, EntryPosition, Micros, Outcome, QueryAnswer, QueryKind,
-    Receipt, Reference, Refusal, Rejection, Request, RequestId, ReturnLink,
+    CreditReturn, Currency, Digest, EntryPosition, Micros, Outcome, Parameters, QueryAnswer,
+    QueryKind, Receipt, Reference, Refusal, Rejection, Request, RequestId, ReturnLink,
 };
 
 use crate::list::{Payment, Row};
 
-/// The receipts in memory at a time.
-pub(crate) const RECEIPT_CHUNK_LENGTH: usize = 32 * 1024;
+/// The receipts in memory at a time. Each can have a remittance of 128 KiB.
+pub(crate) const RECEIPT_CHUNK_LENGTH: usize = 4_000;
 
 /// A transfer that a verified receipt proves settled.
 #[derive(Debug, Clone)]
@@ -58,6 +58,8 @@ pub enum Answer {
     },
     /// It expired, or another request used its id. That says nothing about the row.
     NeverExecuted,
+    /// A return came too late, and no retained history shows whether an equal one had settled.
+    LateReturn,
     Refused(Refusal),
     Unknown,
 }
@@ -77,17 +79,19 @@ impl Answer {
 
 /// [`ClusterLedger`] implements it for a real cluster. Tests inject faults through it.
 pub trait Ledger: Clone + Send + Sync + 'static {
+    type SignedRequest: Send;
+
     fn get_cluster_id(&self) -> Digest;
 
     /// Returns the Unix time that a request gets if it is signed now.
     fn get_time(&self) -> Micros;
 
-    /// Returns the last ledger time at which a request with `created_at` can execute.
-    fn get_expiry(&self, created_at: Micros) -> Micros;
+    /// Returns the parameters of the genesis.
+    fn get_parameters(&self) -> &Parameters;
 
     fn read_currency(&self) -> impl Future<Output = Result<Option<Currency>, ClientError>> + Send;
 
-    /// Returns the unverified status of each row in the reference table.
+    /// Returns the status of each row in the reference table, as f + 1 replicas state it.
     fn read_statuses(
         &self,
         rows: &[Row],
@@ -99,12 +103,14 @@ pub trait Ledger: Clone + Send + Sync + 'static {
         positions: Vec<EntryPosition>,
     ) -> impl Future<Output = Result<HashMap<EntryPosition, SettledTransfer>, ClientError>> + Send;
 
-    /// Signs and submits a request for `row`, with `tag` as the upper half of its nonce.
-    fn submit_row(
+    /// Signs a request for `row`, with `tag` as the upper half of its nonce.
+    fn sign_row(
         &self,
         row: Row,
         tag: u32,
-    ) -> impl Future<Output = Result<(RequestId, Answer), ClientError>> + Send;
+    ) -> impl Future<Output = Result<(RequestId, Self::SignedRequest), ClientError>> + Send;
+
+    fn submit_request(&self, request: Self::SignedRequest) -> impl Future<Output = Answer> + Send;
 
     /// Waits until `request` has expired, and returns its final answer. It does not submit it.
     fn look_up_request(
@@ -124,7 +130,21 @@ pub(crate) fn convert_time(time: SystemTime) -> Micros {
     time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros() as Micros
 }
 
+/// Omits the `positions` whose receipts the replicas refuse.
+pub(crate) async fn fetch_stored_receipts(
+    client: &Client,
+    positions: Vec<EntryPosition>,
+) -> Result<BTreeMap<EntryPosition, Receipt>, ClientError> {
+    let fetched = client.fetch_receipts(positions).await;
+    match fetched.error {
+        Some(error @ ClientError::Timeout) => Err(error),
+        _ => Ok(fetched.receipts),
+    }
+}
+
 impl Ledger for ClusterLedger {
+    type SignedRequest = Request;
+
     fn get_cluster_id(&self) -> Digest {
         *self.cluster.get_id()
     }
@@ -133,8 +153,8 @@ impl Ledger for ClusterLedger {
         convert_time(SystemTime::now())
     }
 
-    fn get_expiry(&self, created_at: Micros) -> Micros {
-        *self.cluster.get_genesis().parameters.get_validity_window(created_at).end()
+    fn get_parameters(&self) -> &Parameters {
+        &self.cluster.get_genesis().parameters
     }
 
     async fn read_currency(&self) -> Result<Option<Currency>, ClientError> {
@@ -152,27 +172,36 @@ impl Ledger for ClusterLedger {
         &self,
         positions: Vec<EntryPosition>,
     ) -> Result<HashMap<EntryPosition, SettledTransfer>, ClientError> {
-        let fetched = self.client.fetch_receipts(positions).await;
-        if let Some(error @ ClientError::Timeout) = fetched.error {
-            return Err(error);
-        }
+        let receipts = fetch_stored_receipts(&self.client, positions).await?;
         let convert_receipt =
             |(position, receipt)| Some((position, SettledTransfer::from_receipt(&receipt)?));
-        Ok(fetched.receipts.into_iter().filter_map(convert_receipt).collect())
+        Ok(receipts.into_iter().filter_map(convert_receipt).collect())
     }
 
-    async fn submit_row(&self, row: Row, tag: u32) -> Result<(RequestId, Answer), ClientError> {
-        let operation = row.create_operation();
-        let remittance = row.payment.remittance.as_bytes();
+    async fn sign_row(&self, row: Row, tag: u32) -> Result<(RequestId, Request), ClientError> {
         let nonce = tag_idempotent_nonce(u64::from(tag) << u32::BITS);
-        let request = self.client.sign_request_with_nonce(nonce, operation, remittance)?;
-        let answer = match self.client.resolve_outcome(&request).await {
+        let client = self.client.clone();
+        // A token blocks its caller.
+        let signing = tokio::task::spawn_blocking(move || {
+            let remittance = row.payment.remittance.as_bytes();
+            client.sign_request_with_nonce(nonce, row.create_operation(), remittance)
+        });
+        let request = signing.await.map_err(|error| match error.try_into_panic() {
+            Ok(payload) => std::panic::resume_unwind(payload),
+            // The runtime is shutting down.
+            Err(_) => ClientError::Timeout,
+        })??;
+        Ok((request.id, request))
+    }
+
+    async fn submit_request(&self, request: Request) -> Answer {
+        match self.client.resolve_outcome(&request).await {
             Settlement::Saved(receipt) => Answer::from_receipt(&receipt),
+            Settlement::Inconclusive(Rejection::ReturnWindowEnded) => Answer::LateReturn,
             Settlement::NeverExecuted | Settlement::Inconclusive(_) => Answer::NeverExecuted,
             Settlement::Refused(reason) => Answer::Refused(reason),
             Settlement::Unknown => Answer::Unknown,
-        };
-        Ok((request.id, answer))
+        }
     }
 
     async fn look_up_request(&self, request: &Request) -> Result<Answer, ClientError> {

@@ -8,6 +8,8 @@
 mod amount;
 mod batch;
 mod csv_reader;
+mod deadlines;
+mod file_lock;
 pub mod iso20022;
 mod journal;
 mod ledger;
@@ -15,6 +17,7 @@ mod list;
 mod payer;
 mod plan;
 mod reconciliation;
+mod request_window;
 mod results;
 mod row_result;
 mod run;

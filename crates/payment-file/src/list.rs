@@ -7,8 +7,8 @@ use std::str::FromStr;
 use anyhow::{Context, Result, bail, ensure};
 use csv::StringRecord;
 use wulan_types::{
-    AccountId, CreditReturn, Digest, MAX_REMITTANCE_BYTES, Operation, Reference,
-    ReferencedTransfer, ReplicaId, hash_bytes, hash_value,
+    AccountId, CreditReturn, Digest, MAX_REMITTANCE_BYTES, Operation, PublicKey, Reference,
+    ReferencedTransfer, ReplicaId, Request, RequestId, Signature, hash_bytes, hash_value,
 };
 
 use crate::amount::DeclaredCurrency;
@@ -27,6 +27,12 @@ pub(crate) fn hash_reference(reference: &str) -> u64 {
     truncate_digest(hash_bytes("row-reference", escape_cell(reference).as_bytes()))
 }
 
+fn hash_referenced_content(reference: &Reference, identity: PaymentIdentity) -> u64 {
+    truncate_digest(hash_value("row-content", &(reference, identity)))
+}
+
+type PaymentIdentity<'a> = (AccountId, AccountId, u64, &'a str);
+
 /// What a row pays.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct Payment {
@@ -37,9 +43,9 @@ pub struct Payment {
 }
 
 impl Payment {
-    /// Returns what identifies a payment that has no reference. Saving a file again may add or
+    /// Returns what identifies a payment besides its reference. Saving a file again may add or
     /// remove the quotes that keep white space, so the remittance is trimmed.
-    pub(crate) fn get_identity(&self) -> (AccountId, AccountId, u64, &str) {
+    pub(crate) fn get_identity(&self) -> PaymentIdentity<'_> {
         (self.from, self.to, self.amount, self.remittance.trim())
     }
 }
@@ -56,6 +62,13 @@ pub struct Row {
 }
 
 impl Row {
+    /// Returns the content hash that release 0.3.0 stored for a referenced row, if it differs.
+    pub(crate) fn compute_untrimmed_hash(&self) -> Option<u64> {
+        let Payment { from, to, amount, ref remittance } = self.payment;
+        (remittance.trim() != remittance)
+            .then(|| hash_referenced_content(&self.reference, (from, to, amount, remittance)))
+    }
+
     pub(crate) fn create_operation(&self) -> Operation {
         match &self.credit_return {
             Some(credit_return) => Operation::Return(credit_return.clone()),
@@ -207,9 +220,7 @@ impl<'a> ListBuilder<'a> {
     ) -> Result<()> {
         let (content_hash, reference) = match (reference, &self.list.batch_id) {
             (Some(reference), None) => {
-                let Payment { from, to, amount, remittance } = &payment;
-                let digest = hash_value("row-content", &(&reference, from, to, amount, remittance));
-                (truncate_digest(digest), reference)
+                (hash_referenced_content(&reference, payment.get_identity()), reference)
             }
             (None, Some(batch_id)) => {
                 let reference = batch_id.derive_reference(&payment, &mut self.occurrence_counts);
@@ -233,7 +244,23 @@ impl<'a> ListBuilder<'a> {
         let ReferencedTransfer { from, to, amount, reference, .. } = content;
         let payment = Payment { from, to, amount, remittance };
         let credit_return = Some(Box::new(credit_return));
-        self.push_row(Row { line, payment, reference, content_hash, credit_return }, cells)
+        let row = Row { line, payment, reference, content_hash, credit_return };
+        // The proof of the credit leaves less space for the remittance than a transfer has.
+        let id = RequestId { terminal: PublicKey::default(), created_at: 1, nonce: 1 };
+        let (operation, remittance) = (row.create_operation(), row.payment.remittance.as_bytes());
+        let create_signature = |_: &Digest| anyhow::Ok(Signature::default());
+        Request::create_signed(
+            &Digest::default(),
+            None,
+            id,
+            operation,
+            remittance,
+            create_signature,
+        )
+        .with_context(|| {
+            format!("a remittance of {} bytes does not fit this return", remittance.len())
+        })?;
+        self.push_row(row, cells)
     }
 
     fn push_row(&mut self, row: Row, cells: &StringRecord) -> Result<()> {

@@ -1,20 +1,26 @@
 //! Keeps a window of requests in flight.
 
+use std::collections::HashSet;
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
+use tokio::sync::Semaphore;
 use tokio::task::{JoinError, JoinSet};
 use tokio::time::{Instant, timeout, timeout_at};
-use wulan_client::{ClientError, SETTLEMENT_WINDOW};
-use wulan_types::{EntryPosition, Refusal, RequestId};
+use wulan_client::ClientError;
+use wulan_types::{EntryPosition, Micros, Refusal, Rejection, RequestId};
 
+use crate::deadlines::Deadlines;
 use crate::ledger::{Answer, Ledger, RECEIPT_CHUNK_LENGTH};
 use crate::list::PaymentList;
+use crate::request_window::RequestWindow;
 use crate::row_result::{Code, PendingRequests, RowResult, RowStatus, get_tag};
 use crate::run::Progress;
 
-/// The window grows with each result, so that a stopped cluster leaves few rows unknown.
-const FIRST_WINDOW: usize = 512;
+/// The signatures in progress at a time. A token may make them one by one.
+const SIGNING_CONCURRENCY: usize = 8;
 /// How long an interrupt leaves for the results of requests in flight.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 /// How often one run signs a row.
@@ -33,6 +39,18 @@ pub enum StopReason {
     Interrupted,
     #[error("{MAX_ROUNDS} requests for a row gave no final result; check this machine's clock")]
     RoundLimit,
+    #[error("the reference window of a row that may be paid is about to end")]
+    WindowEnded,
+    #[error("another payment took the reference of a row that an earlier run had sent")]
+    ReferenceTaken,
+    #[error(
+        "a payment has settled under the reference of each unknown row, but no replica supplies the receipt that shows whether it is that row's; check them with `wulan find-payment`"
+    )]
+    MissingReceipt,
+    #[error(
+        "the window of a return has ended, and an equal return may have settled in pruned blocks; check it with `wulan find-payment`"
+    )]
+    LateReturn,
     #[error(transparent)]
     Failed(ClientError),
 }
@@ -41,7 +59,8 @@ struct Completion {
     row_index: usize,
     /// The row's requests before this one.
     earlier_requests: Option<PendingRequests>,
-    answer: Result<(RequestId, Answer), ClientError>,
+    /// An error means that nothing was sent.
+    answer: Result<(RequestId, Answer), StopReason>,
 }
 
 pub struct Payer<'a, L> {
@@ -53,13 +72,20 @@ pub struct Payer<'a, L> {
     report_progress: &'a (dyn Fn(Progress) + Sync),
     stop_reason: Option<StopReason>,
     tasks: JoinSet<Completion>,
-    window: usize,
+    deadlines: Deadlines,
+    /// It is closed once there is a `stop_reason`.
+    signing_permits: Arc<Semaphore>,
+    window: RequestWindow,
+    /// The Unix time of the latest final answer.
+    answered_at: Micros,
     row_count: usize,
     finished_count: usize,
     /// The time until the earlier requests of this round's rejected rows have expired.
     retry_delay: Duration,
     /// The rows that another request settled at a position whose receipt is not fetched yet.
     repeats: Vec<(EntryPosition, usize)>,
+    /// The rows with [`Answer::LateReturn`], which another request would get too.
+    late_return_indexes: HashSet<usize>,
 }
 
 impl<'a, L: Ledger> Payer<'a, L> {
@@ -67,6 +93,7 @@ impl<'a, L: Ledger> Payer<'a, L> {
         ledger: &'a L,
         list: &'a PaymentList,
         results: &'a mut [RowResult],
+        deadlines: Deadlines,
         interrupt: BoxFuture<'a, ()>,
         report_progress: &'a (dyn Fn(Progress) + Sync),
     ) -> Self {
@@ -83,11 +110,17 @@ impl<'a, L: Ledger> Payer<'a, L> {
             report_progress,
             stop_reason: None,
             tasks: JoinSet::new(),
-            window: FIRST_WINDOW,
+            deadlines,
+            signing_permits: Arc::new(Semaphore::new(SIGNING_CONCURRENCY)),
+            window: RequestWindow::new(Duration::from_micros(
+                ledger.get_parameters().validity_after_us,
+            )),
+            answered_at: 0,
             row_count: 0,
             finished_count: 0,
             retry_delay: Duration::ZERO,
             repeats: Vec::new(),
+            late_return_indexes: HashSet::new(),
         }
     }
 
@@ -103,12 +136,25 @@ impl<'a, L: Ledger> Payer<'a, L> {
             }
             self.wait_for_results().await;
             self.identify_repeats().await;
-            row_indexes.retain(|&index| !self.results[index].is_final());
+            row_indexes.retain(|&index| {
+                self.results[index].needs_request() && !self.late_return_indexes.contains(&index)
+            });
             if self.stop_reason.is_some() || row_indexes.is_empty() {
-                return self.stop_reason;
+                let has_late_return = !self.late_return_indexes.is_empty();
+                return self.stop_reason.or(has_late_return.then_some(StopReason::LateReturn));
             }
         }
         Some(StopReason::RoundLimit)
+    }
+
+    fn stop_run(&mut self, reason: StopReason) {
+        self.signing_permits.close();
+        self.stop_reason.get_or_insert(reason);
+    }
+
+    fn interrupt_run(&mut self) {
+        self.stop_reason = None;
+        self.stop_run(StopReason::Interrupted);
     }
 
     fn is_interrupted(&self) -> bool {
@@ -118,11 +164,27 @@ impl<'a, L: Ledger> Payer<'a, L> {
     fn start_payment(&mut self, row_index: usize) {
         let (row, result) = (self.list.rows[row_index].clone(), &mut self.results[row_index]);
         let (tag, earlier_requests) = (self.list.select_tag(&row, result), result.pending);
-        *result = result.add_request(tag, self.ledger.get_time());
-        let ledger = self.ledger.clone();
-        self.tasks.spawn(async move {
-            Completion { row_index, earlier_requests, answer: ledger.submit_row(row, tag).await }
-        });
+        *result = result.add_request(tag, self.deadlines.queried_at);
+        let deadline = self.deadlines.compute_deadline(earlier_requests);
+        let (ledger, permits) = (self.ledger.clone(), self.signing_permits.clone());
+        let payment = async move {
+            let permit = permits.acquire().await.or(Err(StopReason::Interrupted))?;
+            let (id, request) = ledger.sign_row(row, tag).await.map_err(StopReason::Failed)?;
+            drop(permit);
+            if permits.is_closed() {
+                Err(StopReason::Interrupted)
+            } else if id.created_at >= deadline {
+                Err(StopReason::WindowEnded)
+            } else {
+                Ok((id, ledger.submit_request(request).await))
+            }
+        };
+        self.window.add_request(row_index);
+        self.tasks.spawn(payment.map(move |answer| Completion {
+            row_index,
+            earlier_requests,
+            answer,
+        }));
     }
 
     async fn wait_for_expiry(&mut self) {
@@ -130,7 +192,7 @@ impl<'a, L: Ledger> Payer<'a, L> {
         if !delay.is_zero() {
             (self.report_progress)(Progress::WaitingForExpiry(delay));
             if timeout(delay, &mut self.interrupt).await.is_ok() {
-                self.stop_reason = Some(StopReason::Interrupted);
+                self.interrupt_run();
             }
         }
     }
@@ -141,10 +203,10 @@ impl<'a, L: Ledger> Payer<'a, L> {
             self.record_completion(completion);
         }
         while self.stop_reason.is_none() {
-            let has_capacity = self.tasks.len() < self.window;
+            let has_capacity = self.window.has_capacity();
             tokio::select! {
                 biased;
-                () = &mut self.interrupt => self.stop_reason = Some(StopReason::Interrupted),
+                () = &mut self.interrupt => self.interrupt_run(),
                 () = std::future::ready(()), if has_capacity => return true,
                 Some(completion) = self.tasks.join_next() => self.record_completion(completion),
             }
@@ -156,7 +218,7 @@ impl<'a, L: Ledger> Payer<'a, L> {
         while !self.tasks.is_empty() && !self.is_interrupted() {
             tokio::select! {
                 biased;
-                () = &mut self.interrupt => self.stop_reason = Some(StopReason::Interrupted),
+                () = &mut self.interrupt => self.interrupt_run(),
                 Some(completion) = self.tasks.join_next() => self.record_completion(completion),
             }
         }
@@ -170,14 +232,13 @@ impl<'a, L: Ledger> Payer<'a, L> {
     fn record_completion(&mut self, completion: Result<Completion, JoinError>) {
         let Completion { row_index, earlier_requests, answer } =
             completion.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
-        self.window = (self.window + 1).min(SETTLEMENT_WINDOW);
+        self.window.remove_request(row_index);
         let result = &mut self.results[row_index];
         let (id, answer) = match answer {
             Ok(answer) => answer,
-            Err(error) => {
+            Err(reason) => {
                 *result = RowResult::from_pending(earlier_requests);
-                self.stop_reason.get_or_insert(StopReason::Failed(error));
-                return;
+                return self.stop_run(reason);
             }
         };
         result.request_id = Some(id);
@@ -185,14 +246,28 @@ impl<'a, L: Ledger> Payer<'a, L> {
             let earlier_time = earlier_requests.unwrap_or_default().last_created_at;
             pending.close_interval(id.created_at.max(earlier_time));
         }
-        let earlier_expiry =
-            earlier_requests.map(|pending| self.ledger.get_expiry(pending.last_created_at));
+        let (parameters, now) = (self.ledger.get_parameters(), self.ledger.get_time());
+        let get_expiry = |created_at| *parameters.get_validity_window(created_at).end();
+        let earlier_expiry = earlier_requests.map(|pending| get_expiry(pending.last_created_at));
+        if matches!(
+            answer,
+            Answer::Settled { .. } | Answer::Rejected { .. } | Answer::NeverExecuted
+        ) {
+            self.answered_at = now;
+        }
         match answer {
             Answer::Settled { position, request_id: None } => {
                 self.repeats.push((position, row_index))
             }
             Answer::Settled { position, request_id } => {
                 self.record_settlement(row_index, position, request_id);
+            }
+            // The other payment may be an earlier request's, with other white space.
+            Answer::Rejected { reason: Rejection::ReferenceConflict, .. }
+                if earlier_requests.is_some() =>
+            {
+                *result = RowResult::from_pending(earlier_requests);
+                self.stop_run(StopReason::ReferenceTaken);
             }
             Answer::Rejected { reason, position, ledger_time } => {
                 // An earlier request may still settle, unless it expired before this rejection.
@@ -210,11 +285,14 @@ impl<'a, L: Ledger> Payer<'a, L> {
                 }
             }
             Answer::NeverExecuted => *result = RowResult::from_pending(earlier_requests),
+            Answer::LateReturn => _ = self.late_return_indexes.insert(row_index),
             Answer::Refused(reason) => {
                 (result.status, result.code) = (RowStatus::Refused, Some(Code::Refusal(reason)));
-                self.stop_reason.get_or_insert(StopReason::Refused(reason));
+                self.stop_run(StopReason::Refused(reason));
             }
-            Answer::Unknown => _ = self.stop_reason.get_or_insert(StopReason::Timeout),
+            // The cluster has answered others since this request expired, so it is only busy.
+            Answer::Unknown if self.answered_at > get_expiry(id.created_at) => {}
+            Answer::Unknown => self.stop_run(StopReason::Timeout),
         }
         let (finished_count, row_count) = (self.finished_count, self.row_count);
         (self.report_progress)(Progress::Paying { finished_count, row_count });
@@ -235,6 +313,8 @@ impl<'a, L: Ledger> Payer<'a, L> {
             *result = RowResult::from_earlier_settlement(request_id, position, expected_tag);
             result.is_from_earlier_run = request_id != own_id;
             self.finished_count += 1;
+        } else {
+            result.position = Some(position);
         }
     }
 

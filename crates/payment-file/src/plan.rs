@@ -1,23 +1,24 @@
 //! Decides which rows to send. It sends no request and writes no file.
 
+use std::collections::HashSet;
 use std::fmt;
 use std::fs::{File, Metadata};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use wulan_client::ReferenceStatuses;
-use wulan_types::{Micros, ReferenceStatus, Rejection};
+use wulan_types::{DAY, Micros};
 
 use crate::RunError;
+use crate::deadlines::Deadlines;
 use crate::journal::Journal;
 use crate::ledger::{Ledger, convert_time};
 use crate::list::{ListId, Payment, PaymentList, Row};
 use crate::reconciliation::{Reconciliation, Source};
 use crate::results::ResultsReader;
-use crate::row_result::{Code, RowResult, RowStatus};
+use crate::row_result::{Code, RowResult, RowStatus, UNKNOWN_TIME};
 
 /// What the user has confirmed about a file.
 #[derive(Debug, Clone, Copy, Default)]
@@ -76,14 +77,14 @@ fn describe_row(row: &Row) -> String {
 pub struct Plan {
     pub(crate) list: PaymentList,
     pub(crate) paths: FilePaths,
-    /// The rows whose results are not final are to be sent.
+    /// One for each row.
     pub(crate) results: Vec<RowResult>,
     /// Sorted.
     pub(crate) unmatched: Vec<Source>,
     pub(crate) is_new_list: bool,
     pub(crate) earlier_results: Option<File>,
     pub(crate) journal: Option<Journal>,
-    statuses: Vec<ReferenceStatus>,
+    pub(crate) deadlines: Deadlines,
 }
 
 impl Plan {
@@ -116,12 +117,21 @@ impl Plan {
             Err(error) if error.kind() == ErrorKind::NotFound => None,
             result => Some(result.with_context(describe_failure)?),
         };
-        let mut reconciliation =
-            Reconciliation::match_records(&mut list, earlier_results.as_ref(), journal.as_ref())
-                .with_context(describe_failure)?;
+        let mut reconciliation = Reconciliation::match_records(
+            &mut list,
+            earlier_results.as_ref(),
+            journal.as_ref(),
+            modified_at,
+        )
+        .with_context(describe_failure)?;
+        let queried_at = ledger.get_time();
         let ReferenceStatuses { window, statuses } = ledger.read_statuses(&list.rows).await?;
-        reconciliation.verify_settlements(ledger, &list, journal.as_ref(), &statuses).await?;
-        let Reconciliation { results, unmatched, .. } = reconciliation;
+        let deadlines =
+            Deadlines::new(window, ledger.get_parameters(), queried_at, options.allow_old_file);
+        reconciliation
+            .verify_settlements(ledger, &list, journal.as_ref(), &statuses, &deadlines)
+            .await?;
+        let Reconciliation { results, unmatched, unreported_payments, .. } = reconciliation;
         let is_new_list = options.new_list == Some(list.id) && !unmatched.is_empty();
         let plan = Self {
             list,
@@ -131,14 +141,15 @@ impl Plan {
             is_new_list,
             earlier_results,
             journal,
-            statuses,
+            deadlines,
         };
-        if !is_new_list {
+        if is_new_list {
+            plan.check_unreported_payments(&unreported_payments)?;
+        } else {
             plan.check_rerun_rule()?;
         }
-        if !options.allow_old_file {
-            plan.check_age(modified_at, ledger.get_time(), window)?;
-        }
+        let created_at = plan.list.message.as_ref().and_then(|message| message.created_at);
+        plan.check_age(modified_at.min(created_at.unwrap_or(Micros::MAX)), ledger.get_time())?;
         Ok(plan)
     }
 
@@ -148,22 +159,34 @@ impl Plan {
 
     /// Lists each row with its action, and the code of a rejection.
     pub fn list_actions(&self) -> impl Iterator<Item = (&Row, Action, Option<Code>)> + Clone {
-        self.list.rows.iter().enumerate().map(|(index, row)| {
-            match (self.results[index].status, self.statuses[index]) {
-                (RowStatus::Rejected, _) => (row, Action::Reject, self.results[index].code),
-                (RowStatus::Settled, _) | (_, ReferenceStatus::Settled(_)) => {
-                    (row, Action::Skip, None)
-                }
-                (_, ReferenceStatus::Conflict(_)) => {
-                    (row, Action::Reject, Some(Code::Rejection(Rejection::ReferenceConflict)))
-                }
-                (_, ReferenceStatus::Unused) => (row, Action::Pay, None),
-            }
+        self.list.rows.iter().zip(&self.results).map(|(row, result)| match result.status {
+            RowStatus::Rejected => (row, Action::Reject, result.code),
+            _ if result.needs_request() => (row, Action::Pay, None),
+            _ => (row, Action::Skip, None),
         })
     }
 
     pub(crate) fn list_unpaid_indexes(&self) -> impl Iterator<Item = usize> {
-        (0..self.results.len()).filter(|&index| !self.results[index].is_final())
+        (0..self.results.len()).filter(|&index| self.results[index].needs_request())
+    }
+
+    /// A user who declares a new list goes by the results, so the declaration does not cover the
+    /// payments that they did not show as settled.
+    fn check_unreported_payments(&self, payments: &[(Source, Payment)]) -> Result<()> {
+        let identities: HashSet<_> = (payments.iter())
+            .filter(|(source, _)| self.unmatched.binary_search(source).is_ok())
+            .map(|(_, payment)| payment.get_identity())
+            .collect();
+        let lines: Vec<_> = (self.list_unpaid_indexes().map(|index| &self.list.rows[index]))
+            .filter(|row| identities.contains(&row.payment.get_identity()))
+            .map(|row| row.line.to_string())
+            .collect();
+        ensure!(
+            lines.is_empty(),
+            "the journal shows that release 0.1.0 made the payments of these lines, although its results do not list them as settled: {}; delete these rows, and put one into a file with another name only if a further payment is due",
+            lines.join(", ")
+        );
+        Ok(())
     }
 
     /// The rerun rule: an unmatched record and an unpaid row may be the same payment, so together
@@ -205,18 +228,25 @@ impl Plan {
         .with_context(|| format!("no record exists at {source:?}"))
     }
 
-    /// The ledger protects an unpaid row only if no run can have sent it before the `window`.
-    fn check_age(&self, modified_at: Micros, now: Micros, window: Duration) -> Result<()> {
+    /// The ledger protects an unpaid row only if no run can have sent it before the window.
+    fn check_age(&self, written_at: Micros, now: Micros) -> Result<()> {
+        let is_file_too_old = self.deadlines.is_file_too_old(now.saturating_sub(written_at));
+        let format_days =
+            |duration_us: Micros| format!("{:.1} days", duration_us as f64 / DAY as f64);
+        let format_age = |time| format_days(now.saturating_sub(time));
         for index in self.list_unpaid_indexes() {
-            let sent_at =
-                self.results[index].pending.map_or(now, |pending| pending.first_created_at);
-            let age = Duration::from_micros(now.saturating_sub(modified_at.min(sent_at)));
-            ensure!(
-                age < window,
-                "line {} was written or first sent {:.1} days ago, and the ledger keeps a reference for {:.1} days, so rows that were paid then would be paid again; check them with `wulan statement` or `wulan find-payment`, then pass --allow-old-file",
+            let pending = self.results[index].pending;
+            let is_late = now >= self.deadlines.compute_deadline(pending);
+            let cause = match pending.filter(|_| is_late).map(|pending| pending.first_created_at) {
+                Some(UNKNOWN_TIME) => "may have been sent by release 0.2.0 at any time".into(),
+                Some(sent_at) => format!("was first sent {} ago", format_age(sent_at)),
+                None if is_file_too_old => format!("was written {} ago", format_age(written_at)),
+                None => continue,
+            };
+            bail!(
+                "line {} {cause}, and the ledger is sure to keep a reference only for {}, so rows that were paid then could be paid again; check them with `wulan statement` or `wulan find-payment`, then pass --allow-old-file",
                 self.list.rows[index].line,
-                age.as_secs_f64() / 86_400.0,
-                window.as_secs_f64() / 86_400.0
+                format_days(self.deadlines.get_window(pending))
             );
         }
         Ok(())

@@ -7,12 +7,11 @@ use std::fs::File;
 use std::io::Write;
 
 use anyhow::{Context, Result, bail, ensure};
-use wulan_types::{EntryPosition, Micros};
+use wulan_types::{EntryPosition, Micros, Rejection};
 
 use crate::batch::{UnsentColumns, parse_occurrence};
 use crate::list::{PaymentList, hash_reference};
-use crate::plan::get_modification_time;
-use crate::row_result::{Code, PendingRequests, RowResult, UNKNOWN_TAG};
+use crate::row_result::{Code, PendingRequests, RowResult, UNKNOWN_TAG, UNKNOWN_TIME};
 use crate::sheet::{Sheet, SheetRow, find_columns, is_payment_row};
 use crate::spreadsheet::{BYTE_ORDER_MARK, escape_cell};
 
@@ -72,7 +71,6 @@ pub struct ResultsReader<'a> {
     sheet: Sheet<&'a File>,
     columns: [Option<usize>; 8],
     list: &'a PaymentList,
-    modified_at: Micros,
     record_count: u64,
     expected_count: Option<u64>,
 }
@@ -90,7 +88,6 @@ impl<'a> ResultsReader<'a> {
             sheet,
             columns,
             list,
-            modified_at: get_modification_time(&file.metadata()?)?,
             record_count: 0,
             expected_count: None,
         })
@@ -99,6 +96,11 @@ impl<'a> ResultsReader<'a> {
     /// Returns whether release 0.1.0 wrote the file. Its records have no references.
     pub fn is_version_1(&self) -> bool {
         matches!(self.columns, [.., None, None])
+    }
+
+    /// Returns whether the file has the column `wulan_state`, which release 0.3.0 added.
+    pub fn has_state(&self) -> bool {
+        matches!(self.columns, [.., Some(_)])
     }
 
     /// Returns the index of the input's column `name`.
@@ -111,7 +113,7 @@ impl<'a> ResultsReader<'a> {
         self.columns.map(|index| index.map_or("", |index| self.row.cells[index].trim()))
     }
 
-    /// Returns the next record. The result of a row that is certainly unpaid is the default.
+    /// Returns the next record. The result of an unpaid row that may be tried again is the default.
     pub fn read_record(&mut self) -> Result<Option<Record>> {
         if !self.sheet.read_filled_row(&mut self.row)? {
             let record_count = self.record_count;
@@ -131,7 +133,7 @@ impl<'a> ResultsReader<'a> {
     fn parse_record(&self) -> Result<(Record, Option<u64>)> {
         self.sheet.check_cell_count(&self.row)?;
         let [_, status, code, height, index, id, reference, state] = self.get_result_cells();
-        let has_state = matches!(self.columns, [.., Some(_)]);
+        let has_state = self.has_state();
         let [reference_hash, content_hash, tag, first_created_at, last_created_at, row_count] =
             if has_state {
                 parse_state(state, [status, code, height, index, id])
@@ -145,16 +147,18 @@ impl<'a> ResultsReader<'a> {
                     hash_reference(reference),
                     content_hash,
                     UNKNOWN_TAG.into(),
-                    self.modified_at,
+                    UNKNOWN_TIME,
                     Micros::MAX,
                     0,
                 ]
             };
         let pending = PendingRequests { tag: tag.try_into()?, first_created_at, last_created_at };
+        let position = (height.parse().ok().zip(index.parse().ok()))
+            .map(|(height, index)| EntryPosition { height, index });
         let parse_settlement = || -> Result<_> {
-            let (height, index) = (height.parse().ok().zip(index.parse().ok()))
+            let position = position
                 .with_context(|| format!("height {height:?} or index {index:?} is not a number"))?;
-            Ok(RowResult::from_earlier_settlement(None, EntryPosition { height, index }, None))
+            Ok(RowResult::from_earlier_settlement(None, position, None))
         };
         let mut result = match status {
             "settled" => parse_settlement()?,
@@ -163,10 +167,20 @@ impl<'a> ResultsReader<'a> {
                 result.set_batch_conflict();
                 result
             }
-            "rejected" => RowResult::default(),
+            "rejected" => match serde_json::from_value(code.into()) {
+                // A status report has stated the rejection as RJCT, which is final.
+                Ok(reason)
+                    if reason == Rejection::ReferenceConflict || self.list.message.is_some() =>
+                {
+                    RowResult { position, ..RowResult::from_rejection(reason) }
+                }
+                _ => RowResult::default(),
+            },
             // Version 2 wrote `not_sent` even if an earlier run had sent the row.
             "not_sent" if has_state => RowResult::default(),
-            "unknown" | "refused" | "not_sent" => RowResult::from_pending(Some(pending)),
+            "unknown" | "refused" | "not_sent" => {
+                RowResult { position, ..RowResult::from_pending(Some(pending)) }
+            }
             _ => bail!("status {status:?} is not the status of a row"),
         };
         result.request_id = (!id.is_empty()).then(|| id.parse()).transpose()?;

@@ -45,6 +45,9 @@ impl fmt::Display for Code {
 /// Stands for the tag of requests that results of format version 2 record.
 pub(crate) const UNKNOWN_TAG: u32 = 0;
 
+/// Stands for the time of a first request that the results do not show. It is before any window.
+pub(crate) const UNKNOWN_TIME: Micros = 0;
+
 /// The requests of a row that have no final result.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct PendingRequests {
@@ -73,6 +76,7 @@ pub struct RowResult {
     pub status: RowStatus,
     pub code: Option<Code>,
     pub request_id: Option<RequestId>,
+    /// For an `Unknown` row, that of a settlement under its reference whose receipt is unavailable.
     pub position: Option<EntryPosition>,
     pub is_from_earlier_run: bool,
     /// Present if the status is `Unknown` or `Refused`.
@@ -117,6 +121,20 @@ impl RowResult {
 
     pub(crate) fn set_batch_conflict(&mut self) {
         (self.status, self.code) = (RowStatus::Rejected, Some(Code::BatchConflict));
+    }
+
+    /// Returns the position of a settlement that is, or may be, the row's payment.
+    pub(crate) fn get_settlement_position(&self) -> Option<EntryPosition> {
+        self.position.filter(|_| !self.is_ledger_rejection())
+    }
+
+    pub(crate) fn is_ledger_rejection(&self) -> bool {
+        matches!(self.code, Some(Code::Rejection(_)))
+    }
+
+    /// A request under a reference that is known to have settled could only pay again.
+    pub(crate) fn needs_request(&self) -> bool {
+        !self.is_final() && self.position.is_none()
     }
 
     /// Returns whether the row is settled or rejected.

@@ -1,13 +1,15 @@
 //! Pays the rows of a plan, and keeps the results file complete at every moment.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File, Permissions, TryLockError};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Error, Result};
-use tempfile::NamedTempFile;
 
 use crate::RunError;
+use crate::file_lock::FileLock;
 use crate::iso20022::write_status_report;
 use crate::ledger::Ledger;
 use crate::list::PaymentList;
@@ -50,38 +52,58 @@ pub struct Report {
 pub struct Run<L> {
     ledger: L,
     plan: Plan,
-    _lock: File,
+    _lock: FileLock,
 }
 
 /// The lock has its own file, because editors replace the input, and runs the results.
-async fn acquire_lock(path: &Path, report_progress: &impl Fn(Progress)) -> Result<File> {
+async fn acquire_lock(path: &Path, report_progress: &impl Fn(Progress)) -> Result<FileLock> {
     let file = File::options().create(true).append(true).open(path)?;
-    for attempt_index in 0u64.. {
-        match file.try_lock() {
-            Ok(()) => break,
+    let mut is_first_attempt = true;
+    loop {
+        match FileLock::acquire_lock(&file) {
+            Ok(lock) => return Ok(lock),
             Err(TryLockError::Error(error)) => return Err(error.into()),
-            Err(_) if attempt_index == 0 => report_progress(Progress::WaitingForLock),
+            Err(_) if std::mem::take(&mut is_first_attempt) => {
+                report_progress(Progress::WaitingForLock)
+            }
             Err(_) => tokio::time::sleep(LOCK_POLL_INTERVAL).await,
         }
     }
-    Ok(file)
 }
 
-/// Atomically and durably replaces `path`.
-fn replace_file(path: &Path, write_content: impl FnOnce(&mut File) -> Result<()>) -> Result<()> {
+/// Some network file systems cannot sync a directory. The ledger's references still
+/// protect the rows if a crash then undoes a rename.
+fn sync_directory(path: &Path) -> io::Result<()> {
+    match File::open(path)?.sync_all() {
+        Err(error) if matches!(error.kind(), ErrorKind::InvalidInput | ErrorKind::Unsupported) => {
+            Ok(())
+        }
+        result => result,
+    }
+}
+
+/// Atomically and durably replaces `path`. The umask applies, and it is no more accessible to
+/// others than `input_path`, whose content it repeats.
+fn replace_file(
+    path: &Path,
+    input_path: &Path,
+    write_content: impl FnOnce(&mut File) -> Result<()>,
+) -> Result<()> {
     let write_file = || -> Result<()> {
         let directory = path.parent().unwrap_or(path);
-        let mut file = NamedTempFile::new_in(directory)?;
+        let input_mode = input_path.metadata().map_or(0, |metadata| metadata.permissions().mode());
+        let permissions = Permissions::from_mode(0o600 | input_mode & 0o066);
+        let mut file = tempfile::Builder::new().permissions(permissions).tempfile_in(directory)?;
         write_content(file.as_file_mut())?;
         file.as_file().sync_data()?;
         file.persist(path)?;
-        Ok(File::open(directory)?.sync_all()?)
+        sync_directory(directory).context("cannot sync its directory")
     };
     write_file().with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Returns `path` with the first unused number before its extension.
-fn find_archive_path(path: &Path) -> Result<PathBuf> {
+pub(crate) fn find_archive_path(path: &Path) -> Result<PathBuf> {
     let extension = path.extension().unwrap_or_default().display();
     let mut paths =
         (1..u32::MAX).map(|number| path.with_extension(format!("{number}.{extension}")));
@@ -111,7 +133,7 @@ impl<L: Ledger> Run<L> {
     fn record_plan(&mut self) -> Result<()> {
         let Plan { list, paths, results, journal, earlier_results, is_new_list, .. } =
             &mut self.plan;
-        // This run may settle a transaction that the earlier report lists as rejected.
+        // The earlier report may answer another message, and this run may end without one.
         if list.message.is_some() && paths.status_report.exists() {
             fs::remove_file(&paths.status_report)
                 .with_context(|| format!("cannot replace {}", paths.status_report.display()))?;
@@ -124,16 +146,17 @@ impl<L: Ledger> Run<L> {
                 .with_context(|| format!("cannot write {}", paths.journal.display()))?;
         }
         if *is_new_list && earlier_results.take().is_some() {
-            replace_file(&find_archive_path(&paths.results)?, |archive| {
+            replace_file(&find_archive_path(&paths.results)?, &paths.input, |archive| {
                 std::io::copy(&mut File::open(&paths.results)?, archive)?;
                 Ok(())
             })?;
         }
-        let (Plan { list, paths, results, journal, is_new_list, .. }, now) =
-            (&self.plan, self.ledger.get_time());
+        let Plan { list, paths, results, journal, is_new_list, deadlines, .. } = &self.plan;
         self.write_results(|index| match &results[index] {
-            result if result.is_final() => *result,
-            result => result.add_request(list.select_tag(&list.rows[index], result), now),
+            result if !result.needs_request() => *result,
+            result => {
+                result.add_request(list.select_tag(&list.rows[index], result), deadlines.queried_at)
+            }
         })?;
         if *is_new_list && journal.is_some() {
             fs::rename(&paths.journal, find_archive_path(&paths.journal)?)?;
@@ -149,7 +172,7 @@ impl<L: Ledger> Run<L> {
             _ => None,
         };
         let lines: Vec<_> = unmatched.iter().filter_map(get_line).collect();
-        replace_file(&paths.results, |file| {
+        replace_file(&paths.results, &paths.input, |file| {
             let mut writer = ResultsWriter::new(file, list, list.rows.len() + lines.len())?;
             (0..list.rows.len())
                 .try_for_each(|index| writer.write_row(index, get_result(index)))?;
@@ -169,17 +192,22 @@ impl<L: Ledger> Run<L> {
         let (mut stop_reason, mut write_error) = (None, None);
         let indexes: Vec<_> = self.plan.list_unpaid_indexes().collect();
         if !indexes.is_empty() {
-            let (Plan { list, results, .. }, interrupt) = (&mut self.plan, Box::pin(interrupt));
-            let payer = Payer::new(&self.ledger, list, results, interrupt, report_progress);
+            let Plan { list, results, deadlines, .. } = &mut self.plan;
+            let interrupt = Box::pin(interrupt);
+            let payer =
+                Payer::new(&self.ledger, list, results, *deadlines, interrupt, report_progress);
             stop_reason = payer.pay_rows(indexes).await;
             write_error = self.write_results(|index| self.plan.results[index]).err();
         }
         let Plan { list, results, paths, .. } = self.plan;
+        if !results.iter().all(RowResult::is_final) {
+            stop_reason.get_or_insert(StopReason::MissingReceipt);
+        }
         let mut status_report_path = None;
         if let Some(message) = &list.message {
             let write_report =
                 |file: &mut File| write_status_report(file, message, &list, &results);
-            match replace_file(&paths.status_report, write_report) {
+            match replace_file(&paths.status_report, &paths.input, write_report) {
                 Ok(()) => status_report_path = Some(paths.status_report),
                 Err(error) => write_error = write_error.or(Some(error)),
             }
@@ -193,4 +221,10 @@ impl<L: Ledger> Run<L> {
             write_error,
         }
     }
+}
+
+#[test]
+fn a_directory_that_cannot_be_synced_is_no_error() -> io::Result<()> {
+    assert!(File::open("/proc")?.sync_all().is_err());
+    sync_directory(Path::new("/proc"))
 }

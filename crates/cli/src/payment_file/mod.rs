@@ -4,12 +4,13 @@ mod report;
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use wulan_node::TerminationSignals;
-use wulan_payment_file::iso20022::{AccountMap, read_message};
+use wulan_payment_file::iso20022::{AccountMap, archive_stale_report, read_message};
 use wulan_payment_file::{
     AmountFormat, BatchId, ClusterLedger, CsvOptions, ListId, ListOptions, PaymentList, Plan,
     Progress, RerunOptions, Run, RunError, read_csv,
@@ -18,8 +19,9 @@ use wulan_payment_file::{
 use crate::output::{Exit, Printer};
 use crate::terminal::{Terminal, TerminalArguments};
 
-/// The threads that sign requests and verify receipts.
+/// The threads that send requests and verify receipts.
 const WORKER_COUNT: usize = 4;
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Args)]
 #[command(next_help_heading = "Many payments")]
@@ -68,6 +70,9 @@ impl FileArguments {
         let Some(map_path) = &self.account_map else {
             return Ok(self.read_csv_file(path, terminal.genesis.read_genesis()?.members.len())?);
         };
+        if !self.dry_run {
+            archive_stale_report(path)?;
+        }
         let account_map = AccountMap::read_file(map_path)?;
         let Terminal { client, cluster, .. } = terminal.create_terminal(None)?;
         read_message(&ClusterLedger { client, cluster }, path, &account_map).await
@@ -148,5 +153,8 @@ pub fn run_file_transfer(
     };
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     let runtime = builder.worker_threads(WORKER_COUNT).enable_all().build()?;
-    runtime.block_on(pay_file).or_else(|error| report::print_failure(error, context, printer))
+    let result = runtime.block_on(pay_file);
+    // A token may still be signing requests that will not be sent.
+    runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
+    result.or_else(|error| report::print_failure(error, context, printer))
 }

@@ -75,7 +75,12 @@ pub fn print_summary(report: &Report, printer: Printer) -> Exit {
     text += get_conflict_advice(report.results.iter().map(|result| result.code));
     text += match exit {
         Exit::Success => "",
-        Exit::Rejected => "Rejected rows had no effect. A rerun tries them again.",
+        Exit::Rejected if report.status_report_path.is_some() => {
+            "Rejected transactions had no effect, and a rerun does not send them. To pay one, give it a new UETR or RtrId."
+        }
+        Exit::Rejected => {
+            "Rejected rows had no effect. A rerun tries them again, except for conflicts."
+        }
         _ => "A refused or unknown row may be paid. Run the same command again to continue.",
     };
     printer.print_result(&value, &text);

@@ -31,7 +31,11 @@ fn normalize_identifier(text: &str) -> Result<String> {
                     b'0'..=b'9' => (remainder * 10 + u32::from(byte - b'0')) % 97,
                     _ => (remainder * 100 + u32::from(byte - b'A') + 10) % 97,
                 });
-            ensure!(remainder == 1, "IBAN {text:?} has wrong check digits");
+            // 00, 01 and 99 have the remainders of 97, 98 and 02.
+            ensure!(
+                remainder == 1 && ("02"..="98").contains(&&identifier[2..4]),
+                "IBAN {text:?} has wrong check digits"
+            );
         }
         _ => bail!("{text:?} is neither a BIC nor an IBAN"),
     }

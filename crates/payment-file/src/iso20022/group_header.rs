@@ -1,9 +1,10 @@
 //! Checks a message's transactions against its group header.
 
 use anyhow::{Context, Result, bail, ensure};
-use jiff::Zoned;
-use jiff::civil::Date;
-use wulan_types::{Currency, ReplicaId};
+use jiff::civil::{Date, DateTime};
+use jiff::tz::TimeZone;
+use jiff::{Timestamp, Zoned};
+use wulan_types::{Currency, Micros, ReplicaId};
 
 use super::xml_reader::{MessageReader, Record};
 use super::{AccountMap, MessageIdentity};
@@ -12,6 +13,15 @@ use crate::amount::parse_decimal;
 /// Bounds the memory of the list.
 const MAX_TRANSACTION_COUNT: usize = 5_000_000;
 pub const AGENT_PATHS: [&str; 2] = ["InstgAgt/FinInstnId/BICFI", "InstdAgt/FinInstnId/BICFI"];
+/// These change who settles, or when.
+const UNSUPPORTED_PATHS: [&str; 6] = [
+    "IntrmyAgt",
+    "PrvsInstgAgt",
+    "RtrChain/IntrmyAgt",
+    "RtrChain/PrvsInstgAgt",
+    "SttlmTmReq/FrTm",
+    "SttlmTmReq/RjctTm",
+];
 
 /// The element names that differ between pacs.008 and pacs.004.
 pub struct ElementNames {
@@ -29,6 +39,7 @@ pub struct Transaction<'a> {
 
 struct GroupHeader {
     message_id: String,
+    created_at: Option<Micros>,
     transaction_count: usize,
     /// Each stated sum with its element's name.
     totals: [(&'static str, Option<u64>); 2],
@@ -61,6 +72,14 @@ fn check_settlement_date(record: &Record, today: Date) -> Result<()> {
     Ok(())
 }
 
+/// A time without a UTC offset is in this machine's time zone.
+fn parse_creation_time(text: &str) -> Result<Micros> {
+    let parse_local_time = |_| TimeZone::system().to_timestamp(text.parse::<DateTime>()?);
+    let time = (text.parse::<Timestamp>().or_else(parse_local_time).ok())
+        .with_context(|| format!("CreDtTm is {text:?}, expected a date and a time"))?;
+    Ok(time.as_microsecond().try_into().unwrap_or_default())
+}
+
 /// Passes each transaction to `add_transaction`. The message is valid only if this succeeds.
 pub fn read_transactions(
     mut reader: MessageReader,
@@ -89,6 +108,7 @@ pub fn read_transactions(
         record.require_text("MsgId")?;
         Ok(GroupHeader {
             message_id: record.get_id("MsgId")?.into(),
+            created_at: record.find_text("CreDtTm")?.map(parse_creation_time).transpose()?,
             transaction_count,
             totals: [
                 (names.total, record.find_amount(names.total, currency)?),
@@ -108,6 +128,12 @@ pub fn read_transactions(
         let mut parse_transaction = || {
             ensure!(count <= expected_count, "NbOfTxs is only {expected_count}");
             check_settlement_date(record, today)?;
+            for path in UNSUPPORTED_PATHS {
+                ensure!(
+                    !record.has_path_prefix(path),
+                    "it has {path}, but the ledger settles at once, and between two banks"
+                );
+            }
             let amount = (record.find_amount(names.amount, currency)?)
                 .with_context(|| format!("{} is missing", names.amount))?;
             total += i128::from(amount);
@@ -127,5 +153,10 @@ pub fn read_transactions(
             bail!("its amounts total {total}, but {name} is {expected}");
         }
     }
-    Ok(MessageIdentity { id: header.message_id, definition: reader.definition })
+    Ok(MessageIdentity {
+        id: header.message_id,
+        definition: reader.definition,
+        digest: reader.digest,
+        created_at: header.created_at,
+    })
 }

@@ -15,10 +15,11 @@ use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use csv::StringRecord;
-use wulan_types::{AccountId, Currency, Reference};
+use wulan_types::{AccountId, Currency, Digest, Micros, Reference};
 
 pub use self::account_map::AccountMap;
 pub use self::statement::{CamtWriter, format_statement};
+pub use self::status_report::archive_stale_report;
 pub(crate) use self::status_report::write_status_report;
 use self::xml_reader::MessageReader;
 use crate::plan::FilePaths;
@@ -36,11 +37,15 @@ const PAYMENT_COLUMNS: [usize; 3] = [0, 1, 2];
 type TransactionIds<'a> = [&'a str; 4];
 
 /// How a status report names the message that it answers.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct MessageIdentity {
     id: String,
     /// Such as `pacs.008.001.08`.
     definition: String,
+    /// The hash of the file.
+    digest: Digest,
+    /// `CreDtTm`, which a second delivery keeps, unlike the file's modification time.
+    pub created_at: Option<Micros>,
 }
 
 /// Reads the pacs.008 or pacs.004 at `path`. It sends no request. A [`crate::Run`] of the list also
@@ -56,16 +61,19 @@ pub async fn read_message(
     let bank_count = ledger.cluster.get_genesis().members.len();
     let options = ListOptions { bank_count, ..ListOptions::default() };
     let mut builder = ListBuilder::new(&options, &COLUMNS[..].into(), &PAYMENT_COLUMNS, b',');
-    let identity = match reader.definition.rsplit_once('.') {
-        Some(("pacs.008.001", version)) if version.len() == 2 => {
+    let definition =
+        reader.definition.rsplit_once('.').map(|(name, version)| (name, version.as_bytes()));
+    let identity = match definition {
+        Some(("pacs.008.001", [b'0', b'8' | b'9'] | [b'1'..=b'9', b'0'..=b'9'])) => {
             transfers::read_transfers(reader, currency, account_map, &mut builder)?
         }
-        Some(("pacs.004.001", version)) if version.len() == 2 => {
+        Some(("pacs.004.001", [b'0'..=b'9', b'0'..=b'9'])) => {
             returns::read_returns(reader, currency, account_map, ledger, &mut builder).await?
         }
-        _ => {
-            Err(anyhow!("it is a {:?}, expected pacs.008.001 or pacs.004.001", reader.definition))?
-        }
+        _ => Err(anyhow!(
+            "it is a {:?}, expected pacs.008.001.08 or later, or pacs.004.001",
+            reader.definition
+        ))?,
     };
     let mut list = builder.build_list()?;
     list.message = Some(identity);

@@ -1,18 +1,20 @@
 //! pacs.004: returns. Their accounts come from the receipts of the original credits.
 
 use std::collections::HashMap;
+use std::ops::Range;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::StringRecord;
 use wulan_client::{Client, ClientError};
 use wulan_types::{
-    Committee, CreditReturn, Currency, EntryPosition, MAX_PAGE_ROWS, Operation, PageScope, Receipt,
-    Reference, ReplicaId, ReturnOrder,
+    Committee, CreditReturn, Currency, EntryPosition, Height, MAX_PAGE_ROWS, Operation, Page,
+    PageScope, Receipt, Reference, Refusal, ReplicaId, ReturnOrder,
 };
 
 use super::group_header::{AGENT_PATHS, ElementNames, Transaction, read_transactions};
 use super::xml_reader::MessageReader;
 use super::{AccountMap, MessageIdentity, fill_cells, parse_uetr};
+use crate::ledger::{RECEIPT_CHUNK_LENGTH, fetch_stored_receipts};
 use crate::{ClusterLedger, ListBuilder, RunError};
 
 const NAMES: ElementNames = ElementNames {
@@ -91,7 +93,7 @@ impl Instruction {
         match self.positions[..] {
             [position] => Ok(position),
             _ => bail!(
-                "line {}: the feed of bank {payee_bank} has {} credits from bank {payer_bank} with OrgnlUETR {}, expected 1; check it, or name the credit in OrgnlClrSysRef",
+                "line {}: the retained feed of bank {payee_bank} has {} credits from bank {payer_bank} with OrgnlUETR {}, expected 1; check it, or name the credit in OrgnlClrSysRef",
                 self.line,
                 self.positions.len(),
                 self.get_uetr()
@@ -129,6 +131,43 @@ impl Instruction {
     }
 }
 
+fn get_block_start(height: Height) -> EntryPosition {
+    EntryPosition { height, index: 0 }
+}
+
+/// Visits the pages from `range.start` until one is complete or reaches `range.end`, and skips the
+/// blocks that no replica has. `read_page` returns `None` for those.
+async fn scan_feed<F: Future<Output = Result<Option<Page>, ClientError>>>(
+    Range { mut start, end }: Range<EntryPosition>,
+    read_page: impl Fn(EntryPosition, u32) -> F,
+    mut visit_page: impl FnMut(&Page),
+) -> Result<(), ClientError> {
+    while start < end {
+        if let Some(page) = read_page(start, MAX_PAGE_ROWS).await? {
+            visit_page(&page);
+            if page.is_complete {
+                break;
+            }
+            if page.next <= start {
+                return Err(ClientError::Timeout);
+            }
+            start = page.next;
+            continue;
+        }
+        // An exponential, then binary search for the end of the gap.
+        let (mut missing_height, mut stored_height, mut step) = (start.height, end.height, 1u64);
+        while stored_height - missing_height > 1 {
+            let height = missing_height + step.min((stored_height - missing_height) / 2);
+            match read_page(get_block_start(height), 1).await? {
+                Some(_) => stored_height = height,
+                None => (missing_height, step) = (height, step.saturating_mul(2)),
+            }
+        }
+        start = get_block_start(stored_height);
+    }
+    Ok(())
+}
+
 /// Scans the feed once for all instructions without a position. A payee has no lookup by reference.
 async fn locate_credits(
     client: &Client,
@@ -142,23 +181,29 @@ async fn locate_credits(
     }
     let Some(key) = indexes.keys().next() else { return Ok(()) };
     let scope = PageScope::Bank(key.payee_bank);
-    let mut start = client.read_page(scope, EntryPosition::OLDEST_RETAINED, 1).await?.next;
-    loop {
-        let page = client.read_page(scope, start, MAX_PAGE_ROWS).await?;
-        for row in &page.rows {
-            let key = CreditKey::from_operation(&row.entry.operation);
-            for &index in key.and_then(|key| indexes.get(&key)).into_iter().flatten() {
-                instructions[index].positions.push(row.position);
+    let read_page = |start, row_limit| async move {
+        match client.read_page(scope, start, row_limit).await {
+            Err(ClientError::Refused(Refusal::TooOld)) => Ok(None),
+            result => result.map(Some),
+        }
+    };
+    let oldest = client.read_page(scope, EntryPosition::OLDEST_RETAINED, 1).await?.next;
+    // Other replicas may hold older blocks than the home replica.
+    for range in [oldest..get_block_start(Height::MAX), get_block_start(1)..oldest] {
+        let visit_page = |page: &Page| {
+            for row in page.rows.iter().filter(|row| range.contains(&row.position)) {
+                let key = CreditKey::from_operation(&row.entry.operation);
+                for &index in key.and_then(|key| indexes.get(&key)).into_iter().flatten() {
+                    instructions[index].positions.push(row.position);
+                }
             }
+        };
+        scan_feed(range.clone(), read_page, visit_page).await?;
+        if instructions.iter().all(|instruction| !instruction.positions.is_empty()) {
+            break;
         }
-        if page.is_complete {
-            return Ok(());
-        }
-        if page.next <= start {
-            return Err(ClientError::Timeout);
-        }
-        start = page.next;
     }
+    Ok(())
 }
 
 pub async fn read_returns(
@@ -184,19 +229,44 @@ pub async fn read_returns(
     locate_credits(client, &mut instructions).await?;
     let positions =
         instructions.iter().map(Instruction::get_position).collect::<Result<Vec<_>>>()?;
-    let fetched = client.fetch_receipts(positions.clone()).await;
-    if let Some(error @ ClientError::Timeout) = fetched.error {
-        return Err(error.into());
-    }
     let committee = cluster.get_committee();
-    for (instruction, position) in instructions.iter().zip(positions) {
-        let result = match fetched.receipts.get(&position) {
-            Some(credit) => instruction.add_row(credit, &committee, builder),
-            None => Err(anyhow!(
-                "no replica supplies its receipt to this key; `wulan return --original-receipt` takes a stored one"
-            )),
-        };
-        result.with_context(|| format!("line {}, the credit at {position}", instruction.line))?;
+    for (instructions, positions) in
+        instructions.chunks(RECEIPT_CHUNK_LENGTH).zip(positions.chunks(RECEIPT_CHUNK_LENGTH))
+    {
+        let mut receipts = fetch_stored_receipts(client, positions.to_vec()).await?;
+        for (instruction, position) in instructions.iter().zip(positions) {
+            // Another, unreadable position may have failed its query.
+            if !receipts.contains_key(position) {
+                receipts.extend(fetch_stored_receipts(client, vec![*position]).await?);
+            }
+            let result = match receipts.get(position) {
+                Some(credit) => instruction.add_row(credit, &committee, builder),
+                None => Err(anyhow!(
+                    "no replica supplies its receipt to this key; `wulan return --original-receipt` takes a stored one"
+                )),
+            };
+            result
+                .with_context(|| format!("line {}, the credit at {position}", instruction.line))?;
+        }
     }
     Ok(identity)
+}
+
+#[tokio::test]
+async fn a_scan_resumes_at_the_first_block_after_each_gap() -> Result<()> {
+    let stored_heights = Vec::from_iter((1..4).chain(1_000..2_500).chain(2_511..2_520));
+    let read_page = |EntryPosition { height, .. }, _| {
+        let page = Page {
+            next: get_block_start(height + 1),
+            is_complete: height >= 2_519,
+            ..Page::default()
+        };
+        std::future::ready(Ok(
+            (page.is_complete || stored_heights.contains(&height)).then_some(page)
+        ))
+    };
+    let (range, mut heights) = (get_block_start(1)..get_block_start(Height::MAX), Vec::new());
+    scan_feed(range, read_page, |page| heights.push(page.next.height - 1)).await?;
+    assert_eq!(heights, stored_heights);
+    Ok(())
 }

@@ -53,11 +53,10 @@ impl<W: Write> CamtWriter<W> {
         account_map: AccountMap,
         date: Option<Date>,
     ) -> Result<Self> {
-        let (currency, id) =
-            (require_currency(currency)?, format_id(hash_value("statement-id", summary)));
-        let mut writer = MessageWriter::new(output, "camt.053.001.08", "BkToCstmrStmt", &id)?;
+        let (currency, digest) = (require_currency(currency)?, hash_value("statement-id", summary));
+        let mut writer = MessageWriter::new(output, "camt.053.001.08", "BkToCstmrStmt", digest)?;
         writer.open_path("Stmt")?;
-        writer.write_text("Id", &id)?;
+        writer.write_text("Id", &format_id(digest))?;
         let (date_path, start, end) = match (summary.period, date) {
             (Period::Day(day), Some(date)) => {
                 writer.write_text("ElctrncSeqNb", &day.to_string())?;

@@ -1,15 +1,22 @@
 //! pacs.002: the status of each transaction of a message.
 
-use std::io::{BufWriter, Write};
+use std::fs::{self, File};
+use std::io::{BufWriter, Read, Write};
+use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use wulan_types::Rejection;
 
-use super::xml_writer::MessageWriter;
+use super::xml_reader::hash_file;
+use super::xml_writer::{MessageWriter, format_id_prefix};
 use super::{MessageIdentity, PAYMENT_COLUMNS};
+use crate::plan::FilePaths;
+use crate::run::find_archive_path;
 use crate::{Code, PaymentList, RowCounts, RowResult, RowStatus};
 
 const BUFFER_BYTES: usize = 256 * 1024;
+/// A report's `MsgId` is within this many first bytes.
+const HEADER_BYTES: u64 = 512;
 /// The elements of [`super::TransactionIds`].
 const ID_PATHS: [&str; 4] = ["OrgnlInstrId", "OrgnlEndToEndId", "OrgnlTxId", "OrgnlUETR"];
 
@@ -38,6 +45,29 @@ fn get_group_status(results: &[RowResult]) -> &'static str {
     }
 }
 
+/// Moves the pacs.002 beside `path` to a numbered name unless it answers the message that is there
+/// now. Call it before a run's first step, so that a refused message has no other's report.
+pub fn archive_stale_report(path: &Path) -> Result<()> {
+    let FilePaths { input, status_report, .. } = FilePaths::new(path)?;
+    if !status_report.is_file() {
+        return Ok(());
+    }
+    let is_current = || -> Result<bool> {
+        let mut header = Vec::new();
+        File::open(&status_report)?.take(HEADER_BYTES).read_to_end(&mut header)?;
+        let prefix = format_id_prefix(hash_file(&mut File::open(input)?)?);
+        Ok(String::from_utf8_lossy(&header).contains(&format!("<MsgId>{prefix}")))
+    };
+    if is_current().unwrap_or(false) {
+        return Ok(());
+    }
+    match fs::rename(&status_report, find_archive_path(&status_report)?) {
+        // Another run has moved it.
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+        result => result.with_context(|| format!("cannot move {}", status_report.display())),
+    }
+}
+
 pub fn write_status_report(
     output: impl Write,
     message: &MessageIdentity,
@@ -45,7 +75,8 @@ pub fn write_status_report(
     results: &[RowResult],
 ) -> Result<()> {
     let output = BufWriter::with_capacity(BUFFER_BYTES, output);
-    let mut writer = MessageWriter::new(output, "pacs.002.001.10", "FIToFIPmtStsRpt", &message.id)?;
+    let mut writer =
+        MessageWriter::new(output, "pacs.002.001.10", "FIToFIPmtStsRpt", message.digest)?;
     writer.open_path("OrgnlGrpInfAndSts")?;
     writer.write_text("OrgnlMsgId", &message.id)?;
     writer.write_text("OrgnlMsgNmId", &message.definition)?;
@@ -101,7 +132,11 @@ mod tests {
         };
         builder.add_row(1, payment, Some("A".parse()?), &cells)?;
         let list = builder.build_list()?;
-        let message = MessageIdentity { id: "M".into(), definition: "pacs.008.001.08".into() };
+        let message = MessageIdentity {
+            id: "M".into(),
+            definition: "pacs.008.001.08".into(),
+            ..MessageIdentity::default()
+        };
         for status in [RowStatus::Refused, RowStatus::Unknown, RowStatus::NotSent] {
             let (mut output, result) = (Vec::new(), RowResult { status, ..RowResult::default() });
             write_status_report(&mut output, &message, &list, &[result])?;

@@ -1,6 +1,6 @@
 //! pacs.008: customer credit transfers.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use csv::StringRecord;
 use wulan_types::{AccountId, Currency};
 
@@ -14,9 +14,6 @@ const NAMES: ElementNames = ElementNames {
     amount: "IntrBkSttlmAmt",
     total: "TtlIntrBkSttlmAmt",
 };
-/// These change who settles, or when.
-const UNSUPPORTED_PATHS: [&str; 4] =
-    ["IntrmyAgt", "PrvsInstgAgt", "SttlmTmReq/FrTm", "SttlmTmReq/RjctTm"];
 
 fn resolve_account(
     record: &Record,
@@ -49,12 +46,6 @@ pub fn read_transfers(
     read_transactions(reader, &NAMES, currency, account_map, |transaction| {
         let Transaction { record, amount, agent_banks } = transaction;
         let reference = parse_uetr(record.require_text("PmtId/UETR")?)?;
-        for path in UNSUPPORTED_PATHS {
-            ensure!(
-                !record.has_path_prefix(path),
-                "it has {path}, but the ledger settles at once, from DbtrAgt to CdtrAgt"
-            );
-        }
         let from =
             resolve_account(record, account_map, "DbtrAcct/Id/IBAN", "DbtrAgt/FinInstnId/BICFI")?;
         let to =

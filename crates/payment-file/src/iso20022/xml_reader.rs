@@ -1,16 +1,17 @@
 //! Streams a message as records: its group header, and then each transaction.
 
 use std::fs::File;
-use std::io::{BufRead, BufReader, Read, Take};
+use std::io::{BufRead, BufReader, Read, Seek, Take};
 use std::ops::Range;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use quick_xml::escape::resolve_xml_entity;
+use quick_xml::escape::{resolve_xml_entity, unescape};
 use quick_xml::events::{BytesStart, Event};
 use quick_xml::name::ResolveResult;
 use quick_xml::{NsReader, XmlVersion};
-use wulan_types::Currency;
+use wulan_types::{Currency, Digest, hash_bytes, hash_value};
 
+use super::xml_writer::is_forbidden;
 use super::{MAX_ID_CHARACTERS, NAMESPACE_PREFIX};
 use crate::amount::parse_decimal;
 
@@ -18,6 +19,7 @@ use crate::amount::parse_decimal;
 const MAX_DEPTH: usize = 32;
 /// Limits a tag, a text and a record.
 const MAX_ELEMENT_BYTES: usize = 1024 * 1024;
+const HASH_CHUNK_BYTES: u64 = 256 * 1024;
 const BUFFER_BYTES: usize = 256 * 1024;
 
 /// A child of the message's element, with the texts of its leaf elements by relative path.
@@ -96,6 +98,12 @@ enum Token {
 pub struct MessageReader {
     /// The end of the namespace of `Document`, such as `pacs.008.001.08`.
     pub definition: String,
+    /// The [`hash_file`] of the message.
+    pub digest: Digest,
+    /// The number of open elements at the start of that `Document`'s content, while it is open.
+    document_depth: Option<usize>,
+    /// Whether a `Document` in any namespace has ended.
+    has_closed_document: bool,
     reader: NsReader<Take<BufReader<File>>>,
     buffer: Vec<u8>,
     line: u64,
@@ -112,9 +120,21 @@ pub struct MessageReader {
     is_leaf: bool,
 }
 
+/// Hashes the bytes of `file`, and rewinds it.
+pub fn hash_file(file: &mut File) -> Result<Digest> {
+    let (mut digest, mut chunk) = (Digest::default(), Vec::new());
+    while file.by_ref().take(HASH_CHUNK_BYTES).read_to_end(&mut chunk)? > 0 {
+        digest = hash_value("message", &(digest, hash_bytes("message-chunk", &chunk)));
+        chunk.clear();
+    }
+    file.rewind()?;
+    Ok(digest)
+}
+
 impl MessageReader {
     /// Reads up to `Document`, which may be inside an envelope.
-    pub fn new(file: File) -> Result<Self> {
+    pub fn new(mut file: File) -> Result<Self> {
+        let digest = hash_file(&mut file)?;
         let mut input = BufReader::with_capacity(BUFFER_BYTES, file);
         if let Some((encoding, _)) = encoding_rs::Encoding::for_bom(input.fill_buf()?) {
             check_encoding(encoding.name())?;
@@ -123,6 +143,9 @@ impl MessageReader {
         reader.config_mut().expand_empty_elements = true;
         let mut message = Self {
             definition: String::new(),
+            digest,
+            document_depth: None,
+            has_closed_document: false,
             reader,
             buffer: Vec::new(),
             line: 1,
@@ -240,6 +263,17 @@ impl MessageReader {
         self.path.push('/');
         self.path.push_str(name);
         self.is_leaf = true;
+        let namespace = match self.reader.resolver().resolve_element(tag.name()) {
+            (ResolveResult::Bound(namespace), _) => unescape(namespace.into_inner())?,
+            _ => "".into(),
+        };
+        let definition = namespace.strip_prefix(NAMESPACE_PREFIX).unwrap_or_default();
+        // The schemas allow any content in supplementary data, which is not read.
+        let is_supplementary = || self.path.contains("/SplmtryData/");
+        ensure!(
+            self.document_depth.is_none() || definition == self.definition || is_supplementary(),
+            "{name} has the namespace {namespace:?}, expected that of Document"
+        );
         if let Some(path) = self.field_offset.and_then(|offset| self.path.get(offset..)) {
             for attribute in tag.attributes() {
                 let attribute = attribute?;
@@ -250,23 +284,21 @@ impl MessageReader {
             }
         } else if name == "Document" {
             ensure!(
-                self.definition.is_empty(),
+                self.definition.is_empty() && !self.has_closed_document,
                 "a second Document starts; put each message into its own file"
             );
-            if let (ResolveResult::Bound(namespace), _) =
-                self.reader.resolver().resolve_element(tag.name())
-            {
-                self.definition = namespace
-                    .into_inner()
-                    .strip_prefix(NAMESPACE_PREFIX)
-                    .unwrap_or_default()
-                    .into();
-            }
+            self.document_depth = (!definition.is_empty()).then_some(self.path_lengths.len());
+            self.definition = definition.into();
         }
         Ok(())
     }
 
     fn close_element(&mut self) -> Result<()> {
+        if let Some(character) = self.text.chars().find(|&character| is_forbidden(character)) {
+            bail!("XML does not allow the character {character:?}");
+        }
+        self.document_depth.take_if(|depth| *depth == self.path_lengths.len());
+        self.has_closed_document |= self.path.ends_with("/Document");
         if !std::mem::take(&mut self.is_leaf) {
             self.check_no_text()?;
         } else if let Some(path) = self.field_offset.and_then(|offset| self.path.get(offset..)) {

@@ -18,8 +18,13 @@ pub fn format_id(digest: Digest) -> String {
     hex::encode(&digest.0[..16])
 }
 
+/// Returns the start of the id of every message about `subject`.
+pub fn format_id_prefix(subject: Digest) -> String {
+    hex::encode(&subject.0[..8])
+}
+
 /// XML 1.0 cannot represent these, even as character references.
-fn is_forbidden(character: char) -> bool {
+pub fn is_forbidden(character: char) -> bool {
     matches!(character, '\0'..='\x08' | '\x0b' | '\x0c' | '\x0e'..='\x1f' | '\u{fffe}' | '\u{ffff}')
 }
 
@@ -29,12 +34,13 @@ pub struct MessageWriter<W> {
 }
 
 impl<W: Write> MessageWriter<W> {
-    /// Writes up to the end of the group header. The message id is a hash of `subject` and the time.
+    /// Writes up to the end of the group header. The message id is [`format_id_prefix`], and then
+    /// a hash of the time.
     pub fn new(
         output: W,
         definition: &str,
         root_name: &'static str,
-        subject: &str,
+        subject: Digest,
     ) -> Result<Self> {
         let mut writer = Writer::new(output);
         writer.write_event(Event::Decl(BytesDecl::new("1.0", Some("UTF-8"), None)))?;
@@ -45,10 +51,8 @@ impl<W: Write> MessageWriter<W> {
         let now = Timestamp::now();
         message.open_path(root_name)?;
         message.open_path("GrpHdr")?;
-        message.write_text(
-            "MsgId",
-            &format_id(hash_value("message-id", &(subject, now.as_nanosecond()))),
-        )?;
+        let suffix = format_id_prefix(hash_value("message-id", &now.as_nanosecond()));
+        message.write_text("MsgId", &(format_id_prefix(subject) + &suffix))?;
         message.write_text("CreDtTm", &format!("{now:.3}"))?;
         message.close_line()?;
         Ok(message)

@@ -30,6 +30,8 @@ pub struct Matcher {
     /// The occurrence in each row's record.
     occurrences: Vec<Option<u32>>,
     assigned_reference_hashes: HashSet<u64>,
+    /// The content hash and the result of each final rejection, by reference hash.
+    rejections: HashMap<u64, (u64, RowResult)>,
 }
 
 impl Matcher {
@@ -49,6 +51,7 @@ impl Matcher {
             unmatched: Vec::new(),
             sources: vec![None; rows.len()],
             ambiguous_indexes: Vec::new(),
+            unreported_payments: Vec::new(),
         };
         let (occurrences, assigned_reference_hashes) = (vec![None; rows.len()], HashSet::new());
         Self {
@@ -58,14 +61,16 @@ impl Matcher {
             groups,
             occurrences,
             assigned_reference_hashes,
+            rejections: HashMap::new(),
         }
     }
 
     pub fn add_record(&mut self, list: &PaymentList, source: Source, record: Record) {
         let Record { reference_hash, mut content_hash, occurrence, result } = record;
         // The ledger will show whether the payment of such a record is the row's.
-        if content_hash == UNKNOWN_CONTENT
-            && let Some(&index) = self.row_indexes.get(&reference_hash)
+        if let Some(&index) = self.row_indexes.get(&reference_hash)
+            && (content_hash == UNKNOWN_CONTENT
+                || list.rows[index].compute_untrimmed_hash() == Some(content_hash))
         {
             content_hash = list.rows[index].content_hash;
         }
@@ -73,6 +78,10 @@ impl Matcher {
         if let Some(group) = &mut group {
             group.added_count -= 1;
             group.has_unsettled_record |= result.status != RowStatus::Settled;
+        }
+        if result.is_ledger_rejection() {
+            self.rejections.insert(reference_hash, (content_hash, result));
+            return;
         }
         if result.status == RowStatus::NotSent {
             return;
@@ -89,14 +98,34 @@ impl Matcher {
             (Some(source), result, occurrence);
     }
 
+    pub fn finish_matching(mut self, list: &mut PaymentList) -> Result<Reconciliation> {
+        if list.batch_id.is_some() {
+            self.renumber_references(list)?;
+        }
+        if !self.rejections.is_empty() {
+            self.restore_rejections(list);
+        }
+        Ok(self.reconciliation)
+    }
+
+    /// A rejection ends with an edit of its row, unless a status report has named the reference.
+    fn restore_rejections(&mut self, list: &PaymentList) {
+        for (row, result) in list.rows.iter().zip(&mut self.reconciliation.results) {
+            if result.status == RowStatus::NotSent
+                && let Some(&(content_hash, rejection)) =
+                    self.rejections.get(&hash_reference(row.reference.as_str()))
+                && (content_hash == row.content_hash || list.message.is_some())
+            {
+                *result = rejection;
+            }
+        }
+    }
+
     /// Gives each row of a batch the reference of its record. The other rows get the lowest unused
     /// occurrences in the order of their content, so that a sorted copy of the file gets the same.
-    pub fn finish_matching(mut self, list: &mut PaymentList) -> Result<Reconciliation> {
-        if list.batch_id.is_none() {
-            return Ok(self.reconciliation);
-        }
+    fn renumber_references(&mut self, list: &mut PaymentList) -> Result<()> {
         let mut last_occurrences = HashMap::new();
-        for index in self.sorted_indexes {
+        for &index in &self.sorted_indexes {
             let row = &mut list.rows[index];
             let group = &self.groups[&row.content_hash];
             if group.added_count < 0 && group.has_unsettled_record {
@@ -121,6 +150,6 @@ impl Matcher {
                 row.reference = format_reference(occurrence).try_into()?;
             }
         }
-        Ok(self.reconciliation)
+        Ok(())
     }
 }

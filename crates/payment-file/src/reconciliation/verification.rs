@@ -2,16 +2,51 @@
 
 use std::collections::{HashMap, HashSet};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, bail, ensure};
 use wulan_types::{EntryPosition, ReferenceStatus, Rejection};
 
 use super::{Reconciliation, Source};
 use crate::RunError;
 use crate::batch::strip_occurrence;
+use crate::deadlines::Deadlines;
 use crate::journal::{Attempt, Journal};
 use crate::ledger::{Ledger, RECEIPT_CHUNK_LENGTH, SettledTransfer};
-use crate::list::PaymentList;
+use crate::list::{PaymentList, Row};
 use crate::row_result::{Code, RowResult, RowStatus, UNKNOWN_TAG};
+
+/// Returns the tag without which a settlement under the row's reference paid for another list.
+fn find_expected_tag(list: &PaymentList, row: &Row, result: &RowResult) -> Option<u32> {
+    let has_tag = result.pending.is_none_or(|pending| pending.tag != UNKNOWN_TAG);
+    (has_tag && list.batch_id.is_some()).then(|| list.select_tag(row, result))
+}
+
+/// The accounts of a pacs.008 come from the account map. So a conflicting settlement may be the
+/// same transaction under an earlier map, unless its `transfer` differs in more than the accounts.
+fn check_conflict(
+    list: &PaymentList,
+    row: &Row,
+    position: EntryPosition,
+    transfer: Option<&SettledTransfer>,
+) -> Result<()> {
+    if list.message.is_none() || row.credit_return.is_some() {
+        return Ok(());
+    }
+    let (from, to, amount, remittance) = row.payment.get_identity();
+    let description = match transfer.map(|transfer| transfer.payment.get_identity()) {
+        None => "with other accounts, amount or remittance".into(),
+        Some((paid_from, paid_to, paid_amount, paid_remittance))
+            if (paid_amount, paid_remittance) == (amount, remittance) =>
+        {
+            format!("from {paid_from} to {paid_to}")
+        }
+        Some(_) => return Ok(()),
+    };
+    bail!(
+        "line {}: UETR {} settled at {position} {description}, and the account map now gives {from} and {to}, so it may or may not be the same transaction; use the map of that time, or remove the transaction",
+        row.line,
+        row.reference
+    )
+}
 
 impl Reconciliation {
     /// Checks every settlement that a record or the reference table's `statuses` claim.
@@ -21,16 +56,26 @@ impl Reconciliation {
         list: &PaymentList,
         journal: Option<&Journal>,
         statuses: &[ReferenceStatus],
+        deadlines: &Deadlines,
     ) -> Result<(), RunError> {
+        let now = ledger.get_time();
+        let is_late = |result: &RowResult| {
+            result.pending.is_some() && now >= deadlines.compute_deadline(result.pending)
+        };
         let journal_attempts: HashMap<_, _> =
             (journal.into_iter().flat_map(Journal::list_settlements))
                 .map(|(attempt, position)| (position, attempt))
                 .collect();
         let mut claims = Vec::new();
         for (index, &status) in statuses.iter().enumerate() {
-            let position = match (self.results[index].position, status) {
-                // The record is from a verified receipt, and the table confirms its transfer.
-                (Some(position), _) if status == ReferenceStatus::Settled(position) => continue,
+            let result = &self.results[index];
+            let position = match (result.get_settlement_position(), status) {
+                // The table confirms the record's transfer.
+                (Some(position), _)
+                    if result.is_final() && status == ReferenceStatus::Settled(position) =>
+                {
+                    continue;
+                }
                 (None, ReferenceStatus::Unused) => continue,
                 (Some(position), _)
                 | (
@@ -43,7 +88,7 @@ impl Reconciliation {
                     let (request_id, payment) = (request.id, payment.clone());
                     let transfer =
                         SettledTransfer { request_id, payment, reference: None, return_link: None };
-                    self.apply_settlement(list, index, position, &transfer);
+                    self.apply_settlement(list, index, position, &transfer, false)?;
                 }
                 None => claims.push((position, index)),
             }
@@ -53,9 +98,12 @@ impl Reconciliation {
             let positions = chunk.iter().map(|(position, _)| *position).collect();
             let transfers = ledger.fetch_transfers(positions).await?;
             for &(position, index) in chunk {
+                let is_late = is_late(&self.results[index]);
                 match transfers.get(&position) {
-                    Some(transfer) => self.apply_settlement(list, index, position, transfer),
-                    None => self.check_missing_receipt(list, index, position)?,
+                    Some(transfer) => {
+                        self.apply_settlement(list, index, position, transfer, is_late)?
+                    }
+                    None => self.apply_status(list, index, position, statuses[index])?,
                 }
             }
         }
@@ -65,59 +113,78 @@ impl Reconciliation {
         Ok(())
     }
 
+    /// `is_late` says that the reference of an earlier payment of the row may have expired.
     fn apply_settlement(
         &mut self,
         list: &PaymentList,
         row_index: usize,
         position: EntryPosition,
         transfer: &SettledTransfer,
-    ) {
+        is_late: bool,
+    ) -> Result<()> {
         let (row, result) = (&list.rows[row_index], &mut self.results[row_index]);
         let has_same_reference = transfer.reference.as_ref() == Some(&row.reference);
-        let is_same_transfer = match transfer.reference {
-            Some(_) => {
-                has_same_reference
-                    && transfer.payment == row.payment
-                    && transfer.return_link
-                        == row.credit_return.as_ref().map(|own| own.create_link())
-            }
-            None => transfer.payment.get_identity() == row.payment.get_identity(),
-        };
-        if result.position.is_some() {
+        let is_same_transfer = (has_same_reference || transfer.reference.is_none())
+            && transfer.payment.get_identity() == row.payment.get_identity()
+            && transfer.return_link == row.credit_return.as_ref().map(|own| own.create_link());
+        if result.is_final() && !result.is_ledger_rejection() {
             if !is_same_transfer {
                 self.detach_record(row_index);
             }
         } else if has_same_reference && is_same_transfer {
-            let has_tag = result.pending.is_none_or(|pending| pending.tag != UNKNOWN_TAG);
-            let expected_tag =
-                (has_tag && list.batch_id.is_some()).then(|| list.select_tag(row, result));
+            let expected_tag = find_expected_tag(list, row, result);
             let request_id = Some(transfer.request_id);
             *result = RowResult::from_earlier_settlement(request_id, position, expected_tag);
             if result.code == Some(Code::BatchConflict) {
                 self.unmatched.push(Source::Ledger { row_index });
             }
+        } else if is_late {
+            // The other payment may have taken the reference after the row's own had expired.
+            result.position = None;
         } else if has_same_reference {
-            self.detach_record(row_index);
-            self.results[row_index] = RowResult::from_rejection(Rejection::ReferenceConflict);
+            check_conflict(list, row, position, Some(transfer))?;
+            self.record_conflict(row_index);
         }
+        Ok(())
     }
 
-    /// Sending a row makes the ledger prove what its table says. That does not prove a record that
-    /// the table has forgotten, or the list for which a derived reference was paid.
-    fn check_missing_receipt(
-        &self,
+    /// Decides a row from its `status` alone, because no replica supplies the receipt at `position`.
+    /// The table does not prove a record that it has forgotten, the list for which a derived
+    /// reference was paid, or in what a conflicting payment differs.
+    fn apply_status(
+        &mut self,
         list: &PaymentList,
         row_index: usize,
-        EntryPosition { height, index }: EntryPosition,
+        position: EntryPosition,
+        status: ReferenceStatus,
     ) -> Result<()> {
-        let result = &self.results[row_index];
-        if result.position.is_none() && (list.batch_id.is_none() || result.pending.is_some()) {
-            return Ok(());
+        let (row, result) = (&list.rows[row_index], &mut self.results[row_index]);
+        if status == ReferenceStatus::Settled(position)
+            && find_expected_tag(list, row, result).is_none()
+        {
+            *result = RowResult::from_earlier_settlement(None, position, None);
+        } else if result.pending.is_some() {
+            *result =
+                RowResult { position: Some(position), ..RowResult::from_pending(result.pending) };
+        } else {
+            ensure!(
+                result.get_settlement_position().is_none() && list.batch_id.is_none(),
+                "line {} is listed as settled at height {}, index {}, but no replica supplies that receipt, so the row might be misreported or paid again; check it with `wulan find-payment`, and put only the unpaid rows into a new file",
+                row.line,
+                position.height,
+                position.index
+            );
+            if !result.is_ledger_rejection() {
+                check_conflict(list, row, position, None)?;
+            }
+            self.record_conflict(row_index);
         }
-        Err(anyhow!(
-            "line {} is listed as settled at height {height}, index {index}, but no replica supplies that receipt, so the row might be misreported or paid again; check it with `wulan find-payment`, and put only the unpaid rows into a new file",
-            list.rows[row_index].line
-        ))
+        Ok(())
+    }
+
+    fn record_conflict(&mut self, row_index: usize) {
+        self.detach_record(row_index);
+        self.results[row_index] = RowResult::from_rejection(Rejection::ReferenceConflict);
     }
 
     fn detach_ambiguous_rows(&mut self) {

@@ -8,8 +8,8 @@ use wulan_types::{Digest, EntryPosition};
 
 use crate::harness::{Harness, RESULTS_NAME, create_list_options};
 use crate::model_ledger::WINDOW;
+use crate::old_formats::JOURNAL_NAME;
 
-const JOURNAL_NAME: &str = "payments.csv.journal";
 /// Written by release 0.1.0: three settled rows, a rejected one, and two without a result.
 const SAMPLE_FILE: &str = include_str!("../samples/payment-journal/payments.csv");
 const SAMPLE_JOURNAL: &str = include_str!("../samples/payment-journal/payments.csv.journal");
@@ -158,4 +158,47 @@ async fn an_unfinished_journal_does_not_cover_a_later_file_with_the_same_rows() 
     let harness = create_journal_harness(Some("june"), SAMPLE_JOURNAL);
     advance(WINDOW).await;
     harness.expect_stop(SAMPLE_FILE, &["journal"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn version_2_results_date_an_unknown_row_only_beside_its_unmodified_file() {
+    let text = include_str!("../samples/version-2/references.csv");
+    let create_harness = || {
+        let harness = Harness::new(None);
+        harness.write_file("payments.csv", text);
+        let id = format!("{}:{}", "0".repeat(64), harness.ledger.0.lock().get_time());
+        let header = "line,status,code,height,index,wulan_request_id,wulan_reference";
+        harness.write_file(
+            RESULTS_NAME,
+            format!("{header}\n2,unknown,,,,{id},000555\n3,not_sent,,,,,'=b\n"),
+        );
+        harness
+    };
+    assert_eq!(create_harness().pay_file().await, "settled settled insufficient_funds");
+    let harness = create_harness();
+    advance(2 * WINDOW).await;
+    // A copy has new modification times.
+    harness.write_file(RESULTS_NAME, harness.read_results());
+    assert!(harness.pay_text(text).await.contains("--allow-old-file"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_list_does_not_repeat_a_payment_that_version_1_results_list_as_unknown() {
+    let journal = include_str!("../samples/version-1/references.csv.journal");
+    let results = include_str!("../samples/version-1/references.csv.results.csv");
+    let mut harness = create_journal_harness(Some("may"), journal);
+    harness.write_file(
+        RESULTS_NAME,
+        results.replace(r#""settled","","5","2""#, r#""unknown","","","""#),
+    );
+    advance(WINDOW).await;
+    for (rows, expected) in
+        [("0-1,1-3,9\n0-1,1-2,20\n", "as settled: 3;"), ("0-1,1-3,9\n", "settled")]
+    {
+        let text = format!("from,to,amount\n{rows}");
+        harness.rerun_options.new_list = Some(harness.expect_stop(&text, &["journal"]).await);
+        let result = harness.pay_text(&text).await;
+        assert!(result.contains(expected), "{result}");
+    }
+    assert_eq!(harness.compute_paid_total(), 9);
 }

@@ -87,6 +87,19 @@ impl Harness {
     /// Pays `text`, and returns [`format_results`] or the error's message.
     pub async fn pay_text(&self, text: &str) -> String {
         self.write_file("payments.csv", text);
+        self.pay_file().await
+    }
+
+    /// Pays `text`, and leaves the results of a run that was killed before its last write.
+    pub async fn pay_and_crash(&self, text: &str) {
+        self.write_file("payments.csv", text);
+        let run = self.prepare_run().await.unwrap();
+        let results = self.read_results();
+        run.pay_rows(pending(), &|_| {}).await;
+        self.write_file(RESULTS_NAME, results);
+    }
+
+    pub async fn pay_file(&self) -> String {
         match self.prepare_run().await {
             Ok(run) => format_results(&run.pay_rows(pending(), &|_| {}).await),
             Err(error) => format!("{error:#}"),

@@ -1,7 +1,7 @@
-//! A reference table with outages, on tokio's paused clock.
+//! A reference table with outages and one lying replica of four, on tokio's paused clock.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
@@ -11,12 +11,14 @@ use tokio::time::{Instant, sleep};
 use wulan_client::{ClientError, ReferenceStatuses};
 use wulan_payment_file::{Answer, Ledger, Row, SettledTransfer};
 use wulan_types::{
-    Currency, Digest, EntryPosition, Micros, PublicKey, ReferenceStatus, Refusal, Rejection,
-    Request, RequestId, SECOND,
+    Currency, Digest, EntryPosition, Micros, Parameters, PublicKey, ReferenceLimits,
+    ReferenceStatus, Refusal, Rejection, Request, RequestId, SECOND,
 };
 
 pub const WINDOW: Duration = Duration::from_secs(7 * 86_400);
 const VALIDITY: Micros = 30 * SECOND;
+/// How far ledger time can be behind the terminal's clock at a settlement.
+const MAX_LAG: Micros = 5 * SECOND;
 
 pub struct State {
     pub cluster_id: Digest,
@@ -31,6 +33,18 @@ pub struct State {
     pub max_amount: u64,
     pub has_receipts: bool,
     pub currency: Option<Currency>,
+    /// Whether the first replica to answer states a false window and false statuses.
+    pub has_liar: bool,
+    pub signing_delay: Duration,
+    /// How long a request waits for its execution.
+    pub execution_delay: Duration,
+    /// The least time between two executions. A request backs off until it is admitted or expires.
+    pub admission_interval: Duration,
+    admitted_at: Option<Instant>,
+    limits: ReferenceLimits,
+    replaced_windows: Vec<(Micros, Micros)>,
+    /// A settlement that a test has inserted expires one [`WINDOW`] after the start.
+    expiries: HashMap<RequestId, Micros>,
     random: ChaCha8Rng,
     start: (Instant, SystemTime),
 }
@@ -40,14 +54,52 @@ impl State {
         self.start.1 + self.start.0.elapsed()
     }
 
-    fn get_time(&self) -> Micros {
+    pub fn get_time(&self) -> Micros {
         self.get_system_time().duration_since(SystemTime::UNIX_EPOCH).unwrap().as_micros() as Micros
+    }
+
+    pub fn set_window(&mut self, window: Duration) {
+        self.replaced_windows.push((self.limits.window_us, self.get_time()));
+        self.limits.window_us = window.as_micros() as Micros;
+    }
+
+    /// Returns the time until the reference of the latest settlement expires.
+    pub fn get_remaining_window(&self) -> Duration {
+        let expiry = self.settlements.last().map_or(0, |(_, transfer)| self.get_expiry(transfer));
+        Duration::from_micros(expiry.saturating_sub(self.get_time()))
+    }
+
+    fn get_expiry(&self, transfer: &SettledTransfer) -> Micros {
+        self.expiries.get(&transfer.request_id).copied().unwrap_or_else(|| {
+            (self.start.1 + WINDOW).duration_since(SystemTime::UNIX_EPOCH).unwrap().as_micros()
+                as Micros
+        })
+    }
+
+    fn admit_request(&mut self) -> bool {
+        let is_admitted =
+            self.admitted_at.is_none_or(|time| time.elapsed() >= self.admission_interval);
+        if is_admitted {
+            self.admitted_at = Some(Instant::now());
+        }
+        is_admitted
+    }
+
+    fn invent_answer(&mut self, row_count: usize) -> (Micros, Vec<ReferenceStatus>) {
+        let position = EntryPosition { height: self.random.random_range(1_000..1_005), index: 0 };
+        let statuses = [
+            ReferenceStatus::Unused,
+            ReferenceStatus::Settled(position),
+            ReferenceStatus::Conflict(position),
+        ];
+        let window_us = if self.random.random() { 0 } else { Micros::MAX };
+        (window_us, vec![statuses[self.random.random_range(0..3)]; row_count])
     }
 
     fn get_status(&self, row: &Row) -> ReferenceStatus {
         let holds_reference = |transfer: &SettledTransfer| {
             transfer.reference.as_ref() == Some(&row.reference)
-                && self.get_time() < transfer.request_id.created_at + WINDOW.as_micros() as Micros
+                && self.get_time() <= self.get_expiry(transfer)
         };
         match self.settlements.iter().find(|(_, transfer)| holds_reference(transfer)) {
             Some((position, transfer)) if transfer.payment == row.payment => {
@@ -70,6 +122,8 @@ impl State {
                 create_rejection(Rejection::InsufficientFunds)
             }
             ReferenceStatus::Unused => {
+                let settled_at = ledger_time - self.random.random_range(0..MAX_LAG);
+                self.expiries.insert(request_id, settled_at + self.limits.window_us);
                 let (payment, reference) = (row.payment, Some(row.reference));
                 self.settlements.push((
                     position,
@@ -105,6 +159,14 @@ impl ModelLedger {
             max_amount: 5_000,
             has_receipts: true,
             currency: None,
+            has_liar: false,
+            signing_delay: Duration::ZERO,
+            execution_delay: Duration::ZERO,
+            admission_interval: Duration::ZERO,
+            admitted_at: None,
+            limits: ReferenceLimits { window_us: WINDOW.as_micros() as Micros, capacity: u32::MAX },
+            replaced_windows: Vec::new(),
+            expiries: HashMap::new(),
             random: ChaCha8Rng::seed_from_u64(seed),
             start: (Instant::now(), SystemTime::now()),
         })))
@@ -117,6 +179,8 @@ impl ModelLedger {
 }
 
 impl Ledger for ModelLedger {
+    type SignedRequest = (RequestId, Row);
+
     fn get_cluster_id(&self) -> Digest {
         self.0.lock().cluster_id
     }
@@ -125,8 +189,10 @@ impl Ledger for ModelLedger {
         self.0.lock().get_time()
     }
 
-    fn get_expiry(&self, created_at: Micros) -> Micros {
-        created_at + VALIDITY
+    fn get_parameters(&self) -> &Parameters {
+        static PARAMETERS: LazyLock<Parameters> =
+            LazyLock::new(|| Parameters { validity_after_us: VALIDITY, ..Parameters::default() });
+        &PARAMETERS
     }
 
     async fn read_currency(&self) -> Result<Option<Currency>, ClientError> {
@@ -138,11 +204,20 @@ impl Ledger for ModelLedger {
         if state.draw_fault(0.1) {
             return Err(ClientError::Timeout);
         }
-        // A replica that lags or lies reports a used reference as unused.
+        let replaced_windows = state.replaced_windows.iter().copied();
+        let window_us = state.limits.compute_assured_window(replaced_windows, state.get_time());
+        // Replicas that lag report a used reference as unused.
         let is_false = state.draw_fault(0.3);
         let get_status =
             |row| if is_false { ReferenceStatus::Unused } else { state.get_status(row) };
-        Ok(ReferenceStatuses { window: WINDOW, statuses: rows.iter().map(get_status).collect() })
+        let mut answers = vec![(window_us, Vec::from_iter(rows.iter().map(get_status))); 4];
+        if state.has_liar {
+            answers[0] = state.invent_answer(rows.len());
+        }
+        let answers: Vec<_> =
+            answers.iter().map(|(window_us, statuses)| (*window_us, &statuses[..])).collect();
+        let combine_first = |count| ReferenceStatuses::combine_answers(&answers[..count], 2, true);
+        Ok((1..=4).find_map(combine_first).unwrap())
     }
 
     async fn fetch_transfers(
@@ -162,27 +237,55 @@ impl Ledger for ModelLedger {
             .collect())
     }
 
-    async fn submit_row(&self, row: Row, tag: u32) -> Result<(RequestId, Answer), ClientError> {
+    async fn sign_row(
+        &self,
+        row: Row,
+        tag: u32,
+    ) -> Result<(RequestId, Self::SignedRequest), ClientError> {
+        let delay = self.0.lock().signing_delay;
+        if !delay.is_zero() {
+            sleep(delay).await;
+        }
         let nonce = u64::from(tag) << u32::BITS | self.0.lock().requests.len() as u64;
         let id = RequestId { terminal: PublicKey::default(), created_at: self.get_time(), nonce };
         self.0.lock().requests.push((id, row.clone()));
+        Ok((id, (id, row)))
+    }
+
+    async fn submit_request(&self, (id, row): Self::SignedRequest) -> Answer {
         self.0.lock().delayed_requests.push((id, row.clone()));
+        let delay = self.0.lock().execution_delay;
+        sleep(delay).await;
         self.delay_message().await;
+        let mut backoff = Duration::from_millis(20);
+        while !self.0.lock().admit_request() {
+            if self.get_time() > id.created_at + VALIDITY + 15 * SECOND {
+                return Answer::Unknown;
+            }
+            sleep(backoff).await;
+            self.delay_message().await;
+            backoff = (2 * backoff).min(Duration::from_secs(1));
+        }
         for answer in [Answer::Refused(Refusal::UnknownTerminal), Answer::Unknown] {
             if self.0.lock().draw_fault(0.3) {
-                return Ok((id, answer));
+                return answer;
             }
         }
         self.0.lock().delayed_requests.retain(|(other, _)| *other != id);
         if self.0.lock().draw_fault(0.2) {
-            return Ok((id, Answer::NeverExecuted));
+            return Answer::NeverExecuted;
         }
         let answer = self.0.lock().execute_request(id, row);
         self.delay_message().await;
-        Ok((id, if self.0.lock().draw_fault(0.5) { Answer::Unknown } else { answer }))
+        if self.0.lock().draw_fault(0.5) { Answer::Unknown } else { answer }
     }
 
-    async fn look_up_request(&self, _: &Request) -> Result<Answer, ClientError> {
-        Ok(Answer::NeverExecuted)
+    async fn look_up_request(&self, request: &Request) -> Result<Answer, ClientError> {
+        let state = self.0.lock();
+        let settlement = state.settlements.iter().find(|(_, paid)| paid.request_id == request.id);
+        Ok(settlement.map_or(Answer::NeverExecuted, |&(position, _)| Answer::Settled {
+            position,
+            request_id: Some(request.id),
+        }))
     }
 }

@@ -1,4 +1,6 @@
-//! A seeded user edits, saves, truncates and reruns a file during outages. No row may be paid twice,
+//! A seeded user edits, saves, truncates and reruns a file during outages. In a second set of seeds,
+//! earlier releases also begin files, one replica lies, receipts are pruned, and the reference window
+//! changes and ends during runs. No row may be paid twice,
 //! paid wrongly, or reported as paid while unpaid. `WULAN_FILE_SEEDS` sets the number of seeds.
 
 use std::collections::{BTreeMap, HashMap};
@@ -8,14 +10,17 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::time::{advance, sleep, timeout};
-use wulan_payment_file::{Payment, Report, RowStatus, RunError};
+use wulan_payment_file::{Payment, Report, RowStatus, RunError, StopReason};
 use wulan_types::{AccountId, RequestId};
 
 use crate::harness::{Harness, RESULTS_NAME, create_list_options, format_results};
 use crate::model_ledger::{ModelLedger, WINDOW};
+use crate::old_formats::{JOURNAL_NAME, OldOutcome, convert_to_version_2, run_version_1};
 
 const DEFAULT_SEED_COUNT: u64 = 400;
 const STEP_COUNT: usize = 25;
+const EVENTS: [&str; 7] =
+    ["copied", "finished", "killed", "refused", "settled", "stopped", "too old"];
 
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Violation {
@@ -48,6 +53,8 @@ struct Scenario {
     random: ChaCha8Rng,
     harness: Harness,
     is_rule_enabled: bool,
+    has_ledger_changes: bool,
+    checked_request_count: usize,
     file: UserFile,
     /// The version of the last run that started. The user restores it after a stop.
     accepted_file: Option<UserFile>,
@@ -86,6 +93,78 @@ impl Scenario {
         self.file = UserFile { batch_id, ..UserFile::default() };
         (self.accepted_file, self.is_copy_safe) = (None, true);
         (0..self.random.random_range(1..5)).for_each(|_| self.add_rows());
+    }
+
+    /// Release 0.1.0 sends every row. The user continues a batch as the manual says for a
+    /// corrected file, and gives it up after a stop.
+    async fn begin_with_version_1(&mut self) -> Result<(), Violation> {
+        let choices = [OldOutcome::Settled, OldOutcome::SettledWithoutReceipt, OldOutcome::Lost];
+        let UserFile { rows, batch_id, .. } = &mut self.file;
+        let outcomes =
+            Vec::from_iter(rows.iter().map(|_| *choices.choose(&mut self.random).unwrap()));
+        let old_rows = rows.iter().zip(&outcomes).map(|(row, &outcome)| {
+            (&row.payment, batch_id.is_none().then_some(row.reference.as_str()), outcome)
+        });
+        let request_ids = run_version_1(&self.harness, &Vec::from_iter(old_rows));
+        self.payment_indexes
+            .extend(request_ids.into_iter().zip(rows.iter().map(|row| row.payment_index)));
+        let mut outcomes = outcomes.into_iter();
+        rows.retain(|_| outcomes.next() != Some(OldOutcome::Settled) || batch_id.is_none());
+        self.is_copy_safe = false;
+        self.add_rows();
+        advance(Duration::from_secs(60)).await;
+        self.save_file(false);
+        if self.run_file(false).await?.is_ok() {
+            self.events.push("version 1");
+        } else {
+            self.harness.remove_results();
+            std::fs::remove_file(self.harness.get_path(JOURNAL_NAME)).unwrap();
+            self.start_list();
+        }
+        Ok(())
+    }
+
+    async fn begin_with_version_2(&mut self) -> Result<(), Violation> {
+        self.save_file(false);
+        let run = self
+            .harness
+            .prepare_run()
+            .await
+            .map_err(|error| Violation::Blocked(error.to_string()))?;
+        self.harness.ledger.0.lock().fault_probability = 0.7;
+        run.pay_rows(std::future::pending(), &|_| {}).await;
+        convert_to_version_2(&self.harness);
+        self.accepted_file = Some(self.file.clone());
+        self.events.push("version 2");
+        self.check_requests()
+    }
+
+    async fn change_ledger(&mut self) {
+        let (ledger, random) = (&self.harness.ledger.0, &mut self.random);
+        ledger.lock().has_liar = random.random();
+        ledger.lock().has_receipts = random.random_bool(0.7);
+        ledger.lock().signing_delay = Duration::from_secs(*[0, 0, 50].choose(random).unwrap());
+        ledger.lock().execution_delay = Duration::from_secs(*[0, 0, 25].choose(random).unwrap());
+        let delay = match random.random_range(0..8) {
+            0 => {
+                ledger
+                    .lock()
+                    .set_window(*[WINDOW / 7, WINDOW, 50 * WINDOW].choose(random).unwrap());
+                Duration::ZERO
+            }
+            1 => ledger
+                .lock()
+                .get_remaining_window()
+                .saturating_sub(Duration::from_secs(random.random_range(0..90))),
+            2 => ledger.lock().get_remaining_window() + Duration::from_secs(1),
+            _ => return,
+        };
+        self.is_copy_safe = false;
+        advance(delay).await;
+        // A copy of the directory has new modification times.
+        if let Ok(results) = std::fs::read(self.harness.get_path(RESULTS_NAME)) {
+            self.harness.write_file(RESULTS_NAME, results);
+        }
     }
 
     fn edit_file(&mut self) {
@@ -223,7 +302,8 @@ impl Scenario {
 
     /// Checks that each new request is what the user means by its line.
     fn check_requests(&mut self) -> Result<(), Violation> {
-        for (id, row) in &self.harness.ledger.0.lock().requests[self.payment_indexes.len()..] {
+        for (id, row) in &self.harness.ledger.0.lock().requests[self.checked_request_count..] {
+            self.checked_request_count += 1;
             let expected = &self.file.rows[row.line as usize - 2];
             let has_reference =
                 self.file.batch_id.is_some() || row.reference.as_str() == expected.reference;
@@ -266,6 +346,7 @@ impl Scenario {
         let Some(file) = self.accepted_file.clone() else { return Ok(()) };
         self.file = file;
         self.harness.ledger.0.lock().max_amount = u64::MAX;
+        self.harness.ledger.0.lock().has_receipts = true;
         if self.is_copy_safe {
             self.events.push("copied");
             self.harness.remove_results();
@@ -276,6 +357,9 @@ impl Scenario {
                 self.events.push("settled")
             }
             Err(message) if message.contains("--allow-old-file") => self.events.push("too old"),
+            Ok(Report { stop_reason: Some(StopReason::WindowEnded), .. }) => {
+                self.events.push("too old")
+            }
             Ok(report) => return Err(Violation::Blocked(format_results(&report))),
             Err(message) => return Err(Violation::Blocked(message)),
         }
@@ -283,6 +367,9 @@ impl Scenario {
     }
 
     async fn run_step(&mut self) -> Result<(), Violation> {
+        if self.has_ledger_changes {
+            self.change_ledger().await;
+        }
         match self.random.random_range(0..20) {
             0 | 1 => {
                 self.finish_list().await?;
@@ -308,11 +395,17 @@ impl Scenario {
 }
 
 /// Returns the events of a scenario without a violation.
-async fn run_seed(seed: u64, is_rule_enabled: bool) -> Result<Vec<&'static str>, Violation> {
+async fn run_seed(
+    seed: u64,
+    is_rule_enabled: bool,
+    has_ledger_changes: bool,
+) -> Result<Vec<&'static str>, Violation> {
     let mut scenario = Scenario {
         random: ChaCha8Rng::seed_from_u64(seed),
         harness: Harness::new(None),
         is_rule_enabled,
+        has_ledger_changes,
+        checked_request_count: 0,
         file: UserFile::default(),
         accepted_file: None,
         is_copy_safe: true,
@@ -322,6 +415,11 @@ async fn run_seed(seed: u64, is_rule_enabled: bool) -> Result<Vec<&'static str>,
     };
     scenario.harness.ledger = ModelLedger::new(!seed);
     scenario.start_list();
+    match seed % 3 {
+        1 if has_ledger_changes => scenario.begin_with_version_1().await?,
+        2 if has_ledger_changes => scenario.begin_with_version_2().await?,
+        _ => {}
+    }
     for _ in 0..STEP_COUNT {
         scenario.run_step().await?;
     }
@@ -331,26 +429,36 @@ async fn run_seed(seed: u64, is_rule_enabled: bool) -> Result<Vec<&'static str>,
     Ok(scenario.events)
 }
 
-#[tokio::test(start_paused = true)]
-async fn no_row_is_paid_twice_paid_wrongly_or_misreported() {
+/// Returns the kinds of events of all seeds.
+async fn run_seeds(has_ledger_changes: bool) -> Vec<&'static str> {
     let seed_count = std::env::var("WULAN_FILE_SEEDS").map(|text| text.parse().unwrap());
     let mut event_counts = BTreeMap::<_, usize>::new();
     for seed in 0..seed_count.unwrap_or(DEFAULT_SEED_COUNT) {
-        let events = run_seed(seed, true)
+        let events = run_seed(seed, true, has_ledger_changes)
             .await
             .unwrap_or_else(|violation| panic!("seed {seed}: {violation:?}"));
         events.into_iter().for_each(|event| *event_counts.entry(event).or_default() += 1);
     }
     println!("{event_counts:?}");
-    let expected = ["copied", "finished", "killed", "refused", "settled", "stopped", "too old"];
-    assert_eq!(event_counts.into_keys().collect::<Vec<_>>(), expected);
+    event_counts.into_keys().collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_row_is_paid_twice_paid_wrongly_or_misreported() {
+    assert_eq!(run_seeds(false).await, EVENTS);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_window_pruning_liar_or_earlier_release_makes_a_row_pay_twice() {
+    assert_eq!(run_seeds(true).await, [&EVENTS[..], &["version 1", "version 2"]].concat());
 }
 
 #[tokio::test(start_paused = true)]
 async fn rows_are_paid_twice_without_the_rerun_rule() {
     let mut violation_count = 0;
     for seed in 0..100 {
-        violation_count += usize::from(run_seed(seed, false).await == Err(Violation::PaidTwice));
+        violation_count +=
+            usize::from(run_seed(seed, false, false).await == Err(Violation::PaidTwice));
     }
     println!("{violation_count} of 100 seeds paid a row twice");
     assert!(violation_count >= 50);

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::future::{pending, ready};
+use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
 use futures_util::FutureExt;
@@ -12,16 +13,16 @@ use crate::harness::{Harness, RESULTS_NAME, create_list_options, format_results}
 use crate::model_ledger::WINDOW;
 
 /// Creates a file with a row for each word of `rows`, which is an amount and a cell of `column`.
-fn create_text(column: &str, rows: &str) -> String {
+pub fn create_text(column: &str, rows: &str) -> String {
     let rows: String = rows.split(' ').map(|cells| format!("0-1,1-1,{cells}\n")).collect();
     format!("from,to,amount,{column}\n{rows}")
 }
 
-fn create_referenced(rows: &str) -> String {
+pub fn create_referenced(rows: &str) -> String {
     create_text("reference", rows)
 }
 
-fn create_batch(rows: &str) -> String {
+pub fn create_batch(rows: &str) -> String {
     create_text("invoice", rows)
 }
 
@@ -232,4 +233,42 @@ async fn the_results_name_the_position_of_each_settled_reference() {
         assert_eq!(position, ["7", "3"]);
         advance(2 * WINDOW).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_paid_row_stays_paid_when_its_remittance_loses_its_quotes() {
+    for (batch_id, column) in [(None, "reference,remittance"), (Some("may"), "invoice,remittance")]
+    {
+        let harness = Harness::new(batch_id);
+        let text = create_text(column, "5,a,\"rent\t\" 9000,b,");
+        harness.pay_and_crash(&text).await;
+        for text in [text.replace('"', ""), text.replace('"', ""), text] {
+            assert_eq!(harness.pay_text(&text).await, "earlier insufficient_funds");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_results_are_as_accessible_as_their_file() {
+    let harness = Harness::new(None);
+    let get_permissions = |name| fs::metadata(harness.get_path(name)).unwrap().permissions();
+    for _ in 0..2 {
+        harness.pay_text(&create_referenced("1,a")).await;
+        assert_eq!(get_permissions(RESULTS_NAME), get_permissions("payments.csv"));
+        fs::set_permissions(harness.get_path("payments.csv"), PermissionsExt::from_mode(0o600))
+            .unwrap();
+    }
+}
+
+/// See `journal/bug-k10-file-without-results.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a copy without its results paid again")]
+async fn a_new_copy_without_results_pays_nothing_after_the_window() {
+    let harness = Harness::new(None);
+    for _ in 0..2 {
+        harness.pay_text(&create_referenced("1,a")).await;
+        harness.remove_results();
+        advance(2 * WINDOW).await;
+    }
+    assert_eq!(harness.compute_paid_total(), 1, "a copy without its results paid again");
 }

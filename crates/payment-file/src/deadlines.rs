@@ -1,0 +1,68 @@
+//! Until when a row can be signed without the risk of a second payment.
+
+use std::time::Duration;
+
+use wulan_types::{DEFAULT_REFERENCE_WINDOW, Micros, Parameters};
+
+use crate::row_result::{PendingRequests, UNKNOWN_TAG};
+
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Deadlines {
+    window_us: Micros,
+    genesis_window_us: Micros,
+    /// An earlier request may have executed before its creation time, and a new one may after its own.
+    margin_us: Micros,
+    /// The time just before the ledger was asked which rows are paid.
+    pub queried_at: Micros,
+    /// Whether the user has declared that no unpaid row was paid before the window.
+    is_old_file_allowed: bool,
+}
+
+impl Deadlines {
+    pub fn new(
+        window: Duration,
+        parameters: &Parameters,
+        queried_at: Micros,
+        is_old_file_allowed: bool,
+    ) -> Self {
+        Self {
+            window_us: window.as_micros().try_into().unwrap_or(Micros::MAX),
+            genesis_window_us: (parameters.references)
+                .map_or(DEFAULT_REFERENCE_WINDOW, |limits| limits.window_us),
+            margin_us: parameters.validity_before_us.saturating_add(parameters.validity_after_us),
+            queried_at,
+            is_old_file_allowed,
+        }
+    }
+
+    /// Returns how long the ledger surely holds the reference of a row with `pending` requests.
+    pub fn get_window(&self, pending: Option<PendingRequests>) -> Micros {
+        match pending {
+            // The rules of release 0.2.0 did not record a replaced window.
+            Some(pending) if pending.tag == UNKNOWN_TAG => {
+                self.window_us.min(self.genesis_window_us)
+            }
+            _ => self.window_us,
+        }
+    }
+
+    /// Returns the creation time from which a request could execute after the reference of an
+    /// earlier payment of its row has expired.
+    pub fn compute_deadline(&self, pending: Option<PendingRequests>) -> Micros {
+        match pending.filter(|_| !self.is_old_file_allowed) {
+            Some(PendingRequests { first_created_at, .. }) => first_created_at
+                .saturating_add(self.get_window(pending))
+                .saturating_sub(self.margin_us),
+            // Only a copy that runs after the query can pay such a row. A window that is shorter
+            // than two requests cannot exclude that, and must still let a file be paid.
+            None => (self.queried_at)
+                .saturating_add(self.window_us.saturating_sub(self.margin_us).max(self.margin_us)),
+        }
+    }
+
+    /// Returns whether a copy of a file of `age_us` can have been paid before the window.
+    pub fn is_file_too_old(&self, age_us: Micros) -> bool {
+        let limit_us = self.window_us - self.margin_us.min(self.window_us / 2);
+        age_us >= limit_us && !self.is_old_file_allowed
+    }
+}
