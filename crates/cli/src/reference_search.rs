@@ -12,7 +12,7 @@ use serde::Serialize;
 use wulan_storage::ReferenceSearch;
 use wulan_types::{Height, Micros, Receipt, Reference, ReplicaId};
 
-use crate::audit::AuditArguments;
+use crate::audit::{AuditArguments, verify_block};
 use crate::files::write_json_file;
 use crate::output::{Exit, Printer};
 use crate::receipts::{RequestResult, Status};
@@ -62,7 +62,9 @@ pub fn run_find_payment(arguments: FindPaymentArguments, printer: Printer) -> Re
     for form in reference.list_unicode_forms() {
         if receipts.is_empty() {
             ReferenceSearch { receipts, missing_heights } =
-                reader.search_reference(bank, &form, start..=end)?;
+                reader.search_reference(bank, &form, start..=end, |stored| {
+                    verify_block(history.get_committee(), stored).is_ok()
+                })?;
         }
     }
     if let Some(invalid) =

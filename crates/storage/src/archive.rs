@@ -4,25 +4,27 @@
 //! corrects. Pruning does not rely on it, but reads the archived copies first.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
 use std::io;
 use std::ops::RangeInclusive;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rangemap::RangeInclusiveSet;
-use wulan_types::{Batch, BatchId, Block, BlockCertificate, Height, Payload};
+use wulan_types::{Batch, BatchId, Block, BlockCertificate, Height};
 
-use crate::archive_file::{ArchiveFile, list_archived_buckets, write_archive_file};
+use crate::archive_access::ArchiveAccess;
+use crate::archive_bucket::{ArchiveBucket, BucketOpener};
+use crate::archive_directory::ArchiveDirectory;
+use crate::archive_update::BucketUpdate;
 use crate::catalog::{Coverage, count_heights};
-use crate::error::{PathContext, create_data_error};
+use crate::error::create_data_error;
 use crate::full_block::FullBlock;
 use crate::history::History;
 use crate::layout::{BucketId, get_bucket, get_bucket_heights};
 use crate::manifest::ManifestFile;
 use crate::payload_files::PayloadFiles;
+use crate::retries::Retries;
 
 /// Adding to a bucket rewrites its file, so fetched blocks wait in memory up to these limits.
 const MAX_FETCHED_BYTES: u64 = 128 << 20;
@@ -31,13 +33,18 @@ const GAP_WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 struct State {
-    /// `None` until the files are listed.
+    /// `None` until the first attempt to list the files has ended.
     archived: Option<RangeInclusiveSet<Height>>,
+    is_listed: bool,
     /// Pruned heights that peers have supplied.
     fetched: BTreeMap<Height, FullBlock>,
     fetched_at: Option<Instant>,
     /// The buckets whose last update failed.
     failed_buckets: BTreeSet<BucketId>,
+    /// The buckets that lack heights since a read failed. The error may pass, or a restore may
+    /// bring their files back.
+    suspect_buckets: BTreeSet<BucketId>,
+    retries: Retries,
     /// `None` while the archive has no gap.
     warned_at: Option<Instant>,
 }
@@ -53,57 +60,102 @@ impl State {
 }
 
 pub(crate) struct Archive {
-    directory: PathBuf,
+    pub access: ArchiveAccess,
+    opener: BucketOpener,
     /// Lower heights are not expected in the archive.
     start_height: Height,
     history: Arc<History>,
     manifest: Arc<ManifestFile>,
     payloads: Arc<PayloadFiles>,
     state: Mutex<State>,
-    /// The file of the last read. Peers and the scrub read consecutive heights.
-    cached_file: Mutex<Option<Arc<ArchiveFile>>>,
+    /// The bucket of the last read. Peers and the scrub read consecutive heights.
+    cached_bucket: Mutex<Option<Arc<ArchiveBucket>>>,
     /// Held while a file is checked or replaced.
     update_lock: Mutex<()>,
 }
 
 impl Archive {
     pub fn new(
-        directory: PathBuf,
+        directory: Arc<ArchiveDirectory>,
         start_height: Height,
         history: Arc<History>,
         manifest: Arc<ManifestFile>,
         payloads: Arc<PayloadFiles>,
-    ) -> Self {
-        Self {
-            directory,
+    ) -> io::Result<Self> {
+        let archive = Self {
+            access: ArchiveAccess::new(directory.clone())?,
+            opener: BucketOpener::new(directory, Some(&manifest.get_manifest())),
             start_height: start_height.max(1),
             history,
             manifest,
             payloads,
             state: Mutex::default(),
-            cached_file: Mutex::default(),
+            cached_bucket: Mutex::default(),
             update_lock: Mutex::default(),
+        };
+        // The listing repeats this, and reports a failure.
+        archive.mark_directory().ok();
+        Ok(archive)
+    }
+
+    /// Accepts an empty directory only if the data directory has not used this path before.
+    fn mark_directory(&self) -> io::Result<()> {
+        let directory = &self.opener.directory;
+        let path = directory.path.as_os_str().as_encoded_bytes();
+        let is_known = self.manifest.get_manifest().archive_path == path;
+        match directory.check_volume() {
+            Ok(()) => drop(directory.create_marker()),
+            Err(error) if is_known => return Err(error),
+            Err(_) => directory.create_marker()?,
         }
+        if is_known {
+            return Ok(());
+        }
+        self.manifest.stage_change(|manifest| manifest.archive_path = path.into());
+        self.manifest.save_change(|_| Ok(()), |_| Ok(()))
+    }
+
+    /// Runs a job's `call`. Returns `None` if the volume hangs.
+    pub fn run_call<T: Send + 'static>(
+        self: &Arc<Self>,
+        call: impl FnOnce(&Self) -> Option<T> + Send + 'static,
+    ) -> Option<T> {
+        let archive = self.clone();
+        self.access.run_call(move || call(&archive))?
     }
 
     /// Lists the files, once. It takes seconds for years of history, so the start does not wait for it.
     pub fn list_files(&self) -> io::Result<()> {
-        let guard = self.update_lock.lock();
-        if self.state.lock().archived.is_some() {
+        if self.state.lock().is_listed {
             return Ok(());
         }
-        let buckets = list_archived_buckets(&self.directory)?.into_iter();
-        let mut archived: RangeInclusiveSet<_> = buckets.map(get_bucket_heights).collect();
-        // A file that lacked heights may have been replaced, and the latest may have been written
-        // after the manifest.
+        let guard = self.update_lock.lock();
+        if self.state.lock().is_listed {
+            return Ok(());
+        }
+        let list_archived_buckets = || {
+            self.mark_directory()?;
+            let last_bucket = get_bucket(self.history.get_coverage().latest_height);
+            self.payloads.find_uncopied_buckets(0..=last_bucket)?;
+            self.opener.list_buckets()
+        };
+        let buckets = list_archived_buckets()
+            .inspect_err(|_| _ = self.state.lock().archived.get_or_insert_default())?;
+        let mut archived =
+            RangeInclusiveSet::from_iter(buckets.into_iter().map(get_bucket_heights));
+        // A file that lacked heights may have been replaced. The manifest does not know the files
+        // that were written after it or before its directory, which may be partial beside a gap.
         let mut doubtful_heights = self.manifest.get_manifest().archive_gaps;
-        doubtful_heights.extend(archived.last().map(|run| *run.end()..=*run.end()));
+        let run_ends = archived.iter().flat_map(|run| [*run.start(), *run.end()]);
+        doubtful_heights.extend(run_ends.map(|height| height..=height));
         let doubtful_buckets: BTreeSet<_> =
             doubtful_heights.iter().flat_map(list_buckets).collect();
         doubtful_heights.into_iter().for_each(|heights| archived.remove(heights));
         self.state.lock().archived = Some(archived);
+        self.state.lock().is_listed = true;
         drop(guard);
-        doubtful_buckets.into_iter().try_for_each(|bucket| self.update_bucket(bucket, None))
+        let results = doubtful_buckets.into_iter().map(|bucket| self.update_bucket(bucket, None));
+        Vec::from_iter(results).into_iter().collect()
     }
 
     /// Returns the runs of pruned heights that the archive lacks, in order.
@@ -119,7 +171,8 @@ impl Archive {
 
     fn log_gaps(&self, coverage: &Coverage) {
         let state = &mut *self.state.lock();
-        let (gaps, directory) = (self.list_gaps(state, coverage), self.directory.display());
+        let (gaps, directory) =
+            (self.list_gaps(state, coverage), self.opener.directory.path.display());
         let Some(first_gap) = gaps.first() else {
             if state.warned_at.take().is_some() {
                 tracing::info!(%directory, "the archive is complete again");
@@ -134,7 +187,7 @@ impl Archive {
     }
 
     pub fn has_failed_update(&self) -> bool {
-        !self.state.lock().failed_buckets.is_empty()
+        !self.access.is_available() || !self.state.lock().failed_buckets.is_empty()
     }
 
     /// Returns the pruned heights that peers should supply now.
@@ -169,31 +222,37 @@ impl Archive {
         Some(height.max(*run.start()))
     }
 
-    /// Reads from the file of an archived `height`. After a failure the file is checked.
+    /// Returns whether a read of `height` may find anything, without touching the volume.
+    pub fn has_height(&self, height: Height) -> bool {
+        let state = self.state.lock();
+        state.is_archived(height) || state.fetched.contains_key(&height)
+    }
+
+    /// Reads from the files of an archived `height`. After a failure they are checked.
     fn read_archived<T>(
         &self,
         height: Height,
-        read: impl FnOnce(&ArchiveFile) -> io::Result<Option<T>>,
+        read: impl Fn(&ArchiveBucket) -> io::Result<Option<T>>,
     ) -> Option<T> {
         if !self.state.lock().is_archived(height) {
             return None;
         }
-        let bucket = get_bucket(height);
-        let cached_file = self.cached_file.lock().clone();
-        let file = cached_file.filter(|file| file.get_bucket() == bucket).or_else(|| {
-            let file = ArchiveFile::open(&self.directory, bucket).ok()?.map(Arc::new);
-            self.cached_file.lock().clone_from(&file);
-            file
+        let read_files =
+            |files: Arc<ArchiveBucket>| files.has_height(height).then(|| read(&files).ok())?;
+        let (bucket, cached_bucket) = (get_bucket(height), self.cached_bucket.lock().clone());
+        let result = cached_bucket.and_then(read_files).or_else(|| {
+            let files = self.opener.open_bucket(bucket).ok().map(Arc::new);
+            self.cached_bucket.lock().clone_from(&files);
+            read_files(files?)
         });
-        let result = file.filter(|file| file.has_height(height)).map(|file| read(&file));
-        if !matches!(result, Some(Ok(_))) {
-            *self.cached_file.lock() = None;
+        if result.is_none() {
             // Another thread does the check, so that no job waits for a bucket to be rewritten.
             let state = &mut *self.state.lock();
             state.archived.as_mut()?.remove(height..=height);
-            state.failed_buckets.insert(bucket);
+            state.suspect_buckets.insert(bucket);
+            state.retries.retain_keys(|key| key != bucket);
         }
-        result?.ok()?
+        result?
     }
 
     /// Also reads a queued block, because the verification of its parent may need it.
@@ -212,22 +271,54 @@ impl Archive {
         self.read_archived(height, |file| file.read_full_block(height))
     }
 
-    /// Restores one damaged block of the data directory, or updates one bucket. Returns whether
-    /// there was anything to do. `is_copying` includes buckets that only the data directory holds.
+    /// Updates one bucket, and copies the new payloads of another. Returns whether there was
+    /// anything to do. `is_copying` includes buckets that only the data directory holds.
     pub fn run_step(&self, is_copying: bool) -> io::Result<bool> {
         self.list_files()?;
+        self.opener.directory.check_volume()?;
         let coverage = self.history.get_coverage();
         self.log_gaps(&coverage);
-        let mut damaged_heights = coverage.damaged.iter().cloned().flatten();
-        if let Some(block) = damaged_heights.find_map(|height| self.read_full_block(height)) {
-            return self.history.fill_block(block).map(|()| true);
-        }
+        let has_copied = self.copy_new_payloads();
         let bucket = self.find_outdated_bucket(&coverage, is_copying);
-        bucket.map_or(Ok(false), |bucket| self.update_bucket(bucket, None).map(|()| true))
+        bucket.into_iter().try_for_each(|bucket| self.update_bucket(bucket, None))?;
+        Ok(has_copied? || bucket.is_some())
+    }
+
+    /// Restores the latest missing block of the data directory that is archived. Returns whether
+    /// there was one.
+    pub fn restore_block(&self) -> io::Result<bool> {
+        let missing = self.history.get_coverage().missing;
+        let restorable = self.state.lock().archived.as_ref().map(|archived| archived & &missing);
+        let Some(height) = restorable.and_then(|heights| Some(*heights.last()?.end())) else {
+            return Ok(false);
+        };
+        if let Some(block) = self.read_full_block(height) {
+            self.history.fill_block(block)?;
+            self.payloads.add_incomplete_heights(height..=height);
+        }
+        Ok(true)
+    }
+
+    fn copy_new_payloads(&self) -> io::Result<bool> {
+        let Some((bucket, needs_verification)) = self.payloads.take_uncopied_bucket() else {
+            return Ok(false);
+        };
+        let (_guard, heights) = (self.update_lock.lock(), get_bucket_heights(bucket));
+        // The first update of a bucket copies the payloads that it has by then.
+        if self.find_next_archived(*heights.start()).is_some_and(|first| heights.contains(&first)) {
+            self.payloads.copy_bucket(bucket, needs_verification).inspect_err(|_| {
+                self.payloads.add_uncopied_bucket(bucket, needs_verification);
+                self.state.lock().failed_buckets.insert(bucket);
+            })?;
+        }
+        Ok(true)
     }
 
     fn find_outdated_bucket(&self, coverage: &Coverage, is_copying: bool) -> Option<BucketId> {
         let state = self.state.lock();
+        // A bucket that keeps failing must not hold back the others.
+        let is_allowed =
+            |bucket| !state.failed_buckets.contains(&bucket) || state.retries.is_due(bucket);
         // Blocks are fetched latest first, so a lower bucket means that the higher one is done.
         let fetched_bucket = state.fetched.keys().next_back().map(|&height| get_bucket(height));
         let is_due = |&bucket: &BucketId| {
@@ -245,19 +336,23 @@ impl Archive {
                 .flat_map(|gap| coverage.missing.gaps(&gap).collect::<Vec<_>>());
             runs.flat_map(|run| list_buckets(&run)).find(|&bucket| {
                 let heights = get_bucket_heights(bucket);
-                *heights.end() <= coverage.latest_height && !coverage.missing.overlaps(&heights)
+                *heights.end() <= coverage.latest_height
+                    && !coverage.missing.overlaps(&heights)
+                    && is_allowed(bucket)
             })
         };
-        fetched_bucket
-            .filter(is_due)
+        let mut retried_buckets = state.failed_buckets.iter().chain(&state.suspect_buckets);
+        (fetched_bucket.filter(|bucket| is_due(bucket) && is_allowed(*bucket)))
             .or_else(find_complete_bucket)
-            .or(state.failed_buckets.first().copied())
+            .or_else(|| retried_buckets.find(|&&bucket| state.retries.is_due(bucket)).copied())
     }
 
     /// Succeeds if the archive has a valid copy of each stored block of `heights` with its payloads, and
     /// of each damaged block, whose remains may lie in any file that pruning deletes.
     pub fn prepare_pruning(&self, heights: std::ops::Range<Height>) -> io::Result<()> {
         self.list_files()?;
+        let failed_buckets = self.state.lock().failed_buckets.clone();
+        failed_buckets.into_iter().try_for_each(|bucket| self.update_bucket(bucket, None))?;
         let coverage = self.history.get_coverage();
         let mut next_height = heights.start;
         while let Some(first) =
@@ -267,6 +362,7 @@ impl Archive {
             next_height = heights.end.min(get_bucket_heights(bucket).end() + 1);
             self.update_bucket(bucket, Some(first..=next_height - 1))?;
         }
+        self.opener.directory.check_volume()?;
         let (coverage, state) = (self.history.get_coverage(), self.state.lock());
         let mut damaged_heights = coverage.damaged.iter().cloned().flatten();
         damaged_heights.find(|&height| !state.is_archived(height)).map_or(Ok(()), |height| {
@@ -284,48 +380,40 @@ impl Archive {
         verified_heights: Option<RangeInclusive<Height>>,
     ) -> io::Result<()> {
         let _guard = self.update_lock.lock();
-        let result = self.update_file(bucket, verified_heights);
-        *self.cached_file.lock() = None;
-        if result.is_ok() {
-            self.state.lock().failed_buckets.remove(&bucket);
-        } else {
-            self.state.lock().failed_buckets.insert(bucket);
+        self.opener.directory.check_volume()?;
+        self.opener.directory.discard_listings();
+        let result = self.update_files(bucket, verified_heights);
+        *self.cached_bucket.lock() = None;
+        let state = &mut *self.state.lock();
+        state.failed_buckets.remove(&bucket);
+        match result {
+            Ok(is_damaged) => state.suspect_buckets.extend(is_damaged.then_some(bucket)),
+            Err(_) => _ = state.failed_buckets.insert(bucket),
         }
-        result
+        if get_bucket_heights(bucket).all(|height| state.is_archived(height)) {
+            state.suspect_buckets.remove(&bucket);
+        }
+        let State { failed_buckets, suspect_buckets, retries, .. } = state;
+        retries.record_failure(bucket);
+        retries.retain_keys(|key| failed_buckets.contains(&key) || suspect_buckets.contains(&key));
+        result.map(drop)
     }
 
-    fn update_file(
+    /// Returns whether a file of `bucket` is damaged.
+    fn update_files(
         &self,
         bucket: BucketId,
         verified_heights: Option<RangeInclusive<Height>>,
-    ) -> io::Result<()> {
-        // An unmounted volume must not look like a set of missing files.
-        fs::read_dir(&self.directory).with_path(&self.directory)?;
-        let file = ArchiveFile::open(&self.directory, bucket)?;
-        let mut is_damaged = file.as_ref().is_some_and(|file| file.verify_structure().is_err());
-        let mut read_archived = |height| {
-            file.as_ref()?.read_full_block(height).unwrap_or_else(|error| {
-                tracing::error!(height, %error, "an archived block is damaged and waits for repair");
-                is_damaged = true;
-                None
-            })
-        };
-        let mut valid_heights = BTreeSet::new();
-        for height in get_bucket_heights(bucket) {
-            let is_trusted = self.state.lock().is_archived(height)
-                && !verified_heights.as_ref().is_some_and(|heights| heights.contains(&height));
-            if is_trusted {
-                valid_heights
-                    .extend(file.iter().filter(|file| file.has_height(height)).map(|_| height));
-            } else if let Some(archived) = read_archived(height) {
-                self.copy_shares(&archived)?;
-                valid_heights.insert(height);
-            }
-        }
-        if let Some(file) = &file {
-            self.check_cluster(file, &valid_heights)?;
-        }
+    ) -> io::Result<bool> {
+        let update = BucketUpdate::new(&self.opener, bucket, &self.history, &self.payloads)?;
+        let mut valid_heights = update.find_valid_heights(|height| {
+            self.state.lock().is_archived(height)
+                && !verified_heights.as_ref().is_some_and(|heights| heights.contains(&height))
+        })?;
         self.record_heights(bucket, &valid_heights);
+        update.files.verify_cluster()?;
+        // A block counts as archived only with its payloads.
+        self.payloads.copy_bucket(bucket, false)?;
 
         let coverage = self.history.get_coverage();
         let read_fetched = |height| self.state.lock().fetched.get(&height).cloned();
@@ -334,16 +422,9 @@ impl Archive {
         if added_heights
             .any(|height| coverage.contains_height(height) || read_fetched(height).is_some())
         {
-            let blocks = get_bucket_heights(bucket).filter_map(|height| {
-                read_archived(height)
-                    .or_else(|| read_fetched(height))
-                    .or_else(|| self.history.read_full_block(height))
-            });
-            let written = write_archive_file(&self.directory, bucket, blocks)?;
-            if is_damaged && written.heights.len() < get_bucket_heights(bucket).count() {
-                file.iter().try_for_each(ArchiveFile::save_damaged_copy)?;
-            }
-            valid_heights = written.commit_file()?;
+            valid_heights = update.write_file(|height| {
+                read_fetched(height).or_else(|| self.history.read_full_block(height))
+            })?;
             self.record_heights(bucket, &valid_heights);
         }
         // A read that fails for lack of descriptors leaves its height stored.
@@ -353,51 +434,14 @@ impl Archive {
                 && current.contains_height(*height)
                 && !valid_heights.contains(height)
         };
-        get_bucket_heights(bucket).find(is_omitted).map_or(Ok(()), |height| {
-            Err(io::Error::other(format!("cannot read the block at height {height}")))
-        })
+        get_bucket_heights(bucket)
+            .find(is_omitted)
+            .map_or(Ok(update.files.is_damaged()), |height| {
+                Err(io::Error::other(format!("cannot read the block at height {height}")))
+            })
     }
 
-    /// Archives the shares that the log holds of the compact batches of `archived`. The copies
-    /// differ if the block was archived from an earlier data directory, or before a repair.
-    fn copy_shares(&self, archived: &FullBlock) -> io::Result<()> {
-        let (height, mut payloads) = (archived.get_height(), Vec::new());
-        for batch in archived.batches.iter().filter(|batch| batch.is_compact()) {
-            match self.history.read_batch(height, &batch.id) {
-                Some(stored)
-                    if !stored.is_compact() && !self.payloads.has_payload(height, batch) =>
-                {
-                    payloads.push((height, Payload::Batch(stored)))
-                }
-                None if self.history.get_coverage().contains_height(height) => {
-                    return Err(io::Error::other(format!(
-                        "cannot read a batch at height {height}"
-                    )));
-                }
-                _ => {}
-            }
-        }
-        if payloads.is_empty() {
-            return Ok(());
-        }
-        self.payloads.archive_payloads(get_bucket(height), &payloads)
-    }
-
-    /// Fails if `file` and the data directory hold different blocks at one height.
-    fn check_cluster(&self, file: &ArchiveFile, heights: &BTreeSet<Height>) -> io::Result<()> {
-        let Some((_, stored)) = heights.iter().find_map(|&height| self.history.read_block(height))
-        else {
-            return Ok(());
-        };
-        let height = stored.header.height;
-        if file.read_block(height)?.is_some_and(|(_, archived)| archived.header != stored.header) {
-            let message = format!("the block at height {height} belongs to another cluster");
-            return Err(create_data_error(message)).with_path(file.get_path());
-        }
-        Ok(())
-    }
-
-    /// Records that the file of `bucket` holds exactly `heights`.
+    /// Records that the files of `bucket` hold exactly `heights`.
     fn record_heights(&self, bucket: BucketId, heights: &BTreeSet<Height>) {
         let replace_heights = |set: &mut RangeInclusiveSet<Height>,
                                is_member: &dyn Fn(&Height) -> bool| {

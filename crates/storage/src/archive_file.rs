@@ -9,36 +9,18 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use wulan_types::{Batch, BatchId, Block, BlockCertificate, Height, encode};
+use wulan_types::{Batch, BatchId, Block, BlockCertificate, BlockHeader, Height, encode};
 
 use crate::error::{PathContext, create_data_error};
-use crate::files::{
-    SYNC_INTERVAL_BYTES, allow_missing, commit_file, create_directory, create_temporary_file,
-    list_numbered_entries, replace_file,
-};
-use crate::frame::{FrameGroup, FrameKind, Marker, decode_batch, read_frame};
+use crate::files::{SYNC_INTERVAL_BYTES, commit_file, create_temporary_file};
+use crate::frame::{FrameGroup, FrameHeader, FrameKind, Marker, decode_batch, read_frame};
 use crate::full_block::FullBlock;
-use crate::layout::{BucketId, get_bucket, get_sharded_path};
+use crate::layout::{BucketId, get_bucket};
 use crate::segment_scan::{FileFrames, list_file_frames};
 
 /// Ends with the version of the archive format.
 const MARKER: Marker = *b"WULANAR1";
-const EXTENSION: &str = "archive";
-
-fn get_archive_path(archive_directory: &Path, bucket: BucketId) -> PathBuf {
-    get_sharded_path(archive_directory, bucket, EXTENSION)
-}
-
-/// Lists the buckets that have a file, in order.
-pub(crate) fn list_archived_buckets(archive_directory: &Path) -> io::Result<Vec<BucketId>> {
-    let mut buckets = Vec::new();
-    for (_, shard_path) in list_numbered_entries(archive_directory)? {
-        let files = list_numbered_entries(&shard_path)?.into_iter();
-        let files = files.filter(|(_, path)| path.extension() == Some(EXTENSION.as_ref()));
-        buckets.extend(files.map(|(bucket, _)| bucket));
-    }
-    Ok(buckets)
-}
+pub(crate) const EXTENSION: &str = "archive";
 
 /// The offsets of one block's frames.
 struct BlockOffsets {
@@ -56,22 +38,19 @@ pub(crate) struct ArchiveFile {
 }
 
 impl ArchiveFile {
-    /// Reads the frame headers and the certificates. Returns `None` if the archive lacks `bucket`.
-    pub fn open(archive_directory: &Path, bucket: BucketId) -> io::Result<Option<Self>> {
-        let path = get_archive_path(archive_directory, bucket);
-        let Some(file) = allow_missing(File::open(&path)).with_path(&path)? else {
-            return Ok(None);
-        };
+    /// Reads the frame headers and the certificates.
+    pub fn open(path: PathBuf, bucket: BucketId) -> io::Result<Self> {
+        let file = File::open(&path).with_path(&path)?;
         let FileFrames { frames, has_invalid_bytes: has_invalid_frames } =
             list_file_frames(&file, MARKER).with_path(&path)?;
         let mut opened = Self { bucket, path, file, blocks: BTreeMap::new(), has_invalid_frames };
         opened.group_frames(frames);
-        Ok(Some(opened))
+        Ok(opened)
     }
 
-    fn group_frames(&mut self, frames: Vec<(FrameKind, u64)>) {
+    fn group_frames(&mut self, frames: Vec<(FrameHeader, u64)>) {
         let (mut batches, mut offsets, mut grouped_count) = (Vec::new(), None, 0);
-        for &(kind, offset) in &frames {
+        for &(FrameHeader { kind, .. }, offset) in &frames {
             if kind == FrameKind::Batch {
                 batches.push(offset);
             } else if kind == FrameKind::Block {
@@ -94,10 +73,6 @@ impl ArchiveFile {
         self.has_invalid_frames |= grouped_count != frames.len();
     }
 
-    pub fn get_bucket(&self) -> BucketId {
-        self.bucket
-    }
-
     pub fn get_path(&self) -> &Path {
         &self.path
     }
@@ -110,16 +85,31 @@ impl ArchiveFile {
         Ok(())
     }
 
-    pub fn has_height(&self, height: Height) -> bool {
-        self.blocks.contains_key(&height)
+    pub fn get_header(&self, height: Height) -> Option<&BlockHeader> {
+        Some(&self.blocks.get(&height)?.1.header)
     }
 
     fn read_payload(&self, offset: u64, kind: FrameKind) -> io::Result<Bytes> {
         read_frame(&self.file, MARKER, offset, kind).with_path(&self.path)
     }
 
-    fn read_batch_frame(&self, offset: u64) -> io::Result<Arc<Batch>> {
-        decode_batch(self.read_payload(offset, FrameKind::Batch)?).with_path(&self.path)
+    /// Reads the batch at `index` of `block`. Batches of a damaged earlier block may precede them.
+    fn read_batch_frame(
+        &self,
+        height: Height,
+        block: &Block,
+        index: usize,
+    ) -> io::Result<Arc<Batch>> {
+        let offset =
+            self.blocks[&height].0.batches.iter().nth_back(block.batches.len() - 1 - index);
+        let bytes =
+            offset.map(|&offset| self.read_payload(offset, FrameKind::Batch)).transpose()?;
+        let batch = bytes.map(decode_batch).transpose().with_path(&self.path)?;
+        let create_error = || create_data_error(format!("block {height} lacks its batch {index}"));
+        batch
+            .filter(|batch| batch.id == block.batches[index])
+            .ok_or_else(create_error)
+            .with_path(&self.path)
     }
 
     /// Returns `None` if the file lacks `height`, as do the other reads.
@@ -131,24 +121,16 @@ impl ArchiveFile {
 
     pub fn read_batch(&self, height: Height, id: &BatchId) -> io::Result<Option<Arc<Batch>>> {
         let Some((block, _)) = self.read_block(height)? else { return Ok(None) };
-        let mut batches = block.batches.iter().zip(&self.blocks[&height].0.batches);
-        let offset = batches.find_map(|(stored_id, &offset)| (stored_id == id).then_some(offset));
-        offset.map(|offset| self.read_batch_frame(offset)).transpose()
+        let index = block.batches.iter().position(|stored_id| stored_id == id);
+        index.map(|index| self.read_batch_frame(height, &block, index)).transpose()
     }
 
     pub fn read_full_block(&self, height: Height) -> io::Result<Option<FullBlock>> {
         let Some((block, certificate)) = self.read_block(height)? else { return Ok(None) };
-        let offsets = self.blocks[&height].0.batches.iter();
         let batches =
-            offsets.map(|&offset| self.read_batch_frame(offset)).collect::<io::Result<_>>()?;
+            (0..block.batches.len()).map(|index| self.read_batch_frame(height, &block, index));
+        let batches = batches.collect::<io::Result<_>>()?;
         FullBlock::new(block, certificate, batches).map(Some).with_path(&self.path)
-    }
-
-    /// Keeps the bytes of this file beside it, since its damaged blocks may have no other copy.
-    pub fn save_damaged_copy(&self) -> io::Result<()> {
-        let bytes = fs::read(&self.path).with_path(&self.path)?;
-        let extension = format!("{:08x}.damaged", crc32fast::hash(&bytes));
-        replace_file(&self.path.with_extension(extension), &bytes)
     }
 }
 
@@ -156,13 +138,12 @@ impl ArchiveFile {
 pub(crate) struct WrittenFile {
     pub heights: BTreeSet<Height>,
     temporary_path: PathBuf,
-    path: PathBuf,
 }
 
 impl WrittenFile {
-    /// Durably replaces the bucket's file, and returns its heights.
-    pub fn commit_file(mut self) -> io::Result<BTreeSet<Height>> {
-        commit_file(&self.temporary_path, &self.path)?;
+    /// Durably renames the file to `path`, and returns its heights.
+    pub fn commit_file(mut self, path: &Path) -> io::Result<BTreeSet<Height>> {
+        commit_file(&self.temporary_path, path)?;
         Ok(std::mem::take(&mut self.heights))
     }
 }
@@ -173,16 +154,13 @@ impl Drop for WrittenFile {
     }
 }
 
-/// Writes `blocks`, which are in order of height. It never creates `archive_directory`.
+/// Writes `blocks`, which are in order of height, to a temporary file beside `path`.
 pub(crate) fn write_archive_file(
-    archive_directory: &Path,
-    bucket: BucketId,
+    path: &Path,
     blocks: impl Iterator<Item = FullBlock>,
 ) -> io::Result<WrittenFile> {
-    let path = get_archive_path(archive_directory, bucket);
-    path.parent().map_or(Ok(()), create_directory)?;
-    let (file, temporary_path) = create_temporary_file(&path)?;
-    let mut written = WrittenFile { heights: BTreeSet::new(), temporary_path, path };
+    let (file, temporary_path) = create_temporary_file(path)?;
+    let mut written = WrittenFile { heights: BTreeSet::new(), temporary_path };
     let (mut group, mut synced_length) = (FrameGroup::new(MARKER, 0), 0);
     for block in blocks {
         for batch in &block.batches {

@@ -8,6 +8,7 @@ use std::thread::{self, JoinHandle, Thread};
 use std::time::{Duration, Instant};
 
 use crate::Storage;
+use crate::archive::Archive;
 use crate::log_queue::Command;
 use crate::manifest::Manifest;
 use crate::retries::Retries;
@@ -20,6 +21,8 @@ pub(crate) struct Worker {
     is_stopping: Arc<AtomicBool>,
     thread: Thread,
     handle: Option<JoinHandle<()>>,
+    /// The archive whose volume can block the thread for good.
+    archive: Option<Arc<Archive>>,
 }
 
 impl Worker {
@@ -39,7 +42,12 @@ impl Worker {
                 }));
             }
         })?;
-        Ok(Self { is_stopping, thread: handle.thread().clone(), handle: Some(handle) })
+        Ok(Self {
+            is_stopping,
+            thread: handle.thread().clone(),
+            handle: Some(handle),
+            archive: None,
+        })
     }
 
     pub fn get_thread(&self) -> Thread {
@@ -51,6 +59,15 @@ impl Drop for Worker {
     fn drop(&mut self) {
         self.is_stopping.store(true, Relaxed);
         self.thread.unpark();
+        while let Some(archive) = &self.archive
+            && self.handle.as_ref().is_some_and(|handle| !handle.is_finished())
+        {
+            // The exit then interrupts its step, as a crash would.
+            if archive.access.is_hung() {
+                return;
+            }
+            thread::sleep(Duration::from_millis(1));
+        }
         if self.handle.take().is_some_and(|handle| handle.join().is_err()) {
             tracing::error!(name = self.thread.name(), "a storage thread panicked");
         }
@@ -103,6 +120,7 @@ impl Workers {
                 scrubber.run_step()
             })?);
         }
+        others.iter_mut().for_each(|worker| worker.archive.clone_from(&storage.archive));
         Ok(Self { allocator, _others: others })
     }
 }
@@ -152,5 +170,9 @@ fn run_check_step(storage: &Storage, retries: &mut Retries) -> io::Result<()> {
 fn run_archiver_step(storage: &Storage) -> io::Result<bool> {
     // Without a retention nothing is pruned, so nothing needs a second copy.
     let is_copying = storage.config.retention_bytes.is_some();
-    storage.archive.as_ref().map_or(Ok(false), |archive| archive.run_step(is_copying))
+    let Some(archive) = &storage.archive else { return Ok(false) };
+    let has_updated = archive.run_step(is_copying);
+    // Repair must not use up the reserve.
+    let can_restore = archive.access.is_available() && !storage.usage.is_disk_full();
+    Ok((can_restore && archive.restore_block()?) | has_updated?)
 }

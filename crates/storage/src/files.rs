@@ -67,8 +67,7 @@ pub(crate) fn open_for_writing(path: &Path) -> io::Result<File> {
 /// Creates an empty file in an existing directory, to be renamed to `path` by [`commit_file`].
 pub(crate) fn create_temporary_file(path: &Path) -> io::Result<(File, PathBuf)> {
     // Different threads write the files of one bucket, which differ only in their extensions.
-    let extension = path.extension().unwrap_or_default().display();
-    let temporary_path = path.with_extension(format!("{extension}tmp"));
+    let temporary_path = path.with_added_extension("tmp");
     Ok((open_private_file(&temporary_path, true)?, temporary_path))
 }
 
@@ -103,8 +102,9 @@ pub(crate) fn commit_file(temporary_path: &Path, path: &Path) -> io::Result<()> 
 /// Atomically and durably replaces the contents of `path`.
 pub(crate) fn replace_file(path: &Path, contents: &[u8]) -> io::Result<()> {
     let (mut file, temporary_path) = create_temporary_file(path)?;
-    file.write_all(contents).with_path(&temporary_path)?;
-    commit_file(&temporary_path, path)
+    let result = file.write_all(contents).with_path(&temporary_path);
+    (result.and_then(|()| commit_file(&temporary_path, path)))
+        .inspect_err(|_| drop(fs::remove_file(&temporary_path)))
 }
 
 /// Returns the length of `path`, or 0 if it does not exist.
@@ -112,16 +112,17 @@ pub(crate) fn get_file_length(path: &Path) -> io::Result<u64> {
     Ok(allow_missing(fs::metadata(path)).with_path(path)?.map_or(0, |metadata| metadata.len()))
 }
 
-/// Lists the entries of `directory` whose stem is a number. A missing directory has none.
+/// A missing directory has no entries.
+pub(crate) fn list_entries(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    let entries = allow_missing(fs::read_dir(directory)).with_path(directory)?;
+    entries.into_iter().flatten().map(|entry| Ok(entry.with_path(directory)?.path())).collect()
+}
+
+/// Lists the entries of `directory` whose stem is a number.
 pub(crate) fn list_numbered_entries(directory: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
-    let mut entries = Vec::new();
-    for entry in allow_missing(fs::read_dir(directory)).with_path(directory)?.into_iter().flatten()
-    {
-        let path = entry.with_path(directory)?.path();
-        if let Some(number) = path.file_stem().and_then(|stem| stem.to_str()?.parse().ok()) {
-            entries.push((number, path));
-        }
-    }
+    let parse_entry = |path: PathBuf| Some((path.file_stem()?.to_str()?.parse().ok()?, path));
+    let mut entries: Vec<_> =
+        list_entries(directory)?.into_iter().filter_map(parse_entry).collect();
     entries.sort_unstable();
     Ok(entries)
 }
@@ -143,9 +144,12 @@ pub(crate) fn check_file_identity(file: &File, path: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// Reads `path` into `buffer`, with zeros for unreadable sectors. Returns the end of the last one.
-pub(crate) fn read_intact_sectors(path: &Path, buffer: &mut Vec<u8>) -> io::Result<Option<usize>> {
-    let mut file = File::open(path)?;
+/// Reads the newly opened `file` into `buffer`, with zeros for unreadable sectors.
+/// Returns the end of the last one.
+pub(crate) fn read_intact_sectors(
+    mut file: &File,
+    buffer: &mut Vec<u8>,
+) -> io::Result<Option<usize>> {
     buffer.clear();
     let Err(error) = io::Read::read_to_end(&mut file, buffer) else { return Ok(None) };
     let (start, length) = (buffer.len() / SECTOR_BYTES, file.metadata()?.len() as usize);

@@ -48,7 +48,7 @@ pub(crate) struct FrameHeader {
     payload_length: u32,
     /// The bytes of the file that were durable before this frame was written.
     pub synced_offset: u64,
-    payload_crc: u32,
+    pub payload_crc: u32,
 }
 
 fn compute_header_crc(bytes: &[u8], offset: u64) -> [u8; 4] {

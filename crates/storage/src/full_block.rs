@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use wulan_types::{Batch, Block, BlockCertificate, Height};
+use wulan_types::{Batch, BatchId, Block, BlockCertificate, Height};
 
 use crate::error::create_data_error;
 use crate::layout::{Layout, Location};
@@ -53,6 +53,10 @@ impl FullBlock {
     pub fn estimate_bytes(&self) -> u64 {
         let batch_bytes: usize = self.batches.iter().map(|batch| batch.get_bytes().len()).sum();
         (batch_bytes + self.block.estimate_entry_bytes()) as u64
+    }
+
+    pub fn find_batch(&self, id: &BatchId) -> Option<Arc<Batch>> {
+        self.batches.iter().find(|batch| batch.id == *id).cloned()
     }
 
     pub fn get_height(&self) -> Height {

@@ -13,19 +13,23 @@ use wulan_types::{
 };
 
 use crate::StorageError;
-use crate::archive_file::{ArchiveFile, list_archived_buckets};
+use crate::archive_bucket::{ArchiveBucket, BucketOpener};
+use crate::archive_directory::ArchiveDirectory;
 use crate::catalog::Slot;
 use crate::chain_states::read_chain_state;
 use crate::chunks::ChunkStore;
 use crate::error::{PathContext, create_data_error};
 use crate::frame::FrameKind;
 use crate::full_block::FullBlock;
-use crate::layout::{FileId, Layout, Location, SegmentId, get_bucket, get_bucket_heights};
+use crate::layout::{
+    BucketId, FileId, Layout, Location, SegmentId, get_bucket, get_bucket_heights,
+};
 use crate::manifest::Manifest;
 use crate::packed_block::read_block;
-use crate::payload_files::PayloadFiles;
+use crate::payload_files::{FoundPayloads, PayloadFiles, Volume, get_height_keys};
 use crate::records::{StoredCertificate, read_certificate};
 use crate::segment_scan::SegmentScan;
+use crate::shares::Owner;
 
 /// One stored copy of a block. Its batches have been read, and match the ids that it lists. The
 /// caller verifies the block against its header, and the certificate's signatures.
@@ -33,23 +37,18 @@ use crate::segment_scan::SegmentScan;
 pub struct StoredBlock {
     pub block: Arc<Block>,
     pub certificate: BlockCertificate,
-    /// The most complete stored form of each batch.
+    /// The most complete form of each batch in any copy.
     pub batches: Vec<Arc<Batch>>,
+    /// The requests that are stored without the rest of their batch.
+    pub added_requests: Vec<Request>,
+    /// Damage that may hide payloads of the block. They may have been repaired since.
+    pub payload_damage: Option<String>,
     /// The file that holds the certificate.
     pub path: PathBuf,
 }
 
-impl StoredBlock {
-    fn new(full_block: FullBlock, path: PathBuf, payloads: &PayloadFiles) -> Self {
-        let FullBlock { block, certificate, mut batches } = full_block;
-        for batch in batches.iter_mut().filter(|batch| !batch.is_full()) {
-            if let Some(added) = payloads.read_batch(block.header.height, &batch.id) {
-                *batch = added;
-            }
-        }
-        Self { block, certificate, batches, path }
-    }
-}
+/// A block, and the file that holds its certificate.
+type BlockCopy = (FullBlock, PathBuf);
 
 /// Iterates over the blocks that were certified when it was opened, by height. A block that is in
 /// both the data directory and the archive comes twice.
@@ -59,17 +58,19 @@ impl StoredBlock {
 pub struct HistoryReader {
     layout: Layout,
     manifest: Manifest,
-    archive_directory: Option<PathBuf>,
-    archive_file: Option<ArchiveFile>,
+    archive: Option<BucketOpener>,
+    archive_bucket: Option<ArchiveBucket>,
     payloads: PayloadFiles,
+    /// The last bucket that was found to be deleted from the data directory.
+    pruned_bucket: Option<BucketId>,
     /// Certificates after the snapshot, whose slots may not be written.
     recent_certificates: BTreeMap<Height, Location>,
     damaged_segment: Option<SegmentId>,
     /// The heights that the data directory or the archive may hold.
     candidate_heights: RangeInclusiveSet<Height>,
     next_height: Height,
-    /// Whether the data directory's copy of `next_height` has been yielded.
-    is_archive_next: bool,
+    /// The copies of the previous height that have not been yielded.
+    copies: std::vec::IntoIter<Result<StoredBlock, StorageError>>,
     last_height: Height,
 }
 
@@ -84,23 +85,25 @@ impl HistoryReader {
         }
         let manifest = Manifest::load_file(data_directory)?;
         let layout = Layout { root: data_directory.into(), secret: manifest.secret };
+        let directory = archive_directory.map(ArchiveDirectory::new);
         let mut reader = Self {
-            payloads: PayloadFiles::new(layout.clone(), archive_directory.map(Path::to_path_buf)),
+            payloads: PayloadFiles::new(layout.clone(), directory.clone()),
             layout,
-            archive_directory: archive_directory.map(Path::to_path_buf),
-            archive_file: None,
+            archive: directory.map(|directory| BucketOpener::new(directory, Some(&manifest))),
+            archive_bucket: None,
+            pruned_bucket: None,
             recent_certificates: BTreeMap::new(),
             damaged_segment: None,
             candidate_heights: RangeInclusiveSet::new(),
             next_height: 1,
-            is_archive_next: false,
+            copies: Default::default(),
             last_height: manifest.durable_height,
             manifest,
         };
         reader.scan_recent_segments()?;
         let live_heights = reader.manifest.oldest_height..=reader.last_height;
         reader.candidate_heights.extend(Some(live_heights).filter(|heights| !heights.is_empty()));
-        let buckets = archive_directory.map(list_archived_buckets).transpose()?;
+        let buckets = reader.archive.as_ref().map(BucketOpener::list_buckets).transpose()?;
         reader.candidate_heights.extend(buckets.into_iter().flatten().map(get_bucket_heights));
         Ok(reader)
     }
@@ -136,11 +139,6 @@ impl HistoryReader {
         self.manifest.owner
     }
 
-    /// Reads the requests at `height` that are stored without the rest of their batch.
-    pub fn read_added_requests(&self, height: Height) -> Vec<Request> {
-        self.payloads.read_requests(height)
-    }
-
     /// Returns the latest height that the data directory should hold.
     pub fn get_last_height(&self) -> Height {
         self.last_height
@@ -148,7 +146,7 @@ impl HistoryReader {
 
     /// Makes iteration continue with the first stored block at or above `height`.
     pub fn seek_height(&mut self, height: Height) {
-        (self.next_height, self.is_archive_next) = (height.max(1), false);
+        (self.next_height, self.copies) = (height.max(1), Default::default());
     }
 
     /// Seeks to the lowest height whose next readable block satisfies the monotonic `predicate`,
@@ -211,41 +209,50 @@ impl HistoryReader {
 
     /// Reads the data directory's copy of a block, without the full form of any batch.
     pub(crate) fn read_block_only(
-        &self,
+        &mut self,
         height: Height,
-    ) -> io::Result<(Arc<Block>, BlockCertificate)> {
-        let location = match self.recent_certificates.get(&height) {
-            Some(&location) if height > self.manifest.durable_height => location,
-            _ => Slot::read_file(&self.layout, height)?.certificate,
-        };
-        let mut stored = read_certificate(&self.layout, location)?;
-        let block = read_block(&self.layout, stored.take_locations()?.block, height)?.block;
-        Ok((block, stored.certificate))
+    ) -> Result<Option<(Arc<Block>, BlockCertificate)>, StorageError> {
+        self.read_live(height, |reader| {
+            let location = match reader.recent_certificates.get(&height) {
+                Some(&location) if height > reader.manifest.durable_height => location,
+                _ => Slot::read_file(&reader.layout, height)?.certificate,
+            };
+            let mut stored = read_certificate(&reader.layout, location)?;
+            let block = read_block(&reader.layout, stored.take_locations()?.block, height)?.block;
+            Ok((block, stored.certificate))
+        })
     }
 
-    fn read_live_frames(&self, height: Height) -> io::Result<StoredBlock> {
+    fn read_live_frames(&self, height: Height) -> io::Result<BlockCopy> {
+        let read_slot = || {
+            let slot = Slot::read_file(&self.layout, height)?;
+            io::Result::Ok((slot.certificate, slot.read_full_block(&self.layout, height)?))
+        };
         let (location, block) = match self.recent_certificates.get(&height) {
-            // Recovery rewrites the slots above `durable_height`.
+            // Recovery rewrites the slots above `durable_height`, unless they point to a repair.
             Some(&location) if height > self.manifest.durable_height => {
-                (location, FullBlock::read_frames(&self.layout, location, height)?)
+                let logged = FullBlock::read_frames(&self.layout, location, height);
+                logged.map(|block| (location, block)).or_else(|error| read_slot().or(Err(error)))?
             }
-            _ => {
-                let slot = Slot::read_file(&self.layout, height)?;
-                (slot.certificate, slot.read_full_block(&self.layout, height)?)
-            }
+            _ => read_slot()?,
         };
-        Ok(StoredBlock::new(block, self.layout.get_file_path(location.file), &self.payloads))
+        Ok((block, self.layout.get_file_path(location.file)))
     }
 
-    fn read_live_block(&mut self, height: Height) -> Result<Option<StoredBlock>, StorageError> {
+    fn read_live<T>(
+        &mut self,
+        height: Height,
+        read: impl FnOnce(&Self) -> io::Result<T>,
+    ) -> Result<Option<T>, StorageError> {
         if !(self.manifest.oldest_height..=self.last_height).contains(&height) {
             return Ok(None);
         }
-        let result = self.read_live_frames(height);
+        let result = read(self);
         if result.is_err() && self.is_expected(height) {
             // The replica may have pruned it meanwhile.
             let durable_height = self.manifest.durable_height;
             self.manifest = Manifest { durable_height, ..Manifest::load_file(&self.layout.root)? };
+            self.archive_bucket = None;
         }
         match result {
             Err(cause) if self.is_expected(height) => {
@@ -262,27 +269,58 @@ impl HistoryReader {
             && !manifest.missing_heights.iter().any(|gap| gap.contains(&height))
     }
 
-    fn read_archived_block(&mut self, height: Height) -> io::Result<Option<StoredBlock>> {
-        let (Some(directory), bucket) = (&self.archive_directory, get_bucket(height)) else {
-            return Ok(None);
+    fn read_archived_block(&mut self, height: Height) -> io::Result<Option<BlockCopy>> {
+        let (Some(archive), bucket) = (&self.archive, get_bucket(height)) else { return Ok(None) };
+        let files = match self.archive_bucket.take().filter(|files| files.bucket == bucket) {
+            Some(files) => files,
+            None => {
+                archive.directory.discard_listings();
+                archive.open_bucket(bucket)?
+            }
         };
-        let is_open = self.archive_file.as_ref().is_some_and(|file| file.get_bucket() == bucket);
-        let read_block = |file: &ArchiveFile| {
-            Ok(file
-                .read_full_block(height)?
-                .map(|block| StoredBlock::new(block, file.get_path().into(), &self.payloads)))
+        let files = self.archive_bucket.insert(files);
+        let file = files.files.iter().find(|file| file.get_header(height).is_some());
+        match files.read_full_block(height)?.zip(file) {
+            Some((block, file)) => Ok(Some((block, file.get_path().into()))),
+            None if height <= self.last_height => files.verify_structure().map(|()| None),
+            None => Ok(None),
+        }
+    }
+
+    fn read_payloads(&mut self, height: Height) -> FoundPayloads {
+        let (keys, bucket) = (get_height_keys(height), get_bucket(height));
+        let mut found = self.payloads.read_payloads(Volume::Data, keys.clone());
+        let Some(archive) = &self.archive else { return found };
+        // The replica may have archived and pruned the bucket since the archive was listed.
+        // Pruning deletes the slots first.
+        if bucket >= get_bucket(self.manifest.oldest_height)
+            && !self.layout.get_bucket_path(bucket, "heights").exists()
+            && self.pruned_bucket.replace(bucket) != Some(bucket)
+        {
+            archive.directory.discard_listings();
+        }
+        found.add_results(self.payloads.read_payloads(Volume::Archive, keys));
+        found
+    }
+
+    fn read_copies(&mut self, height: Height) -> Vec<Result<StoredBlock, StorageError>> {
+        let live = self.read_live(height, |reader| reader.read_live_frames(height));
+        let archived = (self.read_archived_block(height))
+            .map_err(|cause| StorageError::UnreadableBlock { height, cause });
+        let copies = Vec::from_iter([live, archived].into_iter().filter_map(Result::transpose));
+        let blocks = Vec::from_iter(copies.iter().flatten().map(|(block, _)| block.clone()));
+        let found = if blocks.is_empty() { Default::default() } else { self.read_payloads(height) };
+        let complete_copy = |(FullBlock { block, certificate, mut batches }, path)| {
+            for batch in &mut batches {
+                Owner(self.manifest.owner).complete_batch(batch, |batch| {
+                    let forms = blocks.iter().filter_map(|block| block.find_batch(&batch.id));
+                    Vec::from_iter(forms.chain(found.list_batches(&batch.id)))
+                });
+            }
+            let (added_requests, payload_damage) = (found.list_requests(), found.damage.clone());
+            StoredBlock { block, certificate, batches, added_requests, payload_damage, path }
         };
-        if is_open && let Some(block) = self.archive_file.as_ref().map_or(Ok(None), read_block)? {
-            return Ok(Some(block));
-        }
-        // The replica may have added the block to the file, and pruned it, since the file was opened.
-        if is_open && height >= self.manifest.oldest_height {
-            return Ok(None);
-        }
-        self.archive_file = ArchiveFile::open(directory, bucket)?;
-        let Some(file) = &self.archive_file else { return Ok(None) };
-        file.verify_structure()?;
-        read_block(file)
+        copies.into_iter().map(|copy| copy.map(complete_copy)).collect()
     }
 
     /// Returns the lowest height from `next_height` on that may be stored.
@@ -298,18 +336,11 @@ impl Iterator for HistoryReader {
 
     fn next(&mut self) -> Option<Self::Item> {
         loop {
-            let height = self.find_next_candidate()?;
-            let result = if self.is_archive_next {
-                self.seek_height(height + 1);
-                self.read_archived_block(height)
-                    .map_err(|cause| StorageError::UnreadableBlock { height, cause })
-            } else {
-                self.is_archive_next = true;
-                self.read_live_block(height)
-            };
-            if let Some(result) = result.transpose() {
-                return Some(result);
+            if let Some(copy) = self.copies.next() {
+                return Some(copy);
             }
+            let height = self.find_next_candidate()?;
+            (self.next_height, self.copies) = (height + 1, self.read_copies(height).into_iter());
         }
     }
 }

@@ -5,7 +5,11 @@
 
 mod allocator;
 mod archive;
+mod archive_access;
+mod archive_bucket;
+mod archive_directory;
 mod archive_file;
+mod archive_update;
 mod background;
 mod block_reader;
 mod catalog;
@@ -27,6 +31,7 @@ mod log_reader;
 mod manifest;
 mod packed_block;
 mod payload_files;
+mod payload_frames;
 mod queries;
 mod records;
 mod recovery;
@@ -36,8 +41,10 @@ mod retries;
 mod scrub;
 mod segment_scan;
 mod segment_writer;
+mod shares;
 mod snapshots;
 mod storage;
+mod stored_payloads;
 mod tracker;
 mod usage;
 
@@ -51,4 +58,4 @@ pub use reference_search::ReferenceSearch;
 pub use storage::{HistoryHealth, Storage, StorageStatistics};
 
 /// The version of the disk format that this program writes. It also reads the earlier ones.
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;

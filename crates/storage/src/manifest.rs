@@ -4,6 +4,7 @@
 //! whole pages, so that one bad sector does not lose the directory. The padding is zeros, so a field
 //! that is added at the end reads as 0, `None` or empty from an older file.
 
+use std::fs::File;
 use std::io::{self, Read};
 use std::ops::RangeInclusive;
 use std::os::unix::fs::FileExt;
@@ -58,6 +59,8 @@ pub(crate) struct Manifest {
     /// Peers may still need this replica's payloads above this height.
     pub pruning_limit: Option<Height>,
     pub complete_heights: wulan_types::CompleteHeights,
+    /// The path of the archive that has been used. If it is empty now, its volume is not mounted.
+    pub archive_path: Vec<u8>,
 }
 
 fn get_manifest_path(root: &Path) -> PathBuf {
@@ -78,7 +81,9 @@ impl Manifest {
     fn load_with_version(root: &Path) -> Result<(Self, u32), StorageError> {
         let path = get_manifest_path(root);
         let mut bytes = Vec::new();
-        let result = allow_missing(read_intact_sectors(&path, &mut bytes));
+        let result = allow_missing(
+            File::open(&path).and_then(|file| read_intact_sectors(&file, &mut bytes)),
+        );
         let has_unreadable_sector = result.with_path(&path)?.flatten().is_some();
         let (first, second) = bytes.split_at(bytes.len() / 2);
         // The length of a truncated file does not tell where its first copy ends.

@@ -1,245 +1,328 @@
 //! Payloads that arrived after their block: full or shard forms of compact batches, and single requests.
 //!
-//! Each bucket has an append-only `.payloads` file, which moves to the archive when the bucket is
-//! pruned. A damaged frame reads as absent, so the replica fetches and appends it again.
+//! Each bucket has a `.payloads` file in the data directory until it is pruned. Its frames are copied
+//! to the archive with the bucket's blocks, and later ones as they arrive.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::fs::{self, File};
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use wulan_types::{Batch, BatchId, Digest, Height, Payload, Request, encode};
+use rangemap::RangeInclusiveSet;
+use wulan_types::{Batch, BatchId, Digest, Height, Payload, Request};
 
+use crate::archive_directory::ArchiveDirectory;
 use crate::error::PathContext;
 use crate::files::{
-    SYNC_INTERVAL_BYTES, allow_missing, get_file_length, open_for_writing, sync_parent,
+    SYNC_INTERVAL_BYTES, allow_missing, get_file_length, open_for_writing, read_intact_sectors,
+    replace_file,
 };
-use crate::frame::{FrameGroup, FrameKind, HEADER_BYTES, Marker, read_frame};
-use crate::layout::{BucketId, Layout, get_bucket, get_sharded_path};
-use crate::segment_scan::list_file_frames;
+use crate::layout::{BucketId, Layout, get_bucket, get_bucket_heights};
+use crate::payload_frames::{FrameKey, PayloadFrames};
 
 pub(crate) const EXTENSION: &str = "payloads";
-/// A remittance could imitate a frame, but every payload is found by the digest of its own bytes.
-const MARKER: Marker = *b"WULANPL1";
 /// Stands for the height of a batch whose block a snapshot has skipped.
 const UNKNOWN_HEIGHT: Height = 0;
-const MAX_CACHED_FILES: usize = 32;
+const MAX_REPORTED_FRAMES: usize = 65_536;
 
-/// Starts a frame's payload: the height, and the batch's digest or zero for single requests.
-type FrameKey = (Height, Digest);
-/// The key and the offset of each frame of one file.
-type FileIndex = BTreeSet<(FrameKey, u64)>;
+#[derive(Clone, Copy)]
+pub(crate) enum Volume {
+    Data,
+    Archive,
+}
 
-fn get_frame_key(height: Height, payload: &Payload) -> FrameKey {
-    match payload {
-        Payload::Batch(batch) => (height, batch.id.digest),
-        Payload::Requests(_) | Payload::Shards(_) => (height, Digest::default()),
+/// The valid payloads that a read found, and the last damage that may hide others.
+#[derive(Default)]
+pub(crate) struct FoundPayloads {
+    pub payloads: Vec<Payload>,
+    pub damage: Option<String>,
+}
+
+impl FoundPayloads {
+    pub fn list_batches(&self, id: &BatchId) -> Vec<Arc<Batch>> {
+        let batches = self.payloads.iter().filter_map(|payload| match payload {
+            Payload::Batch(batch) if batch.id == *id => Some(batch.clone()),
+            _ => None,
+        });
+        batches.collect()
+    }
+
+    /// Lists each request once.
+    pub fn list_requests(&self) -> Vec<Request> {
+        let mut digests = foldhash::HashSet::default();
+        let requests = self.payloads.iter().flat_map(Payload::get_single_requests);
+        requests.filter(|request| digests.insert(request.digest)).cloned().collect()
+    }
+
+    pub fn add_results(&mut self, other: Self) {
+        self.payloads.extend(other.payloads);
+        self.damage = other.damage.or(self.damage.take());
     }
 }
 
-fn load_index(path: &Path) -> io::Result<FileIndex> {
-    let Some(file) = allow_missing(File::open(path))? else { return Ok(FileIndex::new()) };
-    let read_key = |(_, offset)| {
-        let mut key = [0; size_of::<FrameKey>()];
-        file.read_exact_at(&mut key, offset + HEADER_BYTES as u64)?;
-        Ok((borsh::from_slice(&key)?, offset))
-    };
-    let keys = list_file_frames(&file, MARKER)?.frames.into_iter().map(read_key);
-    let is_truncated = |error: &io::Error| error.kind() == io::ErrorKind::UnexpectedEof;
-    keys.filter(|key| !key.as_ref().is_err_and(is_truncated)).collect()
+/// Returns the keys of the frames of one batch at `height`.
+pub(crate) fn get_batch_keys(height: Height, id: &BatchId) -> RangeInclusive<FrameKey> {
+    (height, id.digest)..=(height, id.digest)
 }
 
-fn read_payload(path: &Path, offset: u64) -> io::Result<Payload> {
-    let bytes = read_frame(&File::open(path)?, MARKER, offset, FrameKind::Payload)?;
-    borsh::from_slice::<(FrameKey, Payload)>(&bytes).map(|(_, payload)| payload)
+pub(crate) fn get_request_keys(height: Height) -> RangeInclusive<FrameKey> {
+    (height, Digest::default())..=(height, Digest::default())
+}
+
+pub(crate) fn get_height_keys(height: Height) -> RangeInclusive<FrameKey> {
+    (height, Digest::default())..=(height, Digest([u8::MAX; 32]))
+}
+
+#[derive(Default)]
+struct Findings {
+    /// The heights that custody has yet to check again.
+    incomplete_heights: RangeInclusiveSet<Height>,
+    /// Paths and offsets. A damaged frame stays after its repair, and is reported only once.
+    reported_frames: BTreeSet<(PathBuf, Option<u64>)>,
+    /// The buckets with frames that the archive may lack, and whether its copies must be read.
+    uncopied_buckets: BTreeMap<BucketId, bool>,
 }
 
 pub(crate) struct PayloadFiles {
     layout: Layout,
-    archive_directory: Option<PathBuf>,
-    /// The least recently used file is first.
-    indexes: Mutex<VecDeque<(PathBuf, FileIndex)>>,
-    /// Held while a file is extended, moved or deleted.
-    write_lock: Mutex<()>,
+    archive: Option<Arc<ArchiveDirectory>>,
+    /// By [`Volume`], so that a hung archive holds no lock of the data directory.
+    frames: [PayloadFrames; 2],
+    /// Held while the file is chosen and extended.
+    write_locks: [Mutex<()>; 2],
+    findings: Mutex<Findings>,
 }
 
 impl PayloadFiles {
-    pub fn new(layout: Layout, archive_directory: Option<PathBuf>) -> Self {
-        Self { layout, archive_directory, indexes: Mutex::default(), write_lock: Mutex::default() }
+    pub fn new(layout: Layout, archive: Option<Arc<ArchiveDirectory>>) -> Self {
+        let (frames, write_locks, findings) = Default::default();
+        Self { layout, archive, frames, write_locks, findings }
     }
 
     fn get_live_path(&self, bucket: BucketId) -> PathBuf {
         self.layout.get_bucket_path(bucket, EXTENSION)
     }
 
-    fn get_archive_path(&self, bucket: BucketId) -> Option<PathBuf> {
-        Some(get_sharded_path(self.archive_directory.as_ref()?, bucket, EXTENSION))
-    }
-
     fn get_skipped_path(&self) -> PathBuf {
         self.layout.root.join("skipped").with_extension(EXTENSION)
     }
 
-    fn query_index<T>(&self, path: &Path, query: impl FnOnce(&FileIndex) -> T) -> io::Result<T> {
-        let mut indexes = self.indexes.lock();
-        let position =
-            indexes.iter().position(|(cached, _)| cached.as_os_str() == path.as_os_str());
-        let entry = match position.and_then(|position| indexes.remove(position)) {
-            Some(entry) => entry,
-            None => (path.into(), load_index(path).with_path(path)?),
-        };
-        let result = query(&entry.1);
-        if indexes.len() == MAX_CACHED_FILES {
-            indexes.pop_front();
+    fn list_paths(&self, volume: Volume, bucket: BucketId) -> io::Result<Vec<PathBuf>> {
+        match (volume, &self.archive) {
+            (Volume::Data, _) => Ok(vec![self.get_live_path(bucket)]),
+            (Volume::Archive, Some(archive)) => archive.list_paths(bucket, EXTENSION),
+            (Volume::Archive, None) => Ok(Vec::new()),
         }
-        indexes.push_back(entry);
-        Ok(result)
     }
 
-    /// Reads the valid frames with `key`.
-    fn read_payloads(&self, path: &Path, key: FrameKey) -> Vec<Payload> {
-        let list_offsets = |index: &FileIndex| -> Vec<_> {
-            index.range((key, 0)..=(key, u64::MAX)).map(|&(_, offset)| offset).collect()
-        };
-        let offsets = self.query_index(path, list_offsets).unwrap_or_default();
-        offsets.into_iter().filter_map(|offset| read_payload(path, offset).ok()).collect()
-    }
-
-    fn list_paths(&self, height: Height) -> impl Iterator<Item = PathBuf> {
-        let bucket = get_bucket(height);
-        std::iter::once(self.get_live_path(bucket)).chain(self.get_archive_path(bucket))
-    }
-
-    fn find_batch(&self, path: &Path, height: Height, id: &BatchId) -> Option<Arc<Batch>> {
-        self.read_payloads(path, (height, id.digest)).into_iter().find_map(
-            |payload| match payload {
-                Payload::Batch(batch) if batch.id == *id && !batch.is_compact() => Some(batch),
-                _ => None,
-            },
-        )
-    }
-
-    pub fn read_batch(&self, height: Height, id: &BatchId) -> Option<Arc<Batch>> {
-        self.list_paths(height).find_map(|path| self.find_batch(&path, height, id))
-    }
-
-    /// Returns whether `batch` is a full or shard form, or such a form has been added.
-    pub fn has_payload(&self, height: Height, batch: &Batch) -> bool {
-        !batch.is_compact() || self.read_batch(height, &batch.id).is_some()
-    }
-
-    pub fn read_requests(&self, height: Height) -> Vec<Request> {
-        let key = (height, Digest::default());
-        let payloads = self.list_paths(height).flat_map(|path| self.read_payloads(&path, key));
-        payloads.flat_map(|payload| payload.get_single_requests().to_vec()).collect()
-    }
-
-    /// Returns the bytes appended. The caller holds `write_lock`.
-    fn append_frames(
+    fn report_damage(
         &self,
         path: &Path,
-        payloads: &[(Height, Payload)],
-        needs_sync: bool,
-    ) -> io::Result<u64> {
-        let file = open_for_writing(path)?;
-        let start_offset = file.metadata().with_path(path)?.len();
-        let (mut group, mut added) = (FrameGroup::new(MARKER, start_offset), Vec::new());
-        for (height, payload) in payloads {
-            let key = get_frame_key(*height, payload);
-            added.push((key, group.push_frame(FrameKind::Payload, encode(&(key, payload)))?));
+        offset: Option<u64>,
+        heights: RangeInclusive<Height>,
+        error: String,
+    ) -> String {
+        let findings = &mut *self.findings.lock();
+        if findings.reported_frames.len() == MAX_REPORTED_FRAMES {
+            findings.reported_frames.clear();
         }
-        group.write_frames(&file).with_path(path)?;
-        if needs_sync
-            || start_offset / SYNC_INTERVAL_BYTES != group.end_offset / SYNC_INTERVAL_BYTES
-        {
-            file.sync_data().with_path(path)?;
-            sync_parent(path)?;
+        if findings.reported_frames.insert((path.into(), offset)) {
+            tracing::error!(?heights, error, "stored payloads are damaged");
+            findings.incomplete_heights.insert(heights);
         }
-        if let Some((_, index)) = self.indexes.lock().iter_mut().find(|(cached, _)| cached == path)
-        {
-            index.extend(added);
-        }
-        Ok(group.end_offset - start_offset)
+        error
     }
 
-    /// Durably adds `payloads` to the archive's file of `bucket`.
+    /// Makes custody check `heights` again.
+    pub fn add_incomplete_heights(&self, heights: RangeInclusive<Height>) {
+        self.findings.lock().incomplete_heights.insert(heights);
+    }
+
+    pub fn take_incomplete_heights(&self) -> RangeInclusiveSet<Height> {
+        std::mem::take(&mut self.findings.lock().incomplete_heights)
+    }
+
+    fn read_file(
+        &self,
+        volume: Volume,
+        path: &Path,
+        keys: RangeInclusive<FrameKey>,
+    ) -> FoundPayloads {
+        let (mut found, height) = (FoundPayloads::default(), keys.start().0);
+        let report_file =
+            |error| self.report_damage(path, None, get_bucket_heights(get_bucket(height)), error);
+        let frames = match self.frames[volume as usize].read_index(path) {
+            Ok(index) => {
+                let create_error = || format!("{}: the file has invalid frames", path.display());
+                found.damage = index.has_invalid_bytes().then(create_error).map(report_file);
+                index.list_frames(keys)
+            }
+            Err(error) => {
+                return FoundPayloads { damage: Some(report_file(error.to_string())), ..found };
+            }
+        };
+        for frame in frames {
+            match frame.read_payload(path) {
+                Ok(payload) => found.payloads.push(payload),
+                // Pruning has deleted the file.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                Err(error) => {
+                    let (offset, error) = (Some(frame.offset), error.to_string());
+                    found.damage = Some(self.report_damage(path, offset, height..=height, error));
+                }
+            }
+        }
+        found
+    }
+
+    /// Reads the frames with `keys`, which have one height.
+    pub fn read_payloads(&self, volume: Volume, keys: RangeInclusive<FrameKey>) -> FoundPayloads {
+        let mut found = FoundPayloads::default();
+        match self.list_paths(volume, get_bucket(keys.start().0)) {
+            Ok(paths) => paths
+                .iter()
+                .for_each(|path| found.add_results(self.read_file(volume, path, keys.clone()))),
+            Err(error) => found.damage = Some(error.to_string()),
+        }
+        found
+    }
+
+    /// Reads both copies of the payloads of `height`, for the scrub. Returns the bytes read.
+    pub fn check_height(&self, height: Height, is_archived: bool) -> u64 {
+        let read_volume = |volume| self.read_payloads(volume, get_height_keys(height)).payloads;
+        let live = read_volume(Volume::Data);
+        let archived = if is_archived { read_volume(Volume::Archive) } else { Vec::new() };
+        if is_archived && !live.iter().all(|payload| archived.contains(payload)) {
+            self.add_uncopied_bucket(get_bucket(height), true);
+        }
+        live.iter().chain(&archived).map(|payload| payload.count_bytes() as u64).sum()
+    }
+
+    /// Durably adds `payloads` to the data directory, and returns the bytes added. Returns `None`
+    /// if `bucket` is pruned.
+    pub fn add_payloads(
+        &self,
+        bucket: BucketId,
+        payloads: &[(Height, Payload)],
+        get_oldest_height: impl Fn() -> Height,
+    ) -> io::Result<Option<u64>> {
+        let _guard = self.write_locks[Volume::Data as usize].lock();
+        if bucket < get_bucket(get_oldest_height()) {
+            return Ok(None);
+        }
+        let byte_count = self.append_live_frames(&self.get_live_path(bucket), payloads)?;
+        self.add_uncopied_bucket(bucket, false);
+        Ok(Some(byte_count))
+    }
+
+    fn append_live_frames(&self, path: &Path, payloads: &[(Height, Payload)]) -> io::Result<u64> {
+        open_for_writing(path)?;
+        self.frames[Volume::Data as usize].append_frames(path, payloads)
+    }
+
+    /// Durably adds `payloads` to one of the archive's files of `bucket`.
     pub fn archive_payloads(
         &self,
         bucket: BucketId,
         payloads: &[(Height, Payload)],
     ) -> io::Result<()> {
-        let _guard = self.write_lock.lock();
-        self.append_to_archive(bucket, payloads)
+        let Some(archive) = self.archive.as_ref().filter(|_| !payloads.is_empty()) else {
+            return Ok(());
+        };
+        let _guard = self.write_locks[Volume::Archive as usize].lock();
+        archive.check_volume()?;
+        let existing =
+            archive.list_paths(bucket, EXTENSION)?.into_iter().find(|path| path.exists());
+        let path = existing.map_or_else(|| create_archived_file(archive, bucket, &[]), Ok)?;
+        self.frames[Volume::Archive as usize].append_frames(&path, payloads).map(drop)
     }
 
-    fn append_to_archive(
-        &self,
-        bucket: BucketId,
-        payloads: &[(Height, Payload)],
-    ) -> io::Result<()> {
-        let Some(directory) = &self.archive_directory else { return Ok(()) };
-        // An unmounted volume must not be replaced by a new directory.
-        fs::read_dir(directory).with_path(directory)?;
-        self.append_frames(&get_sharded_path(directory, bucket, EXTENSION), payloads, true)
-            .map(drop)
-    }
-
-    /// Durably stores `payloads`. Returns the bytes added to the data directory, and the heights
-    /// that are not stored.
-    pub fn add_payloads(
-        &self,
-        payloads: Vec<(Height, Payload)>,
-        get_oldest_height: impl Fn() -> Height,
-    ) -> io::Result<(u64, Vec<Height>)> {
-        let mut buckets = BTreeMap::<_, Vec<_>>::new();
-        for item in payloads {
-            buckets.entry(get_bucket(item.0)).or_default().push(item);
+    pub fn add_uncopied_bucket(&self, bucket: BucketId, needs_verification: bool) {
+        if self.archive.is_some() {
+            *self.findings.lock().uncopied_buckets.entry(bucket).or_default() |= needs_verification;
         }
-        let (_guard, mut byte_count, mut unstored) = (self.write_lock.lock(), 0, Vec::new());
-        for (bucket, payloads) in buckets {
-            if bucket >= get_bucket(get_oldest_height()) {
-                byte_count += self.append_frames(&self.get_live_path(bucket), &payloads, true)?;
-            } else if let Err(error) = self.append_to_archive(bucket, &payloads) {
-                // A failed archive does not stop the replica.
-                tracing::error!(%error, "cannot add payloads to the archive");
-                unstored.extend(payloads.iter().map(|&(height, _)| height));
+    }
+
+    pub fn take_uncopied_bucket(&self) -> Option<(BucketId, bool)> {
+        self.findings.lock().uncopied_buckets.pop_first()
+    }
+
+    /// Finds those of `buckets` whose copy a crash interrupted, or that an earlier release did not
+    /// copy. It compares only lengths; the scrub and pruning compare the contents.
+    pub fn find_uncopied_buckets(&self, buckets: RangeInclusive<BucketId>) -> io::Result<()> {
+        for bucket in self.layout.list_bucket_files(buckets, EXTENSION)? {
+            let sum_lengths = |volume| -> io::Result<u64> {
+                self.list_paths(volume, bucket)?.iter().map(|path| get_file_length(path)).sum()
+            };
+            if sum_lengths(Volume::Data)? != sum_lengths(Volume::Archive)? {
+                self.add_uncopied_bucket(bucket, false);
             }
         }
-        Ok((byte_count, unstored))
+        Ok(())
     }
 
-    /// Returns the bytes freed. The caller holds `write_lock`.
-    fn delete_file(&self, path: &Path) -> io::Result<u64> {
-        let byte_count = get_file_length(path)?;
-        allow_missing(fs::remove_file(path)).with_path(path)?;
-        self.indexes.lock().retain(|(cached, _)| cached != path);
-        Ok(byte_count)
-    }
-
-    /// Deletes the file of the pruned `bucket`, after copying its valid frames to any archive.
-    /// Returns the bytes freed.
-    pub fn prune_bucket(&self, bucket: BucketId) -> io::Result<u64> {
-        let (_guard, path) = (self.write_lock.lock(), self.get_live_path(bucket));
-        if self.archive_directory.is_some() {
-            let (mut payloads, mut byte_count) = (Vec::new(), 0);
-            for ((height, _), offset) in self.query_index(&path, FileIndex::clone)? {
-                let payload = match read_payload(&path, offset) {
-                    Err(error) if error.kind() == io::ErrorKind::InvalidData => continue,
-                    result => result.with_path(&path)?,
-                };
-                byte_count += payload.count_bytes() as u64;
-                payloads.push((height, payload));
-                if byte_count >= SYNC_INTERVAL_BYTES {
-                    self.append_to_archive(bucket, &std::mem::take(&mut payloads))?;
-                    byte_count = 0;
+    /// Copies the valid frames of `bucket` that the archive lacks. Without `needs_verification`,
+    /// an equal checksum counts as a copy. Returns whether all of the original was valid.
+    pub fn copy_bucket(&self, bucket: BucketId, needs_verification: bool) -> io::Result<bool> {
+        let (path, mut archived_frames) = (self.get_live_path(bucket), BTreeSet::new());
+        let index = self.frames[Volume::Data as usize].read_index(&path)?;
+        for path in self.list_paths(Volume::Archive, bucket)? {
+            let frames = self.frames[Volume::Archive as usize].read_index(&path)?.list_frames(..);
+            archived_frames.extend(frames.iter().map(|frame| (frame.key, frame.crc)));
+        }
+        let (mut payloads, mut byte_count, mut is_valid) =
+            (Vec::new(), 0, !index.has_invalid_bytes());
+        for frame in index.list_frames(..) {
+            let (height, has_copy) =
+                (frame.key.0, archived_frames.contains(&(frame.key, frame.crc)));
+            if has_copy && !needs_verification {
+                continue;
+            }
+            let read_copies =
+                || self.read_payloads(Volume::Archive, frame.key..=frame.key).payloads;
+            match frame.read_payload(&path) {
+                Ok(payload) if has_copy && read_copies().contains(&payload) => {}
+                Ok(payload) => {
+                    byte_count += payload.count_bytes() as u64;
+                    payloads.push((height, payload));
+                }
+                Err(error) => {
+                    self.report_damage(
+                        &path,
+                        Some(frame.offset),
+                        height..=height,
+                        error.to_string(),
+                    );
+                    is_valid = false;
                 }
             }
-            self.append_to_archive(bucket, &payloads)?;
+            if byte_count >= SYNC_INTERVAL_BYTES {
+                self.archive_payloads(bucket, &std::mem::take(&mut payloads))?;
+                byte_count = 0;
+            }
         }
-        self.delete_file(&path)
+        self.archive_payloads(bucket, &payloads).map(|()| is_valid)
+    }
+
+    /// Deletes the file of the pruned `bucket`, once any archive has its frames. Returns the bytes freed.
+    pub fn prune_bucket(&self, bucket: BucketId) -> io::Result<u64> {
+        // A writer that gets the lock later sees that the bucket is pruned.
+        drop(self.write_locks[Volume::Data as usize].lock());
+        let path = self.get_live_path(bucket);
+        if let Some(archive) = &self.archive
+            && !self.copy_bucket(bucket, true)?
+        {
+            // The remains of a damaged frame may be all that is left of a remittance.
+            let mut bytes = Vec::new();
+            fs::File::open(&path)
+                .and_then(|file| read_intact_sectors(&file, &mut bytes))
+                .with_path(&path)?;
+            create_archived_file(archive, bucket, &bytes)?;
+        }
+        delete_file(&path)
     }
 
     /// Keeps a share whose block a snapshot has skipped, until that block is filled in.
@@ -248,16 +331,32 @@ impl PayloadFiles {
             return Ok(());
         }
         let payloads = batches.into_iter().map(|batch| (UNKNOWN_HEIGHT, Payload::Batch(batch)));
-        let (_guard, payloads) = (self.write_lock.lock(), Vec::from_iter(payloads));
-        self.append_frames(&self.get_skipped_path(), &payloads, true).map(drop)
+        self.append_live_frames(&self.get_skipped_path(), &Vec::from_iter(payloads)).map(drop)
     }
 
-    pub fn read_skipped_batch(&self, id: &BatchId) -> Option<Arc<Batch>> {
-        self.find_batch(&self.get_skipped_path(), UNKNOWN_HEIGHT, id)
+    pub fn read_skipped_batches(&self, id: &BatchId) -> Vec<Arc<Batch>> {
+        let keys = get_batch_keys(UNKNOWN_HEIGHT, id);
+        self.read_file(Volume::Data, &self.get_skipped_path(), keys).list_batches(id)
     }
 
     pub fn delete_skipped_batches(&self) -> io::Result<()> {
-        let _guard = self.write_lock.lock();
-        self.delete_file(&self.get_skipped_path()).map(drop)
+        delete_file(&self.get_skipped_path()).map(drop)
     }
+}
+
+fn create_archived_file(
+    archive: &ArchiveDirectory,
+    bucket: BucketId,
+    contents: &[u8],
+) -> io::Result<PathBuf> {
+    let path = archive.allocate_path(bucket, EXTENSION)?;
+    let result = replace_file(&path, contents);
+    archive.finish_creation(&path);
+    result.map(|()| path)
+}
+
+/// Returns the bytes freed.
+fn delete_file(path: &Path) -> io::Result<u64> {
+    let byte_count = get_file_length(path)?;
+    allow_missing(fs::remove_file(path)).with_path(path).map(|_| byte_count)
 }

@@ -17,12 +17,13 @@ pub struct ReferenceSearch {
 
 impl HistoryReader {
     /// Reads every block whose ledger time is in `interval`, and collects the transfers of `bank`
-    /// that settled with `reference`.
+    /// that settled with `reference`. A block that fails `is_valid` counts as missing.
     pub fn search_reference(
         &mut self,
         bank: ReplicaId,
         reference: &Reference,
         interval: RangeInclusive<Micros>,
+        is_valid: impl Fn(&StoredBlock) -> bool,
     ) -> Result<ReferenceSearch, StorageError> {
         let mut search = ReferenceSearch::default();
         let mut expected_height = self.seek_first(|header| header.ledger_time >= *interval.start());
@@ -31,6 +32,7 @@ impl HistoryReader {
             let StoredBlock { block, certificate, .. } = match stored {
                 // The next readable block reveals the gap.
                 Err(StorageError::UnreadableBlock { .. }) => continue,
+                Ok(stored) if !is_valid(&stored) => continue,
                 stored => stored?,
             };
             let height = block.header.height;

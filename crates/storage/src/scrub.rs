@@ -11,6 +11,7 @@ use crate::StorageConfig;
 use crate::archive::Archive;
 use crate::history::History;
 use crate::manifest::ManifestFile;
+use crate::payload_files::PayloadFiles;
 
 /// The scrub sleeps after reading this much.
 const STEP_BYTES: u64 = 512 * 1024;
@@ -19,6 +20,7 @@ const BLOCK_COST_BYTES: u64 = 16 * 1024;
 
 pub(crate) struct Scrubber {
     history: Arc<History>,
+    payloads: Arc<PayloadFiles>,
     archive: Option<Arc<Archive>>,
     manifest: Arc<ManifestFile>,
     bytes_per_s: u64,
@@ -35,6 +37,7 @@ impl Scrubber {
         config: &StorageConfig,
         history: Arc<History>,
         archive: Option<Arc<Archive>>,
+        payloads: Arc<PayloadFiles>,
         manifest: Arc<ManifestFile>,
         pass_count: Arc<AtomicU64>,
     ) -> Self {
@@ -45,6 +48,7 @@ impl Scrubber {
             pass: None,
             history,
             archive,
+            payloads,
             manifest,
             pass_count,
         }
@@ -52,14 +56,15 @@ impl Scrubber {
 
     /// Reads the next blocks, and returns the time until the next step.
     pub fn run_step(&mut self) -> std::io::Result<Duration> {
-        self.archive.iter().try_for_each(|archive| archive.list_files())?;
+        // The archiver reports a failed volume, which must not stop the scrub of the data directory.
+        let archive = (self.archive.as_deref())
+            .filter(|archive| archive.access.is_available() && archive.list_files().is_ok());
         let coverage = self.history.get_coverage();
         // The history may grow faster than the scrub reads, so a pass ends at a fixed height.
         let (started_at, last_height) =
             *self.pass.get_or_insert((Instant::now(), coverage.latest_height));
         let (mut byte_count, mut pause) = (0, Duration::ZERO);
         while byte_count < STEP_BYTES {
-            let archive = self.archive.as_deref();
             let archived_height =
                 archive.and_then(|archive| archive.find_next_archived(self.next_height));
             let heights =
@@ -75,6 +80,7 @@ impl Scrubber {
                 archive.and_then(|archive| archive.read_full_block(height)),
             ];
             byte_count += BLOCK_COST_BYTES
+                + self.payloads.check_height(height, copies[1].is_some())
                 + copies.iter().flatten().map(|copy| copy.estimate_bytes()).sum::<u64>();
             self.next_height = height + 1;
         }

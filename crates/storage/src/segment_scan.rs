@@ -4,7 +4,7 @@
 //! prove nothing by themselves. They prove damage only if their `synced_offset` lies past it.
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io;
 use std::ops::Range;
 
 use crate::error::PathContext;
@@ -42,7 +42,8 @@ impl SegmentScan {
     ) -> io::Result<Option<Self>> {
         let path = layout.get_segment_path(segment);
         let marker = layout.get_marker(FileId::Segment(segment));
-        let result = allow_missing(read_intact_sectors(&path, &mut buffer)).with_path(&path)?;
+        let result = File::open(&path).and_then(|file| read_intact_sectors(&file, &mut buffer));
+        let result = allow_missing(result).with_path(&path)?;
         Ok(result.map(|unreadable_end| Self::scan_bytes(buffer, marker, unreadable_end)))
     }
 
@@ -131,27 +132,30 @@ fn find_frames(bytes: &[u8], marker: Marker) -> (Vec<ScannedFrame>, usize) {
     (frames, synced_offset)
 }
 
-/// The kind and the offset of each frame of a file.
+/// The header and the offset of each frame of a file.
 pub(crate) struct FileFrames {
-    pub frames: Vec<(FrameKind, u64)>,
+    pub frames: Vec<(FrameHeader, u64)>,
     pub has_invalid_bytes: bool,
 }
 
 /// Follows the frame headers of a newly opened `file`, and reads all of it only if one is invalid.
-pub(crate) fn list_file_frames(mut file: &File, marker: Marker) -> io::Result<FileFrames> {
+pub(crate) fn list_file_frames(file: &File, marker: Marker) -> io::Result<FileFrames> {
     let (mut frames, mut offset, length) = (Vec::new(), 0, file.metadata()?.len());
     while offset < length
         && let Ok(header) = read_header(file, marker, offset)
     {
-        frames.push((header.kind, offset));
+        frames.push((header, offset));
         offset += header.get_frame_length() as u64;
     }
     let has_invalid_bytes = offset != length;
     if has_invalid_bytes {
         let mut bytes = Vec::new();
-        file.read_to_end(&mut bytes)?;
+        read_intact_sectors(file, &mut bytes)?;
         let (valid, _) = find_frames(&bytes, marker);
-        frames = valid.iter().map(|frame| (frame.kind, frame.range.start as u64)).collect();
+        let parse_header = |start: usize| {
+            Some((FrameHeader::parse_bytes(&bytes[start..], marker, start as u64)?, start as u64))
+        };
+        frames = valid.iter().filter_map(|frame| parse_header(frame.range.start)).collect();
     }
     Ok(FileFrames { frames, has_invalid_bytes })
 }

@@ -18,6 +18,7 @@ use wulan_types::{
 use crate::StorageConfig;
 use crate::allocator::Allocator;
 use crate::archive::Archive;
+use crate::archive_directory::ArchiveDirectory;
 use crate::catalog::{Catalog, Coverage, clip_ranges, count_heights};
 use crate::checkpoints::CheckpointFiles;
 use crate::chunks::{ChunkStore, read_in_parallel};
@@ -29,10 +30,11 @@ use crate::key_index::KeyIndex;
 use crate::layout::Layout;
 use crate::log_queue::LogQueue;
 use crate::manifest::ManifestFile;
-use crate::payload_files::PayloadFiles;
+use crate::payload_files::{PayloadFiles, get_request_keys};
 use crate::queries::{Queries, collect_archived_page};
 use crate::retention::{PrunedParts, Pruner};
 use crate::scrub::Scrubber;
+use crate::shares::Owner;
 use crate::snapshots::{CommittedParts, Snapshots};
 use crate::usage::DiskUsage;
 
@@ -83,7 +85,8 @@ pub struct Storage {
     pub(crate) archive: Option<Arc<Archive>>,
     pub(crate) pruner: Pruner,
     pub(crate) history: Arc<History>,
-    payloads: Arc<PayloadFiles>,
+    pub(crate) payloads: Arc<PayloadFiles>,
+    pub(crate) owner: Owner,
     chunks: Arc<ChunkStore>,
     scrub_pass_count: Arc<AtomicU64>,
     checkpoints: CheckpointFiles,
@@ -112,17 +115,19 @@ impl Storage {
         let (chunks, log_queue) =
             (Arc::new(ChunkStore::new(layout.clone())), Arc::<LogQueue>::default());
         let checkpoints = CheckpointFiles::new(&layout.root);
-        let payloads =
-            Arc::new(PayloadFiles::new(layout.clone(), config.archive_directory.clone()));
-        let archive = config.archive_directory.clone().map(|directory| {
-            Arc::new(Archive::new(
+        let archive_directory = config.archive_directory.as_deref().map(ArchiveDirectory::new);
+        let payloads = Arc::new(PayloadFiles::new(layout.clone(), archive_directory.clone()));
+        let archive = archive_directory.map(|directory| {
+            let start_height = config.archive_start_height;
+            Archive::new(
                 directory,
-                config.archive_start_height,
+                start_height,
                 history.clone(),
                 manifest.clone(),
                 payloads.clone(),
-            ))
+            )
         });
+        let archive = archive.transpose()?.map(Arc::new);
         let snapshots = Arc::new(Snapshots::new(CommittedParts {
             layout: layout.clone(),
             manifest: manifest.clone(),
@@ -147,6 +152,7 @@ impl Storage {
         Ok(Self {
             pruner: Pruner::new(pruned_parts, config.get_segment_bytes()),
             scrub_pass_count: Arc::default(),
+            owner: Owner(stored.owner),
             config,
             layout,
             manifest,
@@ -196,6 +202,7 @@ impl Storage {
             &self.config,
             self.history.clone(),
             self.archive.clone(),
+            self.payloads.clone(),
             self.manifest.clone(),
             self.scrub_pass_count.clone(),
         )
@@ -229,47 +236,30 @@ impl Drop for Storage {
 impl Store for Storage {
     fn read_block(&self, height: Height) -> Option<(Arc<Block>, BlockCertificate)> {
         self.catalog.wait_for_height(height);
-        self.history.read_block(height).or_else(|| self.archive.as_ref()?.read_block(height))
+        (self.history.read_block(height))
+            .or_else(|| self.read_archive(height, move |archive| archive.read_block(height)))
     }
 
     fn read_batch(&self, height: Height, id: &BatchId) -> Option<Arc<Batch>> {
         self.catalog.wait_for_height(height);
-        let added = self.payloads.read_batch(height, id);
-        if added.as_ref().is_some_and(|batch| batch.is_full()) {
-            return added;
-        }
-        let logged = (self.history.read_batch(height, id))
-            .or_else(|| self.archive.as_ref()?.read_batch(height, id));
-        match logged {
-            // After damage, a block may be logged again with more than the shard form added to it.
-            Some(batch) if batch.is_full() => Some(batch),
-            _ => added.or(logged).or_else(|| self.payloads.read_skipped_batch(id)),
-        }
+        self.read_stored_batch(height, *id)
     }
 
     fn read_inventory(&self, height: Height) -> Option<BlockInventory> {
         self.catalog.wait_for_height(height);
-        let mut inventory = self.history.read_inventory(height).or_else(|| {
-            let FullBlock { block, batches, .. } =
-                self.archive.as_ref()?.read_full_block(height)?;
-            Some(BlockInventory { block, compact_batches: batches, has_shard_forms: false })
-        })?;
-        let has_payload = |batch: &mut Arc<Batch>| self.payloads.has_payload(height, batch);
-        for batch in inventory.compact_batches.extract_if(.., has_payload) {
-            inventory.has_shard_forms |= batch.is_coded();
-        }
-        Some(inventory)
+        self.read_stored_inventory(height)
     }
 
     fn read_added_requests(&self, height: Height) -> Vec<Request> {
-        self.payloads.read_requests(height)
+        self.read_added_payloads(get_request_keys(height)).list_requests()
     }
 
     fn add_payloads(&self, payloads: Vec<(Height, Payload)>) -> io::Result<Vec<Height>> {
-        let get_oldest_height = || self.catalog.get_coverage().oldest_height;
-        let (byte_count, unstored) = self.payloads.add_payloads(payloads, get_oldest_height)?;
-        self.usage.add_settled_bytes(byte_count);
-        Ok(unstored)
+        self.store_payloads(payloads)
+    }
+
+    fn take_incomplete_heights(&self) -> Vec<RangeInclusive<Height>> {
+        self.payloads.take_incomplete_heights().into_iter().collect()
     }
 
     fn get_oldest_height(&self) -> Height {
@@ -313,8 +303,11 @@ impl Store for Storage {
     }
 
     fn read_page(&self, scope: PageScope, start: EntryPosition, row_limit: u32) -> Option<Page> {
-        (self.start_query().collect_page(scope, start, row_limit))
-            .or_else(|| collect_archived_page(self.archive.as_ref()?, scope, start, row_limit))
+        (self.start_query().collect_page(scope, start, row_limit)).or_else(|| {
+            self.read_archive(start.height.max(1), move |archive| {
+                collect_archived_page(archive, scope, start, row_limit)
+            })
+        })
     }
 
     fn write_checkpoint(
@@ -355,20 +348,7 @@ impl Store for Storage {
         batches: Vec<Arc<Batch>>,
     ) -> io::Result<()> {
         let mut block = FullBlock::new(block, certificate, batches)?;
-        // A share counts as soon as it is readable, so it is synced before its block.
-        let (height, mut payloads) = (block.get_height(), Vec::new());
-        for batch in &mut block.batches {
-            let share = match batch.is_compact() {
-                false => {
-                    batch.create_compact_form().map(|form| std::mem::replace(batch, form.into()))
-                }
-                true => self.payloads.read_skipped_batch(&batch.id),
-            };
-            let share = share.filter(|_| !self.payloads.has_payload(height, batch));
-            payloads.extend(share.map(|batch| (height, Payload::Batch(batch))));
-        }
-        // Custody fetches a share again that the archive could not take.
-        self.add_payloads(payloads)?;
+        self.store_shares(&mut block)?;
         if block.get_height() >= self.catalog.get_coverage().oldest_height {
             return self.history.fill_block(block);
         }

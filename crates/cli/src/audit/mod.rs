@@ -59,7 +59,7 @@ impl AuditArguments {
     }
 }
 
-fn verify_block(committee: &Committee, stored: &StoredBlock) -> Result<()> {
+pub fn verify_block(committee: &Committee, stored: &StoredBlock) -> Result<()> {
     let (height, path) = (stored.block.header.height, stored.path.display());
     ensure!(
         stored.certificate.verify_signatures(committee),
@@ -219,7 +219,7 @@ impl Audit {
         self.decisions.check_block(committee, &stored.block, |genesis| {
             read_learner(genesis, committee, reader, height)
         })?;
-        totals.payloads.check_block(committee, reader, stored)?;
+        totals.payloads.check_block(committee, reader.get_owner(), stored)?;
         self.last_digest = digest;
         totals.block_count += 1;
         totals.entry_count += u64::from(header.entry_count);

@@ -7,9 +7,9 @@ use std::sync::Arc;
 use anyhow::{Result, bail};
 use rayon::prelude::*;
 use serde::Serialize;
-use wulan_storage::{HistoryReader, StoredBlock};
+use wulan_storage::StoredBlock;
 use wulan_types::{
-    Batch, Committee, CompactRequest, Request, RequestId, Signature, SignatureCheck,
+    Batch, Committee, CompactRequest, ReplicaId, Request, RequestId, Signature, SignatureCheck,
 };
 
 const SIGNATURES_PER_THREAD: usize = 128;
@@ -55,15 +55,14 @@ impl PayloadTotals {
     pub fn check_block(
         &mut self,
         committee: &Committee,
-        reader: &HistoryReader,
+        owner: Option<ReplicaId>,
         stored: &StoredBlock,
     ) -> Result<()> {
-        let StoredBlock { block, batches, path, .. } = stored;
-        let added_requests = reader.read_added_requests(block.header.height);
-        if let Some(id) = find_forged_request(committee, batches, &added_requests) {
+        let StoredBlock { block, batches, added_requests, path, .. } = stored;
+        let height = block.header.height;
+        if let Some(id) = find_forged_request(committee, batches, added_requests) {
             bail!(
-                "request {id} of block {} in {} lacks its terminal's signature",
-                block.header.height,
+                "request {id} of block {height} in {} lacks its terminal's signature",
                 path.display()
             );
         }
@@ -73,7 +72,7 @@ impl PayloadTotals {
             .cloned()
             .partition(|batch| batch.is_compact());
         let list_batches = || compact_batches.iter().chain(shard_forms);
-        let Some(owner) = reader.get_owner().filter(|_| list_batches().next().is_some()) else {
+        let Some(owner) = owner.filter(|_| list_batches().next().is_some()) else {
             return Ok(());
         };
         let [mut digests, mut sharded_digests] = [compact_batches, shard_forms].map(|batches| {
@@ -85,14 +84,21 @@ impl PayloadTotals {
             digests.remove(&request.digest);
             sharded_digests.remove(&request.digest);
         }
-        let missing = list_batches().filter(|batch| !batch.contains_share(owner));
-        let own_entries = block.entries.iter().filter(|entry| entry.has_party(owner));
         self.compact_batch_count += compact_batches.len() as u64;
         self.unchecked_request_count += digests.len() as u64;
-        self.missing_batch_count += missing.count() as u64;
         digests.extend(sharded_digests);
-        self.missing_own_request_count +=
-            own_entries.filter(|entry| digests.contains(&entry.request_digest)).count() as u64;
+        let batch_count = list_batches().filter(|batch| !batch.contains_share(owner)).count();
+        let own_entries = block.entries.iter().filter(|entry| entry.has_party(owner));
+        let own_count = own_entries.filter(|entry| digests.contains(&entry.request_digest)).count();
+        self.missing_batch_count += batch_count as u64;
+        self.missing_own_request_count += own_count as u64;
+        // A torn or repaired frame stays in its file, so damage alone is no loss.
+        if let Some(damage) = stored.payload_damage.as_ref().filter(|_| batch_count + own_count > 0)
+        {
+            bail!(
+                "block {height} lacks this replica's share of {batch_count} batches and {own_count} requests of its bank: {damage}"
+            );
+        }
         Ok(())
     }
 

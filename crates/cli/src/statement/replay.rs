@@ -125,7 +125,7 @@ impl Replay<'_> {
             height <= last_height,
             "the history ends at block {last_height}, before the period does"
         );
-        self.reader.read_block(height).with_context(|| format!(
+        self.reader.read_block(height)?.with_context(|| format!(
             "block {height} is pruned or damaged; a replay needs every block since the genesis or since --after; name a complete archive with --archive-directory"
         ))
     }

@@ -2,20 +2,26 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::Arc;
 
 use tempfile::tempdir;
 use wulan_storage::{HistoryHealth, HistoryReader, Recovery, StorageConfig, StorageError};
-use wulan_types::{Height, Record, Store};
+use wulan_types::{Digest, Height, Record, Signable, Store};
 
 use crate::chain::{CLUSTER_ID, Chain};
 use crate::harness::{
-    Harness, corrupt_bytes, create_config, find_files, find_offset, flip_byte, read_heights,
-    wait_until,
+    Harness, corrupt_bytes, create_config, find_bucket_files, find_files, find_offset, flip_byte,
+    read_heights, wait_until,
 };
 use crate::retention::{append_with_snapshots, create_pruning_config, wait_for_pruning};
 
 pub fn create_archiving_config(archive_directory: &Path) -> StorageConfig {
     StorageConfig { archive_directory: Some(archive_directory.into()), ..create_pruning_config() }
+}
+
+/// Archives complete buckets, and prunes nothing.
+pub fn create_copying_config(archive_directory: &Path) -> StorageConfig {
+    StorageConfig { retention_bytes: Some(u64::MAX), ..create_archiving_config(archive_directory) }
 }
 
 pub fn get_health(harness: &Harness) -> HistoryHealth {
@@ -52,12 +58,12 @@ fn a_missing_archive_directory_is_an_error_and_stops_pruning() {
 
     fs::create_dir(&archive_path).unwrap();
     let mut harness = Harness::open(directory.path(), &config);
-    fs::remove_dir(&archive_path).unwrap();
+    fs::rename(&archive_path, parent.path().join("volume")).unwrap();
     append_with_snapshots(&mut harness, &chain, 1..=550);
     wait_until(|| get_health(&harness).is_pruning_blocked);
     assert!(!archive_path.exists());
     assert_eq!(read_heights(directory.path(), None), Vec::from_iter(1..=550));
-    fs::create_dir(&archive_path).unwrap();
+    fs::rename(parent.path().join("volume"), &archive_path).unwrap();
     assert!(wait_for_pruning(&harness) > 256);
     wait_until(|| !get_health(&harness).is_pruning_blocked);
     assert_eq!(read_heights(directory.path(), Some(&archive_path)), Vec::from_iter(1..=550));
@@ -176,8 +182,10 @@ fn a_damaged_frame_header_costs_one_block_and_the_original_file_is_kept() {
         flip_byte(path, offset.unwrap() - 1);
     }
     let damaged_bytes = fs::read(path).unwrap();
-    let mut reader = HistoryReader::open(directory.path(), Some(archive.path())).unwrap();
-    assert!(reader.next().unwrap().is_err());
+    let reader = HistoryReader::open(directory.path(), Some(archive.path())).unwrap();
+    let damaged =
+        (1..).zip(reader).filter_map(|(height, result)| result.is_err().then_some(height));
+    assert_eq!(Vec::from_iter(damaged), [5, 9]);
 
     let harness =
         Harness::open(directory.path(), &StorageConfig { scrub_bytes_per_s: u64::MAX, ..config });
@@ -188,7 +196,7 @@ fn a_damaged_frame_header_costs_one_block_and_the_original_file_is_kept() {
         harness.fill_blocks(&chain, height..=height);
         wait_until(|| get_health(&harness).unarchived_height_count == remaining_count);
     }
-    assert_eq!(fs::read(&find_files(archive.path(), "damaged")[0]).unwrap(), damaged_bytes);
+    assert_eq!(fs::read(path).unwrap(), damaged_bytes);
     assert_eq!(read_heights(directory.path(), Some(archive.path())), Vec::from_iter(1..=550));
 }
 
@@ -209,4 +217,110 @@ fn a_block_is_archived_with_a_batch_that_lies_many_segments_earlier() {
     let oldest_height = wait_for_pruning(&harness);
     harness.assert_stored(&chain, oldest_height..=1100);
     assert_eq!(read_heights(directory.path(), Some(archive.path())), Vec::from_iter(1..=1100));
+}
+
+#[test]
+fn an_empty_mount_point_stops_pruning_also_after_a_restart() {
+    let (directory, archive, volume) = (tempdir().unwrap(), tempdir().unwrap(), tempdir().unwrap());
+    let (chain, config) = (Chain::new(200), create_archiving_config(archive.path()));
+    let mut harness = Harness::open(directory.path(), &config);
+    harness.append_blocks(&chain, 1..=300);
+    wait_until(|| find_files(archive.path(), "archive").len() == 1);
+    fs::rename(&archive, &volume).unwrap();
+    fs::create_dir(&archive).unwrap();
+    append_with_snapshots(&mut harness, &chain, 301..=600);
+    drop(harness);
+    let harness = Harness::open(directory.path(), &config);
+    assert_eq!(harness.store.get_statistics().oldest_height, 1);
+    wait_until(|| get_health(&harness).is_pruning_blocked);
+
+    // The rename fails unless the mount point is still empty.
+    fs::rename(&volume, &archive).unwrap();
+    assert!(wait_for_pruning(&harness) > 256);
+    assert_eq!(read_heights(directory.path(), Some(archive.path())), Vec::from_iter(1..=600));
+}
+
+#[test]
+fn the_archive_refills_an_emptied_data_directory() {
+    let (archive, chain) = (tempdir().unwrap(), Chain::new(50));
+    let [lost_directory, directory] = [(); 2].map(|()| tempdir().unwrap());
+    let config = create_copying_config(archive.path());
+    let mut harness = Harness::open(lost_directory.path(), &config);
+    harness.append_blocks(&chain, 1..=300);
+    wait_until(|| find_files(archive.path(), "archive").len() == 1);
+    drop(harness);
+
+    let harness = Harness::open(directory.path(), &config);
+    harness.commit_snapshot(300);
+    wait_until(|| get_health(&harness).missing_height_count == 45);
+    assert_eq!(read_heights(directory.path(), None), Vec::from_iter(1..=255));
+}
+
+#[test]
+fn files_with_numeric_names_are_ignored() {
+    let (directory, archive, chain) = (tempdir().unwrap(), tempdir().unwrap(), Chain::new(200));
+    for name in ["20270108.sha256", "20270108"] {
+        fs::write(archive.path().join(name), "checksums").unwrap();
+    }
+    let mut harness = Harness::open(directory.path(), &create_archiving_config(archive.path()));
+    append_with_snapshots(&mut harness, &chain, 1..=550);
+    assert_eq!(read_heights(directory.path(), Some(archive.path())), Vec::from_iter(1..=550));
+    assert!(wait_for_pruning(&harness) > 256);
+}
+
+/// Archives and prunes the first bucket of a chain whose parent links are those of `cluster_id`.
+fn archive_linked_chain(directory: &Path, config: &StorageConfig, cluster_id: Digest) {
+    let recovery = Recovery::open_directory(directory, cluster_id, 0, config.clone()).unwrap();
+    let (mut harness, chain, mut parent) =
+        (Harness::start_log(recovery), Chain::new(200), cluster_id);
+    let records = (1..=550).flat_map(|height| {
+        let mut block = chain.create_block(height);
+        block.certificate.header.parent = parent;
+        Arc::make_mut(&mut block.block).header.parent = parent;
+        parent = block.block.header.compute_digest(&cluster_id);
+        block.create_records()
+    });
+    harness.append_and_sync(records.collect());
+    harness.commit_snapshot(550);
+    assert!(wait_for_pruning(&harness) > 256);
+}
+
+#[test]
+fn another_clusters_file_of_a_pruned_bucket_is_not_served_and_stops_pruning() {
+    let [directory, archive, other_directory, other_archive] = [(); 4].map(|()| tempdir().unwrap());
+    let [config, other_config] =
+        [archive.path(), other_archive.path()].map(create_archiving_config);
+    archive_linked_chain(directory.path(), &config, CLUSTER_ID);
+    archive_linked_chain(other_directory.path(), &other_config, Digest([8; 32]));
+    let path = &find_bucket_files(archive.path(), "000000000000.archive")[0];
+    let own_bytes = fs::read(path).unwrap();
+    fs::copy(&find_bucket_files(other_archive.path(), "000000000000.archive")[0], path).unwrap();
+    let mut reader = HistoryReader::open(directory.path(), Some(archive.path())).unwrap();
+    assert!(reader.next().unwrap().unwrap_err().to_string().contains("another cluster"));
+
+    let harness = Harness::open(directory.path(), &config);
+    wait_until(|| get_health(&harness).is_pruning_blocked);
+    assert_eq!(harness.store.read_block(10), None);
+    fs::write(path, own_bytes).unwrap();
+    wait_until(|| !get_health(&harness).is_pruning_blocked);
+    assert!(harness.store.read_block(10).is_some());
+}
+
+#[test]
+fn a_hung_archive_is_reported_and_blocks_neither_reads_nor_the_shutdown() {
+    let (directory, archive, chain) = (tempdir().unwrap(), tempdir().unwrap(), Chain::new(200));
+    let mut harness = Harness::open(directory.path(), &create_archiving_config(archive.path()));
+    append_with_snapshots(&mut harness, &chain, 1..=550);
+    assert!(wait_for_pruning(&harness) > 256);
+    // Opening a FIFO blocks until it has a writer.
+    let path = &find_bucket_files(archive.path(), "000000000000.archive")[0];
+    fs::remove_file(path).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(path).status().unwrap().success());
+    let thread = std::thread::spawn(move || {
+        assert_eq!(harness.store.read_block(10), None);
+        assert!(get_health(&harness).is_pruning_blocked);
+        harness.assert_stored(&chain, 540..=550);
+    });
+    wait_until(|| thread.is_finished());
+    thread.join().unwrap();
 }

@@ -9,12 +9,13 @@ use tempfile::tempdir;
 use wulan_storage::StorageConfig;
 use wulan_types::{Height, Store};
 
-use crate::archive::get_health;
+use crate::archive::{create_archiving_config, get_health};
 use crate::chain::Chain;
 use crate::damage::UnsyncedLog;
 use crate::harness::{
     Harness, create_config, find_files, find_offset, recover_directory, wait_until,
 };
+use crate::retention::{append_with_snapshots, wait_for_pruning};
 
 /// Returns true in the child. In the parent, runs the child and returns false.
 fn preload_fault_library() -> bool {
@@ -106,4 +107,24 @@ fn an_unreadable_sector_costs_one_manifest_copy_or_counts_as_log_damage() {
     }
     drop(Harness::open(log.directory.path(), &StorageConfig::default()));
     assert!(recover_directory(log.directory.path()).is_damaged);
+}
+
+#[test]
+fn an_archived_block_is_served_again_once_its_read_error_ends() {
+    if !preload_fault_library() {
+        return;
+    }
+    let (directory, archive, chain) = (tempdir().unwrap(), tempdir().unwrap(), Chain::new(200));
+    let mut harness = Harness::open(directory.path(), &create_archiving_config(archive.path()));
+    append_with_snapshots(&mut harness, &chain, 1..=550);
+    assert!(wait_for_pruning(&harness) > 256);
+    let (path, batch) = (&find_files(archive.path(), "archive")[0], chain.create_batch(0, 2));
+    set_unreadable_sector(path, find_offset(&fs::read(path).unwrap(), batch.get_bytes()));
+    assert_eq!(harness.store.read_batch(2, &batch.id), None);
+    // The error outlasts the first check of the file.
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    assert!(get_health(&harness).unarchived_height_count > 0);
+    set_unreadable_sector(path, None);
+    wait_until(|| get_health(&harness).unarchived_height_count == 0);
+    harness.assert_stored(&chain, 1..=3);
 }

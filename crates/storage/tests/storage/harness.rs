@@ -34,21 +34,21 @@ pub struct Recovered {
     pub snapshot_height: Option<Height>,
 }
 
-fn replay_directory(
-    directory: &Path,
-    config: &StorageConfig,
-) -> (wulan_storage::Recovery, Recovered) {
-    let mut recovery = Recovery::open_directory(directory, CLUSTER_ID, 0, config.clone()).unwrap();
+fn open_directory(directory: &Path, config: &StorageConfig) -> Recovery {
+    Recovery::open_directory(directory, CLUSTER_ID, 0, config.clone()).unwrap()
+}
+
+fn replay_records(recovery: &mut Recovery) -> Recovered {
     let mut records = Vec::new();
     let is_damaged =
         recovery.replay_records(&mut |record| records.push(record)).unwrap().is_damaged;
     let snapshot_height = recovery.get_snapshot().map(|snapshot| snapshot.manifest.height);
-    (recovery, Recovered { records, is_damaged, snapshot_height })
+    Recovered { records, is_damaged, snapshot_height }
 }
 
 /// Replays `directory` without starting its log.
 pub fn recover_directory(directory: &Path) -> Recovered {
-    replay_directory(directory, &StorageConfig::default()).1
+    replay_records(&mut open_directory(directory, &StorageConfig::default()))
 }
 
 pub struct Harness {
@@ -61,7 +61,11 @@ pub struct Harness {
 
 impl Harness {
     pub fn open(directory: &Path, config: &StorageConfig) -> Self {
-        let (recovery, recovered) = replay_directory(directory, config);
+        Self::start_log(open_directory(directory, config))
+    }
+
+    pub fn start_log(mut recovery: Recovery) -> Self {
+        let recovered = replay_records(&mut recovery);
         let (sender, synced_counts) = mpsc::channel();
         let store = recovery.get_store();
         let log = recovery.start_log(Box::new(move |result| drop(sender.send(result)))).unwrap();
@@ -144,6 +148,10 @@ pub fn find_files(directory: &Path, extension: &str) -> Vec<PathBuf> {
         .into_iter()
         .filter(|path| path.extension().is_some_and(|found| found == extension))
         .collect()
+}
+
+pub fn find_bucket_files(directory: &Path, name: &str) -> Vec<PathBuf> {
+    list_files(directory).into_iter().filter(|path| path.ends_with(name)).collect()
 }
 
 pub fn copy_directory(source: &Path, destination: &Path) {

@@ -2,6 +2,8 @@
 #![allow(clippy::unwrap_used)]
 
 mod archive;
+mod archived_payloads;
+mod backup;
 mod chain;
 mod crashes;
 mod damage;

@@ -27,7 +27,7 @@ fn create_block(chain: &Chain, height: Height) -> TestBlock {
     block
 }
 
-fn append_blocks(harness: &mut Harness, chain: &Chain, heights: RangeInclusive<Height>) {
+pub fn append_blocks(harness: &mut Harness, chain: &Chain, heights: RangeInclusive<Height>) {
     for heights in Vec::from_iter(heights).chunks(50) {
         let records =
             heights.iter().flat_map(|&height| create_block(chain, height).create_records());
@@ -54,14 +54,14 @@ fn count_compact_batches(harness: &Harness, height: Height) -> usize {
 }
 
 /// Adds the compact batch of `height` in full, and one request of the next block.
-fn add_payloads(harness: &Harness, chain: &Chain, height: Height) {
+pub fn add_payloads(harness: &Harness, chain: &Chain, height: Height) {
     let batch = (height, Payload::Batch(chain.create_batch(1, height)));
     let request = (height + 1, Payload::Requests(vec![get_request(chain, height + 1)]));
     harness.store.add_payloads(vec![batch, request]).unwrap();
 }
 
 #[track_caller]
-fn assert_payloads(harness: &Harness, chain: &Chain, height: Height) {
+pub fn assert_payloads(harness: &Harness, chain: &Chain, height: Height) {
     let heights = [height, height + 1, height + 2];
     assert_eq!(heights.map(|height| has_request(harness, chain, height)), [true, true, false]);
     assert_eq!(heights.map(|height| count_compact_batches(harness, height)), [0, 1, 1]);
@@ -107,31 +107,34 @@ fn the_full_form_counts_whichever_form_is_logged_first() {
     harness.assert_stored(&chain, 1..=2);
 }
 
+pub fn create_coded_batch(position: u64) -> Arc<Batch> {
+    let cluster = TestCluster::new(4);
+    let signer = cluster.create_signer("terminal", 0, 0);
+    let operation = get_request(&Chain::new(0), 1).operation.clone();
+    let request = Request::sign_for_committee(
+        &*signer,
+        &cluster.committee,
+        1_800_000_000_000_000,
+        position,
+        operation,
+        &[7; 900],
+    );
+    let parent = Tip { position: position - 1, ..Tip::default() };
+    let batch = Batch::sign_coded(
+        &cluster.create_keyring(1),
+        parent,
+        0,
+        Vec::new(),
+        vec![request.unwrap()],
+    );
+    Arc::new(batch)
+}
+
 #[test]
 fn a_shard_form_is_kept_whether_it_is_logged_added_or_skipped() {
-    let (directory, cluster) = (tempdir().unwrap(), TestCluster::new(4));
-    let (signer, config) = (cluster.create_signer("terminal", 0, 0), create_config(65536));
-    let operation = get_request(&Chain::new(0), 1).operation.clone();
-    let full_forms = [1, 2, 3, 4].map(|position| {
-        let request = Request::sign_for_committee(
-            &*signer,
-            &cluster.committee,
-            1_800_000_000_000_000,
-            position,
-            operation.clone(),
-            &[7; 900],
-        );
-        let parent = Tip { position: position - 1, ..Tip::default() };
-        let batch = Batch::sign_coded(
-            &cluster.create_keyring(1),
-            parent,
-            0,
-            Vec::new(),
-            vec![request.unwrap()],
-        );
-        Arc::new(batch)
-    });
-    let shares = full_forms.each_ref().map(|batch| batch.create_share(2).unwrap());
+    let (directory, config) = (tempdir().unwrap(), create_config(65536));
+    let full_forms = [1, 2, 3, 4].map(create_coded_batch);
+    let shares = full_forms.each_ref().map(|batch| batch.create_share(0).unwrap());
     let create_block = |index: usize| {
         create_test_block(
             index as Height + 1,
@@ -164,7 +167,7 @@ fn a_shard_form_is_kept_whether_it_is_logged_added_or_skipped() {
     let directory = tempdir().unwrap();
     let mut harness = Harness::open(directory.path(), &config);
     let full_form = &full_forms[0];
-    let share = Payload::Batch(full_form.create_share(2).unwrap());
+    let share = Payload::Batch(full_form.create_share(0).unwrap());
     harness.append_and_sync(
         create_test_block(1, Vec::new(), vec![full_form.clone()]).create_records(),
     );

@@ -4,13 +4,13 @@ use tempfile::tempdir;
 use wulan_storage::StorageConfig;
 use wulan_types::{Height, Store, encode};
 
-use crate::archive::{create_archiving_config, get_health};
+use crate::archive::{create_copying_config, get_health};
 use crate::chain::Chain;
 use crate::harness::{
     Harness, corrupt_bytes, create_config, find_files, flip_byte, read_heights, wait_until,
 };
 
-fn enable_scrub(config: StorageConfig) -> StorageConfig {
+pub fn enable_scrub(config: StorageConfig) -> StorageConfig {
     StorageConfig { scrub_bytes_per_s: 200_000_000, scrub_interval_s: 0, ..config }
 }
 
@@ -42,10 +42,7 @@ fn finds_damage_in_the_log_the_slots_and_the_filled_history_without_a_read() {
 #[test]
 fn the_data_directory_and_the_archive_repair_each_other() {
     let (directory, archive, chain) = (tempdir().unwrap(), tempdir().unwrap(), Chain::new(50));
-    let config = StorageConfig {
-        retention_bytes: Some(u64::MAX),
-        ..create_archiving_config(archive.path())
-    };
+    let config = create_copying_config(archive.path());
     let mut harness = Harness::open(directory.path(), &config);
     harness.append_blocks(&chain, 1..=300);
     harness.commit_snapshot(300);

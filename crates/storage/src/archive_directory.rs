@@ -1,0 +1,170 @@
+//! The names of an archive's files, and whether its volume is mounted.
+//!
+//! A file that is created again after a loss may hold less than its backup, so it must not get the
+//! same path. Each process therefore creates its files in directories of its own,
+//! `SHARD-GENERATION/BUCKET.EXTENSION`, and readers merge all files of a bucket.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rangemap::RangeInclusiveSet;
+
+use crate::error::PathContext;
+use crate::files::{allow_missing, create_directory, list_entries, replace_file};
+use crate::layout::{BucketId, SHARD_SIZE};
+
+/// Tells an archive without files from the empty directory that an unmount leaves.
+const MARKER_NAME: &str = ".wulan-archive";
+/// Files that another process adds are found after this time.
+const LISTING_LIFETIME: Duration = Duration::from_secs(1);
+
+/// The files of one shard, sorted.
+type Listing = Vec<(BucketId, PathBuf)>;
+
+struct Generation {
+    id: u64,
+    /// By extension, the buckets whose path has been used.
+    used_buckets: BTreeMap<&'static str, RangeInclusiveSet<BucketId>>,
+}
+
+impl Generation {
+    fn new() -> Self {
+        Self { id: rand::random(), used_buckets: BTreeMap::new() }
+    }
+}
+
+/// Accepts `SHARD`, which disk formats 1 to 3 used, and `SHARD-GENERATION`.
+fn parse_shard(path: &Path) -> Option<u64> {
+    path.file_name()?.to_str()?.split('-').next().filter(|digits| digits.len() == 8)?.parse().ok()
+}
+
+/// Returns the bucket and the extension. `rsync --backup` may have appended `~` or `.DIGITS`.
+fn parse_file_name(path: &Path) -> Option<(BucketId, &str)> {
+    let mut parts = path.file_name()?.to_str()?.split(['.', '~']);
+    Some((parts.next().filter(|digits| digits.len() == 12)?.parse().ok()?, parts.next()?))
+        .filter(|_| parts.all(|part| part.bytes().all(|byte| byte.is_ascii_digit())))
+}
+
+fn has_extension(path: &Path, extension: &str) -> bool {
+    parse_file_name(path).is_some_and(|(_, found)| found == extension)
+}
+
+pub(crate) struct ArchiveDirectory {
+    pub path: PathBuf,
+    listings: Mutex<BTreeMap<u64, (Instant, Arc<Listing>)>>,
+    generation: Mutex<Generation>,
+    has_seen_marker: AtomicBool,
+}
+
+impl ArchiveDirectory {
+    pub fn new(path: &Path) -> Arc<Self> {
+        Arc::new(Self {
+            path: path.into(),
+            listings: Mutex::default(),
+            generation: Mutex::new(Generation::new()),
+            has_seen_marker: AtomicBool::new(false),
+        })
+    }
+
+    fn list_shards(&self, is_selected: impl Fn(u64) -> bool) -> io::Result<Vec<(u64, PathBuf)>> {
+        let paths = list_entries(&self.path)?.into_iter();
+        let shards = paths.filter_map(|path| Some((parse_shard(&path)?, path)));
+        Ok(shards.filter(|(shard, path)| is_selected(*shard) && !path.is_file()).collect())
+    }
+
+    fn list_shard_files((shard, path): &(u64, PathBuf)) -> io::Result<Listing> {
+        let paths = list_entries(path)?.into_iter();
+        let files = paths.filter_map(|path| Some((parse_file_name(&path)?.0, path)));
+        Ok(files.filter(|(bucket, _)| bucket / SHARD_SIZE == *shard).collect())
+    }
+
+    /// Lists the buckets that have a file with `extension`.
+    pub fn list_buckets(&self, extension: &str) -> io::Result<BTreeSet<BucketId>> {
+        let mut buckets = BTreeSet::new();
+        for shard in self.list_shards(|_| true)? {
+            let files = Self::list_shard_files(&shard)?.into_iter();
+            let files = files.filter(|(_, path)| has_extension(path, extension));
+            buckets.extend(files.map(|(bucket, _)| bucket));
+        }
+        Ok(buckets)
+    }
+
+    /// Lists the files of `bucket` with `extension`.
+    pub fn list_paths(&self, bucket: BucketId, extension: &str) -> io::Result<Vec<PathBuf>> {
+        let (shard, now) = (bucket / SHARD_SIZE, Instant::now());
+        let mut listings = self.listings.lock();
+        listings.retain(|_, (listed_at, _)| now - *listed_at < LISTING_LIFETIME);
+        let listing = match listings.get(&shard) {
+            Some((_, listing)) => listing.clone(),
+            None => {
+                let mut listing = Listing::new();
+                for directory in self.list_shards(|found| found == shard)? {
+                    listing.extend(Self::list_shard_files(&directory)?);
+                }
+                listing.sort_unstable();
+                listings.entry(shard).or_insert((Instant::now(), listing.into())).1.clone()
+            }
+        };
+        let files = &listing[listing.partition_point(|(found, _)| *found < bucket)..];
+        let paths = files.iter().take_while(|(found, _)| *found == bucket).map(|(_, path)| path);
+        Ok(paths.filter(|path| has_extension(path, extension)).cloned().collect())
+    }
+
+    pub fn discard_listings(&self) {
+        self.listings.lock().clear();
+    }
+
+    /// Returns a path in an existing directory that no file has ever had.
+    pub fn allocate_path(&self, bucket: BucketId, extension: &'static str) -> io::Result<PathBuf> {
+        let id = {
+            let generation = &mut *self.generation.lock();
+            if generation.used_buckets.get(extension).is_some_and(|used| used.contains(&bucket)) {
+                *generation = Generation::new();
+            }
+            generation.used_buckets.entry(extension).or_default().insert(bucket..=bucket);
+            generation.id
+        };
+        let directory = self.path.join(format!("{:08}-{id:016x}", bucket / SHARD_SIZE));
+        self.check_volume()?;
+        create_directory(&directory)?;
+        Ok(directory.join(format!("{bucket:012}.{extension}")))
+    }
+
+    /// Follows the attempt to create a file at the allocated `path`. Repeated failures would
+    /// otherwise leave one empty directory each.
+    pub fn finish_creation(&self, path: &Path) {
+        self.discard_listings();
+        if let Some(directory) = path.parent().filter(|_| !path.exists()) {
+            fs::remove_dir(directory).ok();
+        }
+    }
+
+    /// Marks the directory as an archive. A full or read-only one is recognised by its files.
+    pub fn create_marker(&self) -> io::Result<()> {
+        let path = self.path.join(MARKER_NAME);
+        if path.exists() { Ok(()) } else { replace_file(&path, &[]) }
+    }
+
+    /// Fails if the directory is missing, or may be the mount point of an unmounted volume.
+    pub fn check_volume(&self) -> io::Result<()> {
+        let path = self.path.join(MARKER_NAME);
+        if allow_missing(File::open(&path)).with_path(&path)?.is_some() {
+            self.has_seen_marker.store(true, Relaxed);
+            return Ok(());
+        }
+        fs::read_dir(&self.path).with_path(&self.path)?;
+        if !self.has_seen_marker.load(Relaxed) && !self.list_shards(|_| true)?.is_empty() {
+            return Ok(());
+        }
+        Err(io::Error::other(format!(
+            "{} is missing; mount the archive's volume, restore its backup, or create this file to accept the directory as it is",
+            path.display()
+        )))
+    }
+}
