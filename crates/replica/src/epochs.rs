@@ -101,6 +101,8 @@ pub(crate) struct Epochs {
     /// The leaders that lost a view in each live epoch, and in the one before.
     replaced_leaders: BTreeMap<Epoch, BTreeSet<ReplicaId>>,
     early_messages: EarlyMessages,
+    /// Each member's latest vote in the dropped instances, which may prove that its disk is old.
+    past_votes: BTreeMap<ReplicaId, Signed<Vote>>,
 }
 
 impl Epochs {
@@ -117,6 +119,7 @@ impl Epochs {
             requests_executed_at: None,
             replaced_leaders: BTreeMap::new(),
             early_messages: EarlyMessages::default(),
+            past_votes: BTreeMap::new(),
         };
         epochs.skip_to_boundary(0, state);
         epochs
@@ -124,7 +127,7 @@ impl Epochs {
 
     /// Drops the epochs that a snapshot covers. `state` is the snapshot's.
     pub fn skip_to_boundary(&mut self, now: Micros, state: &ChainState) {
-        self.instances.retain(|&epoch, _| epoch >= state.configuration.epoch);
+        self.remove_instances_before(state.configuration.epoch);
         self.add_instance(now, &state.configuration);
     }
 
@@ -152,19 +155,29 @@ impl Epochs {
         }
     }
 
-    /// Returns whether the replayed log accounts for this own vote.
+    /// Returns whether the replayed log, or this process, may account for this own vote.
     pub fn has_signed(&self, context: &Context, vote: &Vote) -> bool {
         match self.instances.get(&vote.epoch) {
+            Some(Instance { protocol: Some(_), .. }) => true,
             Some(instance) => instance.create_protocol(context, 0).has_signed(vote),
             None => vote.epoch < self.latest_epoch,
         }
     }
 
     pub fn get_latest_vote(&self, signer: ReplicaId) -> Option<Signed<Vote>> {
-        self.instances
-            .values()
-            .rev()
+        (self.instances.values().rev())
             .find_map(|instance| instance.protocol.as_ref()?.get_latest_vote(signer))
+            .or_else(|| self.past_votes.get(&signer).cloned())
+    }
+
+    /// Drops the instances before `epoch`.
+    pub fn remove_instances_before(&mut self, epoch: Epoch) {
+        for (_, instance) in self.instances.extract_if(..epoch, |_, _| true) {
+            let Some(protocol) = instance.protocol else { continue };
+            let signers = 0..wulan_types::MAX_REPLICAS as ReplicaId;
+            let votes = signers.filter_map(|signer| protocol.get_latest_vote(signer));
+            self.past_votes.extend(votes.map(|vote| (vote.signer, vote)));
+        }
     }
 
     /// Starts a protocol for each of `voting_epochs` that has none.
@@ -343,7 +356,7 @@ impl Epochs {
     ) {
         let epoch = certificate.header.epoch;
         if certificate.header.ends_epoch {
-            self.instances.remove(&epoch);
+            self.remove_instances_before(epoch + 1);
             self.replaced_leaders = self.replaced_leaders.split_off(&epoch);
         } else if let Some(instance) = self.instances.get_mut(&epoch) {
             instance.checkpoint = Some(certificate.clone());

@@ -1,34 +1,32 @@
-//! The start-up handshake, and rejoining after the loss of a disk.
+//! Whether a replica may sign, and rejoining after the loss of a disk.
 //!
 //! A replica that forgets what it signed would equivocate. So at every start it asks its peers for
-//! its latest statements. If they prove one that its disk lacks, it signs no batch and no vote until
-//! a `Rejoin` record with a fresh nonce has been ordered.
+//! its latest statements, in a [`Handshake`]. If they prove one that its disk lacks, it signs no
+//! batch and no vote until a `Rejoin` record with a fresh nonce has been ordered.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-use wulan_mempool::Mempool;
 use wulan_types::{
-    Author, Digest, Epoch, Generations, MILLISECOND, Micros, Recipients, Record, Rejoin, Tally,
-    Threshold, get_incarnation, hash_value,
+    Author, BatchHeader, BlockCertificate, Digest, Epoch, MILLISECOND, Micros, Recipients, Record,
+    Rejoin, Signed, Threshold, get_incarnation, hash_value,
 };
 
 use crate::chain::{ChainState, is_incarnation_start};
 use crate::context::Context;
 use crate::epochs::Epochs;
+use crate::handshake::Handshake;
 use crate::{HandshakeAnswer, PeerMessage};
 
-pub(crate) const HANDSHAKE_INTERVAL: Micros = 100 * MILLISECOND;
+/// A lost batch that has not executed lies within a lane's window of the disk's latest one.
+const MAX_FIRST_HEADER_COUNT: usize = 4_096;
 
 pub(crate) struct Membership {
+    pub handshake: Handshake,
     nonce: Digest,
-    /// `has_legacy_history` of each answer, until the handshake ends.
-    answered_peers: Option<Tally<bool>>,
-    /// The keys that the links accept. A key whose replacement is executed but not certified must
-    /// still count, since the certificate may need this replica to start.
-    link_generations: Generations,
-    /// Whether a correct peer knows the cluster to have begun under legacy rules.
-    pub has_legacy_history: bool,
     is_rejoining: bool,
+    /// Whether this process has completed a rejoin, which voids all earlier statements.
+    has_rejoined: bool,
     /// Whether the executed state has this replica's signing key.
     pub has_current_key: bool,
     /// The epochs of a key that execution has retired. Peers may still need its votes in them.
@@ -37,6 +35,8 @@ pub(crate) struct Membership {
     rejoin_record_count: u64,
     /// The latest position that this replica knows it has signed.
     pub signed_position: u64,
+    /// The first batches of this process, by position. A late answer may quote one of them.
+    first_headers: BTreeMap<u64, BatchHeader>,
     send_at: Micros,
     attempt_count: usize,
 }
@@ -44,22 +44,23 @@ pub(crate) struct Membership {
 impl Membership {
     pub fn new(nonce: Digest, replica_count: usize) -> Self {
         Self {
+            handshake: Handshake::new(nonce, replica_count),
             nonce,
-            answered_peers: Some(Tally::default()),
-            link_generations: Generations::new(replica_count),
-            has_legacy_history: false,
             is_rejoining: false,
+            has_rejoined: false,
             has_current_key: true,
             retired_voting_epochs: None,
             rejoin_record_count: 0,
             signed_position: 0,
+            first_headers: BTreeMap::new(),
             send_at: 0,
             attempt_count: 0,
         }
     }
 
+    /// Returns whether the replica does not even follow the cluster yet.
     pub fn is_starting(&self) -> bool {
-        self.answered_peers.is_some()
+        !self.handshake.has_quorum()
     }
 
     pub fn is_rejoining(&self) -> bool {
@@ -68,13 +69,13 @@ impl Membership {
 
     /// Returns whether the replica may sign batches.
     pub fn is_admitted(&self) -> bool {
-        !self.is_starting() && !self.is_rejoining && self.has_current_key
+        self.handshake.is_complete() && !self.is_rejoining && self.has_current_key
     }
 
     /// Returns the epochs in which the replica may vote now.
     pub fn get_voting_epochs(&self, context: &Context, state: &ChainState) -> Range<Epoch> {
         let has_known_key = self.has_current_key || self.retired_voting_epochs.is_some();
-        if has_known_key && !self.is_starting() && !self.is_rejoining {
+        if has_known_key && self.handshake.is_complete() && !self.is_rejoining {
             self.get_key_epochs(context, state)
         } else {
             0..0
@@ -105,14 +106,31 @@ impl Membership {
         }
     }
 
-    fn follow_link_keys(&mut self, context: &Context) {
-        let committee = context.key_history.get_committee();
-        for peer in context.keyring.get_peers() {
-            self.link_generations.raise_key(peer, committee.get_key_generation(peer));
+    pub fn record_sealed_batch(&mut self, header: &BatchHeader) {
+        self.signed_position = header.position;
+        if self.first_headers.len() < MAX_FIRST_HEADER_COUNT {
+            self.first_headers.insert(header.position, header.clone());
         }
     }
 
-    /// Counts an answer. Returns whether it ends the handshake.
+    /// Begins a rejoin if this replica has signed `header` and does not know it.
+    pub fn check_batch(&mut self, context: &mut Context, header: &Signed<BatchHeader>) {
+        let position = header.value.position;
+        if header.signer == context.keyring.own_id
+            && !self.is_rejoining
+            && (position > self.signed_position
+                || self.first_headers.get(&position).is_some_and(|own| *own != header.value))
+            && context.keyring.verify_own(header)
+        {
+            self.begin_rejoin(context, "a peer holds a newer batch");
+        }
+    }
+
+    fn is_lost_position(&self, executed_position: u64) -> bool {
+        executed_position > self.signed_position && !is_incarnation_start(executed_position)
+    }
+
+    /// Counts an answer, and begins a rejoin if it proves a lost statement, however late it is.
     pub fn handle_answer(
         &mut self,
         context: &mut Context,
@@ -120,101 +138,75 @@ impl Membership {
         state: &ChainState,
         author: Author,
         answer: &HandshakeAnswer,
-    ) -> bool {
-        self.follow_link_keys(context);
-        wulan_types::mark_coverage(
-            "outgoing_key_answers_handshake",
-            self.is_starting()
-                && author.key_generation
-                    < context.generations.get_author(author.member).key_generation,
-        );
-        let author = Author { incarnation: 0, ..author };
-        let Some(answered_peers) =
-            self.answered_peers.as_mut().filter(|_| answer.nonce == self.nonce)
-        else {
-            return false;
-        };
-        if !answered_peers.add_statement(&self.link_generations, author, answer.has_legacy_history)
+    ) {
+        let has_lost_batch = self.is_lost_position(answer.executed_position);
+        if !self.handshake.add_answer(context, author, answer, has_lost_batch) || self.has_rejoined
         {
-            return false;
+            return;
         }
-        self.has_legacy_history = (answered_peers
-            .select_members(&self.link_generations, |&claim| claim))
-        .reaches_threshold(&self.link_generations, Threshold::PeerProgress);
-        let own_id = context.keyring.own_id;
-        let is_complete =
-            answered_peers.reaches_threshold(&self.link_generations, Threshold::Handshake);
-        let has_lost_batch = answer.batch.as_ref().is_some_and(|batch| {
-            batch.signer == own_id
-                && batch.value.position > self.signed_position
-                && context.keyring.verify_own(batch)
-        });
+        if let Some(header) = &answer.batch {
+            self.check_batch(context, header);
+        }
+        if self.handshake.has_lost_batch() {
+            self.begin_rejoin(context, "the cluster executed a newer batch");
+        }
         let has_lost_vote = answer.vote.as_ref().is_some_and(|vote| {
             // The replica casts no vote in the epochs before its latest rejoin.
-            vote.signer == own_id
+            vote.signer == context.keyring.own_id
                 && vote.value.epoch >= self.get_key_epochs(context, state).start
                 && context.keyring.verify_own(vote)
                 && !epochs.has_signed(context, &vote.value)
         });
-        if has_lost_batch || has_lost_vote {
-            self.begin_rejoin(
-                context,
-                if has_lost_batch {
-                    "a peer holds a newer batch"
-                } else {
-                    "a peer holds a newer vote"
-                },
-            );
+        if has_lost_vote {
+            self.begin_rejoin(context, "a peer holds a newer vote");
         }
-        if is_complete {
-            self.answered_peers = None;
-            self.send_at = 0;
+        if let Some(certificate) = &answer.certificate {
+            self.check_certificate(context, state, certificate);
         }
-        is_complete
     }
 
-    /// Follows the own lane in `state`, before the mempool does.
-    pub fn observe_state(
+    /// Begins a rejoin if this replica has signed `certificate`, of a block above `state`. It signs
+    /// only blocks that are synced. An upgrade executes them later.
+    pub fn check_certificate(
         &mut self,
         context: &mut Context,
-        mempool: &mut Mempool,
-        epochs: &mut Epochs,
         state: &ChainState,
+        certificate: &BlockCertificate,
     ) {
+        let signer = context.keyring.own_id;
+        if certificate.header.height > state.height
+            && !(self.is_rejoining || self.has_rejoined || state.is_legacy())
+            && let Some(&(_, signature)) = certificate.signatures.iter().find(|(id, _)| *id == signer)
+            && let value = certificate.header.clone()
+            && context.keyring.verify_own(&Signed { value, signer, signature })
+        {
+            self.begin_rejoin(context, "a peer holds the signature of a newer block");
+        }
+    }
+
+    /// Follows the own lane in `state`.
+    pub fn observe_state(&mut self, context: &mut Context, state: &ChainState) {
         let member = state.get_member(context.keyring.own_id);
         let position = member.executed.position;
         if self.is_rejoining && member.rejoin_nonce == self.nonce {
             tracing::info!(first_voting_epoch = member.first_voting_epoch, "rejoined");
             self.rejoin_record_count =
                 context.append_record(Record::RejoinState { is_rejoining: false });
-            self.is_rejoining = false;
+            (self.is_rejoining, self.has_rejoined) = (false, true);
+            self.handshake.mark_complete();
             self.signed_position = position;
             self.nonce = hash_value("nonce", &self.nonce);
-        } else if self.is_admitted()
-            && position > self.signed_position
-            && !is_incarnation_start(position)
-        {
+        } else if self.has_current_key && self.is_lost_position(position) {
             self.begin_rejoin(context, "the cluster executed a newer batch");
-            mempool.set_producing(context.now, false);
-            epochs.stop_protocols();
         }
     }
 
     /// Repeats the handshake request or the `Rejoin` record.
     pub fn send_requests(&mut self, context: &mut Context, state: &ChainState) {
-        if !(self.is_starting() || self.is_rejoining) || context.now < self.send_at {
-            return;
+        if self.is_starting() || !self.is_rejoining {
+            return self.handshake.send_requests(context);
         }
-        let peers = context.keyring.get_peers();
-        self.follow_link_keys(context);
-        if let Some(answered_peers) = &self.answered_peers {
-            self.send_at = context.now + HANDSHAKE_INTERVAL;
-            let answered_peers = answered_peers.get_members(&self.link_generations);
-            let unresponsive_peers = peers.filter(|&peer| !answered_peers.contains(peer)).collect();
-            context.send_message(
-                Recipients::Many(unresponsive_peers),
-                PeerMessage::HandshakeRequest { nonce: self.nonce },
-            );
+        if context.now < self.send_at {
             return;
         }
         self.send_at =
@@ -223,7 +215,7 @@ impl Membership {
             get_incarnation(state.get_member(context.keyring.own_id).executed.position);
         let rejoin = context.keyring.sign_value(Rejoin { incarnation, nonce: self.nonce });
         // f + 1 carriers include a correct one.
-        let peers: Vec<_> = peers.collect();
+        let peers: Vec<_> = context.keyring.get_peers().collect();
         let carrier_count = context.get_committee().get_threshold(Threshold::CorrectRecipient);
         let carriers = peers
             .iter()

@@ -140,6 +140,11 @@ pub struct HandshakeAnswer {
     pub nonce: Digest,
     pub batch: Option<Signed<BatchHeader>>,
     pub vote: Option<Signed<Vote>>,
+    /// The asker's lane in the sender's executed state, or 0 if that has another key of the asker.
+    /// Unlike `batch`, it survives the sender's restart.
+    pub executed_position: u64,
+    /// The sender's latest certified block, which the asker executes before it signs.
+    pub certificate: Option<BlockCertificate>,
     pub key_change_count: u32,
     pub has_legacy_history: bool,
 }

@@ -47,7 +47,7 @@ pub enum Threshold {
 
     /// Ordered complaints: more correct members find the leader slow than a few distant ones.
     SlowLeader,
-    /// Handshake answers: the most for which a replica can wait while f peers are faulty.
+    /// Handshake answers: with the asker they are a quorum, which must be able to start alone.
     Handshake,
     /// Prepare votes: all but f of the reports of every later view name the value.
     FastCommit,
@@ -78,7 +78,7 @@ impl Threshold {
             | Self::Liveness
             | Self::Consent => get_quorum(replica_count),
             Self::SlowLeader => replica_count / 2 + 1,
-            Self::Handshake => replica_count.saturating_sub(get_fault_bound(replica_count) + 1),
+            Self::Handshake => get_quorum(replica_count).saturating_sub(1),
             Self::FastCommit => replica_count,
         }
     }

@@ -15,11 +15,10 @@ use crate::handover::{handle_signature_request, serve_handover_blocks};
 use crate::idle::DeferredLookup;
 use crate::job::TaskResult;
 use crate::ledger_time::MAX_CLOCK_STEP;
-use crate::membership::HANDSHAKE_INTERVAL;
 use crate::replica::PEER_DEMAND_INTERVAL;
 use crate::snapshot_chunks::LoadError;
 use crate::transfer::MemorySources;
-use crate::{Action, ConnectionId, Event, HandshakeAnswer, PeerMessage, Replica};
+use crate::{Action, ConnectionId, Event, PeerMessage, Replica};
 
 /// How often a request of one peer's declined forwards is verified.
 const SAMPLE_INTERVAL: Micros = 10 * MILLISECOND;
@@ -159,33 +158,11 @@ impl Replica {
         }
         context.peers.get_peer_mut(from).heard_at = now;
         match message {
-            PeerMessage::HandshakeRequest { nonce } => {
-                let limit = &mut context.peers.get_peer_mut(from).handshake_limit;
-                if !limit.try_pass(now, HANDSHAKE_INTERVAL / 2) {
-                    return;
-                }
-                let answer = HandshakeAnswer {
-                    nonce,
-                    batch: self.mempool.get_latest_header(from),
-                    vote: self.epochs.get_latest_vote(from),
-                    key_change_count: context.key_history.get_change_count(),
-                    has_legacy_history: self.upgrade.is_some()
-                        || self.executor.state.configuration.legacy_tip.is_some(),
-                };
-                context.send_to_peer(from, PeerMessage::HandshakeAnswer(Box::new(answer)));
-            }
+            PeerMessage::HandshakeRequest { nonce } => self.answer_handshake(author, nonce),
             // The changes follow, and catch-up must not begin before them.
             PeerMessage::HandshakeAnswer(answer)
                 if answer.key_change_count > context.key_history.get_change_count() => {}
-            PeerMessage::HandshakeAnswer(answer) => {
-                let state = &self.executor.state;
-                if self.membership.handle_answer(context, &self.epochs, state, author, &answer) {
-                    if self.membership.has_legacy_history {
-                        self.begin_upgrade(true);
-                    }
-                    self.resume_after_start();
-                }
-            }
+            PeerMessage::HandshakeAnswer(answer) => self.handle_handshake_answer(author, &answer),
             PeerMessage::Progress(progress) => {
                 let delay = 200 * MILLISECOND + 2 * context.environment.get_quorum_round_trip();
                 context.peers.record_progress(now, from, progress, delay);
@@ -268,15 +245,6 @@ impl Replica {
             PeerMessage::TransferResponse { id, response } => {
                 self.handle_transfer_response(author, id, response)
             }
-        }
-    }
-
-    /// Begins to take part, once the handshake and any upgrade have ended.
-    pub(super) fn resume_after_start(&mut self) {
-        if self.upgrade.is_none() {
-            self.context.peers.reset_silence(self.context.now);
-            self.context.send_message(Recipients::AllPeers, PeerMessage::Resume);
-            self.mempool.set_producing(self.context.now, self.membership.is_admitted());
         }
     }
 

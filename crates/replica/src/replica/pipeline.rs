@@ -78,6 +78,8 @@ impl Replica {
         }
         let is_disk_ready = self.context.get_unsynced_count() < MAX_UNSYNCED_RECORDS;
         let downloaded = self.downloader.get_block_mut(height).filter(|_| is_disk_ready)?;
+        let certificate = &downloaded.metadata.certificate;
+        self.membership.check_certificate(&mut self.context, &self.executor.state, certificate);
         let cut = Arc::new(downloaded.metadata.cut.clone());
         if !downloaded.is_complete() {
             // The mempool fetches recent batches too, and replaces an unresponsive source much sooner.
@@ -200,17 +202,9 @@ impl Replica {
 
     /// Moves the lanes to the executed state, and starts or stops the own lane as that requires.
     fn follow_state(&mut self) {
-        let state = &self.executor.state;
-        self.membership.observe_state(
-            &mut self.context,
-            &mut self.mempool,
-            &mut self.epochs,
-            state,
-        );
+        self.membership.observe_state(&mut self.context, &self.executor.state);
         self.advance_lanes();
-        if self.upgrade.is_none() {
-            self.mempool.set_producing(self.context.now, self.membership.is_admitted());
-        }
+        self.apply_membership();
     }
 
     /// Answers the requests of the blocks that have a certificate. `is_replay` means that the log

@@ -12,6 +12,8 @@ impl Replica {
         let voting_epochs = self.membership.get_voting_epochs(&self.context, state);
         if self.membership.is_starting() || self.upgrade.is_some() {
             ReplicaState::Starting
+        } else if !self.membership.handshake.is_complete() && !self.membership.is_rejoining() {
+            if self.is_behind { ReplicaState::CatchingUp } else { ReplicaState::Starting }
         } else if !voting_epochs.contains(&state.configuration.epoch)
             || self.membership.is_rejoin_volatile(&self.context)
         {

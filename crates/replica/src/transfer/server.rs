@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use wulan_types::{
-    Batch, CertifiedBlock, Height, MILLISECOND, Micros, ReplicaId, SECOND, SnapshotCertificate,
+    Batch, BlockCertificate, CertifiedBlock, Height, MILLISECOND, Micros, ReplicaId, SECOND, SnapshotCertificate,
     compute_cost,
 };
 
@@ -81,6 +81,10 @@ impl TransferServer {
             blocks.pop_front();
         }
         blocks.push_back(create_metadata(&block.block, block.certificate.clone(), false));
+    }
+
+    pub fn get_latest_certificate(&self) -> Option<&BlockCertificate> {
+        self.recent_metadata.0.back().map(|block| &block.certificate)
     }
 
     pub fn handle_executed(&mut self, context: &Context, batches: &[Arc<Batch>]) {

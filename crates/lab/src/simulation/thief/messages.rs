@@ -150,6 +150,8 @@ impl Forger<'_> {
                 nonce,
                 batch: Some(self.fork_own_lane(rng).header),
                 vote: Some(keyring.sign_value(self.create_vote(VoteKind::Prepare))),
+                executed_position: u64::MAX,
+                certificate: None,
                 has_legacy_history: rng.random(),
                 key_change_count,
             })),

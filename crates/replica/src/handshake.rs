@@ -1,0 +1,171 @@
+//! Decides when a starting replica has seen enough of its peers to trust its disk.
+//!
+//! With a quorum's answers it follows the cluster, but still signs no batch and no vote. For those
+//! it also waits for the other answers, since one peer may hold the only proof of a lost statement,
+//! and executes every block that an answer has proven. A faulty peer may never answer, or withhold
+//! its blocks, so both waits have a timeout.
+
+use wulan_types::{
+    Author, Digest, Generations, Height, IntervalLimit, MILLISECOND, Micros, Recipients, SECOND,
+    Tally, Threshold,
+};
+
+use crate::context::Context;
+use crate::{HandshakeAnswer, PeerMessage};
+
+pub(crate) const HANDSHAKE_INTERVAL: Micros = 100 * MILLISECOND;
+/// How long the other peers may take after a quorum has answered. It covers a new link and a
+/// request at a round trip of 400 ms.
+const ANSWER_TIMEOUT: Micros = 2 * SECOND;
+/// How long catch-up may make no progress towards a block that only f peers claim. It exceeds the
+/// time after which a snapshot replaces pruned blocks.
+const CATCH_UP_TIMEOUT: Micros = 4 * SECOND;
+
+/// The parts of an answer that carry no proof.
+struct Claims {
+    has_legacy_history: bool,
+    has_lost_batch: bool,
+}
+
+pub(crate) struct Handshake {
+    nonce: Digest,
+    answers: Tally<Claims>,
+    /// The keys that the links accept. A key whose replacement is executed but not certified must
+    /// still count, since the certificate may need this replica to start.
+    link_generations: Generations,
+    /// When a quorum had answered.
+    answered_at: Option<Micros>,
+    /// The highest block that an answer has proven.
+    proven_height: Height,
+    /// The executed height, and when catch-up last made progress.
+    progress: (Height, Micros),
+    is_complete: bool,
+    request_limit: IntervalLimit,
+}
+
+impl Handshake {
+    pub fn new(nonce: Digest, replica_count: usize) -> Self {
+        Self {
+            nonce,
+            answers: Tally::default(),
+            link_generations: Generations::new(replica_count),
+            answered_at: None,
+            proven_height: 0,
+            progress: (0, 0),
+            is_complete: false,
+            request_limit: IntervalLimit::default(),
+        }
+    }
+
+    pub fn has_quorum(&self) -> bool {
+        self.answered_at.is_some()
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.is_complete
+    }
+
+    /// Returns whether a correct peer knows the cluster to have begun under legacy rules.
+    pub fn has_legacy_history(&self) -> bool {
+        self.is_confirmed(|claims| claims.has_legacy_history)
+    }
+
+    /// Returns whether a correct peer has executed an own batch that the disk lacks.
+    pub fn has_lost_batch(&self) -> bool {
+        self.is_confirmed(|claims| claims.has_lost_batch)
+    }
+
+    fn is_confirmed(&self, has_claim: impl Fn(&Claims) -> bool) -> bool {
+        (self.answers.select_members(&self.link_generations, has_claim))
+            .reaches_threshold(&self.link_generations, Threshold::PeerProgress)
+    }
+
+    fn follow_link_keys(&mut self, context: &Context) {
+        let committee = context.key_history.get_committee();
+        for peer in context.keyring.get_peers() {
+            self.link_generations.raise_key(peer, committee.get_key_generation(peer));
+        }
+    }
+
+    /// Counts `answer`. Returns whether it is the first of `author` to this process.
+    pub fn add_answer(
+        &mut self,
+        context: &Context,
+        author: Author,
+        answer: &HandshakeAnswer,
+        has_lost_batch: bool,
+    ) -> bool {
+        self.follow_link_keys(context);
+        wulan_types::mark_coverage(
+            "outgoing_key_answers_handshake",
+            !self.has_quorum()
+                && author.key_generation
+                    < context.generations.get_author(author.member).key_generation,
+        );
+        let author = Author { incarnation: 0, ..author };
+        let claims = Claims { has_legacy_history: answer.has_legacy_history, has_lost_batch };
+        if answer.nonce != self.nonce
+            || !self.answers.add_statement(&self.link_generations, author, claims)
+        {
+            return false;
+        }
+        if let Some(certificate) = answer.certificate.as_ref().filter(|_| !self.is_complete)
+            && certificate.header.height > self.proven_height
+            && certificate.verify_signatures(context.get_committee())
+        {
+            (self.proven_height, self.progress.1) = (certificate.header.height, context.now);
+        }
+        if !self.has_quorum()
+            && self.answers.reaches_threshold(&self.link_generations, Threshold::Handshake)
+        {
+            (self.answered_at, self.progress.1) = (Some(context.now), context.now);
+        }
+        true
+    }
+
+    /// Returns whether the handshake ends now.
+    pub fn try_complete(
+        &mut self,
+        context: &Context,
+        executed_height: Height,
+        is_fetching_snapshot: bool,
+    ) -> bool {
+        let Some(answered_at) = self.answered_at.filter(|_| !self.is_complete) else {
+            return false;
+        };
+        if executed_height > self.progress.0
+            || is_fetching_snapshot
+            || context.is_cluster_above(executed_height)
+        {
+            self.progress = (executed_height, context.now);
+        }
+        let answer_count = self.answers.get_members(&self.link_generations).get_count();
+        let has_answers = answer_count + 1 == context.get_committee().get_size()
+            || context.now >= answered_at + ANSWER_TIMEOUT;
+        let has_caught_up = executed_height >= self.proven_height
+            || context.now >= self.progress.1 + CATCH_UP_TIMEOUT;
+        self.is_complete = has_answers && has_caught_up;
+        self.is_complete
+    }
+
+    /// Ends the wait, because a rejoin has made the disk's past irrelevant.
+    pub fn mark_complete(&mut self) {
+        self.is_complete = true;
+    }
+
+    /// Repeats the request. A peer that was down at the start is asked when it returns.
+    pub fn send_requests(&mut self, context: &mut Context) {
+        if !self.request_limit.try_pass(context.now, HANDSHAKE_INTERVAL) {
+            return;
+        }
+        self.follow_link_keys(context);
+        let answered_peers = self.answers.get_members(&self.link_generations);
+        let peers = Vec::from_iter(context.keyring.get_peers().filter(|&peer| {
+            !answered_peers.contains(peer) && (!self.is_complete || context.is_peer_live(peer))
+        }));
+        if !peers.is_empty() {
+            let request = PeerMessage::HandshakeRequest { nonce: self.nonce };
+            context.send_message(Recipients::Many(peers), request);
+        }
+    }
+}

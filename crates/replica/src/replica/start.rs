@@ -1,0 +1,72 @@
+//! Both sides of the start-up handshake, and the effect of the membership on the other parts.
+
+use wulan_types::{Author, Digest, Recipients};
+
+use crate::handshake::HANDSHAKE_INTERVAL;
+use crate::{HandshakeAnswer, PeerMessage, Replica};
+
+impl Replica {
+    pub(super) fn answer_handshake(&mut self, author: Author, nonce: Digest) {
+        let (context, state, from) = (&mut self.context, &self.executor.state, author.member);
+        let limit = &mut context.peers.get_peer_mut(from).handshake_limit;
+        if !limit.try_pass(context.now, HANDSHAKE_INTERVAL / 2) {
+            return;
+        }
+        let committee = context.get_epoch_committee(state.configuration.epoch);
+        let has_lane =
+            self.upgrade.is_none() && committee.get_key_generation(from) == author.key_generation;
+        let snapshot_block = self.snapshots.committed.as_ref().map(|snapshot| &snapshot.block);
+        let certificates = snapshot_block.into_iter().chain(self.transfer_server.get_latest_certificate());
+        let answer = HandshakeAnswer {
+            nonce,
+            batch: self.mempool.get_latest_header(from),
+            vote: self.epochs.get_latest_vote(from),
+            executed_position: if has_lane { state.get_member(from).executed.position } else { 0 },
+            certificate: certificates.max_by_key(|certificate| certificate.header.height).cloned(),
+            key_change_count: context.key_history.get_change_count(),
+            has_legacy_history: self.upgrade.is_some() || state.configuration.legacy_tip.is_some(),
+        };
+        context.send_to_peer(from, PeerMessage::HandshakeAnswer(Box::new(answer)));
+    }
+
+    pub(super) fn handle_handshake_answer(&mut self, author: Author, answer: &HandshakeAnswer) {
+        let (membership, state) = (&mut self.membership, &self.executor.state);
+        let was_starting = membership.is_starting();
+        membership.handle_answer(&mut self.context, &self.epochs, state, author, answer);
+        if was_starting && !membership.is_starting() {
+            if membership.handshake.has_legacy_history() {
+                self.begin_upgrade(true);
+            }
+            self.resume_after_start();
+        }
+        self.apply_membership();
+    }
+
+    pub(super) fn advance_handshake(&mut self) {
+        let (context, state) = (&mut self.context, &self.executor.state);
+        self.membership.send_requests(context, state);
+        let is_fetching = self.snapshot_fetch.is_active();
+        if self.membership.handshake.try_complete(context, state.height, is_fetching) {
+            self.apply_membership();
+        }
+    }
+
+    /// Begins to follow the cluster, once a quorum has answered and any upgrade has ended.
+    pub(super) fn resume_after_start(&mut self) {
+        if self.upgrade.is_none() {
+            self.context.peers.reset_silence(self.context.now);
+            self.context.send_message(Recipients::AllPeers, PeerMessage::Resume);
+            self.apply_membership();
+        }
+    }
+
+    /// Starts or stops the own lane, and stops the votes, as the membership requires.
+    pub(super) fn apply_membership(&mut self) {
+        if self.upgrade.is_none() {
+            self.mempool.set_producing(self.context.now, self.membership.is_admitted());
+        }
+        if self.membership.is_rejoining() {
+            self.epochs.stop_protocols();
+        }
+    }
+}
