@@ -124,6 +124,13 @@ impl Certifier {
         self.unsigned.remove(&height);
     }
 
+    /// Drops the executed blocks up to `height`, which a certified snapshot covers.
+    pub fn skip_to(&mut self, now: Micros, height: Height) {
+        self.blocks.retain(|block| block.executed.block.header.height > height);
+        self.collectors = self.collectors.split_off(&(height + 1));
+        (self.certified_height, self.certified_at) = (height, now);
+    }
+
     pub fn get_uncertified_block(&self, height: Height) -> Option<&Block> {
         let index = height.checked_sub(self.certified_height + 1)? as usize;
         Some(&self.blocks.get(index)?.executed.block)

@@ -176,7 +176,8 @@ impl Membership {
         let signer = context.keyring.own_id;
         if certificate.header.height > state.height
             && !(self.is_rejoining || self.has_rejoined || state.is_legacy())
-            && let Some(&(_, signature)) = certificate.signatures.iter().find(|(id, _)| *id == signer)
+            && let Some(&(_, signature)) =
+                certificate.signatures.iter().find(|(id, _)| *id == signer)
             && let value = certificate.header.clone()
             && context.keyring.verify_own(&Signed { value, signer, signature })
         {

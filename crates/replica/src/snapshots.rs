@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use wulan_types::{
-    BlockCertificate, Digest, Height, Recipients, ReplicaId, Signable, SnapshotCertificate,
-    SnapshotManifest,
+    BlockCertificate, Digest, Height, Micros, Recipients, ReplicaId, SECOND, Signable,
+    SnapshotCertificate, SnapshotManifest,
 };
 
 use crate::certifier::SignatureCollector;
@@ -15,9 +15,17 @@ use crate::job::Task;
 use crate::snapshot_chunks::SnapshotDraft;
 use crate::{HeightSignature, PeerMessage};
 
+/// After this time, a signed snapshot takes its certificate from a peer that has committed it.
+const SIGNATURE_TIMEOUT: Micros = SECOND;
+
 /// An own snapshot that is not certified yet.
 struct PendingSnapshot {
     height: Height,
+    /// The ledger time before which only a key change replaces this snapshot.
+    kept_until: Micros,
+    /// The state, until a job writes it.
+    draft: Option<Box<SnapshotDraft>>,
+    signed_at: Option<Micros>,
     /// The manifest and its digest, once the chunks are written.
     manifest: Option<(SnapshotManifest, Digest)>,
     block: Option<BlockCertificate>,
@@ -42,11 +50,23 @@ impl Snapshots {
         self.committed.as_ref().map_or(0, |certificate| certificate.manifest.height)
     }
 
-    /// Starts a snapshot of `executor`, which is at an epoch boundary.
+    /// Starts a snapshot of `executor`, which is at an epoch boundary, unless another has priority.
     pub fn start_snapshot(&mut self, context: &mut Context, executor: &Executor) {
-        if self.is_job_running {
-            return;
+        let is_kept = |pending: &PendingSnapshot| executor.state.ledger_time < pending.kept_until;
+        if !self.is_job_running && !self.pending.as_ref().is_some_and(is_kept) {
+            self.capture_state(executor, 0);
+            self.write_snapshot(context);
         }
+    }
+
+    /// Captures the state after a key change, which no replica skips. The change retires the
+    /// signers of all snapshots, so an empty disk needs f + 1 peers that have the same one.
+    pub fn capture_key_change(&mut self, context: &Context, executor: &Executor) {
+        let interval = context.genesis.parameters.snapshot_interval_us;
+        self.capture_state(executor, executor.state.ledger_time.saturating_add(interval));
+    }
+
+    fn capture_state(&mut self, executor: &Executor, kept_until: Micros) {
         let height = executor.state.height;
         let mut collector = SignatureCollector::default();
         for (&signer, &signature) in
@@ -54,24 +74,53 @@ impl Snapshots {
         {
             collector.add_signature(signer, signature);
         }
+        let draft = SnapshotDraft {
+            state: executor.state.clone(),
+            ledger: executor.ledger.create_snapshot(),
+        };
         self.pending = Some(PendingSnapshot {
             height,
+            kept_until,
+            draft: Some(Box::new(draft)),
+            signed_at: None,
             manifest: None,
             block: None,
             record_count: None,
             collector,
         });
-        self.is_job_running = true;
-        let draft = SnapshotDraft {
-            state: executor.state.clone(),
-            ledger: executor.ledger.create_snapshot(),
-        };
-        context.run_task(Task::WriteSnapshot(Box::new(draft)));
     }
 
-    /// Forgets the own snapshot, whose chunks a fetched snapshot is about to supersede.
-    pub fn abandon_snapshot(&mut self) {
-        self.pending = None;
+    /// Writes the captured state, unless a job runs.
+    pub fn write_snapshot(&mut self, context: &mut Context) {
+        if !self.is_job_running
+            && let Some(draft) = self.pending.as_mut().and_then(|pending| pending.draft.take())
+        {
+            self.is_job_running = true;
+            context.run_task(Task::WriteSnapshot(draft));
+        }
+    }
+
+    /// Forgets the own snapshot if the fetched one at `height` is about to supersede its chunks.
+    pub fn abandon_snapshot(&mut self, height: Height) {
+        self.pending.take_if(|pending| pending.height <= height);
+    }
+
+    /// Returns the height of the own snapshot if its signatures are overdue. Peers that have
+    /// restarted since their commit do not repeat theirs.
+    pub fn find_overdue_height(&self, now: Micros) -> Option<Height> {
+        let pending = self.pending.as_ref()?;
+        (now >= pending.signed_at? + SIGNATURE_TIMEOUT).then_some(pending.height)
+    }
+
+    /// Commits the own snapshot if a peer's unverified `certificate` is for it.
+    pub fn add_certificate(&mut self, context: &mut Context, certificate: &SnapshotCertificate) {
+        if let Some(PendingSnapshot { manifest: Some((manifest, _)), signed_at: Some(_), .. }) =
+            &self.pending
+            && *manifest == certificate.manifest
+            && certificate.verify_signatures(context.get_committee())
+        {
+            self.commit_snapshot(context, certificate.clone());
+        }
     }
 
     pub fn is_job_running(&self) -> bool {
@@ -80,7 +129,8 @@ impl Snapshots {
 
     pub fn handle_written(&mut self, context: &mut Context, manifest: SnapshotManifest) {
         self.is_job_running = false;
-        let Some(pending) = &mut self.pending else { return };
+        let pending = self.pending.as_mut().filter(|pending| pending.height == manifest.height);
+        let Some(pending) = pending else { return };
         let digest = manifest.compute_digest(&context.get_committee().cluster_id);
         pending.manifest = Some((manifest, digest));
     }
@@ -97,6 +147,7 @@ impl Snapshots {
             );
             return;
         }
+        pending.signed_at = Some(context.now);
         let signature = context.keyring.signer.sign_digest(&digest);
         let signature = HeightSignature { height: pending.height, digest, signature };
         context.send_message(Recipients::AllPeers, PeerMessage::SnapshotSignature(signature));
@@ -151,6 +202,10 @@ impl Snapshots {
         };
         let certificate =
             SnapshotCertificate { manifest: manifest.clone(), signatures, block: block.clone() };
+        self.commit_snapshot(context, certificate);
+    }
+
+    fn commit_snapshot(&mut self, context: &mut Context, certificate: SnapshotCertificate) {
         self.pending = None;
         self.is_job_running = true;
         context.run_task(Task::CommitSnapshot(Arc::new(certificate)));

@@ -21,13 +21,18 @@ impl Replica {
         {}
         self.handover_fetch.send_request(context, self.executor.state.height);
         self.handover_fetch.request_signatures(context, &self.certifier);
+        self.snapshot_fetch.set_progress(context.now, &self.executor, &self.certifier);
         self.snapshot_fetch.advance_fetch(
             context,
             &self.executor,
             !self.snapshots.is_job_running(),
         );
-        if self.snapshot_fetch.is_active() {
-            self.snapshots.abandon_snapshot();
+        match self.snapshot_fetch.get_height() {
+            Some(height) => self.snapshots.abandon_snapshot(height),
+            None => self.snapshots.write_snapshot(context),
+        }
+        if let Some(height) = self.snapshots.find_overdue_height(context.now) {
+            self.snapshot_fetch.request_certificate(context, height..=height);
         }
         match self.snapshot_fetch.find_download_start(context, &self.downloader, first_height) {
             Some(height) if height == first_height => {
@@ -96,14 +101,10 @@ impl Replica {
             // An upgrade has begun or ended since the request.
             FetchTag::Blocks(..) => {}
             FetchTag::SnapshotCertificate => {
-                let (executor, certified_at) = (&self.executor, self.certifier.certified_at);
-                self.snapshot_fetch.handle_certificate(
-                    context,
-                    executor,
-                    certified_at,
-                    author,
-                    response,
-                )
+                if let TransferResponse::SnapshotCertificate(certificate) = &response {
+                    self.snapshots.add_certificate(context, certificate);
+                }
+                self.snapshot_fetch.handle_certificate(context, &self.executor, author, response)
             }
             FetchTag::Lease(height) => {
                 self.snapshot_fetch.handle_lease(context, author, height, response)

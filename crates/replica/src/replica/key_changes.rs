@@ -23,6 +23,7 @@ impl Replica {
         };
         let committee = &self.context.keyring.committee;
         self.raise_committee(committee.create_successor(&block.header, change).into());
+        self.snapshots.capture_key_change(&self.context, &self.executor);
         let had_current_key = self.membership.has_current_key;
         self.follow_executed_keys();
         if had_current_key && !self.membership.has_current_key {

@@ -237,7 +237,9 @@ impl Replica {
             }
             self.transfer_server.handle_certified(&block);
             self.epochs.handle_certified(&mut self.context, &mut self.mempool, &block.certificate);
-            if !is_replay {
+            if is_replay {
+                self.snapshots.handle_certified(&block.certificate, 0);
+            } else {
                 let record_count =
                     self.context.append_record(Record::Certificate(block.certificate.clone()));
                 self.snapshots.handle_certified(&block.certificate, record_count);
@@ -288,29 +290,31 @@ impl Replica {
         }
     }
 
-    /// Replaces the state with that of a fetched snapshot, which is already durable.
+    /// Skips the uncertified blocks up to a fetched snapshot, which is already durable.
     pub(super) fn install_snapshot(
         &mut self,
         certificate: Arc<SnapshotCertificate>,
         executor: Executor,
     ) {
         self.snapshots.handle_committed(certificate.clone());
-        if executor.state.height <= self.executor.state.height {
+        let (now, height) = (self.context.now, executor.state.height);
+        if height <= self.certifier.certified_height {
             return;
         }
-        tracing::info!(height = executor.state.height, "installed a snapshot");
-        let now = self.context.now;
-        self.epochs.skip_to_boundary(now, &executor.state);
-        self.mempool.set_configuration(&executor.state.configuration);
-        let skipped_heights = self.certifier.certified_height + 1..=executor.state.height;
-        self.custody.skip_heights(
-            self.context.keyring.own_id,
-            &executor.state.custody,
-            skipped_heights,
-        );
+        tracing::info!(height, "installed a snapshot");
+        let is_executed = height <= self.executor.state.height;
+        let state = if is_executed { &self.executor.state } else { &executor.state };
+        let skipped_heights = self.certifier.certified_height + 1..=height;
+        self.custody.skip_heights(self.context.keyring.own_id, &state.custody, skipped_heights);
         // The skipped blocks may hold any pending request, and never reach the gateway.
         self.gateway.refuse_all_pending(&mut self.context);
-        self.certifier = Certifier::new(executor.state.height, now);
+        if is_executed {
+            self.epochs.remove_instances_before(certificate.manifest.next_epoch);
+            return self.certifier.skip_to(now, height);
+        }
+        self.epochs.skip_to_boundary(now, &executor.state);
+        self.mempool.set_configuration(&executor.state.configuration);
+        self.certifier = Certifier::new(height, now);
         self.executor = executor;
         self.follow_executed_keys();
         self.follow_state();

@@ -16,7 +16,8 @@ impl Replica {
         let has_lane =
             self.upgrade.is_none() && committee.get_key_generation(from) == author.key_generation;
         let snapshot_block = self.snapshots.committed.as_ref().map(|snapshot| &snapshot.block);
-        let certificates = snapshot_block.into_iter().chain(self.transfer_server.get_latest_certificate());
+        let certificates =
+            snapshot_block.into_iter().chain(self.transfer_server.get_latest_certificate());
         let answer = HandshakeAnswer {
             nonce,
             batch: self.mempool.get_latest_header(from),

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use wulan_types::{
-    Batch, BlockCertificate, CertifiedBlock, Height, MILLISECOND, Micros, ReplicaId, SECOND, SnapshotCertificate,
-    compute_cost,
+    Batch, BlockCertificate, CertifiedBlock, Height, MILLISECOND, Micros, ReplicaId, SECOND,
+    SnapshotCertificate, compute_cost,
 };
 
 use super::responses::create_metadata;

@@ -1,6 +1,7 @@
 //! Chooses a certified snapshot, and keeps its peers from deleting it until it is fetched.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use wulan_types::{
@@ -72,6 +73,10 @@ pub(crate) struct SnapshotFetch {
     fetch: Option<Fetch>,
     /// The digest of each peer's latest offer with the signatures of retired keys.
     retired_offers: Tally<Digest>,
+    executed_height: Height,
+    /// A snapshot up to this height adds nothing.
+    known_height: Height,
+    is_stalled: bool,
     inquire_at: Micros,
     has_finished_fetch: bool,
 }
@@ -79,6 +84,19 @@ pub(crate) struct SnapshotFetch {
 impl SnapshotFetch {
     pub fn is_active(&self) -> bool {
         self.fetch.is_some()
+    }
+
+    pub fn get_height(&self) -> Option<Height> {
+        Some(self.fetch.as_ref()?.certificate.manifest.height)
+    }
+
+    /// Follows the replica's heights. Executed blocks whose certificates all peers have pruned
+    /// become final only through a snapshot that covers them.
+    pub fn set_progress(&mut self, now: Micros, executor: &Executor, certifier: &Certifier) {
+        self.is_stalled = now >= certifier.certified_at + STALL_TIMEOUT;
+        self.executed_height = executor.state.height;
+        self.known_height =
+            if self.is_stalled { certifier.certified_height } else { self.executed_height };
     }
 
     pub fn is_installing(&self) -> bool {
@@ -100,6 +118,10 @@ impl SnapshotFetch {
     ) -> Option<Height> {
         let Some(fetch) = &self.fetch else { return Some(next_height) };
         let height = fetch.certificate.manifest.height;
+        // Certificates, if a peer still has them, keep the executed blocks in the history.
+        if height <= self.executed_height && !fetch.is_installing {
+            return Some(next_height);
+        }
         let download = fetch.download.as_ref();
         let download = download.filter(|_| fetch.is_installing || fetch.is_available(context));
         let is_smaller = |download: &ChunkDownload| {
@@ -113,22 +135,20 @@ impl SnapshotFetch {
         download.filter(|download| has_current_keys && download.is_ending()).map(|_| height + 1)
     }
 
-    /// Asks for a snapshot above the height of `executor`, or for its chunks, or installs it.
+    /// Asks for a snapshot above the own height, or for its chunks, or installs it.
     pub fn advance_fetch(&mut self, context: &mut Context, executor: &Executor, may_install: bool) {
-        let (now, executed_height) = (context.now, executor.state.height);
+        let (now, known_height) = (context.now, self.known_height);
         self.fetch.take_if(|fetch| {
             let is_stalled =
                 now >= fetch.progressed_at + 2 * STALL_TIMEOUT && !fetch.is_available(context);
             let is_retired =
                 fetch.had_current_keys && !has_current_keys(context, &fetch.certificate);
-            let is_obsolete = fetch.certificate.manifest.height <= executed_height;
+            let is_obsolete = fetch.certificate.manifest.height <= known_height;
             !fetch.is_installing && (is_obsolete || is_stalled || is_retired)
         });
-        if now >= self.inquire_at
-            && self.fetch.as_ref().is_none_or(|fetch| fetch.is_replaceable(context))
-        {
-            let fetched_height = self.fetch.as_ref().map(|fetch| fetch.certificate.manifest.height);
-            self.request_certificate(context, fetched_height.unwrap_or(executed_height));
+        if self.fetch.as_ref().is_none_or(|fetch| fetch.is_replaceable(context)) {
+            let height = self.get_height().unwrap_or(known_height);
+            self.request_certificate(context, height + 1..=Height::MAX);
         }
         self.renew_leases(context);
         let Some(fetch) = &mut self.fetch else { return };
@@ -167,12 +187,25 @@ impl SnapshotFetch {
         }
     }
 
-    fn request_certificate(&mut self, context: &mut Context, above_height: Height) {
-        let peers = context.peers.select_peers(|peer| peer.progress.snapshot_height > above_height);
-        if let Some(peer) = choose_peer(context, FetchKind::SnapshotCertificate, peers) {
+    /// Asks for the certificate of a snapshot whose height is in `heights`.
+    pub fn request_certificate(&mut self, context: &mut Context, heights: RangeInclusive<Height>) {
+        if context.now < self.inquire_at {
+            return;
+        }
+        let mut peers =
+            context.peers.select_peers(|peer| heights.contains(&peer.progress.snapshot_height));
+        // A snapshot of retired keys needs f + 1 offers, so every peer that has one is asked.
+        let retired_holders = context.peers.select_peers(|peer| {
+            peer.progress.snapshot_height < context.get_committee().get_first_height()
+        });
+        while let Some(peer) = choose_peer(context, FetchKind::SnapshotCertificate, peers) {
             self.inquire_at = context.now + INQUIRY_INTERVAL;
             let request = TransferRequest::SnapshotCertificate;
             send_request(context, peer, request, FetchTag::SnapshotCertificate, 0);
+            peers.remove(peer);
+            if !retired_holders.contains(peer) {
+                peers = peers.intersect(retired_holders);
+            }
         }
     }
 
@@ -190,19 +223,17 @@ impl SnapshotFetch {
         }
     }
 
-    /// `certified_at` is when the replica last made progress.
     pub fn handle_certificate(
         &mut self,
         context: &mut Context,
         executor: &Executor,
-        certified_at: Micros,
         author: Author,
         response: TransferResponse,
     ) {
         let (now, from, state) = (context.now, author.member, &executor.state);
         match response {
             TransferResponse::SnapshotCertificate(certificate)
-                if certificate.manifest.height > state.height
+                if certificate.manifest.height > self.known_height
                     && certificate.verify_signatures(context.get_committee()) =>
             {
                 context.fetches.record_result(now, FetchKind::SnapshotCertificate, from, true);
@@ -211,8 +242,7 @@ impl SnapshotFetch {
                 let interval = context.genesis.parameters.snapshot_interval_us;
                 let min_gap = if self.has_finished_fetch { MIN_REFETCH_GAP } else { 0 };
                 let gap = ledger_time.saturating_sub(state.ledger_time);
-                let is_worthwhile =
-                    gap > min_gap.max(interval / 2) || now >= certified_at + STALL_TIMEOUT;
+                let is_worthwhile = gap > min_gap.max(interval / 2) || self.is_stalled;
                 wulan_types::mark_coverage(
                     "gap_after_snapshot_is_closed_with_blocks",
                     gap > interval / 2 && !is_worthwhile,

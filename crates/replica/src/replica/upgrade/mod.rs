@@ -348,6 +348,7 @@ impl Replica {
         let (context, Some(upgrade)) = (&mut self.context, &mut self.upgrade) else { return };
         upgrade.exchange_status(context, &mut self.executor, self.membership.is_rejoining());
         let height = self.executor.state.height;
+        self.snapshot_fetch.set_progress(context.now, &self.executor, &self.certifier);
         self.snapshot_fetch.advance_fetch(context, &self.executor, true);
         let start = self.snapshot_fetch.find_download_start(context, &self.downloader, height + 1);
         if start == Some(height + 1) {
