@@ -26,6 +26,7 @@ mod history_reader;
 mod key_index;
 mod layout;
 mod log;
+mod log_damage;
 mod log_queue;
 mod log_reader;
 mod manifest;

@@ -257,10 +257,11 @@ impl LogWriter {
     }
 
     fn create_checkpoint(&mut self, snapshot: &SnapshotManifest) -> io::Result<Checkpoint> {
-        // A successor that this sync starts does not hold a durable `RejoinState` yet.
-        let synced_segment = self.active.segment;
+        // Damage before the replay position is ignored, so a durable `RejoinState` must follow it.
+        let end_position = (self.active.segment, self.active.group.end_offset);
+        self.repeat_rejoin_state()?;
         self.sync_group()?;
-        Ok(self.tracker.apply_snapshot(snapshot, synced_segment))
+        Ok(self.tracker.apply_snapshot(snapshot, end_position))
     }
 
     fn finish_log(&mut self) -> io::Result<()> {

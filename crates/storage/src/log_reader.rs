@@ -30,8 +30,8 @@ pub(crate) enum LogItem {
         offset: u64,
         record: Box<Record>,
     },
-    /// Synced records are lost, for this cause.
-    Damage(String),
+    /// The synced records at these offsets are lost, for this cause.
+    Damage(Range<u64>, String),
     /// The valid frames of a segment that exists end at `offset`.
     End {
         offset: u64,
@@ -94,10 +94,10 @@ impl LogReader<'_> {
         let send_group = |items| sender.send(Some(Ok(items))).map_err(io::Error::other);
         let Some(scan) = SegmentScan::read_into(self.layout, segment, std::mem::take(buffer))?
         else {
-            return send_group(vec![LogItem::Damage("the segment is missing".into())]);
+            return send_group(vec![LogItem::Damage(0..u64::MAX, "the segment is missing".into())]);
         };
-        if scan.is_damaged() {
-            send_group(vec![LogItem::Damage("a synced frame is invalid".into())])?;
+        for offsets in &scan.damaged_ranges {
+            send_group(vec![LogItem::Damage(offsets.clone(), "a synced frame is invalid".into())])?;
         }
         let path = self.layout.get_segment_path(segment);
         if !scan.frames.is_empty() {
@@ -127,6 +127,7 @@ impl LogReader<'_> {
         scan: &SegmentScan,
         frame: &ScannedFrame,
     ) -> io::Result<Option<LogItem>> {
+        let offset = frame.range.start as u64;
         let mut record = decode_record(frame.kind, scan.get_payload(frame))?;
         if frame.kind == FrameKind::PackedBlock {
             let packed: PackedBlock = borsh::from_slice(scan.get_payload(frame))?;
@@ -134,11 +135,15 @@ impl LogReader<'_> {
             if self.snapshot.is_none_or(|snapshot| packed.get_height() > snapshot.height) {
                 match packed.unpack_entries(self.layout) {
                     Ok(inventory) => record = Some(Record::Block(inventory.block)),
-                    Err(error) => return Ok(Some(LogItem::Damage(error.to_string()))),
+                    Err(error) => {
+                        return Ok(Some(LogItem::Damage(
+                            offset..frame.range.end as u64,
+                            error.to_string(),
+                        )));
+                    }
                 }
             }
         }
-        let offset = frame.range.start as u64;
         Ok(record
             .filter(|record| self.snapshot.is_none_or(|snapshot| record.is_needed_after(snapshot)))
             .map(|record| LogItem::Record { offset, record: record.into() }))

@@ -61,6 +61,9 @@ pub(crate) struct Manifest {
     pub complete_heights: wulan_types::CompleteHeights,
     /// The path of the archive that has been used. If it is empty now, its volume is not mounted.
     pub archive_path: Vec<u8>,
+    /// The offset in the current snapshot's `replay_segment` before which recovery needs no record.
+    pub replay_offset: u64,
+    pub log_damage: crate::log_damage::LogDamage,
 }
 
 fn get_manifest_path(root: &Path) -> PathBuf {

@@ -1,6 +1,7 @@
 //! Opening a data directory: choosing the snapshot, replaying the log after it, closing its tail.
 
 use std::fs::TryLockError;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -17,9 +18,10 @@ use crate::files::{
 };
 use crate::frame::{FrameGroup, FrameKind};
 use crate::layout::{FileId, Location, SegmentId, get_bucket, get_bucket_heights};
+use crate::log_damage::LogDamage;
 use crate::log_reader::{LogItem, read_log};
 use crate::manifest::ManifestFile;
-use crate::tracker::Tracker;
+use crate::tracker::{LogPosition, Tracker};
 use crate::{Log, Storage, StorageConfig, StorageError};
 
 /// Bounds the memory of the blocks that wait for the key index.
@@ -28,7 +30,8 @@ const MAX_UNINDEXED_BLOCKS: usize = 64;
 /// What replay found.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct ReplaySummary {
-    /// Whether synced records were lost. The valid records after the loss are still replayed.
+    /// Whether synced records were lost that neither the snapshot nor a logged rejoin covers. The
+    /// valid records after the loss are still replayed.
     pub is_damaged: bool,
     pub record_count: u64,
 }
@@ -52,6 +55,11 @@ struct Replay {
     /// The segment, the end offset and the bytes of the last group, whose sync may have failed.
     last_group: Option<(SegmentId, u64, Vec<u8>)>,
     next_segment: SegmentId,
+    /// Where the records begin that recovery needs.
+    start: LogPosition,
+    damage: LogDamage,
+    /// The latest segment in which a rejoin was under way.
+    rejoin_segment: Option<SegmentId>,
 }
 
 impl Recovery {
@@ -128,6 +136,14 @@ impl Recovery {
             file.write_all_at(bytes, offset).and_then(|()| file.sync_data()).with_path(&path)?;
         }
         self.adopt_missing_blocks()?;
+        if replay.summary.is_damaged {
+            let mut damage = replay.damage;
+            damage.next_segment = replay.next_segment;
+            self.storage.manifest.stage_change(|manifest| manifest.log_damage = damage);
+            if let Err(error) = self.storage.manifest.save_change(|_| Ok(()), |_| Ok(())) {
+                tracing::warn!(%error, "cannot record the damage; the next start may rejoin again");
+            }
+        }
         // The successor comes first, so that a seal always proves its existence.
         let active = self.storage.allocator.create_segment(replay.next_segment, 0)?;
         for (segment, length) in replay.open_segments {
@@ -139,7 +155,10 @@ impl Recovery {
     fn replay_segments(&self, visit: &mut dyn FnMut(Record)) -> io::Result<Replay> {
         let layout = &self.storage.layout;
         let mut replay = Replay::default();
-        replay.summary.is_damaged = self.is_snapshot_lost;
+        let manifest = self.storage.manifest.get_manifest();
+        let is_latest =
+            manifest.snapshots.last().map(|own| &own.certificate) == self.snapshot.as_ref();
+        replay.start = (self.replay_segment, if is_latest { manifest.replay_offset } else { 0 });
         let last_segment = layout.find_last_segment(self.replay_segment)?;
         replay.next_segment = last_segment.map_or(self.replay_segment, |segment| segment + 1);
         let segments = self.replay_segment..replay.next_segment;
@@ -149,7 +168,7 @@ impl Recovery {
             let indexer =
                 scope.spawn(move || index_receiver.iter().try_for_each(|()| self.index_blocks()));
             read_log(layout, segments, snapshot, |segment, item| match item {
-                LogItem::Damage(cause) => replay.report_damage(segment, &cause),
+                LogItem::Damage(offsets, cause) => replay.report_damage(segment, offsets, &cause),
                 LogItem::End { offset, is_sealed, unsynced_bytes } => {
                     if offset > 0 {
                         replay.last_group = Some((segment, offset, unsynced_bytes));
@@ -163,6 +182,9 @@ impl Recovery {
                         // If the indexer has stopped, its join returns the error.
                         _ = index_sender.send(());
                     }
+                    if matches!(*record, Record::RejoinState { is_rejoining: true }) {
+                        replay.rejoin_segment = Some(segment);
+                    }
                     replay.summary.record_count += 1;
                     visit(*record);
                 }
@@ -171,10 +193,14 @@ impl Recovery {
             indexer.join().expect("the indexer panicked")
         })?;
         if replay.open_segments.is_empty() && (last_segment.is_some() || self.snapshot.is_some()) {
-            replay.report_damage(replay.next_segment, "the last segment is missing");
+            replay.report_damage(replay.next_segment, 0..u64::MAX, "the last segment is missing");
             // The gap keeps the evidence, in case of a crash before the replica has acted on it.
             replay.next_segment += 1;
         }
+        let is_known = replay.rejoin_segment >= Some(manifest.log_damage.next_segment)
+            && manifest.log_damage.covers_damage(&replay.damage);
+        replay.summary.is_damaged =
+            self.is_snapshot_lost || !(replay.damage.is_empty() || is_known);
         Ok(replay)
     }
 
@@ -218,8 +244,12 @@ impl Replay {
     fn end_segment(&mut self, segment: SegmentId, end_offset: u64, is_sealed: bool) {
         // A segment is written only after its predecessor's seal is synced.
         if end_offset > 0 {
-            for (truncated, _) in std::mem::take(&mut self.open_segments) {
-                self.report_damage(truncated, "the end of the segment is invalid");
+            for (truncated, length) in std::mem::take(&mut self.open_segments) {
+                self.report_damage(
+                    truncated,
+                    length..u64::MAX,
+                    "the end of the segment is invalid",
+                );
             }
         }
         if !is_sealed {
@@ -227,8 +257,12 @@ impl Replay {
         }
     }
 
-    fn report_damage(&mut self, segment: SegmentId, cause: &str) {
+    fn report_damage(&mut self, segment: SegmentId, offsets: Range<u64>, cause: &str) {
+        // The scrub repairs the history before the snapshot.
+        if (segment, offsets.end) <= self.start {
+            return;
+        }
         tracing::error!(segment, "the log has lost synced records: {cause}");
-        self.summary.is_damaged = true;
+        self.damage.add_range(segment, offsets);
     }
 }

@@ -24,8 +24,8 @@ pub(crate) struct SegmentScan {
     /// Where the torn tail or the unused space starts.
     pub end_offset: u64,
     synced_offset: usize,
-    /// Where the first invalid bytes start that were synced.
-    damage_offset: Option<usize>,
+    /// The invalid bytes that were synced.
+    pub damaged_ranges: Vec<Range<u64>>,
 }
 
 impl SegmentScan {
@@ -62,7 +62,8 @@ impl SegmentScan {
         let mut previous_offset = None;
         loop {
             let scan = Self::read_segment(layout, segment)?;
-            let damage_offset = scan.as_ref().and_then(|scan| scan.damage_offset);
+            let damage_offset =
+                scan.as_ref().and_then(|scan| Some(scan.damaged_ranges.first()?.start));
             if damage_offset.is_none() || damage_offset == previous_offset {
                 return Ok(scan);
             }
@@ -77,27 +78,26 @@ impl SegmentScan {
         if let Some(end) = unreadable_end {
             synced_offset = synced_offset.max(seal.map_or(end, |seal| seal.range.start));
         }
-        let (mut end_offset, mut damage_offset, mut frame_count) = (0, None, 0);
+        let (mut end_offset, mut damaged_ranges, mut frame_count) = (0, Vec::new(), 0);
         for frame in &frames {
             if frame.range.start != end_offset {
-                if end_offset >= synced_offset {
-                    break;
-                }
-                damage_offset.get_or_insert(end_offset);
                 if frame.range.start > synced_offset {
                     break;
                 }
+                damaged_ranges.push(end_offset as u64..frame.range.start as u64);
             }
             (end_offset, frame_count) = (frame.range.end, frame_count + 1);
         }
         frames.truncate(frame_count);
-        let damage_offset = damage_offset.or((end_offset < synced_offset).then_some(end_offset));
+        if end_offset < synced_offset {
+            damaged_ranges.push(end_offset as u64..synced_offset as u64);
+        }
         let end_offset = end_offset.max(synced_offset) as u64;
-        Self { bytes, frames, end_offset, synced_offset, damage_offset }
+        Self { bytes, frames, end_offset, synced_offset, damaged_ranges }
     }
 
     pub fn is_damaged(&self) -> bool {
-        self.damage_offset.is_some()
+        !self.damaged_ranges.is_empty()
     }
 
     pub fn is_sealed(&self) -> bool {

@@ -11,10 +11,11 @@ use crate::catalog::{Catalog, CertifiedHeight, clip_ranges};
 use crate::chain_states::write_chain_state;
 use crate::chunks::ChunkStore;
 use crate::key_index::KeyIndex;
-use crate::layout::{Layout, SegmentId};
+use crate::layout::Layout;
 use crate::log_queue::{Command, LogQueue};
 use crate::manifest::{Manifest, ManifestFile, StoredSnapshot};
 use crate::payload_files::PayloadFiles;
+use crate::tracker::LogPosition;
 use crate::usage::DiskUsage;
 
 /// A crash under load leaves thousands of unexecuted batches. This count bounds their memory.
@@ -101,7 +102,9 @@ impl Snapshots {
             tracing::warn!(height, %error, "cannot keep the chain state for audits");
         }
         let record_snapshot = |manifest: &mut Manifest| {
-            let replay_segment = self.advance_replay_segment(&certificate.manifest)?;
+            let (replay_segment, replay_offset) =
+                self.advance_replay_segment(&certificate.manifest)?;
+            manifest.replay_offset = replay_offset;
             catalog.publish_heights([CertifiedHeight { height, stored: None }]);
             manifest.durable_height = manifest.durable_height.max(height);
             self.record_coverage(manifest)?;
@@ -165,7 +168,7 @@ impl Snapshots {
     }
 
     /// Syncs the log, moves stale batches to its end, and returns where recovery from `snapshot` starts.
-    fn advance_replay_segment(&self, snapshot: &SnapshotManifest) -> io::Result<SegmentId> {
+    fn advance_replay_segment(&self, snapshot: &SnapshotManifest) -> io::Result<LogPosition> {
         let request_checkpoint = || {
             let (reply, replies) = std::sync::mpsc::channel();
             self.parts.log_queue.send_command(Command::Checkpoint(snapshot.clone(), reply))?;
@@ -189,6 +192,6 @@ impl Snapshots {
             let batch = self.parts.layout.read_batch(location)?;
             self.parts.log_queue.send_command(Command::Relocate(batch))?;
         }
-        Ok(request_checkpoint()?.replay_segment)
+        Ok(request_checkpoint()?.replay_position)
     }
 }

@@ -14,6 +14,13 @@ use crate::layout::{Location, SegmentId};
 use crate::packed_block::PartialFrame;
 use crate::records::BlockLocations;
 
+/// A segment, and an offset in it.
+pub(crate) type LogPosition = (SegmentId, u64);
+
+fn get_position(location: &Location) -> Option<LogPosition> {
+    Some((location.get_segment()?, location.offset))
+}
+
 struct LoggedBatch {
     location: Location,
     /// `None` if the frame holds the full form.
@@ -29,8 +36,9 @@ struct PendingBlock {
 
 /// What recovery from a snapshot needs of the log.
 pub(crate) struct Checkpoint {
-    pub replay_segment: SegmentId,
-    /// Unexecuted batches that alone hold back `replay_segment`. Some never execute.
+    /// The first record that it needs.
+    pub replay_position: LogPosition,
+    /// Unexecuted batches that alone hold back its segment. Some never execute.
     pub stale_batches: Vec<Location>,
     /// Batches that the snapshot covers and that no stored block refers to.
     pub skipped_batches: Vec<Location>,
@@ -41,9 +49,9 @@ pub(crate) struct Tracker {
     /// Batches that no block has executed or superseded.
     batches: BTreeMap<BatchId, LoggedBatch>,
     blocks: BTreeMap<Height, PendingBlock>,
-    /// The first segment with a record of each height, its batches included.
-    height_segments: BTreeMap<Height, SegmentId>,
-    epoch_segments: BTreeMap<Epoch, SegmentId>,
+    /// The first record of each height, its batches included.
+    height_positions: BTreeMap<Height, LogPosition>,
+    epoch_positions: BTreeMap<Epoch, LogPosition>,
     pub is_rejoining: Option<bool>,
 }
 
@@ -76,12 +84,12 @@ impl Tracker {
                 return Some(self.track_certificate(certificate, segment, location));
             }
             Record::Consensus { epoch, .. } => {
-                self.epoch_segments.entry(*epoch).or_insert(segment);
+                self.epoch_positions.entry(*epoch).or_insert((segment, location.offset));
             }
             Record::RejoinState { is_rejoining } => self.is_rejoining = Some(*is_rejoining),
             // The record stays until a snapshot covers the block after `tip`.
             Record::Version1Tip(tip) | Record::Upgrade(_, tip) => {
-                self.pin_height(tip.position + 1, segment)
+                self.pin_height(tip.position + 1, (segment, location.offset))
             }
         }
         None
@@ -103,11 +111,11 @@ impl Tracker {
             .iter()
             .filter_map(|id| Some((*id, self.batches.remove(id)?.location)))
             .collect();
-        let first_segment = batches
+        let first_position @ (first_segment, _) = batches
             .iter()
-            .filter_map(|(_, location)| location.get_segment())
-            .fold(segment, u64::min);
-        self.pin_height(block.header.height, first_segment);
+            .filter_map(|(_, location)| get_position(location))
+            .fold((segment, location.offset), Ord::min);
+        self.pin_height(block.header.height, first_position);
         let lanes = block.batches.chunk_by(|left, right| left.lane == right.lane);
         for id in lanes.filter_map(<[BatchId]>::last) {
             // Forks at or below an executed position can never execute.
@@ -129,7 +137,7 @@ impl Tracker {
         location: Location,
     ) -> CertifiedHeight {
         let height = certificate.header.height;
-        self.pin_height(height, segment);
+        self.pin_height(height, (segment, location.offset));
         let pending = self.blocks.remove(&height);
         let stored =
             pending.filter(|pending| pending.block.header == certificate.header).map(|pending| {
@@ -144,16 +152,16 @@ impl Tracker {
         CertifiedHeight { height, stored }
     }
 
-    fn pin_height(&mut self, height: Height, segment: SegmentId) {
-        let pinned = self.height_segments.entry(height).or_insert(segment);
-        *pinned = segment.min(*pinned);
+    fn pin_height(&mut self, height: Height, position: LogPosition) {
+        let pinned = self.height_positions.entry(height).or_insert(position);
+        *pinned = position.min(*pinned);
     }
 
-    /// Forgets what `snapshot` covers. Recovery needs at least the segments from `synced_segment` on.
+    /// Forgets what `snapshot` covers. Recovery needs at least the log from `end_position` on.
     pub fn apply_snapshot(
         &mut self,
         snapshot: &SnapshotManifest,
-        synced_segment: SegmentId,
+        end_position: LogPosition,
     ) -> Checkpoint {
         let covered = self.batches.extract_if(.., |id, _| {
             let executed = snapshot.lane_positions.get(usize::from(id.lane));
@@ -163,15 +171,17 @@ impl Tracker {
         for (_, pending) in self.blocks.extract_if(..=snapshot.height, |_, _| true) {
             skipped_batches.extend(pending.locations.batches.iter().map(|&(_, location)| location));
         }
-        self.height_segments.retain(|&height, _| height > snapshot.height);
-        self.epoch_segments.retain(|&epoch, _| epoch >= snapshot.next_epoch);
-        let needed_segments = self.height_segments.values().chain(self.epoch_segments.values());
-        let needed_segment = needed_segments.copied().fold(synced_segment, u64::min);
+        self.height_positions.retain(|&height, _| height > snapshot.height);
+        self.epoch_positions.retain(|&epoch, _| epoch >= snapshot.next_epoch);
+        let needed_positions = self.height_positions.values().chain(self.epoch_positions.values());
+        let needed_position @ (needed_segment, _) =
+            needed_positions.copied().fold(end_position, Ord::min);
         let is_stale = |location: &Location| location.get_segment() < Some(needed_segment);
         let stale_batches: Vec<_> =
             self.batches.values().map(|batch| batch.location).filter(is_stale).collect();
-        let replay_segment =
-            stale_batches.iter().filter_map(Location::get_segment).fold(needed_segment, u64::min);
-        Checkpoint { replay_segment, stale_batches, skipped_batches }
+        let batch_positions =
+            self.batches.values().filter_map(|batch| get_position(&batch.location));
+        let replay_position = batch_positions.fold(needed_position, Ord::min);
+        Checkpoint { replay_position, stale_batches, skipped_batches }
     }
 }

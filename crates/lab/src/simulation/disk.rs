@@ -36,7 +36,8 @@ pub(super) struct DiskContents {
     pub snapshot: Option<SnapshotCertificate>,
     /// The highest block among the synced records.
     pub synced_height: Height,
-    /// Every start reports damage until a snapshot above this height replaces the log.
+    /// Every start reports damage until a rejoin is logged, or a snapshot above this height
+    /// replaces the log.
     pub damaged_height: Option<Height>,
     pub discards_payloads: bool,
     pub has_discarded_payloads: bool,
@@ -173,6 +174,7 @@ impl DiskContents {
             if let Record::Block(block) = &record {
                 self.synced_height = self.synced_height.max(block.header.height);
             }
+            self.damaged_height.take_if(|_| matches!(record, Record::RejoinState { .. }));
             self.synced_records.push(record);
         }
     }

@@ -216,6 +216,14 @@ fn returning_replica_takes_no_snapshot_and_no_history_that_retired_keys_forged()
                 TransferResponse::Metadata(_) if transit.to == 3 && fetched_height.is_none() => {
                     transit.delay = None;
                 }
+                // Member 0 must get a request for the history, however slow it has been.
+                TransferResponse::Metadata(blocks)
+                    if transit.from != 0
+                        && forged_blocks.is_empty()
+                        && blocks[0].results.is_some() =>
+                {
+                    *response = TransferResponse::Unavailable;
+                }
                 TransferResponse::Metadata(blocks) => {
                     for block in blocks.iter_mut().filter(|block| block.results.is_some()) {
                         let BlockCertificate { header, signatures } = &mut block.certificate;

@@ -13,7 +13,8 @@ use crate::{Action, Event, Replica, Setup};
 pub struct Recovery<'a> {
     store: &'a dyn Store,
     replica: Replica,
-    /// Whether the snapshot is unreadable, or a logged block cannot be executed again.
+    is_snapshot_damaged: bool,
+    /// Whether a logged block cannot be executed again.
     is_damaged: bool,
     /// The batches before block 1, which may turn out to be a legacy block.
     first_batches: Vec<Arc<Batch>>,
@@ -51,7 +52,13 @@ impl<'a> Recovery<'a> {
             replica.resume_upgrade(snapshot.as_ref().map(|own| own.block.header.clone()));
         }
         replica.snapshots.committed = snapshot.filter(|_| !is_damaged).map(Arc::new);
-        Self { store, replica, is_damaged, first_batches: Vec::new() }
+        Self {
+            store,
+            replica,
+            is_snapshot_damaged: is_damaged,
+            is_damaged: false,
+            first_batches: Vec::new(),
+        }
     }
 
     /// Applies the next record of the log. Records that the state already covers are ignored.
@@ -60,6 +67,7 @@ impl<'a> Recovery<'a> {
     ///
     /// If execution yields another header than the log holds, which means that it is not deterministic.
     pub fn replay_record(&mut self, record: Record) {
+        self.is_damaged |= self.is_snapshot_damaged;
         let replica = &mut self.replica;
         if matches!(&record, Record::Block(block) if block.decision.is_legacy())
             || matches!(record, Record::Upgrade(..))
@@ -104,6 +112,8 @@ impl<'a> Recovery<'a> {
             }
             Record::Consensus { epoch, payload } => replica.epochs.restore_record(epoch, payload),
             Record::RejoinState { is_rejoining } => {
+                // The process that found the gap has logged the blocks from there again.
+                self.is_damaged &= !is_rejoining;
                 replica.membership.restore_rejoin_state(is_rejoining)
             }
         }
@@ -141,7 +151,9 @@ impl<'a> Recovery<'a> {
         replica.context.now = now;
         replica.certifier.certified_at = now;
         replica.membership.signed_position = replica.mempool.get_own_tip().position;
-        if (is_damaged || self.is_damaged) && replica.context.stop_reason.is_none() {
+        if (is_damaged || self.is_damaged || self.is_snapshot_damaged)
+            && replica.context.stop_reason.is_none()
+        {
             replica
                 .membership
                 .begin_rejoin(&mut replica.context, "the log or the snapshot is damaged");

@@ -12,6 +12,7 @@ use wulan_types::{
 use super::Downloader;
 use super::chunks::{ChunkDownload, Piece, StoredChunks};
 use super::scheduler::{FetchKind, FetchTag, choose_peer, send_request};
+use crate::certifier::Certifier;
 use crate::context::Context;
 use crate::executor::Executor;
 use crate::job::Task;

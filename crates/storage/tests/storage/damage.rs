@@ -218,3 +218,42 @@ fn an_idle_log_stops_when_its_directory_is_replaced() {
     copy_directory(destination.path(), directory.path());
     assert!(harness.try_append_and_sync(Vec::new()).is_err());
 }
+
+#[test]
+fn damage_counts_only_if_the_snapshot_does_not_cover_it() {
+    let chain = Chain::new(100);
+    let vote = Record::Consensus { epoch: u64::MAX, payload: b"a vote of the next epoch".to_vec() };
+    let pending = chain.create_batch(0, 1_000);
+    let executed = chain.create_block(1).batches.remove(0);
+    for (needle, is_damaged) in [
+        (&executed.get_bytes()[..], false),
+        (pending.get_bytes(), true),
+        (b"a vote of the next epoch", true),
+    ] {
+        let directory = tempdir().unwrap();
+        let mut harness = Harness::open(directory.path(), &create_config(1 << 20));
+        harness.append_blocks(&chain, 1..=2);
+        harness.append_and_sync(vec![vote.clone(), Record::Batch(pending.clone())]);
+        harness.append_blocks(&chain, 3..=4);
+        harness.commit_snapshot(4);
+        drop(harness);
+        corrupt_bytes(directory.path(), "log", needle);
+        assert_eq!(recover_directory(directory.path()).is_damaged, is_damaged);
+    }
+}
+
+#[test]
+fn damage_counts_until_a_rejoin_follows_its_discovery() {
+    let (directory, chain, config) = (tempdir().unwrap(), Chain::new(100), create_config(1 << 20));
+    let create_rejoin = || [true, false].map(|is_rejoining| Record::RejoinState { is_rejoining });
+    Harness::open(directory.path(), &config).append_blocks(&chain, 1..=3);
+    for height in [1, 2] {
+        corrupt_bytes(directory.path(), "log", chain.create_block(height).batches[0].get_bytes());
+        assert!(Harness::open(directory.path(), &config).recovered.is_damaged, "height {height}");
+        let mut harness = Harness::open(directory.path(), &config);
+        assert!(harness.recovered.is_damaged, "height {height}");
+        harness.append_and_sync(create_rejoin().into());
+        drop(harness);
+        assert!(!recover_directory(directory.path()).is_damaged, "height {height}");
+    }
+}

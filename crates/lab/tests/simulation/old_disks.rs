@@ -1,0 +1,164 @@
+//! Starts on an old or empty disk, and the waits that they impose on an intact one.
+
+use std::ops::Range;
+
+use wulan_lab::scenario::{Fault, FaultKind, FaultTargets};
+use wulan_lab::simulation::{DisruptionKind, NEVER, Plan, Traffic, Transit, run_scripted_plan};
+use wulan_replica::PeerMessage;
+use wulan_types::*;
+
+use crate::support::*;
+
+const POLICY: Policy = Policy::FixedWith(ProtocolKind::Pbft, Replication::Full);
+
+fn add_rollback(plan: &mut Plan, replicas: &[ReplicaId], outage: Range<Micros>, copy_age: Micros) {
+    let fault = Fault::new(FaultKind::Rollback, FaultTargets::List(replicas.to_vec()));
+    add_disruption(plan, outage, DisruptionKind::Fault { fault, copy_age });
+}
+
+/// What replica 3 sent after its restart.
+#[derive(Default)]
+struct Restart {
+    has_signed_before_rejoin: bool,
+    has_requested_rejoin: bool,
+    violations: Vec<String>,
+}
+
+impl Restart {
+    fn run(plan: &Plan, restart_time: Micros, mut script: impl FnMut(&mut Transit)) -> Self {
+        let mut restart = Self::default();
+        let outcome = run_scripted_plan(plan, |transit| {
+            script(transit);
+            if transit.from == 3 && transit.time >= restart_time {
+                let (message, restarted_at) =
+                    (&transit.message, transit.unix_time - transit.time + restart_time);
+                let is_signed = get_vote(message).is_some()
+                    || matches!(message, PeerMessage::Batch(batch) if batch.id.lane == 3 && batch.header.value.timestamp >= restarted_at);
+                restart.has_signed_before_rejoin |= is_signed && !restart.has_requested_rejoin;
+                restart.has_requested_rejoin |= matches!(message, PeerMessage::Rejoin(_));
+            }
+        });
+        Self { violations: outcome.summary.check.violations, ..restart }
+    }
+
+    #[track_caller]
+    fn assert_rejoin_is_first(&self) {
+        assert!(!self.has_signed_before_rejoin, "replica 3 signed before its rejoin");
+        assert!(self.has_requested_rejoin, "replica 3 requested no rejoin");
+    }
+}
+
+#[test]
+fn old_or_empty_disk_rejoins_first_after_its_peers_have_restarted() {
+    for kind in [FaultKind::Wipe, FaultKind::Rollback] {
+        let mut plan = create_plan(4, POLICY, 4 * SECOND);
+        plan.parameters.snapshot_interval_us = 200 * MILLISECOND;
+        add_disruption(&mut plan, SECOND / 2..3 * SECOND, create_fault(kind, &[3]));
+        let power_loss = DisruptionKind::PowerLoss { replicas: vec![0, 1, 2] };
+        add_disruption(&mut plan, 2 * SECOND..2 * SECOND + 1, power_loss);
+        let restart = Restart::run(&plan, 3 * SECOND, |_| {});
+        restart.assert_rejoin_is_first();
+        assert_eq!(restart.violations, [""; 0]);
+    }
+}
+
+/// An idle replica votes without sealing batches, so the script hides all other evidence.
+#[test]
+fn vote_of_a_finished_epoch_proves_a_rollback() {
+    let mut plan = create_plan(4, POLICY, 3 * SECOND);
+    add_rollback(&mut plan, &[3], SECOND..2 * SECOND, SECOND / 2);
+    let restart = Restart::run(&plan, 2 * SECOND, |transit| {
+        if let PeerMessage::HandshakeAnswer(answer) = &mut transit.message {
+            (answer.batch, answer.executed_position, answer.certificate) = (None, 0, None);
+        }
+    });
+    restart.assert_rejoin_is_first();
+}
+
+/// Only replica 2 gets the last batches of replica 3, and its answer takes `answer_delay`.
+fn run_with_one_witness(answer_delay: Micros) -> Restart {
+    let mut plan = create_plan(4, POLICY, 5 * SECOND);
+    let partition = create_partition(&[3], &[0, 1], Traffic::All);
+    add_disruption(&mut plan, SECOND / 2..SECOND, partition);
+    let partition = create_partition(&[2], &[0, 1], Traffic::All);
+    add_disruption(&mut plan, SECOND / 2..SECOND + answer_delay + SECOND / 2, partition);
+    add_rollback(&mut plan, &[3], 990 * MILLISECOND..SECOND, 300 * MILLISECOND);
+    Restart::run(&plan, SECOND, |transit| {
+        if (transit.from, transit.to) == (2, 3) && transit.time >= SECOND {
+            transit.delay = Some((SECOND + answer_delay).saturating_sub(transit.time));
+        }
+    })
+}
+
+#[test]
+fn old_disk_waits_for_the_only_peer_with_a_proof() {
+    let restart = run_with_one_witness(SECOND);
+    restart.assert_rejoin_is_first();
+    assert_eq!(restart.violations, [""; 0]);
+}
+
+#[test]
+fn proof_after_the_timeout_still_causes_a_rejoin() {
+    assert!(run_with_one_witness(3 * SECOND).has_requested_rejoin);
+}
+
+/// Known issue. Until the answer, this run equals one with an intact disk and replica 2 down, in
+/// which replica 3 has to sign.
+#[test]
+#[should_panic(expected = "replica 3 signed before its rejoin")]
+fn old_disk_signs_nothing_while_the_only_peer_with_a_proof_is_unreachable() {
+    run_with_one_witness(3 * SECOND).assert_rejoin_is_first();
+}
+
+/// Beyond the fault bound: with the stale replica 2, the two old disks would be a quorum.
+#[test]
+fn two_old_disks_sign_nothing_while_a_slower_peer_has_later_blocks() {
+    let mut plan = create_plan(4, POLICY, 2 * SECOND);
+    add_disruption(&mut plan, SECOND / 4..SECOND, create_fault(FaultKind::Crash, &[2]));
+    add_rollback(&mut plan, &[1, 3], 990 * MILLISECOND..SECOND, SECOND / 2);
+    let restart = Restart::run(&plan, SECOND, |transit| {
+        if transit.from == 0 && transit.time >= SECOND {
+            transit.delay = Some(200 * MILLISECOND);
+        }
+    });
+    restart.assert_rejoin_is_first();
+}
+
+#[test]
+fn false_answer_neither_forces_a_rejoin_nor_prevents_the_start() {
+    let mut plan = create_plan(4, POLICY, 2 * SECOND);
+    mark_byzantine(&mut plan, &[0]);
+    let power_loss = DisruptionKind::PowerLoss { replicas: vec![1, 2, 3] };
+    add_disruption(&mut plan, SECOND..SECOND + 1, power_loss);
+    let outcome = run_scripted(&plan, |transit| {
+        if let (0, PeerMessage::HandshakeAnswer(answer)) = (transit.from, &mut transit.message) {
+            answer.executed_position = u64::MAX;
+            answer.certificate.as_mut().unwrap().header.height = Height::MAX;
+        }
+    });
+    assert_eq!(outcome.coverage.counts["rejoin_records"], 0);
+}
+
+#[test]
+fn quorum_of_six_replicas_resumes_after_a_restart() {
+    let mut plan = create_plan(6, POLICY, 2 * SECOND);
+    add_disruption(&mut plan, 0..NEVER, create_fault(FaultKind::Crash, &[4, 5]));
+    add_disruption(&mut plan, SECOND..SECOND + 1, DisruptionKind::PowerLoss { replicas: vec![0] });
+    let statuses = run_scripted_plan(&plan, |_| {}).statuses;
+    assert!(statuses[0].is_ready, "{:?}", statuses[0].problem);
+}
+
+#[test]
+fn completed_rejoins_after_log_damage_are_not_repeated() {
+    for seed in 0..4 {
+        let mut plan = create_plan(4, POLICY, 5 * SECOND);
+        (plan.seed, plan.parameters.snapshot_interval_us) = (seed, 3_600 * SECOND);
+        for replica in [0, 1] {
+            let start = SECOND / 2 + u64::from(replica) * 2 * SECOND;
+            add_disruption(&mut plan, start..start + 1, DisruptionKind::LogDamage { replica });
+        }
+        let power_loss = DisruptionKind::PowerLoss { replicas: vec![0, 1, 2, 3] };
+        add_disruption(&mut plan, 9 * SECOND / 2..9 * SECOND / 2 + 1, power_loss);
+        run_checked(&plan);
+    }
+}

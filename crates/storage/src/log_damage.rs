@@ -1,0 +1,33 @@
+//! The damage that a start has found in the log. The files keep it until a snapshot passes them,
+//! but only the first start must rejoin for it.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::layout::SegmentId;
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct LogDamage {
+    lost_byte_counts: BTreeMap<SegmentId, u128>,
+    /// The first segment after that start. A rejoin that is logged from there on voids the lost records.
+    pub next_segment: SegmentId,
+}
+
+impl LogDamage {
+    pub fn add_range(&mut self, segment: SegmentId, offsets: Range<u64>) {
+        *self.lost_byte_counts.entry(segment).or_default() +=
+            u128::from(offsets.end - offsets.start);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.lost_byte_counts.is_empty()
+    }
+
+    /// Returns whether no segment has lost more in `other`.
+    pub fn covers_damage(&self, other: &Self) -> bool {
+        (other.lost_byte_counts.iter())
+            .all(|(segment, count)| self.lost_byte_counts.get(segment) >= Some(count))
+    }
+}
