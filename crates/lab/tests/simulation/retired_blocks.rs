@@ -144,10 +144,11 @@ fn commit_certificate_of_retired_keys_commits_nothing() {
     let mut plan = create_outage_plan(4, ProtocolKind::Sbft);
     plan.changes.push(PlannedChange { bank: 2, ..plan.changes[0] });
     let (cut, mut forgery_count) = (Arc::new(Cut::default()), 0);
+    let mut attack_end = None;
     let mut votes_by_epoch = std::collections::BTreeMap::new();
     run_scripted(&plan, |transit| {
         votes_by_epoch.extend(get_vote(&transit.message).map(|(vote, _)| (vote.epoch, vote)));
-        let is_attack = (OUTAGE.end..OUTAGE.end + SECOND / 2).contains(&transit.time);
+        let is_attack = (OUTAGE.end..attack_end.unwrap_or(3 * SECOND)).contains(&transit.time);
         let is_response = matches!(transit.message, PeerMessage::TransferResponse { .. });
         transit.drop_if(is_attack && is_response && transit.to == RETURNING_MEMBER);
         let PeerMessage::Progress(progress) = transit.message else { return };
@@ -155,6 +156,7 @@ fn commit_certificate_of_retired_keys_commits_nothing() {
             return;
         }
         forgery_count += 1;
+        attack_end.get_or_insert(transit.time + SECOND / 2);
         let (keys, digest) = (transit.keys, cut.compute_digest());
         let latest_epoch = (transit.get_status)(RETURNING_MEMBER).unwrap().epoch;
         for epoch in latest_epoch - 1..=latest_epoch {
