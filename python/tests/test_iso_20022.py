@@ -60,6 +60,9 @@ INVALID_EDITS = [
     ("CLRG", "COVE", 'SttlmMtd is "COVE"'),
     ("Dt>2025", "Dt>2999", "expected a date up to today"),
     ("pacs.008", "pacs.009", 'it is a "pacs.009.001.08"'),
+    ("08</IntrBk", "0899</IntrBk", 'IntrBkSttlmDt is "2025-01-0899"'),
+    ("<ChrgBr>", "<CdtTrfTxInf/><ChrgBr>", "it contains another CdtTrfTxInf"),
+    ("\n<Document", "\r\r<!DOCTYPE a><Document", "line 3: a DOCTYPE"),
     ("001.08", "001.02", "expected pacs.008.001.08 or later"),
     (IBAN, "DE99120300000000202051", 'IBAN "DE99120300000000202051" has wrong check digits'),
     ("<Document", "<Document/><Document", "line 2: a second Document"),
@@ -194,12 +197,14 @@ def test_a_return_must_match_its_credit(pay_text):
     message = format_pacs_004("R20", 20, "3")
     position = f"<OrgnlClrSysRef>{height}:{index}</OrgnlClrSysRef>"
     chain = f"<RtrChain>{format_agent('IntrmyAgt1', 2)}</RtrChain>"
+    wrong_copy = '<OrgnlTxRef><IntrBkSttlmAmt Ccy="EUR">6</IntrBkSttlmAmt></OrgnlTxRef>'
     wrong_amount = '<OrgnlIntrBkSttlmAmt Ccy="EUR">6</OrgnlIntrBkSttlmAmt>'
     for text, expected in [
         (format_pacs_004("R20", 21, "3"), "has 0 credits from bank 0"),
         (message.replace(BICS[0], BICS[2]), "has 0 credits from bank 2"),
         (format_pacs_004("R20", 21, "3").replace("<Rtrd", position + "<Rtrd"), "does not match"),
         (message.replace("<Rtrd", wrong_amount + "<Rtrd"), "it has 500 minor units"),
+        (message.replace("</TxInf>", wrong_copy + "</TxInf>"), "it has 500 minor units"),
         (message.replace("<RtrId>R20</RtrId>", ""), "RtrId is missing"),
         (message.replace("<Rtrd", "<SttlmTmReq><FrTm>23:00:00</FrTm></SttlmTmReq><Rtrd"), "FrTm"),
         (message.replace("<Rtrd", chain + "<Rtrd"), "it has RtrChain/IntrmyAgt"),

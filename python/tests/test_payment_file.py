@@ -227,6 +227,27 @@ def test_a_rerun_after_the_reference_window_pays_nothing_again(path):
         assert network.read_credit("1-1") == 5
 
 
+def test_a_longer_window_does_not_cover_an_older_file(path):
+    directory = path.with_name("cluster")
+    create_cluster(directory, references={"window_us": 10**6, "capacity": 100})
+    with run_cluster(directory) as network:
+        path.write_text(REFERENCE_HEADER + "0-1,1-1,5,OLD-1\n")
+        pay_file(network, path, 0, "--allow-old-file")
+        options = ["--bank", 0, "--capacity", 100, "--window-hours", 720]
+        network.submit_proposal(path.parent, "reference-limits", *options)
+        client = network.create_client()
+        wait_until(lambda: network.read_credit("1-1") and not client.look_up_reference("OLD-1"))
+        moved_path = path.rename(path.with_name("moved.csv"))
+        assert "--allow-old-file" in pay_file(network, moved_path, 1)["error"]
+
+
+def test_one_replica_does_not_decide_that_a_row_is_unpaid(network, path):
+    path.write_text(REFERENCE_HEADER + "0-11,1-11,5,ALONE-1\n")
+    with network.pause_replicas(1, 2, 3):
+        assert pay_file(network, path, 5, "--dry-run", "--timeout", "1")["status"] == "unknown"
+    pay_file(network, path, 0)
+
+
 def test_unresolved_requests_of_an_old_journal_are_paid_once(network, path):
     signer = http_terminal.Signer(network.cluster.id, network.key_path)
 

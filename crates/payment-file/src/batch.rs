@@ -6,10 +6,10 @@ use std::borrow::Cow;
 use std::collections::HashMap;
 use std::str::FromStr;
 
-use anyhow::{Error, Result, ensure};
+use anyhow::{Error, Result, anyhow, ensure};
 use csv::StringRecord;
 use unicode_normalization::UnicodeNormalization;
-use wulan_types::hash_value;
+use wulan_types::{check_unambiguous_text, hash_value};
 
 use crate::list::{Payment, truncate_digest};
 use crate::spreadsheet::escape_cell;
@@ -28,12 +28,15 @@ impl FromStr for BatchId {
     fn from_str(text: &str) -> Result<Self> {
         let text = text.trim();
         ensure!(!text.is_empty(), "expected a unique name, such as wages-2027-01");
+        check_unambiguous_text("batch id", text).map_err(|error| {
+            anyhow!("{error}; if rows were paid under it, remove them before you use another")
+        })?;
         let prefix = format!("B{:.5}", hash_value("batch-id", text).to_string());
         Ok(Self { text: text.into(), prefix })
     }
 }
 
-fn normalize_text(text: &str) -> Cow<'_, str> {
+pub fn normalize_text(text: &str) -> Cow<'_, str> {
     if text.is_ascii() { text.into() } else { text.nfkc().collect::<String>().into() }
 }
 

@@ -12,6 +12,7 @@ use crate::results::REQUEST_ID_COLUMN;
 use crate::sheet::{Sheet, SheetRow, count_accounts, find_columns, is_payment_row};
 
 const MAX_FILE_BYTES: u64 = 512 * 1024 * 1024;
+const REQUIRED_COLUMNS: [&str; 3] = ["from", "to", "amount"];
 const MAX_REPORTED_ERRORS: usize = 10;
 
 /// How to read a CSV.
@@ -136,7 +137,21 @@ pub fn read_csv(
 ) -> Result<PaymentList> {
     let byte_count = input.seek(SeekFrom::End(0))?;
     ensure!(byte_count <= MAX_FILE_BYTES, "it exceeds {MAX_FILE_BYTES} bytes; split it");
-    let mut sheet = Sheet::read_header(input, &["from", "to", "amount"], is_payment_row)?;
+    let mut sheet = Sheet::read_header(&mut input, &REQUIRED_COLUMNS, is_payment_row)?;
+    let mut list = read_rows(&mut sheet, options, list_options)?;
+    if sheet.has_padded_quotes {
+        let mut sheet = Sheet::read_header(input, &REQUIRED_COLUMNS, is_payment_row)?;
+        sheet.keeps_padded_quotes = true;
+        list.version_2_list = read_rows(&mut sheet, options, list_options).ok().map(Box::new);
+    }
+    Ok(list)
+}
+
+fn read_rows(
+    sheet: &mut Sheet<impl Read + Seek>,
+    options: &CsvOptions,
+    list_options: &ListOptions,
+) -> Result<PaymentList> {
     let has_batch_id = list_options.batch_id.is_some();
     let mut columns = Columns::new(&sheet.header, &options.ignored_columns, has_batch_id)?;
     let mut builder = ListBuilder::new(list_options, &sheet.header, &columns.sent, sheet.delimiter);

@@ -12,7 +12,7 @@ use wulan_types::{
 };
 
 use crate::amount::DeclaredCurrency;
-use crate::batch::{BatchId, UnsentColumns, create_column_key};
+use crate::batch::{BatchId, UnsentColumns, create_column_key, normalize_text};
 use crate::iso20022::MessageIdentity;
 use crate::row_result::{RowResult, UNKNOWN_TAG};
 use crate::spreadsheet::escape_cell;
@@ -127,6 +127,8 @@ pub struct PaymentList {
     pub(crate) currency: DeclaredCurrency,
     /// Present if the list is an ISO 20022 message, which gets a status report.
     pub(crate) message: Option<MessageIdentity>,
+    /// The list that release 0.2.0 read from the same file, if it read a cell differently.
+    pub(crate) version_2_list: Option<Box<Self>>,
     cells: CellArena,
 }
 
@@ -157,6 +159,20 @@ impl PaymentList {
             truncate_digest(hash_value("row-tag", &(self.id.0, row.content_hash, &row.reference)))
                 as u32
         })
+    }
+
+    /// A batch numbers remittances that differ only in their Unicode form as equal.
+    pub(crate) fn is_same_payment(&self, left: &Payment, right: &Payment) -> bool {
+        let [left, right] = [left, right].map(|payment| {
+            let (from, to, amount, text) = payment.get_identity();
+            (
+                from,
+                to,
+                amount,
+                if self.batch_id.is_some() { normalize_text(text) } else { text.into() },
+            )
+        });
+        left == right
     }
 
     pub(crate) fn list_cells(&self, row_index: usize) -> impl Iterator<Item = &str> {

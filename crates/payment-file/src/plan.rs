@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use wulan_client::ReferenceStatuses;
-use wulan_types::{DAY, Micros};
+use wulan_types::{DAY, Micros, ReferenceStatus};
 
 use crate::RunError;
 use crate::deadlines::Deadlines;
@@ -73,6 +73,23 @@ fn describe_row(row: &Row) -> String {
     format!("line {} ({amount} from {from} to {to}, reference {reference:?})", row.line)
 }
 
+/// Returns the list as release 0.2.0 read it if a row has settled in that form, and otherwise `list`.
+async fn select_paid_list(
+    ledger: &impl Ledger,
+    mut list: PaymentList,
+) -> Result<PaymentList, RunError> {
+    let Some(old_list) = list.version_2_list.take() else { return Ok(list) };
+    let different_rows: Vec<_> = (old_list.rows.iter().zip(&list.rows))
+        .filter(|(old_row, row)| {
+            (&old_row.reference, &old_row.payment) != (&row.reference, &row.payment)
+        })
+        .map(|(old_row, _)| old_row.clone())
+        .collect();
+    let statuses = ledger.read_statuses(&different_rows).await?.statuses;
+    let is_paid = statuses.iter().any(|status| matches!(status, ReferenceStatus::Settled(_)));
+    Ok(if is_paid { *old_list } else { list })
+}
+
 /// A list that has passed the rerun rule, with what is known about each row. It is a dry run.
 pub struct Plan {
     pub(crate) list: PaymentList,
@@ -92,7 +109,7 @@ impl Plan {
     pub async fn reconcile_list(
         ledger: &impl Ledger,
         path: &Path,
-        mut list: PaymentList,
+        list: PaymentList,
         options: RerunOptions,
     ) -> Result<Self, RunError> {
         let paths = FilePaths::new(path)?;
@@ -102,6 +119,7 @@ impl Plan {
         if !list.currency.is_empty() {
             list.currency.check_currency(ledger.read_currency().await?)?;
         }
+        let mut list = select_paid_list(ledger, list).await?;
         let mut journal = Journal::open_file(&paths.journal, ledger.get_cluster_id(), modified_at)
             .with_context(|| format!("cannot use {}", paths.journal.display()))?;
         if let Some(journal) = &mut journal {

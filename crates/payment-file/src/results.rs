@@ -77,7 +77,8 @@ pub struct ResultsReader<'a> {
 
 impl<'a> ResultsReader<'a> {
     pub fn new(file: &'a File, list: &'a PaymentList) -> Result<Self> {
-        let sheet = Sheet::read_header(file, &RESULT_COLUMNS[..6], is_payment_row)?;
+        let mut sheet = Sheet::read_header(file, &RESULT_COLUMNS[..6], is_payment_row)?;
+        sheet.allow_escaped_rows();
         // The input's columns come first, and may have the same names.
         let columns = RESULT_COLUMNS.map(|name| find_columns(&sheet.header, name).pop());
         let input_columns =

@@ -66,6 +66,7 @@ struct LineReader<R> {
     /// Whether undecodable bytes follow `text`.
     is_malformed: bool,
     line_count: u64,
+    max_row_bytes: usize,
     /// The character that ended the last line.
     terminator: Option<u8>,
 }
@@ -108,7 +109,11 @@ impl<R: Read> LineReader<R> {
                 "line {line} is not {} text; save the file as \"CSV UTF-8\"",
                 self.decoder.encoding().name()
             );
-            ensure!(rest.len() <= MAX_ROW_BYTES, "line {line} exceeds {MAX_ROW_BYTES} bytes");
+            ensure!(
+                rest.len() <= self.max_row_bytes,
+                "line {line} exceeds {} bytes",
+                self.max_row_bytes
+            );
             self.decode_chunk()?;
         }
     }
@@ -125,6 +130,10 @@ pub struct SheetRow {
 pub struct Sheet<R> {
     pub delimiter: u8,
     pub header: StringRecord,
+    /// Reads a quotation mark that follows white space as text, as release 0.2.0 did.
+    pub keeps_padded_quotes: bool,
+    /// Whether a quoted cell so far followed white space.
+    pub has_padded_quotes: bool,
     lines: LineReader<R>,
     quoted_cell: String,
 }
@@ -140,10 +149,18 @@ impl<R: Read + Seek> Sheet<R> {
             is_at_end: false,
             is_malformed: false,
             line_count: 0,
+            max_row_bytes: MAX_ROW_BYTES,
             terminator: None,
         };
         let (header, quoted_cell) = Default::default();
-        Ok(Self { delimiter, header, lines, quoted_cell })
+        Ok(Self {
+            delimiter,
+            header,
+            keeps_padded_quotes: false,
+            has_padded_quotes: false,
+            lines,
+            quoted_cell,
+        })
     }
 
     /// Reads `input` from its start to the first row that has the columns `required_names`.
@@ -181,18 +198,22 @@ impl<R: Read + Seek> Sheet<R> {
     fn read_row(&mut self, row: &mut SheetRow) -> Result<bool> {
         let (delimiter, cell) = (char::from(self.delimiter), &mut self.quoted_cell);
         let is_padding = |symbol: char| symbol.is_whitespace() && symbol != delimiter;
+        let max_row_bytes = self.lines.max_row_bytes;
         let Some((line, mut rest)) = self.lines.read_line()? else { return Ok(false) };
         row.line = line;
         row.cells.clear();
         loop {
             let number = row.cells.len() + 1;
-            if let Some(quoted) = rest.trim_start_matches(is_padding).strip_prefix('"') {
+            let start =
+                if self.keeps_padded_quotes { rest } else { rest.trim_start_matches(is_padding) };
+            if let Some(quoted) = start.strip_prefix('"') {
+                self.has_padded_quotes |= start.len() < rest.len();
                 rest = quoted;
                 cell.clear();
                 loop {
                     let Some((text, after)) = rest.split_once('"') else {
                         cell.extend([rest, "\n"]);
-                        let next = self.lines.read_line()?.filter(|_| cell.len() <= MAX_ROW_BYTES);
+                        let next = self.lines.read_line()?.filter(|_| cell.len() <= max_row_bytes);
                         (_, rest) = next.with_context(|| {
                             format!(
                                 "line {line}: the quotation mark of cell {number} is not closed"
@@ -217,7 +238,7 @@ impl<R: Read + Seek> Sheet<R> {
                 let text;
                 (text, rest) = rest.split_at(rest.find(delimiter).unwrap_or(rest.len()));
                 ensure!(
-                    !text.contains('"'),
+                    self.keeps_padded_quotes || !text.contains('"'),
                     "line {line}: the unquoted cell {text:?} contains a quotation mark; quote the whole cell, and double the quotation marks inside it"
                 );
                 row.cells.push_field(text.trim());
@@ -227,6 +248,11 @@ impl<R: Read + Seek> Sheet<R> {
                 None => return Ok(true),
             }
         }
+    }
+
+    /// Accepts the rows that quoting and escaping make of the longest input rows.
+    pub fn allow_escaped_rows(&mut self) {
+        self.lines.max_row_bytes = 4 * MAX_ROW_BYTES;
     }
 
     pub fn check_cell_count(&self, row: &SheetRow) -> Result<()> {

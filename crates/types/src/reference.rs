@@ -80,10 +80,29 @@ impl TryFrom<String> for Reference {
     }
 }
 
-/// The soft hyphen, zero-width spaces and directional marks that copying text leaves behind.
+/// Unicode's Default_Ignorable_Code_Point.
 fn is_invisible(character: char) -> bool {
-    matches!(character, '\u{ad}' | '\u{200b}' | '\u{200e}' | '\u{200f}' | '\u{feff}')
-        || matches!(character, '\u{202a}'..='\u{202e}' | '\u{2060}'..='\u{2069}')
+    let code = u32::from(character);
+    matches!(code, 0xad | 0x34f | 0x61c | 0x115f | 0x1160 | 0x17b4 | 0x17b5 | 0x180b..=0x180f)
+        || matches!(code, 0x200b..=0x200f | 0x202a..=0x202e | 0x2060..=0x206f | 0x3164)
+        || matches!(code, 0xfe00..=0xfe0f | 0xfeff | 0xffa0 | 0xfff0..=0xfff8)
+        || matches!(code, 0x1bca0..=0x1bca3 | 0x1d173..=0x1d17a | 0xe0000..=0xe0fff)
+}
+
+/// Refuses a `text` that renders like another. `name` starts the error's message.
+pub fn check_unambiguous_text(name: &str, text: &str) -> Result<(), DecodeError> {
+    let cause = if !unicode_normalization::is_nfc(text) {
+        "is not in Unicode form NFC"
+    } else if text.contains(|character: char| character.is_whitespace() && character != ' ') {
+        "has white space other than plain spaces"
+    } else if text.contains(is_invisible) {
+        "has an invisible character"
+    } else {
+        return Ok(());
+    };
+    Err(DecodeError(format!(
+        "{name} {text:?} {cause}, so it differs from text that looks the same"
+    )))
 }
 
 /// Parses a user's input. It also refuses text that renders like another reference, which would pay
@@ -93,18 +112,7 @@ impl FromStr for Reference {
 
     fn from_str(text: &str) -> Result<Self, DecodeError> {
         let reference = text.to_owned().try_into()?;
-        let cause = if !unicode_normalization::is_nfc(text) {
-            "is not in Unicode form NFC"
-        } else if text.contains(|character: char| character.is_whitespace() && character != ' ') {
-            "has white space other than plain spaces"
-        } else if text.contains(is_invisible) {
-            "has an invisible character"
-        } else {
-            return Ok(reference);
-        };
-        Err(DecodeError(format!(
-            "reference {text:?} {cause}, so it differs from text that looks the same"
-        )))
+        check_unambiguous_text("reference", text).map(|()| reference)
     }
 }
 

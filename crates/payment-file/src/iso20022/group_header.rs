@@ -62,8 +62,12 @@ fn find_agent_banks(
 /// The ledger settles at once, so it cannot hold a payment until a later date.
 fn check_settlement_date(record: &Record, today: Date) -> Result<()> {
     if let Some(text) = record.find_text("IntrBkSttlmDt")? {
-        // A UTC offset may follow the date.
-        let date = text.get(..10).and_then(|date| date.parse::<Date>().ok());
+        let date = (text.split_at_checked(10))
+            .filter(|(_, offset)| {
+                offset.is_empty()
+                    || format!("2000-01-01T00:00{offset}").parse::<Timestamp>().is_ok()
+            })
+            .and_then(|(date, _)| date.parse::<Date>().ok());
         ensure!(
             date.is_some_and(|date| date <= today),
             "IntrBkSttlmDt is {text:?}, expected a date up to today, {today}"
@@ -128,6 +132,11 @@ pub fn read_transactions(
         let mut parse_transaction = || {
             ensure!(count <= expected_count, "NbOfTxs is only {expected_count}");
             check_settlement_date(record, today)?;
+            ensure!(
+                !record.has_path_prefix(names.transaction),
+                "it contains another {}",
+                names.transaction
+            );
             for path in UNSUPPORTED_PATHS {
                 ensure!(
                     !record.has_path_prefix(path),

@@ -2,6 +2,7 @@
 //! See `journal/iso-20022.md`.
 
 mod account_map;
+mod feed_scan;
 mod group_header;
 mod returns;
 mod statement;

@@ -1,16 +1,16 @@
 //! pacs.004: returns. Their accounts come from the receipts of the original credits.
 
 use std::collections::HashMap;
-use std::ops::Range;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::StringRecord;
 use wulan_client::{Client, ClientError};
 use wulan_types::{
-    Committee, CreditReturn, Currency, EntryPosition, Height, MAX_PAGE_ROWS, Operation, Page,
-    PageScope, Receipt, Reference, Refusal, ReplicaId, ReturnOrder,
+    Committee, CreditReturn, Currency, EntryPosition, Operation, Page, PageScope, Receipt,
+    Reference, Refusal, ReplicaId, ReturnOrder,
 };
 
+use super::feed_scan::scan_feed;
 use super::group_header::{AGENT_PATHS, ElementNames, Transaction, read_transactions};
 use super::xml_reader::MessageReader;
 use super::{AccountMap, MessageIdentity, fill_cells, parse_uetr};
@@ -22,6 +22,7 @@ const NAMES: ElementNames = ElementNames {
     amount: "RtrdIntrBkSttlmAmt",
     total: "TtlRtrdIntrBkSttlmAmt",
 };
+const ORIGINAL_AMOUNT_PATHS: [&str; 2] = ["OrgnlIntrBkSttlmAmt", "OrgnlTxRef/IntrBkSttlmAmt"];
 /// Each return holds the proof of its credit in memory.
 const MAX_RETURN_COUNT: usize = 100_000;
 
@@ -50,7 +51,8 @@ struct Instruction {
     credit_key: CreditKey,
     /// The stated position, or else those at which the feed has `credit_key`.
     positions: Vec<EntryPosition>,
-    original_amount: Option<u64>,
+    /// Those of [`ORIGINAL_AMOUNT_PATHS`].
+    original_amounts: [Option<u64>; 2],
     order: ReturnOrder,
     remittance: String,
     end_to_end_id: String,
@@ -73,11 +75,13 @@ impl Instruction {
             "it has neither OrgnlUETR nor OrgnlClrSysRef"
         );
         record.require_text("RtrId")?;
+        let [stated_amount, copied_amount] =
+            ORIGINAL_AMOUNT_PATHS.map(|path| record.find_amount(path, currency));
         Ok(Self {
             line: record.line,
             credit_key: CreditKey { payee_bank: payee_bank?, payer_bank: payer_bank?, uetr },
             positions: Vec::from_iter(position.transpose()?),
-            original_amount: record.find_amount("OrgnlIntrBkSttlmAmt", currency)?,
+            original_amounts: [stated_amount?, copied_amount?],
             order: ReturnOrder {
                 amount: Some(amount),
                 reason: record.require_text("RtrRsnInf/Rsn/Cd")?.parse()?,
@@ -121,51 +125,16 @@ impl Instruction {
             "it does not match OrgnlUETR, InstgAgt or InstdAgt"
         );
         let credited_amount = credit_return.get_original_amount();
-        if let Some(amount) = self.original_amount.filter(|&amount| amount != credited_amount) {
-            bail!("it has {credited_amount} minor units, but OrgnlIntrBkSttlmAmt has {amount}");
+        for (path, amount) in ORIGINAL_AMOUNT_PATHS.iter().zip(self.original_amounts) {
+            if let Some(amount) = amount.filter(|&amount| amount != credited_amount) {
+                bail!("it has {credited_amount} minor units, but {path} has {amount}");
+            }
         }
         let (transfer, mut cells) = (&credit_return.transfer, StringRecord::new());
         let ids = ["", &self.end_to_end_id, transfer.reference.as_str(), self.get_uetr()];
         fill_cells(&mut cells, (transfer.from, transfer.to, transfer.amount), ids);
         builder.add_return(self.line, credit_return, self.remittance.clone(), &cells)
     }
-}
-
-fn get_block_start(height: Height) -> EntryPosition {
-    EntryPosition { height, index: 0 }
-}
-
-/// Visits the pages from `range.start` until one is complete or reaches `range.end`, and skips the
-/// blocks that no replica has. `read_page` returns `None` for those.
-async fn scan_feed<F: Future<Output = Result<Option<Page>, ClientError>>>(
-    Range { mut start, end }: Range<EntryPosition>,
-    read_page: impl Fn(EntryPosition, u32) -> F,
-    mut visit_page: impl FnMut(&Page),
-) -> Result<(), ClientError> {
-    while start < end {
-        if let Some(page) = read_page(start, MAX_PAGE_ROWS).await? {
-            visit_page(&page);
-            if page.is_complete {
-                break;
-            }
-            if page.next <= start {
-                return Err(ClientError::Timeout);
-            }
-            start = page.next;
-            continue;
-        }
-        // An exponential, then binary search for the end of the gap.
-        let (mut missing_height, mut stored_height, mut step) = (start.height, end.height, 1u64);
-        while stored_height - missing_height > 1 {
-            let height = missing_height + step.min((stored_height - missing_height) / 2);
-            match read_page(get_block_start(height), 1).await? {
-                Some(_) => stored_height = height,
-                None => (missing_height, step) = (height, step.saturating_mul(2)),
-            }
-        }
-        start = get_block_start(stored_height);
-    }
-    Ok(())
 }
 
 /// Scans the feed once for all instructions without a position. A payee has no lookup by reference.
@@ -188,22 +157,16 @@ async fn locate_credits(
         }
     };
     let oldest = client.read_page(scope, EntryPosition::OLDEST_RETAINED, 1).await?.next;
-    // Other replicas may hold older blocks than the home replica.
-    for range in [oldest..get_block_start(Height::MAX), get_block_start(1)..oldest] {
-        let visit_page = |page: &Page| {
-            for row in page.rows.iter().filter(|row| range.contains(&row.position)) {
-                let key = CreditKey::from_operation(&row.entry.operation);
-                for &index in key.and_then(|key| indexes.get(&key)).into_iter().flatten() {
-                    instructions[index].positions.push(row.position);
-                }
+    let visit_page = |page: &Page| {
+        for row in &page.rows {
+            let key = CreditKey::from_operation(&row.entry.operation);
+            for &index in key.and_then(|key| indexes.get(&key)).into_iter().flatten() {
+                instructions[index].positions.push(row.position);
             }
-        };
-        scan_feed(range.clone(), read_page, visit_page).await?;
-        if instructions.iter().all(|instruction| !instruction.positions.is_empty()) {
-            break;
         }
-    }
-    Ok(())
+        instructions.iter().all(|instruction| !instruction.positions.is_empty())
+    };
+    scan_feed(oldest, read_page, visit_page).await
 }
 
 pub async fn read_returns(
@@ -250,23 +213,4 @@ pub async fn read_returns(
         }
     }
     Ok(identity)
-}
-
-#[tokio::test]
-async fn a_scan_resumes_at_the_first_block_after_each_gap() -> Result<()> {
-    let stored_heights = Vec::from_iter((1..4).chain(1_000..2_500).chain(2_511..2_520));
-    let read_page = |EntryPosition { height, .. }, _| {
-        let page = Page {
-            next: get_block_start(height + 1),
-            is_complete: height >= 2_519,
-            ..Page::default()
-        };
-        std::future::ready(Ok(
-            (page.is_complete || stored_heights.contains(&height)).then_some(page)
-        ))
-    };
-    let (range, mut heights) = (get_block_start(1)..get_block_start(Height::MAX), Vec::new());
-    scan_feed(range, read_page, |page| heights.push(page.next.height - 1)).await?;
-    assert_eq!(heights, stored_heights);
-    Ok(())
 }

@@ -211,7 +211,7 @@ impl MessageReader {
                 quick_xml::Error::Encoding(_) => anyhow!("the text is not valid UTF-8"),
                 error => anyhow::Error::new(error).context("invalid XML"),
             })?;
-            self.line += event.bytes().filter(|&byte| byte == b'\n').count() as u64;
+            self.line += count_line_ends(event.as_bytes());
             match event {
                 Event::Start(tag) => return self.open_element(&tag).map(|()| Token::Start),
                 Event::End(_) => return self.close_element().map(|()| Token::End),
@@ -307,6 +307,13 @@ impl MessageReader {
         self.path.truncate(self.path_lengths.pop().context("an end tag has no start tag")?);
         Ok(())
     }
+}
+
+fn count_line_ends(bytes: &[u8]) -> u64 {
+    let is_line_end = |&index: &usize| {
+        bytes[index] == b'\n' || (bytes[index] == b'\r' && bytes.get(index + 1) != Some(&b'\n'))
+    };
+    (0..bytes.len()).filter(is_line_end).count() as u64
 }
 
 fn check_encoding(name: &str) -> Result<()> {

@@ -125,7 +125,7 @@ impl Reconciliation {
         let (row, result) = (&list.rows[row_index], &mut self.results[row_index]);
         let has_same_reference = transfer.reference.as_ref() == Some(&row.reference);
         let is_same_transfer = (has_same_reference || transfer.reference.is_none())
-            && transfer.payment.get_identity() == row.payment.get_identity()
+            && list.is_same_payment(&transfer.payment, &row.payment)
             && transfer.return_link == row.credit_return.as_ref().map(|own| own.create_link());
         if result.is_final() && !result.is_ledger_rejection() {
             if !is_same_transfer {

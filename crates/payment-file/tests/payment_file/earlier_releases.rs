@@ -9,6 +9,7 @@ use wulan_types::{Digest, EntryPosition};
 use crate::harness::{Harness, RESULTS_NAME, create_list_options};
 use crate::model_ledger::WINDOW;
 use crate::old_formats::JOURNAL_NAME;
+use crate::reruns::create_text;
 
 /// Written by release 0.1.0: three settled rows, a rejected one, and two without a result.
 const SAMPLE_FILE: &str = include_str!("../samples/payment-journal/payments.csv");
@@ -201,4 +202,15 @@ async fn a_new_list_does_not_repeat_a_payment_that_version_1_results_list_as_unk
         assert!(result.contains(expected), "{result}");
     }
     assert_eq!(harness.compute_paid_total(), 9);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_that_version_2_paid_with_their_quotation_marks_are_not_paid_again() {
+    for (batch_id, column) in [(None, "reference"), (Some("may"), "remittance")] {
+        let harness = Harness::new(batch_id);
+        assert_eq!(harness.pay_text(&create_text(column, r#"5,"""a""""#)).await, "settled");
+        harness.remove_results();
+        let text = format!("from, to, amount, {column}\n0-1, 1-1, 5, \"a\"\n");
+        assert_eq!(harness.pay_text(&text).await, "earlier");
+    }
 }

@@ -86,7 +86,10 @@ impl State {
     }
 
     fn invent_answer(&mut self, row_count: usize) -> (Micros, Vec<ReferenceStatus>) {
-        let position = EntryPosition { height: self.random.random_range(1_000..1_005), index: 0 };
+        let position = EntryPosition {
+            height: 1_000 + self.random.random_range(0..=self.settlements.len() as u64),
+            index: 0,
+        };
         let statuses = [
             ReferenceStatus::Unused,
             ReferenceStatus::Settled(position),

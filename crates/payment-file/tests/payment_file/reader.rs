@@ -4,7 +4,7 @@ use std::io::Cursor;
 
 use anyhow::Result;
 use wulan_payment_file::spreadsheet::escape_cell;
-use wulan_payment_file::{AmountFormat, CsvOptions, ListOptions, Payment, Row, read_csv};
+use wulan_payment_file::{AmountFormat, BatchId, CsvOptions, ListOptions, Payment, Row, read_csv};
 
 use crate::harness::create_list_options;
 
@@ -200,6 +200,8 @@ fn every_row_needs_its_own_valid_reference() {
         (",reference\n0-1,1-1,5,1.23457E+15", "rounded"),
         (",reference\n0-1,1-1,5,e\u{301}", "NFC"),
         (",reference\n0-1,1-1,5,a\u{a0}b", "plain spaces"),
+        (",reference\n0-1,1-1,5,a\u{200d}", "invisible"),
+        (",reference\n0-1,1-1,5,a\u{e0020}", "invisible"),
         (&long_row, "37 characters"),
     ] {
         let message = format!("{:#}", parse_text(&format!("from,to,amount{text}")).unwrap_err());
@@ -232,5 +234,13 @@ fn no_formula_survives_any_separator() {
         ("0-1, a - b", "0-1, a - b"),
     ] {
         assert_eq!(escape_cell(text), expected);
+    }
+}
+
+#[test]
+fn a_batch_id_that_renders_like_another_is_refused() {
+    assert!("löhne 2027".parse::<BatchId>().is_ok());
+    for text in ["lo\u{308}hne", "\u{feff}löhne", "löhne\u{a0}2027"] {
+        assert!(text.parse::<BatchId>().unwrap_err().to_string().contains("looks the same"));
     }
 }

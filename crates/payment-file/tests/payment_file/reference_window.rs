@@ -99,3 +99,18 @@ async fn a_paid_row_is_not_rejected_because_a_later_payment_reuses_its_reference
     assert_eq!(other_harness.pay_text(&create_referenced("2,a")).await, "settled");
     assert!(harness.pay_file().await.contains("--allow-old-file"));
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_replica_neither_revives_nor_hides_a_settlement() {
+    for seed in 0..20 {
+        let mut harness = Harness::new(Some("may"));
+        harness.ledger = ModelLedger::new(seed);
+        harness.ledger.0.lock().has_liar = true;
+        for _ in 0..2 {
+            advance(2 * WINDOW).await;
+            assert_eq!(harness.pay_text(&create_batch("1,a")).await, "settled");
+            harness.remove_results();
+        }
+        harness.expect_stop(&create_batch("1,a 2,b"), &["a different list"]).await;
+    }
+}

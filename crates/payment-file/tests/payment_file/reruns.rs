@@ -272,3 +272,24 @@ async fn a_new_copy_without_results_pays_nothing_after_the_window() {
     }
     assert_eq!(harness.compute_paid_total(), 1, "a copy without its results paid again");
 }
+
+#[tokio::test(start_paused = true)]
+async fn sorting_batch_rows_that_differ_only_in_unicode_form_has_no_effect() {
+    let harness = Harness::new(Some("may"));
+    assert_eq!(harness.pay_text(&create_text("remittance", "5,m² 5,m2")).await, "settled settled");
+    for _ in 0..2 {
+        assert_eq!(
+            harness.pay_text(&create_text("remittance", "5,m2 5,m²")).await,
+            "earlier earlier"
+        );
+        harness.remove_results();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn results_stay_readable_when_escaping_lengthens_a_cell() {
+    let (harness, text) =
+        (Harness::new(Some("may")), create_batch(&format!("5,{}", ";=".repeat(400_000))));
+    assert_eq!(harness.pay_text(&text).await, "settled");
+    assert_eq!(harness.pay_text(&text).await, "earlier");
+}
