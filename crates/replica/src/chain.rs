@@ -92,6 +92,9 @@ fn create_empty_input(replica_count: usize) -> DecisionInput {
 impl ChainState {
     pub fn new(genesis: &Genesis, cluster_id: Digest) -> Self {
         let learner = Learner::new(genesis);
+        // No program opens a genesis that names a version which it lacks.
+        let advertised_rules_version = genesis.parameters.rules_version.unwrap_or(0);
+        let member = MemberState { advertised_rules_version, ..MemberState::default() };
         Self {
             height: 0,
             header_digest: cluster_id,
@@ -100,7 +103,7 @@ impl ChainState {
             configuration: Arc::new(learner.get_configuration().clone()),
             slot: 0,
             decision_slot: None,
-            members: vec![MemberState::default(); genesis.members.len()],
+            members: vec![member; genesis.members.len()],
             identities: genesis.list_identities(),
             key_change_count: 0,
             learner,
