@@ -1,9 +1,10 @@
 //! Limits on how often a choice changes. They bound thrashing whatever members report or do.
 
 use std::collections::VecDeque;
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wulan_types::{Epoch, Micros, SECOND};
+use wulan_types::{Epoch, Micros, RulesVersion, SECOND};
 
 /// A switch needs gains that add up to this many margins over consecutive decisions. A third of a
 /// margin in each is taken to be noise.
@@ -15,6 +16,10 @@ const MAX_LEVEL: u32 = 7;
 /// The level drops by one after this many epochs without a reversal.
 const DECAY_EPOCHS: Epoch = 256;
 const REMEMBERED_CHOICE_COUNT: usize = 8;
+/// Changes of conditions release the dwell time while switches are this many epochs apart on average,
+/// apart from a burst of `FREE_SWITCH_COUNT`.
+const EPOCHS_PER_SWITCH: Epoch = 16;
+const FREE_SWITCH_COUNT: Epoch = 4;
 /// Each level multiplies a back-off by four.
 const MAX_BACKOFF_LEVEL: u64 = 5;
 /// The level drops by one in this much ledger time after a back-off has ended.
@@ -43,10 +48,41 @@ impl Backoff {
     }
 }
 
+/// How often a choice has changed.
+#[derive(Debug, Clone, Copy, Default)]
+struct SwitchRate {
+    level: u32,
+    /// The epoch by which the switches so far would have happened at `EPOCHS_PER_SWITCH`.
+    /// It stays zero under rules version 3.
+    charged_until: Epoch,
+}
+
+/// Precedes `charged_until`. No level has this value, so a version 3 state keeps its encoding.
+const CHARGE_TAG: u32 = u32::MAX;
+
+impl BorshSerialize for SwitchRate {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        if self.charged_until > 0 {
+            (CHARGE_TAG, self.charged_until).serialize(writer)?;
+        }
+        self.level.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for SwitchRate {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (charged_until, level) = match u32::deserialize_reader(reader)? {
+            CHARGE_TAG => <_>::deserialize_reader(reader)?,
+            level => (0, level),
+        };
+        Ok(Self { level, charged_until })
+    }
+}
+
 /// The history of one choice, such as the arm or the leader.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Dwell<T> {
-    level: u32,
+    rate: SwitchRate,
     raised_in: Epoch,
     /// The first epoch whose decision may switch again.
     ends_in: Epoch,
@@ -59,7 +95,7 @@ pub(crate) struct Dwell<T> {
 impl<T> Default for Dwell<T> {
     fn default() -> Self {
         Self {
-            level: 0,
+            rate: SwitchRate::default(),
             raised_in: 0,
             ends_in: 0,
             abandoned_choices: VecDeque::new(),
@@ -95,12 +131,20 @@ impl<T: Copy + PartialEq> Dwell<T> {
     }
 
     /// Ends the present dwell time, because the conditions have changed. The level stays.
-    pub fn release_once(&mut self) {
-        self.ends_in = 0;
-        self.abandoned_choices.clear();
+    /// One member can change the load or its links in every epoch, so frequent switches forfeit this.
+    pub fn release_once(&mut self, epoch: Epoch) {
+        if self.rate.charged_until.saturating_sub(epoch) <= FREE_SWITCH_COUNT * EPOCHS_PER_SWITCH {
+            self.ends_in = 0;
+            self.abandoned_choices.clear();
+        }
     }
 
-    pub fn record_switch(&mut self, epoch: Epoch, from: T, to: T) {
+    pub fn record_switch(&mut self, rules_version: RulesVersion, epoch: Epoch, from: T, to: T) {
+        if rules_version >= 4 {
+            let charged_until = self.rate.charged_until.max(epoch) + EPOCHS_PER_SWITCH;
+            // Forced switches ignore the dwell time, and must not delay reactions without limit.
+            self.rate.charged_until = charged_until.min(epoch + (1 << MAX_LEVEL));
+        }
         self.winner = None;
         if self.abandoned_choices.contains(&to) {
             self.extend_time(epoch);
@@ -114,13 +158,13 @@ impl<T: Copy + PartialEq> Dwell<T> {
 
     /// Starts a dwell time of twice the previous length.
     pub fn extend_time(&mut self, epoch: Epoch) {
-        self.level = (self.get_level(epoch) + 1).min(MAX_LEVEL);
+        self.rate.level = (self.get_level(epoch) + 1).min(MAX_LEVEL);
         self.raised_in = epoch;
-        self.ends_in = epoch + (1 << self.level);
+        self.ends_in = epoch + (1 << self.rate.level);
     }
 
     fn get_level(&self, epoch: Epoch) -> u32 {
         let decay = epoch.saturating_sub(self.raised_in) / DECAY_EPOCHS;
-        u64::from(self.level).saturating_sub(decay).max(1) as u32
+        u64::from(self.rate.level).saturating_sub(decay).max(1) as u32
     }
 }

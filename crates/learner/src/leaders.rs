@@ -27,7 +27,7 @@ impl LeaderSelection {
     ) -> Option<ReplicaId> {
         let (conditions, epoch) = (situation.model?.conditions, situation.input.epoch);
         if !situation.changes.network.is_steady() {
-            self.dwell.release_once();
+            self.dwell.release_once(epoch);
         }
         let leader_us = estimate_latency(conditions, &conditions.links.lower, leader.into());
         let margin_us = conditions.compute_margin(leader_us);
@@ -46,7 +46,7 @@ impl LeaderSelection {
         if !(is_new_leader || is_confirmed) {
             return None;
         }
-        self.dwell.record_switch(epoch, leader, candidate);
+        self.dwell.record_switch(situation.configuration.rules_version, epoch, leader, candidate);
         reasons.push(Reason::FasterLeader { leader: candidate, gain_us: gain_us as u64 });
         Some(candidate)
     }

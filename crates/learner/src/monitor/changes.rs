@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use wulan_types::{Environment, MILLISECOND, Micros};
+use wulan_types::{Environment, MILLISECOND, Micros, get_fault_bound};
 
 /// A change must show in this many consecutive measurements, which a pause of a host does not.
 const SAMPLE_COUNT: usize = super::ROUND_TRIP_SAMPLE_COUNT;
@@ -38,23 +38,32 @@ impl DelaySeries {
 #[derive(Default)]
 pub(super) struct ChangeDetector {
     round_trip: DelaySeries,
+    /// The round trip to each member.
+    links: Vec<DelaySeries>,
     egress_queue: DelaySeries,
 }
 
 impl ChangeDetector {
     pub fn record_environment(&mut self, environment: &Environment) {
         self.round_trip.add_sample(environment.get_quorum_round_trip());
+        self.links.resize_with(environment.links.len(), DelaySeries::default);
+        for (series, link) in self.links.iter_mut().zip(&environment.links) {
+            series.add_sample(link.round_trip_us);
+        }
         self.egress_queue.add_sample(environment.egress_queue_us);
     }
 
     pub fn record_report(&mut self) {
-        for series in [&mut self.round_trip, &mut self.egress_queue] {
+        for series in self.links.iter_mut().chain([&mut self.round_trip, &mut self.egress_queue]) {
             series.reported_us = series.get_range().map(|(least_us, _)| least_us);
         }
     }
 
     /// Returns whether the latest report is out of date.
     pub fn has_changed(&self) -> bool {
-        self.round_trip.has_changed() || self.egress_queue.has_changed()
+        // Where correct members differ in distance, f members can move the round trip to a quorum.
+        let count_changed_links = || self.links.iter().filter(|link| link.has_changed()).count();
+        (self.round_trip.has_changed() && count_changed_links() > get_fault_bound(self.links.len()))
+            || self.egress_queue.has_changed()
     }
 }

@@ -89,7 +89,7 @@ impl LearnedPolicy {
         let is_sampled = self.learn_from_rewards(situation, model);
         let Self { table, rewards, selection, .. } = self;
         if !situation.changes.demand.is_steady() || situation.have_rounds_stalled {
-            selection.dwell.release_once();
+            selection.dwell.release_once(situation.input.epoch);
         }
 
         let (running, error_us) = (situation.get_running_action(), rewards.find_latest_error());
@@ -130,7 +130,12 @@ impl Selection {
                 return Some(Choice::new(current.action, reason));
             }
         }
-        self.dwell.record_switch(epoch, current.action.arm, best.action.arm);
+        self.dwell.record_switch(
+            situation.configuration.rules_version,
+            epoch,
+            current.action.arm,
+            best.action.arm,
+        );
         Some(Choice::new(best.action, reason))
     }
 

@@ -11,7 +11,7 @@ use crate::fixture::*;
 
 /// Runs through networks, overheads and alarms, and returns a digest of all decisions and the state.
 fn run_golden_history(policy: Policy, is_restored: bool) -> String {
-    let mut fixture = Fixture::new(policy, Network::Sites);
+    let mut fixture = Fixture::create_with_version_3(policy, Network::Sites);
     fixture.link_capacity_per_s = 100_000;
     fixture.get_overhead_us =
         |configuration| [9, 40, 3, 0, 7, 1, 5][configuration.protocol as usize] * 2_000;

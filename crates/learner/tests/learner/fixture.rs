@@ -40,8 +40,12 @@ impl Network {
 }
 
 pub fn create_cluster(policy: Policy, replica_count: usize) -> TestCluster {
-    let mut genesis = Genesis::clone(&TestCluster::new(replica_count).genesis);
-    genesis.parameters.policy = policy;
+    create_cluster_with(Parameters::create_with_latest_rules(policy), replica_count)
+}
+
+fn create_cluster_with(parameters: Parameters, replica_count: usize) -> TestCluster {
+    let genesis =
+        Genesis { parameters, ..Genesis::clone(&TestCluster::new(replica_count).genesis) };
     TestCluster::from_genesis(genesis, Arc::new(HashScheme))
 }
 
@@ -64,7 +68,15 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn new(policy: Policy, network: Network) -> Self {
-        let cluster = create_cluster(policy, REPLICA_COUNT);
+        Self::from_cluster(create_cluster(policy, REPLICA_COUNT), network)
+    }
+
+    pub fn create_with_version_3(policy: Policy, network: Network) -> Self {
+        let parameters = Parameters { policy, ..Parameters::default() };
+        Self::from_cluster(create_cluster_with(parameters, REPLICA_COUNT), network)
+    }
+
+    fn from_cluster(cluster: TestCluster, network: Network) -> Self {
         let learner = Learner::new(&cluster.genesis);
         Self {
             cluster,

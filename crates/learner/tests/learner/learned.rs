@@ -258,3 +258,29 @@ fn fewer_than_a_quorum_of_reports_change_nothing() {
         expected
     );
 }
+
+/// The colluders' lanes are inactive, so their requests count against `leaderless` only.
+#[test]
+fn members_that_load_only_leaderless_epochs_cannot_make_the_protocol_thrash() {
+    for colluders in [&COLLUDERS[..1], &COLLUDERS] {
+        let mut fixture = Fixture::new(Policy::Learned, Network::Uniform { round_trip_ms: 60 });
+        fixture.requests_per_s = 2_000;
+        let mut epochs = Vec::new();
+        for _ in 0..1_000 {
+            let mut input = fixture.create_input(|_, report| {
+                for &lane in colluders {
+                    (report.round_lag_us[lane], report.vote_lag_us[lane]) = (140_000, 140_000);
+                }
+            });
+            let is_leaderless = fixture.get_configuration().protocol == ProtocolKind::Leaderless;
+            for &lane in colluders {
+                input.lane_request_counts[lane] = 3_000 * u32::from(is_leaderless);
+                input.request_count += 3_000 * u64::from(is_leaderless);
+            }
+            epochs.push(fixture.learner.decide(&input).configuration);
+            fixture.learner = decode(&encode(&fixture.learner)).unwrap();
+        }
+        let counts = [count_switches(&epochs[..100]), count_switches(&epochs)];
+        assert!((2..=15).contains(&counts[0]) && counts[1] <= 70, "{counts:?} switches");
+    }
+}

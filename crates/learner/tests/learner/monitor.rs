@@ -17,6 +17,8 @@ struct Watch {
     started_at: Micros,
     now: Micros,
     round_trip_us: Micros,
+    /// The links to this many members have 100 ms more.
+    distant_count: usize,
     cpu_permille: u16,
     outputs: Vec<(Micros, MonitorOutput)>,
 }
@@ -31,6 +33,7 @@ impl Watch {
             started_at: 0,
             now: 0,
             round_trip_us: 20 * MILLISECOND,
+            distant_count: 0,
             cpu_permille: 300,
             outputs: Vec::new(),
         }
@@ -40,7 +43,8 @@ impl Watch {
         self.now += STEP_US;
         let link =
             LinkMeasurement { is_connected: true, round_trip_us: self.round_trip_us, loss_ppm: 0 };
-        let (links, cpu_permille) = (vec![link; REPLICA_COUNT], self.cpu_permille);
+        let (mut links, cpu_permille) = (vec![link; REPLICA_COUNT], self.cpu_permille);
+        links[..self.distant_count].iter_mut().for_each(|link| link.round_trip_us += 100_000);
         self.monitor.set_environment(&Environment {
             links,
             cpu_permille,
@@ -340,5 +344,20 @@ fn reported_tail_covers_the_waits_and_refusals_of_terminals() {
         watch.run_for(400, |_| 0);
         let [(_, MonitorOutput::Report(report))] = &watch.outputs[..] else { panic!("no report") };
         assert_eq!((report.median_latency_us, report.tail_latency_us), (50_000, expected_us));
+    }
+}
+
+/// Five correct members are distant, so ten others decide the round trip to a quorum.
+#[test]
+fn ten_members_that_change_their_links_cause_no_early_decision() {
+    for (changed_count, is_requested) in [(10, false), (11, true)] {
+        let mut watch = Watch { distant_count: 5, ..Watch::new(ProtocolKind::Pbft) };
+        watch.run_for(1_000, |_| 0);
+        watch.start_epoch();
+        watch.outputs.clear();
+        watch.distant_count += changed_count;
+        watch.run_for(50, |_| 0);
+        let request = MonitorOutput::DecisionRequest { epoch: watch.configuration.epoch };
+        assert_eq!(watch.outputs.iter().any(|(_, output)| *output == request), is_requested);
     }
 }
