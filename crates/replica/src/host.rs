@@ -19,6 +19,8 @@ const CENSORSHIP_MARGIN: Micros = 400 * MILLISECOND;
 /// Rounds continue this long after the last request. A request that has to restart them takes one
 /// delay more, as it does under a leader.
 const ROUND_IDLE_TIMEOUT: Micros = 500 * MILLISECOND;
+/// On short links that delay is small, and the timeout would hold hundreds of empty blocks.
+const MAX_IDLE_ROUND_COUNT: u64 = 16;
 
 /// When an instance last saw a proposal, and when its leader may make the next.
 #[derive(Default)]
@@ -187,8 +189,10 @@ impl Host for InstanceHost<'_> {
 
     fn needs_round(&mut self) -> bool {
         let now = self.context.now;
+        let idle_timeout =
+            ROUND_IDLE_TIMEOUT.min(MAX_IDLE_ROUND_COUNT * self.configuration.block_interval_us);
         self.is_closing
-            || self.requests_executed_at.is_some_and(|time| now < time + ROUND_IDLE_TIMEOUT)
+            || self.requests_executed_at.is_some_and(|time| now < time + idle_timeout)
             || self.mempool.get_backlog_request_count() > 0
             || self.mempool.get_oldest_unproposed_at().is_some()
             || (self.mempool.get_oldest_uncommitted_at().is_some()

@@ -19,19 +19,11 @@ pub fn create_testnet(path: &Path) {
 }
 
 pub fn create_testnet_with_references(path: &Path, synthetic_reference_count: usize) {
-    create_testnet_with_parameter(
-        path,
-        "synthetic_reference_count",
-        synthetic_reference_count.into(),
-    );
-}
-
-fn create_testnet_with_parameter(path: &Path, name: &str, value: Value) {
     Testnet::start_cluster(path).stop_cluster();
     let mut genesis: Value =
         serde_json::from_slice(&fs::read(path.join("genesis.json")).unwrap()).unwrap();
     genesis["parameters"]["snapshot_interval_us"] = 200_000.into();
-    genesis["parameters"][name] = value;
+    genesis["parameters"]["synthetic_reference_count"] = synthetic_reference_count.into();
     fs::write(path.join("genesis.json"), genesis.to_string()).unwrap();
     for bank in 0..4 {
         let home = path.join(format!("bank-{bank}"));
@@ -234,8 +226,7 @@ fn an_unknown_account_and_unwritable_output_are_errors() {
 fn audit_replays_the_retained_decisions_of_a_pruned_history() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path();
-    // The empty blocks of one `leaderless` epoch would fill the whole retention.
-    create_testnet_with_parameter(path, "policy", "fixed:zyzzyva:auto".into());
+    create_testnet(path);
     set_storage_key(path, 0, "retention_bytes", 800_000.into());
     let testnet = Testnet::start_cluster(path);
     wait_until("decisions before the two stored snapshots are replayed after a gap", || {

@@ -119,3 +119,15 @@ fn acks_of_a_few_payloads_do_not_prevent_idleness() {
         assert!((20..250).contains(&block_count), "{replication:?}: {block_count} blocks");
     }
 }
+
+#[test]
+fn leaderless_rounds_stop_between_rare_requests() {
+    let policy = wulan_types::Policy::Fixed(wulan_types::ProtocolKind::Leaderless);
+    let mut plan = crate::support::create_plan(4, policy, 10 * SECOND);
+    plan.scenario.phases[0].rate = wulan_lab::scenario::Rate::Constant(2.0);
+    plan.scenario.phases[0].rtt_ms = 0.2;
+    let outcome = run_checked(&plan);
+    let (phase, block_count) = (&outcome.summary.phases[0], outcome.chain.len());
+    assert!(phase.offered >= 10 && phase.saved == phase.offered);
+    assert!(block_count < 1_000, "{block_count} blocks for {} requests", phase.offered);
+}
