@@ -247,3 +247,37 @@ fn a_restricted_key_reads_and_debits_only_what_its_enrolment_permits() {
     let zoneless = create_command(path, "statement 0-2 --from 2027-01-08T09:00").output().unwrap();
     assert!(String::from_utf8_lossy(&zoneless.stderr).contains("with its offset"));
 }
+
+/// Release 0.2.0 left such a file for a close that its upgrade then discarded.
+#[test]
+fn a_checkpoint_of_a_block_that_closed_no_day_is_ignored() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    let testnet = Testnet::start_cluster(path);
+    let get_file_path = |bank, result: &Value| {
+        let height = result["receipt"]["certificate"]["header"]["height"].as_u64().unwrap();
+        path.join(format!("bank-{bank}/data/checkpoints/{height:012}.balances"))
+    };
+    let close = submit_proposal(path, "close-day --day 1", 0..3, 0);
+    run_wulan(path, "transfer --from 0-1 --to 1-1 --amount 60", 0);
+    let statement = format!(
+        "statement 0-1 --from 2020-01-01 --before {}",
+        jiff::Timestamp::now() + jiff::SignedDuration::from_millis(500)
+    );
+    let read_statement = |name: &str| {
+        run_wulan(path, &format!("{statement} --output {name}"), 0);
+        run_wulan(path, &format!("verify-statement {name}"), 0)
+    };
+    let expected = read_statement("first.json");
+    let later_block = run_wulan(path, "balance 0-1", 0);
+    testnet.wait_for_equal_state(path);
+    for bank in 0..4 {
+        wait_until("the day's balances are stored", || get_file_path(bank, &close).exists());
+        // A file of one page of zeros, with the checksum of that height.
+        let height = later_block["receipt"]["certificate"]["header"]["height"].as_u64().unwrap();
+        let page: wulan_types::CheckpointPage = (0, [0; _]);
+        let crc = crc32fast::hash(&wulan_types::encode(&(height, 0u64, 1u64, page)));
+        fs::write(get_file_path(bank, &later_block), wulan_types::encode(&(page, crc))).unwrap();
+    }
+    assert_eq!(read_statement("second.json"), expected);
+}

@@ -55,6 +55,23 @@ fn find_height_before(
     }
 }
 
+/// Returns the first checkpoint in `heights` whose block closed a day. Release 0.2.0 also stored
+/// those of closes that its upgrade then discarded.
+fn find_checkpoint(
+    store: &dyn Store,
+    mut heights: std::ops::RangeInclusive<Height>,
+    index: u64,
+) -> Option<(Height, u64)> {
+    loop {
+        let (height, value) = store.read_checkpoint(heights.clone(), index)?;
+        let (block, _) = store.read_block(height)?;
+        if block.entries.iter().any(|entry| entry.get_closed_day().is_some()) {
+            return Some((height, value));
+        }
+        heights = height + 1..=*heights.end();
+    }
+}
+
 impl SummaryRead {
     fn load_progress(
         self,
@@ -75,9 +92,11 @@ impl SummaryRead {
                         (find_height_before(store, from, closing + 1)?, closing)
                     }
                 };
-                let (anchor_height, remaining_balance) = store
-                    .read_checkpoint(heights.1..=committed.0, key.index)
-                    .map_or(committed, |(height, value)| (height, key.base.wrapping_add(value)));
+                let (anchor_height, remaining_balance) =
+                    find_checkpoint(store, heights.1..=committed.0, key.index)
+                        .map_or(committed, |(height, value)| {
+                            (height, key.base.wrapping_add(value))
+                        });
                 let summary = StatementSummary::new(scope, period, heights, 0);
                 let next = summary.get_start();
                 Ok(StatementProgress { summary, next, anchor_height, remaining_balance })
