@@ -192,6 +192,10 @@ pub struct ConfirmArguments {
 struct ProposalFile {
     cluster_id: Digest,
     proposal: ConsortiumProposal,
+    /// Makes release 0.2.0 refuse the file. It would drop `created_at`, and so have the proposal
+    /// applied once more under another digest.
+    #[serde(default)]
+    has_created_at: bool,
 }
 
 impl ProposalFile {
@@ -302,7 +306,8 @@ pub fn run_propose(command: ProposeCommand, printer: Printer) -> Result<Exit> {
         nonce: rand::random::<u32>().into(),
         expires_at: get_unix_time() + Micros::from(arguments.valid_hours) * HOUR,
     };
-    let file = ProposalFile { cluster_id: genesis.compute_cluster_id(), proposal };
+    let file =
+        ProposalFile { cluster_id: genesis.compute_cluster_id(), proposal, has_created_at: true };
     write_json_file(&arguments.output, &file)?;
     let text = format!(
         "{}\nWrote {}. It needs `wulan admin approve` from {} banks.",
