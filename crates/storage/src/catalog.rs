@@ -142,6 +142,7 @@ struct State {
     /// The highest certificate in the queue of a running log.
     appended_height: Height,
     is_log_stopped: bool,
+    max_batch_distance: u64,
 }
 
 pub(crate) struct Catalog {
@@ -167,6 +168,7 @@ impl Catalog {
             unwritten: BTreeMap::new(),
             appended_height: 0,
             is_log_stopped: false,
+            max_batch_distance: manifest.max_batch_distance,
         };
         Self {
             layout,
@@ -178,6 +180,10 @@ impl Catalog {
 
     pub fn get_coverage(&self) -> Coverage {
         self.state.lock().coverage.clone()
+    }
+
+    pub fn get_max_batch_distance(&self) -> u64 {
+        self.state.lock().max_batch_distance
     }
 
     pub fn record_appended(&self, height: Height) {
@@ -210,6 +216,11 @@ impl Catalog {
             state.coverage.extend_to(height);
             if let Some(stored) = stored.filter(|_| height >= state.coverage.oldest_height) {
                 state.coverage.remove_missing(height..=height);
+                if let Some((last, first)) =
+                    stored.0.block.get_segment().zip(stored.0.first_segment)
+                {
+                    state.max_batch_distance = state.max_batch_distance.max(last - first);
+                }
                 state.unwritten.insert(height, stored);
             }
         }

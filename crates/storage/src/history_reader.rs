@@ -41,6 +41,8 @@ pub struct StoredBlock {
     pub batches: Vec<Arc<Batch>>,
     /// The requests that are stored without the rest of their batch.
     pub added_requests: Vec<Request>,
+    /// The digests of the requests that are stored as a proof that their shards are inconsistent.
+    pub inconsistent_requests: Vec<Digest>,
     /// Damage that may hide payloads of the block. They may have been repaired since.
     pub payload_damage: Option<String>,
     /// The file that holds the certificate.
@@ -318,7 +320,15 @@ impl HistoryReader {
                 });
             }
             let (added_requests, payload_damage) = (found.list_requests(), found.damage.clone());
-            StoredBlock { block, certificate, batches, added_requests, payload_damage, path }
+            StoredBlock {
+                block,
+                certificate,
+                batches,
+                added_requests,
+                inconsistent_requests: found.list_inconsistent_requests(),
+                payload_damage,
+                path,
+            }
         };
         copies.into_iter().map(|copy| copy.map(complete_copy)).collect()
     }

@@ -64,6 +64,10 @@ pub(crate) struct Manifest {
     /// The offset in the current snapshot's `replay_segment` before which recovery needs no record.
     pub replay_offset: u64,
     pub log_damage: crate::log_damage::LogDamage,
+    /// The most segments by which a batch has preceded its block, above `unmeasured_height`.
+    pub max_batch_distance: u64,
+    /// The `durable_height` of disk format 3 or earlier, which did not measure that distance.
+    pub unmeasured_height: Height,
 }
 
 fn get_manifest_path(root: &Path) -> PathBuf {
@@ -158,6 +162,9 @@ impl ManifestFile {
         }
         if let Some(found) = manifest.owner.replace(owner).filter(|&found| found != owner) {
             return Err(StorageError::WrongMember { path, found, expected: owner });
+        }
+        if version < 4 {
+            manifest.unmeasured_height = manifest.durable_height;
         }
         // An earlier release must refuse a log that it would misread.
         if version < FORMAT_VERSION {

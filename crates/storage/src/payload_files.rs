@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rangemap::RangeInclusiveSet;
-use wulan_types::{Batch, BatchId, Digest, Height, Payload, Request};
+use wulan_types::{Batch, BatchId, Digest, Height, Payload, Request, decode_request};
 
 use crate::archive_directory::ArchiveDirectory;
 use crate::error::PathContext;
@@ -55,6 +55,17 @@ impl FoundPayloads {
         let mut digests = foldhash::HashSet::default();
         let requests = self.payloads.iter().flat_map(Payload::get_single_requests);
         requests.filter(|request| digests.insert(request.digest)).cloned().collect()
+    }
+
+    /// Lists the digests of the requests that are proven to have no decodable remittance.
+    pub fn list_inconsistent_requests(&self) -> Vec<Digest> {
+        let records = self.payloads.iter().flat_map(|payload| match payload {
+            Payload::Shards(records) => &records[..],
+            _ => &[],
+        });
+        let proofs =
+            records.filter_map(|record| decode_request(std::slice::from_ref(record))?.err());
+        proofs.map(|proof| proof.digest).collect()
     }
 
     pub fn add_results(&mut self, other: Self) {

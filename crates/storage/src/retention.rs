@@ -23,10 +23,6 @@ use crate::payload_files::{self, PayloadFiles};
 use crate::snapshots::Snapshots;
 use crate::usage::DiskUsage;
 
-/// How far before its block a batch is assumed to lie in the log. Stalls and catch-up put up to the
-/// lanes' windows between them. A block beyond this loses its batch, and counts as damaged.
-const MAX_BATCH_DISTANCE_BYTES: u64 = 8 << 30;
-
 /// Which blocks need which segments. It grows ahead of pruning, so that each slot is read once.
 #[derive(Default)]
 struct SegmentDependents {
@@ -200,11 +196,12 @@ impl Pruner {
             return None;
         }
         let dependents = &mut *self.dependents.lock();
-        let last_segment = segment + 1 + MAX_BATCH_DISTANCE_BYTES / self.segment_bytes;
+        let may_depend = |(height, slot): &(Height, Slot)| {
+            *height <= manifest.unmeasured_height
+                || slot.block.get_segment() <= Some(segment + manifest.max_batch_distance)
+        };
         let slots = list_slots(dependents.scanned_height + 1);
-        for (height, slot) in
-            slots.take_while(|(_, slot)| slot.block.get_segment() <= Some(last_segment))
-        {
+        for (height, slot) in slots.take_while(may_depend) {
             dependents.scanned_height = height;
             dependents.latest_heights.extend(slot.first_segment.map(|first| (first, height)));
         }

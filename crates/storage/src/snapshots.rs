@@ -133,6 +133,7 @@ impl Snapshots {
         let coverage = self.parts.catalog.get_coverage();
         manifest.missing_heights = clip_ranges(&coverage.missing, manifest.durable_height);
         manifest.damaged_heights = clip_ranges(&coverage.damaged, manifest.durable_height);
+        manifest.max_batch_distance = self.parts.catalog.get_max_batch_distance();
         self.parts.key_index.index_new_blocks()?;
         self.parts.catalog.sync_slots()
     }
@@ -180,7 +181,10 @@ impl Snapshots {
             let mut shares = Vec::new();
             for &location in locations {
                 match self.parts.layout.read_batch(location) {
-                    Err(error) if error.kind() == io::ErrorKind::InvalidData => {}
+                    // Custody fetches the share once its block is filled.
+                    Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                        tracing::error!(%error, "a batch that the snapshot skips is damaged")
+                    }
                     result => shares.push(result?),
                 }
             }

@@ -12,7 +12,7 @@ use crate::Storage;
 use crate::archive::Archive;
 use crate::full_block::FullBlock;
 use crate::layout::get_bucket;
-use crate::payload_files::{FoundPayloads, Volume, get_batch_keys};
+use crate::payload_files::{FoundPayloads, Volume, get_batch_keys, get_request_keys};
 use crate::payload_frames::FrameKey;
 
 impl Storage {
@@ -99,7 +99,12 @@ impl Storage {
         payloads: Vec<(Height, Payload)>,
     ) -> io::Result<Vec<Height>> {
         let (mut buckets, mut unstored_heights) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
-        for item in payloads {
+        // Each scrub of custody derives the proofs of inconsistent requests again.
+        let is_new = |(height, payload): &(Height, Payload)| {
+            !matches!(payload, Payload::Shards(_))
+                || !self.read_added_payloads(get_request_keys(*height)).payloads.contains(payload)
+        };
+        for item in payloads.into_iter().filter(is_new) {
             buckets.entry(get_bucket(item.0)).or_default().push(item);
         }
         let get_oldest_height = || self.catalog.get_coverage().oldest_height;

@@ -127,6 +127,9 @@ impl Tracker {
             let locations = BlockLocations { block: location, batches };
             let pending = PendingBlock { block: block.clone(), locations, first_segment };
             self.blocks.insert(block.header.height, pending);
+        } else {
+            let (height, batch_count) = (block.header.height, block.batches.len() - batches.len());
+            tracing::warn!(height, batch_count, "the log lacks batches of a block");
         }
     }
 

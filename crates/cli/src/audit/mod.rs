@@ -266,6 +266,11 @@ pub fn run_audit(arguments: AuditArguments, printer: Printer) -> Result<Exit> {
             Exit::Unknown,
             format!("this replica's share of {} batches is damaged or not yet stored", totals.payloads.missing_batch_count),
         ),
+        (Ok(()), None) if totals.payloads.overdue_own_request_count > 0 => (
+            "incomplete",
+            Exit::Unknown,
+            format!("{} requests of this replica's bank are lost or not yet stored", totals.payloads.overdue_own_request_count),
+        ),
         (Ok(()), None) if legacy_count > 0 => (
             "passed",
             Exit::Success,

@@ -9,10 +9,13 @@ use rayon::prelude::*;
 use serde::Serialize;
 use wulan_storage::StoredBlock;
 use wulan_types::{
-    Batch, Committee, CompactRequest, ReplicaId, Request, RequestId, Signature, SignatureCheck,
+    Batch, Committee, CompactRequest, Micros, ReplicaId, Request, RequestId, SECOND, Signature,
+    SignatureCheck,
 };
 
 const SIGNATURES_PER_THREAD: usize = 128;
+/// A running replica copies its bank's requests shortly after their block.
+const COPY_TIMEOUT: Micros = 30 * SECOND;
 
 /// Returns a request that its terminal has not signed. Compact forms have no signatures to verify.
 fn find_forged_request(
@@ -49,6 +52,9 @@ pub struct PayloadTotals {
     pub missing_batch_count: u64,
     /// The unchecked and sharded requests that debit or credit this replica's bank.
     missing_own_request_count: u64,
+    /// Those of them that are older than [`COPY_TIMEOUT`].
+    #[serde(skip)]
+    pub overdue_own_request_count: u64,
 }
 
 impl PayloadTotals {
@@ -72,26 +78,35 @@ impl PayloadTotals {
             .cloned()
             .partition(|batch| batch.is_compact());
         let list_batches = || compact_batches.iter().chain(shard_forms);
-        let Some(owner) = owner.filter(|_| list_batches().next().is_some()) else {
+        if list_batches().next().is_none() {
             return Ok(());
-        };
+        }
         let [mut digests, mut sharded_digests] = [compact_batches, shard_forms].map(|batches| {
             let requests = batches.iter().flat_map(|batch| batch.requests.iter());
             requests.map(|request| request.digest).collect::<HashSet<_>>()
         });
         self.sharded_request_count += sharded_digests.len() as u64;
-        for request in added_requests {
-            digests.remove(&request.digest);
-            sharded_digests.remove(&request.digest);
+        // A retried request may be in a full batch of the block too.
+        let full_requests =
+            batches.iter().filter(|batch| batch.is_full()).flat_map(|batch| batch.requests.iter());
+        let requests = added_requests.iter().map(|request| &**request).chain(full_requests);
+        for digest in requests.map(|request| &request.digest).chain(&stored.inconsistent_requests) {
+            digests.remove(digest);
+            sharded_digests.remove(digest);
         }
         self.compact_batch_count += compact_batches.len() as u64;
         self.unchecked_request_count += digests.len() as u64;
+        let Some(owner) = owner else { return Ok(()) };
         digests.extend(sharded_digests);
         let batch_count = list_batches().filter(|batch| !batch.contains_share(owner)).count();
         let own_entries = block.entries.iter().filter(|entry| entry.has_party(owner));
         let own_count = own_entries.filter(|entry| digests.contains(&entry.request_digest)).count();
         self.missing_batch_count += batch_count as u64;
         self.missing_own_request_count += own_count as u64;
+        let now = jiff::Timestamp::now().as_microsecond() as Micros;
+        if now.abs_diff(block.header.ledger_time) > COPY_TIMEOUT {
+            self.overdue_own_request_count += own_count as u64;
+        }
         // A torn or repaired frame stays in its file, so damage alone is no loss.
         if let Some(damage) = stored.payload_damage.as_ref().filter(|_| batch_count + own_count > 0)
         {

@@ -2,7 +2,7 @@
 
 use tempfile::tempdir;
 use wulan_storage::{HistoryReader, StorageError};
-use wulan_types::{Digest, RequestSearch, Store, encode};
+use wulan_types::{Digest, Reference, RequestSearch, Store, encode};
 
 use crate::chain::Chain;
 use crate::harness::{
@@ -149,4 +149,25 @@ fn the_key_index_of_another_directory_hides_no_request() {
     let search =
         harness.store.find_request(&chain.create_block(10).block.entries[0].id, 0..=99_000);
     assert!(matches!(search, RequestSearch::Executed(_)), "{search:?}");
+}
+
+#[test]
+fn a_reference_search_reports_a_lost_end_of_the_log() {
+    let (directory, chain) = (tempdir().unwrap(), Chain::new(0));
+    for heights in [1..=5, 6..=9] {
+        Harness::open(directory.path(), &create_config(65536)).append_blocks(&chain, heights);
+    }
+    let check_history = || {
+        let mut reader = HistoryReader::open(directory.path(), None).unwrap();
+        let reference = Reference::parse_for_lookup("INV-1").unwrap();
+        let search = reader.search_reference(0, &reference, 0..=u64::MAX, |_| true).unwrap();
+        (search.missing_heights, reader.verify_recent_log().is_ok())
+    };
+    assert_eq!(check_history(), (vec![], true));
+    let last_segment = find_files(directory.path(), "log").pop().unwrap();
+    std::fs::write(&last_segment, "").unwrap();
+    assert_eq!(check_history(), (vec![6..=9], true));
+    std::fs::remove_file(last_segment).unwrap();
+    std::fs::remove_dir_all(directory.path().join("history")).unwrap();
+    assert_eq!(check_history(), (vec![6..=6], false));
 }

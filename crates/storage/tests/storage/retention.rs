@@ -100,3 +100,23 @@ fn a_gap_is_filled_only_as_far_as_the_retention_reaches() {
     wait_for_pruning(&harness);
     harness.assert_stored(&chain, 100_001..=100_010);
 }
+
+#[test]
+fn larger_segments_do_not_separate_a_retained_block_from_its_batches() {
+    let (directory, chain) = (tempdir().unwrap(), Chain::new(200));
+    let mut harness = Harness::open(directory.path(), &create_config(4096));
+    let records = chain.create_records(1..=100).into_iter();
+    let (batches, others) = records.partition(|record| matches!(record, Record::Batch(_)));
+    harness.append_and_sync(batches);
+    harness.append_and_sync(others);
+    // Segments of 1 GiB need a retention of 8 GiB, which a sparse first segment exceeds.
+    let first_path = find_files(directory.path(), "log").remove(0);
+    fs::File::options().write(true).open(&first_path).unwrap().set_len(8 << 30).unwrap();
+    harness.commit_snapshot(100);
+    drop(harness);
+
+    let config = StorageConfig { retention_bytes: Some(8 << 30), ..create_config(1 << 30) };
+    let harness = Harness::open(directory.path(), &config);
+    wait_until(|| !first_path.exists());
+    harness.assert_stored(&chain, harness.store.get_oldest_height()..=100);
+}
