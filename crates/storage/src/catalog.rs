@@ -17,9 +17,14 @@ use rangemap::RangeInclusiveSet;
 use wulan_types::{Block, Height, Micros, encode, encode_into};
 
 use crate::error::{PathContext, create_data_error};
-use crate::files::{allow_missing, open_for_writing, sync_parent, sync_path};
+use crate::files::{
+    allow_missing, list_numbered_entries, open_for_writing, sync_parent, sync_path,
+};
 use crate::full_block::FullBlock;
-use crate::layout::{BUCKET_HEIGHTS, BucketId, FileId, Layout, Location, SegmentId, get_bucket};
+use crate::layout::{
+    BUCKET_HEIGHTS, BucketId, FileId, Layout, Location, SHARD_SIZE, SegmentId, get_bucket,
+    get_bucket_heights,
+};
 use crate::manifest::Manifest;
 use crate::records::read_certificate;
 
@@ -57,6 +62,20 @@ impl Slot {
                 .with_path(&path);
         }
         Self::deserialize(&mut body)
+    }
+
+    /// Returns the highest height with a valid slot, or `min_height` if that is greater.
+    pub fn find_last_height(layout: &Layout, min_height: Height) -> io::Result<Height> {
+        let shards = list_numbered_entries(&layout.get_history_directory())?;
+        let mut shards = shards.into_iter().filter(|(_, path)| path.is_dir());
+        let end_bucket = shards.next_back().map_or(0, |(shard, _)| (shard + 1) * SHARD_SIZE);
+        let first_bucket = get_bucket(min_height).max(end_bucket.saturating_sub(SHARD_SIZE));
+        let buckets = layout.list_bucket_files(first_bucket..=end_bucket, "heights")?;
+        let mut heights = buckets.into_iter().flat_map(get_bucket_heights);
+        Ok(heights
+            .rfind(|&height| Self::read_file(layout, height).is_ok())
+            .unwrap_or(0)
+            .max(min_height))
     }
 
     /// Reads the block of this slot, and checks the slot against it.

@@ -28,6 +28,7 @@ use crate::manifest::Manifest;
 use crate::packed_block::read_block;
 use crate::payload_files::{FoundPayloads, PayloadFiles, Volume, get_height_keys};
 use crate::records::{StoredCertificate, read_certificate};
+use crate::segment_chain::SegmentChain;
 use crate::segment_scan::SegmentScan;
 use crate::shares::Owner;
 
@@ -67,7 +68,9 @@ pub struct HistoryReader {
     pruned_bucket: Option<BucketId>,
     /// Certificates after the snapshot, whose slots may not be written.
     recent_certificates: BTreeMap<Height, Location>,
-    damaged_segment: Option<SegmentId>,
+    damaged_segment: Option<(SegmentId, &'static str)>,
+    /// The highest height with a slot, which the log may have lost.
+    indexed_height: Height,
     /// The heights that the data directory or the archive may hold.
     candidate_heights: RangeInclusiveSet<Height>,
     next_height: Height,
@@ -79,6 +82,21 @@ pub struct HistoryReader {
 impl HistoryReader {
     /// Opens `data_directory` without locking it. `archive_directory` supplies pruned blocks.
     pub fn open(
+        data_directory: &Path,
+        archive_directory: Option<&Path>,
+    ) -> Result<Self, StorageError> {
+        // A rollover or pruning during the scan looks like a lost segment, but not twice.
+        let mut previous_damage = None;
+        loop {
+            let reader = Self::scan_directories(data_directory, archive_directory)?;
+            if [None, previous_damage].contains(&reader.damaged_segment) {
+                return Ok(reader);
+            }
+            previous_damage = reader.damaged_segment;
+        }
+    }
+
+    fn scan_directories(
         data_directory: &Path,
         archive_directory: Option<&Path>,
     ) -> Result<Self, StorageError> {
@@ -96,12 +114,15 @@ impl HistoryReader {
             pruned_bucket: None,
             recent_certificates: BTreeMap::new(),
             damaged_segment: None,
+            indexed_height: 0,
             candidate_heights: RangeInclusiveSet::new(),
             next_height: 1,
             copies: Default::default(),
             last_height: manifest.durable_height,
             manifest,
         };
+        // A slot is written after its block, so the scan of the log comes second.
+        reader.indexed_height = Slot::find_last_height(&reader.layout, reader.last_height)?;
         reader.scan_recent_segments()?;
         let live_heights = reader.manifest.oldest_height..=reader.last_height;
         reader.candidate_heights.extend(Some(live_heights).filter(|heights| !heights.is_empty()));
@@ -112,12 +133,21 @@ impl HistoryReader {
 
     fn scan_recent_segments(&mut self) -> io::Result<()> {
         let first_segment = self.manifest.get_replay_segment();
-        let last_segment = self.layout.find_last_segment(first_segment)?.unwrap_or(first_segment);
-        for segment in first_segment..=last_segment {
+        let last_segment = self.layout.find_last_segment(first_segment)?;
+        let end_segment = last_segment.map_or(first_segment, |segment| segment + 1);
+        let (mut chain, mut lost_segment) = (SegmentChain::default(), None);
+        for segment in first_segment..end_segment {
             let Some(scan) = SegmentScan::read_settled_segment(&self.layout, segment)? else {
+                lost_segment = Some(segment);
                 continue;
             };
-            self.damaged_segment = self.damaged_segment.or(scan.is_damaged().then_some(segment));
+            let truncated = chain.add_segment(segment, scan.end_offset, scan.is_sealed());
+            lost_segment = truncated.first().map(|&(segment, _)| segment).or(lost_segment);
+            // Damage before the snapshot shows in its block, unless that has been repaired.
+            let replay_start = (first_segment, self.manifest.replay_offset);
+            if scan.damaged_ranges.iter().any(|range| (segment, range.end) > replay_start) {
+                self.damaged_segment.get_or_insert((segment, "a synced frame is invalid"));
+            }
             for frame in scan.frames.iter().filter(|frame| frame.kind == FrameKind::Certificate) {
                 let stored: StoredCertificate = borsh::from_slice(scan.get_payload(frame))?;
                 let height = stored.certificate.header.height;
@@ -125,9 +155,16 @@ impl HistoryReader {
                     let (file, offset) = (FileId::Segment(segment), frame.range.start as u64);
                     self.recent_certificates.insert(height, Location { file, offset });
                     self.last_height = self.last_height.max(height);
+                    // The blocks of a lost segment now show as a gap.
+                    lost_segment = None;
                 }
             }
         }
+        if chain.lacks_last_segment() && (last_segment.is_some() || self.last_height > 0) {
+            lost_segment = Some(end_segment);
+        }
+        let loss = lost_segment.map(|segment| (segment, "the segment is missing or truncated"));
+        self.damaged_segment = self.damaged_segment.or(loss);
         Ok(())
     }
 
@@ -143,7 +180,7 @@ impl HistoryReader {
 
     /// Returns the latest height that the data directory should hold.
     pub fn get_last_height(&self) -> Height {
-        self.last_height
+        self.last_height.max(self.indexed_height)
     }
 
     /// Makes iteration continue with the first stored block at or above `height`.
@@ -171,9 +208,8 @@ impl HistoryReader {
 
     /// Fails if the log after the snapshot has lost synced frames, which may be the latest blocks.
     pub fn verify_recent_log(&self) -> io::Result<()> {
-        self.damaged_segment.map_or(Ok(()), |segment| {
-            Err(create_data_error("a synced frame is invalid"))
-                .with_path(&self.layout.get_segment_path(segment))
+        self.damaged_segment.map_or(Ok(()), |(segment, cause)| {
+            Err(create_data_error(cause)).with_path(&self.layout.get_segment_path(segment))
         })
     }
 

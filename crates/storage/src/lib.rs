@@ -40,6 +40,7 @@ mod reference_search;
 mod retention;
 mod retries;
 mod scrub;
+mod segment_chain;
 mod segment_scan;
 mod segment_writer;
 mod shares;

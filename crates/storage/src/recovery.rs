@@ -21,6 +21,7 @@ use crate::layout::{FileId, Location, SegmentId, get_bucket, get_bucket_heights}
 use crate::log_damage::LogDamage;
 use crate::log_reader::{LogItem, read_log};
 use crate::manifest::ManifestFile;
+use crate::segment_chain::SegmentChain;
 use crate::tracker::{LogPosition, Tracker};
 use crate::{Log, Storage, StorageConfig, StorageError};
 
@@ -50,8 +51,7 @@ pub struct Recovery {
 struct Replay {
     tracker: Tracker,
     summary: ReplaySummary,
-    /// The trailing segments that lack a seal, with their valid lengths.
-    open_segments: Vec<(SegmentId, u64)>,
+    chain: SegmentChain,
     /// The segment, the end offset and the bytes of the last group, whose sync may have failed.
     last_group: Option<(SegmentId, u64, Vec<u8>)>,
     next_segment: SegmentId,
@@ -146,7 +146,7 @@ impl Recovery {
         }
         // The successor comes first, so that a seal always proves its existence.
         let active = self.storage.allocator.create_segment(replay.next_segment, 0)?;
-        for (segment, length) in replay.open_segments {
+        for (segment, length) in replay.chain.open_segments {
             self.seal_segment(segment, length)?;
         }
         Ok(Log::start_threads(self.storage, replay.tracker, active, on_synced)?)
@@ -192,7 +192,8 @@ impl Recovery {
             drop(index_sender);
             indexer.join().expect("the indexer panicked")
         })?;
-        if replay.open_segments.is_empty() && (last_segment.is_some() || self.snapshot.is_some()) {
+        if replay.chain.lacks_last_segment() && (last_segment.is_some() || self.snapshot.is_some())
+        {
             replay.report_damage(replay.next_segment, 0..u64::MAX, "the last segment is missing");
             // The gap keeps the evidence, in case of a crash before the replica has acted on it.
             replay.next_segment += 1;
@@ -242,18 +243,8 @@ impl Recovery {
 
 impl Replay {
     fn end_segment(&mut self, segment: SegmentId, end_offset: u64, is_sealed: bool) {
-        // A segment is written only after its predecessor's seal is synced.
-        if end_offset > 0 {
-            for (truncated, length) in std::mem::take(&mut self.open_segments) {
-                self.report_damage(
-                    truncated,
-                    length..u64::MAX,
-                    "the end of the segment is invalid",
-                );
-            }
-        }
-        if !is_sealed {
-            self.open_segments.push((segment, end_offset));
+        for (truncated, length) in self.chain.add_segment(segment, end_offset, is_sealed) {
+            self.report_damage(truncated, length..u64::MAX, "the end of the segment is invalid");
         }
     }
 

@@ -27,7 +27,8 @@ impl HistoryReader {
     ) -> Result<ReferenceSearch, StorageError> {
         let mut search = ReferenceSearch::default();
         let mut expected_height = self.seek_first(|header| header.ledger_time >= *interval.start());
-        let mut end_height = self.get_last_height() + 1;
+        let mut end_height = self.get_last_height().max(1) + 1;
+        let mut has_lost_end = self.verify_recent_log().is_err();
         for stored in self {
             let StoredBlock { block, certificate, .. } = match stored {
                 // The next readable block reveals the gap.
@@ -37,7 +38,7 @@ impl HistoryReader {
             };
             let height = block.header.height;
             if block.header.ledger_time > *interval.end() {
-                end_height = height;
+                (end_height, has_lost_end) = (height, false);
                 break;
             }
             if height < expected_height || block.header.ledger_time < *interval.start() {
@@ -55,7 +56,8 @@ impl HistoryReader {
                 search.receipts.extend(block.create_receipt(index as u32));
             }
         }
-        search.add_gap(expected_height, end_height);
+        search
+            .add_gap(expected_height, end_height.max(expected_height + Height::from(has_lost_end)));
         Ok(search)
     }
 }

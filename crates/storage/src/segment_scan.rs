@@ -96,10 +96,6 @@ impl SegmentScan {
         Self { bytes, frames, end_offset, synced_offset, damaged_ranges }
     }
 
-    pub fn is_damaged(&self) -> bool {
-        !self.damaged_ranges.is_empty()
-    }
-
     pub fn is_sealed(&self) -> bool {
         self.frames.last().is_some_and(|frame| frame.kind == FrameKind::Seal)
     }

@@ -257,3 +257,19 @@ fn damage_counts_until_a_rejoin_follows_its_discovery() {
         assert!(!recover_directory(directory.path()).is_damaged, "height {height}");
     }
 }
+
+/// A known issue. Only a faulty program or an edit can write such a record.
+#[test]
+#[should_panic(expected = "InvalidData")]
+fn an_undecodable_record_with_a_valid_checksum_is_damage() {
+    let mut log = UnsyncedLog::new(0);
+    let length = u32::from_le_bytes(log.bytes[9..13].try_into().unwrap()) as usize;
+    let (header, payload) =
+        log.bytes[..FRAME_HEADER_BYTES + length].split_at_mut(FRAME_HEADER_BYTES);
+    payload.fill(0xff);
+    header[21..25].copy_from_slice(&crc32fast::hash(payload).to_le_bytes());
+    let header_crc = crc32fast::hash(&[&[0; 8], &header[..25]].concat());
+    header[25..].copy_from_slice(&header_crc.to_le_bytes());
+    fs::write(&log.segment_path, &log.bytes).unwrap();
+    assert!(recover_directory(log.directory.path()).is_damaged);
+}
