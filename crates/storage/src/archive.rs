@@ -16,6 +16,7 @@ use wulan_types::{Batch, BatchId, Block, BlockCertificate, Height};
 use crate::archive_access::ArchiveAccess;
 use crate::archive_bucket::{ArchiveBucket, BucketOpener};
 use crate::archive_directory::ArchiveDirectory;
+use crate::archive_file;
 use crate::archive_update::BucketUpdate;
 use crate::catalog::{Coverage, count_heights};
 use crate::error::create_data_error;
@@ -135,6 +136,7 @@ impl Archive {
         }
         let list_archived_buckets = || {
             self.mark_directory()?;
+            self.opener.directory.delete_temporary_files(archive_file::EXTENSION)?;
             let last_bucket = get_bucket(self.history.get_coverage().latest_height);
             self.payloads.find_uncopied_buckets(0..=last_bucket)?;
             self.opener.list_buckets()

@@ -116,6 +116,21 @@ impl ArchiveDirectory {
         Ok(paths.filter(|path| has_extension(path, extension)).cloned().collect())
     }
 
+    /// Deletes the unfinished files with `extension` that a crash has left. No later write reuses
+    /// their paths. A read-only volume keeps them.
+    pub fn delete_temporary_files(&self, extension: &str) -> io::Result<()> {
+        for (_, directory) in self.list_shards(|_| true)? {
+            for path in list_entries(&directory)? {
+                if path.extension() == Some("tmp".as_ref())
+                    && has_extension(&path.with_extension(""), extension)
+                {
+                    fs::remove_file(path).ok();
+                }
+            }
+        }
+        Ok(())
+    }
+
     pub fn discard_listings(&self) {
         self.listings.lock().clear();
     }

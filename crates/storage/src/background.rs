@@ -174,5 +174,11 @@ fn run_archiver_step(storage: &Storage) -> io::Result<bool> {
     let has_updated = archive.run_step(is_copying);
     // Repair must not use up the reserve.
     let can_restore = archive.access.is_available() && !storage.usage.is_disk_full();
-    Ok((can_restore && archive.restore_block()?) | has_updated?)
+    let has_restored = can_restore
+        && archive.restore_block().unwrap_or_else(|error| {
+            // A later sync would succeed without the pages of a failed one.
+            storage.log_queue.send_command(Command::Fail(error)).ok();
+            false
+        });
+    Ok(has_updated? || has_restored)
 }

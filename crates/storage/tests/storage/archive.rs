@@ -249,11 +249,14 @@ fn the_archive_refills_an_emptied_data_directory() {
     harness.append_blocks(&chain, 1..=300);
     wait_until(|| find_files(archive.path(), "archive").len() == 1);
     drop(harness);
+    let unfinished_path = find_files(archive.path(), "archive")[0].with_added_extension("tmp");
+    fs::write(&unfinished_path, "WULAN").unwrap();
 
     let harness = Harness::open(directory.path(), &config);
     harness.commit_snapshot(300);
     wait_until(|| get_health(&harness).missing_height_count == 45);
     assert_eq!(read_heights(directory.path(), None), Vec::from_iter(1..=255));
+    assert!(!unfinished_path.exists());
 }
 
 #[test]
