@@ -27,6 +27,8 @@ pub(crate) struct Context {
     pub environment: Environment,
     pub peers: Peers,
     pub fetches: FetchScheduler,
+    /// The absent blocks that no peer supplies.
+    pub unavailable_heights: rangemap::RangeInclusiveSet<Height>,
     pub actions: Vec<Action>,
     /// Once this is set, the replica sends and writes nothing more.
     pub stop_reason: Option<String>,
@@ -61,6 +63,7 @@ impl Context {
             },
             peers: Peers::new(replica_count),
             fetches: FetchScheduler::new(replica_count),
+            unavailable_heights: Default::default(),
             actions: Vec::new(),
             stop_reason: None,
             load_meter: LoadMeter::default(),

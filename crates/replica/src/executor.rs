@@ -161,7 +161,11 @@ impl Executor {
                 .iter()
                 .for_each(|control| state.apply_control(committee, parameters, &batch.id, control));
         }
-        state.custody.review_holders(committee, state.ledger_time);
+        state.custody.review_holders(
+            committee,
+            state.ledger_time,
+            state.configuration.rules_version,
+        );
         state.input.rules_version = state.select_rules_version(execution.approved_rules_version);
         state.input.pinned_replication = execution.pinned_replication;
         state.adopt_identities(&execution);

@@ -4,7 +4,7 @@
 //! twice a minute.
 //! Nothing here affects agreement, and members' claims about themselves are taken on trust.
 
-use wulan_types::{Epoch, Height, Micros, ReplicaId, ReplicaSet, SECOND, Threshold, Tip};
+use wulan_types::{Digest, Epoch, Height, Micros, ReplicaId, ReplicaSet, SECOND, Threshold, Tip};
 
 use crate::certifier::Certifier;
 use crate::chain::ChainState;
@@ -19,6 +19,9 @@ const STALL_TIMEOUT: Micros = 3 * SECOND;
 const MAX_SILENCE: Micros = 2 * SECOND;
 /// Two seconds at the shortest block interval.
 const MAX_LAG_BLOCKS: Height = 1_000;
+/// A replica that is silent, or has not completed a rejoin of another member, for this long counts
+/// as a fault in place of the members that have rejoined.
+const REJOIN_TIMEOUT: Micros = 45 * SECOND;
 
 /// What the monitor reads of the other parts of a replica.
 pub(crate) struct HealthInputs<'a> {
@@ -73,6 +76,55 @@ struct MemberProgress {
     height_raised_at: Micros,
     /// The latest `repair_epoch` of the member. It is estimated until the member is heard.
     epoch: Epoch,
+    /// The members whose key change it has yet to complete, and those whose rejoin. What they signed
+    /// before still counts there.
+    pending_key_changes: ReplicaSet,
+    pending_rejoins: ReplicaSet,
+    /// [`REJOIN_TIMEOUT`] after it was last heard with no pending rejoin.
+    rejoin_deadline: Micros,
+}
+
+impl MemberProgress {
+    fn observe_repairs(&mut self, inputs: &HealthInputs, id: ReplicaId) {
+        let (context, peer) = (inputs.context, inputs.context.peers.get_peer(id));
+        let is_own = id == context.keyring.own_id;
+        let claimed_epoch =
+            if is_own { Some(inputs.own_claim.repair_epoch) } else { peer.highest_epoch };
+        match claimed_epoch {
+            Some(epoch) => self.epoch = epoch,
+            None if !inputs.has_caught_up => self.epoch = inputs.estimate_epoch(id),
+            None => {}
+        }
+        let (committee, rejoin_epoch) =
+            (context.get_committee(), claimed_epoch.unwrap_or(peer.last_batch_epoch));
+        let known_committee = context.get_epoch_committee(self.epoch);
+        (self.pending_key_changes, self.pending_rejoins) = Default::default();
+        for (repaired_id, member) in (0..).zip(&inputs.state.members) {
+            // A key change resets the nonce.
+            let has_rejoined = member.rejoin_nonce != Digest::default();
+            if member.first_voting_epoch > self.epoch
+                && (!has_rejoined
+                    || known_committee.get_key_generation(repaired_id)
+                        != committee.get_key_generation(repaired_id))
+            {
+                self.pending_key_changes.insert(repaired_id);
+            } else if has_rejoined && member.first_voting_epoch > rejoin_epoch {
+                self.pending_rejoins.insert(repaired_id);
+            }
+        }
+        if claimed_epoch.is_none() {
+            let silence =
+                context.get_unix_time().saturating_sub(inputs.state.clocks.get_timestamp(id));
+            self.rejoin_deadline = (context.now + REJOIN_TIMEOUT).saturating_sub(silence);
+        } else if self.pending_rejoins.is_empty() {
+            self.rejoin_deadline =
+                if is_own { context.now } else { peer.heard_at } + REJOIN_TIMEOUT;
+        }
+    }
+
+    fn list_pending_repairs(&self) -> ReplicaSet {
+        self.pending_key_changes.unite(self.pending_rejoins)
+    }
 }
 
 #[derive(Default)]
@@ -109,14 +161,7 @@ impl HealthMonitor {
             let position = inputs.state.get_member(id).executed.position;
             let Progress { certified_height: height, is_idle, .. } = inputs.get_claim(id);
             let member = &mut self.members[index];
-            match inputs.context.peers.get_peer(id).highest_epoch {
-                Some(epoch) => member.epoch = epoch,
-                None if id == inputs.context.keyring.own_id => {
-                    member.epoch = inputs.own_claim.repair_epoch
-                }
-                None if !inputs.has_caught_up => member.epoch = inputs.estimate_epoch(id),
-                None => {}
-            }
+            member.observe_repairs(inputs, id);
             let previous_position = member.lane_position.replace(position);
             if previous_position != Some(position) {
                 member.has_lane_advanced = previous_position.is_some();
@@ -144,37 +189,50 @@ impl HealthMonitor {
         now > lane.lane_advanced_at.min(inputs.certifier.certified_at) + STALL_TIMEOUT / 3
     }
 
-    /// Returns the members whose latest key change or rejoin `observer` has yet to complete. What they
-    /// signed before still counts there.
-    fn list_pending_repairs(state: &ChainState, observer: &MemberProgress) -> ReplicaSet {
-        let members = (0..).zip(&state.members);
-        members
-            .filter(|(_, member)| member.first_voting_epoch > observer.epoch)
-            .map(|(id, _)| id)
-            .collect()
-    }
-
     /// Returns f minus the most faults that the cluster, or any one replica, has to tolerate.
     pub fn compute_fault_margin(&self, inputs: &HealthInputs, health: &[MemberHealth]) -> i64 {
-        let faulty_members: ReplicaSet = (0..)
-            .zip(health)
-            .filter(|(_, health)| {
-                !matches!(health, MemberHealth::Healthy | MemberHealth::RepairPending)
-            })
-            .map(|(id, _)| id)
-            .collect();
-        let count_faults_at = |(id, observer)| {
-            let mut members =
-                faulty_members.unite(Self::list_pending_repairs(inputs.state, observer));
-            members.remove(id);
-            members.get_count()
+        let faulty_members = list_faulty_members(health);
+        let is_overdue = |observer: &MemberProgress| {
+            !observer.pending_rejoins.is_empty() && inputs.context.now > observer.rejoin_deadline
+        };
+        let overdue_members = (0..).zip(&self.members).filter(|(_, observer)| is_overdue(observer));
+        let overdue_count =
+            faulty_members.unite(overdue_members.map(|(id, _)| id).collect()).get_count();
+        let count_faults_at = |(id, observer): (ReplicaId, &MemberProgress)| {
+            let count_with = |repairs| {
+                faulty_members.unite(repairs).subtract([id].into_iter().collect()).get_count()
+            };
+            let count = count_with(observer.list_pending_repairs());
+            // Members that only lost their disks have signed nothing false, so they can mislead no
+            // replica but this one. Retired keys may be stolen.
+            if is_overdue(observer) {
+                count.min(overdue_count).max(count_with(observer.pending_key_changes))
+            } else {
+                count
+            }
         };
         let fault_counts = (0..).zip(&self.members).map(count_faults_at);
         inputs.context.get_committee().get_fault_bound() as i64
             - fault_counts.fold(faulty_members.get_count(), usize::max) as i64
     }
 
-    pub fn assess_member(
+    pub fn assess_members(
+        &self,
+        inputs: &HealthInputs,
+        now: Micros,
+        clock_offsets: &[Option<i64>],
+    ) -> Vec<MemberHealth> {
+        let assess_member = |(id, &offset)| self.assess_member(inputs, now, id, offset);
+        let mut health: Vec<_> = (0..).zip(clock_offsets).map(assess_member).collect();
+        let ids = inputs.context.get_committee().get_ids();
+        let awaited_peers: Vec<_> = ids.map(|id| inputs.get_claim(id).awaited_peers).collect();
+        while let Some(id) = find_most_disputed(&awaited_peers, list_faulty_members(&health)) {
+            health[usize::from(id)] = MemberHealth::MissingPayloads;
+        }
+        health
+    }
+
+    fn assess_member(
         &self,
         inputs: &HealthInputs,
         now: Micros,
@@ -190,9 +248,10 @@ impl HealthMonitor {
         let max_skew = inputs.context.genesis.parameters.validity_before_us / 2;
         let is_skewed = clock_offset_us.is_some_and(|offset| offset.unsigned_abs() > max_skew);
         let custody = &inputs.state.custody;
-        let lacks_payloads = custody.is_overdue(id)
+        let lacks_payloads = claim.lacks_history
+            || custody.is_overdue(id)
+            || custody.is_replaced_substitute(id)
             || custody.has_failed_spot_checks(inputs.context.get_committee(), id);
-        let first_voting_epoch = inputs.state.get_member(id).first_voting_epoch;
         let conditions = [
             (inputs.state.get_member(id).violation_count > 0, MemberHealth::Equivocated),
             (is_unresponsive(inputs.context, now, id), MemberHealth::Silent),
@@ -206,7 +265,7 @@ impl HealthMonitor {
             (certified_at > member.lane_advanced_at + STALL_TIMEOUT, MemberHealth::LaneStalled),
             (lacks_payloads, MemberHealth::MissingPayloads),
             (
-                self.members.iter().any(|observer| observer.epoch < first_voting_epoch),
+                self.members.iter().any(|observer| observer.list_pending_repairs().contains(id)),
                 MemberHealth::RepairPending,
             ),
         ];
@@ -254,6 +313,32 @@ impl HealthMonitor {
             ),
         ])
     }
+}
+
+fn list_faulty_members(health: &[MemberHealth]) -> ReplicaSet {
+    let is_faulty = |health| !matches!(health, MemberHealth::Healthy | MemberHealth::RepairPending);
+    (0..).zip(health).filter(|&(_, &health)| is_faulty(health)).map(|(id, _)| id).collect()
+}
+
+/// A member that awaits a peer in vain and that peer are not both sound, but either may lie. Returns
+/// the member that is in most such pairs without `faulty_members`, so that one liar counts once.
+fn find_most_disputed(
+    awaited_peers: &[ReplicaSet],
+    faulty_members: ReplicaSet,
+) -> Option<ReplicaId> {
+    let members =
+        (0..awaited_peers.len() as ReplicaId).collect::<ReplicaSet>().subtract(faulty_members);
+    let get_awaited = |id: ReplicaId| awaited_peers[usize::from(id)].intersect(members);
+    let rank_member = |id| {
+        let waiting: ReplicaSet =
+            members.list_members().filter(|&other| get_awaited(other).contains(id)).collect();
+        (waiting.unite(get_awaited(id)).get_count(), get_awaited(id).get_count(), id)
+    };
+    members
+        .list_members()
+        .map(rank_member)
+        .max()
+        .and_then(|(count, _, id)| (count > 0).then_some(id))
 }
 
 fn find_first_condition<T>(conditions: impl IntoIterator<Item = (bool, T)>) -> Option<T> {

@@ -12,7 +12,7 @@ use wulan_types::{
     SnapshotCertificate, Tip, Vote, decode, get_leading_variant,
 };
 
-use crate::ReplicaState;
+use crate::{Holdings, ReplicaState};
 
 /// A message on an authenticated link. Messages may be lost, repeated and reordered.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize, EnumDiscriminants)]
@@ -58,6 +58,7 @@ pub enum PeerMessage {
     HandoverBlocks(Vec<(BlockHeader, Cut)>),
     /// The receiver is asked to sign these headers, which precede a key change, highest first.
     UncertifiedHeaders(Vec<BlockHeader>),
+    Holdings(Holdings),
 }
 
 impl PeerMessage {
@@ -125,6 +126,10 @@ pub struct Progress {
     /// Whether the sender is too far behind to store new batches.
     pub declines_batches: bool,
     pub stored_chunks: Option<crate::StoredChunks>,
+    /// Whether the sender lacks a block or an overdue payload that it is to hold and can obtain.
+    pub lacks_history: bool,
+    /// The peers that alone may have something else that it lacks, and do not deliver it.
+    pub awaited_peers: wulan_types::ReplicaSet,
     /// The rest is only for the operator's status.
     pub state: ReplicaState,
     /// The latest epoch that it has entered with no compact batch pending from before a repair.
@@ -222,6 +227,8 @@ pub struct PayloadKey {
     pub batch: BatchId,
     /// In ascending order. None stands for the whole batch.
     pub request_indexes: Vec<u32>,
+    /// A peer without the full form answers with those of these requests that it stores singly, if any.
+    pub fallback_indexes: Vec<u32>,
 }
 
 /// Stored data. A list may be only a prefix of what was requested.

@@ -4,7 +4,8 @@ use wulan_types::{
     Epoch, Height, IntervalLimit, MILLISECOND, Micros, ReplicaId, ReplicaSet, Tally,
 };
 
-use crate::Progress;
+use crate::custody::holdings::MAX_CLAIMED_GAPS;
+use crate::{Holdings, Progress};
 
 /// The longest interval between `Progress` messages, and after one that claims idleness.
 pub(crate) const PROGRESS_INTERVAL: Micros = 50 * MILLISECOND;
@@ -14,8 +15,13 @@ pub(crate) const IDLE_PROGRESS_INTERVAL: Micros = 600 * MILLISECOND;
 pub(crate) struct Peer {
     pub heard_at: Micros,
     pub progress: Progress,
+    /// The latest claim about its history, and when that arrived.
+    pub holdings: Option<Holdings>,
+    pub holdings_at: Micros,
     /// The highest `repair_epoch` that it has claimed to this process.
     pub highest_epoch: Option<Epoch>,
+    /// Until then, an epoch that it had reached by its last batch, according to the stored blocks.
+    pub last_batch_epoch: Epoch,
     /// The peer's Unix time minus this replica's monotonic time, less the delay of the link.
     pub clock_offset_us: Option<i64>,
     /// A claimed height that is old enough for consensus to have delivered it here too.
@@ -90,6 +96,13 @@ impl Peers {
             peer.overdue_height = height.min(progress.certified_height);
             peer.aging_claim = (progress.certified_height, now);
         }
+    }
+
+    pub fn record_holdings(&mut self, now: Micros, id: ReplicaId, mut holdings: Holdings) {
+        holdings.gaps.truncate(MAX_CLAIMED_GAPS);
+        holdings.gaps.shrink_to_fit();
+        let peer = self.get_peer_mut(id);
+        (peer.holdings, peer.holdings_at) = (Some(holdings), now);
     }
 
     pub fn record_checkpoint(&mut self, id: ReplicaId, height: Height) {

@@ -48,6 +48,8 @@ pub(crate) enum ReadKind {
         row_limit: u32,
         /// Whether the page may state that no row follows.
         is_current: bool,
+        /// Absent blocks that no peer supplies. The oldest retained block is none of them.
+        unavailable_heights: rangemap::RangeInclusiveSet<Height>,
     },
     NetPositions(PositionsRead),
     Receipts {
@@ -142,8 +144,13 @@ impl Read {
                 }
             }
             .map(create_answer),
-            ReadKind::Page { scope, start, row_limit, is_current } => {
+            ReadKind::Page { scope, start, row_limit, is_current, unavailable_heights } => {
                 store.read_page(scope, start, row_limit).map(|mut page| {
+                    if start == EntryPosition::OLDEST_RETAINED
+                        && let Some(gap) = unavailable_heights.get(&page.next.height)
+                    {
+                        page.next.height = gap.end() + 1;
+                    }
                     if page.is_complete && !is_current && page.rows.is_empty() {
                         return ServerMessage::Refusal { digest, reason: Refusal::NotReady };
                     }

@@ -84,6 +84,9 @@ pub struct ReplicaStatus {
     pub executed_height: Height,
     pub certified_height: Height,
     pub snapshot_height: Height,
+    /// The first block that it stores, archives or can fetch. Earlier ones are pruned.
+    #[serde(default)]
+    pub oldest_height: Height,
     /// The changes of keys and addresses whose proofs it holds and serves.
     pub confirmed_change_count: u32,
     /// Up to this height, f + 3 members have acknowledged a synced copy of each payload.
@@ -123,7 +126,7 @@ pub enum MemberHealth {
     /// Blocks are certified, but none executes a batch of its lane.
     LaneStalled,
     Lagging,
-    /// It has not acknowledged its share of the payloads, or has failed spot checks of it.
+    /// It lacks blocks or payloads that it is to hold, or does not serve them.
     MissingPayloads,
     /// It has new keys or has rejoined, but some member has yet to reach its first epoch since.
     RepairPending,

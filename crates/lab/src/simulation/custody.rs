@@ -38,7 +38,8 @@ pub(super) struct CustodyCheck {
     /// Each payload up to this height has been found since the faulty members last changed.
     checked_height: Height,
     faulty_members: ReplicaSet,
-    has_exceeded_fault_bound: bool,
+    /// The batches that were lost while more than f members were faulty. All others are still checked.
+    exempt_batches: BTreeSet<BatchId>,
 }
 
 impl CustodyCheck {
@@ -50,7 +51,7 @@ impl CustodyCheck {
             ack_batches: BTreeSet::new(),
             checked_height: 0,
             faulty_members: ReplicaSet::default(),
-            has_exceeded_fault_bound: false,
+            exempt_batches: BTreeSet::new(),
         }
     }
 
@@ -124,6 +125,8 @@ impl CustodyCheck {
         machines: &[Machine],
         archive: &Archive,
     ) -> CheckResult {
+        // Includes the members whose fault has ended since the previous check.
+        let recent_faults = self.list_faulty_members(machines);
         for (holder, machine) in self.holders.iter_mut().zip(machines) {
             if let Some(since) = holder.rebuilding_since {
                 let is_discarding = machine.disk.lock_contents().discards_payloads;
@@ -137,16 +140,16 @@ impl CustodyCheck {
             }
         }
         let faulty_members = self.list_faulty_members(machines);
-        self.has_exceeded_fault_bound |=
-            faulty_members.get_count() > self.committee.get_fault_bound();
-        wulan_types::mark_coverage("payload_faults_exceed_bound", self.has_exceeded_fault_bound);
+        let fault_count = recent_faults.get_count().max(self.faulty_members.get_count());
+        let exceeds_fault_bound = fault_count > self.committee.get_fault_bound();
+        wulan_types::mark_coverage("payload_faults_exceed_bound", exceeds_fault_bound);
         if std::mem::replace(&mut self.faulty_members, faulty_members) != self.faulty_members {
             self.checked_height = 0;
         }
-        if !self.has_exceeded_fault_bound {
-            for (height, batch) in list_partial_batches(archive, self.checked_height) {
+        for (height, batch) in list_partial_batches(archive, self.checked_height) {
+            if !is_recoverable(machines, batch, false) && self.exempt_batches.insert(batch.id) {
                 require!(
-                    is_recoverable(machines, batch, false),
+                    exceeds_fault_bound,
                     "payload lost: the correct members cannot supply {batch:?} of block {height}"
                 );
             }

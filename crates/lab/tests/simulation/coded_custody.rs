@@ -86,10 +86,10 @@ fn payees_decode_from_exactly_enough_shards_when_the_owners_refuse() {
     assert!(shard_count > 0);
 }
 
-#[test]
-fn another_members_shard_form_is_neither_stored_nor_counted_twice() {
+/// Returns how many batches, and how many payloads, `forger` has replaced with member 0's shard form.
+fn run_with_foreign_shard_forms(forger: u16) -> [usize; 2] {
     let mut plan = create_custody_plan(6 * SECOND);
-    mark_byzantine(&mut plan, &[6]);
+    mark_byzantine(&mut plan, &[forger]);
     add_disruption(&mut plan, 4 * SECOND..5 * SECOND, create_fault(FaultKind::Wipe, &[5]));
     let (mut forms, mut replaced_counts) = (std::collections::BTreeMap::new(), [0; 2]);
     run_scripted(&plan, |transit| {
@@ -112,14 +112,21 @@ fn another_members_shard_form_is_neither_stored_nor_counted_twice() {
             }
             _ => return,
         };
-        for batch in batches.into_iter().filter(|_| transit.from == 6) {
+        for batch in batches.into_iter().filter(|_| transit.from == forger) {
             if let Some(form) = forms.get(&batch.id) {
                 *batch = form.clone();
                 replaced_counts[kind] += 1;
             }
         }
     });
-    assert!(replaced_counts.iter().all(|&count| count > 0), "{replaced_counts:?}");
+    replaced_counts
+}
+
+/// The wiped member asks only some of its peers for batches.
+#[test]
+fn another_members_shard_form_is_neither_stored_nor_counted_twice() {
+    let counts = [6, 4, 3, 2, 1].map(run_with_foreign_shard_forms);
+    assert!(counts.iter().any(|counts| !counts.contains(&0)), "{counts:?}");
 }
 
 #[test]

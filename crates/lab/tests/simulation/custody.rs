@@ -95,6 +95,21 @@ fn without_repair_the_same_wipes_lose_a_payload() {
 }
 
 #[test]
+fn loss_is_detected_although_the_fault_bound_was_exceeded_earlier() {
+    let mut plan = create_wiping_plan();
+    for replica in 6..10 {
+        add_disruption(&mut plan, 1..2, DisruptionKind::DiscardPayloads { replica });
+    }
+    let outcome = run_scripted_plan(&plan, remove_payloads);
+    assert!(outcome.coverage.marks.contains_key("payload_faults_exceed_bound"));
+    let violations = outcome.summary.check.violations;
+    assert!(
+        violations.iter().any(|violation| violation.contains("payload lost")),
+        "{violations:?}"
+    );
+}
+
+#[test]
 fn holders_fetch_the_batches_that_their_owners_withhold() {
     let mut plan = create_partial_plan(10 * SECOND);
     add_disruption(&mut plan, 0..10 * SECOND, create_fault(FaultKind::WithholdData, &[0, 1]));
@@ -338,4 +353,29 @@ fn substitute_that_never_acknowledges_is_named_and_does_not_prevent_idleness() {
     assert!(status.replicated_height < statuses[4].certified_height);
     assert!(status.is_idle);
     assert_eq!(status.late_substitutes, (2..=2).collect());
+}
+
+#[test]
+fn restart_does_not_forget_the_missing_requests_of_the_own_bank() {
+    let mut plan = create_partial_plan(4 * SECOND);
+    plan.scenario.phases[0].rate = Rate::Constant(200.0);
+    add_idle_phase(&mut plan, 5.0);
+    plan.parameters.snapshot_interval_us = SECOND;
+    add_disruption(&mut plan, 7 * SECOND..7 * SECOND + 1, create_fault(FaultKind::Crash, &[1]));
+    let mut statuses = Vec::new();
+    run_scripted(&plan, |transit| {
+        if let PeerMessage::TransferRequest { request: TransferRequest::Payloads(_), .. } =
+            transit.message
+        {
+            transit.drop_if(transit.from == 1 && transit.time < 9 * SECOND);
+        }
+        if (7 * SECOND + 1..9 * SECOND).contains(&transit.time) {
+            statuses.extend((transit.get_status)(1).filter(|status| status.is_ready));
+        }
+    });
+    assert!(!statuses.is_empty());
+    for status in statuses {
+        assert!(status.payload_backlog_blocks > 0, "{status:?}");
+        assert_eq!(status.member_health[1], MemberHealth::MissingPayloads);
+    }
 }

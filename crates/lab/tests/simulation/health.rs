@@ -5,8 +5,8 @@ use wulan_lab::simulation::{
     ChangeKind, DisruptionKind, Plan, PlannedChange, Traffic, Transit, run_scripted_plan,
 };
 use wulan_replica::MemberHealth::{self, *};
-use wulan_replica::{PeerMessage, Problem, ReplicaStatus};
-use wulan_types::{MILLISECOND, Micros, Policy, ProtocolKind, SECOND, encode};
+use wulan_replica::{PeerMessage, Problem, ReplicaStatus, TransferRequest};
+use wulan_types::{Height, MILLISECOND, Micros, Policy, ProtocolKind, Replication, SECOND, encode};
 
 use crate::support::{add_disruption, create_fault, create_partition, create_plan, run_scripted};
 
@@ -198,5 +198,91 @@ fn returning_replica_is_current_only_once_it_has_every_earlier_block() {
             }
         });
         assert!(first_current_height.unwrap() >= earlier_height, "{kind:?}");
+    }
+}
+
+/// The only snapshot that member 0 restarts from follows both rejoins.
+#[test]
+fn restart_does_not_forget_rejoins_that_a_silent_replica_has_missed() {
+    let mut plan = create_history_plan(7, 14 * SECOND, &[(4, 2), (5, 4)]);
+    add_disruption(&mut plan, SECOND..14 * SECOND, create_fault(FaultKind::Crash, &[6]));
+    add_disruption(&mut plan, 8 * SECOND..8 * SECOND + 1, create_fault(FaultKind::Crash, &[0]));
+    let status = &collect_statuses(&plan, |_| {})[0];
+    let health = [Healthy, Healthy, Healthy, Healthy, RepairPending, RepairPending, Silent];
+    assert_eq!((status.fault_margin, &status.member_health[..]), (0, &health[..]));
+
+    plan.disruptions[2].start = 7 * SECOND;
+    assert_eq!(collect_statuses(&plan, |_| {})[0].member_health[4..], [Healthy, Healthy, Silent]);
+}
+
+/// Each of `wipes` is a member, and the second at which it loses its disk. It then fetches a snapshot.
+fn create_history_plan(replica_count: usize, duration: Micros, wipes: &[(u16, Micros)]) -> Plan {
+    let policy = Policy::FixedWith(ProtocolKind::Pbft, Replication::Full);
+    let mut plan = create_plan(replica_count, policy, duration);
+    plan.parameters.snapshot_interval_us = SECOND / 2;
+    plan.scenario.phases[0].rate = Rate::Constant(20.0);
+    for &(member, second) in wipes {
+        let wipe = create_fault(FaultKind::Wipe, &[member]);
+        add_disruption(&mut plan, second * SECOND..second * SECOND + 1, wipe);
+    }
+    plan
+}
+
+#[test]
+fn replica_that_completes_no_rejoin_counts_as_one_fault() {
+    for is_silent in [true, false] {
+        let mut plan = create_history_plan(7, 54 * SECOND, &[(5, 2), (4, 4), (3, 6)]);
+        if is_silent {
+            add_disruption(&mut plan, SECOND..54 * SECOND, create_fault(FaultKind::Crash, &[6]));
+        }
+        let statuses = collect_statuses(&plan, |transit| match &mut transit.message {
+            PeerMessage::Progress(progress) if transit.from == 6 => progress.repair_epoch = 0,
+            _ => {}
+        });
+        assert_eq!(statuses[0].member_health[3..6], [RepairPending; 3]);
+        assert_eq!(statuses[0].fault_margin, 1, "is_silent: {is_silent}");
+    }
+}
+
+/// Drops the requests for skipped blocks below `end_height`.
+fn drop_history_requests(transit: &mut Transit, end_height: Height) {
+    transit.drop_if(matches!(
+        transit.message,
+        PeerMessage::TransferRequest { request: TransferRequest::Metadata { with_results: true, first_height, .. }, .. } if first_height < end_height
+    ));
+}
+
+#[test]
+fn restored_member_counts_as_faulty_until_it_has_the_fully_replicated_history() {
+    let plan = create_history_plan(4, 40 * SECOND, &[(3, 10)]);
+    for status in collect_statuses(&plan, |transit| drop_history_requests(transit, Height::MAX)) {
+        check_status(&status, None, 0, [Healthy, Healthy, Healthy, MissingPayloads]);
+    }
+    let plan = create_history_plan(4, 15 * SECOND, &[(3, 10)]);
+    check_status(&collect_statuses(&plan, |_| {})[0], None, 1, [Healthy; 4]);
+}
+
+/// All members claim to have pruned the first blocks, except that a lying member 6 claims to store
+/// them and to await all others.
+#[test]
+fn pruned_history_is_owed_by_nobody_and_a_false_claim_of_it_counts_once() {
+    for (has_liar, duration_s) in [(false, 18), (true, 50)] {
+        let plan = create_history_plan(7, duration_s * SECOND, &[(3, 10), (4, 12), (5, 14)]);
+        let statuses = collect_statuses(&plan, |transit| {
+            let is_liar = has_liar && transit.from == 6;
+            drop_history_requests(
+                transit,
+                if has_liar && transit.to == 6 { Height::MAX } else { 20 },
+            );
+            match &mut transit.message {
+                PeerMessage::Holdings(holdings) if !is_liar => holdings.oldest_height = 20,
+                PeerMessage::Progress(progress) if is_liar => {
+                    progress.awaited_peers = (0..6).collect()
+                }
+                _ => {}
+            }
+        });
+        assert_eq!(statuses[0].member_health[..6], [Healthy; 6], "has_liar: {has_liar}");
+        assert_eq!(statuses[0].fault_margin, 2 - i64::from(has_liar));
     }
 }

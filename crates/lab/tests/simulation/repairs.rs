@@ -237,6 +237,32 @@ fn control_ack_of_a_retired_key_with_its_own_incarnation_certifies_no_forged_bat
     run_ack_of_retired_key(0);
 }
 
+/// Member 1 acks a forged batch under its next incarnation, and rejoins with the same keys. The ack
+/// arrives afterwards, when member 0 is the only faulty one.
+#[test]
+#[should_panic(expected = "which no replica has verified")]
+fn ack_that_a_liar_made_in_advance_ends_with_its_rejoin() {
+    let mut plan =
+        create_repair_plan(4, RepairKind::Rejoin, &[(1, FIRST_REPAIR_START)], 3 * SECOND);
+    mark_byzantine(&mut plan, &[0]);
+    let (mut tip, mut forged_id) = (Tip::default(), None);
+    let outcome = run_scripted_plan(&plan, |transit| {
+        if transit.time >= 2 * SECOND && forged_id.is_none() {
+            assert!(is_repair_complete(transit, 1));
+            let batch = create_forged_batch(transit, tip);
+            broadcast_message(transit, 1, &create_false_acks(vec![*forged_id.insert(batch.id)], 1));
+            broadcast_message(transit, 0, &PeerMessage::Batch(batch));
+        }
+        if let PeerMessage::Batch(batch) = &transit.message
+            && (transit.from, batch.id.lane) == (0, 0)
+        {
+            tip = batch.id.get_tip();
+            transit.drop_if(forged_id.is_some());
+        }
+    });
+    assert_no_violation(&outcome);
+}
+
 /// After the repair, lane 0 orders two headers that the old key of member 1 has signed for `position`.
 fn run_evidence_of_retired_key(position: u64) {
     for replica_count in REPLICA_COUNTS {

@@ -1,49 +1,36 @@
 //! The disk work of custody: finding the payloads that are missing, and storing fetched ones.
 
 use std::io;
-use std::ops::RangeInclusive;
+use std::ops::Range;
 use std::sync::Arc;
 
-use foldhash::HashSet;
-use rangemap::RangeInclusiveSet;
+use foldhash::{HashMap, HashSet};
 use wulan_types::{
-    Batch, BatchForm, Digest, Height, Keyring, Payload, ReplicaId, ServerMessage, Store,
+    Batch, BatchForm, Digest, Height, Keyring, Payload, ReplicaId, Request, ServerMessage, Store,
 };
 
 use super::queue::Duty;
 use super::recent::RecentBlocks;
 use super::sample::Sample;
 use super::state::Replacements;
+use super::survey::{Survey, SurveyResult};
 use crate::ConnectionId;
 use crate::queries::IncompleteReceipts;
 use crate::transfer::{FetchedPayload, MissingPayload};
 
 /// What reading a block costs besides its entries.
 const BLOCK_COST_BYTES: usize = 8 << 10;
-const MAX_ABSENT_RUNS: usize = 64;
 
 pub(crate) enum CustodyTask {
-    /// Sets the pruning limit, and lists the absent blocks.
-    Survey {
-        pruning_limit: Height,
-        first_height: Height,
-    },
+    Survey(Survey),
     Scan(Scan),
     Store(Duty, Vec<FetchedPayload>),
-    Answer {
-        receipts: Box<IncompleteReceipts>,
-        fetched: Vec<FetchedPayload>,
-        is_busy: bool,
-    },
+    Answer { receipts: Box<IncompleteReceipts>, fetched: Vec<FetchedPayload>, is_busy: bool },
     Sample(Sample),
 }
 
 pub(crate) enum CustodyResult {
-    Surveyed {
-        oldest_height: Height,
-        released_height: Height,
-        absent_heights: RangeInclusiveSet<Height>,
-    },
+    Surveyed(SurveyResult),
     Scanned(Duty, ScanResult),
     /// Holds the height of each payload that is not stored, with its source if it is invalid.
     Stored(Duty, Vec<(Height, Option<ReplicaId>)>),
@@ -54,6 +41,10 @@ pub(crate) enum CustodyResult {
 pub(crate) struct Scan {
     pub duty: Duty,
     pub heights: Vec<Height>,
+    /// Those of `heights` at which a fetch has failed, so that single requests are to stand in for shares.
+    pub failed_heights: Vec<Height>,
+    /// The heights of the [`Duty::COPIES`].
+    pub copied_heights: [Range<Height>; 2],
     /// The scan ends after the block that reaches either limit.
     pub max_missing_bytes: usize,
     pub max_read_bytes: usize,
@@ -74,14 +65,7 @@ pub(crate) struct ScanResult {
 impl CustodyTask {
     pub fn run_task(self, store: &dyn Store, keyring: &Keyring) -> io::Result<CustodyResult> {
         Ok(match self {
-            Self::Survey { pruning_limit, first_height } => {
-                store.set_pruning_limit(pruning_limit)?;
-                CustodyResult::Surveyed {
-                    absent_heights: list_absent_heights(store, first_height),
-                    oldest_height: store.get_oldest_height(),
-                    released_height: store.get_released_height(),
-                }
-            }
+            Self::Survey(survey) => CustodyResult::Surveyed(survey.run_survey(store)?),
             Self::Scan(scan) => {
                 CustodyResult::Scanned(scan.duty, scan.scan_blocks(store, keyring)?)
             }
@@ -98,16 +82,6 @@ impl CustodyTask {
             ),
         })
     }
-}
-
-/// Beyond [`MAX_ABSENT_RUNS`], all lower heights count as absent.
-fn list_absent_heights(store: &dyn Store, first_height: Height) -> RangeInclusiveSet<Height> {
-    let find_next_run = |run: &RangeInclusive<Height>| store.find_missing_heights(run.start() - 1);
-    let runs = std::iter::successors(store.find_missing_heights(Height::MAX), find_next_run);
-    let mut runs = runs.take_while(|run| *run.end() >= first_height);
-    let mut heights: RangeInclusiveSet<_> = runs.by_ref().take(MAX_ABSENT_RUNS).collect();
-    heights.extend(runs.next().map(|run| first_height..=*run.end()));
-    heights
 }
 
 impl Scan {
@@ -133,22 +107,29 @@ impl Scan {
             }
             let (mut digests, mut batches) =
                 (HashSet::default(), inventory.compact_batches.clone());
-            if matches!(self.duty, Duty::Party | Duty::Scrub)
-                && (!batches.is_empty() || inventory.has_shard_forms)
-            {
+            let checks_requests = [Duty::Party, Duty::Scrub].contains(&self.duty)
+                || Duty::COPIES.contains(&self.duty);
+            let checks_requests =
+                checks_requests && (!batches.is_empty() || inventory.has_shard_forms);
+            let (has_failed, mut stored) =
+                (self.failed_heights.contains(&height), HashMap::default());
+            if checks_requests || has_failed {
+                for request in store.read_added_requests(height) {
+                    result.read_bytes += request.get_bytes().len();
+                    stored.insert(request.digest, request);
+                }
+            }
+            if checks_requests {
                 let entries = inventory.block.entries.iter();
                 digests.extend(
                     entries
                         .filter(|entry| entry.has_party(keyring.own_id))
-                        .map(|entry| entry.request_digest),
+                        .map(|entry| entry.request_digest)
+                        .filter(|digest| !stored.contains_key(digest)),
                 );
-                for request in store.read_added_requests(height) {
-                    result.read_bytes += request.get_bytes().len();
-                    digests.remove(&request.digest);
-                }
                 if let Some(recent) = recent {
                     batches.extend(recent.list_shard_forms().cloned());
-                } else if !digests.is_empty() {
+                } else if !digests.is_empty() || self.find_copy_duty(height, true).is_some() {
                     for batch in store.read_shard_forms(&inventory) {
                         result.read_bytes += batch.get_bytes().len();
                         batches.push(batch);
@@ -166,7 +147,15 @@ impl Scan {
                     (!requests.is_empty()).then_some((height, Payload::Requests(requests))),
                 );
             }
-            for (duty, payload) in self.list_missing_payloads(keyring, height, &batches, digests) {
+            let missing = self.list_missing_payloads(keyring, height, &batches, digests, &stored);
+            for (duty, mut payload) in missing {
+                if has_failed {
+                    if let Some(share) = payload.assemble_share(keyring.own_id, &stored) {
+                        local_payloads.push((height, Payload::Batch(share)));
+                        continue;
+                    }
+                    payload.accept_single_requests(|digest| !stored.contains_key(digest));
+                }
                 missing_bytes += payload.estimate_bytes();
                 result.missing_payloads.push((duty, payload));
             }
@@ -175,13 +164,19 @@ impl Scan {
         Ok(result)
     }
 
-    /// `digests` are those of the own bank's requests that the replica lacks.
+    fn find_copy_duty(&self, height: Height, is_coded: bool) -> Option<Duty> {
+        let mode = usize::from(is_coded);
+        self.copied_heights[mode].contains(&height).then_some(Duty::COPIES[mode])
+    }
+
+    /// `digests` are those of the own bank's requests that are not among the `stored` single ones.
     fn list_missing_payloads(
         &self,
         keyring: &Keyring,
         height: Height,
         batches: &[Arc<Batch>],
         digests: HashSet<Digest>,
+        stored: &HashMap<Digest, Request>,
     ) -> Vec<(Duty, MissingPayload)> {
         let (own_id, mut missing) = (keyring.own_id, Vec::new());
         for batch in batches {
@@ -199,6 +194,11 @@ impl Scan {
                 let requests =
                     MissingPayload::for_requests(height, batch, |digest| digests.contains(digest));
                 missing.extend(requests.map(|payload| (Duty::Party, payload)));
+                if let Some(duty) = self.find_copy_duty(height, batch.is_coded()) {
+                    let is_missing = |digest: &Digest| !stored.contains_key(digest);
+                    let requests = MissingPayload::for_requests(height, batch, is_missing);
+                    missing.extend(requests.map(|payload| (duty, payload)));
+                }
             }
         }
         missing.retain(|(duty, _)| [*duty, Duty::Scrub].contains(&self.duty));
@@ -265,13 +265,21 @@ mod tests {
         let scan = Scan {
             duty: Duty::Party,
             heights,
+            failed_heights: Vec::new(),
+            copied_heights: [0..0, 0..0],
             max_missing_bytes: 0,
             max_read_bytes: 0,
             replacements,
             recent_blocks,
         };
         let digests = HashSet::from_iter([shares[0].requests[0].digest]);
-        let missing = scan.list_missing_payloads(&cluster.create_keyring(0), 1, &shares, digests);
+        let missing = scan.list_missing_payloads(
+            &cluster.create_keyring(0),
+            1,
+            &shares,
+            digests,
+            &HashMap::default(),
+        );
         assert_eq!(missing.len(), 2);
     }
 }

@@ -1,29 +1,37 @@
-//! Keeps the payloads of partially replicated batches available after they have executed.
+//! Keeps blocks and their payloads available after they have executed.
 //!
 //! A replica fetches the payloads that it is to hold, acknowledges them in its lane, and checks
 //! other holders. Execution waits for none of this. See `docs/payload-custody.md`.
 
+pub(crate) mod holdings;
 pub(crate) mod jobs;
 mod queue;
 pub(crate) mod recent;
+mod retention;
+#[cfg(test)]
+mod retention_tests;
 mod sample;
+mod shortfall;
 mod spot_check;
 mod state;
 #[cfg(test)]
 mod state_tests;
+mod survey;
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use rangemap::RangeInclusiveSet;
 use wulan_types::{
-    Batch, Block, Control, CustodyAck, Digest, Height, Keyring, MILLISECOND, Micros, ReplicaId,
-    Request, SECOND, hash_value,
+    Batch, Block, Control, CustodyAck, Digest, Height, IntervalLimit, Keyring, MILLISECOND, Micros,
+    ReplicaId, Request, SECOND, hash_value,
 };
 
 use self::jobs::{CustodyResult, CustodyTask, Scan, ScanResult};
 use self::queue::{Duty, RepairQueue};
 use self::recent::{RecentBlocks, SubmittedRequests};
+use self::retention::ReleaseLog;
+use self::shortfall::Shortfall;
 use self::spot_check::SpotChecker;
 pub(crate) use self::state::CustodyState;
 use self::state::{REVIEW_INTERVAL, Replacements};
@@ -34,7 +42,7 @@ use crate::queries::IncompleteReceipts;
 use crate::transfer::{FetchKind, FetchPolicy, FinishedFetch, PayloadFetcher};
 
 const POLL_INTERVAL: Micros = 10 * MILLISECOND;
-const SURVEY_INTERVAL: Micros = SECOND;
+const ASSESSMENT_INTERVAL: Micros = 100 * MILLISECOND;
 const ACK_INTERVAL: Micros = SECOND;
 const SCRUB_INTERVAL: Micros = 3_600 * SECOND;
 const ACCUSED_SCRUB_INTERVAL: Micros = 10 * SECOND;
@@ -63,6 +71,17 @@ pub(crate) struct Custody {
     replacements: Replacements,
     /// Up to these heights, only the own acks from before this start show that a duty is met.
     unchecked_heights: [(Duty, Height); 2],
+    /// Up to these heights, the [`Duty::COPIES`] are queued or met.
+    queued_copy_heights: [Height; 2],
+    first_copied_height: Height,
+    /// A payload that is missing up to this height makes the member count as faulty.
+    due_height: Height,
+    next_due_height: Height,
+    due_limit: IntervalLimit,
+    shortfall: Option<Shortfall>,
+    assessment_limit: IntervalLimit,
+    holdings_limit: IntervalLimit,
+    releases: ReleaseLog,
     recent_blocks: RecentBlocks,
     submitted_requests: SubmittedRequests,
     pub fetcher: PayloadFetcher<Purpose>,
@@ -71,6 +90,9 @@ pub(crate) struct Custody {
     poll_at: Micros,
     /// `None` while a survey runs.
     survey_at: Option<Micros>,
+    /// Whether a snapshot has skipped blocks since the running survey began.
+    is_survey_stale: bool,
+    epoch_search_limit: IntervalLimit,
     ack_at: Micros,
     /// A height that all members are to acknowledge, and since when.
     awaited_height: (Height, Micros),
@@ -96,6 +118,15 @@ impl Custody {
             oldest_height: None,
             released_height: 0,
             replacements: chain.custody.get_replacements().clone(),
+            queued_copy_heights: [0; 2],
+            first_copied_height: 1,
+            due_height: chain.height,
+            next_due_height: 0,
+            due_limit: IntervalLimit::default(),
+            shortfall: None,
+            assessment_limit: IntervalLimit::default(),
+            holdings_limit: IntervalLimit::default(),
+            releases: ReleaseLog::default(),
             recent_blocks: RecentBlocks::default(),
             submitted_requests: SubmittedRequests::default(),
             fetcher: PayloadFetcher::default(),
@@ -103,6 +134,8 @@ impl Custody {
             controls: Vec::new(),
             poll_at: 0,
             survey_at: Some(0),
+            is_survey_stale: false,
+            epoch_search_limit: IntervalLimit::default(),
             ack_at: 0,
             awaited_height: (0, 0),
             submitted_ack: None,
@@ -175,6 +208,8 @@ impl Custody {
         heights: RangeInclusive<Height>,
     ) {
         self.follow_state(own_id, state);
+        self.due_height = *heights.end();
+        (self.shortfall, self.is_survey_stale) = (None, true);
         self.absent_heights.insert(heights);
     }
 
@@ -188,11 +223,22 @@ impl Custody {
     /// Queues blocks that have been stored without being executed.
     pub fn add_filled_heights(&mut self, state: &CustodyState, heights: RangeInclusive<Height>) {
         self.absent_heights.remove(heights.clone());
-        let Some((first, last)) = state.get_partial_heights().map(RangeInclusive::into_inner)
-        else {
-            return;
-        };
         for duty in [Duty::LostShare, Duty::Substitute, Duty::Party] {
+            self.queue_partial_heights(state, duty, heights.clone());
+        }
+        for (duty, last) in Duty::COPIES.into_iter().zip(self.queued_copy_heights) {
+            self.queue_partial_heights(state, duty, *heights.start()..=last.min(*heights.end()));
+        }
+    }
+
+    /// Queues those of `heights` that may have a partially replicated batch.
+    fn queue_partial_heights(
+        &mut self,
+        state: &CustodyState,
+        duty: Duty,
+        heights: RangeInclusive<Height>,
+    ) {
+        if let Some((first, last)) = state.get_partial_heights().map(RangeInclusive::into_inner) {
             self.get_queue(duty)
                 .add_heights(first.max(*heights.start())..=last.min(*heights.end()));
         }
@@ -249,6 +295,7 @@ impl Custody {
         context: &mut Context,
         chain: &ChainState,
         certified_height: Height,
+        is_fill_stalled: bool,
     ) -> Vec<Control> {
         let now = context.now;
         if now >= self.poll_at {
@@ -261,6 +308,12 @@ impl Custody {
             if let Some(partial_heights) = chain.custody.get_partial_heights() {
                 self.start_jobs(context, chain, partial_heights, certified_height);
             }
+            if self.shortfall.is_none() || self.assessment_limit.try_pass(now, ASSESSMENT_INTERVAL)
+            {
+                self.queue_copies(context, &chain.custody, certified_height);
+                self.assess_shortfall(context, &chain.custody, certified_height, is_fill_stalled);
+            }
+            self.start_survey(context, chain, certified_height);
         }
         std::mem::take(&mut self.controls)
     }
@@ -274,19 +327,14 @@ impl Custody {
     ) {
         let (now, state, (first_height, last_height)) =
             (context.now, &chain.custody, partial_heights.into_inner());
-        if self.survey_at.take_if(|time| *time <= now).is_some() {
-            let pruning_limit = state.get_pruning_limit(context.get_committee(), chain.height);
-            run_task(context, CustodyTask::Survey { pruning_limit, first_height });
-        }
         let Some(oldest_height) = self.oldest_height else { return };
         let stored_heights = first_height.max(oldest_height)..=last_height.min(certified_height);
         let pruned_heights = 0..=stored_heights.start() - 1;
         self.queues.iter_mut().for_each(|queue| queue.remove_heights(pruned_heights.clone()));
-        self.absent_heights.remove(pruned_heights);
         let first_replaced = self.replacements.find_first_addition(&Replacements::default());
         self.get_queue(Duty::Substitute)
             .remove_heights(0..=first_replaced.map_or(last_height, |first| first - 1));
-        // A full disk hides the absent blocks, and repair must not use up its reserve.
+        // Repair must not use up the reserve.
         if context.environment.is_disk_full {
             return;
         }
@@ -298,15 +346,21 @@ impl Custody {
             self.scrubbed_at = Some(now);
             self.get_queue(Duty::Scrub).add_heights(stored_heights.clone());
         }
-        self.start_rounds(context, certified_height);
+        self.start_rounds(context, state, certified_height);
         if let Some(sample) = self.spot_checker.start_check(context, chain, stored_heights) {
             run_task(context, CustodyTask::Sample(sample));
         }
     }
 
-    fn start_rounds(&mut self, context: &mut Context, certified_height: Height) {
+    fn start_rounds(
+        &mut self,
+        context: &mut Context,
+        state: &CustodyState,
+        certified_height: Height,
+    ) {
         let is_replaced =
-            self.replacements.get_members(Height::MAX).contains(context.keyring.own_id);
+            self.replacements.get_members(Height::MAX).contains(context.keyring.own_id)
+                && !state.is_replaced_substitute(context.keyring.own_id);
         let bytes_per_s = context.get_background_rate() as usize;
         // New blocks wait for the running round, and must not leave the holders' memory.
         let round_bytes = MAX_ROUND_BYTES.min(bytes_per_s.div_ceil(2));
@@ -322,8 +376,17 @@ impl Custody {
             if let Some(heights) = self.get_queue(duty).start_round(context.now, certified_height) {
                 let (replacements, recent_blocks) =
                     (self.replacements.clone(), self.recent_blocks.clone());
+                let queue = &self.queues[duty as usize];
                 let scan = Scan {
                     duty,
+                    failed_heights: heights
+                        .iter()
+                        .copied()
+                        .filter(|&height| queue.has_failed(height))
+                        .collect(),
+                    copied_heights: self
+                        .queued_copy_heights
+                        .map(|last| self.first_copied_height..last + 1),
                     heights,
                     max_missing_bytes,
                     max_read_bytes,
@@ -347,7 +410,11 @@ impl Custody {
         if context.environment.is_disk_full || context.now < self.ack_at {
             return None;
         }
-        let required_heights = state.get_retained_height(context.get_committee())..=Height::MAX;
+        // Repeating the retained height keeps it when the members that released it replace their disks.
+        let first_required = (state.get_retained_height(context.get_committee()))
+            .max(self.released_height)
+            .max(self.shortfall.as_ref()?.lost_height + 1);
+        let required_heights = first_required..=Height::MAX;
         let first_absent = self.absent_heights.overlapping(&required_heights).next();
         let first_absent = first_absent.map(|run| *run.start().max(required_heights.start()));
         let find_complete_height = |duties: &[Duty]| {
@@ -359,7 +426,7 @@ impl Custody {
                 .fold(last_height.min(certified_height), |limit, height| limit.min(height - 1))
         };
         let ack = CustodyAck {
-            oldest_height: self.released_height.min(last_height + 1),
+            oldest_height: first_required.min(last_height + 1),
             named_height: find_complete_height(&[Duty::NewShare, Duty::LostShare]),
             substitute_height: find_complete_height(&[Duty::Substitute]),
             revision: state.get_revision(),
@@ -394,10 +461,19 @@ impl Custody {
         match fetch.tag {
             Purpose::Repair(duty) => {
                 let retained_height = state.get_retained_height(context.get_committee());
-                for height in
-                    fetch.failed_heights.into_iter().filter(|&height| height >= retained_height)
-                {
-                    self.get_queue(duty).defer_height(now, height);
+                let fault_bound = context.get_committee().get_fault_bound();
+                let queue = &mut self.queues[duty as usize];
+                for (height, awaited_peers) in fetch.failures {
+                    // Only a retry asks for single requests, and peers may not have a new block yet.
+                    let is_conclusive = queue.has_failed(height) && height <= self.due_height;
+                    if is_conclusive && awaited_peers.is_empty() && height < retained_height {
+                        tracing::debug!(height, ?duty, "all peers have pruned a missing payload");
+                        continue;
+                    }
+                    queue.record_failure(now, height);
+                    if is_conclusive && awaited_peers.get_count() <= fault_bound {
+                        queue.record_denial(height, awaited_peers);
+                    }
                 }
                 run_task(context, CustodyTask::Store(duty, fetch.payloads));
             }
@@ -429,20 +505,7 @@ impl Custody {
     ) {
         let now = context.now;
         match result {
-            CustodyResult::Surveyed { oldest_height, released_height, absent_heights } => {
-                self.released_height = released_height;
-                (self.survey_at, self.oldest_height) =
-                    (Some(now + SURVEY_INTERVAL), Some(oldest_height));
-                for run in std::mem::take(&mut self.absent_heights) {
-                    absent_heights
-                        .gaps(&run)
-                        .for_each(|filled| self.add_filled_heights(state, filled));
-                }
-                for run in absent_heights.iter() {
-                    self.queues.iter_mut().for_each(|queue| queue.remove_heights(run.clone()));
-                }
-                self.absent_heights = absent_heights;
-            }
+            CustodyResult::Surveyed(result) => self.handle_survey(context, state, result),
             CustodyResult::Scanned(duty, result) => self.handle_scan(context, duty, result),
             CustodyResult::Stored(duty, unstored) => {
                 for (height, invalid_source) in unstored {

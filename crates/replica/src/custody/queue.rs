@@ -3,8 +3,8 @@
 
 use std::ops::RangeInclusive;
 
-use rangemap::RangeInclusiveSet;
-use wulan_types::{Height, MILLISECOND, Micros, SECOND};
+use rangemap::{RangeInclusiveMap, RangeInclusiveSet};
+use wulan_types::{Height, MILLISECOND, Micros, ReplicaSet, SECOND};
 
 /// Collects the payloads of many blocks into a few messages.
 const ROUND_INTERVAL: Micros = 200 * MILLISECOND;
@@ -25,13 +25,27 @@ pub(crate) enum Duty {
     Substitute,
     /// Its bank is the payer or the payee of a request.
     Party,
+    /// So many members have released a partial batch that each of the others stores all its requests.
+    PartialCopy,
+    /// Likewise for a coded batch.
+    CodedCopy,
     /// Any of the others. A scrub only moves heights to their queues.
     Scrub,
 }
 
 impl Duty {
-    pub const ALL: [Self; 5] =
-        [Self::NewShare, Self::LostShare, Self::Substitute, Self::Party, Self::Scrub];
+    pub const ALL: [Self; 7] = [
+        Self::NewShare,
+        Self::LostShare,
+        Self::Substitute,
+        Self::Party,
+        Self::PartialCopy,
+        Self::CodedCopy,
+        Self::Scrub,
+    ];
+    pub const REPAIRS: &[Self] = Self::ALL.split_at(Self::Scrub as usize).0;
+    /// In the order of [`super::holdings::Holdings::copied_heights`].
+    pub const COPIES: [Self; 2] = [Self::PartialCopy, Self::CodedCopy];
 }
 
 #[derive(Default)]
@@ -40,6 +54,10 @@ pub(super) struct RepairQueue {
     /// The heights of the running round.
     active: Vec<Height>,
     deferred: RangeInclusiveSet<Height>,
+    /// The queued heights at which a fetch has failed.
+    failed: RangeInclusiveSet<Height>,
+    /// Those of them whose payloads all but at most f peers have denied, with these peers.
+    denied: RangeInclusiveMap<Height, ReplicaSet>,
     next_round_at: Micros,
     retry_at: Micros,
     /// The lowest height of the previous retry. The next one continues below it.
@@ -82,7 +100,38 @@ impl RepairQueue {
     /// Removes `heights`, except from the running round.
     pub fn remove_heights(&mut self, heights: RangeInclusive<Height>) {
         self.waiting.remove(heights.clone());
-        self.deferred.remove(heights);
+        self.deferred.remove(heights.clone());
+        self.failed.remove(heights.clone());
+        self.denied.remove(heights);
+    }
+
+    pub fn has_failed(&self, height: Height) -> bool {
+        self.failed.contains(&height)
+    }
+
+    pub fn record_failure(&mut self, now: Micros, height: Height) {
+        insert_run(&mut self.failed, height..=height);
+        self.defer_height(now, height);
+    }
+
+    /// Records that all peers but `awaited_peers` lack the payloads that are missing at `height`.
+    pub fn record_denial(&mut self, height: Height, awaited_peers: ReplicaSet) {
+        if self.denied.len() < MAX_RUN_COUNT || self.denied.contains_key(&height) {
+            self.denied.insert(height..=height, awaited_peers);
+        }
+    }
+
+    pub fn list_awaited_peers(&self) -> ReplicaSet {
+        self.denied.iter().fold(ReplicaSet::default(), |all, (_, &peers)| all.unite(peers))
+    }
+
+    /// Like [`Self::find_first_height`], without the denied heights.
+    pub fn find_first_available(&self, min_height: Height) -> Option<Height> {
+        let mut height = self.find_first_height(min_height)?;
+        while let Some((run, _)) = self.denied.get_key_value(&height) {
+            height = self.find_first_height(run.end() + 1)?;
+        }
+        Some(height)
     }
 
     pub fn contains_height(&self, height: Height) -> bool {
@@ -138,7 +187,11 @@ impl RepairQueue {
     }
 
     pub fn finish_round(&mut self) {
-        self.active.clear();
+        for height in std::mem::take(&mut self.active) {
+            if self.has_failed(height) && !self.contains_height(height) {
+                self.remove_heights(height..=height);
+            }
+        }
     }
 }
 

@@ -48,11 +48,9 @@ impl SpotChecker {
         let holder = suspect.map(|(id, _)| id).or(candidates.get(index).copied())?;
         let (ack, retained_height) =
             (state.get_ack(holder), state.get_retained_height(context.get_committee()));
-        // Equal retentions in bytes cover unequal heights. Less than a quarter counts as discarding.
-        let max_oldest_height = chain.height - chain.height.saturating_sub(retained_height) / 4;
-        let first = ack
-            .oldest_height
-            .min(max_oldest_height)
+        // Other members make up for the copies that it claims to have released.
+        let holdings = context.peers.get_peer(holder).holdings.as_ref();
+        let first = (holdings.map_or(0, |holdings| holdings.released_height))
             .max(retained_height)
             .max(*stored_heights.start());
         let heights = Some(first..=ack.named_height.min(*stored_heights.end()))

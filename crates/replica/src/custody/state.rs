@@ -8,8 +8,8 @@ use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
-    Batch, Committee, CustodyAck, Height, Micros, ReplicaId, ReplicaSet, SECOND, Threshold,
-    hash_value,
+    Batch, Committee, CustodyAck, Height, Micros, ReplicaId, ReplicaSet, RulesVersion, SECOND,
+    Threshold, hash_value,
 };
 
 /// A member is overdue one to two intervals after a block that it has not acknowledged.
@@ -18,6 +18,8 @@ pub(crate) const REVIEW_INTERVAL: Micros = 3 * SECOND;
 const MAX_BLOCK_DURATION: Micros = SECOND;
 /// After an hour an overdue member is replaced in the blocks that it acknowledged too.
 const MAX_OVERDUE_REVIEWS: u32 = 1_200;
+/// A substitute is replaced once it has trailed the median member at this many reviews in a row.
+const MAX_SUBSTITUTE_REVIEWS: u32 = 3;
 pub(crate) const ACCUSATION_LIFETIME: Micros = 600 * SECOND;
 
 /// The replaced members, each with the first height at which it is replaced.
@@ -174,8 +176,16 @@ impl CustodyState {
         ack.substitute_height.max(first_replaced.map_or(Height::MAX, |first| first - 1))
     }
 
-    /// Returns the substitutes that hold back the replicated height. They are not replaced, because
-    /// a correct one may have hours of history to copy, and a faulty one could acknowledge falsely.
+    /// Returns whether `member` has its own share, and is replaced for its late copies as a substitute.
+    pub fn is_replaced_substitute(&self, member: ReplicaId) -> bool {
+        let holder = &self.holders[usize::from(member)];
+        self.replacements.0.contains_key(&member)
+            && holder.overdue_review_count >= MAX_SUBSTITUTE_REVIEWS
+            && self.get_substitute_height(holder.ack) < self.due_height
+            && !self.is_overdue(member)
+    }
+
+    /// Returns the substitutes that hold back the replicated height, and are not replaced.
     pub fn list_late_substitutes(&self) -> ReplicaSet {
         let is_late = |id, ack| {
             !self.replacements.0.contains_key(&id)
@@ -256,7 +266,12 @@ impl CustodyState {
     }
 
     /// Replaces and reinstates holders, if a review is due.
-    pub fn review_holders(&mut self, committee: &Committee, ledger_time: Micros) {
+    pub fn review_holders(
+        &mut self,
+        committee: &Committee,
+        ledger_time: Micros,
+        rules_version: RulesVersion,
+    ) {
         if self.since_review_us < REVIEW_INTERVAL || self.last_height == 0 {
             return;
         }
@@ -265,22 +280,37 @@ impl CustodyState {
         // When most members are late the cluster is overloaded, and more copies would add to that.
         let median_height = self.select_ack(self.holders.len() / 2, |ack| ack.named_height);
         let median_height = std::mem::replace(&mut self.median_height, median_height);
-        let mut candidates = Vec::new();
+        let median_substitute_height =
+            self.select_ack(self.holders.len() / 2, |ack| self.get_substitute_height(ack));
+        let (mut candidates, mut late_substitutes) = (Vec::new(), Vec::new());
         for id in committee.get_ids() {
             let is_overdue = self.is_overdue(id) && self.get_ack(id).named_height < median_height;
+            let substitute_height = self.get_substitute_height(self.get_ack(id));
+            let is_late_substitute = rules_version >= 4
+                && substitute_height < self.due_height.min(median_substitute_height);
             let holder = &mut self.holders[usize::from(id)];
             holder.accusations.retain(|_, expires_at| *expires_at > ledger_time);
-            holder.overdue_review_count =
-                if is_overdue { holder.overdue_review_count.saturating_add(1) } else { 0 };
-            if holder.overdue_review_count > MAX_OVERDUE_REVIEWS
-                || self.has_failed_spot_checks(committee, id)
-            {
+            let review_count = holder.overdue_review_count.saturating_add(1);
+            let review_count = match (is_overdue, is_late_substitute) {
+                (true, _) => review_count,
+                (false, true) => review_count.min(MAX_SUBSTITUTE_REVIEWS),
+                (false, false) => 0,
+            };
+            holder.overdue_review_count = review_count;
+            if review_count > MAX_OVERDUE_REVIEWS || self.has_failed_spot_checks(committee, id) {
                 candidates.push((self.first_height, id));
             } else if is_overdue {
                 candidates.push((self.first_height.max(self.get_ack(id).named_height + 1), id));
+            } else if review_count == MAX_SUBSTITUTE_REVIEWS {
+                late_substitutes.push((substitute_height + 1, id));
             }
         }
         candidates.sort_unstable();
+        if let Some(&(first_replaced, _)) = candidates.first() {
+            candidates.extend(
+                late_substitutes.iter().map(|&(first, id)| (first.max(first_replaced), id)),
+            );
+        }
         candidates.truncate(committee.get_fault_bound());
         let replacements =
             Replacements(candidates.iter().map(|&(first, id)| (id, first)).collect());

@@ -28,7 +28,7 @@ impl Fixture {
             self.height += 1;
             self.state.begin_block(self.height, SECOND, true);
             (first_member..31).for_each(|member| self.state.apply_ack(member, self.create_ack()));
-            self.state.review_holders(&self.cluster.committee, self.height * SECOND);
+            self.state.review_holders(&self.cluster.committee, self.height * SECOND, 4);
         }
     }
 
@@ -135,12 +135,37 @@ fn pruning_waits_for_the_acks_of_all_members_or_the_releases_of_more_than_f() {
 }
 
 #[test]
+fn late_substitute_is_replaced_from_rules_version_4_on() {
+    for (rules_version, expected) in [(3, vec![0]), (4, vec![0, 1])] {
+        let mut fixture = Fixture::new();
+        fixture.execute_blocks(10, 0);
+        for height in 11..40 {
+            fixture.height = height;
+            fixture.state.begin_block(height, SECOND, true);
+            let ack = fixture.create_ack();
+            fixture.state.apply_ack(1, CustodyAck { substitute_height: 10, ..ack });
+            (2..31).for_each(|member| fixture.state.apply_ack(member, ack));
+            fixture.state.review_holders(
+                &fixture.cluster.committee,
+                height * SECOND,
+                rules_version,
+            );
+        }
+        assert_eq!(fixture.list_replaced(11), expected);
+        assert_eq!(fixture.state.is_replaced_substitute(1), rules_version == 4);
+        assert_eq!(fixture.state.get_replicated_height(39) == 39, rules_version == 4);
+        fixture.execute_blocks(3, 0);
+        assert_eq!(fixture.list_replaced(Height::MAX), [0; 0]);
+    }
+}
+
+#[test]
 fn a_jump_of_ledger_time_makes_no_member_overdue() {
     let mut fixture = Fixture::new();
     fixture.execute_blocks(3, 0);
     for height in 4..=6 {
         fixture.state.begin_block(height, 3_600 * SECOND, true);
-        fixture.state.review_holders(&fixture.cluster.committee, height * 3_600 * SECOND);
+        fixture.state.review_holders(&fixture.cluster.committee, height * 3_600 * SECOND, 4);
     }
     assert!(!fixture.state.is_overdue(0));
 }

@@ -109,6 +109,7 @@ impl Gateway {
                 start,
                 row_limit: row_limit.clamp(1, MAX_PAGE_ROWS),
                 is_current,
+                unavailable_heights: context.unavailable_heights.clone(),
             })
         };
         let filter_lookup = |lookup| ReadKind::Filtered { access, lookup: Box::new(lookup) };

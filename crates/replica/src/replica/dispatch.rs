@@ -171,6 +171,7 @@ impl Replica {
                 self.mempool.set_peer_paused(from, progress.declines_batches);
                 self.offer_changes(from, progress.key_change_count);
             }
+            PeerMessage::Holdings(holdings) => context.peers.record_holdings(now, from, holdings),
             // The handshake may need peers whose keys are new.
             PeerMessage::KeyChanges(changes) => self.handle_key_changes(from, &changes),
             // Nothing may reach the disk before the handshake has judged it.
@@ -338,7 +339,7 @@ impl Replica {
                 self.snapshot_fetch.handle_pages_stored(height, &indexes)
             }
             TaskResult::MissingHeights(heights) => {
-                self.history_fill.handle_missing_heights(context.now, heights)
+                self.history_fill.handle_missing_heights(context, heights)
             }
             TaskResult::HistoryFilled(result) => {
                 for &height in &result.stored_heights {

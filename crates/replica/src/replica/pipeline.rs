@@ -277,7 +277,8 @@ impl Replica {
         let certified_height = self.certifier.certified_height;
         self.mempool
             .set_excluded_holders(state.custody.get_replacements().get_members(Height::MAX));
-        let mut controls = self.custody.poll(context, state, certified_height);
+        let is_fill_stalled = self.history_fill.is_stalled(context.now);
+        let mut controls = self.custody.poll(context, state, certified_height, is_fill_stalled);
         if self.membership.is_admitted() && !self.is_behind {
             controls.extend(
                 self.custody
@@ -306,6 +307,7 @@ impl Replica {
         let state = if is_executed { &self.executor.state } else { &executor.state };
         let skipped_heights = self.certifier.certified_height + 1..=height;
         self.custody.skip_heights(self.context.keyring.own_id, &state.custody, skipped_heights);
+        self.history_fill.reset_deadline(self.context.now);
         // The skipped blocks may hold any pending request, and never reach the gateway.
         self.gateway.refuse_all_pending(&mut self.context);
         if is_executed {

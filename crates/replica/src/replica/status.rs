@@ -27,6 +27,7 @@ impl Replica {
 
     /// Returns what this replica tells its peers about itself.
     pub(super) fn create_progress(&self) -> Progress {
+        let shortfall = self.custody.get_shortfall();
         Progress {
             certified_height: self.certifier.certified_height,
             snapshot_height: self.snapshots.get_height(),
@@ -34,6 +35,8 @@ impl Replica {
             load_permille: self.context.load_permille,
             declines_batches: self.declines_batches,
             stored_chunks: self.snapshot_fetch.get_stored_chunks(),
+            lacks_history: shortfall.is_none_or(|shortfall| shortfall.lacks_history),
+            awaited_peers: shortfall.map(|shortfall| shortfall.awaited_peers).unwrap_or_default(),
             state: self.get_replica_state(),
             repair_epoch: self.repair_epoch,
             is_disk_full: self.context.environment.is_disk_full,
@@ -75,10 +78,7 @@ impl Replica {
         let own_id = context.keyring.own_id;
         let clock_offsets = compute_clock_offsets(context, now);
         let inputs = self.create_health_inputs();
-        let member_health: Vec<_> = (0..)
-            .zip(&clock_offsets)
-            .map(|(id, &offset)| self.health.assess_member(&inputs, now, id, offset))
-            .collect();
+        let member_health = self.health.assess_members(&inputs, now, &clock_offsets);
         let problem = self.health.find_problem(&inputs, now);
         let mut fault_margin = self.health.compute_fault_margin(&inputs, &member_health);
         // A problem that is not this replica's own fault is the cluster's.
@@ -100,6 +100,8 @@ impl Replica {
                 references: self.executor.ledger.get_reference_usage(id),
             }
         });
+        let oldest_height =
+            self.custody.get_shortfall().map_or(1, |shortfall| shortfall.holdings.oldest_height);
         ReplicaStatus {
             replica_id: own_id,
             standing: self.get_replica_state(),
@@ -121,6 +123,8 @@ impl Replica {
             executed_height: state.height,
             certified_height: self.certifier.certified_height,
             snapshot_height: self.snapshots.get_height(),
+            oldest_height: (context.unavailable_heights.get(&oldest_height))
+                .map_or(oldest_height, |gap| gap.end() + 1),
             confirmed_change_count: context.key_history.get_change_count(),
             replicated_height: state.custody.get_replicated_height(self.certifier.certified_height),
             payload_backlog_blocks: self.custody.count_backlog(),

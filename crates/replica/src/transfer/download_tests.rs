@@ -5,7 +5,7 @@ use super::{Downloader, Purpose};
 use crate::context::Context;
 use crate::{Action, PeerMessage, ReplicaConfig, Setup};
 
-pub(super) fn create_context() -> Context {
+pub(crate) fn create_context() -> Context {
     let cluster = TestCluster::new(10);
     let (keyring, config) = (cluster.create_keyring(0), ReplicaConfig::default());
     Context::new(Setup {

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use wulan_types::{Height, Micros, ReplicaId, SECOND};
+use wulan_types::{Height, Micros, ReplicaId, ReplicaSet, SECOND};
 
 use super::block::FillResult;
 use super::download::BlockTag;
@@ -10,6 +10,7 @@ use super::scheduler::{FetchKind, charge_background_rate};
 use super::{Downloader, MAX_ITEM_COUNT, Purpose};
 use crate::TransferResponse;
 use crate::context::Context;
+use crate::custody::holdings::find_sources;
 use crate::job::Task;
 
 /// How often the store is asked for gaps, and how long one range may go without progress.
@@ -18,6 +19,10 @@ const STALL_TIMEOUT: Micros = 10 * SECOND;
 const CHILD_RETRY_INTERVAL: Micros = SECOND / 2;
 /// Several responses of metadata, so that batches arrive in the meantime.
 const MAX_WINDOW_LENGTH: u64 = 4 * MAX_ITEM_COUNT as u64;
+/// The fill counts as stalled once it is this far behind the minimum rate that the next two set.
+const MAX_DELIVERY_LAG: Micros = 20 * SECOND;
+const MAX_TIME_PER_BLOCK: Micros = SECOND / 10;
+const MAX_TIME_PER_BYTE: Micros = 10;
 const KIND: FetchKind = FetchKind::Blocks(Purpose::History);
 
 pub(crate) struct HistoryFill {
@@ -32,6 +37,12 @@ pub(crate) struct HistoryFill {
     skipped: Option<RangeInclusive<Height>>,
     /// Doubles with each stall in a row, so that a long run without a source takes few.
     skip_length: u64,
+    /// The peers that claim a skipped height. Their claims cannot shorten further skips.
+    failed_sources: ReplicaSet,
+    /// When the fill counts as stalled. `None` until it first runs.
+    delivery_deadline: Option<Micros>,
+    /// Received for blocks of `heights` that are not stored yet.
+    received_bytes: u64,
     search_at: Micros,
     is_job_running: bool,
 }
@@ -45,19 +56,38 @@ impl HistoryFill {
             window_length: MAX_ITEM_COUNT as u64,
             skipped: None,
             skip_length: 1,
+            failed_sources: ReplicaSet::default(),
+            delivery_deadline: None,
+            received_bytes: 0,
             search_at: 0,
             is_job_running: false,
         }
     }
 
+    /// Returns whether peers deliver less than the minimum rate, so that their claims may be false.
+    pub fn is_stalled(&self, now: Micros) -> bool {
+        self.delivery_deadline.is_some_and(|deadline| deadline < now)
+    }
+
+    pub fn reset_deadline(&mut self, now: Micros) {
+        self.delivery_deadline = Some(now + MAX_DELIVERY_LAG);
+    }
+
+    fn extend_deadline(&mut self, now: Micros, duration: Micros) {
+        let deadline =
+            self.delivery_deadline.unwrap_or(now).max(now.saturating_sub(MAX_DELIVERY_LAG));
+        self.delivery_deadline = Some((deadline + duration).min(now + MAX_DELIVERY_LAG));
+    }
+
     pub fn advance_fill(&mut self, context: &mut Context) {
+        self.delivery_deadline.get_or_insert(context.now + MAX_DELIVERY_LAG);
         if self.is_job_running || context.environment.is_disk_full {
             return;
         }
         if context.now >= self.search_at {
             self.is_job_running = true;
             if let Some(heights) = self.heights.take() {
-                self.handle_stall(heights);
+                self.handle_stall(context, heights);
             }
             return context.run_task(Task::FindMissingHeights(self.skipped.clone()));
         }
@@ -71,36 +101,77 @@ impl HistoryFill {
             self.is_job_running = true;
             context.run_task(Task::FillHistory(blocks, context.keyring.committee.clone()));
         } else if context.fetches.has_background_credit(context.now, KIND) {
-            self.downloader
-                .send_requests(context, heights.clone(), |peer| peer.progress.certified_height);
+            self.downloader.send_requests(context, heights.clone(), |peer| {
+                let may_store = peer
+                    .holdings
+                    .as_ref()
+                    .is_none_or(|holdings| holdings.find_run(*heights.end()).0);
+                if may_store { peer.progress.certified_height } else { 0 }
+            });
         } else {
             // Waiting for the own rate limit is no stall.
+            self.reset_deadline(context.now);
             self.search_at = context.now + STALL_TIMEOUT;
         }
     }
 
-    fn handle_stall(&mut self, heights: RangeInclusive<Height>) {
+    fn handle_stall(&mut self, context: &Context, heights: RangeInclusive<Height>) {
         let (first, last) = heights.into_inner();
         self.window_length = 1;
         if first == last {
-            let start = self.run_start.max((last + 1).saturating_sub(self.skip_length));
-            // A stall above the skipped heights must not make the older ones wait for those again.
-            let skipped = self.skipped.take().unwrap_or(start..=last);
-            self.skipped = Some(start.min(*skipped.start())..=last.max(*skipped.end()));
-            self.skip_length = if start == self.run_start { 1 } else { 2 * self.skip_length };
+            let peers: ReplicaSet = context.keyring.get_peers().collect();
+            self.failed_sources = self.failed_sources.unite(find_sources(context, peers, last).0);
+            // The skip ends where another peer's history does.
+            let (_, other_start) = find_sources(context, peers.subtract(self.failed_sources), last);
+            let start =
+                self.run_start.max(other_start).max((last + 1).saturating_sub(self.skip_length));
+            self.skip_heights(context, start..=last);
+            self.skip_length =
+                if start == self.run_start { 1 } else { self.skip_length.saturating_mul(2) };
         }
     }
 
-    pub fn handle_missing_heights(&mut self, now: Micros, missing: Option<RangeInclusive<Height>>) {
+    fn skip_heights(&mut self, context: &Context, heights: RangeInclusive<Height>) {
+        let (mut start, last) = heights.into_inner();
+        // Only its child proves a block of retired keys.
+        if context.key_history.find_change_header(start - 1).is_some() {
+            start = self.run_start;
+        }
+        // A stall above the skipped heights must not make the older ones wait for those again.
+        let skipped = self.skipped.take().unwrap_or(start..=last);
+        self.skipped = Some(start.min(*skipped.start())..=last.max(*skipped.end()));
+    }
+
+    pub fn handle_missing_heights(
+        &mut self,
+        context: &Context,
+        missing: Option<RangeInclusive<Height>>,
+    ) {
         self.is_job_running = false;
+        self.received_bytes = 0;
         while self.downloader.take_block_up_to(Height::MAX).is_some() {}
-        self.search_at = now + if missing.is_some() { STALL_TIMEOUT } else { SEARCH_INTERVAL };
+        self.search_at =
+            context.now + if missing.is_some() { STALL_TIMEOUT } else { SEARCH_INTERVAL };
         let Some((first, last)) = missing.map(RangeInclusive::into_inner) else {
-            (self.skipped, self.skip_length) = (None, 1);
+            (self.skipped, self.skip_length, self.failed_sources) =
+                (None, 1, ReplicaSet::default());
             return;
         };
         self.run_start = first;
-        self.heights = Some(first.max((last + 1).saturating_sub(self.window_length))..=last);
+        let peers: ReplicaSet = context.keyring.get_peers().collect();
+        let (sources, gap_start) = find_sources(context, peers, last);
+        let find_start = |id| find_sources(context, [id].into_iter().collect(), last).1;
+        let mut starts: Vec<_> = sources.list_members().map(find_start).collect();
+        starts.sort_unstable();
+        // The window ends where a correct peer's history does, if enough peers claim it to tell.
+        let fault_bound = context.get_committee().get_fault_bound();
+        let index = if starts.len() > 2 * fault_bound { fault_bound } else { 0 };
+        let Some(&claimed_start) = starts.get(index) else {
+            self.search_at = 0;
+            return self.skip_heights(context, first.max(gap_start)..=last);
+        };
+        let window_start = (last + 1).saturating_sub(self.window_length);
+        self.heights = Some(first.max(claimed_start).max(window_start)..=last);
     }
 
     pub fn handle_response(
@@ -113,6 +184,7 @@ impl HistoryFill {
         let byte_count =
             self.downloader.handle_response(context, from, request, response, |_| false);
         charge_background_rate(context, KIND, byte_count);
+        self.received_bytes += byte_count as u64;
         if byte_count > 0 {
             self.search_at = context.now + STALL_TIMEOUT;
         }
@@ -128,6 +200,8 @@ impl HistoryFill {
         if stored_count > 0 {
             self.window_length = (self.window_length + stored_count).min(MAX_WINDOW_LENGTH);
             self.skip_length = 1;
+            let byte_time = MAX_TIME_PER_BYTE * std::mem::take(&mut self.received_bytes);
+            self.extend_deadline(context.now, byte_time + MAX_TIME_PER_BLOCK * stored_count);
         }
         if result.is_child_missing {
             (self.heights, self.skipped) = (None, None);

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use foldhash::HashMap;
 use wulan_types::{
     Batch, Digest, Height, InconsistencyProof, Payload, ReplicaId, ReplicaSet, Request, Signature,
     decode_request,
@@ -15,6 +16,8 @@ const SHARD_OVERHEAD_BYTES: usize = 240;
 /// A payload to fetch, with what verifies it.
 pub(crate) struct MissingPayload {
     pub(super) key: PayloadKey,
+    /// The stored form of the batch.
+    batch: Arc<Batch>,
     /// One for each of the key's request indexes.
     request_digests: Vec<Digest>,
     /// Likewise, from the own shard form. It is empty if that is missing.
@@ -34,14 +37,22 @@ pub(crate) struct MissingPayload {
 pub(super) enum Progress {
     Invalid,
     Incomplete,
+    /// Single requests, and whether they are all that the key lists.
+    Fallback(FetchedPayload, bool),
     Complete(FetchedPayload),
 }
 
 impl MissingPayload {
     /// Names the own share of a coded `batch`, or the full form of another one.
-    pub fn for_batch(height: Height, batch: &Batch) -> Self {
+    pub fn for_batch(height: Height, batch: &Arc<Batch>) -> Self {
         Self {
-            key: PayloadKey { height, batch: batch.id, request_indexes: Vec::new() },
+            key: PayloadKey {
+                height,
+                batch: batch.id,
+                request_indexes: Vec::new(),
+                fallback_indexes: Vec::new(),
+            },
+            batch: batch.clone(),
             request_digests: Vec::new(),
             signatures: Vec::new(),
             holders: batch.get_holders(),
@@ -87,6 +98,36 @@ impl MissingPayload {
             own_shard_form: None,
             ..missing
         })
+    }
+
+    /// Lets peers answer with any of the payload's requests whose digests satisfy `is_missing`.
+    pub fn accept_single_requests(&mut self, is_missing: impl Fn(&Digest) -> bool) {
+        let PayloadKey { request_indexes, fallback_indexes, .. } = &mut self.key;
+        let requests = (0..).zip(self.batch.requests.iter()).filter(|(index, request)| {
+            (request_indexes.is_empty() || request_indexes.binary_search(index).is_ok())
+                && is_missing(&request.digest)
+        });
+        *fallback_indexes = requests.map(|(index, _)| index).collect();
+    }
+
+    /// Returns the missing share, if `requests` has all requests of its batch.
+    pub fn assemble_share(
+        &self,
+        own_id: ReplicaId,
+        requests: &HashMap<Digest, Request>,
+    ) -> Option<Arc<Batch>> {
+        self.request_digests.is_empty().then_some(())?;
+        Arc::new(self.batch.assemble_full_form(|digest| requests.get(digest))?).create_share(own_id)
+    }
+
+    /// Returns whether `payload` has some of the requests that [`Self::accept_single_requests`] named.
+    fn is_fallback(&self, payload: &Payload) -> bool {
+        let (requests, mut indexes) =
+            (payload.get_single_requests(), self.key.fallback_indexes.iter());
+        !requests.is_empty()
+            && requests.iter().all(|request| {
+                indexes.any(|&index| self.batch.requests[index as usize].digest == request.digest)
+            })
     }
 
     pub fn get_height(&self) -> Height {
@@ -154,7 +195,15 @@ impl MissingPayload {
         payload: Payload,
     ) -> Progress {
         let Some(is_shard) = self.check_payload(own_id, source, &payload) else {
-            return Progress::Invalid;
+            if !self.is_fallback(&payload) {
+                return Progress::Invalid;
+            }
+            let has_all = payload.get_single_requests().len() == self.key.fallback_indexes.len();
+            let (height, parts) = (self.key.height, vec![payload]);
+            return Progress::Fallback(
+                FetchedPayload { height, parts, source, needs_verification: true },
+                has_all,
+            );
         };
         if !is_shard {
             self.shards.clear();

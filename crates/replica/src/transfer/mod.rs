@@ -4,7 +4,7 @@ mod block;
 mod chunks;
 mod download;
 #[cfg(test)]
-mod download_tests;
+pub(crate) mod download_tests;
 mod header_chain;
 mod history;
 mod missing_payload;

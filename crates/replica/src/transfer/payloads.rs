@@ -37,7 +37,8 @@ pub(crate) enum FetchPolicy {
 pub(crate) struct FinishedFetch<T> {
     pub tag: T,
     pub payloads: Vec<FetchedPayload>,
-    pub failed_heights: Vec<Height>,
+    /// The heights of the other payloads, each with the peers that may have more of them.
+    pub failures: BTreeMap<Height, ReplicaSet>,
     /// Whether the deadline came first.
     pub has_timed_out: bool,
 }
@@ -46,6 +47,10 @@ struct Item {
     missing: MissingPayload,
     asked_peers: ReplicaSet,
     failure_count: usize,
+    /// The peers that have answered with nothing, or with a shard.
+    exhausted_peers: ReplicaSet,
+    /// Whether all its requests have arrived singly. The next scan assembles them.
+    has_all_requests: bool,
 }
 
 impl Item {
@@ -65,8 +70,9 @@ impl Item {
         } else {
             self.failure_count < MAX_HOLDER_FAILURES && holders.get_count() > 0
         };
-        if self.count_in_flight()
-            >= missing.count_missing_answers() + self.failure_count.saturating_sub(1)
+        if self.has_all_requests
+            || self.count_in_flight()
+                >= missing.count_missing_answers() + self.failure_count.saturating_sub(1)
         {
             ReplicaSet::default()
         } else if prefers_holders {
@@ -146,8 +152,13 @@ impl<T> PayloadFetcher<T> {
         // Steps of the golden ratio keep a retry from stalling on the same unavailable payloads.
         let first_index = (self.next_fetch_id * 610 % 987) as usize * missing.len() / 987;
         missing.rotate_left(first_index);
-        let create_item =
-            |missing| Item { missing, asked_peers: ReplicaSet::default(), failure_count: 0 };
+        let create_item = |missing| Item {
+            missing,
+            asked_peers: ReplicaSet::default(),
+            failure_count: 0,
+            exhausted_peers: ReplicaSet::default(),
+            has_all_requests: false,
+        };
         let items = missing.into_iter().map(create_item).enumerate().collect();
         let deadline = if policy == FetchPolicy::Interactive {
             now + INTERACTIVE_TIMEOUT
@@ -205,11 +216,19 @@ impl<T> PayloadFetcher<T> {
         let ended = self
             .fetches
             .extract_if(.., |_, fetch| now >= fetch.deadline || fetch.is_exhausted(live_peers));
-        let finish_fetch = |(_, fetch): (u64, Fetch<T>)| FinishedFetch {
-            tag: fetch.tag,
-            payloads: fetch.payloads,
-            failed_heights: fetch.items.values().map(|item| item.missing.key.height).collect(),
-            has_timed_out: now >= fetch.deadline,
+        let peers: ReplicaSet = context.keyring.get_peers().collect();
+        let finish_fetch = |(_, fetch): (u64, Fetch<T>)| {
+            let mut failures = BTreeMap::<_, ReplicaSet>::new();
+            for item in fetch.items.values() {
+                let awaited_peers = failures.entry(item.missing.key.height).or_default();
+                *awaited_peers = awaited_peers.unite(peers.subtract(item.exhausted_peers));
+            }
+            FinishedFetch {
+                tag: fetch.tag,
+                payloads: fetch.payloads,
+                failures,
+                has_timed_out: now >= fetch.deadline,
+            }
         };
         ended.map(finish_fetch).collect()
     }
@@ -302,6 +321,9 @@ impl<T> PayloadFetcher<T> {
             // The timeout has counted a late response as a failure.
             match payload.map_or(Progress::Invalid, add_answer) {
                 Progress::Invalid => {
+                    if is_absent {
+                        item.exhausted_peers.insert(from);
+                    }
                     // A peer that lacks one payload may have the only copy of the next.
                     has_failed_as_holder |= item.missing.holders.contains(from) && !is_absent;
                     absent_bytes +=
@@ -309,7 +331,15 @@ impl<T> PayloadFetcher<T> {
                     item.failure_count += usize::from(!is_late);
                     continue;
                 }
-                Progress::Incomplete => item.failure_count -= usize::from(is_late),
+                Progress::Incomplete => {
+                    item.exhausted_peers.insert(from);
+                    item.failure_count -= usize::from(is_late)
+                }
+                Progress::Fallback(fetched, has_all) => {
+                    item.failure_count += usize::from(!is_late);
+                    item.has_all_requests |= has_all;
+                    fetch.payloads.push(fetched);
+                }
                 Progress::Complete(fetched) => {
                     let item_bytes = item.missing.estimate_bytes();
                     fetch.extend_owner_deadline(context, item_bytes);

@@ -86,7 +86,22 @@ fn read_payload(
         return (Some(payload), byte_count);
     }
     let batch = store.read_batch(key.height, &key.batch);
-    let byte_count = BATCH_LOOKUP_BYTES + batch.as_ref().map_or(0, |batch| batch.get_bytes().len());
+    let mut byte_count =
+        BATCH_LOOKUP_BYTES + batch.as_ref().map_or(0, |batch| batch.get_bytes().len());
+    if let Some(batch) =
+        batch.as_ref().filter(|batch| !batch.is_full() && !key.fallback_indexes.is_empty())
+    {
+        let stored = store.read_added_requests(key.height);
+        byte_count += stored.iter().map(|request| request.get_bytes().len()).sum::<usize>();
+        let mut stored: foldhash::HashMap<_, _> =
+            stored.into_iter().map(|request| (request.digest, request)).collect();
+        let take_request =
+            |&index: &u32| stored.remove(&batch.requests.get(index as usize)?.digest);
+        let requests: Vec<_> = key.fallback_indexes.iter().filter_map(take_request).collect();
+        if !requests.is_empty() {
+            return (Some(Payload::Requests(requests)), byte_count);
+        }
+    }
     (batch.filter(|batch| !batch.is_compact()).map(select_payload), byte_count)
 }
 

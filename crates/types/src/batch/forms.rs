@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use super::{Batch, BatchForm, encode_preamble};
+use super::{Batch, BatchForm, encode_preamble, hash_payload};
 use crate::coding::{Branch, TreeCache};
 use crate::packed_request::RecordWriter;
 use crate::request_record::{Content, RequestRecord};
 use crate::shard_record::combine_records;
-use crate::{COMPACT_TRANSFER_BYTES, ReplicaId, ShardCode, ShardRecord};
+use crate::{COMPACT_TRANSFER_BYTES, Digest, ReplicaId, Request, ShardCode, ShardRecord};
 
 /// Appends `records` to the shard forms in `outputs`, and encodes each remittance once.
 fn append_shard_records(
@@ -104,6 +104,21 @@ impl Batch {
             ..self.clone()
         };
         forms.iter().zip(encodings).map(create_batch).collect()
+    }
+
+    /// Returns the full form, if `find_request` has each request with the signature that the batch has.
+    pub fn assemble_full_form<'a>(
+        &self,
+        find_request: impl Fn(&Digest) -> Option<&'a Request>,
+    ) -> Option<Self> {
+        let records = self
+            .requests
+            .iter()
+            .map(|request| find_request(&request.digest).map(Request::get_record));
+        let records: Vec<_> = records.collect::<Option<_>>()?;
+        (hash_payload(&self.controls, &self.requests, &records) == self.header.value.payload_digest)
+            .then(|| self.encode_forms(&[BatchForm::Full], &records))?
+            .pop()
     }
 
     /// Returns the records of the ascending `request_indexes` of a coded batch. The full form has

@@ -145,6 +145,12 @@ impl Forger<'_> {
                 unix_time,
                 ..Progress::default()
             }),
+            Variant::Holdings => PeerMessage::Holdings(wulan_replica::Holdings {
+                released_height: u64::MAX,
+                copied_heights: [u64::MAX; 2],
+                gaps: vec![height..=u64::MAX, height..=0],
+                ..Default::default()
+            }),
             Variant::HandshakeRequest => PeerMessage::HandshakeRequest { nonce },
             Variant::HandshakeAnswer => PeerMessage::HandshakeAnswer(Box::new(HandshakeAnswer {
                 nonce,
@@ -227,7 +233,12 @@ impl Forger<'_> {
             TransferRequestKind::Batches => TransferRequest::Batches(vec![(height, batch)]),
             TransferRequestKind::Payloads => {
                 let request_indexes = vec![0, u32::MAX];
-                TransferRequest::Payloads(vec![PayloadKey { height, batch, request_indexes }])
+                TransferRequest::Payloads(vec![PayloadKey {
+                    height,
+                    batch,
+                    fallback_indexes: request_indexes.clone(),
+                    request_indexes,
+                }])
             }
             TransferRequestKind::SnapshotCertificate => TransferRequest::SnapshotCertificate,
             TransferRequestKind::Chunk => {

@@ -1,0 +1,174 @@
+//! Decides from the members' [`Holdings`] what this replica may prune, and what it must copy so that
+//! others may. See `docs/payload-custody.md#retention`.
+
+use std::collections::VecDeque;
+use std::ops::{Range, RangeInclusive};
+
+use wulan_types::{Height, Micros, SECOND, Threshold};
+
+use super::holdings::Holdings;
+use super::state::CustodyState;
+use crate::context::Context;
+use crate::health::is_unresponsive;
+
+/// How long after its release a block is kept for at most f members that still fetch it. They may
+/// all lie, so without a limit they could fill every disk.
+pub(super) const MAX_PRUNING_DELAY: Micros = 3_600 * SECOND;
+pub(super) const MAX_FULL_DISK_DELAY: Micros = 60 * SECOND;
+/// A claim that arrives this long after the own release shows the releases that preceded it.
+const CLAIM_DELAY: Micros = SECOND;
+
+/// The indexes of [`Holdings::copied_heights`].
+pub(super) const MODES: [usize; 2] = [0, 1];
+
+/// The claims of all members. One that has not been heard retains everything.
+pub(super) struct Claims<'a> {
+    pub context: &'a Context,
+    pub own: &'a Holdings,
+}
+
+impl Claims<'_> {
+    /// Returns the `rank`-th lowest height, counted from 1.
+    fn select_height(&self, rank: usize, get_height: impl Fn(&Holdings) -> Height) -> Height {
+        let peers = self.context.keyring.get_peers().map(|id| self.context.peers.get_peer(id));
+        let heights = peers.map(|peer| peer.holdings.as_ref().map_or(0, &get_height));
+        let mut heights: Vec<_> = heights.chain([get_height(self.own)]).collect();
+        *heights.select_nth_unstable(rank - 1).1
+    }
+
+    /// Returns the height that all but f members have reached.
+    fn select_common_height(&self, get_height: impl Fn(&Holdings) -> Height) -> Height {
+        let rank = self.context.get_committee().get_threshold(Threshold::PeerProgress);
+        self.select_height(rank, get_height)
+    }
+
+    /// Returns the height that so many members have reached that the shares of the others would not
+    /// survive f lost disks.
+    fn select_critical_height(&self, mode: usize, get_height: fn(&Holdings) -> Height) -> Height {
+        let committee = self.context.get_committee();
+        let (member_count, fault_bound) = (committee.get_size(), committee.get_fault_bound());
+        let spare_counts = [
+            committee.get_holder_count().min(member_count) - (fault_bound + 1),
+            member_count - fault_bound - committee.get_shard_code().get_data_shard_count(),
+        ];
+        self.select_height(member_count - spare_counts[mode], get_height)
+    }
+
+    /// Returns the height below which all but f members need no other member's share.
+    fn get_independent_height(&self, mode: usize) -> Height {
+        self.select_common_height(|holdings| {
+            holdings.released_height.max(holdings.copied_heights[mode].saturating_add(1))
+        })
+    }
+
+    /// Returns the lowest height that this member and f others retain.
+    pub fn get_first_copied_height(&self) -> Height {
+        self.own.released_height.max(self.select_common_height(|holdings| holdings.released_height))
+    }
+
+    /// Returns the heights whose payloads this replica is to copy in full.
+    pub fn get_copy_heights(&self, mode: usize, latest_height: Height) -> Range<Height> {
+        let get_released = |holdings: &Holdings| holdings.released_height;
+        let end = self.select_critical_height(mode, get_released).min(latest_height + 1);
+        let common_height = self.select_common_height(get_released);
+        // Between similar retentions, waiting costs less than copying each payload before it is pruned.
+        let is_worth_copying = common_height <= 1
+            || 2 * latest_height.saturating_sub(end) < latest_height.saturating_sub(common_height)
+            || !self.context.peers.select_peers(|peer| peer.progress.is_disk_full).is_empty();
+        let end = if is_worth_copying { end } else { end.min(self.get_exposed_height(mode)) };
+        self.get_first_copied_height()..end
+    }
+
+    /// Returns the height below which members have pruned in reliance on the full copies.
+    pub fn get_exposed_height(&self, mode: usize) -> Height {
+        let pruned_height = self.select_critical_height(mode, |holdings| holdings.oldest_height);
+        pruned_height.min(self.get_independent_height(mode))
+    }
+
+    /// Returns the lowest height whose shares the members that retain it depend on. The peers'
+    /// claims follow the own release of the blocks below `announced_height`.
+    fn find_first_shared_height(
+        &self,
+        mode: usize,
+        partial_heights: &RangeInclusive<Height>,
+        announced_height: Height,
+    ) -> Option<Height> {
+        let first = self.get_independent_height(mode).max(*partial_heights.start());
+        let has_spare_shares =
+            first >= self.select_critical_height(mode, |holdings| holdings.released_height);
+        Some(if has_spare_shares { first.max(announced_height) } else { first })
+            .filter(|height| partial_heights.contains(height))
+    }
+}
+
+/// When the own released height has changed.
+#[derive(Default)]
+pub(super) struct ReleaseLog(VecDeque<(Micros, Height)>);
+
+impl ReleaseLog {
+    pub fn record_height(&mut self, now: Micros, released_height: Height) {
+        if self.0.back().is_none_or(|&(_, height)| height != released_height) {
+            self.0.push_back((now, released_height));
+        }
+        while self.0.get(1).is_some_and(|&(time, _)| time + MAX_PRUNING_DELAY <= now) {
+            self.0.pop_front();
+        }
+    }
+
+    /// Returns the released height at `delay` before `time`, or 0 before the first record.
+    fn find_height(&self, time: Micros, delay: Micros) -> Height {
+        let count = self.0.partition_point(|&(recorded_at, _)| recorded_at + delay <= time);
+        count.checked_sub(1).map_or(0, |index| self.0[index].1)
+    }
+
+    /// Returns the height up to which this replica may prune, or `None` just after its start.
+    pub fn compute_pruning_limit(
+        &self,
+        claims: &Claims,
+        state: &CustodyState,
+        certified_height: Height,
+    ) -> Option<Height> {
+        let (context, committee) = (claims.context, claims.context.get_committee());
+        let list_peers = || context.keyring.get_peers().map(|id| (id, context.peers.get_peer(id)));
+        if self.find_height(context.now, 2 * CLAIM_DELAY) == 0 {
+            return None;
+        }
+        // A member that restarts while it fetches keeps its claim.
+        let fetching_peers = list_peers().filter(|&(id, peer)| {
+            peer.progress.lacks_history || !is_unresponsive(context, context.now, id)
+        });
+        let mut needed_heights: Vec<_> = fetching_peers
+            .map(|(_, peer)| peer.holdings.as_ref().map_or(0, |holdings| holdings.needed_height))
+            .collect();
+        needed_heights.sort_unstable();
+        let is_disk_full = context.environment.is_disk_full;
+        let delay = if is_disk_full { MAX_FULL_DISK_DELAY } else { MAX_PRUNING_DELAY };
+        let expired_height = self.find_height(context.now, delay);
+
+        let mut kept_heights = vec![certified_height + 1];
+        kept_heights
+            .extend(needed_heights.get(committee.get_threshold(Threshold::PeerProgress) - 1));
+        kept_heights.extend(needed_heights.first().map(|&height| height.max(expired_height)));
+        let own_id = context.keyring.own_id;
+        if list_peers().any(|(_, peer)| peer.progress.awaited_peers.contains(own_id)) {
+            kept_heights.push(expired_height);
+        }
+        if let Some(partial_heights) = state.get_partial_heights() {
+            let first_unacknowledged = state.get_pruning_limit(committee, certified_height) + 1;
+            kept_heights.push(first_unacknowledged.max(if is_disk_full {
+                expired_height
+            } else {
+                0
+            }));
+            // Otherwise members that release a block at the same time would each count on the others.
+            let mut claim_times: Vec<_> = list_peers().map(|(_, peer)| peer.holdings_at).collect();
+            let index = claim_times.len() - committee.get_threshold(Threshold::Handshake);
+            let announced_height =
+                self.find_height(*claim_times.select_nth_unstable(index).1, CLAIM_DELAY);
+            kept_heights.extend(MODES.into_iter().filter_map(|mode| {
+                claims.find_first_shared_height(mode, &partial_heights, announced_height)
+            }));
+        }
+        kept_heights.into_iter().min().map(|height| height.saturating_sub(1))
+    }
+}

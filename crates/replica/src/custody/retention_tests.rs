@@ -1,0 +1,121 @@
+//! Ten members tolerate three faults. Member 0 has released the blocks below [`RELEASED_HEIGHT`].
+
+use std::ops::Range;
+
+use wulan_types::{CustodyAck, Height, Micros, ReplicaId, SECOND};
+
+use super::CustodyState;
+use super::retention::{Claims, MAX_FULL_DISK_DELAY, MAX_PRUNING_DELAY, ReleaseLog};
+use crate::Holdings;
+use crate::context::Context;
+use crate::transfer::download_tests::create_context;
+
+const LATEST_HEIGHT: Height = 1_000;
+const RELEASED_HEIGHT: Height = 900;
+
+struct Fixture {
+    context: Context,
+    state: CustodyState,
+    holdings: Vec<Holdings>,
+}
+
+impl Fixture {
+    /// The first `release_count` members have the same retention, and the others keep everything.
+    fn new(release_count: usize) -> Self {
+        let mut state = CustodyState::create_unacknowledged(10, [1, LATEST_HEIGHT]);
+        let ack = CustodyAck { named_height: LATEST_HEIGHT, ..CustodyAck::default() };
+        (0..10).for_each(|member| state.apply_ack(member, ack));
+        let holdings = Holdings {
+            oldest_height: 1,
+            released_height: 1,
+            needed_height: LATEST_HEIGHT + 1,
+            ..Holdings::default()
+        };
+        let mut fixture = Self { context: create_context(), state, holdings: vec![holdings; 10] };
+        fixture.context.environment.links.iter_mut().for_each(|link| link.is_connected = true);
+        fixture.update_claims(0..release_count, |claim| claim.released_height = RELEASED_HEIGHT);
+        fixture
+    }
+
+    fn update_claims(&mut self, members: Range<usize>, update: impl Fn(&mut Holdings)) {
+        self.holdings[members].iter_mut().for_each(update);
+    }
+
+    fn receive_claims(&mut self, now: Micros) -> Claims<'_> {
+        self.context.now = now;
+        for id in 1..10 as ReplicaId {
+            self.context.peers.get_peer_mut(id).heard_at = now;
+            self.context.peers.record_holdings(now, id, self.holdings[usize::from(id)].clone());
+        }
+        Claims { context: &self.context, own: &self.holdings[0] }
+    }
+
+    /// Returns the lowest height that member 0 keeps at `now`, if the claims arrived at `claimed_at`.
+    fn find_kept_height(&mut self, claimed_at: Micros, now: Micros) -> Height {
+        let mut releases = ReleaseLog::default();
+        releases.record_height(0, RELEASED_HEIGHT);
+        self.receive_claims(claimed_at);
+        self.context.now = now;
+        let claims = Claims { context: &self.context, own: &self.holdings[0] };
+        let limit = releases.compute_pruning_limit(&claims, &self.state, LATEST_HEIGHT).unwrap();
+        RELEASED_HEIGHT.min(limit + 1)
+    }
+
+    fn get_kept_height(&mut self, now: Micros) -> Height {
+        self.find_kept_height(now, now)
+    }
+}
+
+#[test]
+fn third_release_waits_until_all_but_f_members_have_released_or_copied_the_payloads() {
+    assert_eq!(Fixture::new(2).get_kept_height(5 * SECOND), RELEASED_HEIGHT);
+    assert_eq!(Fixture::new(7).get_kept_height(5 * SECOND), RELEASED_HEIGHT);
+    let mut fixture = Fixture::new(3);
+    fixture.context.environment.is_disk_full = true;
+    fixture.update_claims(3..6, |claim| claim.copied_heights = [LATEST_HEIGHT; 2]);
+    assert_eq!(fixture.get_kept_height(2 * MAX_PRUNING_DELAY), 1);
+    fixture.update_claims(6..7, |claim| claim.copied_heights = [499; 2]);
+    assert_eq!(fixture.get_kept_height(2 * MAX_PRUNING_DELAY), 500);
+}
+
+#[test]
+fn claims_from_before_the_own_release_do_not_permit_pruning() {
+    assert_eq!(Fixture::new(1).find_kept_height(0, 5 * SECOND), 1);
+}
+
+#[test]
+fn f_liars_delay_pruning_only_for_a_limited_time() {
+    for (is_disk_full, delay) in [(false, MAX_PRUNING_DELAY), (true, MAX_FULL_DISK_DELAY)] {
+        for release_count in 1..=7 {
+            let mut fixture = Fixture::new(release_count);
+            fixture.context.environment.is_disk_full = is_disk_full;
+            fixture
+                .update_claims(release_count..7, |claim| claim.copied_heights = [LATEST_HEIGHT; 2]);
+            fixture.update_claims(7..10, |claim| *claim = Holdings::default());
+            fixture.context.peers.get_peer_mut(9).progress.awaited_peers = (0..10).collect();
+            if is_disk_full {
+                (7..10).for_each(|liar| fixture.state.apply_ack(liar, CustodyAck::default()));
+            }
+            assert_eq!(fixture.get_kept_height(delay - 1), 1);
+            assert_eq!(fixture.get_kept_height(delay), RELEASED_HEIGHT, "{release_count} releases");
+        }
+    }
+}
+
+#[test]
+fn block_that_more_than_f_members_fetch_is_kept_without_a_time_limit() {
+    let mut fixture = Fixture::new(1);
+    fixture.update_claims(6..10, |claim| claim.needed_height = 300);
+    assert_eq!(fixture.get_kept_height(2 * MAX_PRUNING_DELAY), 300);
+}
+
+#[test]
+fn payloads_are_copied_only_if_the_retentions_differ_by_a_factor_of_two() {
+    for (longer_released_height, expected) in [(1, 1..900), (700, 700..900), (850, 0..0)] {
+        let mut fixture = Fixture::new(10);
+        fixture.update_claims(0..7, |claim| claim.released_height = longer_released_height);
+        let claims = fixture.receive_claims(SECOND);
+        assert!(claims.get_copy_heights(0, LATEST_HEIGHT).eq(expected));
+        assert!(claims.get_copy_heights(1, LATEST_HEIGHT).is_empty());
+    }
+}

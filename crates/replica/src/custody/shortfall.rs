@@ -1,0 +1,130 @@
+//! Finds what this replica lacks of the history that it is to hold, and who could supply it.
+
+use rangemap::RangeInclusiveSet;
+use wulan_types::{CompleteHeights, Height, Micros, Recipients, ReplicaSet, SECOND, Threshold};
+
+use super::holdings::{Holdings, MAX_CLAIMED_GAPS, find_sources};
+use super::queue::Duty;
+use super::retention::{Claims, MODES};
+use super::{Custody, CustodyState};
+use crate::PeerMessage;
+use crate::context::Context;
+
+/// The payloads of a new block are overdue after one to two of these intervals.
+const DUE_INTERVAL: Micros = 15 * SECOND;
+const HOLDINGS_INTERVAL: Micros = SECOND;
+
+#[derive(Clone, Default)]
+pub(crate) struct Shortfall {
+    /// See [`crate::Progress`] for these two.
+    pub lacks_history: bool,
+    pub awaited_peers: ReplicaSet,
+    pub holdings: Holdings,
+    pub(super) complete_heights: CompleteHeights,
+    /// The highest absent block that no member stores, or 0.
+    pub(super) lost_height: Height,
+}
+
+impl Shortfall {
+    /// Returns those of `absent_heights` that no peer is known to be able to supply.
+    fn list_unavailable_heights(
+        &mut self,
+        context: &Context,
+        absent_heights: &RangeInclusiveSet<Height>,
+        is_fill_stalled: bool,
+    ) -> RangeInclusiveSet<Height> {
+        let peers = context.keyring.get_peers().collect();
+        let threshold = context.get_committee().get_threshold(Threshold::PeerProgress);
+        let mut unavailable_heights = RangeInclusiveSet::new();
+        for run in absent_heights.iter() {
+            let mut last = *run.end();
+            while last >= *run.start() {
+                let (sources, mut first) = find_sources(context, peers, last);
+                if sources.is_empty() || (is_fill_stalled && sources.get_count() < threshold) {
+                    // Only its child proves a block of retired keys.
+                    if context.key_history.find_change_header(first - 1).is_some() {
+                        first = *run.start();
+                    }
+                    unavailable_heights.insert(first.max(*run.start())..=last);
+                    self.awaited_peers = self.awaited_peers.unite(sources);
+                }
+                if sources.is_empty() {
+                    self.lost_height = self.lost_height.max(last);
+                }
+                last = first - 1;
+            }
+        }
+        unavailable_heights
+    }
+}
+
+impl Custody {
+    /// Returns `None` until the disk has been surveyed since the start or the latest skipped blocks.
+    pub fn get_shortfall(&self) -> Option<&Shortfall> {
+        self.shortfall.as_ref()
+    }
+
+    pub fn send_holdings(&mut self, context: &mut Context) {
+        if let Some(shortfall) = &self.shortfall
+            && self.holdings_limit.try_pass(context.now, HOLDINGS_INTERVAL)
+        {
+            context.send_message(
+                Recipients::AllPeers,
+                PeerMessage::Holdings(shortfall.holdings.clone()),
+            );
+        }
+    }
+
+    pub(super) fn assess_shortfall(
+        &mut self,
+        context: &mut Context,
+        state: &CustodyState,
+        certified_height: Height,
+        is_fill_stalled: bool,
+    ) {
+        let Some(oldest_height) = self.oldest_height else { return };
+        if self.due_limit.try_pass(context.now, DUE_INTERVAL) {
+            let height = std::mem::replace(&mut self.next_due_height, certified_height);
+            self.due_height = self.due_height.max(height);
+        }
+        let retained_height = state.get_retained_height(context.get_committee());
+        self.due_height = self.due_height.max(retained_height.saturating_sub(1));
+
+        let mut shortfall = Shortfall::default();
+        context.unavailable_heights =
+            shortfall.list_unavailable_heights(context, &self.absent_heights, is_fill_stalled);
+        let mut owed_blocks = self.absent_heights.clone();
+        context.unavailable_heights.iter().for_each(|run| owed_blocks.remove(run.clone()));
+        let find_owed_height = |duties: &[Duty], min_height: Height| {
+            let block_run = owed_blocks.overlapping(min_height..=Height::MAX).next();
+            let queues = duties.iter().map(|&duty| &self.queues[duty as usize]);
+            (queues.filter_map(|queue| queue.find_first_available(min_height)))
+                .chain(block_run.map(|run| min_height.max(*run.start())))
+                .fold(certified_height + 1, Height::min)
+        };
+        let first_incomplete = find_owed_height(&[Duty::NewShare, Duty::LostShare, Duty::Party], 1);
+        let first_uncopied =
+            Duty::COPIES.map(|duty| find_owed_height(&[duty], self.released_height));
+        let copied_heights =
+            MODES.map(|mode| self.queued_copy_heights[mode].min(first_uncopied[mode] - 1));
+        shortfall.complete_heights = [first_incomplete - 1, copied_heights[0], copied_heights[1]];
+        shortfall.holdings = Holdings {
+            oldest_height,
+            released_height: self.released_height,
+            needed_height: find_owed_height(Duty::REPAIRS, self.released_height),
+            copied_heights,
+            gaps: self.absent_heights.iter().take(MAX_CLAIMED_GAPS).cloned().collect(),
+        };
+        let claims = Claims { context, own: &shortfall.holdings };
+        let lacks_copies = |mode: usize| {
+            claims.get_first_copied_height().max(copied_heights[mode] + 1)
+                < claims.get_exposed_height(mode)
+        };
+        shortfall.lacks_history = !owed_blocks.is_empty()
+            || first_incomplete <= self.due_height.min(certified_height)
+            || (state.get_partial_heights().is_some() && MODES.into_iter().any(lacks_copies));
+        shortfall.awaited_peers = (self.queues.iter())
+            .fold(shortfall.awaited_peers, |peers, queue| peers.unite(queue.list_awaited_peers()));
+        self.shortfall = Some(shortfall);
+    }
+}

@@ -1,0 +1,160 @@
+//! Once a second, tells the store what it may prune, and asks it what it holds.
+
+use std::io;
+
+use rangemap::RangeInclusiveSet;
+use wulan_types::{CompleteHeights, Epoch, Height, Micros, ReplicaId, SECOND, Store};
+
+use super::jobs::CustodyTask;
+use super::queue::Duty;
+use super::retention::{Claims, MODES};
+use super::{Custody, CustodyState, run_task};
+use crate::chain::ChainState;
+use crate::context::Context;
+
+const SURVEY_INTERVAL: Micros = SECOND;
+const EPOCH_SEARCH_INTERVAL: Micros = 5 * SECOND;
+
+pub(crate) struct Survey {
+    /// These two are `None` while they are unknown, so that the stored values stay.
+    pruning_limit: Option<Height>,
+    complete_heights: Option<CompleteHeights>,
+    certified_height: Height,
+    /// The peers that this process has not heard, each with the time of its last batch.
+    unheard_peers: Vec<(ReplicaId, Micros)>,
+}
+
+pub(crate) struct SurveyResult {
+    absent_heights: RangeInclusiveSet<Height>,
+    oldest_height: Height,
+    released_height: Height,
+    complete_heights: CompleteHeights,
+    last_batch_epochs: Vec<(ReplicaId, Epoch)>,
+}
+
+/// Returns the epoch of the last block up to ledger `time`, or an earlier one if blocks are absent.
+fn find_epoch(store: &dyn Store, certified_height: Height, time: Micros) -> Epoch {
+    let (mut heights, mut epoch) = (1..certified_height + 1, 0);
+    while !heights.is_empty() {
+        let middle = heights.start.midpoint(heights.end);
+        match store.read_block(middle).map(|(_, certificate)| certificate.header) {
+            Some(header) if header.ledger_time > time => heights.end = middle,
+            header => {
+                (heights.start, epoch) = (middle + 1, header.map_or(epoch, |header| header.epoch))
+            }
+        }
+    }
+    epoch
+}
+
+impl Survey {
+    pub fn run_survey(self, store: &dyn Store) -> io::Result<SurveyResult> {
+        self.pruning_limit.map_or(Ok(()), |height| store.set_pruning_limit(height))?;
+        self.complete_heights.map_or(Ok(()), |heights| store.set_complete_heights(heights))?;
+        Ok(SurveyResult {
+            absent_heights: store.list_absent_heights().into_iter().collect(),
+            oldest_height: store.get_oldest_height(),
+            released_height: store.get_released_height(),
+            complete_heights: store.get_complete_heights(),
+            last_batch_epochs: (self.unheard_peers.iter())
+                .map(|&(id, time)| (id, find_epoch(store, self.certified_height, time)))
+                .collect(),
+        })
+    }
+}
+
+impl Custody {
+    pub(super) fn start_survey(
+        &mut self,
+        context: &mut Context,
+        chain: &ChainState,
+        certified_height: Height,
+    ) {
+        if self.survey_at.take_if(|time| *time <= context.now).is_none() {
+            return;
+        }
+        let shortfall = self.shortfall.as_ref();
+        let repair_epoch = chain.members.iter().map(|member| member.first_voting_epoch).max();
+        let is_search_due = self.epoch_search_limit.try_pass(context.now, EPOCH_SEARCH_INTERVAL);
+        let unheard_peers = context.keyring.get_peers().filter(|&id| {
+            let peer = context.peers.get_peer(id);
+            is_search_due
+                && peer.highest_epoch.is_none()
+                && Some(peer.last_batch_epoch) < repair_epoch
+        });
+        let survey = Survey {
+            certified_height,
+            unheard_peers: unheard_peers.map(|id| (id, chain.clocks.get_timestamp(id))).collect(),
+            pruning_limit: shortfall.and_then(|shortfall| {
+                let claims = Claims { context, own: &shortfall.holdings };
+                self.releases.compute_pruning_limit(&claims, &chain.custody, certified_height)
+            }),
+            complete_heights: shortfall.map(|shortfall| shortfall.complete_heights),
+        };
+        self.is_survey_stale = false;
+        run_task(context, CustodyTask::Survey(survey));
+    }
+
+    pub(super) fn handle_survey(
+        &mut self,
+        context: &mut Context,
+        state: &CustodyState,
+        result: SurveyResult,
+    ) {
+        let SurveyResult { absent_heights, oldest_height, released_height, .. } = result;
+        for (id, epoch) in result.last_batch_epochs {
+            let peer = context.peers.get_peer_mut(id);
+            peer.last_batch_epoch = peer.last_batch_epoch.max(epoch);
+        }
+        if self.is_survey_stale {
+            self.survey_at = Some(context.now);
+            return;
+        }
+        self.survey_at = Some(context.now + SURVEY_INTERVAL);
+        if self.oldest_height.replace(oldest_height).is_none() {
+            self.resume_repairs(context, state, result.complete_heights);
+        }
+        self.released_height = released_height;
+        self.releases.record_height(context.now, released_height);
+        for run in std::mem::take(&mut self.absent_heights) {
+            absent_heights.gaps(&run).for_each(|filled| self.add_filled_heights(state, filled));
+        }
+        for run in absent_heights.iter() {
+            self.queues.iter_mut().for_each(|queue| queue.remove_heights(run.clone()));
+        }
+        self.absent_heights = absent_heights;
+    }
+
+    /// Queues what the previous process had not completed. The own acks cover the retained shares.
+    fn resume_repairs(
+        &mut self,
+        context: &Context,
+        state: &CustodyState,
+        heights: CompleteHeights,
+    ) {
+        let [complete_height, copied_heights @ ..] = heights;
+        let last_released = state.get_retained_height(context.get_committee()).saturating_sub(1);
+        self.queued_copy_heights = copied_heights;
+        self.queue_partial_heights(state, Duty::Party, complete_height + 1..=self.due_height);
+        self.queue_partial_heights(state, Duty::LostShare, complete_height + 1..=last_released);
+    }
+
+    /// Queues the payloads that too few members retain for their shares to suffice.
+    pub(super) fn queue_copies(
+        &mut self,
+        context: &Context,
+        state: &CustodyState,
+        certified_height: Height,
+    ) {
+        let Some(shortfall) = &self.shortfall else { return };
+        let claims = Claims { context, own: &shortfall.holdings };
+        let copy_heights = MODES.map(|mode| claims.get_copy_heights(mode, certified_height));
+        for (mode, heights) in copy_heights.into_iter().enumerate() {
+            let (duty, queued_height) = (Duty::COPIES[mode], self.queued_copy_heights[mode]);
+            let last = queued_height.max(heights.end.saturating_sub(1));
+            self.queue_partial_heights(state, duty, queued_height + 1..=last);
+            self.get_queue(duty).remove_heights(0..=heights.start - 1);
+            (self.first_copied_height, self.queued_copy_heights[mode]) = (heights.start, last);
+        }
+    }
+}
