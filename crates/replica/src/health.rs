@@ -11,6 +11,7 @@ use crate::chain::ChainState;
 use crate::context::Context;
 use crate::idle::IdleDetector;
 use crate::ledger_time::MAX_CLOCK_STEP;
+use crate::path_probe::has_lost_probes;
 use crate::{MemberHealth, Problem, Progress, ReplicaState};
 
 /// Blocks, and every lane, normally advance ten times a second.
@@ -260,7 +261,10 @@ impl HealthMonitor {
             (claim.state == ReplicaState::CatchingUp, MemberHealth::CatchingUp),
             (claim.is_disk_full, MemberHealth::DiskFull),
             (is_skewed, MemberHealth::ClockSkewed),
-            (now > member.acknowledged_at + STALL_TIMEOUT, MemberHealth::BatchesLost),
+            (
+                now > member.acknowledged_at + STALL_TIMEOUT || has_lost_probes(inputs.context, id),
+                MemberHealth::BatchesLost,
+            ),
             (is_lagging, MemberHealth::Lagging),
             (certified_at > member.lane_advanced_at + STALL_TIMEOUT, MemberHealth::LaneStalled),
             (lacks_payloads, MemberHealth::MissingPayloads),
@@ -302,7 +306,11 @@ impl HealthMonitor {
             (own_state == ReplicaState::CatchingUp, Problem::CatchingUp),
             (inputs.context.environment.is_disk_full, Problem::DiskFull),
             (state.get_member(own_id).closed_until > state.ledger_time, Problem::LaneClosed),
-            (now > lane.acknowledged_at + STALL_TIMEOUT, Problem::BatchesLost),
+            (
+                now > lane.acknowledged_at + STALL_TIMEOUT
+                    || has_lost_probes(inputs.context, own_id),
+                Problem::BatchesLost,
+            ),
             (is_block_overdue, Problem::Stalled),
             (now > lane.lane_advanced_at + STALL_TIMEOUT, Problem::LaneStalled),
             (state.ledger_time == 0 || !lane.has_lane_advanced, Problem::Starting),

@@ -59,6 +59,8 @@ pub enum PeerMessage {
     /// The receiver is asked to sign these headers, which precede a key change, highest first.
     UncertifiedHeaders(Vec<BlockHeader>),
     Holdings(Holdings),
+    /// Padding that an idle replica sends to test the path.
+    Probe(Vec<u8>),
 }
 
 impl PeerMessage {

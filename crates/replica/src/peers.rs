@@ -18,6 +18,8 @@ pub(crate) struct Peer {
     /// The latest claim about its history, and when that arrived.
     pub holdings: Option<Holdings>,
     pub holdings_at: Micros,
+    /// When its latest probe arrived, or none was expected.
+    pub probed_at: Micros,
     /// The highest `repair_epoch` that it has claimed to this process.
     pub highest_epoch: Option<Epoch>,
     /// Until then, an epoch that it had reached by its last batch, according to the stored blocks.

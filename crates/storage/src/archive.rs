@@ -213,8 +213,12 @@ impl Archive {
         }
     }
 
-    pub fn list_archived_heights(&self) -> RangeInclusiveSet<Height> {
-        self.state.lock().archived.clone().unwrap_or_default()
+    /// An unavailable archive holds nothing. Returns `None` while the files are being listed.
+    pub fn list_archived_heights(&self) -> Option<RangeInclusiveSet<Height>> {
+        if !self.access.is_available() {
+            return Some(RangeInclusiveSet::new());
+        }
+        self.state.lock().archived.clone()
     }
 
     /// Returns the lowest archived height that is at least `height`.

@@ -19,7 +19,7 @@ use crate::StorageConfig;
 use crate::allocator::Allocator;
 use crate::archive::Archive;
 use crate::archive_directory::ArchiveDirectory;
-use crate::catalog::{Catalog, Coverage, clip_ranges, count_heights};
+use crate::catalog::{Catalog, clip_ranges, count_heights};
 use crate::checkpoints::CheckpointFiles;
 use crate::chunks::{ChunkStore, read_in_parallel};
 use crate::error::PathContext;
@@ -277,15 +277,16 @@ impl Store for Storage {
             .set_height(height, |manifest| manifest.pruning_limit.get_or_insert(Height::MAX))
     }
 
-    fn list_absent_heights(&self) -> Vec<RangeInclusive<Height>> {
+    fn list_absent_heights(&self) -> Option<Vec<RangeInclusive<Height>>> {
         // Pruning only raises the oldest height, so this order reports no pruned height as absent.
-        let Coverage { mut missing, oldest_height, .. } = self.catalog.get_coverage();
-        missing.insert(0..=oldest_height - 1);
-        missing.remove(0..=self.get_oldest_height() - 1);
-        for heights in self.archive.iter().flat_map(|archive| archive.list_archived_heights()) {
-            missing.remove(heights);
+        let coverage = self.catalog.get_coverage();
+        let mut absent = coverage.list_undurable_heights();
+        absent.insert(0..=coverage.oldest_height - 1);
+        absent.remove(0..=self.get_oldest_height() - 1);
+        if let Some(archive) = &self.archive {
+            archive.list_archived_heights()?.into_iter().for_each(|heights| absent.remove(heights));
         }
-        missing.into_iter().collect()
+        Some(absent.into_iter().collect())
     }
 
     fn set_complete_heights(&self, heights: CompleteHeights) -> io::Result<()> {

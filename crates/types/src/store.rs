@@ -173,8 +173,8 @@ pub trait Store: Send + Sync {
     fn set_pruning_limit(&self, height: Height) -> io::Result<()>;
 
     /// Returns the heights from [`Self::get_oldest_height`] on whose blocks neither the data
-    /// directory nor the archive holds durably.
-    fn list_absent_heights(&self) -> Vec<RangeInclusive<Height>>;
+    /// directory nor the archive holds durably, or `None` while the archive is being listed.
+    fn list_absent_heights(&self) -> Option<Vec<RangeInclusive<Height>>>;
 
     /// A crash may undo an increase, but no decrease.
     fn set_complete_heights(&self, heights: CompleteHeights) -> io::Result<()>;

@@ -311,10 +311,10 @@ impl Store for Disk {
         Ok(())
     }
 
-    fn list_absent_heights(&self) -> Vec<RangeInclusive<Height>> {
+    fn list_absent_heights(&self) -> Option<Vec<RangeInclusive<Height>>> {
         let find_next_run =
             |run: &RangeInclusive<Height>| self.find_missing_heights(run.start() - 1);
-        std::iter::successors(self.find_missing_heights(Height::MAX), find_next_run).collect()
+        Some(std::iter::successors(self.find_missing_heights(Height::MAX), find_next_run).collect())
     }
 
     fn set_complete_heights(&self, heights: CompleteHeights) -> io::Result<()> {

@@ -105,6 +105,18 @@ fn path_that_drops_large_messages_is_named() {
 }
 
 #[test]
+fn path_that_drops_large_messages_is_named_without_any_request() {
+    let mut plan = create_plan(4, Policy::Fixed(ProtocolKind::Pbft), 100 * SECOND);
+    plan.scenario.phases[0].rate = Rate::Constant(0.0);
+    let statuses = collect_statuses(&plan, |transit| {
+        transit.drop_if(transit.from == 3 && encode(&transit.message).len() > 1_100);
+    });
+    let health = [Healthy, Healthy, Healthy, BatchesLost];
+    check_status(&statuses[0], None, 0, health);
+    check_status(&statuses[3], Some(Problem::BatchesLost), 0, health);
+}
+
+#[test]
 fn blocks_that_execute_no_lane_are_not_health() {
     let everyone = [0, 1, 2, 3];
     let plan = create_faulty_plan([create_partition(&everyone, &everyone, Traffic::Batches)]);

@@ -24,6 +24,8 @@ pub struct Holdings {
     pub copied_heights: [Height; 2],
     /// The blocks from `oldest_height` on that it lacks.
     pub gaps: Vec<RangeInclusive<Height>>,
+    /// The peers from which it could receive no batch, since their probes are lost.
+    pub unprobed_peers: ReplicaSet,
 }
 
 impl Holdings {

@@ -30,7 +30,7 @@ pub(crate) enum CustodyTask {
 }
 
 pub(crate) enum CustodyResult {
-    Surveyed(SurveyResult),
+    Surveyed(Option<SurveyResult>),
     Scanned(Duty, ScanResult),
     /// Holds the height of each payload that is not stored, with its source if it is invalid.
     Stored(Duty, Vec<(Height, Option<ReplicaId>)>),

@@ -9,6 +9,7 @@ use super::retention::{Claims, MODES};
 use super::{Custody, CustodyState};
 use crate::PeerMessage;
 use crate::context::Context;
+use crate::path_probe::list_unprobed_peers;
 
 /// The payloads of a new block are overdue after one to two of these intervals.
 const DUE_INTERVAL: Micros = 15 * SECOND;
@@ -114,6 +115,7 @@ impl Custody {
             needed_height: find_owed_height(Duty::REPAIRS, self.released_height),
             copied_heights,
             gaps: self.absent_heights.iter().take(MAX_CLAIMED_GAPS).cloned().collect(),
+            unprobed_peers: list_unprobed_peers(context),
         };
         let claims = Claims { context, own: &shortfall.holdings };
         let lacks_copies = |mode: usize| {

@@ -1,6 +1,7 @@
 //! Once a second, tells the store what it may prune, and asks it what it holds.
 
 use std::io;
+use std::ops::RangeInclusive;
 
 use rangemap::RangeInclusiveSet;
 use wulan_types::{CompleteHeights, Epoch, Height, Micros, ReplicaId, SECOND, Store};
@@ -26,6 +27,7 @@ pub(crate) struct Survey {
 
 pub(crate) struct SurveyResult {
     absent_heights: RangeInclusiveSet<Height>,
+    incomplete_heights: Vec<RangeInclusive<Height>>,
     oldest_height: Height,
     released_height: Height,
     complete_heights: CompleteHeights,
@@ -48,18 +50,20 @@ fn find_epoch(store: &dyn Store, certified_height: Height, time: Micros) -> Epoc
 }
 
 impl Survey {
-    pub fn run_survey(self, store: &dyn Store) -> io::Result<SurveyResult> {
+    /// Returns `None` if the store does not know yet what it holds.
+    pub fn run_survey(self, store: &dyn Store) -> io::Result<Option<SurveyResult>> {
         self.pruning_limit.map_or(Ok(()), |height| store.set_pruning_limit(height))?;
         self.complete_heights.map_or(Ok(()), |heights| store.set_complete_heights(heights))?;
-        Ok(SurveyResult {
-            absent_heights: store.list_absent_heights().into_iter().collect(),
+        Ok(store.list_absent_heights().map(|absent_heights| SurveyResult {
+            absent_heights: absent_heights.into_iter().collect(),
+            incomplete_heights: store.take_incomplete_heights(),
             oldest_height: store.get_oldest_height(),
             released_height: store.get_released_height(),
             complete_heights: store.get_complete_heights(),
             last_batch_epochs: (self.unheard_peers.iter())
                 .map(|&(id, time)| (id, find_epoch(store, self.certified_height, time)))
                 .collect(),
-        })
+        }))
     }
 }
 
@@ -99,20 +103,24 @@ impl Custody {
         &mut self,
         context: &mut Context,
         state: &CustodyState,
-        result: SurveyResult,
+        result: Option<SurveyResult>,
     ) {
-        let SurveyResult { absent_heights, oldest_height, released_height, .. } = result;
+        self.survey_at = Some(context.now + SURVEY_INTERVAL);
+        let Some(result) = result else { return };
+        let SurveyResult { mut absent_heights, oldest_height, released_height, .. } = result;
         for (id, epoch) in result.last_batch_epochs {
             let peer = context.peers.get_peer_mut(id);
             peer.last_batch_epoch = peer.last_batch_epoch.max(epoch);
         }
-        if self.is_survey_stale {
-            self.survey_at = Some(context.now);
-            return;
-        }
-        self.survey_at = Some(context.now + SURVEY_INTERVAL);
         if self.oldest_height.replace(oldest_height).is_none() {
             self.resume_repairs(context, state, result.complete_heights);
+        }
+        if self.is_survey_stale {
+            absent_heights.extend(self.absent_heights.clone());
+        }
+        for heights in result.incomplete_heights {
+            self.due_height = self.due_height.max(*heights.start());
+            self.add_filled_heights(state, heights);
         }
         self.released_height = released_height;
         self.releases.record_height(context.now, released_height);

@@ -172,6 +172,7 @@ impl Replica {
                 self.offer_changes(from, progress.key_change_count);
             }
             PeerMessage::Holdings(holdings) => context.peers.record_holdings(now, from, holdings),
+            PeerMessage::Probe(_) => context.peers.get_peer_mut(from).probed_at = now,
             // The handshake may need peers whose keys are new.
             PeerMessage::KeyChanges(changes) => self.handle_key_changes(from, &changes),
             // Nothing may reach the disk before the handshake has judged it.

@@ -145,6 +145,7 @@ impl Forger<'_> {
                 unix_time,
                 ..Progress::default()
             }),
+            Variant::Probe => PeerMessage::Probe(Vec::new()),
             Variant::Holdings => PeerMessage::Holdings(wulan_replica::Holdings {
                 released_height: u64::MAX,
                 copied_heights: [u64::MAX; 2],
