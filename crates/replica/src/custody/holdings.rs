@@ -29,6 +29,11 @@ pub struct Holdings {
 }
 
 impl Holdings {
+    /// Returns the height below which the sender needs no other member's share.
+    pub(super) fn get_independent_height(&self, mode: usize) -> Height {
+        self.released_height.max(self.copied_heights[mode].saturating_add(1))
+    }
+
     /// Returns whether block `height` is stored, and the lowest height down to which that is the same.
     pub(crate) fn find_run(&self, height: Height) -> (bool, Height) {
         if height < self.oldest_height {

@@ -41,7 +41,7 @@ pub(crate) enum CustodyResult {
 pub(crate) struct Scan {
     pub duty: Duty,
     pub heights: Vec<Height>,
-    /// Those of `heights` at which a fetch has failed, so that single requests are to stand in for shares.
+    /// Those of `heights` at which a fetch has failed or shares are pruned. Single requests may stand in.
     pub failed_heights: Vec<Height>,
     /// The heights of the [`Duty::COPIES`].
     pub copied_heights: [Range<Height>; 2],

@@ -126,7 +126,7 @@ impl Custody {
             shortfall: None,
             assessment_limit: IntervalLimit::default(),
             holdings_limit: IntervalLimit::default(),
-            releases: ReleaseLog::default(),
+            releases: ReleaseLog::new(chain.height),
             recent_blocks: RecentBlocks::default(),
             submitted_requests: SubmittedRequests::default(),
             fetcher: PayloadFetcher::default(),
@@ -361,6 +361,7 @@ impl Custody {
         let is_replaced =
             self.replacements.get_members(Height::MAX).contains(context.keyring.own_id)
                 && !state.is_replaced_substitute(context.keyring.own_id);
+        let retained_height = state.get_retained_height(context.get_committee());
         let bytes_per_s = context.get_background_rate() as usize;
         // New blocks wait for the running round, and must not leave the holders' memory.
         let round_bytes = MAX_ROUND_BYTES.min(bytes_per_s.div_ceil(2));
@@ -382,7 +383,7 @@ impl Custody {
                     failed_heights: heights
                         .iter()
                         .copied()
-                        .filter(|&height| queue.has_failed(height))
+                        .filter(|&height| height < retained_height || queue.has_failed(height))
                         .collect(),
                     copied_heights: self
                         .queued_copy_heights
@@ -471,6 +472,10 @@ impl Custody {
                         continue;
                     }
                     queue.record_failure(now, height);
+                    // The next scan may find the rest, or assemble a share.
+                    if fetch.payloads.iter().any(|payload| payload.height == height) {
+                        queue.add_heights(height..=height);
+                    }
                     if is_conclusive && awaited_peers.get_count() <= fault_bound {
                         queue.record_denial(height, awaited_peers);
                     }

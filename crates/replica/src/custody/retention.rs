@@ -56,9 +56,7 @@ impl Claims<'_> {
 
     /// Returns the height below which all but f members need no other member's share.
     fn get_independent_height(&self, mode: usize) -> Height {
-        self.select_common_height(|holdings| {
-            holdings.released_height.max(holdings.copied_heights[mode].saturating_add(1))
-        })
+        self.select_common_height(|holdings| holdings.get_independent_height(mode))
     }
 
     /// Returns the lowest height that this member and f others retain.
@@ -85,6 +83,22 @@ impl Claims<'_> {
         pruned_height.min(self.get_independent_height(mode))
     }
 
+    /// Returns the lowest height that the member with `holdings` must copy before others prune it.
+    fn find_uncopied_height(
+        &self,
+        mode: usize,
+        partial_heights: &RangeInclusive<Height>,
+        holdings: &Holdings,
+    ) -> Option<Height> {
+        let get_released = |holdings: &Holdings| holdings.released_height;
+        let height = (holdings.get_independent_height(mode))
+            .max(self.select_common_height(get_released))
+            .max(*partial_heights.start());
+        (height <= *partial_heights.end()
+            && height < self.select_critical_height(mode, get_released))
+        .then_some(height)
+    }
+
     /// Returns the lowest height whose shares the members that retain it depend on. The peers'
     /// claims follow the own release of the blocks below `announced_height`.
     fn find_first_shared_height(
@@ -102,26 +116,34 @@ impl Claims<'_> {
 }
 
 /// When the own released height has changed.
-#[derive(Default)]
-pub(super) struct ReleaseLog(VecDeque<(Micros, Height)>);
+pub(super) struct ReleaseLog {
+    changes: VecDeque<(Micros, Height)>,
+    /// The pruning limit until the peers' claims are known. `None` keeps the stored one.
+    pub initial_limit: Option<Height>,
+}
 
 impl ReleaseLog {
+    /// A data directory without a snapshot may have no stored limit, and would prune what it fetches.
+    pub fn new(snapshot_height: Height) -> Self {
+        Self { changes: VecDeque::new(), initial_limit: (snapshot_height == 0).then_some(0) }
+    }
+
     pub fn record_height(&mut self, now: Micros, released_height: Height) {
-        if self.0.back().is_none_or(|&(_, height)| height != released_height) {
-            self.0.push_back((now, released_height));
+        if self.changes.back().is_none_or(|&(_, height)| height != released_height) {
+            self.changes.push_back((now, released_height));
         }
-        while self.0.get(1).is_some_and(|&(time, _)| time + MAX_PRUNING_DELAY <= now) {
-            self.0.pop_front();
+        while self.changes.get(1).is_some_and(|&(time, _)| time + MAX_PRUNING_DELAY <= now) {
+            self.changes.pop_front();
         }
     }
 
     /// Returns the released height at `delay` before `time`, or 0 before the first record.
     fn find_height(&self, time: Micros, delay: Micros) -> Height {
-        let count = self.0.partition_point(|&(recorded_at, _)| recorded_at + delay <= time);
-        count.checked_sub(1).map_or(0, |index| self.0[index].1)
+        let count = self.changes.partition_point(|&(recorded_at, _)| recorded_at + delay <= time);
+        count.checked_sub(1).map_or(0, |index| self.changes[index].1)
     }
 
-    /// Returns the height up to which this replica may prune, or `None` just after its start.
+    /// Returns the height up to which this replica may prune.
     pub fn compute_pruning_limit(
         &self,
         claims: &Claims,
@@ -131,15 +153,17 @@ impl ReleaseLog {
         let (context, committee) = (claims.context, claims.context.get_committee());
         let list_peers = || context.keyring.get_peers().map(|id| (id, context.peers.get_peer(id)));
         if self.find_height(context.now, 2 * CLAIM_DELAY) == 0 {
-            return None;
+            return self.initial_limit;
         }
         // A member that restarts while it fetches keeps its claim.
         let fetching_peers = list_peers().filter(|&(id, peer)| {
             peer.progress.lacks_history || !is_unresponsive(context, context.now, id)
         });
-        let mut needed_heights: Vec<_> = fetching_peers
-            .map(|(_, peer)| peer.holdings.as_ref().map_or(0, |holdings| holdings.needed_height))
-            .collect();
+        let unknown = Holdings::default();
+        let peer_holdings: Vec<_> =
+            fetching_peers.map(|(_, peer)| peer.holdings.as_ref().unwrap_or(&unknown)).collect();
+        let mut needed_heights: Vec<_> =
+            peer_holdings.iter().map(|holdings| holdings.needed_height).collect();
         needed_heights.sort_unstable();
         let is_disk_full = context.environment.is_disk_full;
         let delay = if is_disk_full { MAX_FULL_DISK_DELAY } else { MAX_PRUNING_DELAY };
@@ -165,9 +189,19 @@ impl ReleaseLog {
             let index = claim_times.len() - committee.get_threshold(Threshold::Handshake);
             let announced_height =
                 self.find_height(*claim_times.select_nth_unstable(index).1, CLAIM_DELAY);
-            kept_heights.extend(MODES.into_iter().filter_map(|mode| {
-                claims.find_first_shared_height(mode, &partial_heights, announced_height)
-            }));
+            for mode in MODES {
+                kept_heights.extend(claims.find_first_shared_height(
+                    mode,
+                    &partial_heights,
+                    announced_height,
+                ));
+                // A peer may not have seen this release yet, and so not claim to need the copies.
+                let uncopied_heights = peer_holdings.iter().filter_map(|holdings| {
+                    claims.find_uncopied_height(mode, &partial_heights, holdings)
+                });
+                kept_heights
+                    .extend(uncopied_heights.min().map(|height| height.max(expired_height)));
+            }
         }
         kept_heights.into_iter().min().map(|height| height.saturating_sub(1))
     }

@@ -52,7 +52,7 @@ impl Fixture {
 
     /// Returns the lowest height that member 0 keeps at `now`, if the claims arrived at `claimed_at`.
     fn find_kept_height(&mut self, claimed_at: Micros, now: Micros) -> Height {
-        let mut releases = ReleaseLog::default();
+        let mut releases = ReleaseLog::new(0);
         releases.record_height(0, RELEASED_HEIGHT);
         self.receive_claims(claimed_at);
         self.context.now = now;
@@ -76,6 +76,24 @@ fn third_release_waits_until_all_but_f_members_have_released_or_copied_the_paylo
     assert_eq!(fixture.get_kept_height(2 * MAX_PRUNING_DELAY), 1);
     fixture.update_claims(6..7, |claim| claim.copied_heights = [499; 2]);
     assert_eq!(fixture.get_kept_height(2 * MAX_PRUNING_DELAY), 500);
+}
+
+#[test]
+fn third_release_waits_for_the_copies_of_the_last_responsive_member_for_a_limited_time() {
+    let mut fixture = Fixture::new(3);
+    fixture.update_claims(3..9, |claim| claim.copied_heights = [LATEST_HEIGHT; 2]);
+    assert_eq!(fixture.get_kept_height(5 * SECOND), 1);
+    assert_eq!(fixture.get_kept_height(MAX_PRUNING_DELAY), RELEASED_HEIGHT);
+}
+
+#[test]
+fn new_data_directory_prunes_nothing_before_it_knows_the_claims() {
+    let mut fixture = Fixture::new(1);
+    let (state, claims) = (fixture.state.clone(), fixture.receive_claims(0));
+    let get_limit = |snapshot_height| {
+        ReleaseLog::new(snapshot_height).compute_pruning_limit(&claims, &state, LATEST_HEIGHT)
+    };
+    assert_eq!([get_limit(0), get_limit(500)], [Some(0), None]);
 }
 
 #[test]

@@ -103,12 +103,22 @@ impl Custody {
                 .chain(block_run.map(|run| min_height.max(*run.start())))
                 .fold(certified_height + 1, Height::min)
         };
-        let first_incomplete = find_owed_height(&[Duty::NewShare, Duty::LostShare, Duty::Party], 1);
+        let own_duties = [Duty::NewShare, Duty::LostShare, Duty::Party];
+        let first_incomplete = find_owed_height(&own_duties, 1);
         let first_uncopied =
             Duty::COPIES.map(|duty| find_owed_height(&[duty], self.released_height));
         let copied_heights =
             MODES.map(|mode| self.queued_copy_heights[mode].min(first_uncopied[mode] - 1));
-        shortfall.complete_heights = [first_incomplete - 1, copied_heights[0], copied_heights[1]];
+        // A restart must not forget the denied heights either.
+        let limit_height = |duties: &[Duty], height: Height| {
+            let queued =
+                duties.iter().filter_map(|&duty| self.queues[duty as usize].find_first_height(1));
+            queued.fold(height, |height, first| height.min(first - 1))
+        };
+        let [partial_height, coded_height] =
+            MODES.map(|mode| limit_height(&[Duty::COPIES[mode]], copied_heights[mode]));
+        shortfall.complete_heights =
+            [limit_height(&own_duties, first_incomplete - 1), partial_height, coded_height];
         shortfall.holdings = Holdings {
             oldest_height,
             released_height: self.released_height,

@@ -89,7 +89,7 @@ impl Custody {
         let survey = Survey {
             certified_height,
             unheard_peers: unheard_peers.map(|id| (id, chain.clocks.get_timestamp(id))).collect(),
-            pruning_limit: shortfall.and_then(|shortfall| {
+            pruning_limit: shortfall.map_or(self.releases.initial_limit, |shortfall| {
                 let claims = Claims { context, own: &shortfall.holdings };
                 self.releases.compute_pruning_limit(&claims, &chain.custody, certified_height)
             }),
