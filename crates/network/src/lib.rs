@@ -20,6 +20,7 @@ pub mod link;
 mod message;
 mod network;
 mod peer_keys;
+mod round_trip;
 mod statistics;
 mod tcp;
 pub mod tls;

@@ -13,11 +13,11 @@ use super::reordering::ReorderingEstimator;
 use super::send_queue::Span;
 use super::wire::Ack;
 use crate::erasure::WINDOW_LENGTH;
+use crate::round_trip::RoundTripEstimator;
 use crate::{MILLISECOND, Micros, Priority};
 
 /// A packet without parity is lost once the packet this many numbers later is acknowledged.
 const REORDERING_THRESHOLD: u64 = 3;
-const ROUND_TRIP_SAMPLE_COUNT: usize = 3;
 
 pub type PacketContents = SmallVec<[(Priority, Span); 2]>;
 
@@ -49,8 +49,7 @@ pub struct SentPackets {
     highest_acknowledged_sent_at: Micros,
     restored_count: u16,
     reordering: ReorderingEstimator,
-    round_trip_samples: [Micros; ROUND_TRIP_SAMPLE_COUNT],
-    round_trip: Micros,
+    round_trip: RoundTripEstimator,
 }
 
 impl SentPackets {
@@ -62,14 +61,13 @@ impl SentPackets {
             highest_acknowledged_sent_at: 0,
             restored_count: 0,
             reordering: ReorderingEstimator::default(),
-            round_trip_samples: [round_trip; ROUND_TRIP_SAMPLE_COUNT],
-            round_trip,
+            round_trip: RoundTripEstimator::new(round_trip),
         }
     }
 
     /// Returns the median of the latest samples.
     pub fn get_round_trip(&self) -> Micros {
-        self.round_trip
+        self.round_trip.get_median()
     }
 
     /// Returns when the oldest packet that is neither acknowledged nor lost was sent.
@@ -101,7 +99,7 @@ impl SentPackets {
         let (previous_end, reordering_window) =
             (self.acknowledged_end, self.reordering.get_window(now));
         let sample = self.record_highest_packet(now, end, ack);
-        let round_trip = self.round_trip.max(self.round_trip_samples[0]);
+        let round_trip = self.get_round_trip().max(self.round_trip.get_latest_sample());
         let max_age = round_trip + (round_trip / 8).max(MILLISECOND);
         let mut ranges = ack.ranges.iter().rev().peekable();
         for (number, slot) in (self.first_number..self.acknowledged_end).zip(&mut self.packets) {
@@ -144,11 +142,7 @@ impl SentPackets {
         let packet = self.packets.get((end - 1 - self.first_number) as usize)?.as_ref()?;
         (self.acknowledged_end, self.highest_acknowledged_sent_at) = (end, packet.sent_at);
         let ack_delay = ack.delay.min(2 * KEEPALIVE_INTERVAL);
-        self.round_trip_samples.rotate_right(1);
-        self.round_trip_samples[0] = (now - packet.sent_at).saturating_sub(ack_delay).max(1);
-        let mut sorted = self.round_trip_samples;
-        sorted.sort_unstable();
-        self.round_trip = sorted[ROUND_TRIP_SAMPLE_COUNT / 2];
+        self.round_trip.add_sample(now, (now - packet.sent_at).saturating_sub(ack_delay).max(1));
         let index = (end - 1 - self.first_number).checked_sub(ack.sample_distance.into());
         let packet =
             index.and_then(|index| self.packets[index as usize].as_ref()).unwrap_or(packet);

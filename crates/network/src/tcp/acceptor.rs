@@ -1,6 +1,6 @@
 //! The receiving ends of the TCP connections.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
@@ -10,19 +10,18 @@ use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, watch};
-use tokio::task::{AbortHandle, JoinSet};
+use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 use wulan_types::KeyGeneration;
 
+use super::pending_handshakes::PendingHandshakes;
 use super::{PING, STREAM_BUFFER_BYTES, TIMEOUT, run_unless_isolated, sleep_until};
 use crate::context::Context;
 use crate::emulator::EmulatedPath;
 use crate::{LinkConditions, MAX_MESSAGE_BYTES, Micros, NetworkError, Priority, tls};
 
-/// A handshake is cancelled when this many newer ones have begun.
-const MAX_HANDSHAKES: usize = 1_024;
 /// Shows liveness while a ping waits behind messages.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(500);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -60,22 +59,22 @@ impl Acceptor {
     pub async fn run(self) {
         let acceptor = Arc::new(self);
         let mut handshakes = JoinSet::new();
-        let mut recent_handshakes: VecDeque<AbortHandle> = VecDeque::new();
+        let mut pending_handshakes = PendingHandshakes::default();
         let mut connections = HashMap::new();
         loop {
             tokio::select! {
                 accepted = acceptor.listener.accept() => {
-                    let Ok((socket, _)) = accepted else {
+                    let Ok((socket, address)) = accepted else {
                         sleep(ACCEPT_RETRY_DELAY).await;
                         continue;
                     };
                     let handshake = timeout(TIMEOUT, acceptor.clone().authenticate_peer(socket));
-                    recent_handshakes.push_back(handshakes.spawn(handshake));
-                    let excess_count = recent_handshakes.len().saturating_sub(MAX_HANDSHAKES);
-                    recent_handshakes.drain(..excess_count).for_each(|task| task.abort());
+                    pending_handshakes.add_task(address.ip(), handshakes.spawn(handshake));
                 }
-                Some(result) = handshakes.join_next() => {
-                    let Ok(Ok(Ok(connection))) = result else { continue };
+                Some(result) = handshakes.join_next_with_id() => {
+                    let id = result.as_ref().map_or_else(|error| error.id(), |(id, _)| *id);
+                    pending_handshakes.remove_task(id);
+                    let Ok((_, Ok(Ok(connection)))) = result else { continue };
                     acceptor.context.get_address(connection.peer_index).record_contact();
                     let key = (connection.peer_index, connection.priority);
                     let task = tokio::spawn(acceptor.clone().serve_connection(connection));

@@ -18,6 +18,7 @@ use tokio_rustls::TlsConnector;
 use super::{PING, STREAM_BUFFER_BYTES, TIMEOUT, sleep_until};
 use crate::context::Context;
 use crate::emulator::EmulatedPath;
+use crate::round_trip::RoundTripEstimator;
 use crate::{LinkConditions, LinkStatistics, MESSAGE_OVERHEAD_BYTES, Micros, Priority, tls};
 
 const PING_INTERVAL: Duration = Duration::from_millis(200);
@@ -180,6 +181,7 @@ impl Channel {
         mut reader: impl AsyncRead + Unpin,
         conditions: &watch::Receiver<LinkConditions>,
     ) -> io::Result<Infallible> {
+        let mut estimator = None;
         loop {
             let sent_at = self.context.get_time().max(1);
             {
@@ -187,8 +189,11 @@ impl Channel {
                 self.push_frame(&mut self.state.lock(), Frame::Ping { sent_at }, &conditions);
             }
             while timeout(TIMEOUT, reader.read_u64_le()).await?? != sent_at {}
-            self.state.lock().statistics.round_trip_us =
-                self.context.get_time().saturating_sub(sent_at);
+            let now = self.context.get_time();
+            let sample = now.saturating_sub(sent_at);
+            let estimator = estimator.get_or_insert_with(|| RoundTripEstimator::new(sample));
+            estimator.add_sample(now, sample);
+            self.state.lock().statistics.round_trip_us = estimator.get_median();
             sleep(PING_INTERVAL).await;
         }
     }

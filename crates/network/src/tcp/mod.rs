@@ -10,6 +10,7 @@
 mod acceptor;
 mod channel;
 mod dialer;
+mod pending_handshakes;
 
 use std::io;
 use std::sync::Arc;
