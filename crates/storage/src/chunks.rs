@@ -9,9 +9,9 @@ use std::thread;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use wulan_types::{Chunk, ChunkRange, Digest, Height, SnapshotManifest};
+use wulan_types::{Chunk, ChunkRange, Digest, Height, SnapshotManifest, hash_chunk};
 
-use crate::error::PathContext;
+use crate::error::{PathContext, create_data_error};
 use crate::files::{
     allow_missing, create_parents, list_numbered_entries, open_for_writing, sync_parent, sync_path,
 };
@@ -143,7 +143,7 @@ impl ChunkStore {
         let source_path = self.get_chunk_path(source_height, source_index);
         let path = self.get_chunk_path(height, index);
         let is_linked = source_path.is_file()
-            && (!is_scrub_due || self.read_chunk(source_height, source_index).is_ok())
+            && (!is_scrub_due || self.verify_chunk(source_height, source_index, digest).is_ok())
             && (source_path == path
                 || create_parents(&path).and_then(|()| fs::hard_link(&source_path, &path)).is_ok());
         if is_linked {
@@ -162,6 +162,16 @@ impl ChunkStore {
             .inspect_err(|_| self.chunk_index.lock().remove_chunk(height, index))
     }
 
+    /// A checksum does not depend on the position, so it passes the bytes of another chunk.
+    fn verify_chunk(&self, height: Height, index: u32, digest: &Digest) -> io::Result<()> {
+        if hash_chunk(&self.read_chunk(height, index)?) == *digest {
+            return Ok(());
+        }
+        self.chunk_index.lock().remove_chunk(height, index);
+        Err(create_data_error(format!("the chunk does not have the digest {digest}")))
+            .with_path(&self.get_chunk_path(height, index))
+    }
+
     pub fn read_range(&self, (digest, range): &ChunkRange) -> io::Result<Bytes> {
         let location = self.chunk_index.lock().find_chunk(digest);
         let (height, index) = location
@@ -178,7 +188,7 @@ impl ChunkStore {
         let (height, digests) =
             (manifest.height, Vec::from_iter((0..).zip(&manifest.chunk_digests)));
         let results = read_in_parallel(&digests, |&(index, digest)| {
-            self.read_chunk(height, index)?;
+            self.verify_chunk(height, index, digest)?;
             self.index_chunk(height, index, *digest);
             Ok(())
         });

@@ -186,3 +186,14 @@ fn a_leased_snapshot_is_kept_until_its_renewals_stop() {
         assert_eq!(harness.store.read_chunk(10, 1).is_some(), is_kept, "height {height}");
     }
 }
+
+#[test]
+fn a_chunk_with_the_valid_bytes_of_another_is_neither_loaded_nor_linked() {
+    let (directory, config) = (tempdir().unwrap(), create_config(8192));
+    Harness::open(directory.path(), &config).commit_snapshot(10);
+    let paths = find_files(directory.path(), "chunk");
+    std::fs::copy(&paths[0], &paths[1]).unwrap();
+    let harness = Harness::open(directory.path(), &config);
+    assert_eq!(harness.recovered.snapshot_height, None);
+    assert!(!harness.store.link_chunk(20, 1, &hash_chunk(&create_chunks(10)[1])));
+}
