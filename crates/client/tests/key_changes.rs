@@ -287,3 +287,25 @@ async fn change_is_confirmed_by_a_weak_quorum_without_its_own_bank() {
     tokio::time::timeout(timeout, client.confirm_key_change(1)).await.unwrap();
     assert!(QUERY_COUNT.load(Ordering::Relaxed) >= 4);
 }
+
+/// Known issue. No block holds this request, but the retired keys sign a header that does.
+#[test]
+#[should_panic(expected = "the forged receipt verifies")]
+fn retired_keys_forge_no_receipt_from_before_their_retirement() {
+    let (generations, changes) = create_changes();
+    let (keys, (height, epoch, time)) = (&generations[0], BOUNDARIES[0]);
+    let receipt = create_receipt_at(keys, &sign_request(keys, time), (height - 1, epoch, time));
+    assert!(
+        !create_cluster(keys, &changes).verify_receipt(&receipt),
+        "the forged receipt verifies"
+    );
+}
+
+#[test]
+fn new_key_is_not_active_because_an_upgrade_has_moved_its_lane() {
+    let committee = &create_changes().0[1].committee;
+    let count_active_keys = |position| {
+        committee.list_active_keys(&[Tip { position, ..Tip::default() }; 4], Some(1_000)).len()
+    };
+    assert_eq!([50, 51, 1_000, 1_001].map(count_active_keys), [3, 4, 3, 4]);
+}

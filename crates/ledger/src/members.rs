@@ -112,9 +112,11 @@ impl State {
     }
 
     /// Counts the members besides `bank` whose replicas have yet to start with their new keys.
+    /// From rules version 4 on, a quorum excludes one that never starts by suspending it.
     fn count_inactive_replicas(&self, bank: ReplicaId) -> usize {
         let others = (0..).zip(self.totals.members.iter()).filter(|&(id, _)| bank != id);
         others
+            .filter(|(_, member)| !(self.rules_version >= 4 && member.is_suspended))
             .filter(|(_, member)| !self.active_keys.contains(&member.identity.signing_key))
             .count()
     }

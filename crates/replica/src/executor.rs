@@ -14,6 +14,7 @@ use wulan_types::{
 
 use crate::chain::ChainState;
 use crate::ledger_time::{BlockTime, LaneClocks};
+use crate::replica::upgrade::FIRST_POSITION;
 
 /// A block whose requests have run but that may still be undone.
 struct TentativeBlock {
@@ -134,7 +135,9 @@ impl Executor {
             .map(|batch| (&batch.requests[..], self.prefetched_batches.get(&batch.id)));
         self.ledger.set_committee(committee);
         self.ledger.set_rules_version(self.state.configuration.rules_version);
-        self.ledger.set_active_keys(committee.list_active_keys(&frontier.tips));
+        let upgrade_position =
+            (self.state.configuration.rules_version >= 4).then_some(FIRST_POSITION);
+        self.ledger.set_active_keys(committee.list_active_keys(&frontier.tips, upgrade_position));
         let execution = self.ledger.execute_batches(height, frontier.time.ledger_time, requests)?;
         let tree = MerkleTree::new(&execution.entries);
         self.tentative_blocks.push_back(TentativeBlock { cut, batches, frontier, execution, tree });

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use wulan_types::{
-    Author, BatchHeader, BlockCertificate, Digest, Epoch, MILLISECOND, Micros, Recipients, Record,
-    Rejoin, Signed, Threshold, get_incarnation, hash_value,
+    Author, BatchHeader, BlockCertificate, Digest, Epoch, Height, MILLISECOND, Micros, Recipients,
+    Record, Rejoin, Signed, Threshold, get_incarnation, hash_value,
 };
 
 use crate::chain::{ChainState, is_incarnation_start};
@@ -33,6 +33,9 @@ pub(crate) struct Membership {
     pub retired_voting_epochs: Option<Range<Epoch>>,
     /// The record count that makes the end of a rejoin durable.
     rejoin_record_count: u64,
+    /// The highest block that was fetched into the history. Above the snapshot, it replaces damaged
+    /// records that a replay needs.
+    pub filled_height: Height,
     /// The latest position that this replica knows it has signed.
     pub signed_position: u64,
     /// The first batches of this process, by position. A late answer may quote one of them.
@@ -51,6 +54,7 @@ impl Membership {
             has_current_key: true,
             retired_voting_epochs: None,
             rejoin_record_count: 0,
+            filled_height: 0,
             signed_position: 0,
             first_headers: BTreeMap::new(),
             send_at: 0,
@@ -89,8 +93,8 @@ impl Membership {
     }
 
     /// Returns whether a power loss now would make the replica rejoin again.
-    pub fn is_rejoin_volatile(&self, context: &Context) -> bool {
-        !context.is_synced(self.rejoin_record_count)
+    pub fn is_rejoin_volatile(&self, context: &Context, snapshot_height: Height) -> bool {
+        !context.is_synced(self.rejoin_record_count) || self.filled_height > snapshot_height
     }
 
     pub fn restore_rejoin_state(&mut self, is_rejoining: bool) {

@@ -168,6 +168,8 @@ pub enum UpgradeMessage {
     /// Asks for the full forms of batches that no certified block has executed.
     BatchRequest(Vec<BatchId>),
     Batch(Arc<Batch>),
+    /// A hash of the sender's index and the id of its data directory.
+    DirectoryDigest(Digest),
 }
 
 /// How far the sender is in the agreement on the last legacy block.
@@ -245,6 +247,8 @@ pub enum TransferResponse {
     Unavailable,
     SnapshotLease,
     Headers(Vec<BlockHeader>),
+    /// A chunk exceeds the quota. The sender may well hold it.
+    Busy,
 }
 
 /// A certified block without its entries and payloads, which may exceed any message size.

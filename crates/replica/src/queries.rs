@@ -120,7 +120,10 @@ impl Read {
         };
         let reply = match self.kind {
             ReadKind::Receipt { height, id, is_query: false } => {
-                read_receipt(height, id).map(ServerMessage::Receipt)
+                // A snapshot has skipped the block, which is now being fetched.
+                let refusal = ServerMessage::Refusal { digest, reason: Refusal::NotReady };
+                (read_receipt(height, id).map(ServerMessage::Receipt))
+                    .or_else(|| (height >= store.get_oldest_height()).then_some(refusal))
             }
             ReadKind::Receipt { height, id, is_query: true } => {
                 read_receipt(height, id).map(QueryAnswer::Receipt).map(create_answer)

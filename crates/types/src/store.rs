@@ -252,6 +252,11 @@ pub trait Store: Send + Sync {
     /// Reads parts of chunks that any stored snapshot has, possibly in parallel. It verifies nothing.
     fn read_chunk_ranges(&self, ranges: &[ChunkRange]) -> Vec<Option<Bytes>>;
 
+    /// Returns a random number that only copies of this data directory share.
+    fn get_directory_id(&self) -> Option<u64> {
+        None
+    }
+
     /// Keeps the snapshot at `height` for `peer`, as [`SnapshotLeases`] describes. Returns whether
     /// it is stored.
     fn lease_snapshot(&self, peer: ReplicaId, height: Height) -> bool;

@@ -10,7 +10,9 @@ use std::sync::mpsc::{Receiver, channel};
 
 use tempfile::{TempDir, tempdir};
 use wulan_node::Home;
-use wulan_replica::{Action, Core, Event, Recovery, Replica, ReplicaStatus, Setup};
+use wulan_replica::{
+    Action, Core, Event, PeerMessage, Recovery, Replica, ReplicaStatus, Setup, TransferRequest,
+};
 use wulan_storage::{HistoryReader, Log, Storage};
 use wulan_types::*;
 
@@ -41,6 +43,10 @@ pub struct Cluster {
     pub absent_members: Vec<ReplicaId>,
     /// A replica crashes instead of appending more records than this in one run.
     pub record_limit: u64,
+    /// No replica serves a block up to this height.
+    pub withheld_height: Height,
+    /// `Some` collects the refusals, which are otherwise unexpected.
+    pub refusals: Option<Vec<Refusal>>,
     receipts: BTreeMap<Digest, Receipt>,
     answer: Option<QueryAnswer>,
 }
@@ -65,6 +71,8 @@ impl Cluster {
             clock_offset_us: 0,
             absent_members: Vec::new(),
             record_limit: u64::MAX,
+            withheld_height: 0,
+            refusals: None,
             receipts: BTreeMap::new(),
             answer: None,
         };
@@ -190,12 +198,20 @@ impl Cluster {
         std::fs::create_dir(&data_directory).unwrap();
     }
 
+    pub fn stop_replica(&mut self, bank: ReplicaId) {
+        self.processes.remove(&bank);
+    }
+
     pub fn stop_replicas(&mut self) {
         self.processes.clear();
     }
 
     pub fn get_status(&self, bank: ReplicaId) -> Option<ReplicaStatus> {
         Some(self.processes.get(&bank)?.replica.get_status(self.now))
+    }
+
+    pub fn get_store(&self, bank: ReplicaId) -> &Storage {
+        &self.processes[&bank].storage
     }
 
     pub fn holds_history_up_to(&self, bank: ReplicaId, height: Height) -> bool {
@@ -276,7 +292,7 @@ impl Cluster {
         summary.unwrap()
     }
 
-    fn pass_event(&mut self, bank: ReplicaId, event: Event) {
+    pub fn pass_event(&mut self, bank: ReplicaId, event: Event) {
         if let Some(process) = self.processes.get_mut(&bank) {
             process.replica.handle_event(self.now, event);
         }
@@ -314,6 +330,19 @@ impl Cluster {
     fn perform_action(&mut self, bank: ReplicaId, action: Action) {
         let Some(process) = self.processes.get_mut(&bank) else { return };
         match action {
+            Action::Send {
+                message:
+                    PeerMessage::TransferRequest {
+                        request: TransferRequest::Metadata { first_height, .. },
+                        ..
+                    },
+                ..
+            } if first_height <= self.withheld_height => {}
+            Action::Reply { message: ServerMessage::Refusal { reason, .. }, .. }
+                if let Some(refusals) = &mut self.refusals =>
+            {
+                refusals.push(reason)
+            }
             Action::Send { to, message } => {
                 let key_generation = self.committee.get_key_generation(bank);
                 for peer in to.list_ids(&process.keyring) {

@@ -20,6 +20,7 @@ macro_rules! test_each_sample {
 
 mod checks;
 mod cluster;
+mod history_gaps;
 mod invented_blocks;
 
 use std::sync::Arc;
@@ -199,16 +200,20 @@ fn different_proposals_converge_in_a_later_round(sample: Sample) {
     check_history(&mut cluster, &old_blocks);
 }
 
-/// Rewrites the logs without a snapshot. Only bank 0 keeps the last 30 blocks, which include decisions
-/// and the version 2 sample's second key change. Only bank 1 keeps the full form of their partial batches.
-fn a_long_run_of_blocks_in_a_single_log_is_verified_and_kept(sample: Sample) {
-    let mut cluster = Cluster::extract_sample(sample);
-    let (old_history, banks) = (cluster.read_history(0), sample.list_banks_except(3));
+/// Rewrites the logs of all banks but 3, without a snapshot. Above `common_height`, only bank 0 keeps blocks
+/// and certificates, and only bank 1 keeps the full form of partial batches.
+fn rewrite_logs(
+    cluster: &mut Cluster,
+    common_height: Height,
+    certified_height: Height,
+    last_height: Height,
+) {
+    let (old_history, banks) = (cluster.read_history(0), cluster.sample.list_banks_except(3));
     let mut disks: Vec<_> = banks.iter().map(|&bank| cluster.open_disk(bank)).collect();
     disks.iter_mut().for_each(|disk| _ = disk.replay_records(&mut drop).unwrap());
     let mut logs = vec![Vec::new(); banks.len()];
-    for (height, block) in (1..).zip(&old_history) {
-        let is_certified = height + 30 <= sample.certified_height;
+    for (height, block) in (1..=last_height).zip(&old_history) {
+        let is_certified = height <= common_height;
         for id in &block.batches {
             let copies = disks.iter().filter_map(|disk| disk.get_store().read_batch(height, id));
             let batch = copies.max_by_key(|batch| batch.is_full()).unwrap();
@@ -222,15 +227,25 @@ fn a_long_run_of_blocks_in_a_single_log_is_verified_and_kept(sample: Sample) {
         if is_certified {
             logs.iter_mut().for_each(|log| log.extend(records.clone()));
         } else {
-            logs[0].push(records[0].clone());
+            logs[0].extend(records.into_iter().take(1 + usize::from(height <= certified_height)));
         }
     }
     drop(disks);
     for (&bank, records) in banks.iter().zip(logs) {
         cluster.wipe_disk(bank);
+        cluster.append_records(bank, records);
+    }
+}
+
+/// The last 30 blocks include decisions and the version 2 sample's second key change.
+fn a_long_run_of_blocks_in_a_single_log_is_verified_and_kept(sample: Sample) {
+    let mut cluster = Cluster::extract_sample(sample);
+    let (old_history, banks) = (cluster.read_history(0), sample.list_banks_except(3));
+    let height = sample.certified_height;
+    rewrite_logs(&mut cluster, height - 30, height - 30, height);
+    for bank in &banks {
         std::fs::remove_file(cluster.get_path().join(format!("bank-{bank}/genesis.changes.json")))
             .ok();
-        cluster.append_records(bank, records);
     }
     // Bank 3 has keys that only those blocks introduce.
     cluster.absent_members = vec![3];
@@ -368,4 +383,36 @@ fn references_of_version_2_stay_taken() {
             "{receipt:?}"
         );
     }
+}
+
+/// All banks have the proof of the change, and no log has a certificate of its block's parent.
+#[test]
+fn lagging_members_reach_an_uncertified_key_change() {
+    let mut cluster = Cluster::extract_sample(VERSION_2);
+    let (height, banks) =
+        (cluster.committee.get_first_height() - 1, VERSION_2.list_banks_except(3));
+    rewrite_logs(&mut cluster, height - 10, height - 2, height);
+    cluster.absent_members = vec![3];
+    cluster.start_replicas(&banks);
+    cluster.run_until_ready(&banks);
+}
+
+#[test]
+#[should_panic(expected = "are copies of each other")]
+fn copy_of_another_members_version_1_directory_stops_the_replica() {
+    let mut cluster = Cluster::extract_sample(VERSION_1);
+    cluster.wipe_disk(3);
+    let mut copy = std::process::Command::new("cp");
+    copy.args(["-aT", "bank-0/data", "bank-3/data"]).current_dir(cluster.get_path());
+    assert!(copy.status().unwrap().success());
+    cluster.start_all();
+}
+
+/// Known issue. The silent member may hold the only copy of a block with a receipt.
+#[test]
+#[should_panic(expected = "members [0] have not reported their logs")]
+fn the_upgrade_ends_without_an_operator_while_one_member_is_silent() {
+    let mut cluster = Cluster::extract_sample(VERSION_1);
+    cluster.start_replicas(&[1, 2, 3]);
+    cluster.run_until_ready(&[1, 2, 3]);
 }

@@ -594,3 +594,29 @@ fn members_that_return_together_supply_each_other_with_chunks() {
         "{byte_counts:?}"
     );
 }
+
+/// The peers refuse many pieces for their quota, and take newer snapshots meanwhile.
+#[test]
+fn refusals_for_the_served_rate_do_not_restart_a_snapshot_fetch() {
+    let mut plan = create_plan(4, Policy::Fixed(ProtocolKind::Pbft), RETURN_TIME + 20 * SECOND);
+    plan.scenario.phases[0].rate = Rate::Constant(5.0);
+    plan.parameters.snapshot_interval_us = SECOND;
+    plan.parameters.synthetic_reference_count = 24 * REFERENCE_PAGE_LENGTH as u32;
+    plan.config.served_bytes_per_s = 500_000;
+    add_disruption(&mut plan, 0..RETURN_TIME, create_fault(FaultKind::Wipe, &[3]));
+    let (mut fetched_heights, mut is_installed) = (BTreeSet::new(), false);
+    run_scripted(&plan, |transit| match &mut transit.message {
+        _ if is_installed => {}
+        PeerMessage::Progress(progress) => {
+            is_installed = transit.from == 3 && progress.snapshot_height > 0
+        }
+        PeerMessage::TransferRequest { request: TransferRequest::Chunk { height, .. }, .. } => {
+            fetched_heights.insert(*height);
+        }
+        PeerMessage::TransferResponse { response: TransferResponse::Metadata(blocks), .. } => {
+            blocks.clear()
+        }
+        _ => {}
+    });
+    assert_eq!(fetched_heights.len(), 1, "{fetched_heights:?}");
+}

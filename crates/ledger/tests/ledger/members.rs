@@ -223,3 +223,20 @@ fn replacement_that_would_cost_the_quorum_waits_until_the_earlier_new_key_is_act
         assert_eq!(replace_replica_keys(&mut fixture, 1, 1), Applied);
     }
 }
+
+#[test]
+fn suspended_member_that_never_starts_blocks_no_other_replacement() {
+    for (rules_version, expected) in [(3, Rejected(TooManyKeyChanges)), (4, Applied)] {
+        let mut fixture = Fixture::new();
+        fixture.ledger.set_rules_version(rules_version);
+        let replace_replica_keys = |fixture: &mut Fixture, bank| {
+            let replacement = fixture.cluster.create_key_replacement(bank, 1);
+            replace_keys(fixture, KeyReplacement { admin: None, ..replacement })
+        };
+        assert_eq!(replace_replica_keys(&mut fixture, 2), Applied);
+        assert_eq!(replace_replica_keys(&mut fixture, 1), Rejected(TooManyKeyChanges));
+        let suspension = ConsortiumAction::SetSuspended { bank: 2, is_suspended: true };
+        assert_eq!(fixture.run_consortium_action(suspension), Applied);
+        assert_eq!(replace_replica_keys(&mut fixture, 1), expected);
+    }
+}

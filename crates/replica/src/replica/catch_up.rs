@@ -2,7 +2,7 @@
 
 use wulan_types::{Author, Height, MILLISECOND, Micros, ReplicaSet};
 
-use crate::transfer::{FetchKind, FetchTag, Purpose, take_request};
+use crate::transfer::{FetchKind, FetchTag, Purpose, take_expired_requests, take_request};
 use crate::{Replica, TransferResponse};
 
 /// With a round trip, how much later than a peer a replica may commit before it fetches the block.
@@ -12,13 +12,10 @@ impl Replica {
     /// Fetches the blocks, or the snapshot, that consensus has not delivered in time.
     pub(super) fn catch_up(&mut self) {
         let context = &mut self.context;
-        let (header_chain, first_height) =
-            (&mut self.downloader.header_chain, self.certifier.certified_height + 1);
-        // No peer serves the header of a block that nobody has certified yet.
-        while let Some(height) = header_chain.find_missing_header(context, first_height)
-            && let Some(block) = self.certifier.get_uncertified_block(height)
-            && header_chain.verify_header(context, &block.header)
-        {}
+        let first_height = self.certifier.certified_height + 1;
+        self.downloader.header_chain.add_own_headers(context, first_height, |height| {
+            self.certifier.get_uncertified_block(height).map(|block| &block.header)
+        });
         self.handover_fetch.send_request(context, self.executor.state.height);
         self.handover_fetch.request_signatures(context, &self.certifier);
         self.snapshot_fetch.set_progress(context.now, &self.executor, &self.certifier);
@@ -123,7 +120,7 @@ impl Replica {
     }
 
     pub(super) fn expire_transfer_requests(&mut self) {
-        for tag in self.context.fetches.take_expired(self.context.now) {
+        for tag in take_expired_requests(&mut self.context) {
             match tag {
                 FetchTag::Blocks(Purpose::History, tag) => {
                     self.history_fill.downloader.reset_batches(&tag)

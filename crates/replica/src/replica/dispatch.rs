@@ -216,6 +216,7 @@ impl Replica {
             }
             PeerMessage::ClockReading(reading) => self.idle.add_reading(context, from, reading),
             PeerMessage::Resume => {
+                context.fetches.expire_requests(now, |peer| peer == from);
                 if context.peers.get_peer_mut(from).resume_limit.try_pass(now, PEER_DEMAND_INTERVAL)
                 {
                     self.handle_connected(from);
@@ -344,6 +345,7 @@ impl Replica {
             }
             TaskResult::HistoryFilled(result) => {
                 for &height in &result.stored_heights {
+                    self.membership.filled_height = height.max(self.membership.filled_height);
                     self.custody.add_filled_heights(&self.executor.state.custody, height..=height);
                 }
                 self.history_fill.handle_filled(context, &result)

@@ -46,6 +46,7 @@ impl<'a> Recovery<'a> {
             Executor::from_genesis(&setup.genesis, setup.keyring.committee.cluster_id)
         });
         let mut replica = Replica::new(setup, executor);
+        replica.context.directory_id = store.get_directory_id();
         if let Some(LoadError::Unsupported(version)) = error {
             replica.context.require_rules_version(version);
         } else if replica.executor.state.is_legacy() {

@@ -15,7 +15,7 @@ impl Replica {
         } else if !self.membership.handshake.is_complete() && !self.membership.is_rejoining() {
             if self.is_behind { ReplicaState::CatchingUp } else { ReplicaState::Starting }
         } else if !voting_epochs.contains(&state.configuration.epoch)
-            || self.membership.is_rejoin_volatile(&self.context)
+            || self.membership.is_rejoin_volatile(&self.context, self.snapshots.get_height())
         {
             ReplicaState::Rejoining
         } else if self.is_behind {

@@ -236,11 +236,14 @@ impl ChunkDownload {
             {
                 bytes
             }
-            _ => {
+            response => {
                 // A peer over its quota keeps its partial chunk, and continues after the back-off.
                 self.partial_chunks
                     .retain(|&key, partial| key != (index, peer) || !partial.bytes.is_empty());
-                context.fetches.record_result(context.now, KIND, peer, false);
+                match response {
+                    TransferResponse::Busy => context.fetches.record_busy(context.now, KIND, peer),
+                    _ => context.fetches.record_result(context.now, KIND, peer, false),
+                }
                 return false;
             }
         };

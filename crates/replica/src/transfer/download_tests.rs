@@ -58,3 +58,21 @@ fn peer_that_times_out_in_one_fetch_is_avoided_by_another() {
     Downloader::new(Purpose::Execution).send_requests(&mut context, 1..=Height::MAX, |_| 1);
     assert_eq!((unresponsive_peers, take_requests(&mut context)), (vec![1], vec![2]));
 }
+
+#[test]
+fn request_to_a_silent_peer_expires_whatever_the_round_trip_was() {
+    use super::scheduler::{FetchTag, send_request, take_expired_requests};
+    use wulan_types::{LinkMeasurement, SECOND};
+
+    let mut context = create_context();
+    let link = LinkMeasurement { is_connected: true, round_trip_us: 5 * SECOND, loss_ppm: 0 };
+    context.environment.links.fill(link);
+    for peer in [1, 2] {
+        let request = crate::TransferRequest::SnapshotCertificate;
+        send_request(&mut context, peer, request, FetchTag::SnapshotCertificate, 0);
+    }
+    context.now = 2 * SECOND;
+    context.peers.get_peer_mut(2).heard_at = context.now;
+    assert_eq!(take_expired_requests(&mut context).len(), 1);
+    assert!(context.fetches.list_in_flight().map(|request| request.peer).eq([2]));
+}

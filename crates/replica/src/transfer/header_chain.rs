@@ -35,6 +35,20 @@ impl HeaderChain {
         (height < self.first_height).then_some(self.first_height)
     }
 
+    /// Extends the proof of `first_height` with the uncertified headers that `list_headers` has at
+    /// each height. No peer serves the header of a block that nobody has certified yet.
+    pub fn add_own_headers<'a, Headers: IntoIterator<Item = &'a BlockHeader>>(
+        &mut self,
+        context: &Context,
+        first_height: Height,
+        list_headers: impl Fn(Height) -> Headers,
+    ) {
+        while let Some(height) = self.find_missing_header(context, first_height)
+            && list_headers(height).into_iter().any(|header| self.verify_header(context, header))
+        {
+        }
+    }
+
     /// Returns whether `header` is proven. If so, its parent is proven too.
     pub fn verify_header(&mut self, context: &Context, header: &BlockHeader) -> bool {
         let digest = header.compute_digest(&context.get_committee().cluster_id);

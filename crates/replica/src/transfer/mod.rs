@@ -28,7 +28,9 @@ pub(crate) use history::HistoryFill;
 pub(crate) use missing_payload::{FetchedPayload, MissingPayload};
 pub(crate) use payloads::{FetchPolicy, FinishedFetch, PayloadFetcher};
 pub(crate) use responses::{create_metadata, read_response};
-pub(crate) use scheduler::{FetchKind, FetchScheduler, FetchTag, take_request};
+pub(crate) use scheduler::{
+    FetchKind, FetchScheduler, FetchTag, take_expired_requests, take_request,
+};
 pub(crate) use server::{MemorySources, TransferServer};
 pub(crate) use snapshot::SnapshotFetch;
 

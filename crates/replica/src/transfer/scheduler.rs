@@ -18,6 +18,8 @@ use crate::{PeerMessage, TransferRequest, TransferResponse};
 
 const FIRST_BACKOFF: Micros = 50 * MILLISECOND;
 const MAX_BACKOFF_LEVEL: u32 = 7;
+/// Shorter than the backlog at which a server refuses, so that its quota never goes unused.
+const BUSY_BACKOFF_LEVEL: u32 = 3;
 /// While every peer is in back-off, one of them is still asked this often.
 const FALLBACK_INTERVAL: Micros = 200 * MILLISECOND;
 /// A timeout wastes far more time than a refusal, so it counts as this many failures.
@@ -170,8 +172,16 @@ impl FetchScheduler {
         peers.list_members().filter(is_ready).collect()
     }
 
+    /// Ends the wait for the peers that satisfy `is_lost`. A deadline may be long, since it follows
+    /// the round trips and response times that were measured when its request was sent.
+    pub fn expire_requests(&mut self, now: Micros, is_lost: impl Fn(ReplicaId) -> bool) {
+        for request in self.in_flight.values_mut().filter(|request| is_lost(request.peer)) {
+            request.deadline = request.deadline.min(now);
+        }
+    }
+
     /// Returns the requests that have timed out since the last call.
-    pub fn take_expired(&mut self, now: Micros) -> Vec<FetchTag> {
+    pub(super) fn take_expired(&mut self, now: Micros) -> Vec<FetchTag> {
         while let Some(oldest) = self.timed_out.first_entry()
             && now >= oldest.get().deadline + LATE_RESPONSE_TIMEOUT
         {
@@ -212,6 +222,10 @@ impl FetchScheduler {
         }
     }
 
+    pub(super) fn record_busy(&mut self, now: Micros, kind: FetchKind, peer: ReplicaId) {
+        self.backoffs.insert((kind, peer), Backoff { level: BUSY_BACKOFF_LEVEL, failed_at: now });
+    }
+
     /// Ends the back-off of the peers that only refused, since they may have other data.
     pub(super) fn forget_refusals(&mut self, kind: FetchKind) {
         self.backoffs.retain(|&(other, peer), _| other != kind || self.peers[peer].reliability < 0);
@@ -245,6 +259,13 @@ impl FetchScheduler {
     pub(super) fn has_background_credit(&self, now: Micros, kind: FetchKind) -> bool {
         self.get_background_backlog(now, kind) <= BACKGROUND_BURST
     }
+}
+
+/// Returns the requests that have timed out, or whose peers have fallen silent, since the last call.
+pub(crate) fn take_expired_requests(context: &mut Context) -> Vec<FetchTag> {
+    let Context { now, peers, fetches, .. } = context;
+    fetches.expire_requests(*now, |peer| peers.get_silence(*now, peer) > SECOND);
+    fetches.take_expired(*now)
 }
 
 /// Charges the background rate, which the active kinds share evenly.
@@ -360,7 +381,9 @@ pub(crate) fn take_request(
     let is_late = timely.is_none();
     let request = timely.or_else(|| scheduler.timed_out.remove(&(id, peer)))?;
     context.load_meter.record_response(response);
-    if request.tag.get_kind().is_some() && !matches!(response, TransferResponse::Unavailable) {
+    if request.tag.get_kind().is_some()
+        && !matches!(response, TransferResponse::Unavailable | TransferResponse::Busy)
+    {
         let progress = &mut scheduler.peers[peer];
         progress.response_time = context.now.saturating_sub(request.sent_at).max(1);
         progress.delivered_bytes += borsh::object_length(response).unwrap_or(0) as u64;

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use wulan_types::{
-    Batch, BlockCertificate, CertifiedBlock, Height, MILLISECOND, Micros, ReplicaId, SECOND,
-    SnapshotCertificate, compute_cost,
+    Batch, BlockCertificate, CertifiedBlock, Height, IntervalLimit, MILLISECOND, Micros, ReplicaId,
+    SECOND, SnapshotCertificate, compute_cost,
 };
 
 use super::responses::create_metadata;
+use super::snapshot::MIN_LEASE_INTERVAL;
 use super::spare_capacity::{SharedLimiter, compute_spare_rate};
 use super::{MAX_HEADER_COUNT, MAX_ITEM_COUNT, estimate_compact_bytes};
 use crate::context::Context;
@@ -60,6 +61,7 @@ impl RecentMetadata {
 #[derive(Default)]
 struct Quota {
     job_count: usize,
+    lease_limit: IntervalLimit,
     /// With their send times.
     paced_responses: VecDeque<(Micros, PeerMessage)>,
 }
@@ -135,11 +137,17 @@ impl TransferServer {
         request: TransferRequest,
     ) {
         let quota = self.quotas.entry(peer).or_default();
+        let refusal =
+            matches!(request, TransferRequest::Chunk { .. }).then_some(TransferResponse::Busy);
+        // Without its leases, the peer would lose the snapshot that it is being sent.
+        let is_lease_due = matches!(request, TransferRequest::SnapshotLease { .. })
+            && quota.lease_limit.try_pass(context.now, MIN_LEASE_INTERVAL / 2);
         let response = match request {
             _ if quota.job_count >= MAX_JOB_COUNT
-                || self.read_bytes.get_backlog(context.now, peer) >= MAX_BACKLOG =>
+                || (self.read_bytes.get_backlog(context.now, peer) >= MAX_BACKLOG
+                    && !is_lease_due) =>
             {
-                None
+                refusal
             }
             TransferRequest::SnapshotCertificate => {
                 self.charge_request(context, peer, 0);
@@ -163,11 +171,8 @@ impl TransferServer {
                 let headers = blocks.map(|block| block.certificate.header.clone());
                 Some(TransferResponse::Headers(headers.collect()))
             }
-            // Without its leases, the peer would abandon the snapshot that it is being sent.
-            _ if self.sent_bytes.get_backlog(context.now, peer) >= MAX_BACKLOG
-                && !matches!(request, TransferRequest::SnapshotLease { .. }) =>
-            {
-                None
+            _ if self.sent_bytes.get_backlog(context.now, peer) >= MAX_BACKLOG && !is_lease_due => {
+                refusal
             }
             request => {
                 quota.job_count += 1;

@@ -26,7 +26,7 @@ const STALL_TIMEOUT: Micros = 3 * SECOND;
 const MIN_REFETCH_GAP: Micros = 3 * SECOND;
 
 /// A lease lasts a whole snapshot interval, and is renewed twice in it, within these limits.
-const MIN_LEASE_INTERVAL: Micros = 100 * MILLISECOND;
+pub(super) const MIN_LEASE_INTERVAL: Micros = 100 * MILLISECOND;
 const MAX_LEASE_INTERVAL: Micros = 2 * SECOND;
 
 struct Fetch {
@@ -294,6 +294,7 @@ impl SnapshotFetch {
             self.fetch.as_mut().filter(|fetch| fetch.certificate.manifest.height == piece.height);
         let Some(fetch) = fetch else { return };
         let Some(download) = &mut fetch.download else { return };
+        let is_busy = matches!(response, TransferResponse::Busy);
         if download.handle_response(context, peer, piece, response) {
             fetch.refusing_peers.remove(&peer);
             // A peer that fetches the snapshot too does not prove that all of it is available.
@@ -301,7 +302,7 @@ impl SnapshotFetch {
                 fetch.confirmed_at.set_statement(&context.generations, author, context.now);
             }
             fetch.progressed_at = context.now;
-        } else {
+        } else if !is_busy {
             fetch.refusing_peers.insert(peer);
         }
     }

@@ -268,6 +268,7 @@ impl Forger<'_> {
             }
             TransferResponseKind::Chunk => TransferResponse::Chunk(vec![0; 8]),
             TransferResponseKind::Unavailable => TransferResponse::Unavailable,
+            TransferResponseKind::Busy => TransferResponse::Busy,
             TransferResponseKind::SnapshotLease => TransferResponse::SnapshotLease,
         }
     }
@@ -287,6 +288,7 @@ impl Forger<'_> {
             UpgradeMessageKind::Status => {
                 UpgradeMessage::Status(UpgradeStatus::Accepted(tip).into())
             }
+            UpgradeMessageKind::DirectoryDigest => UpgradeMessage::DirectoryDigest(tip.digest),
             UpgradeMessageKind::BlockRequest => UpgradeMessage::BlockRequest(tip),
             UpgradeMessageKind::Block => UpgradeMessage::Block(block.into()),
             UpgradeMessageKind::BatchRequest => {

@@ -15,10 +15,11 @@ use std::sync::Arc;
 use wulan_types::{
     Author, Batch, Block, BlockCertificate, BlockHeader, CertifiedChange, IntervalLimit,
     MILLISECOND, Micros, Recipients, Record, ReplicaId, SECOND, Tip, UPGRADE_EPOCH_GAP,
-    UpgradeStep,
+    UpgradeStep, hash_value,
 };
 
 use self::agreement::{Agreement, Obstacle, Step};
+pub(crate) use self::state::FIRST_POSITION;
 use self::tail::{Tail, append_block, compute_tip, mark_as_legacy};
 use self::validation::validate_chain;
 use crate::certifier::Certifier;
@@ -34,6 +35,8 @@ use crate::{HeightSignature, PeerMessage, Replica, UpgradeMessage, UpgradeStatus
 const STATUS_INTERVAL: Micros = 100 * MILLISECOND;
 /// An invalid block is checked again, because the own clock may have been behind.
 const VALIDATION_INTERVAL: Micros = SECOND;
+/// How long a replica tells a peer with the same data directory so, before it stops.
+const COPY_NOTICE_DURATION: Micros = SECOND;
 const WARNING_INTERVAL: Micros = 5 * SECOND;
 
 #[derive(Default)]
@@ -50,6 +53,8 @@ pub(crate) struct Upgrade {
     /// The record count at which the own vote and `boundary` are durable.
     record_count: u64,
     obstacle: Option<Obstacle>,
+    /// A peer whose data directory has the same id, and when that was found.
+    copy_holder: Option<(ReplicaId, Micros)>,
     status_limit: IntervalLimit,
     validation_limit: IntervalLimit,
     warning_limit: IntervalLimit,
@@ -161,6 +166,20 @@ impl Upgrade {
         is_rejoining: bool,
     ) {
         if !self.status_limit.try_pass(context.now, STATUS_INTERVAL) {
+            return;
+        }
+        if let Some(id) = context.directory_id {
+            let digest = hash_value("directory", &(context.keyring.own_id, id));
+            let message = PeerMessage::Upgrade(UpgradeMessage::DirectoryDigest(digest));
+            context.send_message(Recipients::AllPeers, message);
+        }
+        // Release 0.1.0 recorded no owner, so neither replica knows which of them has the copy.
+        if let Some((peer, found_at)) = self.copy_holder {
+            if context.now >= found_at + COPY_NOTICE_DURATION {
+                context.stop_replica(format!(
+                    "this data directory and that of member {peer} are copies of each other; restore or empty the one that is not its member's own, and start both replicas again"
+                ));
+            }
             return;
         }
         let (committee, absent_members) =
@@ -348,6 +367,8 @@ impl Replica {
         let (context, Some(upgrade)) = (&mut self.context, &mut self.upgrade) else { return };
         upgrade.exchange_status(context, &mut self.executor, self.membership.is_rejoining());
         let height = self.executor.state.height;
+        (self.downloader.header_chain)
+            .add_own_headers(context, height + 1, |height| upgrade.tail.list_headers(height));
         self.snapshot_fetch.set_progress(context.now, &self.executor, &self.certifier);
         self.snapshot_fetch.advance_fetch(context, &self.executor, true);
         let start = self.snapshot_fetch.find_download_start(context, &self.downloader, height + 1);
@@ -379,7 +400,7 @@ impl Replica {
                 .upgrade_limit
                 .try_pass(context.now, STATUS_INTERVAL / 2)
         };
-        let Some(Upgrade { agreement, tail, .. }) = &mut self.upgrade else {
+        let Some(Upgrade { agreement, tail, copy_holder, .. }) = &mut self.upgrade else {
             if let Some(boundary) = self.executor.state.configuration.legacy_tip
                 && let UpgradeMessage::Status(status) = message
                 && matches!(*status, UpgradeStatus::Voting { .. })
@@ -393,6 +414,15 @@ impl Replica {
         match message {
             UpgradeMessage::Status(status) => {
                 agreement.record_status(&context.generations, author, *status)
+            }
+            UpgradeMessage::DirectoryDigest(digest) => {
+                if context
+                    .directory_id
+                    .is_some_and(|id| hash_value("directory", &(from, id)) == digest)
+                    && !context.config.upgrade_absent_members.contains(&from)
+                {
+                    copy_holder.get_or_insert((from, context.now));
+                }
             }
             UpgradeMessage::BlockRequest(_) | UpgradeMessage::BatchRequest(_)
                 if !is_response_due() => {}

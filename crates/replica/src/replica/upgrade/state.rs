@@ -19,7 +19,7 @@ use crate::ledger_time::LaneClocks;
 
 /// Every lane restarts here, so that no old batch executes or conflicts with a new one. Release
 /// 0.2.0 restarted them in incarnation 2^23, and no correct member has added 2^22 since.
-pub(super) const FIRST_POSITION: u64 = (3 << 22) << SEQUENCE_BITS;
+pub(crate) const FIRST_POSITION: u64 = (3 << 22) << SEQUENCE_BITS;
 
 /// The fields of a version 2 chain state that precede the learner.
 #[derive(BorshDeserialize)]

@@ -87,6 +87,10 @@ impl Tail {
         self.blocks.contains_key(tip)
     }
 
+    pub fn list_headers(&self, height: u64) -> impl Iterator<Item = &BlockHeader> {
+        self.blocks.values().map(|own| &own.block.header).filter(move |own| own.height == height)
+    }
+
     pub fn find_last_committed(&self) -> Option<Tip> {
         self.blocks.iter().rfind(|(_, own)| own.is_committed).map(|(&tip, _)| tip)
     }
@@ -177,7 +181,7 @@ impl Tail {
     /// Any member may be the only correct holder, so an attempt without a response moves to the next.
     pub fn send_requests(&mut self, context: &mut Context, base: Tip, tip: Tip) {
         let (_, missing) = self.list_chain(base, tip);
-        if missing.position <= base.position || tip.position - base.position > MAX_BLOCK_COUNT {
+        if missing.position <= base.position || tip.position - missing.position >= MAX_BLOCK_COUNT {
             return;
         }
         if self.fetched_bytes >= MAX_FETCHED_BYTES {

@@ -1,0 +1,53 @@
+//! What an upgraded replica reports while its stored history has a gap.
+
+use std::os::unix::fs::FileExt;
+
+use wulan_replica::{Event, ReplicaState};
+use wulan_types::*;
+
+use crate::VERSION_1;
+use crate::cluster::Cluster;
+
+#[test]
+fn retry_of_a_request_that_a_snapshot_skipped_is_not_too_old() {
+    let mut cluster = Cluster::extract_sample(VERSION_1);
+    cluster.wipe_disk(3);
+    cluster.withheld_height = VERSION_1.snapshot_height;
+    cluster.start_all();
+    let store = cluster.get_store(0);
+    let request = (1..=VERSION_1.snapshot_height).rev().find_map(|height| {
+        let (block, _) = store.read_block(height)?;
+        store.read_requests(&block, &[block.entries.first()?.request_digest]).remove(0)
+    });
+    cluster.refusals = Some(Vec::new());
+    cluster.pass_event(3, Event::Request { connection: 0, request: request.unwrap() });
+    cluster.run_until(|cluster| cluster.refusals != Some(Vec::new()));
+    assert_eq!(cluster.refusals, Some(vec![Refusal::NotReady]));
+}
+
+/// The repair restores the history, and not the log that a start would replay.
+#[test]
+fn repaired_damage_after_the_snapshot_counts_as_a_fault_until_the_next_one() {
+    let mut cluster = Cluster::extract_sample(VERSION_1);
+    cluster.start_all();
+    // Without a quorum, no snapshot precedes the repair.
+    [2, 3].into_iter().for_each(|bank| cluster.stop_replica(bank));
+    cluster.run_until(|cluster| !cluster.get_status(0).unwrap().is_ready);
+    let height = cluster.get_status(0).unwrap().certified_height;
+    let (block, _) = cluster.get_store(0).read_block(height).unwrap();
+    let header_bytes = encode(&block.header);
+    for entry in std::fs::read_dir(cluster.get_path().join("bank-0/data/log/00000000")).unwrap() {
+        let path = entry.unwrap().path();
+        let bytes = std::fs::read(&path).unwrap();
+        if let Some(offset) = bytes.windows(header_bytes.len()).position(|own| own == header_bytes)
+        {
+            let file = std::fs::File::options().write(true).open(path).unwrap();
+            file.write_all_at(&[!bytes[offset]], offset as u64).unwrap();
+        }
+    }
+    assert_eq!(cluster.get_store(0).read_block(height), None);
+    cluster.run_until(|cluster| cluster.get_status(0).unwrap().standing == ReplicaState::Rejoining);
+    cluster.start_replicas(&[2, 3]);
+    cluster.run_until_ready(&[0]);
+    assert!(cluster.get_status(0).unwrap().snapshot_height >= height);
+}
