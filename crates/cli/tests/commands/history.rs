@@ -248,3 +248,40 @@ fn audit_replays_the_retained_decisions_of_a_pruned_history() {
     let message = run_wulan(path, "audit", 6)["message"].to_string();
     assert!(message.contains("the chain state at height"), "{message}");
 }
+
+#[test]
+fn audit_reports_damaged_and_lost_remittances_of_its_bank() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    let testnet = Testnet::start_with_options(path, "--policy fixed:pbft:coded");
+    let remittance = "Invoice-77".repeat(90);
+    run_wulan(
+        path,
+        &format!("transfer --from 0-1 --to 1-1 --amount 7 --remittance {remittance}"),
+        0,
+    );
+    let find_copy = || {
+        find_files(&path.join("bank-1"), "payloads").into_iter().find_map(|path| {
+            let bytes = fs::read(&path).ok()?;
+            let offset = bytes.windows(900).position(|window| window == remittance.as_bytes())?;
+            Some((path, offset as u64))
+        })
+    };
+    let audit = "audit --home bank-1";
+    let get_exit_code = || create_command(path, audit).output().unwrap().status.code();
+    wait_until("the payee has its copy", || find_copy().is_some() && get_exit_code() == Some(0));
+    testnet.stop_cluster();
+
+    while let Some((copy_path, offset)) = find_copy() {
+        File::options().write(true).open(copy_path).unwrap().write_all_at(b"i", offset).unwrap();
+    }
+    let message = run_wulan(path, audit, 6)["message"].to_string();
+    assert!(
+        message.contains("1 requests of its bank") && message.contains(".payloads"),
+        "{message}"
+    );
+    find_files(&path.join("bank-1"), "payloads")
+        .iter()
+        .for_each(|path| fs::remove_file(path).unwrap());
+    wait_until("the copy is overdue", || get_exit_code() == Some(5));
+}
