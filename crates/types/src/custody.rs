@@ -14,7 +14,8 @@ pub enum Payload {
     Batch(Arc<Batch>),
     /// Single requests of one block.
     Requests(Vec<Request>),
-    /// One member's records of single requests of a coded batch. They are never stored.
+    /// One member's records of single requests of a coded batch. Only proofs of an
+    /// inconsistency are stored.
     Shards(Vec<ShardRecord>),
 }
 

@@ -281,10 +281,12 @@ impl Store for Disk {
     }
 
     fn add_payloads(&self, payloads: Vec<(Height, Payload)>) -> io::Result<Vec<Height>> {
+        let is_proof = |record: &[_]| matches!(wulan_types::decode_request(record), Some(Err(_)));
         let mut contents = self.0.lock();
         for (height, payload) in payloads {
             match payload {
                 Payload::Batch(batch) => contents.add_shares(&[batch]),
+                Payload::Shards(records) if records.chunks(1).all(is_proof) => {}
                 Payload::Shards(_) => return Err(io::Error::other("stored undecoded shards")),
                 Payload::Requests(requests) => {
                     contents.added_requests.entry(height).or_default().extend(requests)

@@ -103,7 +103,7 @@ impl Scan {
                 continue;
             };
             if recent.is_none() {
-                result.read_bytes += BLOCK_COST_BYTES + size_of_val(&inventory.block.entries[..]);
+                result.read_bytes += BLOCK_COST_BYTES + inventory.block.estimate_entry_bytes();
             }
             let (mut digests, mut batches) =
                 (HashSet::default(), inventory.compact_batches.clone());
@@ -224,7 +224,10 @@ fn store_payloads(
                 .all(|request| request.add_checks(&committee.cluster_id, &mut checks))
             && committee.scheme.verify_all(&checks)
         {
-            valid.extend(payloads);
+            for (item, (height, payload)) in items.iter().zip(payloads) {
+                valid.extend(item.decode_proofs(&payload).map(|proofs| (height, proofs)));
+                valid.push((height, payload));
+            }
         } else {
             invalid.extend(items.iter().map(|item| (item.height, Some(item.source))));
         }

@@ -249,6 +249,16 @@ impl FetchedPayload {
         (0..first_records.len()).filter_map(decode_records).collect()
     }
 
+    /// Returns the proofs for the requests that `decoded` lacks. An audit needs them to tell an
+    /// inconsistent request from a lost one.
+    pub fn decode_proofs(&self, decoded: &Payload) -> Option<Payload> {
+        let Payload::Shards(records) = &self.parts[0] else { return None };
+        (decoded.get_single_requests().len() < records.len()).then(|| {
+            let proofs = self.decode_requests().into_iter().filter_map(Result::err);
+            Payload::Shards(proofs.map(|proof| (*proof).clone()).collect())
+        })
+    }
+
     /// Returns what the member `own_id` stores. A share has a proof for each inconsistent request.
     pub fn decode_payload(&self, own_id: ReplicaId) -> Option<Payload> {
         let forms = self.parts.iter().filter_map(|part| match part {
@@ -262,5 +272,29 @@ impl FetchedPayload {
                 Payload::Batch(Arc::new(Batch::recover_share(forms, own_id)?).create_share(own_id)?)
             }
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wulan_types::Tip;
+    use wulan_types::testing::{TestCluster, sign_inconsistent_batch};
+
+    use super::*;
+    use crate::transfer::payloads_tests::create_coded_batch;
+
+    #[test]
+    fn inconsistent_shards_yield_a_proof_to_store() {
+        let cluster = TestCluster::new(4);
+        let request = create_coded_batch(&cluster, 1).list_full_requests().next().unwrap();
+        let (keyring, signer) =
+            (cluster.create_keyring(1), cluster.create_signer("terminal", 0, 0));
+        let forms = sign_inconsistent_batch(&keyring, Tip::default(), 0, &*signer, &request);
+        let parts = forms.iter().map(|form| Payload::Shards(form.select_shards(&[0]))).collect();
+        let fetched = FetchedPayload { height: 1, parts, source: 1, needs_verification: false };
+        let proofs = fetched.decode_proofs(&fetched.decode_payload(0).unwrap());
+        let Some(Payload::Shards(records)) = proofs else { panic!("{proofs:?}") };
+        let proof = decode_request(&records[..1]).unwrap().unwrap_err();
+        assert_eq!(proof.digest, forms[0].requests[0].digest);
     }
 }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use tempfile::tempdir;
 use wulan_storage::HistoryReader;
-use wulan_types::testing::TestCluster;
-use wulan_types::{Batch, Height, Payload, Record, Request, Store, Tip};
+use wulan_types::testing::{TestCluster, sign_inconsistent_batch};
+use wulan_types::{Batch, Height, Payload, Record, Request, Store, Tip, decode_request};
 
 use crate::archive::create_archiving_config;
 use crate::chain::{Chain, TestBlock, create_test_block};
@@ -296,4 +296,21 @@ fn a_full_batch_whose_block_a_snapshot_skips_is_kept() {
     append_blocks(&mut harness, &chain, 11..=50);
     assert!(!directory.path().join("skipped.payloads").exists());
     assert_eq!(harness.store.read_batch(5, &batch.id), Some(batch));
+}
+
+#[test]
+fn the_proof_of_an_inconsistent_request_is_stored_and_a_shard_is_no_proof() {
+    let (directory, cluster) = (tempdir().unwrap(), TestCluster::new(4));
+    let request = create_coded_batch(1).list_full_requests().next().unwrap();
+    let (keyring, signer) = (cluster.create_keyring(1), cluster.create_signer("terminal", 0, 0));
+    let forms = sign_inconsistent_batch(&keyring, Tip::default(), 0, &*signer, &request);
+    let shards = Vec::from_iter(forms.iter().flat_map(|form| form.select_shards(&[0])));
+    let proof = decode_request(&shards).unwrap().unwrap_err();
+    let mut harness = Harness::open(directory.path(), &create_config(65536));
+    harness.append_blocks(&Chain::new(0), 1..=1);
+    for record in [&*proof, &*proof, &shards[1]] {
+        harness.store.add_payloads(vec![(1, Payload::Shards(vec![record.clone()]))]).unwrap();
+    }
+    let stored = HistoryReader::open(directory.path(), None).unwrap().next().unwrap().unwrap();
+    assert_eq!(stored.inconsistent_requests, [proof.digest]);
 }
