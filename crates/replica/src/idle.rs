@@ -21,7 +21,7 @@ const READING_INTERVAL: Micros = 500 * MILLISECOND;
 const STALL_TIMEOUT: Micros = 2 * SECOND;
 /// This many requests in one second end idleness, so that the learner measures again.
 const BUSY_REQUEST_COUNT: usize = 5;
-const MAX_CLOCK_DRIFT: u64 = SECOND;
+pub(crate) const MAX_CLOCK_DRIFT: u64 = SECOND;
 /// After a start, or this long without a block, requests wait for a current ledger time.
 const MIN_OUTAGE_DURATION: Micros = 3 * SECOND;
 const MAX_TIME_LAG: Micros = SECOND;

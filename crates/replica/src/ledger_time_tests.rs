@@ -186,6 +186,8 @@ fn timestamps_of_retired_keys_do_not_move_ledger_time() {
 struct Chain {
     cluster: TestCluster,
     executor: Executor,
+    /// How long after ledger time the requests are created.
+    request_lead_us: Micros,
 }
 
 impl Chain {
@@ -194,18 +196,18 @@ impl Chain {
         genesis.parameters.rules_version = Some(4);
         let cluster = TestCluster::from_genesis(genesis, Arc::new(testing::HashScheme));
         let executor = Executor::from_genesis(&cluster.genesis, cluster.committee.cluster_id);
-        let mut chain = Self { cluster, executor };
+        let mut chain = Self { cluster, executor, request_lead_us: 0 };
         chain.run_block((0..31).map(|lane| (lane, START_TIME)));
         chain
     }
 
     /// Executes a batch for each pair of a lane and a timestamp. All carry one new request.
     fn run_block(&mut self, batches: impl Iterator<Item = (ReplicaId, Micros)>) -> Arc<Block> {
-        let Self { cluster, executor } = self;
+        let Self { cluster, executor, request_lead_us } = self;
         let (committee, state) = (&cluster.committee, &executor.state);
         let operation = Operation::Balance { account: AccountId { bank: 0, number: 0 } };
         let signer = cluster.create_signer("terminal", 0, 0);
-        let created_at = state.ledger_time + state.height;
+        let created_at = state.ledger_time + state.height + *request_lead_us;
         let request = Request::sign(&*signer, &committee.cluster_id, created_at, operation, &[]);
         let requests = vec![request.unwrap()];
         let batches = batches.map(|(lane, time)| {
@@ -240,4 +242,14 @@ fn no_request_executes_until_most_lanes_confirm_the_end_of_a_stall() {
     let block = chain.run_block((11..16).map(|lane| (lane, START_TIME + 32 * SECOND)));
     assert_eq!(block.header.ledger_time, START_TIME + 32 * SECOND);
     assert_eq!(block.entries[0].outcome, Outcome::Rejected(Rejection::Expired));
+}
+
+/// Its batch omits the peers' clock readings.
+#[test]
+#[should_panic(expected = "the receipt is back-dated")]
+fn faulty_lane_cannot_back_date_a_request_in_an_idle_cluster() {
+    let mut chain = Chain { request_lead_us: 9 * SECOND, ..Chain::new() };
+    let block = chain.run_block([(0, START_TIME)].into_iter());
+    let is_current = |entry: &Entry| entry.id.created_at < block.header.ledger_time + 2 * SECOND;
+    assert!(block.entries.iter().all(is_current), "the receipt is back-dated");
 }

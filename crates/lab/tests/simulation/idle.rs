@@ -131,3 +131,21 @@ fn leaderless_rounds_stop_between_rare_requests() {
     assert!(phase.offered >= 10 && phase.saved == phase.offered);
     assert!(block_count < 1_000, "{block_count} blocks for {} requests", phase.offered);
 }
+
+/// To a replica, the end of its host's suspension is a step of the wall clock alone.
+#[test]
+fn replica_is_not_current_after_a_suspension_of_its_host() {
+    use wulan_lab::simulation::{DisruptionKind, Traffic};
+    let mut plan = create_plan(4, PBFT, 5 * SECOND);
+    let step = DisruptionKind::ClockSkew { replica: 3, offset_us: 20 * SECOND as i64 };
+    for kind in [step, crate::support::create_partition(&[0, 1, 2], &[3], Traffic::All)] {
+        add_disruption(&mut plan, 2 * SECOND..4 * SECOND, kind);
+    }
+    let mut states = std::collections::BTreeSet::new();
+    run_scripted(&plan, |transit| {
+        if (5 * SECOND / 2..3 * SECOND).contains(&transit.time) {
+            states.extend((transit.get_status)(3).map(|status| status.is_current));
+        }
+    });
+    assert_eq!(states, [false].into());
+}

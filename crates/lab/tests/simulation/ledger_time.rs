@@ -109,19 +109,39 @@ fn request_that_waits_out_a_stall_is_not_back_dated() {
     assert!(entries.all(|entry| !entry.is_execution() || entry.id.created_at > recent_time));
 }
 
-#[test]
-fn request_after_an_outage_of_all_replicas_is_not_back_dated() {
-    let mut plan = create_phased_plan(4, &[(9 * SECOND, 0.0), (3 * SECOND, 200.0)]);
-    add_disruption(&mut plan, SECOND..9 * SECOND, create_fault(FaultKind::Crash, &[0, 1, 2, 3]));
+fn add_outage_with_late_lanes(plan: &mut Plan, ends_at: Micros) {
+    add_disruption(plan, SECOND..ends_at, create_fault(FaultKind::Crash, &[0, 1, 2, 3]));
     // The first cuts after the outage lack two lanes, which hold the median in the past.
     for (lane, others) in [(2, [0, 1, 3]), (3, [0, 1, 2])] {
         let partition = create_partition(&[lane], &others, Traffic::Batches);
-        add_disruption(&mut plan, SECOND..9 * SECOND + SECOND / 2, partition);
+        add_disruption(plan, SECOND..ends_at + SECOND / 2, partition);
     }
+}
+
+#[test]
+fn request_after_an_outage_of_all_replicas_is_not_back_dated() {
+    let mut plan = create_phased_plan(4, &[(9 * SECOND, 0.0), (3 * SECOND, 200.0)]);
+    add_outage_with_late_lanes(&mut plan, 9 * SECOND);
     for block in run_and_check_recovery(&plan).chain {
         for entry in &block.entries {
             let lag_us = entry.id.created_at.saturating_sub(block.header.ledger_time);
             assert!(lag_us < SECOND, "block {} is {lag_us} us behind", block.header.height);
         }
     }
+}
+
+#[test]
+fn no_request_executes_before_the_hold_that_follows_a_long_outage() {
+    let phases = [(2 * SECOND, 0.0), (SECOND, 50.0), (67 * SECOND, 0.0), (SECOND, 50.0)];
+    let mut plan = create_phased_plan(4, &phases);
+    // The terminals then still retry after the outage.
+    plan.parameters.validity_after_us = 100 * SECOND;
+    add_outage_with_late_lanes(&mut plan, 66 * SECOND);
+    let chain = run_and_check_recovery(&plan).chain;
+    let recent_time = chain.last().unwrap().header.ledger_time - 30 * SECOND;
+    assert!(
+        chain
+            .iter()
+            .all(|block| block.entries.is_empty() || block.header.ledger_time > recent_time)
+    );
 }

@@ -61,6 +61,14 @@ impl Replica {
             Event::Connected(peer) if is_peer(peer) => self.handle_connected(peer),
             Event::Peer { .. } | Event::Connected(_) => {}
             Event::Environment(environment) => {
+                // A frozen virtual machine learns of the pause only by a step of its wall clock.
+                let step_us = environment
+                    .clock_offset_us
+                    .saturating_sub(self.context.environment.clock_offset_us);
+                if step_us > crate::idle::MAX_CLOCK_DRIFT as i64 {
+                    self.caught_up_at = None;
+                    self.sealed_batches.clear();
+                }
                 self.mempool.set_environment(&environment);
                 self.context
                     .actions
