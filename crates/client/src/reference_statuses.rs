@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::future::try_join_all;
+use tokio::time::Instant;
 use wulan_types::{
     MAX_STATUS_TRANSFERS, Micros, QueryAnswer, QueryKind, ReferenceStatus, ReferencedTransfer,
     Threshold,
@@ -11,8 +12,8 @@ use wulan_types::{
 use crate::agreement::ReplicaPoll;
 use crate::{Client, ClientError};
 
-/// The polls of one call that are in flight.
-const STATUS_CONCURRENCY: usize = 32;
+/// The most polls of one call that are in flight.
+const MAX_POLL_COUNT: usize = 64;
 
 /// What [`Client::read_reference_statuses`] obtained.
 #[derive(Debug, PartialEq, Eq)]
@@ -52,17 +53,29 @@ impl Client {
     /// Reads how each of `transfers` relates to the reference table, according to f + 1 replicas.
     pub async fn read_reference_statuses(
         &self,
-        transfers: impl Iterator<Item = ReferencedTransfer>,
+        mut transfers: impl Iterator<Item = ReferencedTransfer>,
     ) -> Result<ReferenceStatuses, ClientError> {
-        let mut chunks = (stream::iter(transfers).chunks(MAX_STATUS_TRANSFERS))
-            .map(|transfers| self.poll_statuses(transfers))
-            .buffered(STATUS_CONCURRENCY);
         let mut result = ReferenceStatuses { window: Duration::MAX, statuses: Vec::new() };
-        while let Some(chunk) = chunks.try_next().await? {
-            result.window = result.window.min(chunk.window);
-            result.statuses.extend(chunk.statuses);
+        let mut poll_count = 1;
+        loop {
+            let group = Vec::from_iter(transfers.by_ref().take(poll_count * MAX_STATUS_TRANSFERS));
+            if group.is_empty() {
+                return Ok(result);
+            }
+            let started_at = Instant::now();
+            let polls: Vec<_> = group
+                .chunks(MAX_STATUS_TRANSFERS)
+                .map(|chunk| self.poll_statuses(chunk.to_vec()))
+                .collect();
+            for chunk in try_join_all(polls).await? {
+                result.window = result.window.min(chunk.window);
+                result.statuses.extend(chunk.statuses);
+            }
+            // A slow signer or a rate limit must not make concurrent polls time out.
+            let is_prompt = started_at.elapsed() < self.get_query_timeout() / 5;
+            poll_count =
+                if is_prompt { 2 * poll_count } else { poll_count / 2 }.clamp(1, MAX_POLL_COUNT);
         }
-        Ok(result)
     }
 
     async fn poll_statuses(
@@ -72,19 +85,20 @@ impl Client {
         let mut poll = ReplicaPoll::new(self, QueryKind::ReferenceStatuses { transfers });
         let threshold = poll.get_threshold(Threshold::ExecutionResult);
         loop {
-            poll.receive_result().await?;
+            let result = poll.receive_result().await;
             let answers = poll.list_answers().into_iter().filter_map(|answer| match answer {
                 QueryAnswer::ReferenceStatuses { window_us, statuses, .. } => {
                     Some((*window_us, &statuses[..]))
                 }
                 _ => None,
             });
-            let (answers, can_wait) = (Vec::from_iter(answers), !poll.has_all_prompt_results());
+            let (answers, can_wait) = (Vec::from_iter(answers), result.is_ok());
             if let Some(statuses) =
                 ReferenceStatuses::combine_answers(&answers, threshold, can_wait)
             {
                 return Ok(statuses);
             }
+            result?;
         }
     }
 }

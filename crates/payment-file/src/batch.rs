@@ -29,7 +29,7 @@ impl FromStr for BatchId {
         let text = text.trim();
         ensure!(!text.is_empty(), "expected a unique name, such as wages-2027-01");
         check_unambiguous_text("batch id", text).map_err(|error| {
-            anyhow!("{error}; if rows were paid under it, remove them before you use another")
+            anyhow!("{}; if rows were paid under it, remove them before you use another", error.0)
         })?;
         let prefix = format!("B{:.5}", hash_value("batch-id", text).to_string());
         Ok(Self { text: text.into(), prefix })

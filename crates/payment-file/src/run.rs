@@ -204,7 +204,10 @@ impl<L: Ledger> Run<L> {
             stop_reason.get_or_insert(StopReason::MissingReceipt);
         }
         let mut status_report_path = None;
-        if let Some(message) = &list.message {
+        // RJCT is final only once the results record it.
+        let has_unrecorded_rejection =
+            write_error.is_some() && results.iter().any(RowResult::is_ledger_rejection);
+        if let Some(message) = list.message.as_ref().filter(|_| !has_unrecorded_rejection) {
             let write_report =
                 |file: &mut File| write_status_report(file, message, &list, &results);
             match replace_file(&paths.status_report, &paths.input, write_report) {
