@@ -22,8 +22,8 @@ Now results and journals both become *records*, and an unmatched record together
 | Ignored cells under a batch id | Not content: another invoice for the same amount is reported as settled. | Content. A date that is saved in another format stops the run. |
 | Parser | The `csv` crate reports no malformed quoting, and checking its output against the source is a second parser. | About 50 lines of RFC 4180. The crate still writes. |
 
-Receipts of 0.2.0 name no list, so its batches stop if their results are missing. A journal of 0.1.0 names none either. If it has an
-unsettled request, a new list with the same rows at the same path cannot be told from its continuation.
+Receipts of 0.2.0 name no list, so its batches stop if their results are missing. A journal of 0.1.0 names none either, so only
+the modification times tell a new list with the same rows from its continuation.
 
 ## Evidence
 
@@ -40,6 +40,9 @@ killed ones and 127,346 stops. Each part was then removed by itself:
 | The stop when one of several identical rows is removed | 11 | Unpaid, reported as paid |
 | The list's hash in the nonce | 106 | Unpaid, reported as paid |
 | The final line terminator under `--expected-total` | 65 | Paid wrongly: a total does not cover a truncated payee, reference or remittance |
+
+A second set of seeds adds earlier releases' files, a lying replica, pruned receipts, and windows that change and end during runs. 6,000 pass.
+With the library of 0.3.0 and one replica's answer, 125 of 400 paid a row twice.
 
 Two inputs and three results files were saved in 61 to 67 ways each. Every variant was read exactly or refused.
 

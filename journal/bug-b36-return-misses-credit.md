@@ -1,0 +1,8 @@
+# B36: A pacs.004 misses a credit that other replicas hold
+
+- **Found by** a model that tested the connectors and had not written them.
+- **Symptom:** "The feed of bank 1 has 0 credits" because replica 0 pruned. A gap in the history (B18) made every return by UETR `too_old`.
+- **Cause:** The scan began at one replica's oldest block, and ended at the first missing one.
+- **Fix:** It finds the end of each gap by an exponential search, and scans the earlier blocks if a credit is still missing. A short run of stored blocks inside a gap can be missed; `OrgnlClrSysRef` still finds its credits.
+- **Cost:** About 2 log2(length) queries for each gap.
+- **Test:** `feed_scan::a_scan_skips_gaps_and_reads_earlier_blocks_if_it_needs_them`.

@@ -1,0 +1,8 @@
+# K10: A file without its results pays again (partly fixed)
+
+- **Found by** the project's own manual, as a known limit.
+- **Symptom:** A newly written copy paid again after the window, or with a rewritten reference.
+- **Cause:** The modification time was its only age.
+- **Fix:** A message now also has the age of its `CreDtTm`, so a late second delivery stops. **For a CSV no fix is possible.** A new copy of last month's file and this month's equal file have the same bytes, times and ledger state, and one must be paid. Likewise `555` after `000555` is either an edit or another invoice. A journal of 0.1.0 is told from a later equal list by their modification times, finished or not; if a copy equalises those, the inputs are again identical.
+- **Cost:** A message that is older than the window needs `--allow-old-file`.
+- **Test:** `test_iso_20022.py`, `test_a_late_delivery_has_the_age_of_its_message`. `reruns::a_new_copy_without_results_pays_nothing_after_the_window` is expected to fail.
