@@ -21,6 +21,7 @@ from typing import Any
 # With one of six stopped, partial replication still leaves one running member a compact form.
 BANKS = [f"bank-{index}" for index in range(6)]
 QUORUM = 4
+RULES_VERSION = 4
 ACCOUNT_COUNT = 10
 BALANCE = 100_000_000
 LOG_TAIL_CHARACTERS = 1_000
@@ -38,6 +39,8 @@ class Cluster:
         # Releases 0.1.0 and 0.2.0 print the same version number.
         usage = subprocess.check_output([self.binary, "admin", "--help"], text=True)
         self.is_version_1 = "request-enrolment" not in usage
+        release = subprocess.check_output([self.binary, "--version"], text=True)
+        self.is_legacy = release.split()[-1] == "0.1.0"
 
     def run_command(self, arguments: str, expected_code: int | None = 0) -> Any:
         command = [str(self.binary), *arguments.split(), "--json"]
@@ -109,7 +112,8 @@ def create_homes(cluster: Cluster) -> None:
         addresses = f"--peer-address {allocate_address()} --client-address {allocate_address()}"
         cluster.run_command(f"keygen --home {bank} --name {bank} {addresses}")
     members = " ".join(f"{bank}/member.json" for bank in BANKS)
-    policy = "learned" if cluster.is_version_1 else "fixed:leaderless:partial"
+    replication = "partial" if cluster.is_legacy else "coded"
+    policy = "learned" if cluster.is_version_1 else f"fixed:leaderless:{replication}"
     cluster.run_command(f"genesis --name sample --policy {policy} {members}")
     genesis_path = cluster.directory / "genesis.json"
     genesis = json.loads(genesis_path.read_text())
@@ -155,11 +159,25 @@ def replace_replica_keys(cluster: Cluster, bank: int) -> None:
     (cluster.directory / "new.key").replace(cluster.directory / BANKS[bank] / "replica.key")
 
 
+def create_remittance(amount: int) -> str:
+    """Returns a text that is long enough for a lane to split it into shards."""
+    return f"amount-{amount}".ljust(1_500, ".")
+
+
+def return_coded_payment(cluster: Cluster) -> None:
+    payment = f"transfer --from 0-1 --to 2-1 --amount 50 --remittance {create_remittance(0)}"
+    cluster.send_request(f"{payment} --receipt credit.json", "terminal.key")
+    arguments = "--amount 20 --reason AM05 --reference refund --remittance refund"
+    cluster.send_request(f"return --original-receipt credit.json {arguments}", "bank-2/admin.key")
+
+
 def create_history(cluster: Cluster) -> list[subprocess.Popen[bytes]]:
     """Bank 3 stops early. One key change precedes the latest snapshot, and one follows it."""
     replicas = cluster.start_replicas()
     kill_processes(replicas[3])
     run_every_operation(cluster)
+    if not cluster.is_legacy:
+        return_coded_payment(cluster)
     if not cluster.is_version_1:
         payment = "transfer --from 0-1 --to 0-2 --amount 7 --remittance rent --reference rent"
         cluster.send_request(payment, "terminal.key")
@@ -182,12 +200,17 @@ def kill_under_load(
 ) -> None:
     """Pays each of `amounts` once. Bank 0 stops last, so its log may end above the others."""
     rows = [
-        (f"0-{random.randrange(9)}", f"{random.randint(1, 3)}-{random.randrange(9)}", amount)
+        (
+            f"0-{random.randrange(9)}",
+            f"{random.randint(1, 3)}-{random.randrange(9)}",
+            amount,
+            "" if cluster.is_legacy else create_remittance(amount),
+        )
         for amount in amounts
     ]
     name = f"payments.{amounts.start}.csv"
     with (cluster.directory / name).open("w") as file:
-        csv.writer(file).writerows([("from", "to", "amount"), *rows])
+        csv.writer(file).writerows([("from", "to", "amount", "remittance"), *rows])
     arguments = f"transfer --file {name} --genesis genesis.json --key terminal.key"
     if not cluster.is_version_1:
         arguments += f" --batch-id {amounts.start}"
@@ -200,7 +223,7 @@ def kill_under_load(
 
 
 def check_payment_file(cluster: Cluster, amounts: range) -> None:
-    """Continues the killed run. The rows of all runs have distinct amounts and no remittance."""
+    """Continues the killed run. The rows of all runs have distinct amounts."""
     arguments = f"transfer --file payments.{amounts.start}.csv --batch-id {amounts.start}"
     # A batch of release 0.2.0 that was killed before it wrote results needs this confirmation.
     error = cluster.send_request(arguments, "terminal.key", None).get("error", "")
@@ -212,9 +235,11 @@ def check_payment_file(cluster: Cluster, amounts: range) -> None:
     while not page["is_complete"]:
         page = cluster.send_request(f"feed 0 --start {page['next']}", "terminal.key")
         for row in page["rows"]:
-            if row["remittance"] == "" and "consortium" not in row["entry"]["operation"]:
+            if "consortium" not in row["entry"]["operation"]:
                 (transfer,) = row["entry"]["operation"].values()
-                paid_amounts.append(int(transfer["amount"]))
+                amount = int(transfer.get("transfer", transfer)["amount"])
+                if row["remittance"] in ("", create_remittance(amount)):
+                    paid_amounts.append(amount)
     if sorted(paid_amounts) != list(range(1, amounts.stop)):
         raise RuntimeError(f"the feed lists the amounts {sorted(paid_amounts)}, expected each once")
     print("the payment file paid each row once:", result["rows"])
@@ -232,6 +257,14 @@ def check_refusal(old: Cluster, new: Cluster) -> None:
     kill_processes(*replicas)
 
 
+def check_audits(cluster: Cluster) -> None:
+    """Waits until no member is faulty and every audit passes."""
+    wait_until(lambda: all(cluster.get_status(bank)["fault_margin"] == 1 for bank in BANKS))
+    audits = [f"audit --home {bank}" for bank in BANKS]
+    wait_until(lambda: all(cluster.run_command(own, None)["status"] == "passed" for own in audits))
+    print(cluster.run_command("audit --home bank-1")["message"])
+
+
 def check_upgrade(old: Cluster, new: Cluster, amounts: range) -> None:
     check_refusal(old, new)
     started_at = time.monotonic()
@@ -241,17 +274,22 @@ def check_upgrade(old: Cluster, new: Cluster, amounts: range) -> None:
     check_payment_file(new, amounts)
     new.send_request("transfer --from 0-100 --to 2-2 --amount 4000", "terminal.key")
     new.send_request("transfer --from 0-100 --to 2-2 --amount 1", "terminal.key", 3)
-    audits = [f"audit --home {bank}" for bank in BANKS]
-    wait_until(lambda: all(new.run_command(audit, None)["status"] == "passed" for audit in audits))
-    print(new.run_command("audit --home bank-1")["message"])
+    check_audits(new)
+    print("rules version after the upgrade:", new.get_status(BANKS[0])["rules_version"])
+    new.apply_proposal("rules", f"rules --version {RULES_VERSION}")
+    wait_until(lambda: new.get_status(BANKS[0])["rules_version"] == RULES_VERSION)
+    kill_processes(*replicas)
+    replicas = new.start_replicas()
+    new.send_request("transfer --from 0-1 --to 2-2 --amount 1 --remittance last", "terminal.key")
+    check_audits(new)
     kill_processes(*replicas)
     print("the earlier release:", old.run_command("start --home bank-0", 1))
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("old", type=Path, help="the binary of release 0.1.0 or 0.2.0")
-    parser.add_argument("--via", type=Path, help="the binary of 0.2.0, to run between the two")
+    parser.add_argument("old", type=Path, help="the binary of an earlier release")
+    parser.add_argument("--via", type=Path, help="a later release, to run between the two")
     parser.add_argument("--new", type=Path, help="the binary to upgrade to")
     parser.add_argument("--sample", type=Path, help="the .tar.xz file to write")
     parser.add_argument("--row-count", type=int, default=600)

@@ -9,13 +9,15 @@ use wulan_types::*;
 
 use crate::cluster::Cluster;
 
-const GENESIS_BALANCE: u64 = 1_000_000;
 /// Opened, funded and debited before the kill, which left it this balance.
 pub const OPENED_ACCOUNT: AccountId = AccountId { bank: 0, number: 100 };
 pub const OPENED_BALANCE: u64 = 4_000;
-/// Settled in the version 2 sample, with `rent` as its reference and its remittance.
+/// Settled in the samples from version 2 on, with `rent` as its reference and its remittance.
 pub const RENT_TRANSFER: (AccountId, AccountId, u64) =
     (AccountId { bank: 0, number: 1 }, AccountId { bank: 0, number: 2 }, 7);
+/// What a return has left of a transfer in the version 3 sample.
+const RETURNED_TRANSFER: (AccountId, AccountId, u64) =
+    (AccountId { bank: 0, number: 1 }, AccountId { bank: 2, number: 1 }, 30);
 
 /// Returns the exit code and the result of a command that reads the home directory of `bank`.
 pub fn run_wulan(cluster: &Cluster, bank: ReplicaId, arguments: &str) -> (i32, Value) {
@@ -59,7 +61,11 @@ pub fn read_logged_blocks(cluster: &Cluster) -> Vec<Arc<Block>> {
 }
 
 pub fn read_terminal_key(cluster: &Cluster) -> Arc<dyn Signer> {
-    let seed = std::fs::read_to_string(cluster.get_path().join("terminal.key")).unwrap();
+    read_key(cluster, "terminal.key")
+}
+
+pub fn read_key(cluster: &Cluster, path: &str) -> Arc<dyn Signer> {
+    let seed = std::fs::read_to_string(cluster.get_path().join(path)).unwrap();
     Ed25519.create_signer(&seed.trim().parse::<Digest>().unwrap().0)
 }
 
@@ -87,11 +93,13 @@ pub fn encode_account(account: AccountId) -> Vec<u8> {
 pub fn check_payments(cluster: &mut Cluster, bank: ReplicaId, logged_requests: &[Request]) {
     let receipts = cluster.submit_requests(bank, logged_requests);
     assert!(receipts.iter().all(|receipt| receipt.proof.entry.outcome == Outcome::Settled));
-    let mut balances: BTreeMap<_, _> =
-        (0..10).map(|number| (AccountId { bank: 0, number }, GENESIS_BALANCE)).collect();
+    let mut balances: BTreeMap<_, _> = (0..10)
+        .map(|number| (AccountId { bank: 0, number }, cluster.sample.genesis_balance))
+        .collect();
     let mut transfers: Vec<_> =
         logged_requests.iter().filter_map(|own| own.operation.get_transfer()).collect();
-    transfers.extend((cluster.sample.version == 2).then_some(RENT_TRANSFER));
+    transfers.extend((cluster.sample.version >= 2).then_some(RENT_TRANSFER));
+    transfers.extend((cluster.sample.version >= 3).then_some(RETURNED_TRANSFER));
     for (from, to, amount) in transfers {
         *balances.get_mut(&from).unwrap() -= amount;
         balances.entry(to).and_modify(|balance| *balance += amount);

@@ -270,26 +270,35 @@ impl Cluster {
         scope: PageScope,
         period: Period,
     ) -> StatementSummary {
-        let terminal = self.open_home(0).genesis.members[0].admin_key;
-        let (mut progress, mut summary) = (None, None);
-        self.run_until(|cluster| {
-            match cluster.answer.take() {
-                Some(QueryAnswer::StatementProgress(signed)) => progress = Some(signed),
-                Some(QueryAnswer::StatementSummary(signed)) => summary = Some(signed.value),
-                _ if cluster.now.is_multiple_of(RETRY_INTERVAL) => {
-                    let kind =
-                        QueryKind::StatementSummary { scope, period, progress: progress.clone() };
-                    let query = Query { terminal, created_at: cluster.get_unix_time(), kind };
-                    cluster.pass_event(
-                        bank,
-                        Event::Query { connection: 0, digest: Digest::default(), query },
-                    );
+        let mut progress = None;
+        let deadline = self.now + TIMEOUT;
+        loop {
+            match self.send_query(bank, QueryKind::StatementSummary { scope, period, progress }) {
+                QueryAnswer::StatementProgress(signed) if self.now < deadline => {
+                    progress = Some(signed)
                 }
-                _ => {}
+                QueryAnswer::StatementSummary(signed) => return signed.value,
+                answer => panic!("replica {bank} answered {answer:?}"),
             }
-            summary.is_some()
+        }
+    }
+
+    /// Repeats a query of bank 0's admin key until the replica of `bank` answers it.
+    pub fn send_query(&mut self, bank: ReplicaId, kind: QueryKind) -> QueryAnswer {
+        let terminal = self.open_home(0).genesis.members[0].admin_key;
+        self.answer = None;
+        self.run_until(|cluster| {
+            if cluster.answer.is_none() && cluster.now.is_multiple_of(RETRY_INTERVAL) {
+                let query =
+                    Query { terminal, created_at: cluster.get_unix_time(), kind: kind.clone() };
+                cluster.pass_event(
+                    bank,
+                    Event::Query { connection: 0, digest: Digest::default(), query },
+                );
+            }
+            cluster.answer.is_some()
         });
-        summary.unwrap()
+        self.answer.take().unwrap()
     }
 
     pub fn pass_event(&mut self, bank: ReplicaId, event: Event) {

@@ -1,12 +1,13 @@
 //! Upgrades what the replicas of each earlier release stored before they were killed under load.
 //!
-//! `scripts/check_upgrade.py --sample` wrote the samples, which must not change. In both, bank 0 has
-//! logged blocks with payments that no other bank has, banks 1 and 2 prune and archive their history,
-//! and bank 3 stopped before the first snapshot. The version 2 sample also has partial batches,
+//! `scripts/check_upgrade.py --sample` wrote the samples, which must not change. In each, banks 1 and 2
+//! prune and archive their history, and bank 3 stopped before the first snapshot. In those of versions 1
+//! and 2, bank 0 has logged blocks with payments that no other bank has.
+//! The version 2 sample also has partial batches,
 //! references, a closed day, and a change of replica keys on each side of its snapshot.
 #![allow(clippy::unwrap_used)]
 
-/// Declares a test for each sample and each of the functions.
+/// Declares a test for the samples of versions 1 and 2 and each of the functions.
 macro_rules! test_each_sample {
     ($($name:ident,)+) => {
         mod version_1 {
@@ -22,6 +23,7 @@ mod checks;
 mod cluster;
 mod history_gaps;
 mod invented_blocks;
+mod version_3;
 
 use std::sync::Arc;
 
@@ -35,6 +37,7 @@ use crate::cluster::Cluster;
 pub struct Sample {
     version: RulesVersion,
     banks: &'static [ReplicaId],
+    genesis_balance: u64,
     snapshot_height: Height,
     certified_height: Height,
     /// The last block of bank 0.
@@ -50,6 +53,7 @@ impl Sample {
 const VERSION_1: Sample = Sample {
     version: 1,
     banks: &[0, 1, 2, 3],
+    genesis_balance: 1_000_000,
     snapshot_height: 257,
     certified_height: 261,
     logged_height: 263,
@@ -57,6 +61,7 @@ const VERSION_1: Sample = Sample {
 const VERSION_2: Sample = Sample {
     version: 2,
     banks: &[0, 1, 2, 3, 4, 5],
+    genesis_balance: 1_000_000,
     snapshot_height: 330,
     certified_height: 340,
     logged_height: 341,
