@@ -253,3 +253,36 @@ fn faulty_lane_cannot_back_date_a_request_in_an_idle_cluster() {
     let is_current = |entry: &Entry| entry.id.created_at < block.header.ledger_time + 2 * SECOND;
     assert!(block.entries.iter().all(is_current), "the receipt is back-dated");
 }
+
+/// Runs 70 s with correct clocks, after which a new request must be valid.
+fn assert_recovery_after_correction(mut lanes: Lanes) {
+    let true_time = START_TIME + 80 * SECOND;
+    for time in (START_TIME + 10 * SECOND..=true_time).step_by(2 * SECOND as usize) {
+        lanes.run_block(|_| time, Some(time));
+    }
+    let validity = lanes.cluster.genesis.parameters.get_validity_window(true_time);
+    assert!(validity.contains(&lanes.ledger_time), "requests expire after the correction");
+}
+
+/// An open bug: see `journal/bug-k16-wrong-majority-clocks.md`.
+#[test]
+#[should_panic(expected = "requests expire after the correction")]
+fn payments_resume_after_a_confirmed_jump_is_corrected() {
+    let mut lanes = Lanes::new();
+    for second in 0..10 {
+        let [true_time, wrong_time] =
+            [0, 3_600].map(|offset| START_TIME + (offset + second) * SECOND);
+        lanes.run_block(|lane| if lane < 16 { wrong_time } else { true_time }, Some(wrong_time));
+    }
+    assert_recovery_after_correction(lanes);
+}
+
+/// The same open bug, without a terminal.
+#[test]
+#[should_panic(expected = "requests expire after the correction")]
+fn payments_resume_after_a_wrong_first_time_is_corrected() {
+    let clocks = LaneClocks::new([0; 31].into_iter());
+    let mut lanes = Lanes { clocks, ledger_time: 0, ..Lanes::new() };
+    lanes.run_block(|lane| START_TIME + if lane < 16 { 3_600 * SECOND } else { 0 }, None);
+    assert_recovery_after_correction(lanes);
+}
