@@ -31,6 +31,10 @@ class RunningTestnet:
         for bank in banks:
             os.kill(self.process_ids[bank], signal_number)
 
+    def wait_for_exit(self, bank):
+        """A killed replica may close its operator port before it releases its data directory."""
+        wait_until(lambda: not os.path.exists(f"/proc/{self.process_ids[bank]}"))
+
     def fetch_json(self, path):
         try:
             with urllib.request.urlopen(self.url + path, timeout=TEST_TIMEOUT_S) as response:
@@ -116,7 +120,7 @@ def test_a_restart_keeps_the_switches_and_adds_neither_switches_nor_throughput(t
     wait_until(lambda: testnet.fetch_json("status")["epoch"] >= 3)
     switches = testnet.fetch_json("timeline")["switches"]
     testnet.send_signal(signal.SIGKILL, 0)
-    wait_until(lambda: not testnet.fetch_json("status"))
+    testnet.wait_for_exit(0)
     testnet.read_balance()
     command = [os.environ["WULAN_BINARY"], "start", "--home", testnet.directory / "bank-0"]
     with subprocess.Popen(command, stderr=subprocess.DEVNULL) as replica:
@@ -131,3 +135,47 @@ def test_a_restart_keeps_the_switches_and_adds_neither_switches_nor_throughput(t
     assert {sample["executed_per_s"] for sample in timeline["samples"]} == {0}
     assert timeline["switches"][: len(switches)] == switches
     assert bool(switches) == bool(timeline["switches"]) == (status["policy"] == "rotate")
+
+
+def render_figures(page, status, timeline):
+    page.route("**/status", lambda route: route.fulfill(json=status | {"summary": "replaced"}))
+    page.route("**/timeline", lambda route: route.fulfill(json=timeline))
+    page.reload()
+    expect(page.get_by_role("status")).to_have_text("replaced")
+
+
+def test_a_replica_that_returns_into_a_stall_shows_its_lag_and_no_old_protocol(testnet, page):
+    status = testnet.fetch_json("status") | {"is_ready": False, "certified_height": 100}
+    status["member_health"] = ["starting", "healthy", "silent", "silent"]
+    for member, height in zip(status["members"], [100, 400, 0, 390], strict=True):
+        member["certified_height"] = height
+    render_figures(page, status, testnet.fetch_json("timeline"))
+    lags = page.locator("td[data-heading='Blocks behind']").all_text_contents()
+    assert lags == ["300", "0", "\N{EN DASH}", "10"]
+    assert page.locator("#tiles strong").nth(2).text_content() == "unknown"
+
+
+def test_gaps_have_no_line_and_no_null(testnet, page):
+    sample = {"executed_per_s": 5, "p50_us": None, "p99_us": None, "protocol": "pbft"}
+    gap = {"time": 0, "epoch": 9, "protocol": "pbft", "tip_mode": None, "reason": "gap"}
+    samples = [sample | {"time": second * 10**6} for second in (1, 2, 22, 23, 24)]
+    render_figures(page, testnet.fetch_json("status"), {"samples": samples, "switches": [gap]})
+    assert "null" not in page.locator("#switches").text_content()
+    assert page.locator("#throughput path").get_attribute("d").count("M") == 2
+    assert page.locator("#throughput rect").count() == 2
+
+
+def test_a_member_that_is_down_since_before_a_restart_has_no_known_lag(testnet, page):
+    testnet.send_signal(signal.SIGKILL, 0, 3)
+    testnet.wait_for_exit(0)
+    command = [os.environ["WULAN_BINARY"], "start", "--home", testnet.directory / "bank-0"]
+    with subprocess.Popen(command, stderr=subprocess.DEVNULL) as replica:
+        try:
+            wait_until(lambda: testnet.fetch_json("status").get("is_ready"))
+            expect(page.locator("td[data-heading='Blocks behind']").last).to_have_text(
+                "\N{EN DASH}"
+            )
+            metrics = page.request.get(testnet.url + "metrics").text()
+        finally:
+            replica.terminate()
+    assert 'member_lag_blocks{member="3"} NaN' in metrics

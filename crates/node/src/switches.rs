@@ -42,9 +42,13 @@ pub(crate) struct SwitchLog {
 }
 
 impl SwitchLog {
-    /// Starts empty if `path` is unreadable, since the ledger holds every decision too.
+    /// Starts with a gap if `path` is unreadable, since the ledger holds every decision too.
     pub fn open(path: PathBuf, decided_epoch: Epoch) -> Self {
-        let switches = fs::read(&path).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok());
+        let switches = match fs::read(&path) {
+            Ok(bytes) => serde_json::from_slice(&bytes).ok(),
+            Err(error) => (error.kind() == io::ErrorKind::NotFound).then(VecDeque::new),
+        };
+        let decided_epoch = if switches.is_some() { decided_epoch } else { 0 };
         Self {
             switches: switches.unwrap_or_default(),
             newest_decision: None,
@@ -65,7 +69,7 @@ impl SwitchLog {
             protocol: header.protocol,
             tip_mode: None,
             leader: None,
-            reason: format!("gap: this replica skipped the decisions for epochs {first_epoch} to {}, so their switches are not listed", header.epoch),
+            reason: format!("gap: this replica has no record of the decisions for epochs {first_epoch} to {}, so their switches are not listed", header.epoch),
         });
     }
 

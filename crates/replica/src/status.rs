@@ -54,6 +54,14 @@ pub struct MemberStatus {
     pub references: ReferenceUsage,
 }
 
+impl MemberStatus {
+    /// Returns how far it trails `height`, unless it is unresponsive and has claimed no height.
+    pub fn count_lag_blocks(&self, height: Height) -> Option<u64> {
+        (self.certified_height > 0 || self.clock_offset_us.is_some())
+            .then(|| height.saturating_sub(self.certified_height))
+    }
+}
+
 /// A replica's state.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaStatus {

@@ -4,6 +4,7 @@
 const SECOND = 1e6;
 const REFRESH_INTERVAL_MS = 1000;
 const FETCH_TIMEOUT_MS = 3000;
+const MAX_SAMPLE_INTERVAL = 3 * SECOND;
 const PLOT = { left: 56, top: 8, bottom: 166 };
 const TIME_LABEL_WIDTH = 190;
 const PROTOCOL_COLOURS = {
@@ -72,12 +73,16 @@ function chooseAxisStep(maximum) {
   return [1, 2, 5, 10].map((factor) => factor * power).find((step) => step >= least);
 }
 
+// A longer interval means that the replica was paused, and measured nothing.
+const isContiguous = (samples, index) => index > 0 && samples[index].time - samples[index - 1].time <= MAX_SAMPLE_INTERVAL;
+
 // One band for each run of samples with the same protocol. A sample without a block has none.
 function createProtocolBands(samples, getX) {
   const runs = [];
   samples.forEach(({ time, protocol }, index) => {
-    if (runs.at(-1)?.protocol === protocol) runs.at(-1).end = time;
-    else runs.push({ protocol, start: samples[index - 1]?.time ?? time, end: time });
+    if (!isContiguous(samples, index)) runs.push({ protocol, start: time, end: time });
+    else if (runs.at(-1).protocol === protocol) runs.at(-1).end = time;
+    else runs.push({ protocol, start: samples[index - 1].time, end: time });
   });
   return runs.filter((run) => run.protocol).flatMap(({ protocol, start, end }) => {
     const [x, width] = [getX(start), getX(end) - getX(start)];
@@ -112,12 +117,16 @@ function renderChart(id, samples, seriesList) {
     const commands = samples.map((sample, index) => {
       if (getValue(sample) == null) return "";
       const point = `${getX(sample.time)},${getY(getValue(sample))}`;
-      return index > 0 && getValue(samples[index - 1]) != null ? `L${point}` : `M${point}h0`;
+      return isContiguous(samples, index) && getValue(samples[index - 1]) != null ? `L${point}` : `M${point}h0`;
     });
     return createShape("path", { class: name, d: commands.join("") });
   });
   replaceContent(id, ...valueAxis, ...timeAxis, ...lines, ...createProtocolBands(samples, getX));
 }
+
+// A ready replica knows the latest height. Any other has only its peers' claims.
+const getLatestHeight = (status) =>
+  Math.max(status.certified_height, ...(status.is_ready ? [] : status.members.map((member) => member.certified_height)));
 
 function renderTiles(status, sample) {
   const faultBound = Math.floor((status.members.length - 1) / 3);
@@ -128,7 +137,9 @@ function renderTiles(status, sample) {
     ["Throughput", `${formatNumber(sample?.executed_per_s ?? 0)}/s`,
       `${formatNumber(status.connection_count)} terminals connected here`],
     ["Latency, p99", formatDuration(sample?.p99_us), `p50 ${formatDuration(sample?.p50_us)}`],
-    ["Protocol", status.protocol, `epoch ${status.epoch}, led by ${status.member_names[status.leader]}`],
+    getLatestHeight(status) > status.certified_height
+      ? ["Protocol", "unknown", `this replica is still in epoch ${status.epoch}`]
+      : ["Protocol", status.protocol, `epoch ${status.epoch}, led by ${status.member_names[status.leader]}`],
     ["Certified height", formatNumber(status.certified_height), `${status.view_change_count} view changes`],
     ["Further faults tolerated", String(Math.max(margin, 0)),
       `${faultCount} of ${status.members.length} members faulty, limit ${faultBound}`, marginClass],
@@ -144,12 +155,15 @@ function renderMembers(status) {
     (index === status.replica_id ? " (self)" : "") + (index === status.leader ? " leads" : "");
   const describeEvidence = (member) => member.offence_count === 0 ? "none" : createElement("b", { class: "bad" },
     `${member.offence_count} on record${member.is_lane_closed ? ", lane closed" : ""}`);
+  // A member that has been silent since this replica's start has claimed no height.
+  const describeLag = ({ certified_height: height }, index) => height === 0 && status.member_health[index] === "silent"
+    ? "–" : formatNumber(Math.max(getLatestHeight(status) - height, 0));
   renderTable("members", [
     ["#", "number", (_, index) => index],
     ["Bank", "wrap", (_, index) => [status.member_names[index], createElement("small", {}, describeRole(index))]],
     ["Health", "", (_, index) =>
       createElement("span", { class: HEALTH_CLASSES[status.member_health[index]] ?? "bad" }, status.member_health[index])],
-    ["Blocks behind", "number wrap", (member) => formatNumber(Math.max(status.certified_height - member.certified_height, 0))],
+    ["Blocks behind", "number wrap", describeLag],
     ["Round trip", "number", ({ link }) => link.is_connected
       ? [formatDuration(link.round_trip_us), createElement("meter", { value: link.round_trip_us, max: longestRoundTrip })]
       : "no link"],
@@ -162,7 +176,7 @@ function renderMembers(status) {
 function renderDecisions(status, { switches, newest_decision: decision }) {
   const choiceColumns = [
     ["Protocol", "", (row) => [createProtocolLabel(row.protocol), row.waits_for_fast_path ? " waiting" : ""]],
-    ["Tips", "", (row) => row.tip_mode],
+    ["Tips", "", (row) => row.tip_mode ?? "–"],
   ];
   renderTable("switches", [
     ["Time", "wrap time", (entry) => formatTime(entry.time)],

@@ -189,7 +189,7 @@ fn register_members(registry: &mut Registry, status: &NodeStatus) {
         registry.register(name, help, create_family("member", values));
     };
     register_gauge("member_lag_blocks", "Blocks behind this replica", &|member| {
-        status.replica.certified_height.saturating_sub(member.certified_height) as f64
+        member.count_lag_blocks(status.replica.certified_height).map_or(f64::NAN, |lag| lag as f64)
     });
     register_gauge("member_round_trip_seconds", "Round trip of the link", &|member| {
         convert_to_seconds(member.link.round_trip_us)

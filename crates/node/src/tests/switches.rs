@@ -55,3 +55,14 @@ fn the_timeline_marks_skipped_epochs_and_names_the_protocol_after_them() {
     assert_eq!([&switch["protocol"], &gap["protocol"]], ["pbft", "sbft"]);
     assert!(gap["reason"].as_str().unwrap().contains("epochs 3 to 9"));
 }
+
+#[test]
+fn the_timeline_marks_the_epochs_of_a_truncated_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("switches.json");
+    std::fs::write(&path, r#"[{"time":1,"#).unwrap();
+    let mut log = SwitchLog::open(path, 9);
+    record_epoch(&mut log, 9, [Sbft; 2]);
+    let reason = serde_json::json!(log)["switches"][0]["reason"].to_string();
+    assert!(reason.contains("epochs 1 to 9"), "{reason}");
+}
