@@ -1,6 +1,7 @@
 """This implementation reproduces the test vectors of docs/wire-format.md."""
 
 import re
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
@@ -8,6 +9,7 @@ import pytest
 from .coding import encode_root
 from .encoding import DecodeError, Signer, decode_value, derive_lab_signer
 from .genesis import Genesis
+from .invalid_remittances import CONTENT_MASK, find_record_error, read_invalid_remittance
 from .messages import ReplyDecoder, encode_lookup, sign_query
 from .operations import Account, Transfer, encode_request_id, read_request, sign_request
 from .receipts import Receipt, compute_header_digest, encode_receipt, find_receipt_error
@@ -73,3 +75,14 @@ def test_truncated_message_is_rejected() -> None:
     for length in range(len(message)):
         with pytest.raises(DecodeError):
             decode_value(message[:length], ReplyDecoder().read_message)
+
+
+def test_verifies_the_products_proofs_of_inconsistent_encodings() -> None:
+    """crates/types/tests/wire_format.rs checks that the product writes these bytes."""
+    lines = Path(__file__).with_name("invalid_remittances.txt").read_text().split()
+    proofs = [decode_value(bytes.fromhex(line), read_invalid_remittance) for line in lines]
+    assert [proof.record[2] & CONTENT_MASK for proof in proofs] == [3, 3, 1] * 2
+    for proof in proofs:
+        assert find_record_error(GENESIS, proof) is None
+        changed = proof.record[:-1] + bytes([proof.record[-1] ^ 1])
+        assert find_record_error(GENESIS, replace(proof, record=changed)) is not None

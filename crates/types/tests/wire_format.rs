@@ -5,13 +5,17 @@ use std::sync::Arc;
 use wulan_types::testing::{TestCluster, create_member, derive_seed};
 use wulan_types::*;
 
-fn create_vectors() -> Vec<(&'static str, String)> {
+fn create_cluster() -> TestCluster {
     let members = (0..4).map(|bank| create_member(&Ed25519, bank, 1, 2, 1_000)).collect();
     let parameters = Parameters { policy: Policy::Learned, ..Parameters::default() };
-    let cluster = TestCluster::from_genesis(
+    TestCluster::from_genesis(
         Genesis { name: "vectors".into(), parameters, members },
         Arc::new(Ed25519),
-    );
+    )
+}
+
+fn create_vectors() -> Vec<(&'static str, String)> {
+    let cluster = create_cluster();
     let cluster_id = cluster.committee.cluster_id;
     let terminal = cluster.create_signer("terminal", 0, 0);
     let created_at = 1_800_000_000 * SECOND;
@@ -94,6 +98,45 @@ fn documented_vectors_match_the_code() {
         include_str!("../../../docs/wire-format.md").contains(&expected),
         "the page must hold:\n{expected}"
     );
+}
+
+/// The independent checker verifies these proofs: from a whole request, and from two sets of shards.
+#[test]
+fn stored_proofs_of_inconsistent_encodings_match_the_code() {
+    let cluster = create_cluster();
+    let (committee, keyring) = (&cluster.committee, cluster.create_keyring(1));
+    let signer = cluster.create_signer("terminal", 0, 0);
+    let ([from, to], remittance) =
+        ([0, 2].map(|bank| AccountId { bank, number: 300 }), b"invoice 7");
+    let mut expected = String::new();
+    for (nonce, reference) in [(0, None), (1, "rent".parse().ok())] {
+        let operation = Operation::create_transfer(from, to, 250, reference, remittance);
+        let request =
+            Request::sign_for_committee(&*signer, committee, SECOND, nonce, operation, remittance)
+                .unwrap();
+        let forms =
+            testing::sign_inconsistent_batch(&keyring, Tip::default(), 0, &*signer, &request);
+        let request = testing::sign_inconsistent_request(&*signer, committee, &request);
+        let shard_proofs = [[0, 1], [0, 3]].map(|indexes| {
+            let records = indexes.map(|index| forms[index].select_shards(&[0]));
+            decode_request(&Vec::from_iter(records.into_iter().flatten())).unwrap().unwrap_err()
+        });
+        let entry = Entry {
+            id: request.id,
+            request_digest: request.digest,
+            operation: request.operation.clone(),
+            outcome: Outcome::Settled,
+        };
+        let header = testing::create_header(1, std::slice::from_ref(&entry));
+        let certificate = BlockCertificate { header, signatures: Vec::new() };
+        let receipt = Receipt::new(EntryProof { entry, index: 0, path: Vec::new() }, certificate);
+        for proof in shard_proofs.into_iter().chain(request.find_inconsistency()) {
+            let answer = InvalidRemittance { receipt: receipt.clone(), proof };
+            expected += &(hex::encode(encode(&answer)) + "\n");
+        }
+    }
+    let stored = include_str!("../../../tests/outside/invalid_remittances.txt");
+    assert!(stored == expected, "the file must hold:\n{expected}");
 }
 
 #[test]

@@ -72,6 +72,7 @@ impl MemberModel {
     }
 
     /// Entries do not show when a replica starts with its new keys, so any of them may be inactive.
+    /// The simulator sees the batches, and checks this outcome exactly.
     pub fn may_lose_quorum(&self, replacement: &KeyReplacement) -> bool {
         let others = self.replaced_replicas.iter().filter(|&&bank| bank != replacement.bank);
         replacement.replica.is_some() && others.count() >= (self.members.len() - 1) / 3

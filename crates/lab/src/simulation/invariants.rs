@@ -17,6 +17,7 @@ use super::acks::AckCheck;
 use super::check::require;
 use super::choices::{Choices, ReplicaSet};
 use super::disk::DiskContents;
+use super::unused_keys::UnusedKeys;
 use super::wire::check_entry_encoding;
 
 /// Statements are forgotten this many epochs, or batches, after the signer's latest.
@@ -47,6 +48,7 @@ pub(super) struct Invariants {
     pub proposals: BTreeMap<(Epoch, Slot), FirstProposal>,
     pub choices: Choices,
     pub acks: AckCheck,
+    pub unused_keys: UnusedKeys,
     /// The changes of `chain`, each with its height.
     pub key_changes: Vec<(Height, KeyChange)>,
     /// The index of each member's keys, by the number of changes before.
@@ -86,6 +88,7 @@ impl Invariants {
             suspected_at: vec![None; committee.get_size()],
             acks: AckCheck::new(committee.get_size()),
             choices: Choices::new(committee.get_size()),
+            unused_keys: UnusedKeys::default(),
             key_changes: Vec::new(),
             key_indexes: vec![vec![0; committee.get_size()]],
             committee,
@@ -179,6 +182,8 @@ impl Invariants {
         self.check_successor(block)?;
         check_entry_encoding(block)?;
         self.choices.check_header(header)?;
+        let rules_version = self.configurations[header.epoch as usize].rules_version;
+        self.unused_keys.check_block(block, rules_version, self.committee.get_fault_bound())?;
         self.acks.record_execution(&block.batches);
         for (index, entry) in (0..).zip(&block.entries).filter(|(_, entry)| entry.is_execution()) {
             let position = EntryPosition { height: header.height, index };

@@ -35,6 +35,7 @@ mod stored_plans;
 mod sweep;
 mod terminals;
 mod thief;
+mod unused_keys;
 mod wire;
 mod world;
 

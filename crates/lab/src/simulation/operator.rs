@@ -5,7 +5,7 @@ use std::sync::Arc;
 use wulan_replica::ReplicaState;
 use wulan_types::{
     Addresses, BankAction, ClientMessage, ConsortiumAction, KeyHistory, MILLISECOND, MemberChange,
-    Micros, Operation, Outcome, Rejection, ReplicaId, ReplicaSet, Request,
+    Micros, Operation, Outcome, Rejection, ReplicaId, ReplicaSet, Request, RulesVersion,
 };
 
 use super::check::{CheckResult, require};
@@ -32,11 +32,19 @@ struct Change {
     host_number: usize,
     /// The index of the bank's keys after the change, once it is submitted.
     key_index: u32,
+    /// The member with unused keys whose suspension is submitted before the change itself.
+    blocking_member: Option<ReplicaId>,
 }
 
 impl Change {
     fn new((host_number, planned): (usize, PlannedChange)) -> Self {
-        Self { planned, state: ChangeState::Planned, host_number, key_index: 0 }
+        Self {
+            planned,
+            state: ChangeState::Planned,
+            host_number,
+            key_index: 0,
+            blocking_member: None,
+        }
     }
 
     fn is_running(&self) -> bool {
@@ -53,11 +61,14 @@ impl Change {
         let (keys, PlannedChange { bank, kind, .. }) = (&world.keys, self.planned);
         let create_admin = |bank| keys.create_signer("admin", bank, world.get_key_index(bank));
         let (cluster_id, created_at) = (&keys.committee.cluster_id, UNIX_START + world.queue.now);
+        let admins = keys.committee.get_ids().map(create_admin);
         let operation = if kind == ChangeKind::Addresses {
             Operation::Bank(Box::new(BankAction::SetAddresses(self.create_addresses())))
+        } else if let Some(bank) = self.blocking_member {
+            let action = ConsortiumAction::SetSuspended { bank, is_suspended: true };
+            keys.approve_action(action, 0, admins)
         } else {
             let replacement = keys.create_key_replacement(bank, self.key_index);
-            let admins = keys.committee.get_ids().map(create_admin);
             keys.approve_action(ConsortiumAction::ReplaceKeys(replacement.into()), 0, admins)
         };
         Request::sign(&*create_admin(bank), cluster_id, created_at, operation, &[])
@@ -183,12 +194,16 @@ impl Operator {
         let ChangeState::Submitted { request, .. } = &change.state else { return };
         let validity = world.plan.parameters.get_validity_window(request.id.created_at);
         let has_failed = match world.invariants.find_outcome(request) {
-            Some(Outcome::Rejected(Rejection::TooManyKeyChanges))
-                if is_refusal_final(world, change.planned) =>
-            {
-                return change.state = ChangeState::Complete;
+            Some(Outcome::Rejected(Rejection::TooManyKeyChanges)) => {
+                let rules_version = world.invariants.get_latest_configuration().rules_version;
+                change.blocking_member = find_blocking_member(world, change.planned, rules_version);
+                // Rules version 3 has no override.
+                if change.blocking_member.is_some() && rules_version < 4 {
+                    return change.state = ChangeState::Complete;
+                }
+                true
             }
-            Some(outcome) => outcome != Outcome::Applied,
+            Some(outcome) => change.blocking_member.take().is_some() || outcome != Outcome::Applied,
             None => UNIX_START + now > *validity.end(),
         };
         wulan_types::mark_coverage(
@@ -210,17 +225,23 @@ impl Operator {
     }
 }
 
-/// Returns whether f other members have new keys that they may never use, so that the ledger refuses
-/// the rotation `planned` for good.
-fn is_refusal_final(world: &World, planned: PlannedChange) -> bool {
-    let inactive = world.machines[..world.plan.scenario.replicas].iter().filter(|machine| {
-        machine.id != planned.bank
-            && world.get_key_index(machine.id) > 0
-            && (machine.is_byzantine || machine.process.is_none())
+/// Returns one of f other members with new keys that they may never use, so that the ledger refuses
+/// the rotation `planned` until one is suspended.
+fn find_blocking_member(
+    world: &World,
+    planned: PlannedChange,
+    rules_version: RulesVersion,
+) -> Option<ReplicaId> {
+    let mut members =
+        world.invariants.unused_keys.list_blocking_members(planned.bank, rules_version);
+    members.retain(|&id| {
+        let machine = &world.machines[usize::from(id)];
+        machine.is_byzantine || machine.process.is_none()
     });
-    planned.kind == ChangeKind::Rotation
+    let is_refusal_final = planned.kind == ChangeKind::Rotation
         && !matches!(world.stage, Stage::Phases)
-        && inactive.count() >= world.keys.committee.get_fault_bound()
+        && members.len() >= world.keys.committee.get_fault_bound();
+    members.pop().filter(|_| is_refusal_final)
 }
 
 /// Completes the executed change with `number`, once the runbook permits it.

@@ -125,6 +125,8 @@ pub fn sample_plan(seed: u64, options: SampleOptions) -> Plan {
     if seed.is_multiple_of(15) && scenario.replicas == 4 {
         parameters.synthetic_reference_count = 4 * (wulan_ledger::REFERENCE_PAGE_LENGTH as u32 - 3);
     }
+    // One seed in seven is a cluster of release 0.3.0 that has not activated later rules.
+    parameters.rules_version = (seed % 7 != 6).then_some(wulan_types::LATEST_RULES_VERSION);
     parameters.policy = options.policy.unwrap_or(parameters.policy);
     let twins = if has_adversary {
         Vec::new()
@@ -141,7 +143,7 @@ pub fn sample_plan(seed: u64, options: SampleOptions) -> Plan {
     if sampler.rng.random_bool(INCIDENT_FRACTION * if changes.is_empty() { 1.0 } else { 2.0 }) {
         sampler.add_incident(&changes);
     }
-    Plan {
+    let mut plan = Plan {
         idle_start_us: 0,
         hardware: super::Hardware::default(),
         seed,
@@ -157,8 +159,7 @@ pub fn sample_plan(seed: u64, options: SampleOptions) -> Plan {
             ..sampler.sample_config(is_stable)
         },
         noise: sampler.sample_noise(),
-        // The first block has no earlier ledger time against which a jump could be noticed.
-        skips_startup: sampler.rng.random_bool(0.2) && !sampler.has_clock_jump,
+        skips_startup: sampler.rng.random_bool(0.2),
         skips_suspension: sampler.rng.random_bool(0.5),
         next_rules: Vec::new(),
         changes,
@@ -175,6 +176,26 @@ pub fn sample_plan(seed: u64, options: SampleOptions) -> Plan {
         reads_statements: true,
         client_port: super::PortSettings::from_seed(seed),
         twins,
+    };
+    if sampler.has_clock_jump {
+        start_with_wrong_clocks(&mut plan);
+    }
+    plan
+}
+
+/// Moves the clock errors of every second seed before the first block, unless half of the clocks
+/// have one. The first ledger time would then be wrong, which is not repairable.
+fn start_with_wrong_clocks(plan: &mut Plan) {
+    let skews = Vec::from_iter(plan.disruptions.iter_mut().filter_map(|disruption| {
+        let DisruptionKind::ClockSkew { replica, .. } = disruption.kind else { return None };
+        Some((replica, &mut disruption.start))
+    }));
+    let replicas: wulan_types::ReplicaSet = skews.iter().map(|&(replica, _)| replica).collect();
+    if 2 * replicas.get_count() >= plan.scenario.replicas {
+        plan.skips_startup = false;
+    } else if plan.seed.is_multiple_of(2) {
+        plan.skips_startup = true;
+        skews.into_iter().for_each(|(_, start)| *start = 0);
     }
 }
 

@@ -392,7 +392,9 @@ impl<'a> World<'a> {
             egress_permille,
             egress_queue_us,
             sync_us: self.plan.noise.mean_sync_us + machine.extra_sync_us,
-            clock_offset_us: (UNIX_START + process.started_at) as i64 + machine.clock_skew_us,
+            clock_offset_us: (UNIX_START + process.started_at) as i64
+                + machine.clock_skew_us
+                + super::disruptions::get_startup_skew(self.plan, &self.stage, machine.id),
             is_disk_full: machine.full_disk_count > 0,
         };
         process.core.handle_event(now - process.started_at, Event::Environment(environment));

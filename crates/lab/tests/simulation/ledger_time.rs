@@ -145,3 +145,27 @@ fn no_request_executes_before_the_hold_that_follows_a_long_outage() {
             .all(|block| block.entries.is_empty() || block.header.ledger_time > recent_time)
     );
 }
+
+#[test]
+fn first_ledger_time_is_correct_with_fewer_than_half_of_the_clocks_wrong() {
+    for (replica_count, wrong_count) in [(4, 1), (7, 3)] {
+        for offset in [YEAR, YEAR.wrapping_neg()] {
+            run_and_check_recovery(&create_wrong_start_plan(replica_count, wrong_count, offset));
+        }
+    }
+}
+
+/// An open bug: see `journal/bug-k16-wrong-majority-clocks.md`.
+#[test]
+#[should_panic(expected = "stall: no progress")]
+fn payments_resume_after_most_clocks_were_ahead_at_the_first_start() {
+    run_and_check_recovery(&create_wrong_start_plan(4, 3, 3_600 * SECOND));
+}
+
+fn create_wrong_start_plan(replica_count: usize, wrong_count: u16, offset: Micros) -> Plan {
+    let mut plan = create_phased_plan(replica_count, &[(4 * SECOND, 10.0), (SECOND, 50.0)]);
+    plan.skips_startup = true;
+    plan.parameters.rules_version = Some(4);
+    shift_clocks(&mut plan, wrong_count, 0..3 * SECOND, offset);
+    plan
+}

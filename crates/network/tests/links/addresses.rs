@@ -34,9 +34,8 @@ fn register_host(hosts: &HostTable, config: &NetworkConfig) {
     hosts.lock().insert(format!("bank{}:1", config.own_index), vec![config.listen_address]);
 }
 
-fn has_ipv6() -> bool {
-    let result = UdpSocket::bind((Ipv6Addr::LOCALHOST, 0));
-    result.inspect_err(|error| eprintln!("skipped, because IPv6 is unavailable: {error}")).is_ok()
+fn require_ipv6() {
+    UdpSocket::bind((Ipv6Addr::LOCALHOST, 0)).expect("this test needs the IPv6 address ::1");
 }
 
 #[test]
@@ -97,9 +96,7 @@ fn tries_every_address_of_a_name() {
 
 #[test]
 fn either_replica_alone_can_make_the_link_across_address_families() {
-    if !has_ipv6() {
-        return;
-    }
+    require_ipv6();
     for (ipv6_index, dialer) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
         for transport in [Transport::Quic, Transport::Udp] {
             let mut configs = create_pair(transport);
@@ -113,9 +110,7 @@ fn either_replica_alone_can_make_the_link_across_address_families() {
 
 #[test]
 fn tcp_connects_across_address_families() {
-    if !has_ipv6() {
-        return;
-    }
+    require_ipv6();
     let mut configs = create_pair(Transport::Tcp);
     configs[0].listen_address.set_ip(Ipv6Addr::LOCALHOST.into());
     configs[1].peers[0].address = configs[0].listen_address.to_string();

@@ -1,0 +1,72 @@
+//! Checks the outcome `too_many_key_changes` against the executed batches, which exported
+//! histories lack.
+
+use std::collections::BTreeMap;
+
+use wulan_types::{
+    Block, ConsortiumAction, MemberChange, Operation, Outcome, Rejection, ReplicaId, RulesVersion,
+};
+
+use super::check::{CheckResult, require};
+
+#[derive(Default)]
+pub(super) struct UnusedKeys {
+    /// The lane position above which each unused key signs. It is `u64::MAX` until a decision has it.
+    lane_positions: BTreeMap<ReplicaId, u64>,
+    is_suspended: BTreeMap<ReplicaId, bool>,
+}
+
+impl UnusedKeys {
+    /// Lists the members whose unused keys count against a replacement of the keys of `bank`.
+    pub fn list_blocking_members(
+        &self,
+        bank: ReplicaId,
+        rules_version: RulesVersion,
+    ) -> Vec<ReplicaId> {
+        let is_exempt =
+            |id| id == bank || (rules_version >= 4 && self.is_suspended.get(&id) == Some(&true));
+        self.lane_positions.keys().copied().filter(|&id| !is_exempt(id)).collect()
+    }
+
+    pub fn check_block(
+        &mut self,
+        block: &Block,
+        rules_version: RulesVersion,
+        fault_bound: usize,
+    ) -> CheckResult {
+        self.lane_positions.retain(|&bank, &mut position| {
+            !block.batches.iter().any(|id| id.lane == bank && id.position > position)
+        });
+        for entry in &block.entries {
+            let Operation::Consortium(request) = &entry.operation else { continue };
+            match (&request.proposal.action, entry.outcome) {
+                (&ConsortiumAction::SetSuspended { bank, is_suspended }, Outcome::Applied) => {
+                    self.is_suspended.insert(bank, is_suspended);
+                }
+                (ConsortiumAction::ReplaceKeys(keys), Outcome::Applied)
+                    if keys.replica.is_some() =>
+                {
+                    self.lane_positions.insert(keys.bank, u64::MAX);
+                }
+                (
+                    ConsortiumAction::ReplaceKeys(keys),
+                    Outcome::Rejected(Rejection::TooManyKeyChanges),
+                ) => {
+                    let members = self.list_blocking_members(keys.bank, rules_version);
+                    require!(
+                        members.len() >= fault_bound,
+                        "rejected new keys of {} as too_many_key_changes, but only the keys of {members:?} are unused",
+                        keys.bank
+                    );
+                }
+                _ => {}
+            }
+        }
+        if let Some(change) = block.decision.get_key_change() {
+            for &MemberChange::Update { bank, lane_position, .. } in &change.members {
+                self.lane_positions.extend((lane_position > 0).then_some((bank, lane_position)));
+            }
+        }
+        Ok(())
+    }
+}
