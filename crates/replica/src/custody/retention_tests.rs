@@ -120,6 +120,15 @@ fn f_liars_delay_pruning_only_for_a_limited_time() {
     }
 }
 
+/// Its claim equals that of a liar who would fill the disk.
+#[test]
+#[should_panic(expected = "the payee's block is pruned")]
+fn payee_that_trails_all_retentions_by_an_hour_keeps_its_remittances() {
+    let mut fixture = Fixture::new(9);
+    fixture.update_claims(9..10, |claim| claim.needed_height = 300);
+    assert_eq!(fixture.get_kept_height(MAX_PRUNING_DELAY), 300, "the payee's block is pruned");
+}
+
 #[test]
 fn block_that_more_than_f_members_fetch_is_kept_without_a_time_limit() {
     let mut fixture = Fixture::new(1);
