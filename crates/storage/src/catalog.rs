@@ -160,6 +160,8 @@ struct State {
     unwritten: BTreeMap<Height, (Slot, Arc<Block>)>,
     /// The highest certificate in the queue of a running log.
     appended_height: Height,
+    /// The highest of those that is published. After damage, it replaces a slot from the replay.
+    logged_height: Height,
     is_log_stopped: bool,
     max_batch_distance: u64,
 }
@@ -186,6 +188,7 @@ impl Catalog {
             coverage,
             unwritten: BTreeMap::new(),
             appended_height: 0,
+            logged_height: 0,
             is_log_stopped: false,
             max_batch_distance: manifest.max_batch_distance,
         };
@@ -223,9 +226,8 @@ impl Catalog {
     pub fn wait_for_height(&self, height: Height) {
         let mut state = self.state.lock();
         let height = height.min(state.appended_height);
-        self.height_published.wait_while(&mut state, |state| {
-            state.coverage.latest_height < height && !state.is_log_stopped
-        });
+        self.height_published
+            .wait_while(&mut state, |state| state.logged_height < height && !state.is_log_stopped);
     }
 
     /// Makes heights readable. Heights that were skipped become missing.
@@ -233,6 +235,7 @@ impl Catalog {
         let mut state = self.state.lock();
         for CertifiedHeight { height, stored } in heights {
             state.coverage.extend_to(height);
+            state.logged_height = state.logged_height.max(height.min(state.appended_height));
             if let Some(stored) = stored.filter(|_| height >= state.coverage.oldest_height) {
                 state.coverage.remove_missing(height..=height);
                 if let Some((last, first)) =

@@ -314,3 +314,17 @@ fn the_proof_of_an_inconsistent_request_is_stored_and_a_shard_is_no_proof() {
     let stored = HistoryReader::open(directory.path(), None).unwrap().next().unwrap().unwrap();
     assert_eq!(stored.inconsistent_requests, [proof.digest]);
 }
+
+#[test]
+fn read_waits_for_a_block_that_is_logged_again_without_its_share() {
+    let (directory, chain) = (tempdir().unwrap(), Chain::create_partial(50));
+    let mut harness = Harness::open(directory.path(), &create_config(65536));
+    harness.append_blocks(&chain, 1..=50);
+    drop(harness);
+
+    let harness = Harness::open(directory.path(), &create_config(65536));
+    for height in 1..=50 {
+        harness.log.append(create_block(&chain, height).create_records());
+        assert_eq!(count_compact_batches(&harness, height), 1, "height {height}");
+    }
+}
