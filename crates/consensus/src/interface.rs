@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use wulan_types::{
     Availability, BatchId, BlockCertificate, Cut, Environment, EpochConfiguration, Evidence,
-    Height, Keyring, MILLISECOND, Micros, Observation, Recipients, ReplicaId, ReplicaSet, Signed,
-    Slot, View, Vote,
+    Height, Keyring, LateShards, MILLISECOND, Micros, Observation, Recipients, ReplicaId,
+    ReplicaSet, Signed, Slot, View, Vote,
 };
 
 use crate::Message;
@@ -100,6 +100,10 @@ pub trait Host {
     /// Lists the undelayed lanes in which `cut` covers a coded batch that its owner has signed, and
     /// that is uncertified although a batch proposed `proposal_age` ago should be certified.
     fn list_withheld_lanes(&self, cut: &Cut, proposal_age: Micros) -> ReplicaSet;
+    /// Finds the coded batches of `cut` whose shards a correct member lacks after `proposal_age`.
+    fn find_late_shards(&self, _cut: &Cut, _proposal_age: Micros) -> Option<LateShards> {
+        None
+    }
     /// Returns whether a pending batch is coded, so that a new leader may have to recover it.
     fn has_coded_batches(&self) -> bool;
     /// Returns by how much the slowest members of a quorum are now late with their acks.

@@ -10,7 +10,7 @@ use crate::context::Context;
 use crate::{Host, IDLE_INTERVAL};
 
 /// The resolution of every timeout.
-const TICK_INTERVAL: Micros = 20 * MILLISECOND;
+pub const TICK_INTERVAL: Micros = 20 * MILLISECOND;
 /// Bounds the back-off of retransmissions, and so the recovery time after an outage.
 const MAX_RESEND_BACK_OFF: Micros = SECOND / 2;
 

@@ -74,7 +74,7 @@ impl Timeouts {
         let configured_timeout = configuration.view_timeout_us.min(MAX_INPUT);
         self.quorum_lag =
             host.measure_quorum_lag().clamp(self.quorum_lag * 15 / 16, MAX_QUORUM_LAG);
-        let lag_allowance = QUORUM_LAG_FACTOR * self.quorum_lag;
+        let lag_allowance = self.get_lag_allowance();
         // A new leader may wait one synchronization delay for reports, and then fetch twice.
         let recovery_duration = match has_failed_view && host.has_coded_batches() {
             true => 3 * self.round_trip + 2 * self.sync_duration + PROCESSING_MARGIN,
@@ -133,6 +133,11 @@ impl Timeouts {
 
     pub fn get_round_trip(&self) -> Micros {
         self.round_trip
+    }
+
+    /// Returns the wait that the late voters of a quorum explain, whoever leads.
+    pub fn get_lag_allowance(&self) -> Micros {
+        QUORUM_LAG_FACTOR * self.quorum_lag
     }
 
     pub fn get_sync_duration(&self) -> Micros {

@@ -1,16 +1,17 @@
-//! Attributes a failed view to its leader, or to the lanes whose shards its proposal lacked.
+//! Attributes a failed or stalled view to its leader, or to the lanes whose shards its proposal lacked.
 //!
 //! An owner can give shards to the leader and to too few others. Without this distinction, faulty
 //! owners could have every correct leader barred in turn.
 
 use std::sync::Arc;
 
-use wulan_types::{Cut, Micros, Observation, ReplicaId, ReplicaSet};
+use wulan_types::{Cut, Micros, NO_LEADER, Observation, ReplicaId, ReplicaSet};
 
 use crate::context::Context;
+use crate::pacemaker::TICK_INTERVAL;
 use crate::{Host, Output};
 
-/// The current view's proposal for the lowest slot that lacks a quorum.
+/// The current view's proposal for a slot that lacks a quorum.
 pub struct OpenProposal {
     pub cut: Arc<Cut>,
     pub stored_at: Micros,
@@ -35,6 +36,26 @@ impl OpenProposal {
         if !lanes.is_empty() {
             context.withheld_lanes = (lanes, host.get_time());
         }
+    }
+
+    /// Reports one tick of waiting if this proposal of the view of `leader` lacks overdue shards, and
+    /// returns whether it does. Shards that arrive before the progress timeout fail no view.
+    pub fn report_late_shards(
+        &self,
+        context: &Context,
+        host: &mut dyn Host,
+        leader: ReplicaId,
+    ) -> bool {
+        let waiting_since = self.stored_at + context.timeouts.get_lag_allowance();
+        let age = host.get_time().saturating_sub(waiting_since);
+        let Some(shards) = host.find_late_shards(&self.cut, age) else { return false };
+        host.emit(Output::Observation(Observation::ShardWait {
+            epoch: context.configuration.epoch,
+            leader: if self.cut.proposer == leader { leader } else { NO_LEADER },
+            shards,
+            duration_us: TICK_INTERVAL,
+        }));
+        true
     }
 
     /// Returns whether the members have had time to decode the batch of a failed owner, in vain.

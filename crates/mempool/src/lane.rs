@@ -427,6 +427,12 @@ impl Lane {
         chain.filter(|batch| batch.is_coded() && !(is_own && batch.is_full())).last()
     }
 
+    /// Returns whether a correct leader may propose an uncertified tip: the lane is open, and either
+    /// not among the `delayed_lanes` of the proposal's epoch or not delayed in the latest epoch.
+    pub fn permits_optimistic_tips(&self, delayed_lanes: &[ReplicaId]) -> bool {
+        !(self.is_closed || (self.ordering.is_delayed && delayed_lanes.contains(&self.owner)))
+    }
+
     /// Returns whether every correct member can get its share of the chain of `tip`.
     pub fn is_tip_available(&self, context: &Context, tip: Tip) -> bool {
         find_acks(&self.batches, &self.missing, tip).is_some_and(|acks| is_quorum(context, acks))

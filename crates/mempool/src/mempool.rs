@@ -3,6 +3,7 @@
 mod batches;
 mod cuts;
 mod keys;
+mod late_shards;
 mod requests;
 mod rounds;
 

@@ -204,7 +204,13 @@ impl Timing {
 
     /// Returns how soon after its ack here a batch is certified if no peer had to fetch it.
     pub fn get_certification_timeout(&self) -> Micros {
-        self.round_trip * 3 / 2 + 4 * self.get_ack_delay() + 10 * MILLISECOND
+        self.get_link_ack_timeout(self.round_trip)
+    }
+
+    /// Returns the same if the quorum needs a member whose link has `round_trip`.
+    pub fn get_link_ack_timeout(&self, round_trip: Micros) -> Micros {
+        let round_trip = round_trip.clamp(self.round_trip, MAX_MEASURED_DELAY);
+        round_trip * 3 / 2 + 4 * self.get_ack_delay() + 10 * MILLISECOND
     }
 
     /// Returns an upper estimate of the time from sealing to execution without queueing.

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use wulan_consensus::{CutStatus, Host, IDLE_INTERVAL, Output, RoundInput};
 use wulan_mempool::Mempool;
 use wulan_types::{
-    Availability, BatchId, Cut, Environment, EpochConfiguration, Leadership, MILLISECOND, Micros,
-    ProtocolKind, ReplicaId, ReplicaSet, Slot,
+    Availability, BatchId, Cut, Environment, EpochConfiguration, LateShards, Leadership,
+    MILLISECOND, Micros, ProtocolKind, ReplicaId, ReplicaSet, Slot,
 };
 
 use crate::Hooks;
@@ -237,6 +237,10 @@ impl Host for InstanceHost<'_> {
 
     fn list_withheld_lanes(&self, cut: &Cut, proposal_age: Micros) -> ReplicaSet {
         self.mempool.list_withheld_lanes(cut, proposal_age, &self.configuration.delayed_lanes)
+    }
+
+    fn find_late_shards(&self, cut: &Cut, proposal_age: Micros) -> Option<LateShards> {
+        self.mempool.find_late_shards(cut, proposal_age, &self.configuration.delayed_lanes)
     }
 
     fn has_coded_batches(&self) -> bool {

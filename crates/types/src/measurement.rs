@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Micros, ReplicaId, Signable, Slot};
+use crate::{Epoch, Micros, ReplicaId, ReplicaSet, Signable, Slot};
 
 /// One replica's measurements since its previous report. Each vector has one element for each
 /// member, or none if nothing was measured.
@@ -64,7 +64,20 @@ pub struct ProposalTiming {
     pub unexplained_wait_us: Micros,
 }
 
-/// A view that failed because the owners of `lanes` withheld shards that its leader had proposed.
+/// The coded batches of an open proposal whose shards are overdue at a correct member.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct LateShards {
+    /// Their lanes, apart from the delayed and the closed ones.
+    pub undelayed_lanes: ReplicaSet,
+    /// One is in a lane of which a correct leader proposes only certified tips.
+    pub has_delayed_lane: bool,
+    /// That batch would be certified here by now if it had been certified at the leader.
+    pub exceeds_allowance: bool,
+    /// The longest time for which one is overdue.
+    pub excess_us: Micros,
+}
+
+/// A view that failed or stalled because the owners of `lanes` withheld shards that its leader had proposed.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct BlockedView {
     pub epoch: Epoch,
@@ -189,7 +202,7 @@ pub enum Observation {
         leader: ReplicaId,
     },
     /// A rotating leader's proposal arrived `delay_us` after this replica had both the certificate
-    /// that lets it propose and payload to order.
+    /// that lets it propose and payload to order. Or its batches took `delay_us` longer than a fetch.
     RotationDelay {
         leader: ReplicaId,
         delay_us: Micros,
@@ -225,6 +238,14 @@ pub enum Observation {
     WithheldTip {
         epoch: Epoch,
         lane: ReplicaId,
+    },
+    /// A proposal has waited for `shards` during the last `duration_us`.
+    ShardWait {
+        epoch: Epoch,
+        /// `NO_LEADER` unless a leader has chosen the cut in its own view.
+        leader: ReplicaId,
+        shards: LateShards,
+        duration_us: Micros,
     },
     /// This active lane was omitted repeatedly, or has caused a fall-back.
     LaneFailure {

@@ -64,6 +64,8 @@ pub struct HotStuff2 {
     is_vote_private: bool,
     /// The latest view that this replica entered with a certificate that it passed to the leader.
     timed_view: Option<View>,
+    /// The latest view whose block's batches were all at least weakly certified.
+    fetched_view: Option<View>,
     /// When this leader's wait for its turn to propose ends.
     proposal_deadline: Option<Micros>,
     reputation: Reputation,
@@ -85,6 +87,7 @@ impl HotStuff2 {
             voted_at: setup.now,
             is_vote_private: false,
             timed_view: None,
+            fetched_view: None,
             proposal_deadline: None,
             reputation: Reputation::default(),
         };
@@ -293,11 +296,15 @@ impl HotStuff2 {
             return;
         }
         let (cut, status) = (&block.cut, CutStatus { is_weakly_certified: false, is_next: true });
-        let is_acceptable = cut.tips.is_empty()
-            || (host.check_batches(cut, status) == Availability::Stored
-                && host.permits_cut(block.vote.value.slot, cut));
-        if !is_acceptable {
-            return;
+        if !cut.tips.is_empty() {
+            let availability = host.check_batches(cut, status);
+            if availability >= Availability::WeaklyCertified {
+                self.report_batch_delay(host, view);
+            }
+            if availability != Availability::Stored || !host.permits_cut(block.vote.value.slot, cut)
+            {
+                return;
+            }
         }
         let vote = self.cast_vote(host, &block);
         let next_view = view.saturating_add(1);
@@ -309,6 +316,22 @@ impl HotStuff2 {
         };
         self.is_vote_private = !is_collector_skipped;
         send_after_sync(host, to, Message::Vote(vote));
+    }
+
+    /// Charges the leader of `view` with the wait for its block's batches, which has just ended. A
+    /// lane's owner can cause one fetch, or withhold shards.
+    fn report_batch_delay(&mut self, host: &mut dyn Host, view: View) {
+        if view != self.get_view() || self.fetched_view.replace(view) == Some(view) {
+            return;
+        }
+        let timeouts = &self.context.timeouts;
+        let wait = self.pacemaker.measure_wait(host.get_time(), Some(self.proposal_stored_at));
+        let delay_us =
+            wait.saturating_sub(timeouts.get_slot_timeout() + timeouts.get_lag_allowance());
+        if delay_us > 0 && self.context.withheld_lanes.1 < self.proposal_stored_at {
+            let leader = self.get_leader();
+            host.emit(Output::Observation(Observation::RotationDelay { leader, delay_us }));
+        }
     }
 
     /// Returns the earliest time at which no correct replica has a lock above the highest certificate.

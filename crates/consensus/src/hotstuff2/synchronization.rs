@@ -125,6 +125,7 @@ impl HotStuff2 {
             self.broadcast_late_vote(host);
             if let Some(proposal) = self.find_open_proposal() {
                 proposal.record_withheld_lanes(&mut self.context, host);
+                proposal.report_late_shards(&self.context, host, self.get_leader());
             }
         }
         let has_requested = self.check_leader(host);

@@ -7,7 +7,7 @@ use wulan_types::{Availability, Micros, Recipients, ReplicaId, Slot, Tally, Thre
 
 use super::reports::verify_new_view;
 use super::safe_value::ViewPlan;
-use super::slot::Record;
+use super::slot::{Record, SlotState};
 use super::voting::is_replaced;
 use super::{ActiveView, ForcedCuts, StableLeader};
 use crate::context::{persist_record, send_after_sync, send_at_once};
@@ -49,6 +49,12 @@ impl StableLeader {
         if let Some(proposal) = &proposal {
             proposal.record_withheld_lanes(&mut self.context, host);
         }
+        // In a pipeline, the lowest open slot has its shards again and only waits for votes.
+        _ = self.list_open_proposals().any(|open| {
+            let stored_at = open.stored_at.max(self.pacemaker.get_view_start());
+            let open = OpenProposal { stored_at, ..open };
+            open.report_late_shards(&self.context, host, self.get_leader())
+        });
         if self.check_rounds(host)
             || self.has_leader_failed(host, 1)
             || proposal.is_some_and(|proposal| proposal.is_unrecoverable(&self.context, host))
@@ -89,7 +95,17 @@ impl StableLeader {
     }
 
     fn find_open_proposal(&self) -> Option<OpenProposal> {
-        let state = self.slots.get(&(self.context.committed_slot + 1))?;
+        self.get_open_proposal(self.slots.get(&(self.context.committed_slot + 1))?)
+    }
+
+    fn list_open_proposals(&self) -> impl Iterator<Item = OpenProposal> {
+        let slots = self.slots.range(self.context.committed_slot + 1..);
+        slots
+            .filter(|&(&slot, state)| slot <= self.context.last_slot && state.decision.is_none())
+            .filter_map(|(_, state)| self.get_open_proposal(state))
+    }
+
+    fn get_open_proposal(&self, state: &SlotState) -> Option<OpenProposal> {
         let cut = state.get_proposal(&self.context, self.get_view())?.cut.clone();
         Some(OpenProposal { cut, stored_at: state.proposal_stored_at })
     }

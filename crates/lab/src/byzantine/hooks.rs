@@ -1,10 +1,12 @@
 //! Faults in what the replica signs: slow and censoring leaders, and false reports.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use wulan_learner::Learner;
 use wulan_replica::Hooks;
-use wulan_types::{Cut, Keyring, MILLISECOND, Micros, Report, Tip};
+use wulan_types::{BatchId, Cut, Keyring, MILLISECOND, Micros, ReplicaId, Report, Tip};
 
 use super::metrics::ReportPoisoner;
 use super::{FaultSet, SharedFaults};
@@ -19,7 +21,20 @@ struct DelayedCut {
     asked_at: Micros,
 }
 
+/// The highest batch of each lane that the replica has sent or received.
+#[derive(Clone, Default)]
+pub(super) struct LatestTips(Arc<Mutex<BTreeMap<ReplicaId, Tip>>>);
+
+impl LatestTips {
+    pub fn record_batch(&self, id: &BatchId) {
+        let mut tips = self.0.lock();
+        let tip = tips.entry(id.lane).or_default();
+        *tip = id.get_tip().max(*tip);
+    }
+}
+
 pub(super) struct ByzantineHooks {
+    pub latest_tips: LatestTips,
     keyring: Keyring,
     faults: SharedFaults,
     poisoner: ReportPoisoner,
@@ -31,6 +46,7 @@ pub(super) struct ByzantineHooks {
 impl ByzantineHooks {
     pub fn new(keyring: Keyring, faults: SharedFaults) -> Self {
         Self {
+            latest_tips: LatestTips::default(),
             keyring,
             faults,
             poisoner: ReportPoisoner::default(),
@@ -87,6 +103,12 @@ impl Hooks for ByzantineHooks {
         let faults = self.faults.load_faults();
         if let Some(delay) = faults.get_delay(FaultKind::SlowLanes) {
             self.delay_lanes(now, delay, &faults, &mut cut.tips);
+        }
+        if faults.has_fault(FaultKind::ProposeUncertified) {
+            let tips = self.latest_tips.0.lock();
+            for (&lane, &tip) in tips.iter().filter(|(lane, _)| faults.colluders.contains(lane)) {
+                cut.tips[usize::from(lane)] = tip;
+            }
         }
         if faults.has_fault(FaultKind::Censor) {
             self.replace_victim_tips(&faults, &mut cut.tips, &[]);

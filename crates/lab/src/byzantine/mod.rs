@@ -23,7 +23,7 @@ use self::attacker::Attacker;
 use self::corruption::Corrupter;
 use self::equivocation::Equivocator;
 use self::flood::Flooder;
-use self::hooks::ByzantineHooks;
+use self::hooks::{ByzantineHooks, LatestTips};
 use self::shards::ShardWithholder;
 use self::vote_delay::VoteDelay;
 use crate::scenario::FaultKind;
@@ -37,6 +37,7 @@ pub use withholding::create_false_acks;
 pub struct ByzantineReplica {
     replica: Replica,
     shared_faults: SharedFaults,
+    latest_tips: LatestTips,
     attacker: Attacker,
     vote_delay: VoteDelay,
     equivocator: Equivocator,
@@ -61,9 +62,12 @@ impl ByzantineReplica {
         seed: u64,
     ) -> Self {
         let keyring = replica.get_keyring().clone();
-        replica.set_hooks(Box::new(ByzantineHooks::new(keyring.clone(), faults.clone())));
+        let hooks = ByzantineHooks::new(keyring.clone(), faults.clone());
+        let latest_tips = hooks.latest_tips.clone();
+        replica.set_hooks(Box::new(hooks));
         Self {
             replica,
+            latest_tips,
             attacker: Attacker::new(keyring, faults.load_faults(), seed),
             shared_faults: faults,
             vote_delay: VoteDelay::default(),
@@ -98,6 +102,9 @@ impl Core for ByzantineReplica {
             if attacker.has_fault(FaultKind::WithholdData) && withholding::is_fetch(message) {
                 return;
             }
+            if let PeerMessage::Batch(batch) = message {
+                self.latest_tips.record_batch(&batch.id);
+            }
             self.corrupter.observe_message(message);
             let blind_kinds = [
                 FaultKind::WithholdData,
@@ -128,6 +135,9 @@ impl Core for ByzantineReplica {
             } = action
             {
                 attacker.incarnation = *incarnation;
+            }
+            if let Action::Send { message: PeerMessage::Batch(batch), .. } = action {
+                self.latest_tips.record_batch(&batch.id);
             }
         }
         if attacker.has_fault(FaultKind::Equivocate) {

@@ -93,6 +93,7 @@ pub enum FaultKind {
     SlowRounds,
     SkipAdmission,
     ReplaceKeys,
+    ProposeUncertified,
 }
 
 impl FaultKind {

@@ -1,11 +1,12 @@
-//! Judges every leader by one measure: the time for which its proposals were overdue.
+//! Judges every leader by one measure: the time for which its proposals were overdue, or could not
+//! be voted on.
 //!
 //! The time accumulates in leaky buckets that outlast epochs, views and terms, so a leader has no
 //! boundary at which to hide a delay.
 
 use wulan_types::{
-    Environment, Epoch, EpochConfiguration, LeaderDelay, MILLISECOND, Micros, NO_LEADER,
-    ProposalTiming, ReplicaId, SECOND, get_fault_bound,
+    Environment, Epoch, EpochConfiguration, LateShards, LeaderDelay, MILLISECOND, Micros,
+    NO_LEADER, ProposalTiming, ReplicaId, ReplicaSet, SECOND, get_fault_bound,
 };
 
 /// A bucket holds this much overdue time, or `CAPACITY_ROUND_TRIPS` if that is more.
@@ -14,6 +15,8 @@ const CAPACITY_ROUND_TRIPS: Micros = 4;
 /// A bucket drains by the time of timely leadership divided by this. At other times it drains that
 /// much slower again.
 const DRAIN_DIVISOR: Micros = 10;
+/// A bucket that is this much larger, and drains this much slower, adds up stalls that are seconds apart.
+const LONG_TERM_FACTOR: Micros = 4;
 /// Scheduling and processing on an idle machine: usually, and at worst.
 const EXPECTED_SLACK_US: Micros = 5 * MILLISECOND;
 const MAX_SLACK_US: Micros = 15 * MILLISECOND;
@@ -29,20 +32,22 @@ struct Sample {
     overdue_us: Micros,
 }
 
+/// `FACTOR` multiplies its capacity, and divides its drain rate.
 #[derive(Clone, Copy, Default)]
-struct LeakyBucket {
+struct LeakyBucket<const FACTOR: Micros = 1> {
     level_us: Micros,
     updated_at: Micros,
 }
 
-impl LeakyBucket {
+impl<const FACTOR: Micros> LeakyBucket<FACTOR> {
     /// Returns whether `sample` fills the bucket. One sample fills at most half of it, because
     /// faulty members can hold a correct leader back once, and so can its host.
     fn add_sample(&mut self, sample: Sample, capacity_us: Micros) -> bool {
+        let capacity_us = FACTOR * capacity_us;
         let overdue_us = sample.overdue_us.min(sample.duration_us);
         let other_us = sample.ended_at.saturating_sub(self.updated_at + 2 * sample.duration_us);
         let timely_us = sample.duration_us - overdue_us + other_us / DRAIN_DIVISOR;
-        let level_us = self.level_us.saturating_sub(timely_us / DRAIN_DIVISOR);
+        let level_us = self.level_us.saturating_sub(timely_us / DRAIN_DIVISOR / FACTOR);
         self.level_us = (level_us + overdue_us.min(capacity_us.div_ceil(2))).min(capacity_us);
         self.updated_at = sample.ended_at;
         overdue_us > 0 && self.level_us == capacity_us
@@ -54,6 +59,8 @@ struct LeaderRecord {
     /// Time beyond what a correct leader needs if all lanes' owners are correct. Reports name a
     /// leader that fills it.
     beyond_expected: LeakyBucket,
+    /// The same, for those proposals alone that are also beyond the limit.
+    stalls: LeakyBucket<LONG_TERM_FACTOR>,
     /// Time beyond what faulty members can impose on a correct leader. Filling it draws a complaint.
     beyond_limit: LeakyBucket,
     exceeded_limit_at: Option<Micros>,
@@ -72,6 +79,8 @@ struct Bounds {
 pub(super) struct LeaderMonitor {
     /// By member.
     records: Vec<LeaderRecord>,
+    /// By lane, the time for which proposals waited for its overdue shards.
+    shard_waits: Vec<LeakyBucket>,
     /// The leader of the latest proposal, and when its first proposal in a row arrived.
     term: (ReplicaId, Micros),
     proposed_at: Micros,
@@ -85,7 +94,8 @@ pub(super) struct LeaderMonitor {
 impl LeaderMonitor {
     pub fn new(replica_count: usize) -> Self {
         let records = vec![LeaderRecord::default(); replica_count];
-        Self { records, term: (NO_LEADER, 0), ..Self::default() }
+        let shard_waits = vec![LeakyBucket::default(); replica_count];
+        Self { records, shard_waits, term: (NO_LEADER, 0), ..Self::default() }
     }
 
     pub fn set_configuration(&mut self, configuration: &EpochConfiguration) {
@@ -128,10 +138,47 @@ impl LeaderMonitor {
         self.check_limit(leader, Sample { ended_at, duration_us, overdue_us }, &bounds);
         let excess_us = proposal.longest_wait_us.saturating_sub(bounds.expected_us);
         let sample = Sample { ended_at, duration_us, overdue_us: excess_us };
+        let delay = LeaderDelay { leader, excess_us };
+        self.check_expected_delay(delay, sample, &bounds);
+        let stall = Sample { overdue_us: if overdue_us > 0 { excess_us } else { 0 }, ..sample };
         if let Some(record) = self.records.get_mut(usize::from(leader))
+            && record.stalls.add_sample(stall, bounds.capacity_us)
+        {
+            self.unreported_delay = Some(delay);
+        }
+    }
+
+    /// Charges a wait for `shards` to their lanes, and to `leader` if one of those is its own or is
+    /// delayed. Returns the lanes to report.
+    pub fn record_shard_wait(
+        &mut self,
+        now: Micros,
+        leader: ReplicaId,
+        shards: LateShards,
+        duration_us: Micros,
+        environment: &Environment,
+    ) -> ReplicaSet {
+        let bounds = self.compute_bounds(now, leader, environment);
+        let sample = Sample { ended_at: now, duration_us, overdue_us: duration_us };
+        if shards.exceeds_allowance {
+            self.check_limit(leader, sample, &bounds);
+        }
+        if shards.has_delayed_lane || shards.undelayed_lanes.contains(leader) {
+            let delay = LeaderDelay { leader, excess_us: shards.excess_us };
+            self.check_expected_delay(delay, sample, &bounds);
+        }
+        let fills_bucket = |&lane: &ReplicaId| {
+            let bucket = self.shard_waits.get_mut(usize::from(lane));
+            bucket.is_some_and(|bucket| bucket.add_sample(sample, bounds.capacity_us))
+        };
+        shards.undelayed_lanes.list_members().filter(fills_bucket).collect()
+    }
+
+    fn check_expected_delay(&mut self, delay: LeaderDelay, sample: Sample, bounds: &Bounds) {
+        if let Some(record) = self.records.get_mut(usize::from(delay.leader))
             && record.beyond_expected.add_sample(sample, bounds.capacity_us)
         {
-            self.unreported_delay = Some(LeaderDelay { leader, excess_us });
+            self.unreported_delay = Some(delay);
         }
     }
 

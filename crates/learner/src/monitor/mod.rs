@@ -123,9 +123,13 @@ impl Monitor {
             }
             Observation::WithheldTip { epoch, lane } => {
                 self.leader_monitor.end_term();
-                self.blocked_view.take_if(|view| view.epoch != epoch);
-                let view = BlockedView { epoch, lanes: Vec::new() };
-                self.blocked_view.get_or_insert(view).lanes.push(lane);
+                self.record_blocking_lane(epoch, lane);
+            }
+            Observation::ShardWait { epoch, leader, shards, duration_us } => {
+                let (monitor, environment) = (&mut self.leader_monitor, &self.environment);
+                let lanes =
+                    monitor.record_shard_wait(now, leader, shards, duration_us, environment);
+                lanes.list_members().for_each(|lane| self.record_blocking_lane(epoch, lane));
             }
             Observation::ProposalTiming(proposal) => {
                 self.leader_monitor.record_proposal(proposal, &self.environment);
@@ -143,6 +147,14 @@ impl Monitor {
             _ => {}
         }
         self.window.record_observation(observation);
+    }
+
+    fn record_blocking_lane(&mut self, epoch: Epoch, lane: ReplicaId) {
+        self.blocked_view.take_if(|view| view.epoch != epoch);
+        let view = self.blocked_view.get_or_insert(BlockedView { epoch, lanes: Vec::new() });
+        if !view.lanes.contains(&lane) {
+            view.lanes.push(lane);
+        }
     }
 
     /// Returns what is due: one report for each epoch, and complaints about slow leaders. After a

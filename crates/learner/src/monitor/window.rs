@@ -89,6 +89,7 @@ impl Window {
             | Observation::ProposalTiming(_)
             | Observation::RotationDelay { .. }
             | Observation::WithheldTip { .. }
+            | Observation::ShardWait { .. }
             | Observation::Fallback { .. } => {}
             Observation::LaneFailure { lane, .. } => {
                 if let Some(has_failed) = self.has_lane_failed.get_mut(usize::from(lane)) {

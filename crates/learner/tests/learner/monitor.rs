@@ -361,3 +361,21 @@ fn ten_members_that_change_their_links_cause_no_early_decision() {
         assert_eq!(watch.outputs.iter().any(|(_, output)| *output == request), is_requested);
     }
 }
+
+#[test]
+fn leader_that_keeps_stalling_is_reported() {
+    for (stall_ms, period_ms, expected) in
+        [(400, 2_000, true), (400, 5_000, true), (400, 30_000, false)]
+    {
+        let mut watch = Watch::new(ProtocolKind::Pbft);
+        for _ in 0..6 {
+            watch.now += stall_ms * MILLISECOND - STEP_US;
+            watch.run_for(5, |_| stall_ms);
+            watch.start_epoch();
+            watch.run_for(period_ms - stall_ms, |_| 10);
+        }
+        let reports = watch.list_reports();
+        let is_reported = reports.iter().any(|(_, report)| report.leader_delay.is_some());
+        assert_eq!(is_reported, expected, "period_ms: {period_ms}");
+    }
+}
