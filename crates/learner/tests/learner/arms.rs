@@ -160,6 +160,19 @@ fn busy_links_get_coded_replication_although_the_cpu_is_saturated() {
     }
 }
 
+/// Partial replication needs 69% of the links at 150,000 requests a second.
+#[test]
+#[should_panic(expected = "an epoch is not coded")] // journal/bug-b116-partial-on-busy-links.md
+fn partial_is_never_tried_on_busy_links() {
+    let mut fixture = create_fixture(Policy::Learned, REGIONAL);
+    (fixture.requests_per_s, fixture.cpu_permille) = (150_000, 950);
+    assert!(fixture.run_epochs(20).iter().all(is_coded), "an epoch is not coded");
+    fixture.requests_per_s = 80_000;
+    assert_eq!(fixture.run_epochs(5)[4].replication, Replication::Partial);
+    fixture.requests_per_s = 150_000;
+    assert!(fixture.run_epochs(20).iter().all(is_coded));
+}
+
 #[test]
 fn partial_that_saves_no_cpu_time_is_left_and_not_chosen_again() {
     let mut fixture = create_fixture(Policy::Learned, REGIONAL);
@@ -330,6 +343,16 @@ fn limit_follows_the_bandwidth_down_and_up() {
 
 #[test]
 fn overload_causes_neither_a_trial_nor_a_return_to_full() {
+    check_overload(5);
+}
+
+#[test]
+#[should_panic(expected = "epoch 1 chose partial")] // journal/bug-b116-partial-on-busy-links.md
+fn overload_causes_no_trial_of_partial() {
+    check_overload(0);
+}
+
+fn check_overload(probe_epoch_count: Epoch) {
     let mut fixture = create_fixture(Policy::Learned, REGIONAL);
     (fixture.requests_per_s, fixture.cpu_permille) = (130_000, 750);
     fixture.get_overhead_us = |_| 300_000;
@@ -345,8 +368,12 @@ fn overload_causes_neither_a_trial_nor_a_return_to_full() {
         });
         let next = record.decision.configuration;
         // Partial replication runs once, until the reports show that it saves no CPU time.
-        let is_probe = epoch < 5 && next.replication == Replication::Partial;
-        assert!((is_coded(&next) || is_probe) && next.protocol == protocol, "epoch {epoch}");
+        let is_probe = epoch < probe_epoch_count && next.replication == Replication::Partial;
+        assert!(
+            (is_coded(&next) || is_probe) && next.protocol == protocol,
+            "epoch {epoch} chose {}",
+            next.replication
+        );
     }
 }
 
