@@ -49,6 +49,8 @@ pub struct Fetcher {
     hedging: RateLimiter,
     /// Covers the recovery of shards that may only be queued.
     early_recovery: RateLimiter,
+    /// Each lane's equal share of that rate, which other lanes cannot use up.
+    reserved_recovery: Vec<RateLimiter>,
 }
 
 impl Fetcher {
@@ -65,6 +67,9 @@ impl Fetcher {
             deliveries: Vec::new(),
             hedging: RateLimiter::new(HEDGING_BURST),
             early_recovery: RateLimiter::new(HEDGING_BURST),
+            reserved_recovery: (0..replica_count)
+                .map(|_| RateLimiter::new(HEDGING_BURST))
+                .collect(),
         }
     }
 

@@ -52,14 +52,17 @@ impl Fetcher {
                 Some(_) => 1,
                 None => MAX_TIMEOUT_COUNT,
             };
+            let reserved = &mut self.reserved_recovery[usize::from(lane.owner)];
             let recovery_at = (pending.stored_at + timeout)
-                .max(self.early_recovery.get_ready_at())
+                .max(self.early_recovery.get_ready_at().min(reserved.get_ready_at()))
                 .min(pending.stored_at + max_timeout_count * timeout)
                 .min(context.get_silence_time(lane.owner));
             if recovery_at.max(get_retry_time(pending)) <= context.now {
                 let byte_count = RECOVERY_SIZE_FACTOR * pending.batch.get_full_length();
                 let cost = compute_cost(byte_count, context.config.fetch_bytes_per_s / 4);
                 self.early_recovery.charge_cost(context.now, cost);
+                let lane_count = context.get_replica_count() as u64;
+                reserved.charge_cost(context.now, cost.saturating_mul(lane_count));
                 let sources = self.choose_shard_sources(context, peer_table, pending);
                 self.start_attempt(context, peer_table, &mut pending.shard_fetch, sources, range);
             }

@@ -6,11 +6,15 @@ use super::*;
 
 /// Returns the four shard forms, the compact form and the full form of a batch of lane 1.
 fn create_forms(fixture: &Fixture, parent: Tip) -> Vec<Arc<Batch>> {
+    create_lane_forms(fixture, 1, parent)
+}
+
+fn create_lane_forms(fixture: &Fixture, lane: ReplicaId, parent: Tip) -> Vec<Arc<Batch>> {
     let operation = Operation::Balance { account: AccountId { bank: 0, number: 0 } };
     let (signer, committee) =
         (fixture.keys.create_signer("terminal", 0, 0), &fixture.keys.committee);
     let request = Request::sign_for_committee(&*signer, committee, 1, 1, operation, &[7; 900]);
-    let keyring = fixture.keys.create_keyring(1);
+    let keyring = fixture.keys.create_keyring(lane);
     let batch = Batch::sign_coded(&keyring, parent, 0, Vec::new(), Vec::from_iter(request));
     let forms: Vec<_> =
         (0..4).map(BatchForm::Shard).chain([BatchForm::Compact, BatchForm::Full]).collect();
@@ -153,4 +157,29 @@ fn new_ack_ends_the_back_off_of_requests_for_shards() {
     fixture.receive_ack(2, compact.id);
     // One request goes to the owner in any case.
     assert!(fixture.run_iteration(SECOND / 10).fetched.len() > 1);
+}
+
+#[test]
+fn recoveries_in_one_lane_delay_none_in_another() {
+    let measure_recovery_delay = |batch_count| {
+        let config = MempoolConfig { fetch_bytes_per_s: 100_000, ..MempoolConfig::default() };
+        let (mut fixture, mut tip) = (Fixture::new(config), Tip::default());
+        for _ in 0..batch_count {
+            let compact = create_lane_forms(&fixture, 3, tip).swap_remove(4);
+            fixture.store_batch(&compact);
+            fixture.receive_ack(2, compact.id);
+            tip = compact.id.get_tip();
+        }
+        fixture.run_iteration(SECOND);
+        let compact = create_forms(&fixture, Tip::default()).swap_remove(4);
+        fixture.store_batch(&compact);
+        fixture.receive_ack(2, compact.id);
+        (0..1_000).position(|_| {
+            // The owner stays responsive. A single request is the one to it.
+            fixture.receive_ack(1, compact.id);
+            let fetched = fixture.run_iteration(MILLISECOND).fetched;
+            fetched.iter().filter(|range| range.tip == compact.id).count() > 1
+        })
+    };
+    assert_eq!(measure_recovery_delay(20).unwrap(), measure_recovery_delay(0).unwrap());
 }
