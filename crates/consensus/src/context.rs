@@ -12,6 +12,7 @@ use wulan_types::{
 };
 
 use crate::timeouts::Timeouts;
+use crate::vote_conflicts::VoteConflicts;
 use crate::{Ballot, Certificate, Host, Message, Output, Setup};
 
 /// Each peer may cause this many answers in one `BUDGET_PERIOD`.
@@ -64,6 +65,7 @@ pub struct Context {
     pub has_failed_view: bool,
     /// The lanes whose shards an open proposal last lacked, and when.
     pub withheld_lanes: (ReplicaSet, Micros),
+    pub vote_conflicts: VoteConflicts,
     /// How many entries of `leader_order` take turns as leader.
     leader_count: usize,
     peers: Vec<Peer>,
@@ -86,6 +88,7 @@ impl Context {
             last_slot: setup.configuration.block_count,
             has_failed_view: false,
             withheld_lanes: Default::default(),
+            vote_conflicts: VoteConflicts::default(),
             leader_count: leader_count.max(1),
             peers: vec![Peer::default(); replica_count],
             bans_end_at: setup.now + BAN_PERIOD,

@@ -16,6 +16,7 @@ mod sbft;
 mod stable;
 mod timeouts;
 mod view_failure;
+mod vote_conflicts;
 mod votes;
 mod zyzzyva;
 

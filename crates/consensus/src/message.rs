@@ -43,6 +43,9 @@ pub enum Message {
     FetchRounds(Vec<(Slot, ReplicaId)>),
     /// The sender withholds its vote in `round` until the members agree whether to omit `lanes`.
     LateLanes { round: Slot, lanes: ReplicaSet },
+    /// Another member's vote for a value that the leader did not propose to the sender. It is
+    /// only compared with that member's other votes.
+    RelayedVote(Signed<Vote>),
 }
 
 /// The subject of a vote. Ballots are ordered by view first.

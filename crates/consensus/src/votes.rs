@@ -89,6 +89,23 @@ impl Votes {
         self.tallies.iter().find(|(counted, _)| counted == ballot).map(|(_, tally)| tally)
     }
 
+    /// Returns the counted vote of `voter`, given the `kind` of these votes. It may be unverified.
+    pub fn find_vote(
+        &self,
+        context: &Context,
+        voter: ReplicaId,
+        kind: VoteKind,
+    ) -> Option<Signed<Vote>> {
+        self.tallies.iter().find_map(|(ballot, tally)| {
+            let signature = tally.get_statement(&context.generations, voter)?.signature;
+            Some(Signed {
+                value: context.create_vote(voter, kind, ballot),
+                signer: voter,
+                signature,
+            })
+        })
+    }
+
     pub fn get_voters(&self, context: &Context, ballot: &Ballot) -> ReplicaSet {
         self.get_tally(ballot)
             .map(|tally| tally.get_members(&context.generations))

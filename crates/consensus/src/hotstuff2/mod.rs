@@ -31,6 +31,7 @@ use self::chain::{Chain, get_parent_view};
 use self::reputation::Reputation;
 use crate::context::{Context, get_trusted_count, persist_record, send_after_sync};
 use crate::pacemaker::Pacemaker;
+use crate::vote_conflicts::{check_vote, relay_dissenting_votes};
 use crate::votes::Votes;
 use crate::{
     Ballot, Certificate, ChainBlock, CutStatus, Host, IDLE_INTERVAL, Message, Output, Protocol,
@@ -164,6 +165,7 @@ impl HotStuff2 {
             return;
         }
         let ballot = Ballot::from(&vote.value);
+        self.check_vote(host, from, vote);
         self.context.record_vote(vote);
         if self.count_vote(host, vote, false)
             && let Some(block) = self.chain.get_proposal(ballot.view)
@@ -172,6 +174,18 @@ impl HotStuff2 {
         {
             // If the voter is correct, its block proves that the leader equivocated.
             self.context.fetch_value(host, &ballot, [from].into_iter());
+        }
+        self.relay_dissenting_votes(host, ballot.view);
+    }
+
+    fn check_vote(&mut self, host: &mut dyn Host, from: ReplicaId, vote: &Signed<Vote>) {
+        check_vote(&mut self.context, host, from, vote, self.tallies.get(&vote.value.view));
+    }
+
+    fn relay_dissenting_votes(&mut self, host: &mut dyn Host, view: View) {
+        if let Some((votes, block)) = self.tallies.get(&view).zip(self.chain.get_proposal(view)) {
+            let proposal = block.get_ballot();
+            relay_dissenting_votes(&mut self.context, host, votes, VoteKind::Prepare, &proposal);
         }
     }
 
@@ -281,6 +295,7 @@ impl HotStuff2 {
             self.arrival_times.insert(ballot.view, received_at);
             self.count_vote(host, &block.vote, true);
             self.chain.add_block(block);
+            self.relay_dissenting_votes(host, ballot.view);
         }
     }
 
@@ -418,6 +433,7 @@ impl Protocol for HotStuff2 {
         match message {
             Message::Block(block) => self.handle_block(host, from, block, received_at),
             Message::Vote(vote) => self.handle_vote(host, from, &vote),
+            Message::RelayedVote(vote) => self.check_vote(host, from, &vote),
             Message::ChainStatus(status) => self.handle_status(host, from, &status),
             Message::Fetch { slot, digest } => self.handle_fetch(host, from, slot, &digest),
             Message::Checkpoint(checkpoint) => {

@@ -238,6 +238,7 @@ impl Protocol for StableLeader {
         match message {
             Message::Proposal(proposal) => self.handle_proposal(host, from, proposal, received_at),
             Message::Vote(vote) => self.handle_vote(host, from, &vote),
+            Message::RelayedVote(vote) => self.check_vote(host, from, &vote),
             Message::Certificate(certificate) => self.handle_certificate(host, from, certificate),
             Message::Fetch { slot, digest } => self.handle_fetch(host, from, slot, &digest),
             Message::ViewRequest { view } => {

@@ -8,6 +8,7 @@ use wulan_types::{
 use super::StableLeader;
 use super::slot::Decision;
 use crate::context::{send_after_sync, send_at_once};
+use crate::vote_conflicts::{check_vote, relay_dissenting_votes};
 use crate::{Ballot, Certificate, Host, Message, Proposal, Protocol};
 
 impl StableLeader {
@@ -100,7 +101,29 @@ impl StableLeader {
                     context.fetch_value(host, &conflict, [voter].into_iter());
                 }
                 state.proposals.insert(leader, proposal);
+                self.relay_dissenting_votes(host, &ballot);
             }
+        }
+    }
+
+    pub(super) fn check_vote(&mut self, host: &mut dyn Host, from: ReplicaId, vote: &Signed<Vote>) {
+        let Vote { kind, slot, .. } = vote.value;
+        let votes = match (self.slots.get(&slot), kind) {
+            (state, VoteKind::Commit) => state.map(|state| &state.commits),
+            (Some(state), _) => Some(&state.prepares),
+            (None, _) => self.certified_prepares.get(&slot),
+        };
+        check_vote(&mut self.context, host, from, vote, votes);
+    }
+
+    /// Relays the votes that differ from the proposal for the view and the slot of `ballot`.
+    fn relay_dissenting_votes(&mut self, host: &mut dyn Host, ballot: &Ballot) {
+        let Some(state) = self.slots.get(&ballot.slot) else { return };
+        let Some(proposal) = state.get_proposal(&self.context, ballot.view) else { return };
+        for (votes, kind) in
+            [(&state.prepares, VoteKind::Prepare), (&state.commits, VoteKind::Commit)]
+        {
+            relay_dissenting_votes(&mut self.context, host, votes, kind, &proposal.get_ballot());
         }
     }
 
@@ -114,6 +137,7 @@ impl StableLeader {
         if !self.context.is_vote_of(from, vote) {
             return;
         }
+        self.check_vote(host, from, vote);
         self.context.record_vote(vote);
         if !self.is_in_window(ballot.slot) {
             if vote.value.kind == VoteKind::Prepare
@@ -142,6 +166,7 @@ impl StableLeader {
             // If the voter is correct, its proposal proves that the leader equivocated.
             context.fetch_value(host, &ballot, [from].into_iter());
         }
+        self.relay_dissenting_votes(host, &ballot);
     }
 
     pub(super) fn handle_certificate(

@@ -69,7 +69,7 @@ pub fn verify_new_view(
     is_proven.then_some(plan)
 }
 
-/// The reports that a future leader has received: each member's for its highest view.
+/// The reports that a future leader has received: each member's for its highest view and checkpoint.
 ///
 /// A report counts only with the proof and the cut of every claim, so any quorum of counted
 /// reports yields a `NewView`, whatever a faulty member claims. It also counts only once a correct
@@ -89,10 +89,12 @@ impl ReportCollector {
     pub fn add_report(&mut self, context: &Context, message: Arc<ViewChange>) {
         let (signer, report) = (message.report.signer, &message.report.value);
         let replica_count = context.get_committee().get_size();
+        // A repeated report shows that its signer has caught up, which can make others count.
+        let get_rank = |report: &ViewReport| (report.view, report.checkpoint_slot);
         let is_acceptable = self
             .reports
             .get_statement(&context.generations, signer)
-            .is_none_or(|(stored, _)| stored.report.value.view < report.view)
+            .is_none_or(|(stored, _)| get_rank(&stored.report.value) < get_rank(report))
             && is_well_formed(context, report, report.view)
             && report.checkpoint_slot == get_certified_slot(message.checkpoint.as_ref())
             && message.certificates.iter().map(|certificate| &certificate.ballot).eq(&report.locks)

@@ -3,14 +3,15 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use wulan_consensus::{Message, NewView};
+use wulan_consensus::{Ballot, Message, NewView};
 use wulan_types::ProtocolKind::{self, HotStuff2, Prime};
 use wulan_types::testing::{HashScheme, TestCluster};
-use wulan_types::{MILLISECOND, SECOND, SignatureCheck, SignatureScheme, Signer, VoteKind};
+use wulan_types::{Digest, MILLISECOND, SECOND, SignatureCheck, SignatureScheme, Signer, VoteKind};
 
 use crate::cluster::{Cluster, STABLE_PROTOCOLS, create_configuration};
 use crate::forgery::create_ballot;
 use crate::host::create_cut;
+use crate::schedules::create_scripted_cluster;
 
 /// Member 0 lets only node 1 commit slot 1, so it can add its own header signature to node 1's.
 /// It serves the block to nobody.
@@ -137,4 +138,81 @@ fn prime_changes_its_view_while_a_faulty_member_sends_proposals_for_distant_view
     send_future_proposals(&mut cluster, 700);
     assert_eq!(cluster.get_instance(3).get_view(), 1);
     assert!(cluster.get_executed_slot() > 0);
+}
+
+/// Member 0 is silent. Members 2 and 3 certify a block at different times, and the new leader does not.
+#[test]
+fn new_leader_counts_a_repeated_report_with_a_higher_checkpoint() {
+    for protocol in STABLE_PROTOCOLS {
+        let (mut cluster, ..) = create_scripted_cluster(protocol);
+        [2, 3].into_iter().for_each(|index| cluster.make_scripted(index));
+        cluster.nodes[1].host.cut_interval = Some(10 * MILLISECOND);
+        let view = (1..).find(|&view| cluster.get_view_leader(view) == 1).unwrap();
+        for (signer, checkpoint_slot, has_proposed) in [(2, 0, false), (3, 1, false), (2, 1, true)]
+        {
+            let mut report = cluster.create_report(signer, view, &[], &[], &[]);
+            report.report.value.checkpoint_slot = checkpoint_slot;
+            report.report = cluster.keys.create_keyring(signer).sign_value(report.report.value);
+            report.checkpoint = (checkpoint_slot > 0).then(|| cluster.create_checkpoint(1));
+            cluster.inject_message(signer, 1, Message::ViewChange(Arc::new(report)));
+            cluster.run_for(100 * MILLISECOND);
+            let proposal = (1, VoteKind::Proposal, view, 2);
+            assert_eq!(cluster.sent_votes.contains_key(&proposal), has_proposed, "{protocol}");
+        }
+    }
+}
+
+/// Member 3 signs a vote for the proposal, and one for another digest. Returns whether that yields
+/// evidence if `receivers` get them, in this order.
+fn yields_evidence(protocol: ProtocolKind, kind: VoteKind, receivers: [usize; 2]) -> bool {
+    let (mut cluster, cut, _) = create_scripted_cluster(protocol);
+    cluster.make_scripted(3);
+    let (proposal, ballot) = match cluster.create_block(0, None, cut.clone()) {
+        block if protocol == HotStuff2 => (Message::Block(block.clone()), block.get_ballot()),
+        _ => (cluster.create_proposal(0, 1, &cut), create_ballot(0, 1, &cut)),
+    };
+    (1..3).for_each(|index| cluster.inject_message(0, index, proposal.clone()));
+    for (receiver, digest) in receivers.into_iter().zip([ballot.digest, Digest::default()]) {
+        // A later vote in between must not hide the first.
+        for ballot in [Ballot { digest, ..ballot }, Ballot { view: 1, slot: 2, ..ballot }] {
+            cluster.inject_message(3, receiver, Message::Vote(cluster.sign_vote(3, kind, ballot)));
+        }
+        cluster.run_for(200 * MILLISECOND);
+    }
+    cluster.violators.contains(&3)
+}
+
+#[test]
+fn conflicting_votes_are_evidence_also_if_different_members_receive_them() {
+    let stable = STABLE_PROTOCOLS.into_iter();
+    let cases =
+        stable.flat_map(|protocol| [(protocol, VoteKind::Prepare), (protocol, VoteKind::Commit)]);
+    for (protocol, kind) in cases.chain([(HotStuff2, VoteKind::Prepare)]) {
+        for receivers in [[1, 1], [1, 2]] {
+            assert!(
+                yields_evidence(protocol, kind, receivers),
+                "{protocol}, {kind:?}, {receivers:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn conflicting_vote_is_evidence_only_with_two_valid_signatures() {
+    for protocol in ProtocolKind::ALL {
+        for forged_index in [Some(0), Some(1), None] {
+            let (mut cluster, ..) = create_scripted_cluster(protocol);
+            cluster.make_scripted(3);
+            for index in 0..2 {
+                let ballot = Ballot { view: 0, slot: 1, digest: Digest([index; 32]) };
+                let mut vote = cluster.sign_vote(3, VoteKind::Prepare, ballot);
+                if forged_index == Some(index) {
+                    vote.signature = Default::default();
+                }
+                cluster.inject_message(3, 1, Message::Vote(vote));
+            }
+            cluster.run_for(MILLISECOND);
+            assert_eq!(cluster.violators.contains(&3), forged_index.is_none(), "{protocol}");
+        }
+    }
 }

@@ -137,7 +137,7 @@ pub fn mutate_message(keyring: &Keyring, message: &mut Message, choice: u8) {
     };
     let extreme = if choice.is_multiple_of(2) { u64::MAX } else { u64::from(choice) };
     match message {
-        Message::Vote(vote) => mutate_vote(vote),
+        Message::Vote(vote) | Message::RelayedVote(vote) => mutate_vote(vote),
         Message::Proposal(proposal) => mutate_vote(&mut proposal.vote),
         Message::Block(block) => mutate_vote(&mut Arc::make_mut(block).vote),
         Message::Round(header) => mutate_vote(&mut Arc::make_mut(header).vote),

@@ -63,6 +63,7 @@ impl Forger<'_> {
                 cut: Arc::default(),
             }),
             MessageKind::Vote => Message::Vote(keyring.sign_value(vote)),
+            MessageKind::RelayedVote => Message::RelayedVote(keyring.sign_value(vote)),
             MessageKind::Certificate => Message::Certificate(create_certificate()),
             MessageKind::Fetch => Message::Fetch { slot, digest },
             MessageKind::ViewRequest => Message::ViewRequest { view: view + 1 },
