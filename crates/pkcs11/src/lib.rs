@@ -1,5 +1,6 @@
 //! Terminal and admin keys in a PKCS#11 token. `docs/token-keys.md` describes their use.
 
+mod module;
 mod signer;
 mod token;
 
@@ -33,7 +34,8 @@ pub struct TokenKey {
 impl TokenKey {
     /// Generates the key pair in the token, from which the private key cannot be extracted.
     pub fn generate_pair(&self) -> Result<PublicKey, TokenError> {
-        Token::load_module(self, None)?.generate_pair()?;
+        let token = Token::load_module(self, None)?;
+        token.module.run_call(|| token.generate_pair())?;
         Ok(self.open_signer(None)?.public_key)
     }
 
@@ -54,6 +56,10 @@ pub enum TokenError {
     PinFile { path: PathBuf, cause: std::io::Error },
     #[error("the token refused the PIN")]
     IncorrectPin,
+    #[error(
+        "the token returned {0:?} from C_Login; open the key again to present the PIN once more"
+    )]
+    FailedLogin(RvError),
     #[error("found {count} {kind}s with the label {label:?}, expected 1")]
     LabelCount { kind: &'static str, label: String, count: usize },
     #[error("the token already has an object with the label {0:?}")]
@@ -66,10 +72,34 @@ pub enum TokenError {
     Library(Error),
 }
 
+impl TokenError {
+    fn from_login_code(code: RvError) -> Self {
+        if code == RvError::PinIncorrect { Self::IncorrectPin } else { Self::FailedLogin(code) }
+    }
+
+    /// Returns whether the module cannot find or reach the token. One that other code has finalised
+    /// is that code's to initialise.
+    fn is_token_unavailable(&self) -> bool {
+        match self {
+            Self::LabelCount { kind: "token", count: 0, .. } => true,
+            Self::Call {
+                code: RvError::SessionCount | RvError::CryptokiNotInitialized, ..
+            } => false,
+            Self::Call { code, function } => {
+                matches!(function.as_str(), "C_GetSlotList" | "C_OpenSession")
+                    || matches!(
+                        code,
+                        RvError::DeviceError | RvError::DeviceRemoved | RvError::TokenNotPresent
+                    )
+            }
+            _ => false,
+        }
+    }
+}
+
 impl From<Error> for TokenError {
     fn from(error: Error) -> Self {
         match error {
-            Error::Pkcs11(RvError::PinIncorrect, _) => Self::IncorrectPin,
             // The library's own message is a paragraph of the standard.
             Error::Pkcs11(code, function) => {
                 Self::Call { code, function: format!("C_{function:?}") }

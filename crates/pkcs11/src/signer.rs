@@ -1,57 +1,56 @@
-//! A signer with one session for each concurrent caller.
+//! A signer with one session for each concurrent caller, up to the token's limit.
 
-use parking_lot::Mutex;
 use wulan_types::{
     ClientSigner, Digest, Ed25519, PublicKey, Signature, SignatureCheck, SignatureScheme,
     SignerError,
 };
 
 use crate::TokenError;
-use crate::token::{KeySession, Token};
+use crate::module::KeySession;
+use crate::token::Token;
 
 /// Signs in the token. Each call blocks its thread until the token answers.
 pub struct TokenSigner {
     token: Token,
     pub(crate) public_key: PublicKey,
-    idle_sessions: Mutex<Vec<KeySession>>,
 }
 
 impl TokenSigner {
     pub(crate) fn new(token: Token) -> Result<Self, TokenError> {
-        let session = token.open_key_session()?;
-        let signer = Self {
-            public_key: token.read_public_key(&session)?,
-            token,
-            idle_sessions: Mutex::default(),
-        };
-        signer.sign_in_new_session(session, &Digest::default())?;
+        let public_key = token.module.run_call(|| {
+            let session = token.open_key_session()?;
+            let public_key = token.read_public_key(&session)?;
+            token.module.release_session(session);
+            Ok(public_key)
+        })?;
+        let signer = Self { token, public_key };
+        signer.sign_digest(&Digest::default())?;
         Ok(signer)
     }
 
-    /// Verifies the signature, because only a label connects the private key to `public_key`.
-    fn sign_in_new_session(
+    /// Closes a session that fails, as all do after a restart of the token. It verifies each
+    /// signature, because the handles may then name another key.
+    fn sign_in_session(
         &self,
         session: KeySession,
         digest: &Digest,
     ) -> Result<Signature, TokenError> {
         let signature = self.token.sign_digest(&session, digest)?;
-        if !Ed25519.verify_strictly(&SignatureCheck {
-            key: self.public_key,
-            digest: *digest,
-            signature,
-        }) {
+        let check = SignatureCheck { key: self.public_key, digest: *digest, signature };
+        if !Ed25519.verify_strictly(&check) {
             return Err(self.token.create_pair_error());
         }
-        self.idle_sessions.lock().push(session);
+        self.token.module.release_session(session);
         Ok(signature)
     }
 
-    /// Closes a session that fails, as all do after a restart of the token.
-    fn sign_in_idle_session(&self, digest: &Digest) -> Option<Signature> {
-        let session = self.idle_sessions.lock().pop()?;
-        let signature = self.token.sign_digest(&session, digest).ok()?;
-        self.idle_sessions.lock().push(session);
-        Some(signature)
+    fn sign_digest(&self, digest: &Digest) -> Result<Signature, TokenError> {
+        self.token.module.run_call(|| {
+            std::iter::from_fn(|| self.token.take_idle_session())
+                .map(|session| self.sign_in_session(session, digest))
+                .find(Result::is_ok)
+                .unwrap_or_else(|| self.sign_in_session(self.token.open_key_session()?, digest))
+        })
     }
 }
 
@@ -61,11 +60,6 @@ impl ClientSigner for TokenSigner {
     }
 
     fn request_signature(&self, digest: &Digest) -> Result<Signature, SignerError> {
-        if let Some(signature) = self.sign_in_idle_session(digest) {
-            return Ok(signature);
-        }
-        (self.token.open_key_session())
-            .and_then(|session| self.sign_in_new_session(session, digest))
-            .map_err(|error| SignerError(error.to_string()))
+        self.sign_digest(digest).map_err(|error| SignerError(error.to_string()))
     }
 }

@@ -2,33 +2,50 @@
 
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{fs, io};
 
-use cryptoki::context::{CInitializeArgs, CInitializeFlags, Pkcs11};
 use cryptoki::error::{Error, RvError};
 use cryptoki::mechanism::Mechanism;
 use cryptoki::mechanism::eddsa::{EddsaParams, EddsaSignatureScheme};
-use cryptoki::object::{Attribute, AttributeType, ObjectClass, ObjectHandle};
+use cryptoki::object::{Attribute, AttributeType, ObjectClass};
 use cryptoki::session::{Session, UserType};
 use cryptoki::slot::Slot;
 use cryptoki::types::AuthPin;
 use parking_lot::Mutex;
 use wulan_types::{Digest, PublicKey, Signature, create_signed_message};
 
+use crate::module::{KeySession, Module};
 use crate::{PIN_VARIABLE, TokenError, TokenKey};
 
 /// 1.3.101.112 in DER.
 const ED25519_OID: [u8; 5] = [0x06, 0x03, 0x2b, 0x65, 0x70];
 
+/// The failures of `C_Login` in which the token has not examined the PIN.
+const UNCOUNTED_LOGIN_CODES: [RvError; 6] = [
+    RvError::CryptokiNotInitialized,
+    RvError::DeviceRemoved,
+    RvError::HostMemory,
+    RvError::SessionClosed,
+    RvError::SessionHandleInvalid,
+    RvError::TokenNotPresent,
+];
+
+static NEXT_KEY_ID: AtomicU64 = AtomicU64::new(0);
+
 pub(crate) struct Token {
     key: TokenKey,
-    module: Pkcs11,
-    /// `None` once the token has refused it, because further attempts would lock the token.
-    pin: Mutex<Option<AuthPin>>,
+    key_id: u64,
+    pub module: &'static Module,
+    /// The code with which the token refused it, after which further attempts would lock the token.
+    pin: Mutex<Result<AuthPin, RvError>>,
 }
 
-/// A session with the handle of the private key.
-pub(crate) struct KeySession(Session, ObjectHandle);
+impl Drop for Token {
+    fn drop(&mut self) {
+        self.module.close_idle_sessions(self.key_id);
+    }
+}
 
 fn read_pin_file(path: &Path) -> io::Result<String> {
     let mode = fs::metadata(path)?.permissions().mode() & 0o777;
@@ -45,14 +62,6 @@ fn select_only<T: Copy>(items: &[T], kind: &'static str, label: &str) -> Result<
     }
 }
 
-/// A module is initialised, and a token logged in to, once for all keys of a process.
-fn ignore_code(result: Result<(), Error>, ignored_code: RvError) -> Result<(), TokenError> {
-    match result {
-        Err(Error::Pkcs11(code, _)) if code == ignored_code => Ok(()),
-        result => Ok(result?),
-    }
-}
-
 impl Token {
     pub fn load_module(key: &TokenKey, pin: Option<&str>) -> Result<Self, TokenError> {
         let pin = match (pin, &key.pin_file) {
@@ -64,32 +73,35 @@ impl Token {
         if pin.is_empty() {
             return Err(TokenError::MissingPin);
         }
-        let module = Pkcs11::new(&key.module)
-            .map_err(|cause| TokenError::Module { path: key.module.clone(), cause })?;
-        // Other keys may use the module, so it is never finalised, and must then never be unloaded.
-        std::mem::forget(module.clone());
-        let result = module.initialize(CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK));
-        ignore_code(result, RvError::CryptokiAlreadyInitialized)?;
-        Ok(Self { key: key.clone(), module, pin: Some(pin.into()).into() })
+        Ok(Self {
+            key: key.clone(),
+            key_id: NEXT_KEY_ID.fetch_add(1, Relaxed),
+            module: Module::load_library(&key.module)?,
+            pin: Ok(pin.into()).into(),
+        })
     }
 
     fn find_slot(&self) -> Result<Slot, TokenError> {
-        let mut slots = self.module.get_slots_with_token()?;
+        let library = &self.module.library;
+        let mut slots = library.get_slots_with_token()?;
         slots.retain(|&slot| {
-            self.module.get_token_info(slot).is_ok_and(|info| info.label() == self.key.token)
+            library.get_token_info(slot).is_ok_and(|info| info.label() == self.key.token)
         });
         select_only(&slots, "token", &self.key.token)
     }
 
     fn log_in(&self, session: Session) -> Result<Session, TokenError> {
         let mut pin = self.pin.lock();
-        let result =
-            session.login(UserType::User, Some(pin.as_ref().ok_or(TokenError::IncorrectPin)?));
-        let result = ignore_code(result, RvError::UserAlreadyLoggedIn);
-        if let Err(TokenError::IncorrectPin) = result {
-            *pin = None;
+        let current_pin = pin.as_ref().map_err(|&code| TokenError::from_login_code(code))?;
+        match session.login(UserType::User, Some(current_pin)) {
+            // One login serves all keys of a process.
+            Ok(()) | Err(Error::Pkcs11(RvError::UserAlreadyLoggedIn, _)) => Ok(session),
+            Err(Error::Pkcs11(code, _)) if !UNCOUNTED_LOGIN_CODES.contains(&code) => {
+                *pin = Err(code);
+                Err(TokenError::from_login_code(code))
+            }
+            Err(error) => Err(error.into()),
         }
-        result.map(|()| session)
     }
 
     fn create_label(&self) -> Attribute {
@@ -101,7 +113,7 @@ impl Token {
     }
 
     pub fn generate_pair(&self) -> Result<(), TokenError> {
-        let session = self.log_in(self.module.open_rw_session(self.find_slot()?)?)?;
+        let session = self.log_in(self.module.library.open_rw_session(self.find_slot()?)?)?;
         if !session.find_objects(&[self.create_label()])?.is_empty() {
             return Err(TokenError::UsedLabel(self.key.label.clone()));
         }
@@ -118,16 +130,21 @@ impl Token {
         Ok(())
     }
 
+    pub fn take_idle_session(&self) -> Option<KeySession> {
+        self.module.take_idle_session(self.key_id)
+    }
+
     pub fn open_key_session(&self) -> Result<KeySession, TokenError> {
-        let session = self.log_in(self.module.open_ro_session(self.find_slot()?)?)?;
+        let session = self.log_in(self.module.open_session(self.find_slot()?)?)?;
         let keys = session
             .find_objects(&[Attribute::Class(ObjectClass::PRIVATE_KEY), self.create_label()])?;
-        Ok(KeySession(session, select_only(&keys, "private key", &self.key.label)?))
+        let private_key = select_only(&keys, "private key", &self.key.label)?;
+        Ok(KeySession { key_id: self.key_id, session, private_key })
     }
 
     pub fn read_public_key(
         &self,
-        KeySession(session, _): &KeySession,
+        KeySession { session, .. }: &KeySession,
     ) -> Result<PublicKey, TokenError> {
         let keys = session
             .find_objects(&[Attribute::Class(ObjectClass::PUBLIC_KEY), self.create_label()])?;
@@ -144,11 +161,11 @@ impl Token {
 
     pub fn sign_digest(
         &self,
-        KeySession(session, key): &KeySession,
+        KeySession { session, private_key, .. }: &KeySession,
         digest: &Digest,
     ) -> Result<Signature, TokenError> {
         let mechanism = Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure));
-        let signature = session.sign(&mechanism, *key, &create_signed_message(digest))?;
+        let signature = session.sign(&mechanism, *private_key, &create_signed_message(digest))?;
         signature.try_into().map(Signature).map_err(|_| self.create_pair_error())
     }
 }

@@ -1,0 +1,64 @@
+/* A PKCS#11 module that forwards to MODULE, with the faults that its variables select. */
+#include <dlfcn.h>
+#include <stdatomic.h>
+#include <unistd.h>
+
+typedef unsigned long word;
+/* Indexes into CK_FUNCTION_LIST, and return codes. */
+enum { FINALIZE = 1, OPEN_SESSION = 12, CLOSE_SESSION = 13, CLOSE_ALL = 14, LOGIN = 18, SIGN = 43 };
+enum { DEVICE_ERROR = 0x30, SESSION_COUNT = 0xb1 };
+struct function_list {
+  void *version;
+  word (*functions[68])();
+};
+
+int is_disconnected, login_code, failed_login_count, session_limit;
+static atomic_int session_count;
+static word last_slot;
+static struct function_list *target, wrapper;
+
+static word finalize_module(void *reserved) {
+  is_disconnected = 0;
+  return target->functions[FINALIZE](reserved);
+}
+
+static word open_session(word slot, word flags, void *context, void *callback, word *session) {
+  if (is_disconnected) return DEVICE_ERROR;
+  if (++session_count > session_limit && session_limit) {
+    session_count--;
+    return SESSION_COUNT;
+  }
+  last_slot = slot;
+  return target->functions[OPEN_SESSION](slot, flags, context, callback, session);
+}
+
+static word close_session(word session) {
+  session_count--;
+  return target->functions[CLOSE_SESSION](session);
+}
+
+static word log_in(word session, word user, void *pin, word length) {
+  if (!login_code) return target->functions[LOGIN](session, user, pin, length);
+  failed_login_count++;
+  return login_code;
+}
+
+static word sign_data(word session, void *data, word length, void *output, word *output_length) {
+  if (session_limit) usleep(10000);
+  return target->functions[SIGN](session, data, length, output, output_length);
+}
+
+void close_all_sessions(void) { target->functions[CLOSE_ALL](last_slot); }
+
+word C_GetFunctionList(struct function_list **result) {
+  word (*get_list)() = dlsym(dlopen(MODULE, RTLD_NOW | RTLD_DEEPBIND), "C_GetFunctionList");
+  get_list(&target);
+  wrapper = *target;
+  wrapper.functions[FINALIZE] = finalize_module;
+  wrapper.functions[OPEN_SESSION] = open_session;
+  wrapper.functions[CLOSE_SESSION] = close_session;
+  wrapper.functions[LOGIN] = log_in;
+  wrapper.functions[SIGN] = sign_data;
+  *result = &wrapper;
+  return 0;
+}

@@ -1,0 +1,89 @@
+"""Tokens that lose their sessions, refuse the PIN, disappear or limit their sessions."""
+
+import ctypes
+import shutil
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from local_cluster import MODULE, TOKEN_OPTIONS
+
+import wulan
+
+
+class FaultyToken:
+    """A wrapper of a private copy of SoftHSM, which no other test has initialised."""
+
+    def __init__(self, cluster, directory):
+        self.cluster, self.path = cluster, directory / "faulty.so"
+        target_path = shutil.copy(MODULE, directory)
+        source_path = Path(__file__).with_name("faulty_token.c")
+        options = ["-std=gnu11", "-shared", "-fPIC", f'-DMODULE="{target_path}"']
+        subprocess.run(["cc", *options, "-o", self.path, source_path, "-ldl"], check=True)
+        self.library, self.target_path = ctypes.CDLL(str(self.path)), target_path
+
+    def get_variable(self, name):
+        return ctypes.c_int.in_dll(self.library, name)
+
+    def open_signer(self, label):
+        """Return a function that signs one fixed message."""
+        key = wulan.Key.open_token(self.path, "bank", label)
+        return lambda: key.request_enrolment(self.cluster, 0)
+
+
+@pytest.fixture(scope="module", autouse=True)
+def key_pairs(network, token_directory):
+    for label in ("first", "second"):
+        network.run_command("keygen", "--terminal", token_directory / label, *TOKEN_OPTIONS, label)
+
+
+@pytest.fixture
+def token(network, tmp_path):
+    return FaultyToken(network.cluster, tmp_path)
+
+
+def test_a_stale_handle_does_not_sign_with_another_key(token):
+    sign_first, sign_second = map(token.open_signer, ("first", "second"))
+    expected = (sign_second(), sign_first())
+    target = ctypes.CDLL(token.target_path)
+    assert (target.C_Finalize(None), target.C_Initialize(None)) == (0, 0)
+    assert (sign_second(), sign_first()) == expected
+
+
+@pytest.mark.parametrize("code", [0x05, 0x30, 0xA0, 0xA1, 0xA2])
+def test_a_refused_pin_is_presented_once_whatever_the_code(token, code):
+    sign_message = token.open_signer("first")
+    token.get_variable("login_code").value = code
+    token.library.close_all_sessions()
+    for _ in range(3):
+        with pytest.raises(wulan.SignerError, match="PIN"):
+            sign_message()
+    assert token.get_variable("failed_login_count").value == 1
+
+
+def test_a_module_that_connects_only_when_initialised_recovers(token):
+    sign_message = token.open_signer("first")
+    expected = sign_message()
+    token.get_variable("is_disconnected").value = 1
+    token.library.close_all_sessions()
+    assert sign_message() == expected
+
+
+def test_a_token_that_was_absent_at_first_opens_later(token, token_directory, tmp_path):
+    (path,) = (token_directory / "tokens").iterdir()
+    path.rename(tmp_path / "absent")
+    try:
+        with pytest.raises(wulan.SignerError, match="found 0 tokens"):
+            token.open_signer("first")
+    finally:
+        (tmp_path / "absent").rename(path)
+    assert token.open_signer("first")()
+
+
+def test_callers_of_two_keys_wait_at_the_session_limit(token):
+    token.get_variable("session_limit").value = 2
+    signers = [token.open_signer(label) for label in ("first", "second")]
+    expected = [sign_message() for sign_message in signers]
+    with ThreadPoolExecutor(8) as pool:
+        assert list(pool.map(lambda sign_message: sign_message(), signers * 20)) == expected * 20
