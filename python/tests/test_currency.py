@@ -2,7 +2,9 @@
 
 import datetime
 import json
+import os
 import shutil
+import subprocess
 
 import pytest
 from local_cluster import wait_until
@@ -62,3 +64,22 @@ def test_a_statement_of_the_package_proves_its_currency(network):
     changed["currency"]["value"]["exponent"] = 2
     with pytest.raises(wulan.InvalidReceiptError, match="currency"):
         network.cluster.verify_statement(json.dumps(changed))
+
+
+def test_a_rebuilt_statement_takes_the_currency_from_the_blocks(network, currency, tmp_path):
+    network.submit_proposal(tmp_path / "close", "close-day", "--day", 1)
+    network.run_command("statement", "0-1", "--day", 1, "--output", tmp_path / "signed.csv")
+    offline = ["--genesis", shutil.copy(network.genesis_path, tmp_path)]
+    offline += ["--home", network.directory / "bank-0"]
+    rebuild = ["rebuild-statement", "0-1", *offline]
+    command = [os.environ["WULAN_BINARY"], *rebuild, "--day", "1"]
+    wait_until(lambda: subprocess.run(command, capture_output=True, check=False).returncode == 0)
+    path = tmp_path / "day.json"
+    assert network.run_command(*rebuild, "--day", 1, "--output", path)["currency"] == currency
+    assert network.run_command("verify-statement", path, *offline)["currency"] == currency
+    path.write_text(path.read_text().replace("KWD", "USD"))
+    network.run_command("verify-statement", path, *offline, exit_code=6)
+
+    earlier_period = ["--from", "2020-01-01", "--before", "2020-01-02"]
+    network.run_command(*rebuild, *earlier_period, "--output", tmp_path / "earlier.xml")
+    assert 'Ccy="KWD"' in (tmp_path / "earlier.xml").read_text()

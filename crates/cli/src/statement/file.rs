@@ -80,6 +80,10 @@ impl StatementWriter {
         Ok(Self { file, path: Some(path.into()), format, printer })
     }
 
+    pub fn needs_currency(&self) -> bool {
+        matches!(self.format, Format::Camt(..))
+    }
+
     pub fn write_opening(
         self,
         certificate: &StatementCertificate,

@@ -12,7 +12,9 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use wulan_client::ClientError;
 use wulan_node::get_unix_time;
-use wulan_types::{Day, Micros, PageScope, Period, Posting, Refusal, StatementCertificate};
+use wulan_types::{
+    CertifiedCurrency, Day, Micros, PageScope, Period, Posting, Refusal, StatementCertificate,
+};
 
 use self::check::StatementCheck;
 use self::file::{StatementWriter, read_statement_file};
@@ -151,9 +153,14 @@ pub fn run_rebuild(arguments: RebuildArguments, printer: Printer) -> Result<Exit
     let mut replay = history.open_replay(&cluster)?.context("--home is required")?;
     let rebuild = || {
         let summary = replay.compute_summary(scope, period)?;
+        if writer.needs_currency() {
+            replay.find_later_currency(&summary)?;
+        }
         let certificate = StatementCertificate { summary, signatures: Vec::new() };
-        let mut writer =
-            writer.write_opening(&certificate, cluster.get_certified_currency().as_ref())?;
+        let replayed =
+            replay.currency.map(|value| CertifiedCurrency { value, signatures: Vec::new() });
+        let currency = cluster.get_certified_currency().or(replayed);
+        let mut writer = writer.write_opening(&certificate, currency.as_ref())?;
         replay.read_postings(&certificate.summary, |posting| writer.write_posting(posting))?;
         writer.finish_statement(replay.describe_proof())
     };
@@ -171,7 +178,10 @@ pub fn run_verify(arguments: VerifyArguments, printer: Printer) -> Result<Exit> 
         if replay.is_none() {
             check.verify_signatures(&cluster.get_committee())?;
         }
-        check.verify_currency(&cluster.get_committee())?;
+        if replay.is_none() || check.currency.as_ref().is_some_and(|own| !own.signatures.is_empty())
+        {
+            check.verify_currency(&cluster.get_committee())?;
+        }
         check.verifier.verify_totals()?;
         anyhow::Ok(check)
     };
@@ -180,7 +190,8 @@ pub fn run_verify(arguments: VerifyArguments, printer: Printer) -> Result<Exit> 
         Err(error) => return Ok(print_invalid(&error, printer)),
     };
     let summary = &certificate.summary;
-    let currency = currency.map(|currency| currency.value).or(cluster.get_currency());
+    let unsigned_currency = currency.as_ref().filter(|own| own.signatures.is_empty());
+    let currency = currency.as_ref().map(|currency| currency.value).or(cluster.get_currency());
     let Some(mut replay) = replay else {
         return Ok(turnover.print_report(
             summary,
@@ -189,7 +200,11 @@ pub fn run_verify(arguments: VerifyArguments, printer: Printer) -> Result<Exit> 
             printer,
         ));
     };
-    match replay.verify_summary(summary) {
+    let result = replay.verify_summary(summary).and_then(|()| {
+        unsigned_currency.map_or(Ok(()), |own| replay.verify_currency(summary, own.value))
+    });
+    let currency = currency.or(replay.currency);
+    match result {
         Ok(()) => Ok(turnover.print_report(summary, currency, replay.describe_proof(), printer)),
         Err(error) => report_replay_error(error, printer),
     }

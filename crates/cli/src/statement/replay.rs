@@ -10,9 +10,9 @@ use wulan_client::Cluster;
 use wulan_node::Home;
 use wulan_storage::BlockReader;
 use wulan_types::{
-    BankAction, Block, BlockCertificate, CertifiedChange, Committee, Day, Digest, Entry, Genesis,
-    Height, KeyHistory, Operation, Outcome, PageScope, Period, Posting, PostingVerifier, Signable,
-    StatementSummary,
+    BankAction, Block, BlockCertificate, CertifiedChange, Committee, ConsortiumAction, Currency,
+    Day, Digest, Entry, Genesis, Height, KeyHistory, Operation, Outcome, PageScope, Period,
+    Posting, PostingVerifier, Signable, StatementError, StatementSummary,
 };
 
 #[derive(Args)]
@@ -45,6 +45,8 @@ pub(super) struct Replay<'a> {
     reader: BlockReader,
     /// The verified summary of `--after`.
     previous: Option<StatementSummary>,
+    /// That of the cluster or of `--after`, or the one that a replayed block has set.
+    pub currency: Option<Currency>,
 }
 
 impl HistoryArguments {
@@ -64,19 +66,33 @@ impl HistoryArguments {
             read_signed_summary(path, cluster)
                 .with_context(|| format!("--after {}", path.display()))
         });
+        let (previous, previous_currency) = previous.transpose()?.unzip();
         Ok(Some(Replay {
             genesis: cluster.get_genesis(),
             history,
             reader,
-            previous: previous.transpose()?,
+            previous,
+            currency: cluster.get_currency().or(previous_currency.flatten()),
         }))
     }
 }
 
-fn read_signed_summary(path: &Path, cluster: &Cluster) -> Result<StatementSummary> {
+fn read_signed_summary(
+    path: &Path,
+    cluster: &Cluster,
+) -> Result<(StatementSummary, Option<Currency>)> {
     let check = super::file::read_statement_file(File::open(path)?, cluster.get_genesis())?;
     check.verify_signatures(&cluster.get_committee())?;
-    Ok(check.certificate.summary)
+    check.verify_currency(&cluster.get_committee())?;
+    Ok((check.certificate.summary, check.currency.map(|currency| currency.value)))
+}
+
+fn find_new_currency(block: &Block) -> Option<Currency> {
+    block.entries.iter().filter(|entry| entry.outcome == Outcome::Applied).find_map(|entry| {
+        let Operation::Consortium(request) = &entry.operation else { return None };
+        let ConsortiumAction::SetCurrency(currency) = request.proposal.action else { return None };
+        Some(currency)
+    })
 }
 
 fn opens_account(block: &Block, scope: PageScope) -> bool {
@@ -102,6 +118,12 @@ fn verify_certificate(
     let mut closes = entries.iter().filter(|entry| entry.get_closed_day().is_some());
     certificate.verify_signatures(committee)
         && !closes.any(|entry| committee.is_backdated(entry, &certificate.header))
+}
+
+fn require_certificate(is_certified: bool, height: Height) -> Result<()> {
+    (is_certified.then_some(()))
+        .with_context(|| format!("block {height} lacks a valid certificate"))
+        .context(InvalidHistory)
 }
 
 impl Replay<'_> {
@@ -190,6 +212,7 @@ impl Replay<'_> {
                 }
                 Period::Time { from, .. } => block.header.ledger_time < from,
             };
+            self.currency = self.currency.or_else(|| find_new_currency(&block));
             is_known = is_known || opens_account(&block, scope);
             block.list_postings(scope).iter().for_each(|posting| summary.append_posting(posting));
             summary.closing_height = height;
@@ -205,13 +228,45 @@ impl Replay<'_> {
         };
         let is_certified = certificate.header.compute_digest(&cluster_id) == parent
             && verify_certificate(self.history.get_committee(), &certificate, &block.entries);
-        if !is_certified {
-            let error =
-                anyhow::anyhow!("block {} lacks a valid certificate", certificate.header.height);
-            return Err(error.context(InvalidHistory));
-        }
+        require_certificate(is_certified, certificate.header.height)?;
         ensure!(is_known, "the account did not exist at the end of the period");
         Ok(summary)
+    }
+
+    /// Unless the currency is known, searches the readable blocks after the computed `summary` for it.
+    pub fn find_later_currency(&mut self, summary: &StatementSummary) -> Result<()> {
+        let mut heights = summary.closing_height + 1..=self.reader.get_last_height();
+        while self.currency.is_none()
+            && let Some(height) = heights.next()
+        {
+            let Ok((block, certificate)) = self.read_block(height) else { continue };
+            if let Some(currency) = find_new_currency(&block) {
+                let is_certified = block.header == certificate.header
+                    && block.verify_contents()
+                    && verify_certificate(
+                        self.history.get_committee(),
+                        &certificate,
+                        &block.entries,
+                    );
+                require_certificate(is_certified, height)?;
+                self.currency = Some(currency);
+            }
+            // An invalid change is not adopted, so the certificates that need it fail.
+            _ = CertifiedChange::from_block(&block, &certificate)
+                .map(|change| self.history.add_change(&change));
+        }
+        Ok(())
+    }
+
+    /// Verifies the `currency` of a rebuilt statement, which has no signatures.
+    pub fn verify_currency(
+        &mut self,
+        summary: &StatementSummary,
+        currency: Currency,
+    ) -> Result<()> {
+        self.find_later_currency(summary)?;
+        let is_valid = self.currency == Some(currency);
+        is_valid.then_some(()).ok_or(StatementError::InvalidCurrency).context(InvalidHistory)
     }
 
     pub fn verify_summary(&mut self, summary: &StatementSummary) -> Result<()> {
@@ -246,7 +301,7 @@ impl Replay<'_> {
 #[cfg(test)]
 mod tests {
     use wulan_types::testing::{TestCluster, create_header};
-    use wulan_types::{ConsortiumAction, KeyChange, RequestId};
+    use wulan_types::{KeyChange, RequestId};
 
     use super::*;
 
