@@ -16,7 +16,7 @@ use crate::messages::{RawReport, pay_message};
 use crate::money::{Currency, ReturnLink};
 use crate::reports::{ClosedDay, RawRow, Statement, convert_link, convert_posting};
 use crate::request::Request;
-use crate::runtime::ProcessRuntime;
+use crate::runtime::{ProcessOwned, ProcessRuntime};
 use crate::values::{Cluster, Key, Receipt};
 use crate::{
     InvalidReceiptError, RefusedError, create_signer_error, create_value_error, format_code,
@@ -103,8 +103,8 @@ fn parse_text<T: std::str::FromStr<Err: ToString>>(text: &str) -> PyResult<T> {
 
 #[pyclass(frozen, module = "wulan._native")]
 pub struct Terminal {
-    client: Client,
-    cluster: std::sync::Arc<wulan_client::Cluster>,
+    client: ProcessOwned<Client>,
+    cluster: ProcessOwned<std::sync::Arc<wulan_client::Cluster>>,
     runtime: ProcessRuntime,
     /// The key's bank, if the genesis lists the key.
     bank: Option<ReplicaId>,
@@ -170,8 +170,9 @@ impl Terminal {
         replica: Option<ReplicaId>,
         timeout_s: Option<f64>,
     ) -> PyResult<Self> {
-        let genesis = cluster.0.get_genesis();
-        let bank = cluster.0.find_bank(&key.signer.get_verifying_key());
+        let cluster = cluster.get_state();
+        let genesis = cluster.get_genesis();
+        let bank = cluster.find_bank(&key.signer.get_verifying_key());
         let replica = replica.or(bank).unwrap_or(0);
         let replica_count = genesis.members.len();
         if usize::from(replica) >= replica_count {
@@ -180,10 +181,10 @@ impl Terminal {
         let timeout = timeout_s.map(Duration::try_from_secs_f64).transpose();
         let options =
             ClientOptions { timeout: timeout.map_err(create_value_error)?, ..Default::default() };
-        let client = Client::new(cluster.0.clone(), key.signer.clone(), replica, options);
+        let client = Client::new(cluster.clone(), key.signer.clone(), replica, options);
         Ok(Self {
-            client,
-            cluster: cluster.0.clone(),
+            client: ProcessOwned::new(client),
+            cluster: ProcessOwned::new(cluster),
             runtime: ProcessRuntime::get_current()?,
             has_token_key: key.is_in_token,
             bank,

@@ -7,6 +7,7 @@ use pyo3::prelude::*;
 use wulan_client::Client;
 
 use crate::create_value_error;
+use crate::runtime::ProcessOwned;
 
 static FORK_COUNT: AtomicU64 = AtomicU64::new(0);
 
@@ -20,7 +21,7 @@ struct State {
     request: wulan_types::Request,
     /// Its signer and the `FORK_COUNT` of that time, until the first use of its id or its bytes.
     /// After that a second signature could pay twice.
-    renewal: Option<(Client, u64)>,
+    renewal: Option<(ProcessOwned<Client>, u64)>,
 }
 
 #[pyclass(frozen, module = "wulan")]
@@ -29,7 +30,7 @@ pub struct Request(Mutex<State>);
 impl Request {
     /// Wraps a request that `client` has just signed.
     pub fn new(request: wulan_types::Request, client: &Client) -> Self {
-        let renewal = Some((client.clone(), FORK_COUNT.load(Relaxed)));
+        let renewal = Some((ProcessOwned::new(client.clone()), FORK_COUNT.load(Relaxed)));
         Self(Mutex::new(State { request, renewal }))
     }
 

@@ -12,6 +12,40 @@ const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 static CURRENT: Mutex<Option<ProcessRuntime>> = Mutex::new(None);
 
+/// A value that the child of a fork leaks. Dropping it there would wake tasks of the parent's
+/// runtime, whose locks may be held.
+pub struct ProcessOwned<T: Clone> {
+    value: T,
+    process_id: u32,
+}
+
+impl<T: Clone> ProcessOwned<T> {
+    /// `value` is reference-counted.
+    pub fn new(value: T) -> Self {
+        Self { value, process_id: std::process::id() }
+    }
+
+    pub fn is_inherited(&self) -> bool {
+        self.process_id != std::process::id()
+    }
+}
+
+impl<T: Clone> std::ops::Deref for ProcessOwned<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.value
+    }
+}
+
+impl<T: Clone> Drop for ProcessOwned<T> {
+    fn drop(&mut self) {
+        if self.is_inherited() {
+            std::mem::forget(self.value.clone());
+        }
+    }
+}
+
 /// A runtime, and the process in which its threads exist.
 #[derive(Clone, Copy)]
 pub struct ProcessRuntime {

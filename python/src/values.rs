@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use pyo3::prelude::*;
 use wulan_types::{
     ClientSigner, Ed25519, Enrolment, Genesis, INCONCLUSIVE_MESSAGE, Outcome, Reference, ReplicaId,
@@ -12,55 +13,78 @@ use wulan_types::{
 use crate::money::{Currency, ReturnLink};
 use crate::reports::{ClosedDay, Statement};
 use crate::request::Request;
+use crate::runtime::ProcessOwned;
 use crate::{InvalidReceiptError, create_signer_error, create_value_error, format_code};
 
 fn parse_proof<T: serde::de::DeserializeOwned>(json: &str, description: &str) -> PyResult<T> {
-    serde_json::from_str(json.trim_start_matches('\u{feff}'))
+    wulan_client::parse_proof_json(json)
         .map_err(|error| InvalidReceiptError::new_err(format!("not {description}: {error}")))
 }
 
 #[pyclass(frozen, module = "wulan")]
-pub struct Cluster(pub Arc<wulan_client::Cluster>);
+pub struct Cluster(Mutex<ProcessOwned<Arc<wulan_client::Cluster>>>);
+
+impl Cluster {
+    /// Returns this process's state. The caller holds the GIL, so no fork finds the mutex locked.
+    pub fn get_state(&self) -> Arc<wulan_client::Cluster> {
+        let mut state = self.0.lock();
+        if state.is_inherited() {
+            *state = ProcessOwned::new(state.copy_after_fork());
+        }
+        Arc::clone(&state)
+    }
+}
 
 #[pymethods]
 impl Cluster {
     #[new]
     fn new(genesis_json: &str) -> PyResult<Self> {
         let genesis = Genesis::parse_json(genesis_json).map_err(create_value_error)?;
-        wulan_client::Cluster::new(Arc::new(genesis)).map(Self).map_err(create_value_error)
+        let state = wulan_client::Cluster::new(Arc::new(genesis)).map_err(create_value_error)?;
+        Ok(Self(ProcessOwned::new(state).into()))
     }
 
     #[getter]
     fn get_id(&self) -> String {
-        self.0.get_id().to_string()
+        self.get_state().get_id().to_string()
     }
 
     #[getter]
     fn get_key_change_count(&self) -> u32 {
-        self.0.get_key_history().get_change_count()
+        self.get_state().get_key_history().get_change_count()
     }
 
     #[getter]
     fn get_currency(&self) -> Option<Currency> {
-        self.0.get_currency().map(Currency)
+        self.get_state().get_currency().map(Currency)
     }
 
     fn attach_change_file(&self, path: PathBuf) -> PyResult<()> {
-        self.0.attach_change_file(wulan_client::ChangeFile(path)).map_err(create_value_error)
+        self.get_state()
+            .attach_change_file(wulan_client::ChangeFile(path))
+            .map_err(create_value_error)
     }
 
     #[pyo3(signature = (receipt_json, request=None))]
     fn verify_receipt(&self, receipt_json: &str, request: Option<&Request>) -> PyResult<Receipt> {
         let receipt: wulan_types::Receipt = parse_proof(receipt_json, "a receipt")?;
-        if !self.0.verify_receipt(&receipt) {
+        if !self.get_state().verify_receipt(&receipt) {
             return Err(InvalidReceiptError::new_err(format!(
                 "the Merkle path, the remittance or the signatures are invalid for cluster {}",
                 self.get_id()
             )));
         }
         let digest = receipt.proof.entry.request_digest;
-        if let Some(request) =
-            request.map(Request::pin_bytes).filter(|request| !receipt.is_result_of(request))
+        let window_us = self.get_state().get_genesis().get_reference_limits().window_us;
+        // An equal transfer in another reference window is another payment.
+        let is_result = |request: &wulan_types::Request| {
+            let distance_us =
+                request.id.created_at.abs_diff(receipt.certificate.header.ledger_time);
+            digest == request.digest
+                || (receipt.is_result_of(request)
+                    && (distance_us <= window_us || request.operation.get_return().is_some()))
+        };
+        if let Some(request) = request.map(Request::pin_bytes).filter(|request| !is_result(request))
         {
             return Err(InvalidReceiptError::new_err(format!(
                 "the receipt is for request digest {digest}, expected {}",
@@ -75,9 +99,10 @@ impl Cluster {
     }
 
     fn verify_statement(&self, python: Python<'_>, statement_json: &str) -> PyResult<Statement> {
+        let committee = self.get_state().get_committee();
         python.detach(|| {
             let statement: wulan_types::Statement = parse_proof(statement_json, "a statement")?;
-            let result = statement.verify_proof(&self.0.get_committee());
+            let result = statement.verify_proof(&committee);
             result.map_err(|error| InvalidReceiptError::new_err(error.to_string()))?;
             Ok(Statement(statement))
         })
@@ -85,7 +110,7 @@ impl Cluster {
 
     fn verify_closed_day(&self, closed_day_json: &str) -> PyResult<ClosedDay> {
         let closed: wulan_types::ClosedDay = parse_proof(closed_day_json, "a closed day")?;
-        if !(self.0.verify_receipt(&closed.receipt) && closed.verify_positions()) {
+        if !(self.get_state().verify_receipt(&closed.receipt) && closed.verify_positions()) {
             let message =
                 format!("the receipt does not prove the positions in cluster {}", self.get_id());
             return Err(InvalidReceiptError::new_err(message));
@@ -131,7 +156,7 @@ impl Key {
     }
 
     fn request_enrolment(&self, cluster: &Cluster, bank: ReplicaId) -> PyResult<String> {
-        Ok(Enrolment::sign(&*self.signer, cluster.0.get_id(), bank)
+        Ok(Enrolment::sign(&*self.signer, cluster.get_state().get_id(), bank)
             .map_err(create_signer_error)?
             .to_string())
     }

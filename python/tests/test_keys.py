@@ -14,6 +14,10 @@ import wulan
 KEY_CHANGES_QUERY = b"\x0a" + struct.pack("<I", 0)
 
 
+def read_changes(api):
+    return api.send_query(KEY_CHANGES_QUERY).get("changes", [])
+
+
 def test_a_client_submits_follows_and_stores_changes(network, tmp_path):
     proposal, *approvals = paths = [tmp_path / f"{index}.json" for index in range(4)]
     new_key_path = tmp_path / "new.key"
@@ -48,7 +52,22 @@ def test_a_client_submits_follows_and_stores_changes(network, tmp_path):
     wait_until(lambda: wulan.read_cluster(network.genesis_path).key_change_count == 2)
 
     changes = json.loads((network.directory / "genesis.changes.json").read_text())
-    wait_until(lambda: Api(network).send_query(KEY_CHANGES_QUERY).get("changes") == changes)
+    # Each replica has its own choice of signatures, and any of them may have supplied a change.
+    apis = [Api(network, replica=replica) for replica in range(4)]
+    wait_until(lambda: all(len(read_changes(api)) == len(changes) for api in apis))
+    for change, *served_changes in zip(changes, *map(read_changes, apis), strict=True):
+        assert change in served_changes
     (tmp_path / "gap.json").write_text(json.dumps(changes[1:]))
     with pytest.raises(ValueError, match="key change 2 is out of sequence"):
         wulan.Cluster(network.genesis_path.read_text()).attach_change_file(tmp_path / "gap.json")
+
+
+def test_an_admin_key_confirms_its_own_replacement_and_reads_nothing_else(network, tmp_path):
+    old_path, new_path = network.directory / "bank-1/admin.key", tmp_path / "new.key"
+    network.run_command("keygen", "--terminal", new_path)
+    options = ["--bank", 1, "--new-admin-key", new_path, "--keep-all-terminals"]
+    paths = network.create_approved_proposal(tmp_path, "replace-keys", *options)
+    network.run_command("admin", "submit", *paths, key_path=old_path)
+    network.run_command("admin", "confirm", paths[0], key_path=old_path)
+    result = network.run_command("admin", "list", "caps", key_path=old_path, exit_code=4)
+    assert result["code"] == "unknown_terminal"

@@ -109,7 +109,7 @@ class Client:
         return self._terminal.sign_return(credit, amount, reason, reference, data)
 
     def read_currency(self) -> Currency | None:
-        """Read the ledger's verified currency. None (not set yet) is an unverified response."""
+        """Read the ledger's verified currency. None means that f + 1 replicas have none yet."""
         return self._terminal.read_currency()
 
     def submit_request(self, request: Request) -> Result:
@@ -266,7 +266,7 @@ class Client:
         return self._terminal.sign_admin_payment_bar()
 
     def list_terminals(self) -> list[TerminalRow]:
-        """List the bank's terminal keys, unverified."""
+        """List the bank's terminal keys, on which f + 1 replicas agree."""
         rows = self._terminal.list_table("terminals")
         return [
             TerminalRow(key, is_revoked, range(first, last + 1), max_amount)
@@ -274,9 +274,9 @@ class Client:
         ]
 
     def list_accounts(self) -> list[AccountRow]:
-        """List the bank's accounts, unverified."""
+        """List the bank's accounts, on which f + 1 replicas agree. Balances are unverified."""
         return [AccountRow(*row) for row in self._terminal.list_table("accounts")]
 
     def list_caps(self) -> list[CapRow]:
-        """List every bank's debit cap and net position, unverified."""
+        """List every bank's debit cap, on which f + 1 replicas agree, and unverified position."""
         return [CapRow(*row) for row in self._terminal.list_table("caps")]

@@ -8,9 +8,9 @@ use serde::Serialize;
 use wulan_client::ClientError;
 use wulan_types::{ClosedDay, Day, Genesis, Height, QueryAnswer, QueryKind, Refusal};
 
-use crate::files::{GenesisFile, read_json_file, write_json_file};
+use crate::files::{GenesisFile, write_json_file};
 use crate::output::{Exit, Printer, format_table, format_time};
-use crate::receipts::{RequestResult, Status};
+use crate::receipts::{RequestResult, Status, read_proof_file};
 use crate::statement::parse_day;
 use crate::terminal::TerminalArguments;
 
@@ -104,7 +104,10 @@ pub async fn run_net_positions(arguments: NetPositionsArguments, printer: Printe
 
 pub fn run_verify_positions(arguments: VerifyPositionsArguments, printer: Printer) -> Result<Exit> {
     let cluster = arguments.genesis.open_cluster()?;
-    let closed: ClosedDay = read_json_file(&arguments.path, "a business day's positions")?;
+    let closed: ClosedDay = match read_proof_file(&arguments.path, "a business day's positions")? {
+        Ok(closed) => closed,
+        Err(result) => return Ok(result.print_with_advice("", printer)),
+    };
     let message = if !cluster.verify_receipt(&closed.receipt) {
         "the receipt of the close is not valid in this cluster; `wulan members` fetches new keys"
     } else if !closed.verify_positions() {

@@ -17,6 +17,7 @@ use crate::statement::{ExportArguments, export_statement, parse_scope};
 use crate::terminal::{SubmissionArguments, Terminal, TerminalArguments};
 
 const DEFAULT_PAGE_ROWS: u32 = 100;
+const REMITTANCE_PLACEHOLDER: char = '#';
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Args)]
@@ -196,7 +197,7 @@ async fn print_pages(
             Err(error) => {
                 let advice = match error {
                     ClientError::Refused(Refusal::TooOld) => format!(
-                        "The replicas asked have pruned or lack block {}. Name one that holds it with --replica, or skip pruned blocks with --start oldest.",
+                        "The replicas asked have pruned or lack block {}. Skip pruned blocks with --start oldest. A clock that is over 60 s slow has the same effect.",
                         start.height.max(1)
                     ),
                     _ => String::new(),
@@ -278,18 +279,36 @@ impl<'a> PrintedRow<'a> {
     }
 
     fn format_cells(&self) -> [String; 5] {
-        let remittance = self.remittance.filter(|remittance| !remittance.0.is_empty());
         [
             self.row.position.to_string(),
             format_time(self.row.ledger_time),
             describe_operation(&self.row.entry.operation),
             self.request_id.clone(),
-            match self.has_invalid_remittance {
-                true => "invalid_remittance".into(),
-                false => remittance.map(describe_remittance).unwrap_or_default(),
-            },
+            REMITTANCE_PLACEHOLDER.into(),
         ]
     }
+
+    fn format_remittance(&self) -> String {
+        let remittance = self.remittance.filter(|remittance| !remittance.0.is_empty());
+        match self.has_invalid_remittance {
+            true => "invalid_remittance".into(),
+            false => remittance.map(describe_remittance).unwrap_or_default(),
+        }
+    }
+}
+
+/// Adds the remittances after the layout, which takes quadratic time to wrap a long cell.
+fn format_rows(rows: &[PrintedRow]) -> String {
+    let headings = ["Position", "Ledger time", "Operation", "Request", "Remittance"];
+    let table = format_table(headings, rows.iter().map(PrintedRow::format_cells));
+    let mut remittances = rows.iter().map(PrintedRow::format_remittance);
+    let lines = table.lines().map(|line| match line.strip_suffix(REMITTANCE_PLACEHOLDER) {
+        Some(cells) => {
+            format!("{cells}{}", remittances.next().unwrap_or_default()).trim_end().into()
+        }
+        None => line.to_owned(),
+    });
+    lines.collect::<Vec<_>>().join("\n")
 }
 
 /// `receipts` has one element for each row, or none.
@@ -304,10 +323,9 @@ fn print_page(page: &Page, receipts: &[Receipt], printer: Printer) -> bool {
     let rows: Vec<_> = rows.map(|(index, row)| PrintedRow::new(row, receipts.get(index))).collect();
     let (next, mut text) = (page.next.to_string(), String::new());
     if !printer.is_json {
-        let headings = ["Position", "Ledger time", "Operation", "Request", "Remittance"];
         text = format!(
             "{}\n{} Continue with --start {next}",
-            format_table(headings, rows.iter().map(PrintedRow::format_cells)),
+            format_rows(&rows),
             if page.is_complete { "No newer rows." } else { "More rows may follow." }
         );
     }

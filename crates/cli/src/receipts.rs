@@ -1,19 +1,20 @@
 //! The presentation of a request's result, and `verify-receipt`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::Args;
 use serde::Serialize;
-use wulan_client::ClientError;
+use serde::de::DeserializeOwned;
+use wulan_client::{ClientError, ProofJsonError, parse_proof_json};
 use wulan_types::{
     Absence, BankAction, BlockCertificate, ConsortiumAction, Currency, Enrolment, EntryPosition,
-    INCONCLUSIVE_MESSAGE, Operation, Outcome, PermissionUpdate, Permissions, Receipt, Reference,
-    ReferencedTransfer, Refusal, Rejection, Remittance, RequestId, ReturnLink, Signed, Threshold,
+    Operation, Outcome, PermissionUpdate, Permissions, Receipt, Reference, ReferencedTransfer,
+    Refusal, Rejection, Remittance, RequestId, ReturnLink, Signed, Threshold,
 };
 
 use crate::currency::{describe_amount, describe_currency};
-use crate::files::{GenesisFile, read_json_file};
+use crate::files::GenesisFile;
 use crate::output::{Exit, Printer, format_time};
 
 #[derive(Args)]
@@ -110,7 +111,7 @@ impl RequestResult {
 
     pub fn from_inconclusive(id: RequestId, reason: Rejection) -> Self {
         let code = serde_json::to_value(reason).ok();
-        Self { code, ..Self::new(Status::Unknown, Some(id), INCONCLUSIVE_MESSAGE) }
+        Self { code, ..Self::new(Status::Unknown, Some(id), reason.get_inconclusive_message()) }
     }
 
     pub fn from_error(id: Option<RequestId>, error: ClientError) -> Self {
@@ -125,7 +126,7 @@ impl RequestResult {
 
     pub fn from_unused_reference(reference: Reference) -> Self {
         let message = format!(
-            "the replica knows no settled transfer with reference {:?} in the reference window; one may still settle, and `wulan find-payment` searches older history",
+            "the replicas know no settled transfer with reference {:?} in the reference window; one may still settle, and `wulan find-payment` searches older history",
             reference.as_str()
         );
         let (code, reference) = (Some("unused_reference".into()), Some(reference));
@@ -333,10 +334,30 @@ pub fn describe_consortium_action(action: &ConsortiumAction) -> String {
     }
 }
 
+/// Reads a proof. One with a field that it does not cover yields the result `invalid`.
+pub fn read_proof_file<T: DeserializeOwned>(
+    path: &Path,
+    description: &str,
+) -> Result<Result<T, RequestResult>> {
+    let text =
+        std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    match parse_proof_json(&text) {
+        Err(error @ ProofJsonError::UnknownField(_)) => {
+            Ok(Err(RequestResult::new(Status::Invalid, None, error)))
+        }
+        result => {
+            result.map(Ok).with_context(|| format!("{} is not {description}", path.display()))
+        }
+    }
+}
+
 pub fn run_verify_receipt(arguments: VerifyReceiptArguments, printer: Printer) -> Result<Exit> {
     let cluster = arguments.genesis.open_cluster()?;
     let committee = cluster.get_committee();
-    let receipt: Receipt = read_json_file(&arguments.path, "a receipt")?;
+    let receipt: Receipt = match read_proof_file(&arguments.path, "a receipt")? {
+        Ok(receipt) => receipt,
+        Err(result) => return Ok(result.print_with_advice("", printer)),
+    };
     let result = if !receipt.proof.verify_inclusion(&receipt.certificate.header) {
         RequestResult::new(
             Status::Invalid,
@@ -370,7 +391,13 @@ pub fn run_verify_receipt(arguments: VerifyReceiptArguments, printer: Printer) -
         {
             printer.print_note("note: a key that signed this receipt has since been replaced; if you got the receipt after that, confirm it with a new `wulan statement --day`");
         }
-        let result = RequestResult::from_receipt(receipt);
+        let result = match receipt.proof.entry.get_late_return() {
+            Some(_) => RequestResult::from_inconclusive(
+                receipt.proof.entry.id,
+                Rejection::ReturnWindowEnded,
+            ),
+            None => RequestResult::from_receipt(receipt),
+        };
         let status = if result.is_repeat { Status::AlreadySettled } else { result.status };
         RequestResult { status, currency: cluster.get_currency(), ..result }
     };

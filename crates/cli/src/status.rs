@@ -1,7 +1,7 @@
 //! `status`: the state of a running replica.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -38,8 +38,28 @@ pub async fn run_status(arguments: StatusArguments, printer: Printer) -> Result<
         }
         None => fetch_status(address).await?,
     };
+    if let (None, Some(directory)) = (arguments.address, &arguments.home) {
+        check_identity(&status, address, directory)?;
+    }
     printer.print_result(&status, &format_status(&status, address));
     Ok(Exit::Success)
+}
+
+/// Fails if another replica than that of `home_directory` has bound its operator `address`.
+fn check_identity(status: &NodeStatus, address: SocketAddr, home_directory: &Path) -> Result<()> {
+    let (_, genesis) = Home::read_public_files(home_directory)?;
+    // Only the key file names the bank, and the caller may not be allowed to read it.
+    let replica_id = Home::open(home_directory).ok().map(|home| home.replica_id);
+    ensure!(
+        status.cluster_id == genesis.compute_cluster_id()
+            && replica_id.is_none_or(|id| id == status.replica.replica_id),
+        "the replica of {} is not running: bank {} of cluster {} ({}) answers on its operator address {address}",
+        home_directory.display(),
+        status.replica.replica_id,
+        status.cluster_name,
+        status.cluster_id
+    );
+    Ok(())
 }
 
 /// Polls until `is_ready` accepts the status. The error after `timeout` names the problem.

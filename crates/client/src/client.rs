@@ -10,15 +10,19 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use wulan_types::{
     ClientSigner, KeyHistory, Micros, Operation, QueryAnswer, QueryKind, Refusal, ReplicaId,
-    Request, RequestId, SECOND,
+    Request, RequestId, SECOND, Threshold,
 };
 
+use crate::agreement::ReplicaPoll;
+use crate::cluster::KEY_REFRESH_INTERVAL;
 use crate::connection::{Command, Connection};
 use crate::{ClientError, Cluster, Completion, Lookup, Output, Resolution, Terminal, Ticket};
 
 /// How often a replica that lacks a key change is asked for it again.
 const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) const DEFAULT_QUERY_TIMEOUT: Micros = 10 * SECOND;
+/// A replica refuses a query as `TooOld` after 60 s, which would read as pruned history.
+const MAX_QUERY_AGE: Micros = 30 * SECOND;
 /// The time after its expiry in which a request gets the receipt that says so. A request that is
 /// submitted again after its expiry waits this long too.
 const EXPIRY_MARGIN: Micros = 5 * SECOND;
@@ -150,7 +154,8 @@ pub fn tag_idempotent_nonce(nonce: u64) -> u64 {
 fn discard_inconclusive_receipt(resolution: Resolution) -> Resolution {
     match &resolution {
         Resolution::Saved(receipt)
-            if receipt.proof.entry.get_inconclusive_rejection().is_some() =>
+            if receipt.proof.entry.get_inconclusive_rejection().is_some()
+                || receipt.proof.entry.get_late_return().is_some() =>
         {
             Resolution::Unknown
         }
@@ -217,8 +222,7 @@ impl Client {
         operation: Operation,
         remittance: &[u8],
     ) -> Result<Request, ClientError> {
-        let created_at = self.0.state.lock().terminal.allocate_creation_time(get_unix_time());
-        let id = RequestId { terminal: self.0.signer.get_verifying_key(), created_at, nonce };
+        let id = self.0.state.lock().terminal.allocate_request_id(get_unix_time(), nonce);
         Request::create_signed(
             self.0.cluster.get_id(),
             Some(self.0.cluster.get_committee().get_shard_code()),
@@ -250,11 +254,11 @@ impl Client {
 
     /// Finds out what became of a request of this bank, or reads a credit to this bank.
     pub async fn look_up(&self, id: RequestId) -> Result<Lookup, ClientError> {
-        let mut lookup = self.look_up_execution(id).await?;
-        if let Lookup::Executed(receipt) = &mut lookup {
-            self.complete_receipt(receipt).await;
-        }
-        Ok(lookup)
+        let lookup = self.look_up_execution(id).await?;
+        let Lookup::Executed(receipt) = lookup else { return Ok(lookup) };
+        let mut receipt = self.resolve_late_return(receipt).await?;
+        self.complete_receipt(&mut receipt).await;
+        Ok(Lookup::Executed(receipt))
     }
 
     pub(crate) async fn look_up_execution(&self, id: RequestId) -> Result<Lookup, ClientError> {
@@ -313,21 +317,51 @@ impl Client {
         self.run_submission(submit).map(Resolution::from)
     }
 
+    /// Signs the query anew for each [`MAX_QUERY_AGE`] of its timeout.
     async fn run_query(&self, kind: QueryKind, replica: Option<ReplicaId>) -> Completion {
-        let timeout = self.0.options.timeout.map_or(DEFAULT_QUERY_TIMEOUT, convert_duration);
-        self.run_submission(|terminal, now| {
-            terminal.submit_query_to(now, get_unix_time(), kind, replica, timeout)
-        })
-        .await
+        let mut remaining_us = convert_duration(self.get_query_timeout());
+        loop {
+            let (started_at, timeout) =
+                (self.0.cluster.get_time(), remaining_us.min(MAX_QUERY_AGE));
+            let submit_query = |terminal: &mut Terminal, now| {
+                terminal.submit_query_to(now, get_unix_time(), kind.clone(), replica, timeout)
+            };
+            let completion = self.run_submission(submit_query).await;
+            let age_us = self.0.cluster.get_time() - started_at;
+            remaining_us = remaining_us.saturating_sub(age_us);
+            // A pause of this process can outlast the query's validity before its timer is served.
+            let has_expired = age_us >= MAX_QUERY_AGE
+                && matches!(completion, Completion::Timeout | Completion::Refused(Refusal::TooOld));
+            if !has_expired {
+                return completion;
+            } else if remaining_us == 0 {
+                return Completion::Timeout;
+            }
+        }
     }
 
-    /// Fetches the key changes that one replica knows and this process does not.
+    /// Fetches the key changes that this process lacks, until f + 1 replicas know no further one.
     pub async fn refresh_key_history(&self) -> Result<Arc<KeyHistory>, ClientError> {
         loop {
             let known_count = self.0.cluster.get_change_count();
-            self.send_query(QueryKind::KeyChanges { known_count }).await?;
+            let mut poll = ReplicaPoll::new(self, QueryKind::KeyChanges { known_count });
+            // The terminal adopts the valid changes of any one answer.
+            while self.0.cluster.get_change_count() == known_count {
+                if poll.list_answers().len() >= poll.get_threshold(Threshold::PeerProgress) {
+                    return Ok(self.0.cluster.get_key_history());
+                }
+                poll.receive_result().await?;
+            }
+        }
+    }
+
+    /// Like [`Self::refresh_key_history`], but asks one replica.
+    async fn fetch_key_changes(&self) {
+        loop {
+            let known_count = self.0.cluster.get_change_count();
+            _ = self.send_query(QueryKind::KeyChanges { known_count }).await;
             if self.0.cluster.get_change_count() == known_count {
-                return Ok(self.0.cluster.get_key_history());
+                return;
             }
         }
     }
@@ -337,8 +371,7 @@ impl Client {
     pub async fn confirm_replacement(&self, replacement: &wulan_types::KeyReplacement) {
         while !self.0.cluster.get_key_history().has_replacement(replacement) {
             tokio::time::sleep(CONFIRMATION_INTERVAL).await;
-            let known_count = self.0.cluster.get_change_count();
-            _ = self.send_query(QueryKind::KeyChanges { known_count }).await;
+            _ = self.refresh_key_history().await;
         }
         self.confirm_key_change(replacement.bank).await
     }
@@ -365,17 +398,19 @@ impl Client {
         let committee = history.get_committee();
         let members = committee.get_ids().filter(|&member| member != bank);
         let confirmations: FuturesUnordered<_> = members.map(wait_for_member).collect();
-        confirmations
-            .take(committee.get_threshold(wulan_types::Threshold::PeerProgress))
-            .count()
-            .await;
+        confirmations.take(committee.get_threshold(Threshold::PeerProgress)).count().await;
     }
 
     /// The query leaves before the caller's message, so a short-lived process gets its answer.
+    /// Only a process that runs longer opens connections to f + 1 replicas for it.
     fn start_due_refresh(&self) {
-        if self.0.cluster.claim_key_refresh(self.0.cluster.get_time()) {
+        let now = self.0.cluster.get_time();
+        if self.0.cluster.claim_key_refresh(now) {
             let client = self.clone();
-            let mut refresh = async move { drop(client.refresh_key_history().await) }.boxed();
+            let mut refresh = match now < KEY_REFRESH_INTERVAL {
+                true => async move { client.fetch_key_changes().await }.boxed(),
+                false => async move { drop(client.refresh_key_history().await) }.boxed(),
+            };
             if (&mut refresh).now_or_never().is_none() {
                 tokio::spawn(refresh);
             }

@@ -18,7 +18,7 @@ use crate::verifier::Verifier;
 use crate::{ChangeFile, ChangeFileError, ClientError};
 
 /// How often an active process asks for key changes that no failure has revealed.
-const KEY_REFRESH_INTERVAL: Micros = 60 * wulan_types::SECOND;
+pub(crate) const KEY_REFRESH_INTERVAL: Micros = 60 * wulan_types::SECOND;
 
 /// The genesis, the verified signatures, and what the process has learnt about each replica.
 pub struct Cluster {
@@ -47,10 +47,14 @@ impl Cluster {
         scheme: Arc<dyn SignatureScheme>,
     ) -> Result<Arc<Self>, ClientError> {
         genesis.validate_contents()?;
-        let replica_count = genesis.members.len();
-        Ok(Arc::new(Self {
-            verifier: Arc::new(Verifier::new(KeyHistory::new(&genesis, scheme))),
-            selector: ReplicaSelector::new(replica_count).into(),
+        let history = KeyHistory::new(&genesis, scheme);
+        Ok(Arc::new(Self::with_history(genesis, history)))
+    }
+
+    fn with_history(genesis: Arc<Genesis>, history: KeyHistory) -> Self {
+        Self {
+            verifier: Arc::new(Verifier::new(history)),
+            selector: ReplicaSelector::new(genesis.members.len()).into(),
             change_file: OnceLock::new(),
             key_refresh_at: Arc::new(KEY_REFRESH_INTERVAL.into()),
             currency: Arc::default(),
@@ -58,7 +62,18 @@ impl Cluster {
             connection_pool: Arc::default(),
             started_at: Instant::now(),
             genesis,
-        }))
+        }
+    }
+
+    /// Creates a cluster with the same verified keys and currency, for the child of a fork. It
+    /// neither takes nor shares a lock of `self`, which a thread of the parent may have held.
+    pub fn copy_after_fork(&self) -> Arc<Self> {
+        Arc::new(Self {
+            change_file: self.change_file.clone(),
+            key_refresh_at: Arc::default(),
+            currency: Arc::new(OnceLock::clone(&self.currency)),
+            ..Self::with_history(self.genesis.clone(), KeyHistory::clone(&self.get_key_history()))
+        })
     }
 
     /// Creates a cluster whose terminals measure and choose replicas independently of this one's,
@@ -180,5 +195,24 @@ impl Cluster {
     /// Returns the monotonic time that all clients of this cluster pass to their terminals.
     pub(crate) fn get_time(&self) -> Micros {
         self.started_at.elapsed().as_micros() as Micros
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wulan_types::testing::TestCluster;
+
+    use super::*;
+
+    #[test]
+    fn copy_after_fork_shares_no_lock_with_the_parent() {
+        let keys = TestCluster::new(4);
+        let parent = Cluster::with_scheme(keys.genesis, keys.committee.scheme.clone()).unwrap();
+        let _held_locks = (parent.lock_selector(), parent.tls_configs.lock());
+        let child = parent.copy_after_fork();
+        assert!(!child.selector.is_locked() && !child.tls_configs.is_locked());
+        assert!(!Arc::ptr_eq(&child.verifier, &parent.verifier));
+        assert!(!Arc::ptr_eq(&child.connection_pool, &parent.connection_pool));
+        assert_eq!(child.get_id(), parent.get_id());
     }
 }

@@ -1,58 +1,60 @@
 //! The ledger's currency: from the genesis, from a stored proof, or from f + 1 replicas.
 
-use std::collections::BTreeMap;
+use std::time::Duration;
 
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
-use wulan_types::{
-    CertifiedCurrency, Currency, QueryAnswer, QueryKind, ReplicaId, Signed, Threshold, encode,
-};
+use tokio::time::Instant;
+use wulan_types::{CertifiedCurrency, Currency, QueryAnswer, QueryKind, Signed, Threshold};
 
-use crate::settlement::MAX_BACKOFF;
+use crate::agreement::ReplicaPoll;
 use crate::{Client, ClientError};
+
+/// How long correct replicas may lack a currency that another has.
+const MAX_LAG: Duration = Duration::from_secs(3);
+
+fn get_signed_currency(answer: &QueryAnswer) -> Option<&Signed<Currency>> {
+    let QueryAnswer::Currency(signed) = answer else { return None };
+    signed.as_ref()
+}
 
 impl Client {
     /// Returns the ledger's currency, which is verified. Once known, it costs no query.
-    /// `None` (not set yet) is one replica's unverified response.
+    /// `None` means that f + 1 replicas have none yet.
     pub async fn read_currency(&self) -> Result<Option<Currency>, ClientError> {
         let cluster = &self.0.cluster;
         if cluster.get_currency().is_none()
-            && let QueryAnswer::Currency(Some(_)) = self.repeat_query(QueryKind::Currency).await?
+            && let Some(certified) = self.certify_currency().await?
         {
-            let certified = tokio::time::timeout(self.get_query_timeout(), self.certify_currency());
-            cluster.add_currency(certified.await.ok().flatten().ok_or(ClientError::Timeout)?);
+            cluster.add_currency(certified);
         }
         Ok(cluster.get_currency())
     }
 
-    async fn certify_currency(&self) -> Option<CertifiedCurrency> {
-        // All signatures must be those of one committee.
-        drop(self.refresh_key_history().await);
-        let committee = self.0.cluster.get_committee();
-        let mut answers: FuturesUnordered<_> =
-            committee.get_ids().map(|replica| self.wait_for_currency(replica)).collect();
-        let mut signature_sets = BTreeMap::<_, Vec<_>>::new();
+    async fn certify_currency(&self) -> Result<Option<CertifiedCurrency>, ClientError> {
+        let (mut poll, started_at) = (ReplicaPoll::new(self, QueryKind::Currency), Instant::now());
+        let threshold = poll.get_threshold(Threshold::ExecutionResult);
+        let max_lag = MAX_LAG.min(self.get_query_timeout() / 4);
         loop {
-            let Signed { value, signer, signature } = answers.next().await?;
-            let signatures = signature_sets.entry(encode(&value)).or_default();
-            signatures.push((signer, signature));
-            if signatures.len() == committee.get_threshold(Threshold::ExecutionResult) {
-                signatures.sort_unstable();
-                let certified = CertifiedCurrency { value, signatures: signatures.clone() };
-                return Some(certified)
-                    .filter(|certified| self.0.cluster.verify_currency(certified));
+            poll.receive_result().await?;
+            let (answers, committee) = (poll.list_answers(), self.0.cluster.get_committee());
+            let mut claims: Vec<_> =
+                answers.iter().copied().filter_map(get_signed_currency).collect();
+            let denial_count = answers.len() - claims.len();
+            if claims.len() >= threshold {
+                // A key may have been retired since its answer arrived.
+                claims.retain(|signed| committee.verify_signed(signed));
             }
-        }
-    }
-
-    /// A correct replica without a currency has yet to commit the block that sets it.
-    async fn wait_for_currency(&self, replica: ReplicaId) -> Signed<Currency> {
-        loop {
-            let answer = self.send_query_to(QueryKind::Currency, Some(replica)).await;
-            if let Ok(QueryAnswer::Currency(Some(signed))) = answer {
-                return signed;
+            for value in claims.iter().map(|signed| signed.value) {
+                let matching = claims.iter().filter(|signed| signed.value == value);
+                let mut signatures: Vec<_> =
+                    matching.map(|signed| (signed.signer, signed.signature)).collect();
+                if signatures.len() >= threshold {
+                    signatures.sort_unstable();
+                    return Ok(Some(CertifiedCurrency { value, signatures }));
+                }
             }
-            tokio::time::sleep(MAX_BACKOFF / 10).await;
+            if denial_count >= threshold && (claims.is_empty() || started_at.elapsed() > max_lag) {
+                return Ok(None);
+            }
         }
     }
 }

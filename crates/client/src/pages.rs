@@ -61,7 +61,11 @@ fn has_quorum_of_answers(poll: &ReplicaPoll) -> bool {
 }
 
 /// Returns the page that the results of `poll` justify so far.
-fn select_page(poll: &ReplicaPoll, start: EntryPosition) -> Option<Page> {
+fn select_page(
+    poll: &ReplicaPoll,
+    start: EntryPosition,
+    accepts_one_archive: bool,
+) -> Option<Page> {
     let pages = list_pages(poll);
     let prefix = find_common_prefix(&pages, poll.get_threshold(Threshold::ExecutionResult))
         .filter(|prefix| prefix.is_complete || prefix.next > start);
@@ -76,8 +80,9 @@ fn select_page(poll: &ReplicaPoll, start: EntryPosition) -> Option<Page> {
     }
     // Once a correct replica has pruned these blocks, one archive may hold the only copy.
     let is_pruned = poll.count_refusals(Refusal::TooOld) >= poll.get_threshold(Threshold::Refusal);
-    let archived_page = (pages.iter().find(|page| is_pruned && page.next > start))
-        .map(|&page| Page { is_complete: false, ..page.clone() });
+    let archived_page =
+        (pages.iter().find(|page| accepts_one_archive && is_pruned && page.next > start))
+            .map(|&page| Page { is_complete: false, ..page.clone() });
     if archived_page.is_some() && poll.get_home_result().is_some_and(Result::is_ok) {
         return archived_page;
     }
@@ -109,7 +114,7 @@ impl Client {
         let (mut page, started_at) = (Page { next: start, ..Page::default() }, Instant::now());
         let mut missing_count = row_limit.clamp(1, MAX_PAGE_ROWS);
         loop {
-            let part = match self.read_agreed_page(scope, page.next, missing_count).await {
+            let part = match self.read_agreed_page(scope, page.next, missing_count, true).await {
                 Ok(part) => part,
                 // The next call reports the error.
                 Err(_) if page.next != start => return Ok(page),
@@ -128,18 +133,20 @@ impl Client {
         }
     }
 
-    async fn read_agreed_page(
+    /// With `accepts_one_archive`, one replica's page suffices for blocks that f + 1 have pruned.
+    pub(crate) async fn read_agreed_page(
         &self,
         scope: PageScope,
         start: EntryPosition,
         row_limit: u32,
+        accepts_one_archive: bool,
     ) -> Result<Page, ClientError> {
         let mut poll = ReplicaPoll::new(self, scope.create_query(start, row_limit));
         loop {
             poll.receive_result().await?;
             let page = match start {
                 EntryPosition::OLDEST_RETAINED => select_oldest_page(&poll),
-                _ => select_page(&poll, start),
+                _ => select_page(&poll, start, accepts_one_archive),
             };
             if let Some(page) = page {
                 return Ok(page);

@@ -33,16 +33,17 @@ impl Client {
 
     /// Like [`Self::send_query`], but waits out the refusals that pass by themselves.
     pub async fn repeat_query(&self, kind: QueryKind) -> Result<QueryAnswer, ClientError> {
-        self.repeat_query_to(kind, None).await
+        self.repeat_query_to(kind, None, self.get_query_timeout()).await
     }
 
-    /// Like [`Self::repeat_query`]. With `replica`, no other replica is asked.
+    /// Like [`Self::repeat_query`], but waits out refusals for `timeout`. With `replica`, no
+    /// other replica is asked.
     pub(crate) async fn repeat_query_to(
         &self,
         kind: QueryKind,
         replica: Option<ReplicaId>,
+        timeout: Duration,
     ) -> Result<QueryAnswer, ClientError> {
-        let timeout = self.get_query_timeout();
         let (started_at, mut backoff) = (Instant::now(), FIRST_BACKOFF);
         loop {
             match self.send_query_to(kind.clone(), replica).await {

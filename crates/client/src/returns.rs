@@ -1,9 +1,11 @@
 //! Returns of credits.
 
 use wulan_types::{
-    CreditReturn, EntryPosition, Operation, OriginalError, Receipt, Request, ReturnOrder,
+    CreditReturn, EntryPosition, MAX_PAGE_ROWS, Operation, OriginalError, PageScope, Receipt,
+    Refusal, Request, ReturnOrder, StatementRow,
 };
 
+use crate::settlement::FIRST_BACKOFF;
 use crate::{Client, ClientError, Cluster};
 
 impl Cluster {
@@ -31,6 +33,52 @@ impl Client {
         remittance: &[u8],
     ) -> Result<Request, ClientError> {
         self.sign_request(self.0.cluster.create_return(credit, order, remittance)?, remittance)
+    }
+
+    /// Returns the receipt that proves the result of the operation of `receipt`. A return's reference
+    /// expires, so for one that came too late, the account's rows show whether it settled before.
+    pub(crate) async fn resolve_late_return(
+        &self,
+        receipt: Box<Receipt>,
+    ) -> Result<Box<Receipt>, ClientError> {
+        let Some(late_return) = receipt.proof.entry.get_late_return() else { return Ok(receipt) };
+        // Boxed, so that the futures of all other requests stay small.
+        let search = Box::pin(self.find_equal_return(late_return, receipt.get_position()));
+        let first = tokio::time::timeout(self.get_query_timeout(), search).await;
+        Ok(first.or(Err(ClientError::Timeout))??.map_or(receipt, Box::new))
+    }
+
+    async fn find_equal_return(
+        &self,
+        expected: &CreditReturn,
+        end: EntryPosition,
+    ) -> Result<Option<Receipt>, ClientError> {
+        let (payment, mut start) = (expected.create_payment(), expected.get_original_position());
+        let (scope, mut pruning_error) = (PageScope::Account(payment.from), None);
+        while start < end {
+            // One archive suffices to find the return, but not to show that there is none.
+            let page = match self
+                .read_agreed_page(scope, start, MAX_PAGE_ROWS, pruning_error.is_some())
+                .await
+            {
+                Err(error @ ClientError::Refused(Refusal::TooOld)) if pruning_error.is_none() => {
+                    pruning_error = Some(error);
+                    continue;
+                }
+                result => result?,
+            };
+            let is_equal = |row: &StatementRow| {
+                row.entry.operation.get_payment().is_some_and(|other| *other == payment)
+            };
+            if let Some(row) = page.rows.into_iter().find(is_equal) {
+                return Ok(self.prove_rows(&[row]).await?.pop());
+            }
+            if page.is_complete && page.next < end {
+                tokio::time::sleep(FIRST_BACKOFF).await;
+            }
+            start = page.next;
+        }
+        pruning_error.map_or(Ok(None), Err)
     }
 
     /// Fetches the receipt of this bank's debit or credit at `position`.

@@ -32,7 +32,8 @@ pub enum Settlement {
     /// Final. The request expired, or another one used its id. Its operation is not idempotent.
     NeverExecuted,
     /// Not final. The request will never execute, but its operation [`Operation::is_idempotent`],
-    /// so another request may have carried it out. Sign the operation again.
+    /// so another request may have carried it out. Sign the operation again. After
+    /// `ReturnWindowEnded` that helps only once the replicas serve the blocks since the credit.
     Inconclusive(Rejection),
     /// Not final: the request may have executed, or may later, whatever this machine's clock says.
     Refused(Refusal),
@@ -112,7 +113,7 @@ impl Client {
         match self.start_request(request.clone(), None, Duration::MAX).await {
             Resolution::Saved(receipt) => match receipt.proof.entry.get_inconclusive_rejection() {
                 Some(reason) => self.resolve_unexecuted(request, reason).await,
-                None => Settlement::Saved(receipt),
+                None => self.resolve_executed(receipt).await,
             },
             Resolution::Refused(reason) => Settlement::Refused(reason),
             Resolution::Unknown => Settlement::Unknown,
@@ -171,7 +172,7 @@ impl Client {
             Ok(Lookup::Executed(receipt))
                 if receipt.proof.entry.request_digest == request.digest =>
             {
-                Some(Settlement::Saved(receipt))
+                Some(self.resolve_executed(receipt).await)
             }
             Ok(Lookup::Executed(_)) => {
                 Some(self.resolve_unexecuted(request, Rejection::Conflict).await)
@@ -182,6 +183,11 @@ impl Client {
             Err(ClientError::Refused(reason)) => convert_refusal(reason),
             Ok(Lookup::Undecided) | Err(_) => None,
         }
+    }
+
+    async fn resolve_executed(&self, receipt: Box<Receipt>) -> Settlement {
+        (self.resolve_late_return(receipt).await)
+            .map_or(Settlement::Inconclusive(Rejection::ReturnWindowEnded), Settlement::Saved)
     }
 
     /// Finds out what became of the operation of `request`, which itself will never execute.

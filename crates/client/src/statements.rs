@@ -16,6 +16,8 @@ use crate::{Client, ClientError};
 
 /// What each row adds to the time in which a replica must serve a statement's rows.
 const ROW_TIMEOUT: Duration = Duration::from_millis(1);
+/// How long a signer may at first refuse a page as busy.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// An archive may need long for few rows. So once the other signers have been tried, a slow one
 /// gets ten times as long, up to this factor.
 const MAX_TIMEOUT_FACTOR: u32 = 1_000;
@@ -47,8 +49,26 @@ impl Client {
         scope: PageScope,
         period: Period,
     ) -> Result<StatementCertificate, ClientError> {
-        // A signature by an unknown new key would use up its replica's one attempt.
-        drop(self.refresh_key_history().await);
+        loop {
+            // A signature by an unknown new key would use up its replica's one attempt.
+            drop(self.refresh_key_history().await);
+            let known_count = self.0.cluster.get_change_count();
+            let result = self.collect_summaries(scope, period).await.and_then(|certificate| {
+                certificate.verify_signatures(&self.0.cluster.get_committee())?;
+                Ok(certificate)
+            });
+            // Signatures from before and after a key change form no certificate.
+            if result.is_ok() || self.0.cluster.get_change_count() == known_count {
+                return result;
+            }
+        }
+    }
+
+    async fn collect_summaries(
+        &self,
+        scope: PageScope,
+        period: Period,
+    ) -> Result<StatementCertificate, ClientError> {
         let (committee, started_at) = (self.0.cluster.get_committee(), Instant::now());
         let (threshold, mut remaining_count) =
             (committee.get_threshold(Threshold::ExecutionResult), committee.get_size());
@@ -88,7 +108,8 @@ impl Client {
             }
         }
         let count_reason = |reason: &Refusal| refusals.iter().filter(|&own| own == reason).count();
-        let reason = refusals.iter().copied().max_by_key(count_reason);
+        let reason = (refusals.iter().copied().max_by_key(count_reason))
+            .filter(|reason| count_reason(reason) >= committee.get_threshold(Threshold::Refusal));
         Err(reason.map_or(ClientError::Timeout, ClientError::Refused))
     }
 
@@ -102,7 +123,7 @@ impl Client {
         let mut progress = None;
         loop {
             let query = QueryKind::StatementSummary { scope, period, progress };
-            match self.repeat_query_to(query, Some(replica)).await? {
+            match self.repeat_query_to(query, Some(replica), self.get_query_timeout()).await? {
                 QueryAnswer::StatementSummary(summary) => return Ok(*summary),
                 QueryAnswer::StatementProgress(next) => progress = Some(next),
                 _ => return Err(ClientError::Timeout),
@@ -137,14 +158,19 @@ impl Client {
                 next: summary.get_start(),
                 missing_count: summary.row_count,
                 remaining_time: timeout.saturating_mul(factor),
+                refusal_timeout: (factor * REFUSAL_TIMEOUT).min(self.get_query_timeout()),
             };
             let mut pages = reader.stream_pages(with_remittances);
             let mut verifier = PostingVerifier::new(&self.0.cluster.get_committee(), summary);
-            let mut output = create_output()?;
+            let mut output = Ok(create_output()?);
             last_error = loop {
                 match verify_page(&mut verifier, pages.next().await) {
-                    Ok(Some(rows)) => append_rows(&mut output, rows)?,
-                    Ok(None) => return Ok(output),
+                    // A false row may be the cause of a failure, so that counts once all are verified.
+                    Ok(Some(rows)) => {
+                        output =
+                            output.and_then(|mut own| append_rows(&mut own, rows).map(|()| own))
+                    }
+                    Ok(None) => return output,
                     Err(error) => break error,
                 }
             };
@@ -163,12 +189,13 @@ impl Client {
         }
     }
 
-    /// Lists `table`, unverified. It needs an admin key. Pages may come from different heights.
+    /// Lists `table`. It needs an admin key. f + 1 replicas agree on each page, except for its
+    /// balances and net positions, which are unverified. Pages may come from different heights.
     pub async fn list_table(&self, table: LedgerTable) -> Result<Vec<TableRow>, ClientError> {
         let (mut rows, mut next) = (Vec::new(), Some(0));
         while let Some(start) = next {
             let QueryAnswer::Table(page) =
-                self.repeat_query(QueryKind::Table { table, start }).await?
+                self.read_agreed_answer(QueryKind::Table { table, start }, remove_balances).await?
             else {
                 return Err(ClientError::Timeout);
             };
@@ -177,6 +204,19 @@ impl Client {
         }
         Ok(rows)
     }
+}
+
+/// Returns a table's page without the values that every block may change.
+fn remove_balances(answer: &QueryAnswer) -> QueryAnswer {
+    let mut answer = answer.clone();
+    if let QueryAnswer::Table(page) = &mut answer {
+        page.rows.iter_mut().for_each(|row| match row {
+            TableRow::Terminal { .. } => {}
+            TableRow::Account { balance, .. } => *balance = 0,
+            TableRow::Cap { net_position, .. } => *net_position = 0,
+        });
+    }
+    answer
 }
 
 /// Returns `None` after the last page, once all rows are verified.
@@ -201,6 +241,7 @@ struct RowReader {
     missing_count: u64,
     /// For all remaining pages, so that a replica cannot stall the statement with empty ones.
     remaining_time: Duration,
+    refusal_timeout: Duration,
 }
 
 impl RowReader {
@@ -210,13 +251,26 @@ impl RowReader {
         }
         let (query, started_at) =
             (self.summary.scope.create_query(self.next, MAX_PAGE_ROWS), Instant::now());
-        let mut page = match self.client.repeat_query_to(query, Some(self.replica)).await? {
-            QueryAnswer::Page(page) if page.next > self.next => page,
-            _ => return Err(StatementError::WrongRows.into()),
+        let result =
+            self.client.repeat_query_to(query, Some(self.replica), self.refusal_timeout).await;
+        let mut page = match result {
+            Ok(QueryAnswer::Page(page)) if page.next > self.next => page,
+            Ok(_) => return Err(StatementError::WrongRows.into()),
+            Err(ClientError::Refused(reason))
+                if reason.is_transient()
+                    && self.refusal_timeout < self.client.get_query_timeout() =>
+            {
+                return Err(ClientError::SlowRows);
+            }
+            Err(error) => return Err(error),
         };
         self.remaining_time =
             self.remaining_time.checked_sub(started_at.elapsed()).ok_or(ClientError::SlowRows)?;
         page.rows.truncate(self.missing_count.try_into().unwrap_or(usize::MAX));
+        // The receipt of a block that does not exist would be awaited until the timeout.
+        if page.rows.last().is_some_and(|row| row.position.height > self.summary.closing_height) {
+            return Err(StatementError::WrongRows.into());
+        }
         (self.next, self.missing_count) = (page.next, self.missing_count - page.rows.len() as u64);
         Ok(Some((page.rows, self)))
     }

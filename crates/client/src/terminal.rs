@@ -12,8 +12,8 @@ use std::sync::Arc;
 
 use wulan_types::{
     Absence, BlockCertificate, ClientMessage, ClientSigner, Digest, Micros, Notice, Operation,
-    QueryAnswer, QueryKind, Receipt, Refusal, ReplicaId, Request, ServerMessage, Signable, Signed,
-    SignedQuery, Threshold,
+    QueryAnswer, QueryKind, Receipt, Refusal, ReplicaId, Request, RequestId, SECOND, ServerMessage,
+    Signable, Signed, SignedQuery, Threshold,
 };
 
 use self::key_changes::KeyTracker;
@@ -21,6 +21,9 @@ use self::router::Router;
 use self::submission::{AttemptState, Routing, Submission};
 use self::window::{MAX_BACKPRESSURE_DELAY, RequestWindow};
 use crate::{Cluster, Resolution};
+
+/// How far a creation time may be ahead of the clock. Replicas refuse a large lead as `TooEarly`.
+const MAX_CLOCK_LEAD: Micros = SECOND;
 
 /// Names one submission. The same bytes may be submitted several times at once.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -100,6 +103,8 @@ pub struct Terminal {
     certificates: BTreeMap<ReplicaId, BlockCertificate>,
     key_tracker: KeyTracker,
     last_created_at: Micros,
+    /// How often `last_created_at` has followed the clock backwards.
+    clock_step_count: u64,
     submission_count: u64,
 }
 
@@ -123,17 +128,34 @@ impl Terminal {
             certificates: BTreeMap::new(),
             key_tracker: KeyTracker::default(),
             last_created_at: 0,
+            clock_step_count: 0,
             submission_count: 0,
         }
     }
 
-    /// Returns a creation time at or after `unix_time` that no earlier request of this terminal has.
+    /// Returns a creation time at or after `unix_time`. Each exceeds the previous one, unless the
+    /// clock was set back by more than a second.
     pub fn allocate_creation_time(&mut self, unix_time: Micros) -> Micros {
+        if self.last_created_at > unix_time.saturating_add(MAX_CLOCK_LEAD) {
+            self.last_created_at = 0;
+            self.clock_step_count += 1;
+        }
         self.last_created_at = unix_time.max(self.last_created_at + 1);
-        let first_height = (self.cluster.verifier)
-            .read_history(|history| history.get_committee().get_first_height());
-        self.key_tracker.record_creation(self.last_created_at, first_height);
         self.last_created_at
+    }
+
+    /// Returns a new id. Once creation times can recur, the upper half of `nonce` tells them apart
+    /// if it is 0.
+    pub(crate) fn allocate_request_id(&mut self, unix_time: Micros, nonce: u64) -> RequestId {
+        let created_at = self.allocate_creation_time(unix_time);
+        let nonce = if nonce >> u32::BITS == 0 {
+            nonce | self.clock_step_count << u32::BITS
+        } else {
+            nonce
+        };
+        let id = RequestId { terminal: self.signer.get_verifying_key(), created_at, nonce };
+        self.key_tracker.record_creation(&id, &self.cluster);
+        id
     }
 
     /// Signs a request under a new id.
@@ -143,8 +165,8 @@ impl Terminal {
         operation: Operation,
         remittance: &[u8],
     ) -> Result<Request, crate::ClientError> {
-        let created_at = self.allocate_creation_time(unix_time);
-        let id = wulan_types::RequestId::new(self.signer.get_verifying_key(), created_at);
+        let nonce = if operation.is_idempotent() { crate::tag_idempotent_nonce(0) } else { 0 };
+        let id = self.allocate_request_id(unix_time, nonce);
         Request::create_signed(
             self.get_cluster_id(),
             Some(self.cluster.get_committee().get_shard_code()),
@@ -536,7 +558,11 @@ impl Terminal {
         }
         let selector = self.cluster.lock_selector();
         let accepts_busy = is_busy && self.router.accept_busy(now, &selector, submission);
-        let completion = submission.find_completion(&self.cluster.get_committee(), accepts_busy);
+        let completion = submission.find_completion(
+            &self.cluster.get_committee(),
+            self.router.get_home_replica(),
+            accepts_busy,
+        );
         // The request may still wait at a replica whose port is too congested to refuse it.
         if accepts_busy || (is_busy && completion.is_some()) {
             self.window.record_overload(now, selector.has_recent_service(now));

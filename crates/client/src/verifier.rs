@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use arc_swap::ArcSwap;
 use parking_lot::RwLock;
 use wulan_types::{
     BlockCertificate, BlockHeader, BlockReceipts, Committee, Digest, EntryPosition, Height,
@@ -34,7 +35,8 @@ impl VerifiedHeader {
 
 pub(crate) struct Verifier {
     pub(crate) cluster_id: Digest,
-    history: RwLock<Arc<KeyHistory>>,
+    /// Reading it takes no lock, which the child of a fork could find held.
+    history: ArcSwap<KeyHistory>,
     cache: RwLock<BTreeMap<Height, VerifiedHeader>>,
 }
 
@@ -45,21 +47,20 @@ impl Verifier {
     }
 
     pub(crate) fn read_history<T>(&self, read: impl FnOnce(&Arc<KeyHistory>) -> T) -> T {
-        read(&self.history.read())
+        read(&self.history.load())
     }
 
     pub(crate) fn get_committee(&self) -> Arc<Committee> {
-        self.history.read().get_committee().clone()
+        self.history.load().get_committee().clone()
     }
 
     /// Returns whether `history` is longer than the known one, which it then replaces.
     pub(crate) fn adopt_history(&self, history: KeyHistory) -> bool {
-        let mut known = self.history.write();
-        let is_longer = history.get_change_count() > known.get_change_count();
-        if is_longer {
-            *known = Arc::new(history);
-        }
-        is_longer
+        let history = Arc::new(history);
+        let is_shorter = |known: &KeyHistory| known.get_change_count() < history.get_change_count();
+        is_shorter(
+            &self.history.rcu(|known| if is_shorter(known) { &history } else { known }.clone()),
+        )
     }
 
     pub(crate) fn verify_receipt(&self, receipt: &Receipt) -> bool {

@@ -167,3 +167,20 @@ async fn a_page_is_too_old_only_if_the_home_replica_lacks_it_too() {
         }
     }
 }
+
+#[tokio::test]
+async fn one_replica_cannot_deny_the_currency_or_extend_a_table() {
+    let currency: Currency = "EUR:2".parse().unwrap();
+    let row = TableRow::Account { account: PAYER, balance: 5, is_frozen: false };
+    let keys = servers::start_servers(move |keyring, kind| match (kind, keyring.own_id == 0) {
+        (QueryKind::Table { start, .. }, is_liar) => {
+            let next = (is_liar && start < 100).then_some(start + 1);
+            QueryAnswer::Table(TablePage { rows: vec![row], next })
+        }
+        (_, is_liar) => QueryAnswer::Currency((!is_liar).then(|| keyring.sign_value(currency))),
+    })
+    .await;
+    let client = create_client(&keys, TIMEOUT);
+    assert_eq!(client.read_currency().await.unwrap(), Some(currency));
+    assert_eq!(client.list_table(LedgerTable::Accounts).await.unwrap(), [row]);
+}

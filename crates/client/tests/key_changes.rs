@@ -207,7 +207,10 @@ fn terminal_rejects_retired_keys_for_a_request_that_it_signed_after_the_change()
     let earlier = terminal.sign_request(BOUNDARIES[0].2, READ, &[]).unwrap();
     cluster.add_key_changes(&changes[..1]);
     let later = terminal.sign_request(BOUNDARIES[0].2, READ, &[]).unwrap();
-    for (request, expected) in [(earlier, true), (later, false)] {
+    // Another machine with the same key and a faster clock signed this before the change.
+    let foreign = sign_request(keys, BOUNDARIES[0].2 + SECOND);
+    terminal.sign_request(BOUNDARIES[0].2 + 2 * SECOND, READ, &[]).unwrap();
+    for (request, expected) in [(earlier, true), (foreign, true), (later, false)] {
         let receipt = create_receipt_at(keys, &request, BOUNDARIES[0]);
         terminal.submit_request(1, request, None, SECOND);
         terminal.handle_message(1, 0, ServerMessage::Receipt(receipt));
@@ -308,4 +311,49 @@ fn new_key_is_not_active_because_an_upgrade_has_moved_its_lane() {
         committee.list_active_keys(&[Tip { position, ..Tip::default() }; 4], Some(1_000)).len()
     };
     assert_eq!([50, 51, 1_000, 1_001].map(count_active_keys), [3, 4, 3, 4]);
+}
+
+#[tokio::test]
+async fn the_home_replica_cannot_hide_a_change() {
+    static CHANGES: OnceLock<Vec<CertifiedChange>> = OnceLock::new();
+    let keys = servers::start_servers(|keyring, kind| {
+        let has_changes = keyring.own_id != 0 && kind == QueryKind::KeyChanges { known_count: 0 };
+        QueryAnswer::KeyChanges(if has_changes {
+            CHANGES.get().unwrap().clone()
+        } else {
+            Vec::new()
+        })
+    })
+    .await;
+    let changes = CHANGES.get_or_init(|| create_changes_from(keys.clone()).1);
+    let client = servers::create_client(&keys, std::time::Duration::from_secs(30));
+    assert_eq!(client.refresh_key_history().await.unwrap().get_changes(), changes);
+}
+
+/// The client learns of member 0's new key after that member has signed with its old one.
+#[tokio::test]
+async fn a_statement_certificate_has_the_signatures_of_one_committee() {
+    static STATE: OnceLock<(Arc<Cluster>, Vec<CertifiedChange>)> = OnceLock::new();
+    static DELAY_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let keys = servers::start_refusing_servers(|keyring, kind| {
+        let QueryKind::StatementSummary { scope, period, .. } = kind else {
+            return Ok(QueryAnswer::KeyChanges(Vec::new()));
+        };
+        if keyring.own_id != 0 {
+            if DELAY_COUNT.fetch_add(1, Ordering::Relaxed) < 3 {
+                return Err(Refusal::Undecided);
+            }
+            let (cluster, changes) = STATE.get().unwrap();
+            cluster.add_key_changes(&changes[..1]);
+        }
+        let summary = StatementSummary::new(scope, period, (0, 500), 0);
+        Ok(QueryAnswer::StatementSummary(keyring.sign_value(summary).into()))
+    })
+    .await;
+    let (cluster, _) =
+        STATE.get_or_init(|| (create_cluster(&keys, &[]), create_changes_from(keys.clone()).1));
+    let signer = keys.create_signer("terminal", 0, 0);
+    let client = Client::new(cluster.clone(), signer, 0, ClientOptions::default());
+    let certificate = client.certify_statement(PageScope::Bank(0), Period::Day(9)).await.unwrap();
+    assert_eq!(certificate.verify_signatures(&cluster.get_committee()), Ok(()));
 }

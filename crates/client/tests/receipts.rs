@@ -137,3 +137,18 @@ fn lookup_finds_the_only_replica_that_has_not_pruned() {
     }
     assert_eq!(run_lookup(|_| Some(Refusal::TooOld)), Completion::Refused(Refusal::TooOld));
 }
+
+#[test]
+fn a_lasting_refusal_needs_a_weak_quorum_and_too_old_needs_the_home_replica() {
+    use Refusal::{Busy, NotAuthorized, NotReady, TooOld};
+    for refusals in [
+        [NotReady, TooOld, TooOld, TooOld],
+        [TooOld, TooOld, TooOld, Busy],
+        [Busy, NotReady, NotReady, NotAuthorized],
+    ] {
+        let completion = run_lookup(|replica| Some(refusals[usize::from(replica)]));
+        let is_transient =
+            matches!(completion, Completion::Refused(reason) if reason.is_transient());
+        assert!(is_transient, "{refusals:?}: {completion:?}");
+    }
+}

@@ -115,3 +115,28 @@ async fn a_byzantine_home_replica_cannot_change_the_currency() {
         Client::new(cluster, keys.create_signer("terminal", 0, 0), 0, ClientOptions::default());
     assert_eq!(client.read_currency().await.unwrap(), "EUR:2".parse().ok());
 }
+
+#[tokio::test]
+async fn a_failure_of_the_output_counts_only_for_true_rows() {
+    let keys = start_servers(|keyring, kind| {
+        let mut answer = create_answer(keyring, None, kind);
+        if let (QueryAnswer::Page(page), 0) = (&mut answer, keyring.own_id) {
+            page.rows[0].ledger_time = Micros::MAX;
+        }
+        answer
+    })
+    .await;
+    let client = servers::create_client(&keys, Duration::from_secs(30));
+    let certificate =
+        client.certify_statement(PageScope::Account(ACCOUNT), Period::Day(1)).await.unwrap();
+    for (unwritable_time, expected) in [(Micros::MAX, Ok(())), (0, Err("unwritable".to_owned()))] {
+        let append_rows = |_: &mut (), rows: Vec<Posting>| match rows[0].ledger_time {
+            time if time == unwritable_time => {
+                Err(Box::<dyn std::error::Error>::from("unwritable"))
+            }
+            _ => Ok(()),
+        };
+        let result = client.stream_postings(&certificate, false, || Ok(()), append_rows).await;
+        assert_eq!(result.map_err(|error| error.to_string()), expected);
+    }
+}

@@ -8,8 +8,8 @@ use crate::{
     QueryAnswer, Receipt, Refusal, Request, Signable, SignedQuery, decode, encode_into,
 };
 
-/// The largest message from a terminal.
-pub const MAX_CLIENT_MESSAGE_BYTES: usize = MAX_REQUEST_BYTES + 5;
+/// The largest message from a terminal: a hedge's tag and age, and a request with its tag and length.
+pub const MAX_CLIENT_MESSAGE_BYTES: usize = 9 + 5 + MAX_REQUEST_BYTES;
 /// The largest message from a replica.
 pub const MAX_SERVER_MESSAGE_BYTES: usize = 4 * 1024 * 1024;
 
@@ -142,5 +142,26 @@ impl ServerMessage {
             }
             (message, _) => message,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::TestCluster;
+    use crate::{AccountId, Operation};
+
+    #[test]
+    fn hedge_of_the_largest_request_is_the_largest_message() {
+        let signer = TestCluster::new(4).create_signer("terminal", 0, 0);
+        let sign_request = |remittance_bytes| {
+            let read = Operation::Balance { account: AccountId { bank: 0, number: 0 } };
+            Request::sign(&*signer, &Digest::default(), 1, read, &vec![0; remittance_bytes])
+                .unwrap()
+        };
+        let request = sign_request(MAX_REQUEST_BYTES - sign_request(0).get_bytes().len());
+        let mut frame = Vec::new();
+        encode_client_message(&mut frame, &ClientMessage::Request(request), Some(1));
+        assert_eq!(frame.len(), MAX_CLIENT_MESSAGE_BYTES);
     }
 }

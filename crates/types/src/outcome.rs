@@ -105,6 +105,18 @@ pub enum Rejection {
     ReturnExceedsOriginal,
 }
 
+impl Rejection {
+    /// Returns what every interface says if this rejection leaves the operation's result unknown.
+    pub fn get_inconclusive_message(self) -> &'static str {
+        match self {
+            Self::ReturnWindowEnded => {
+                "the return window has ended, so this request moved nothing, but the same return may have settled earlier; a statement or `wulan find-payment` shows it"
+            }
+            _ => INCONCLUSIVE_MESSAGE,
+        }
+    }
+}
+
 /// One replica's reason for not answering. The same bytes may execute until a lookup proves otherwise.
 #[derive(
     Debug,
@@ -177,6 +189,13 @@ impl Entry {
     pub fn get_inconclusive_rejection(&self) -> Option<Rejection> {
         let Outcome::Rejected(reason) = self.outcome else { return None };
         (!self.is_execution() && self.operation.is_idempotent()).then_some(reason)
+    }
+
+    /// Returns a return that was rejected as too late. It may repeat one that settled, whose
+    /// reference has expired since, so this entry alone is no final result.
+    pub fn get_late_return(&self) -> Option<&crate::CreditReturn> {
+        let is_late = self.outcome == Outcome::Rejected(Rejection::ReturnWindowEnded);
+        self.operation.get_return().filter(|_| is_late)
     }
 
     /// Returns whether an earlier entry carried out the operation, and this one changed nothing.

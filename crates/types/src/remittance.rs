@@ -38,7 +38,11 @@ impl Remittance {
 }
 
 #[derive(Serialize, Deserialize)]
-#[serde(untagged, expecting = "expected a remittance: a string, or an object with the field hex")]
+#[serde(
+    untagged,
+    deny_unknown_fields,
+    expecting = "expected a remittance: a string, or an object with the field hex"
+)]
 enum RemittanceJson {
     Text(String),
     Binary {

@@ -8,6 +8,7 @@ mod deployment;
 mod harness;
 mod history;
 mod idle;
+mod lying_replica;
 mod members;
 mod operator;
 mod payments;

@@ -3,12 +3,15 @@
 use std::collections::BTreeMap;
 
 use wulan_types::{
-    CertifiedChange, ClientMessage, Height, Micros, QueryKind, Receipt, ReplicaId, SECOND,
-    SignedQuery,
+    CertifiedChange, ClientMessage, Height, Micros, QueryKind, Receipt, ReplicaId, RequestId,
+    SECOND, SignedQuery,
 };
 
 use super::{Output, Terminal};
+use crate::Cluster;
 
+/// Covers the 10 s after a change at a terminal's highest rate.
+const MAX_TRACKED_REQUESTS: usize = 500_000;
 /// The least time between two equal queries to one replica.
 const QUERY_INTERVAL: Micros = SECOND;
 
@@ -16,17 +19,25 @@ const QUERY_INTERVAL: Micros = SECOND;
 pub(super) struct KeyTracker {
     /// When each replica was asked for changes, and how many were known then.
     queries: BTreeMap<ReplicaId, (Micros, u32)>,
-    /// The requests that this terminal has created since each time execute at that height or above.
-    min_heights: Vec<(Micros, Height)>,
+    /// By creation time and nonce, the lowest height at which a request of this terminal executes.
+    /// Other processes may have the same key and another clock, so a range of times would not do.
+    min_heights: BTreeMap<(Micros, u64), Height>,
     /// Unix time minus monotonic time.
     clock_offset_us: Micros,
 }
 
 impl KeyTracker {
-    /// Notes that the blocks below `first_height` existed before the request `created_at` did.
-    pub fn record_creation(&mut self, created_at: Micros, first_height: Height) {
-        if first_height > self.min_heights.last().map_or(1, |&(_, height)| height) {
-            self.min_heights.push((created_at, first_height));
+    /// Notes that the latest known change existed before the request `id`, unless its time shows that.
+    pub fn record_creation(&mut self, id: &RequestId, cluster: &Cluster) {
+        let earliest_time =
+            *cluster.get_genesis().parameters.get_validity_window(id.created_at).start();
+        let min_height = cluster.verifier.read_history(|history| {
+            let header = &history.get_changes().last()?.certificate.header;
+            (earliest_time <= header.ledger_time).then_some(header.height + 1)
+        });
+        self.min_heights.extend(min_height.map(|height| ((id.created_at, id.nonce), height)));
+        if self.min_heights.len() > MAX_TRACKED_REQUESTS {
+            self.min_heights.pop_first();
         }
     }
 }
@@ -41,12 +52,10 @@ impl Terminal {
     /// retirement. Timestamps prove that only after `validity_before_us`.
     pub(super) fn verify_receipt(&self, receipt: &Receipt) -> bool {
         let (id, height) = (&receipt.proof.entry.id, receipt.certificate.header.height);
-        let is_too_low = |&(time, min_height): &(Micros, Height)| {
-            height < min_height
-                && (time..=self.last_created_at).contains(&id.created_at)
-                && id.terminal == self.signer.get_verifying_key()
-        };
-        !self.key_tracker.min_heights.iter().any(is_too_low) && self.cluster.verify_receipt(receipt)
+        let min_height = self.key_tracker.min_heights.get(&(id.created_at, id.nonce));
+        let is_too_low = min_height.is_some_and(|&min_height| height < min_height)
+            && id.terminal == self.signer.get_verifying_key();
+        !is_too_low && self.cluster.verify_receipt(receipt)
     }
 
     /// Lets `replica` justify an answer that is invalid after the first `known_count` changes.

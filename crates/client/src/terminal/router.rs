@@ -67,7 +67,7 @@ impl Router {
         }
     }
 
-    fn get_home_replica(&self) -> ReplicaId {
+    pub(super) fn get_home_replica(&self) -> ReplicaId {
         self.order[0]
     }
 

@@ -96,6 +96,7 @@ impl Submission {
     pub(super) fn find_completion(
         &self,
         committee: &Committee,
+        home_replica: ReplicaId,
         accepts_busy: bool,
     ) -> Option<Completion> {
         let mut absences = Vec::new();
@@ -131,13 +132,19 @@ impl Submission {
             absences.is_empty()
                 && count_reason(&reason) >= committee.get_threshold(Threshold::Refusal)
         };
-        // Replicas reach a request's expiry at different times, and those that have pruned its
-        // window refuse first. One that is still undecided may yet answer.
-        let is_premature = reason == Refusal::TooOld && refusals.contains(&Refusal::Undecided);
-        is_refused.then_some(Completion::Refused(if is_premature {
-            Refusal::Undecided
-        } else {
-            reason
+        if self.is_request() || reason.is_transient() {
+            return is_refused.then_some(Completion::Refused(reason));
+        }
+        let transient_reason = refusals.iter().copied().find(|reason| reason.is_transient());
+        let has_home_failed = (self.find_attempt(home_replica))
+            .is_some_and(|attempt| attempt.state == AttemptState::Failed);
+        // A replica that is busy or undecided may yet answer, and the home replica may have the
+        // only copy of its bank's payloads.
+        let is_premature = count_reason(&reason) < committee.get_threshold(Threshold::Refusal)
+            || (reason == Refusal::TooOld && (transient_reason.is_some() || has_home_failed));
+        is_refused.then_some(Completion::Refused(match is_premature {
+            true => transient_reason.unwrap_or(Refusal::NotReady),
+            false => reason,
         }))
     }
 }

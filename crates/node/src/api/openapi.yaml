@@ -204,10 +204,11 @@ components:
     Unknown:
       description: >-
         Not final. Without `code`, the timeout passed. With it, these bytes will never execute, but
-        another request may have carried out their operation: sign the operation again.
+        another request may have carried out their operation: sign the operation again or, after
+        `return_window_ended`, look for the return in a statement.
       type: object
       required: [status, message]
-      properties: {status: {const: unknown}, code: {enum: [expired, conflict]}, message: {type: string}}
+      properties: {status: {const: unknown}, code: {enum: [expired, conflict, return_window_ended]}, message: {type: string}}
     Absent:
       description: This replica's signed statement that the id never executed. Proof needs f + 1 replicas.
       type: object

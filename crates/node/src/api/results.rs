@@ -2,9 +2,9 @@
 
 use serde::Serialize;
 use wulan_types::{
-    Absence, BlockReceipts, ClosedDay, EntryPosition, Height, INCONCLUSIVE_MESSAGE,
-    LEGACY_UNDISCLOSED_POSITION, Micros, Outcome, Page, QueryAnswer, Receipt, ReferenceStatus,
-    Refusal, Rejection, ServerMessage, Signed, StatementSummary, TablePage, encode,
+    Absence, BlockReceipts, ClosedDay, EntryPosition, Height, LEGACY_UNDISCLOSED_POSITION, Micros,
+    Outcome, Page, QueryAnswer, Receipt, ReferenceStatus, Refusal, Rejection, ServerMessage,
+    Signed, StatementSummary, TablePage, encode,
 };
 
 /// The reply to one request or query.
@@ -93,8 +93,9 @@ impl ApiResult {
 
     fn from_receipt(receipt: Box<Receipt>) -> Self {
         let entry = &receipt.proof.entry;
-        if let code @ Some(_) = entry.get_inconclusive_rejection() {
-            return Self::Unknown { code, message: INCONCLUSIVE_MESSAGE };
+        let late_code = entry.get_late_return().map(|_| Rejection::ReturnWindowEnded);
+        if let Some(code) = entry.get_inconclusive_rejection().or(late_code) {
+            return Self::Unknown { code: Some(code), message: code.get_inconclusive_message() };
         }
         let is_repeat = entry.is_repeat();
         match entry.outcome {

@@ -113,6 +113,9 @@ pub(super) fn create_router(home: &Home, gateway: Arc<Gateway>) -> Router {
         .fallback(async || {
             ApiError(StatusCode::NOT_FOUND, "unknown path; see /openapi.yaml".into())
         })
+        .method_not_allowed_fallback(async || {
+            ApiError(StatusCode::METHOD_NOT_ALLOWED, "wrong method; see /openapi.yaml".into())
+        })
         .with_state(Api { gateway, memory_budget, cluster })
 }
 

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 use wulan_types::{
-    Access, Day, Digest, EntryPosition, Height, MAX_PAGE_ROWS, Micros, PageScope, Period, Query,
-    QueryAnswer, QueryKind, Refusal, RequestId, SECOND, ServerMessage, Signed, StatementProgress,
+    Access, Day, Digest, EntryPosition, Height, MAX_PAGE_ROWS, MemberChange, Micros, PageScope,
+    Period, Query, QueryAnswer, QueryKind, Refusal, RequestId, SECOND, ServerMessage, Signed,
+    StatementProgress,
 };
 
 use crate::ConnectionId;
@@ -91,7 +92,9 @@ impl Gateway {
         if inputs.service_level == ServiceLevel::Unavailable && !is_confirmation {
             return Err(Refusal::NotReady);
         }
-        let access = inputs.ledger.get_access(&query.terminal).ok_or(Refusal::UnknownTerminal)?;
+        let Some(access) = inputs.ledger.get_access(&query.terminal) else {
+            return self.plan_revoked_query(context, inputs, query);
+        };
         let (bank, has_all_accounts) = (access.bank, access.permissions.has_all_accounts());
         let unix_time = context.get_unix_time();
         if query.created_at.abs_diff(unix_time) > QUERY_VALIDITY {
@@ -125,10 +128,7 @@ impl Gateway {
             QueryKind::Lookup { id } => (self.plan_lookup(context, inputs, id))
                 .map(filter_lookup)
                 .or(Err(Refusal::NotAuthorized)),
-            QueryKind::KeyChanges { known_count } => {
-                let changes = context.key_history.list_changes_after(known_count);
-                return Ok(Plan::Answer(QueryAnswer::KeyChanges(changes)));
-            }
+            QueryKind::KeyChanges { known_count } => return Ok(plan_changes(context, known_count)),
             QueryKind::Currency => {
                 let currency = inputs.ledger.view_committed().get_currency();
                 let signed = currency.map(|currency| context.keyring.sign_value(currency));
@@ -207,6 +207,30 @@ impl Gateway {
         Ok(self.answer_from_memory(&kind).map_or(Plan::Read(kind), Plan::Answer))
     }
 
+    /// Key changes are public, and an admin key that has submitted its own replacement needs them
+    /// to confirm it.
+    fn plan_revoked_query(
+        &mut self,
+        context: &Context,
+        inputs: &GatewayInputs,
+        query: &Query,
+    ) -> Result<Plan, Refusal> {
+        let (QueryKind::KeyChanges { known_count }, Some(bank)) =
+            (&query.kind, inputs.ledger.get_owner(&query.terminal))
+        else {
+            return Err(Refusal::UnknownTerminal);
+        };
+        let changes = context.key_history.get_changes().iter();
+        let mut admin_keys = (changes.flat_map(|certified| &certified.change.members))
+            .map(|MemberChange::Update { identity, .. }| identity.admin_key)
+            .chain([context.genesis.members[usize::from(bank)].admin_key]);
+        if !admin_keys.any(|key| key == query.terminal) {
+            return Err(Refusal::UnknownTerminal);
+        }
+        self.signer_quotas.charge_revoked_key(context.now, query.terminal)?;
+        Ok(plan_changes(context, *known_count))
+    }
+
     fn plan_lookup(
         &self,
         context: &Context,
@@ -224,6 +248,10 @@ impl Gateway {
             _ => Err(Refusal::Undecided),
         }
     }
+}
+
+fn plan_changes(context: &Context, known_count: u32) -> Plan {
+    Plan::Answer(QueryAnswer::KeyChanges(context.key_history.list_changes_after(known_count)))
 }
 
 /// Returns the height of the last block of `day`.

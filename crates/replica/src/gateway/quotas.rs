@@ -11,6 +11,8 @@ use wulan_types::{
 use crate::ConnectionId;
 use crate::context::Context;
 
+const REVOKED_KEY_QUERIES_PER_S: u64 = 20;
+
 /// A key and its bank.
 #[derive(Clone, Copy)]
 pub(super) struct Signer {
@@ -26,6 +28,17 @@ pub(super) struct SignerQuotas {
 }
 
 impl SignerQuotas {
+    /// A revoked key may be a thief's, so it has a low rate and does not count against its bank.
+    pub fn charge_revoked_key(&mut self, now: Micros, key: PublicKey) -> Result<(), Refusal> {
+        let cost = compute_cost(1, REVOKED_KEY_QUERIES_PER_S);
+        self.terminals
+            .entry(key)
+            .or_default()
+            .admit_cost(now, cost)
+            .then_some(())
+            .ok_or(Refusal::Busy)
+    }
+
     /// Runs `admit` if `signer` has capacity, and charges `signer` if it succeeds.
     pub fn charge_signer(
         &mut self,

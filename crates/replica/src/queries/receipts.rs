@@ -14,6 +14,8 @@ use crate::transfer::MissingPayload;
 /// An answer ends after the block that reaches this many entries. Reading a block hashes all its
 /// entries and requests, so the limit bounds the time of one query.
 const MAX_READ_ENTRIES: usize = 32 * 1024;
+/// The same for few, but large entries.
+const MAX_READ_BYTES: usize = 16 * 1024 * 1024;
 /// Bounds the certificates in an answer.
 const MAX_ANSWER_BLOCKS: usize = 128;
 /// An answer ends after the receipt that reaches this size, which leaves room for that receipt
@@ -49,9 +51,11 @@ impl IncompleteReceipts {
         access: Access,
         positions: &[EntryPosition],
     ) -> Result<(), Refusal> {
-        let (mut entry_count, mut byte_count) = (0, 0);
+        let (mut entry_count, mut entry_bytes, mut byte_count) = (0, 0, 0);
         for group in positions.chunk_by(|left, right| left.height == right.height) {
-            let is_full = entry_count >= MAX_READ_ENTRIES || byte_count >= MAX_PROOF_BYTES;
+            let is_full = entry_count >= MAX_READ_ENTRIES
+                || entry_bytes >= MAX_READ_BYTES
+                || byte_count >= MAX_PROOF_BYTES;
             if is_full || self.blocks.len() == MAX_ANSWER_BLOCKS {
                 break;
             }
@@ -64,6 +68,7 @@ impl IncompleteReceipts {
             let digests: Option<Vec<_>> = group.iter().map(get_digest).collect();
             let digests = digests.ok_or(Refusal::NotAuthorized)?;
             entry_count += block.entries.len();
+            entry_bytes += block.estimate_entry_bytes();
             let mut missing_digests = BTreeSet::new();
             for (digest, request) in digests.iter().zip(store.read_requests(&block, &digests)) {
                 match request {

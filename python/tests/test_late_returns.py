@@ -1,0 +1,57 @@
+"""Returns and repeats after the end of the reference window."""
+
+import time
+
+import pytest
+from local_cluster import wait_until
+from test_http_api import Api
+
+import wulan
+
+WINDOW_S = 1
+GENESIS_PARAMETERS = {"references": {"window_us": WINDOW_S * 10**6, "capacity": 1_000}}
+
+
+def test_a_late_repeat_of_a_settled_return_is_not_rejected(network):
+    payer, payee = network.create_client(), network.create_client(1)
+    credits, results = [], []
+
+    def sign_return(reference):
+        return payee.sign_return(credits[-1], reason="AC04", reference=reference, amount=40)
+
+    def try_prompt_return():
+        credits.append(payer.submit_request(payer.sign_transfer("0-1", "1-1", 100)).receipt)
+        results.append(payee.submit_request(sign_return("R1")))
+        return results[-1].status == "settled"
+
+    wait_until(try_prompt_return)
+    time.sleep(WINDOW_S)
+    wait_until(lambda: payee.read_balance("1-1").is_final and payee.look_up_reference("R1") is None)
+
+    request = sign_return("R1")
+    for repeat in (payee.submit_request(request), payee.look_up(request.id)):
+        assert (repeat.status, repeat.is_repeat) == ("settled", True)
+        assert repeat.receipt.position == results[-1].receipt.position
+    options = ["--reason", "AC04", "--amount", 40, "--reference", "R1", "--original"]
+    options.append("{}:{}".format(*credits[-1].position))
+    key_path = network.directory / "bank-1/terminal.key"
+    assert network.run_command("return", *options, key_path=key_path)["is_repeat"]
+    body = {"request": sign_return("R1").to_bytes().hex()}
+    reply = Api(network, bank=1).send_json("/v1/requests", body)
+    assert (reply["status"], reply["code"]) == ("unknown", "return_window_ended")
+
+    other = payee.submit_request(sign_return("R2"))
+    assert (other.status, other.code) == ("rejected", "return_window_ended")
+    assert network.read_credit("1-1") == 100 * len(credits) - 40
+
+
+def test_the_receipt_of_an_earlier_window_is_not_that_of_an_equal_transfer(network):
+    client = network.create_client()
+    first = client.sign_transfer("0-2", "1-2", 900, reference="RENT")
+    text = client.submit_request(first).receipt.to_json()
+    time.sleep(WINDOW_S + 1)
+    assert network.cluster.verify_receipt(text, first).reference == "RENT"
+    with pytest.raises(wulan.InvalidReceiptError):
+        network.cluster.verify_receipt(
+            text, client.sign_transfer("0-2", "1-2", 900, reference="RENT")
+        )
