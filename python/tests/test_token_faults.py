@@ -83,7 +83,9 @@ def test_a_token_that_was_absent_at_first_opens_later(token, token_directory, tm
 
 def test_callers_of_two_keys_wait_at_the_session_limit(token):
     token.get_variable("session_limit").value = 2
-    signers = [token.open_signer(label) for label in ("first", "second")]
-    expected = [sign_message() for sign_message in signers]
+    keys = [wulan.Key.open_token(token.path, "bank", label) for label in ("first", "second")]
+    # Unlike an enrolment, a transfer is signed without the GIL.
+    clients = [wulan.Client(token.cluster, key) for key in keys]
     with ThreadPoolExecutor(8) as pool:
-        assert list(pool.map(lambda sign_message: sign_message(), signers * 20)) == expected * 20
+        ids = pool.map(lambda client: client.sign_transfer("0-1", "1-1", 1).id, clients * 20)
+        assert len(set(ids)) == 40

@@ -184,3 +184,16 @@ async fn one_replica_cannot_deny_the_currency_or_extend_a_table() {
     assert_eq!(client.read_currency().await.unwrap(), Some(currency));
     assert_eq!(client.list_table(LedgerTable::Accounts).await.unwrap(), [row]);
 }
+
+#[tokio::test]
+async fn one_replica_cannot_invent_a_currency() {
+    let keys = servers::start_servers(|keyring, kind| {
+        let currency = "EUR:2".parse().ok().filter(|_| keyring.own_id == 0);
+        match kind {
+            QueryKind::Currency => QueryAnswer::Currency(currency.map(|own| keyring.sign_value(own))),
+            _ => QueryAnswer::KeyChanges(Vec::new()),
+        }
+    })
+    .await;
+    assert_eq!(create_client(&keys, TIMEOUT).read_currency().await.unwrap(), None);
+}

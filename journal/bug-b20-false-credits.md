@@ -1,0 +1,18 @@
+# B20: A feed printed a rejected transfer as a proven credit
+
+**Found by.** A model that tested the clients and had not written them.
+
+**Symptom.** One liar listed a rejected transfer of 5,000,000,000,000 and a repeat in a page, and served their true receipts. `feed` and
+`statement` printed both, with exit code 0.
+
+**Cause.** The client compared each row with its receipt, but not with the query.
+
+**Fix.** `is_valid_page` checks outcome, scope, order and `next` in the terminal, so every interface fails over. `read_page` also returns
+only the prefix that the pages of f + 1 replicas share, because a valid page can still omit rows or skip to any `next`. [Unverified
+answers](unverified-answers.md) has the shared mechanism.
+
+**Cost.** Each page is read at f + 1 replicas, 11 of 31, and a feed stops while fewer are reachable. The effect on throughput was not
+measured.
+
+**Test.** `a_page_with_a_wrong_outcome_scope_or_order_causes_a_failover` and `one_replica_cannot_omit_invent_skip_or_stall_rows` in
+`crates/client/tests/agreement.rs`.
