@@ -190,7 +190,9 @@ async fn one_replica_cannot_invent_a_currency() {
     let keys = servers::start_servers(|keyring, kind| {
         let currency = "EUR:2".parse().ok().filter(|_| keyring.own_id == 0);
         match kind {
-            QueryKind::Currency => QueryAnswer::Currency(currency.map(|own| keyring.sign_value(own))),
+            QueryKind::Currency => {
+                QueryAnswer::Currency(currency.map(|own| keyring.sign_value(own)))
+            }
             _ => QueryAnswer::KeyChanges(Vec::new()),
         }
     })

@@ -482,14 +482,17 @@ impl Custody {
                 }
                 run_task(context, CustodyTask::Store(duty, fetch.payloads));
             }
-            Purpose::Query(receipts) => run_task(
-                context,
-                CustodyTask::Answer {
-                    receipts,
-                    fetched: fetch.payloads,
-                    is_busy: fetch.has_timed_out,
-                },
-            ),
+            Purpose::Query(receipts) => {
+                // Of this many peers that have not denied having a payload, a correct one may have it.
+                let threshold =
+                    context.get_committee().get_threshold(wulan_types::Threshold::CorrectRecipient);
+                let is_busy = fetch.has_timed_out
+                    || fetch.failures.values().any(|peers| peers.get_count() >= threshold);
+                run_task(
+                    context,
+                    CustodyTask::Answer { receipts, fetched: fetch.payloads, is_busy },
+                );
+            }
             Purpose::SpotCheck(holder) => {
                 if self.spot_checker.finish_check(now, holder, fetch.payloads.is_empty()) {
                     tracing::warn!(

@@ -128,7 +128,7 @@ impl IncompleteReceipts {
     }
 
     /// Returns the receipts that have their remittance, or else the first invalid one, or a refusal.
-    /// `is_busy` means that not every holder was asked.
+    /// `is_busy` means that a holder may not have answered.
     pub fn create_reply(mut self, is_busy: bool) -> ServerMessage {
         let (digest, mut answer, mut byte_count) = (self.digest, Vec::new(), 0);
         let mut first_invalid = None;
