@@ -166,6 +166,17 @@ impl Terminal {
         remittance: &[u8],
     ) -> Result<Request, crate::ClientError> {
         let nonce = if operation.is_idempotent() { crate::tag_idempotent_nonce(0) } else { 0 };
+        self.sign_request_with_nonce(unix_time, nonce, operation, remittance)
+    }
+
+    /// Like [`crate::Client::sign_request_with_nonce`].
+    pub fn sign_request_with_nonce(
+        &mut self,
+        unix_time: Micros,
+        nonce: u64,
+        operation: Operation,
+        remittance: &[u8],
+    ) -> Result<Request, crate::ClientError> {
         let id = self.allocate_request_id(unix_time, nonce);
         Request::create_signed(
             self.get_cluster_id(),

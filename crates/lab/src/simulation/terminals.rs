@@ -171,7 +171,13 @@ impl Terminals {
         let remittance =
             remittance.unwrap_or_else(|| vec![0; world.workload.get_remittance_length()]);
         let terminal = self.get_terminal(index);
-        let request = terminal.sign_request(UNIX_START + world.queue.now, operation, &remittance);
+        // The history identifies a request without a nonce.
+        let request = terminal.sign_request_with_nonce(
+            UNIX_START + world.queue.now,
+            0,
+            operation,
+            &remittance,
+        );
         request.expect("a valid scenario has a valid request size")
     }
 

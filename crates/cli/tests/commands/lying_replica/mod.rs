@@ -149,7 +149,11 @@ fn no_altered_or_replayed_answer_of_one_replica_changes_a_result() {
         };
         runtime.block_on(limited_call).map_err(|error| error.to_string())
     };
-    let take_answers = || std::mem::take(&mut proxy.lock().unwrap().true_answers);
+    let take_answers = || {
+        // A call may end before the proxy has answered it.
+        wait_until("the proxy has no connection", || Arc::strong_count(&proxy) == 2);
+        std::mem::take(&mut proxy.lock().unwrap().true_answers)
+    };
     let read_balance =
         || run_wulan(path, "balance 0-2 --key bank-0/admin.key", 0)["balance"].as_u64().unwrap();
 
