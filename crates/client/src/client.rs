@@ -214,6 +214,11 @@ impl Client {
         self.sign_request_with_nonce(nonce, operation, remittance)
     }
 
+    /// Returns [`ClientSigner::is_blocking`] of this client's key.
+    pub fn has_blocking_signer(&self) -> bool {
+        self.0.signer.is_blocking()
+    }
+
     /// Like [`Self::sign_request`]. A `nonce` of 0 saves 8 bytes if no other client has the key.
     /// The nonce of an idempotent operation should come from [`tag_idempotent_nonce`].
     pub fn sign_request_with_nonce(

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::SystemTime;
 
+use tokio::task::{JoinError, spawn_blocking};
 use wulan_client::{
     Client, ClientError, Cluster, ReferenceStatuses, Settlement, tag_idempotent_nonce,
 };
@@ -181,16 +182,20 @@ impl Ledger for ClusterLedger {
     async fn sign_row(&self, row: Row, tag: u32) -> Result<(RequestId, Request), ClientError> {
         let nonce = tag_idempotent_nonce(u64::from(tag) << u32::BITS);
         let client = self.client.clone();
-        // A token blocks its caller.
-        let signing = tokio::task::spawn_blocking(move || {
+        let sign_request = move || {
             let remittance = row.payment.remittance.as_bytes();
             client.sign_request_with_nonce(nonce, row.create_operation(), remittance)
-        });
-        let request = signing.await.map_err(|error| match error.try_into_panic() {
-            Ok(payload) => std::panic::resume_unwind(payload),
-            // The runtime is shutting down.
-            Err(_) => ClientError::Timeout,
-        })??;
+        };
+        let request = if self.client.has_blocking_signer() {
+            match spawn_blocking(sign_request).await.map_err(JoinError::try_into_panic) {
+                Ok(result) => result?,
+                Err(Ok(payload)) => std::panic::resume_unwind(payload),
+                // The runtime is shutting down.
+                Err(Err(_)) => return Err(ClientError::Timeout),
+            }
+        } else {
+            sign_request()?
+        };
         Ok((request.id, request))
     }
 

@@ -72,6 +72,10 @@ pub trait ClientSigner: Send + Sync {
     fn get_verifying_key(&self) -> PublicKey;
     /// Signs [`create_signed_message`] of `digest`.
     fn request_signature(&self, digest: &Digest) -> Result<Signature, SignerError>;
+    /// Returns whether a signature waits for a device, and so must not hold a runtime's worker.
+    fn is_blocking(&self) -> bool {
+        true
+    }
 }
 
 impl<T: Signer> ClientSigner for T {
@@ -81,6 +85,10 @@ impl<T: Signer> ClientSigner for T {
 
     fn request_signature(&self, digest: &Digest) -> Result<Signature, SignerError> {
         Ok(self.sign_digest(digest))
+    }
+
+    fn is_blocking(&self) -> bool {
+        false
     }
 }
 
