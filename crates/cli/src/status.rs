@@ -116,7 +116,9 @@ fn format_status(status: &NodeStatus, address: SocketAddr) -> String {
             get_name(index),
             get_code(health),
             member.supported_rules_version.to_string(),
-            replica.certified_height.saturating_sub(member.certified_height).to_string(),
+            member
+                .count_lag_blocks(replica.certified_height)
+                .map_or(String::new(), |lag| lag.to_string()),
             format_milliseconds(member.link.round_trip_us),
             format!("{:.1}%", f64::from(member.link.loss_ppm) / 1e4),
             member
