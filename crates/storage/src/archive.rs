@@ -46,6 +46,8 @@ struct State {
     /// bring their files back.
     suspect_buckets: BTreeSet<BucketId>,
     retries: Retries,
+    /// For the unarchived buckets with a gap: the count of their stored heights, and since when.
+    partial_buckets: BTreeMap<BucketId, (usize, Instant)>,
     /// `None` while the archive has no gap.
     warned_at: Option<Instant>,
 }
@@ -53,6 +55,11 @@ struct State {
 impl State {
     fn is_archived(&self, height: Height) -> bool {
         self.archived.as_ref().is_some_and(|archived| archived.contains(&height))
+    }
+
+    /// A bucket that keeps failing must not hold back the others.
+    fn may_update(&self, bucket: BucketId) -> bool {
+        !self.failed_buckets.contains(&bucket) || self.retries.is_due(bucket)
     }
 
     fn is_fetch_buffer_full(&self) -> bool {
@@ -320,11 +327,37 @@ impl Archive {
         Ok(true)
     }
 
+    /// A bucket is copied as soon as its last height is certified. Damage is then found while peers,
+    /// which may prune as early as this replica, can still repair it. A bucket with a gap waits only
+    /// while blocks arrive, because no peer may have the others.
+    fn find_closed_bucket(&self, coverage: &Coverage) -> Option<BucketId> {
+        let (state, heights) =
+            (&mut *self.state.lock(), coverage.oldest_height..=coverage.latest_height);
+        let gaps = state.archived.as_ref().filter(|_| !heights.is_empty())?.gaps(&heights);
+        let runs = Vec::from_iter(gaps.flat_map(|gap| Vec::from_iter(coverage.missing.gaps(&gap))));
+        runs.iter().flat_map(list_buckets).find(|&bucket| {
+            let heights = get_bucket_heights(bucket);
+            if *heights.end() > coverage.latest_height || !state.may_update(bucket) {
+                return false;
+            }
+            if !coverage.missing.overlaps(&heights) {
+                return true;
+            }
+            let current = (
+                heights.filter(|&height| coverage.contains_height(height)).count(),
+                Instant::now(),
+            );
+            let known = state.partial_buckets.entry(bucket).or_insert(current);
+            if known.0 != current.0 {
+                *known = current;
+            }
+            known.1.elapsed() >= FETCH_TIMEOUT
+        })
+    }
+
     fn find_outdated_bucket(&self, coverage: &Coverage, is_copying: bool) -> Option<BucketId> {
+        let closed_bucket = is_copying.then(|| self.find_closed_bucket(coverage)).flatten();
         let state = self.state.lock();
-        // A bucket that keeps failing must not hold back the others.
-        let is_allowed =
-            |bucket| !state.failed_buckets.contains(&bucket) || state.retries.is_due(bucket);
         // Blocks are fetched latest first, so a lower bucket means that the higher one is done.
         let fetched_bucket = state.fetched.keys().next_back().map(|&height| get_bucket(height));
         let is_due = |&bucket: &BucketId| {
@@ -332,24 +365,9 @@ impl Archive {
                 || state.fetched_at.is_some_and(|time| time.elapsed() >= FETCH_TIMEOUT)
                 || state.is_fetch_buffer_full()
         };
-        // A bucket is copied as soon as it is complete. Damage is then found while peers, which
-        // may prune as early as this replica, can still repair it.
-        let find_complete_bucket = || {
-            let heights = coverage.oldest_height..=coverage.latest_height;
-            let archived = state.archived.as_ref().filter(|_| is_copying && !heights.is_empty())?;
-            let runs = archived
-                .gaps(&heights)
-                .flat_map(|gap| coverage.missing.gaps(&gap).collect::<Vec<_>>());
-            runs.flat_map(|run| list_buckets(&run)).find(|&bucket| {
-                let heights = get_bucket_heights(bucket);
-                *heights.end() <= coverage.latest_height
-                    && !coverage.missing.overlaps(&heights)
-                    && is_allowed(bucket)
-            })
-        };
         let mut retried_buckets = state.failed_buckets.iter().chain(&state.suspect_buckets);
-        (fetched_bucket.filter(|bucket| is_due(bucket) && is_allowed(*bucket)))
-            .or_else(find_complete_bucket)
+        (fetched_bucket.filter(|bucket| is_due(bucket) && state.may_update(*bucket)))
+            .or(closed_bucket)
             .or_else(|| retried_buckets.find(|&&bucket| state.retries.is_due(bucket)).copied())
     }
 
@@ -392,6 +410,7 @@ impl Archive {
         *self.cached_bucket.lock() = None;
         let state = &mut *self.state.lock();
         state.failed_buckets.remove(&bucket);
+        state.partial_buckets.remove(&bucket);
         match result {
             Ok(is_damaged) => state.suspect_buckets.extend(is_damaged.then_some(bucket)),
             Err(_) => _ = state.failed_buckets.insert(bucket),

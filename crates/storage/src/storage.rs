@@ -89,6 +89,7 @@ pub struct Storage {
     pub(crate) owner: Owner,
     chunks: Arc<ChunkStore>,
     scrub_pass_count: Arc<AtomicU64>,
+    taken_scrub_pass_count: AtomicU64,
     checkpoints: CheckpointFiles,
     lock_file: File,
 }
@@ -152,6 +153,7 @@ impl Storage {
         Ok(Self {
             pruner: Pruner::new(pruned_parts, config.get_segment_bytes()),
             scrub_pass_count: Arc::default(),
+            taken_scrub_pass_count: AtomicU64::new(0),
             owner: Owner(stored.owner),
             config,
             layout,
@@ -256,6 +258,11 @@ impl Store for Storage {
 
     fn add_payloads(&self, payloads: Vec<(Height, Payload)>) -> io::Result<Vec<Height>> {
         self.store_payloads(payloads)
+    }
+
+    fn take_finished_scrub(&self) -> bool {
+        let pass_count = self.scrub_pass_count.load(Relaxed);
+        self.taken_scrub_pass_count.swap(pass_count, Relaxed) != pass_count
     }
 
     fn take_incomplete_heights(&self) -> Vec<RangeInclusive<Height>> {

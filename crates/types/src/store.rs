@@ -157,6 +157,12 @@ pub trait Store: Send + Sync {
     /// Returns the heights that are not stored because the archive has failed.
     fn add_payloads(&self, payloads: Vec<(Height, Payload)>) -> io::Result<Vec<Height>>;
 
+    /// Returns whether the scrub has finished a pass since the last call. It reads only what exists,
+    /// so the caller must check for payloads that are gone.
+    fn take_finished_scrub(&self) -> bool {
+        false
+    }
+
     /// Returns the heights whose payloads must be checked again: since the last call, a read has
     /// found some damaged, or the archive has restored their block.
     fn take_incomplete_heights(&self) -> Vec<RangeInclusive<Height>> {

@@ -28,6 +28,7 @@ pub(crate) struct Survey {
 pub(crate) struct SurveyResult {
     absent_heights: RangeInclusiveSet<Height>,
     incomplete_heights: Vec<RangeInclusive<Height>>,
+    is_scrub_due: bool,
     oldest_height: Height,
     released_height: Height,
     complete_heights: CompleteHeights,
@@ -57,6 +58,7 @@ impl Survey {
         Ok(store.list_absent_heights().map(|absent_heights| SurveyResult {
             absent_heights: absent_heights.into_iter().collect(),
             incomplete_heights: store.take_incomplete_heights(),
+            is_scrub_due: store.take_finished_scrub(),
             oldest_height: store.get_oldest_height(),
             released_height: store.get_released_height(),
             complete_heights: store.get_complete_heights(),
@@ -118,6 +120,7 @@ impl Custody {
         if self.is_survey_stale {
             absent_heights.extend(self.absent_heights.clone());
         }
+        self.scrubbed_at.take_if(|_| result.is_scrub_due);
         for heights in result.incomplete_heights {
             self.due_height = self.due_height.max(*heights.start());
             self.add_filled_heights(state, heights);

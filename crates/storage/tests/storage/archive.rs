@@ -327,3 +327,17 @@ fn a_hung_archive_is_reported_and_blocks_neither_reads_nor_the_shutdown() {
     wait_until(|| thread.is_finished());
     thread.join().unwrap();
 }
+
+#[test]
+fn the_blocks_beside_a_lasting_gap_are_archived_without_pruning() {
+    let [lost_directory, directory, archive] = [(); 3].map(|()| tempdir().unwrap());
+    let (chain, config) = (Chain::new(50), create_copying_config(archive.path()));
+    let mut harness = Harness::open(lost_directory.path(), &config);
+    harness.append_blocks(&chain, 1..=100);
+    harness.commit_snapshot(600);
+    harness.append_blocks(&chain, 601..=800);
+    wait_until(|| find_files(archive.path(), "archive").len() == 2);
+    drop(Harness::open(directory.path(), &create_config(65536)));
+    let expected = Vec::from_iter((1..=100).chain(601..=767));
+    assert_eq!(read_heights(directory.path(), Some(archive.path())), expected);
+}
