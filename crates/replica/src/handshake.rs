@@ -24,6 +24,7 @@ const CATCH_UP_TIMEOUT: Micros = 4 * SECOND;
 /// The parts of an answer that carry no proof.
 struct Claims {
     has_legacy_history: bool,
+    is_upgrading: bool,
     has_lost_batch: bool,
 }
 
@@ -70,6 +71,11 @@ impl Handshake {
         self.is_confirmed(|claims| claims.has_legacy_history)
     }
 
+    /// Returns whether a correct peer has yet to finish the upgrade.
+    pub fn is_upgrade_open(&self) -> bool {
+        self.is_confirmed(|claims| claims.is_upgrading)
+    }
+
     /// Returns whether a correct peer has executed an own batch that the disk lacks.
     pub fn has_lost_batch(&self) -> bool {
         self.is_confirmed(|claims| claims.has_lost_batch)
@@ -103,7 +109,11 @@ impl Handshake {
                     < context.generations.get_author(author.member).key_generation,
         );
         let author = Author { incarnation: 0, ..author };
-        let claims = Claims { has_legacy_history: answer.has_legacy_history, has_lost_batch };
+        let claims = Claims {
+            has_legacy_history: answer.has_legacy_history,
+            is_upgrading: answer.is_upgrading,
+            has_lost_batch,
+        };
         if answer.nonce != self.nonce
             || !self.answers.add_statement(&self.link_generations, author, claims)
         {

@@ -154,6 +154,7 @@ pub struct HandshakeAnswer {
     pub certificate: Option<BlockCertificate>,
     pub key_change_count: u32,
     pub has_legacy_history: bool,
+    pub is_upgrading: bool,
 }
 
 /// A message of the upgrade from an earlier release.

@@ -77,6 +77,7 @@ test_each_sample!(
     a_long_run_of_blocks_in_a_single_log_is_verified_and_kept,
     empty_disk_fetches_the_legacy_state_and_history,
     the_upgrade_waits_while_more_than_f_logs_are_lost,
+    an_empty_disk_still_counts_as_a_lost_log_after_a_restart,
     disk_that_is_lost_after_the_upgrade_rejoins,
     requests_execute_after_an_upgrade_that_took_an_hour,
     crashes_during_the_upgrade_change_nothing,
@@ -274,6 +275,16 @@ fn the_upgrade_waits_while_more_than_f_logs_are_lost(sample: Sample) {
     [0, 1].into_iter().for_each(|bank| cluster.wipe_disk(bank));
     cluster.start_replicas(sample.banks);
     cluster.assert_stalled(sample.banks, "members [0, 1] have no intact log");
+}
+
+fn an_empty_disk_still_counts_as_a_lost_log_after_a_restart(sample: Sample) {
+    let (mut cluster, others) = (Cluster::extract_sample(sample), sample.list_banks_except(3));
+    cluster.wipe_disk(0);
+    cluster.start_replicas(&others);
+    cluster.assert_stalled(&others, "members [3] have not reported");
+    cluster.absent_members = vec![3];
+    cluster.start_replicas(&others);
+    cluster.assert_stalled(&others, "members [0, 3] have no intact log");
 }
 
 fn disk_that_is_lost_after_the_upgrade_rejoins(sample: Sample) {

@@ -26,6 +26,7 @@ impl Replica {
             certificate: certificates.max_by_key(|certificate| certificate.header.height).cloned(),
             key_change_count: context.key_history.get_change_count(),
             has_legacy_history: self.upgrade.is_some() || state.configuration.legacy_tip.is_some(),
+            is_upgrading: self.upgrade.is_some(),
         };
         context.send_to_peer(from, PeerMessage::HandshakeAnswer(Box::new(answer)));
     }
@@ -34,6 +35,12 @@ impl Replica {
         let (membership, state) = (&mut self.membership, &self.executor.state);
         let was_starting = membership.is_starting();
         membership.handle_answer(&mut self.context, &self.epochs, state, author, answer);
+        // After a restart, the fetched blocks would otherwise count as an intact log.
+        let is_disk_empty =
+            self.upgrade.as_ref().map_or(state.height == 0, |upgrade| upgrade.was_disk_empty);
+        if is_disk_empty && membership.handshake.is_upgrade_open() {
+            membership.begin_rejoin(&mut self.context, "the disk is empty during an upgrade");
+        }
         if was_starting && !membership.is_starting() {
             if membership.handshake.has_legacy_history() {
                 self.begin_upgrade(true);

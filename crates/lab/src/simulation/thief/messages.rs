@@ -160,6 +160,7 @@ impl Forger<'_> {
                 executed_position: u64::MAX,
                 certificate: None,
                 has_legacy_history: rng.random(),
+                is_upgrading: true,
                 key_change_count,
             })),
             Variant::Resume => PeerMessage::Resume,

@@ -45,7 +45,7 @@ pub(crate) struct Upgrade {
     header: Option<BlockHeader>,
     tail: Tail,
     /// Whether the disk held no legacy state at the start.
-    was_disk_empty: bool,
+    pub(super) was_disk_empty: bool,
     /// Whether the replay has passed the records of the earlier release.
     has_logged_step: bool,
     agreement: Agreement,
