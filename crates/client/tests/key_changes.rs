@@ -357,3 +357,12 @@ async fn a_statement_certificate_has_the_signatures_of_one_committee() {
     let certificate = client.certify_statement(PageScope::Bank(0), Period::Day(9)).await.unwrap();
     assert_eq!(certificate.verify_signatures(&cluster.get_committee()), Ok(()));
 }
+
+/// Known issue. Rules version 3 knows no position of the upgrade.
+#[test]
+#[should_panic(expected = "the unused key is active")]
+fn new_key_is_not_active_after_an_upgrade_under_rules_version_3() {
+    let tips = [Tip { position: 1_000, ..Tip::default() }; 4];
+    let keys = create_changes().0[1].committee.list_active_keys(&tips, None);
+    assert_eq!(keys.len(), 3, "the unused key is active");
+}
