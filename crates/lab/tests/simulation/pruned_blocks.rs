@@ -61,12 +61,23 @@ fn key_replacement_resumes_with_unequal_round_trips() {
     });
 }
 
-/// Drops the snapshot signatures that replica 2 needs, until it knows `change_count` key changes.
+/// Makes replica 2 miss the second snapshot, and all later signatures until their senders know
+/// `change_count` key changes.
 fn drop_snapshot_signatures(transit: &mut Transit, change_count: u32) {
-    if matches!(transit.message, PeerMessage::SnapshotSignature(_)) && transit.to == 2 {
-        let status = (transit.get_status)(transit.from).unwrap();
-        transit.drop_if(status.confirmed_change_count < change_count);
-    }
+    let is_dropped = match &transit.message {
+        _ if transit.to != 2 || transit.time < 1_500 * MILLISECOND => false,
+        PeerMessage::SnapshotSignature(_) => {
+            (transit.get_status)(transit.from).unwrap().confirmed_change_count < change_count
+        }
+        PeerMessage::TransferResponse {
+            response: TransferResponse::SnapshotCertificate(offer),
+            ..
+        } => {
+            offer.block.header.ledger_time + transit.time < transit.unix_time + 2_300 * MILLISECOND
+        }
+        _ => false,
+    };
+    transit.drop_if(is_dropped);
 }
 
 #[test]
