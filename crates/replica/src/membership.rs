@@ -199,6 +199,7 @@ impl Membership {
                 context.append_record(Record::RejoinState { is_rejoining: false });
             (self.is_rejoining, self.has_rejoined) = (false, true);
             self.handshake.mark_complete();
+            self.filled_height = 0;
             self.signed_position = position;
             self.nonce = hash_value("nonce", &self.nonce);
         } else if self.has_current_key && self.is_lost_position(position) {
