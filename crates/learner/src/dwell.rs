@@ -109,6 +109,10 @@ impl<T: Copy + PartialEq> Dwell<T> {
         epoch >= self.ends_in
     }
 
+    pub fn exceeds_switch_rate(&self, epoch: Epoch) -> bool {
+        self.rate.charged_until.saturating_sub(epoch) > FREE_SWITCH_COUNT * EPOCHS_PER_SWITCH
+    }
+
     pub fn get_winner(&self) -> Option<T> {
         self.winner.map(|(candidate, _)| candidate)
     }
@@ -133,7 +137,7 @@ impl<T: Copy + PartialEq> Dwell<T> {
     /// Ends the present dwell time, because the conditions have changed. The level stays.
     /// One member can change the load or its links in every epoch, so frequent switches forfeit this.
     pub fn release_once(&mut self, epoch: Epoch) {
-        if self.rate.charged_until.saturating_sub(epoch) <= FREE_SWITCH_COUNT * EPOCHS_PER_SWITCH {
+        if !self.exceeds_switch_rate(epoch) {
             self.ends_in = 0;
             self.abandoned_choices.clear();
         }
@@ -149,11 +153,16 @@ impl<T: Copy + PartialEq> Dwell<T> {
         if self.abandoned_choices.contains(&to) {
             self.extend_time(epoch);
         }
+        self.record_abandonment(from);
+        self.ends_in = epoch + (1 << self.get_level(epoch));
+    }
+
+    /// Makes a later switch to `choice` count as a reversal.
+    pub fn record_abandonment(&mut self, choice: T) {
         if self.abandoned_choices.len() == REMEMBERED_CHOICE_COUNT {
             self.abandoned_choices.pop_front();
         }
-        self.abandoned_choices.push_back(from);
-        self.ends_in = epoch + (1 << self.get_level(epoch));
+        self.abandoned_choices.push_back(choice);
     }
 
     /// Starts a dwell time of twice the previous length.

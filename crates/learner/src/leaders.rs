@@ -25,6 +25,12 @@ impl LeaderSelection {
         leader: ReplicaId,
         reasons: &mut Vec<Reason>,
     ) -> Option<ReplicaId> {
+        let configured_leader = situation.configuration.leader_order[0];
+        let is_new_leader = leader != configured_leader;
+        // A member can be the best candidate whenever it does not lead, and fail whenever it does.
+        if is_new_leader && situation.configuration.rules_version >= 4 {
+            self.dwell.record_abandonment(configured_leader);
+        }
         let (conditions, epoch) = (situation.model?.conditions, situation.input.epoch);
         if !situation.changes.network.is_steady() {
             self.dwell.release_once(epoch);
@@ -42,8 +48,8 @@ impl LeaderSelection {
             false => margin_us * i64::from(is_better),
         };
         let is_confirmed = self.dwell.confirm_gain(epoch, candidate, counted_us, margin_us)?;
-        let is_new_leader = leader != situation.configuration.leader_order[0];
-        if !(is_new_leader || is_confirmed) {
+        // Colluders can take turns, so that no move is a reversal or waits for the dwell time.
+        if !(is_new_leader || is_confirmed) || self.dwell.exceeds_switch_rate(epoch) {
             return None;
         }
         self.dwell.record_switch(situation.configuration.rules_version, epoch, leader, candidate);

@@ -231,3 +231,38 @@ fn every_policy_obeys_a_pinned_replication_mode() {
         }
     }
 }
+
+/// The colluders have the shortest links. The one that leads lengthens them, or votes late.
+#[test]
+fn members_that_are_slow_only_while_they_lead_cannot_make_the_leader_thrash() {
+    let attacks = [1, 2, 10].map(|count| [(count, 120_000, 0), (count, 20_000, 150_000)]);
+    for attack @ (colluder_count, leader_round_trip_us, vote_lag_us) in attacks.concat() {
+        let mut fixture = Fixture::new(PBFT, Network::Uniform { round_trip_ms: 60 });
+        let (colluders, mut leaders) = (&COLLUDERS[..colluder_count], Vec::new());
+        for _ in 0..1_000 {
+            let leader = usize::from(fixture.get_leader());
+            fixture.run_altered_epochs(1, |member, report| {
+                for peer in (0..REPLICA_COUNT).filter(|&peer| peer != member) {
+                    let ends = [member, peer].into_iter().filter(|end| colluders.contains(end));
+                    let claims =
+                        ends.map(|end| if end == leader { leader_round_trip_us } else { 20_000 });
+                    report.round_trip_us[peer] = claims.max().unwrap_or(60_000);
+                }
+                report.vote_lag_us[leader] = vote_lag_us * u32::from(colluders.contains(&leader));
+            });
+            leaders.push(leader);
+        }
+        leaders.dedup();
+        assert!((3..=100).contains(&leaders.len()), "{} terms with {attack:?}", leaders.len());
+    }
+}
+
+#[test]
+#[should_panic(expected = "the late leader stays")] // journal/bug-k30-bounded-slowdowns.md
+fn leader_that_f_plus_one_members_report_late_is_replaced_soon_after_false_reports() {
+    let mut fixture = Fixture::new(PBFT, NEAR);
+    (0..150).for_each(|_| _ = report_late_leader(&mut fixture, 11));
+    let leader = fixture.get_leader();
+    let is_replaced = (0..10).any(|_| report_late_leader(&mut fixture, 11) != leader);
+    assert!(is_replaced, "the late leader stays");
+}
