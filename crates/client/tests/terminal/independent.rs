@@ -210,11 +210,21 @@ fn stall_of_seven_seconds_and_uneven_backlog_cause_few_handshakes_and_duplicates
     assert!(counts[1] <= 4 * TERMINAL_COUNT && counts[2] <= TERMINAL_COUNT, "{counts:?}");
 }
 
-#[test]
-fn request_is_saved_although_the_first_ten_replicas_report_a_false_delay() {
+fn check_false_delays(max_latency: Micros) {
     let react = crate::fail_first_ten(|_, _| NotifyAndAnswer(Notice::Delayed, 100 * SECOND));
     let latency = run_requests(create_independent_terminals(1), [1], react).get_worst_latency(0);
-    assert!(latency <= 24 * SECOND, "latency {latency}");
+    assert!(latency <= max_latency, "latency {latency} exceeds {max_latency}");
+}
+
+#[test]
+fn request_is_saved_although_the_first_ten_replicas_report_a_false_delay() {
+    check_false_delays(24 * SECOND);
+}
+
+#[test]
+#[should_panic(expected = "exceeds 5000000")] // journal/bug-k30-bounded-slowdowns.md
+fn false_delays_cost_no_more_than_silence() {
+    check_false_delays(5 * SECOND);
 }
 
 #[test]

@@ -432,3 +432,21 @@ fn collector_of_a_closing_cut_causes_no_complaint_about_its_proposer() {
     assert!(target.is_some(), "member {COLLECTOR} collected no votes for a closing cut");
     assert!(accused_leaders.is_subset(&[COLLECTOR].into()), "{accused_leaders:?}");
 }
+
+/// `hotstuff2` has no censorship timer, because the next correct leader orders what they omit.
+#[test]
+fn rotating_leaders_that_censor_delay_no_request_for_a_censorship_timeout() {
+    for byzantine in [[0, 1, 2], [1, 3, 5]] {
+        let mut plan = create_attack_plan(10, HOTSTUFF2, &byzantine);
+        plan.scenario.phases[0].duration_s = 3.0;
+        add_disruption(&mut plan, 1..NEVER, create_fault(FaultKind::Censor, &byzantine));
+        let requests = run_checked(&plan).requests;
+        // A censor also ignores its own bank's terminals, which then fail over.
+        let requests = requests.iter().filter(|request| {
+            let transfer = request.operation.get_transfer().filter(|_| !request.is_retry);
+            transfer.is_some_and(|(from, ..)| !byzantine.contains(&from.bank))
+        });
+        let latency = requests.map(|request| request.answered_at - request.sent_at).max().unwrap();
+        assert!(latency < 500 * MILLISECOND, "{byzantine:?}: {latency} us");
+    }
+}

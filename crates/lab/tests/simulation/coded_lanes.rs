@@ -8,7 +8,7 @@ use wulan_lab::simulation::{NEVER, Plan, Transit};
 use wulan_replica::PeerMessage;
 use wulan_types::{Epoch, MILLISECOND, Micros, Policy, ProtocolKind, Replication, SECOND, View};
 
-use crate::support::{add_disruption, create_fault, create_plan, run_scripted};
+use crate::support::{add_disruption, create_fault, create_plan, mark_byzantine, run_scripted};
 
 const OWNERS: [u16; 2] = [5, 6];
 
@@ -95,4 +95,19 @@ fn owners_that_withhold_shards_and_report_false_votes_stop_no_protocol() {
     assert!(
         marks.is_superset(&["withheld_tip_fails_a_led_view", "decoded_share_has_a_proof"].into())
     );
+}
+
+#[test]
+#[should_panic(expected = "failed views")] // journal/bug-k20-shard-recovery.md
+fn owners_that_withhold_shards_cost_no_view_change() {
+    let mut plan = create_coded_plan(ProtocolKind::Pbft, 2 * SECOND);
+    mark_byzantine(&mut plan, &OWNERS);
+    let mut log = ProgressLog::default();
+    run_scripted(&plan, |transit| {
+        let is_coded = matches!(&transit.message, PeerMessage::Batch(batch) if batch.is_coded());
+        let is_withheld = OWNERS.contains(&transit.from) && transit.to != 0;
+        transit.drop_if(is_coded && is_withheld && transit.time < 2 * SECOND);
+        log.record_message(transit);
+    });
+    assert!(log.views.is_empty(), "failed views: {:?}", log.views);
 }

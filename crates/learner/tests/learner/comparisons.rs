@@ -156,3 +156,17 @@ fn no_arm_is_tried_whose_prediction_exceeds_the_measured_latency() {
     fixture.get_overhead_us = |_| 70_000;
     assert!(fixture.run_epochs(300).iter().all(|epoch| epoch.protocol == ProtocolKind::Zyzzyva));
 }
+
+#[test]
+#[should_panic(expected = "zyzzyva runs at [5000, 20000]")] // journal/bug-k30-bounded-slowdowns.md
+fn rewards_correct_the_prior_although_the_load_changes_in_every_epoch() {
+    for rates in [[5_000, 5_000], [5_000, 20_000]] {
+        let mut fixture = Fixture::new(Policy::Learned, Network::Uniform { round_trip_ms: 56 });
+        for requests_per_s in rates.into_iter().cycle().take(100) {
+            fixture.requests_per_s = requests_per_s;
+            run_shared_delays(&mut fixture, &[0], &[]);
+        }
+        let protocol = fixture.get_configuration().protocol;
+        assert!(protocol == ProtocolKind::Leaderless, "{protocol} runs at {rates:?}");
+    }
+}
