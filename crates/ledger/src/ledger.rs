@@ -361,6 +361,11 @@ impl Ledger {
         self.state.accounts.find_account(account).is_some()
     }
 
+    /// Returns the replication mode that the consortium has pinned.
+    pub fn get_pinned_replication(&self) -> Option<wulan_types::Replication> {
+        self.state.totals.pinned_replication
+    }
+
     /// Returns the rules version that the latest proposal names, or zero.
     pub fn get_approved_rules_version(&self) -> RulesVersion {
         self.state.totals.approved_rules_version

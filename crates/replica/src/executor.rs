@@ -81,6 +81,10 @@ impl Executor {
         Self::new(Ledger::from_genesis(genesis), ChainState::new(genesis, cluster_id))
     }
 
+    pub fn is_full_pinned(&self) -> bool {
+        self.ledger.get_pinned_replication() == Some(wulan_types::Replication::Full)
+    }
+
     /// Returns the slot of the next tentative block, in the current epoch.
     pub fn get_tentative_slot(&self) -> Slot {
         self.state.slot + self.tentative_blocks.len() as Slot + 1

@@ -46,7 +46,7 @@ pub struct PayloadTotals {
     compact_batch_count: u64,
     /// Requests of which only the digest and the fields that execution reads are stored.
     unchecked_request_count: u64,
-    /// Requests in shard forms. Each shard matches the digest that its terminal signed.
+    /// Requests that are stored only as a shard. Each shard matches the digest that its terminal signed.
     sharded_request_count: u64,
     /// The batches of which this replica lacks its share.
     pub missing_batch_count: u64,
@@ -85,7 +85,6 @@ impl PayloadTotals {
             let requests = batches.iter().flat_map(|batch| batch.requests.iter());
             requests.map(|request| request.digest).collect::<HashSet<_>>()
         });
-        self.sharded_request_count += sharded_digests.len() as u64;
         // A retried request may be in a full batch of the block too.
         let full_requests =
             batches.iter().filter(|batch| batch.is_full()).flat_map(|batch| batch.requests.iter());
@@ -96,6 +95,7 @@ impl PayloadTotals {
         }
         self.compact_batch_count += compact_batches.len() as u64;
         self.unchecked_request_count += digests.len() as u64;
+        self.sharded_request_count += sharded_digests.len() as u64;
         let Some(owner) = owner else { return Ok(()) };
         digests.extend(sharded_digests);
         let batch_count = list_batches().filter(|batch| !batch.contains_share(owner)).count();

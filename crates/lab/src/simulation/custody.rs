@@ -185,7 +185,11 @@ impl CustodyCheck {
                         return false;
                     }
                     let block = &archive[&height].block;
-                    let entries = block.entries.iter().filter(|entry| entry.has_party(machine.id));
+                    let is_pinned = is_full_pinned(archive, height);
+                    let entries = block
+                        .entries
+                        .iter()
+                        .filter(|entry| is_pinned || entry.has_party(machine.id));
                     let mut digests: Vec<_> = entries.map(|entry| entry.request_digest).collect();
                     digests.retain(|digest| {
                         batch.requests.iter().any(|request| request.digest == *digest)
@@ -209,6 +213,17 @@ impl CustodyCheck {
         }
         None
     }
+}
+
+/// Returns whether the epoch of the block at `height` was decided with full replication pinned.
+fn is_full_pinned(archive: &Archive, height: Height) -> bool {
+    let epoch = archive[&height].block.header.epoch;
+    (archive.range(..height).rev())
+        .filter_map(|(_, stored)| stored.block.decision.get_record())
+        .find(|record| record.input.epoch < epoch)
+        .is_some_and(|record| {
+            record.input.pinned_replication == Some(wulan_types::Replication::Full)
+        })
 }
 
 fn list_partial_batches(

@@ -33,10 +33,9 @@ fn install_next_version(plan: &mut Plan, replica: ReplicaId, interval: Range<Mic
     plan.next_rules.push((replica, interval));
 }
 
-/// Has replica 1 forward an approved proposal for `version` to replica 0.
-fn inject_proposal(transit: &mut Transit, version: RulesVersion) {
+/// Has replica 1 forward an approved proposal for `action` to replica 0.
+pub fn inject_proposal(transit: &mut Transit, action: ConsortiumAction) {
     let (keys, created_at) = (transit.keys, transit.unix_time);
-    let action = ConsortiumAction::ActivateRules { version };
     let proposal =
         ConsortiumProposal { created_at: None, action, nonce: 0, expires_at: Micros::MAX };
     let cluster_id = keys.committee.cluster_id;
@@ -58,7 +57,7 @@ fn run_with_proposals(plan: &Plan, proposals: &[(Micros, RulesVersion)]) -> RunO
     let mut proposals = proposals.iter().peekable();
     run_scripted(plan, |transit| {
         if let Some(&(_, version)) = proposals.next_if(|(time, _)| *time <= transit.time) {
-            inject_proposal(transit, version);
+            inject_proposal(transit, ConsortiumAction::ActivateRules { version });
         }
     })
 }

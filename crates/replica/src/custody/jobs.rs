@@ -6,9 +6,11 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use wulan_types::{
-    Batch, BatchForm, Digest, Height, Keyring, Payload, ReplicaId, Request, ServerMessage, Store,
+    Batch, BatchForm, Block, Digest, Height, Keyring, Payload, ReplicaId, Request, ServerMessage,
+    Store,
 };
 
+use super::pin::PinnedEpochs;
 use super::queue::Duty;
 use super::recent::RecentBlocks;
 use super::sample::Sample;
@@ -20,6 +22,10 @@ use crate::transfer::{FetchedPayload, MissingPayload};
 
 /// What reading a block costs besides its entries.
 const BLOCK_COST_BYTES: usize = 8 << 10;
+
+pub(super) fn estimate_read_bytes(block: &Block) -> usize {
+    BLOCK_COST_BYTES + block.estimate_entry_bytes()
+}
 
 pub(crate) enum CustodyTask {
     Survey(Survey),
@@ -48,6 +54,7 @@ pub(crate) struct Scan {
     /// The scan ends after the block that reaches either limit.
     pub max_missing_bytes: usize,
     pub max_read_bytes: usize,
+    pub is_full_pinned: bool,
     pub replacements: Replacements,
     pub recent_blocks: RecentBlocks,
 }
@@ -88,6 +95,7 @@ impl Scan {
     fn scan_blocks(&self, store: &dyn Store, keyring: &Keyring) -> io::Result<ScanResult> {
         let (mut result, mut local_payloads, mut missing_bytes) =
             (ScanResult::default(), Vec::new(), 0);
+        let mut pinned_epochs = PinnedEpochs::default();
         for &height in &self.heights {
             if result.read_bytes >= self.max_read_bytes || missing_bytes >= self.max_missing_bytes {
                 result.unscanned_heights.push(height);
@@ -103,7 +111,7 @@ impl Scan {
                 continue;
             };
             if recent.is_none() {
-                result.read_bytes += BLOCK_COST_BYTES + inventory.block.estimate_entry_bytes();
+                result.read_bytes += estimate_read_bytes(&inventory.block);
             }
             let (mut digests, mut batches) =
                 (HashSet::default(), inventory.compact_batches.clone());
@@ -120,10 +128,15 @@ impl Scan {
                 }
             }
             if checks_requests {
+                // A recent block precedes the pin by seconds at most, so it needs no search.
+                let (header, read_bytes) = (&inventory.block.header, &mut result.read_bytes);
+                let is_pinned = self.is_full_pinned
+                    && (recent.is_some()
+                        || pinned_epochs.contains_block(store, header, read_bytes));
                 let entries = inventory.block.entries.iter();
                 digests.extend(
                     entries
-                        .filter(|entry| entry.has_party(keyring.own_id))
+                        .filter(|entry| is_pinned || entry.has_party(keyring.own_id))
                         .map(|entry| entry.request_digest)
                         .filter(|digest| !stored.contains_key(digest)),
                 );
@@ -272,6 +285,7 @@ mod tests {
             copied_heights: [0..0, 0..0],
             max_missing_bytes: 0,
             max_read_bytes: 0,
+            is_full_pinned: false,
             replacements,
             recent_blocks,
         };

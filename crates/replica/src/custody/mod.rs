@@ -5,6 +5,7 @@
 
 pub(crate) mod holdings;
 pub(crate) mod jobs;
+mod pin;
 mod queue;
 pub(crate) mod recent;
 mod retention;
@@ -84,6 +85,8 @@ pub(crate) struct Custody {
     releases: ReleaseLog,
     recent_blocks: RecentBlocks,
     submitted_requests: SubmittedRequests,
+    /// Whether the consortium has pinned full replication. [`Duty::Party`] then covers all banks.
+    pub is_full_pinned: bool,
     pub fetcher: PayloadFetcher<Purpose>,
     spot_checker: SpotChecker,
     controls: Vec<Control>,
@@ -129,6 +132,7 @@ impl Custody {
             releases: ReleaseLog::new(chain.height),
             recent_blocks: RecentBlocks::default(),
             submitted_requests: SubmittedRequests::default(),
+            is_full_pinned: false,
             fetcher: PayloadFetcher::default(),
             spot_checker: SpotChecker::new(hash_value("spot-check-seed", &seed)),
             controls: Vec::new(),
@@ -189,7 +193,8 @@ impl Custody {
             (
                 Duty::Party,
                 list_incomplete().next().is_some()
-                    && block.entries.iter().any(|entry| entry.has_party(own_id)),
+                    && (self.is_full_pinned
+                        || block.entries.iter().any(|entry| entry.has_party(own_id))),
             ),
         ];
         for (duty, _) in duties.into_iter().filter(|&(_, is_due)| is_due) {
@@ -391,6 +396,7 @@ impl Custody {
                     heights,
                     max_missing_bytes,
                     max_read_bytes,
+                    is_full_pinned: self.is_full_pinned,
                     replacements,
                     recent_blocks,
                 };

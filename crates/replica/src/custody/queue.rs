@@ -23,7 +23,7 @@ pub(crate) enum Duty {
     LostShare,
     /// It stands in for a replaced holder.
     Substitute,
-    /// Its bank is the payer or the payee of a request.
+    /// Its bank is the payer or the payee of a request, or full replication was pinned.
     Party,
     /// So many members have released a partial batch that each of the others stores all its requests.
     PartialCopy,

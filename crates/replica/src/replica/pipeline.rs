@@ -170,6 +170,7 @@ impl Replica {
         let (now, batches) = (self.context.now, std::mem::take(&mut executed.batches));
         self.context.load_meter.record_executed(&batches);
         self.transfer_server.handle_executed(&self.context, &batches);
+        self.custody.is_full_pinned = self.executor.is_full_pinned();
         self.custody.add_block(
             &self.context,
             &self.executor.state.custody,
@@ -278,6 +279,7 @@ impl Replica {
         self.mempool
             .set_excluded_holders(state.custody.get_replacements().get_members(Height::MAX));
         let is_fill_stalled = self.history_fill.is_stalled(context.now);
+        self.custody.is_full_pinned = self.executor.is_full_pinned();
         let mut controls = self.custody.poll(context, state, certified_height, is_fill_stalled);
         if self.membership.is_admitted() && !self.is_behind {
             controls.extend(

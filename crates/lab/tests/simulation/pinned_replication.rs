@@ -1,0 +1,75 @@
+//! A member that ignores the consortium's pin of full replication.
+
+use std::sync::Arc;
+
+use wulan_lab::scenario::{FaultKind, Rate};
+use wulan_lab::simulation::Transit;
+use wulan_replica::PeerMessage;
+use wulan_types::*;
+
+use crate::custody::{record_statuses, remove_payloads};
+use crate::rules_versions::inject_proposal;
+use crate::support::*;
+
+const OWNER: ReplicaId = 3;
+
+/// Sends each peer its shard of a transfer within the owner's bank, in a child of `parent`.
+fn inject_coded_batch(transit: &mut Transit, parent: Tip) {
+    let (keys, time) = (transit.keys, transit.unix_time);
+    let [from, to] = [0, 1].map(|number| AccountId { bank: OWNER, number });
+    let (signer, transfer) =
+        (keys.create_signer("admin", OWNER, 0), Operation::Transfer { from, to, amount: 1 });
+    let request =
+        Request::sign_for_committee(&*signer, &keys.committee, time, 1, transfer, &[7; 900]);
+    let keyring = keys.create_keyring(OWNER);
+    let batch = Batch::sign_coded(&keyring, parent, time, Vec::new(), vec![request.unwrap()]);
+    for peer in 0..OWNER {
+        let share: Arc<Batch> =
+            batch.create_forms(&[batch.get_assigned_form(peer)]).unwrap().remove(0).into();
+        transit.injections.push((OWNER, peer, PeerMessage::Batch(share)));
+    }
+}
+
+/// Member 2 gets no payloads for 10 s, and suffers `fault` meanwhile. Returns whether it still has
+/// any to fetch then. The run checks that all correct members end with those that follow the pin.
+fn has_payload_backlog(pin_time: Micros, fault: FaultKind) -> bool {
+    let mut plan = create_plan(4, Policy::Fixed(ProtocolKind::Pbft), 12 * SECOND);
+    plan.scenario.phases[0].rate = Rate::Constant(5.0);
+    plan.parameters.snapshot_interval_us = SECOND;
+    mark_byzantine(&mut plan, &[OWNER]);
+    add_disruption(&mut plan, 2 * SECOND..3 * SECOND, create_fault(FaultKind::Wipe, &[OWNER]));
+    add_disruption(&mut plan, 6 * SECOND..7 * SECOND, create_fault(fault, &[2]));
+    let (mut is_pinned, mut parent) = (false, None);
+    let statuses = record_statuses(&plan, 2, |transit| {
+        if transit.time >= pin_time && !std::mem::replace(&mut is_pinned, true) {
+            inject_proposal(transit, ConsortiumAction::PinReplication(Some(Replication::Full)));
+        }
+        if let PeerMessage::Batch(batch) = &transit.message
+            && batch.id.lane == OWNER
+            && transit.time < SECOND
+        {
+            parent = parent.max(Some(batch.id.get_tip()));
+        }
+        if let Some(parent) = parent.take_if(|_| transit.time >= SECOND) {
+            inject_coded_batch(transit, parent);
+        }
+        if transit.to == 2 && transit.time <= 10 * SECOND {
+            remove_payloads(transit);
+        }
+        // The owner's replica knows nothing of that batch, and would fork its lane.
+        transit.drop_if(transit.from == OWNER && (SECOND..3 * SECOND).contains(&transit.time));
+    });
+    statuses[10].payload_backlog_blocks > 0
+}
+
+#[test]
+fn every_member_stores_a_payload_that_was_coded_after_the_pin() {
+    for fault in [FaultKind::Crash, FaultKind::Wipe] {
+        assert!(has_payload_backlog(0, fault), "{fault}");
+    }
+}
+
+#[test]
+fn pin_adds_no_copies_of_older_payloads() {
+    assert!(!has_payload_backlog(4 * SECOND, FaultKind::Crash));
+}

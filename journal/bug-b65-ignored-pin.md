@@ -1,0 +1,16 @@
+# B65: a faulty member ignored the pin of `full` replication
+
+**Found by** a model that tested consensus and had not written it, with one patched replica.
+
+**Symptom.** After `replication --pin full`, that replica's coded batches still settled, and the others stored one shard of each remittance.
+
+**Cause.** Only a lane's owner obeyed the pin. Custody followed each batch's header.
+
+**Fix.** Under the pin, a member's duty to store its own bank's requests covers every request of an epoch that was decided with it. A scan reads that from
+the epoch's decision, so the duty survives restarts and wipes, and no replicated state changed. `audit` no longer counts a request as sharded if it is also stored whole.
+
+Refusing such batches was no option. A batch belongs to no epoch, so voters cannot tell it from one that a correct owner sealed before the pin, whose lane would then stop for good.
+
+**Cost.** Those payloads have the margin of their own mode until the background fetch ends. The faulty member causes that traffic, and is not named.
+
+**Tests.** `crates/lab/tests/simulation/pinned_replication.rs`. The simulator's check of custody now includes the pin.
