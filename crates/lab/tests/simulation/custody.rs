@@ -337,18 +337,37 @@ fn repair_is_pending_until_the_ackers_of_a_compact_batch_have_its_full_form() {
     );
 }
 
-#[test]
-fn substitute_that_never_acknowledges_is_named_and_does_not_prevent_idleness() {
+/// Member 1 crashes, and member 2 gets no payload as its substitute.
+fn run_with_late_substitute(
+    rules_version: Option<wulan_types::RulesVersion>,
+) -> Vec<ReplicaStatus> {
     let mut plan = create_partial_plan(4 * SECOND);
+    plan.parameters.rules_version = rules_version;
     plan.scenario.phases[0].rate = Rate::Constant(200.0);
     add_idle_phase(&mut plan, 40.0);
     mark_byzantine(&mut plan, &[2]);
     add_disruption(&mut plan, 3 * SECOND..NEVER, create_fault(FaultKind::Crash, &[1]));
-    let statuses = record_statuses(&plan, 9, |transit| {
+    record_statuses(&plan, 9, |transit| {
         if transit.to == 2 {
             remove_payloads(transit);
         }
-    });
+    })
+}
+
+#[test]
+fn substitute_that_never_acknowledges_is_replaced_under_rules_version_4() {
+    let statuses = run_with_late_substitute(Some(4));
+    let status = &statuses[42];
+    assert!(statuses.iter().any(|status| status.late_substitutes == (2..=2).collect()));
+    assert_eq!(status.replicated_height, status.certified_height);
+    assert!(status.is_idle);
+    assert_eq!(status.replaced_holders, (1..=2).collect());
+    assert_eq!((status.member_health[2], status.fault_margin), (MemberHealth::MissingPayloads, 1));
+}
+
+#[test]
+fn substitute_that_never_acknowledges_is_named_and_does_not_prevent_idleness() {
+    let statuses = run_with_late_substitute(None);
     let status = &statuses[42];
     assert!(status.replicated_height < statuses[4].certified_height);
     assert!(status.is_idle);

@@ -141,7 +141,9 @@ impl MissingPayload {
 
     /// Returns what asking `peer` costs of the background rate.
     pub(super) fn estimate_cost_bytes(&self, peer: ReplicaId) -> usize {
-        let shard_count = self.required_shard_count.filter(|_| !self.holders.contains(peer));
+        // The owner sends single requests whole, but only the shards of a share.
+        let is_whole = self.holders.contains(peer) && !self.request_digests.is_empty();
+        let shard_count = self.required_shard_count.filter(|_| !is_whole);
         shard_count.map_or(self.byte_count, |count| {
             self.byte_count / count + SHARD_OVERHEAD_BYTES * self.request_count
         })

@@ -82,3 +82,10 @@ fn peer_that_never_answers_does_not_hold_back_a_fetched_payload() {
 fn retries_of_a_stalled_fetch_reach_its_last_payload() {
     assert!(fetch_only_available_share(300, |_| 900 * MILLISECOND).is_some());
 }
+
+#[test]
+fn share_from_its_owner_costs_the_background_rate_only_its_shards() {
+    let batch = create_coded_batch(&TestCluster::new(31), OWNER);
+    let share_bytes = batch.create_share(0).unwrap().get_bytes().len();
+    assert!(MissingPayload::for_batch(1, &batch).estimate_cost_bytes(OWNER) <= share_bytes);
+}
