@@ -7,7 +7,11 @@
 **Cause.** Stopped replicas seal no heartbeats. A first cut with new batches of few lanes keeps the old median, and its requests executed.
 
 **Fix.** Outside the rules: after a start, or 3 s without a block, a replica seals no request while ledger time is over 1 s behind its
-clock. That wait ends 1 s and four round trips after blocks resume, so a wrong clock only delays.
+clock. That wait ends once blocks have flowed for 1 s and four round trips, so a wrong clock only delays.
+
+The first fix timed the wait from the first certified block. A model that tested it found that with one member down, an old block is
+certified 2 s before the lanes start, and the wait was over by then. Each block now counts for at most 250 ms
+(`requests_wait_for_several_blocks_while_ledger_time_is_stale`).
 
 **What cannot be fixed.** A cut that was proposed before a stall may have committed at one replica, so all must execute it with the same
 time. Its receipts are dated when the requests were accepted, not when they arrive. A faulty lane need not wait, and can have a request

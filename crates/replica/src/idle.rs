@@ -25,8 +25,10 @@ pub(crate) const MAX_CLOCK_DRIFT: u64 = SECOND;
 /// After a start, or this long without a block, requests wait for a current ledger time.
 const MIN_OUTAGE_DURATION: Micros = 3 * SECOND;
 const MAX_TIME_LAG: Micros = SECOND;
-/// With a few round trips, this ends the wait after blocks resume, since the own clock may be wrong.
+/// The wait ends after blocks have flowed for this long and a few round trips, since the own clock
+/// may be wrong. One block counts for at most `MAX_BLOCK_GAP`.
 const MAX_REQUEST_DELAY: Micros = SECOND;
+const MAX_BLOCK_GAP: Micros = 250 * MILLISECOND;
 const MAX_DEFERRED_LOOKUPS: usize = 1_024;
 
 /// A query about a request or a period that has expired by the clock, but not yet by ledger time.
@@ -60,9 +62,10 @@ pub(crate) struct IdleDetector {
     /// The ledger time of the latest certified block, and when it last rose.
     certified_time: Micros,
     advanced_at: Micros,
-    /// When this process last certified a block, and the first one after the latest outage.
+    /// When this process last certified a block.
     certified_at: Option<Micros>,
-    resumed_at: Micros,
+    /// For how long blocks must still flow until requests no longer wait after an outage.
+    remaining_delay_us: Micros,
     /// The latest valid reading of each peer that no own batch has carried.
     readings: Vec<(Option<Signed<ClockReading>>, IntervalLimit)>,
     send_limit: IntervalLimit,
@@ -172,10 +175,9 @@ impl IdleDetector {
 
     /// Returns whether a request that is sealed now could get the ledger time from before an
     /// outage. The first cuts after one may hold new batches of too few lanes to move the median.
-    fn is_ledger_time_stale(&self, context: &Context, state: &ChainState) -> bool {
-        let max_delay = MAX_REQUEST_DELAY + 4 * context.environment.get_quorum_round_trip();
+    pub fn is_ledger_time_stale(&self, context: &Context, state: &ChainState) -> bool {
         context.get_unix_time().saturating_sub(state.ledger_time) > MAX_TIME_LAG
-            && (self.is_in_outage(context.now) || context.now < self.resumed_at + max_delay)
+            && (self.is_in_outage(context.now) || self.remaining_delay_us > 0)
     }
 
     /// Follows a certified block, and removes the `refusals` that only idleness has caused.
@@ -187,9 +189,17 @@ impl IdleDetector {
         refusals: &mut Vec<(Digest, Refusal)>,
     ) {
         let (now, second) = (context.now, context.now / SECOND);
-        if self.is_in_outage(now) {
-            self.resumed_at = now;
-        }
+        self.remaining_delay_us = match self.certified_at {
+            _ if context.get_unix_time()
+                <= block.header.ledger_time.saturating_add(MAX_TIME_LAG) =>
+            {
+                0
+            }
+            Some(time) if !self.is_in_outage(now) => {
+                self.remaining_delay_us.saturating_sub(now.saturating_sub(time).min(MAX_BLOCK_GAP))
+            }
+            _ => MAX_REQUEST_DELAY + 4 * context.environment.get_quorum_round_trip(),
+        };
         self.certified_at = Some(now);
         let earlier_count = if self.request_count.0 == second { self.request_count.1 } else { 0 };
         self.request_count = (second, earlier_count + block.entries.len() + refusals.len());
