@@ -80,11 +80,15 @@ impl State {
             _ if authority.role != Role::Admin => Err(Rejection::NotAuthorized),
             Operation::Bank(action) => {
                 let apply = |state: &mut Self| state.apply_bank_action(authority.bank, action);
-                self.write_setting(operation.get_setting_write(id), apply)
+                self.write_setting(operation.get_setting_write(id, self.rules_version), apply)
                     .map(|()| Outcome::Applied)
             }
             Operation::Consortium(request) => self
-                .apply_consortium_request(request, operation.get_setting_write(id), position)
+                .apply_consortium_request(
+                    request,
+                    operation.get_setting_write(id, self.rules_version),
+                    position,
+                )
                 .map(|()| Outcome::Applied),
         }
     }

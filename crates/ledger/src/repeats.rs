@@ -37,7 +37,8 @@ impl State {
                 if role == Role::Admin && self.is_bank_action_in_effect(bank, action) =>
             {
                 // The admin gets a confirmation, which no older request may undo.
-                _ = self.write_setting(operation.get_setting_write(id), |_| Ok(()));
+                _ = self
+                    .write_setting(operation.get_setting_write(id, self.rules_version), |_| Ok(()));
                 true
             }
             Operation::Consortium(request) => self.is_proposal_applied(&request.proposal),

@@ -132,8 +132,10 @@ impl<'a> LedgerModel<'a> {
                 {
                     expected_outcomes = [Some(repeat); OUTCOME_COUNT];
                     if let Operation::Bank(_) = entry.operation {
-                        let write = (entry.operation.get_setting_write(&entry.id))
-                            .filter(|write| !self.authority.is_superseded(write));
+                        let write = (entry
+                            .operation
+                            .get_setting_write(&entry.id, self.authority.rules_version))
+                        .filter(|write| !self.authority.is_superseded(write));
                         self.authority.setting_times.extend(write);
                     }
                 }
@@ -210,7 +212,7 @@ impl<'a> LedgerModel<'a> {
             self.authority.list_rejections(ledger_time, signer, operation, |account| {
                 self.get_balance(account)
             });
-        let write = operation.get_setting_write(&entry.id);
+        let write = operation.get_setting_write(&entry.id, self.authority.rules_version);
         if write.is_some_and(|write| self.authority.is_superseded(&write)) {
             rejections.push(Rejection::Superseded);
         }

@@ -143,7 +143,9 @@ impl Model {
             let is_bank_action = matches!(request.operation, Operation::Bank(_));
             let repeat_outcome = (self.find_repeat_outcome(bank, &request.operation))
                 .filter(|_| !is_bank_action || self.admins.contains_key(&id.terminal));
-            let write = request.operation.get_setting_write(&id);
+            let write = request
+                .operation
+                .get_setting_write(&id, self.parameters.get_initial_rules_version());
             self.is_superseded = write.is_some_and(|(setting, time)| {
                 self.setting_writes
                     .iter()

@@ -161,3 +161,20 @@ fn proposal_with_a_future_creation_time_undoes_no_suspension() {
         assert_eq!(fixture.run_operation(ADMIN, operation), expected, "{created_at:?}");
     }
 }
+
+#[test]
+fn back_dated_submission_does_not_lower_the_time_of_a_proposal() {
+    let mut fixture = Fixture::new();
+    fixture.ledger.set_rules_version(4);
+    for (proposal_age_s, request_age_s, expected) in
+        [(0, 25, Applied), (5, 0, Rejected(Superseded))]
+    {
+        let action = ConsortiumAction::SetSuspended { bank: 1, is_suspended: expected == Applied };
+        let (created_at, expires_at) = (Some(START_TIME - proposal_age_s * SECOND), Micros::MAX);
+        let proposal = ConsortiumProposal { created_at, action, nonce: 0, expires_at };
+        let operation =
+            fixture.approve_proposal(proposal, &[0, 1, 2].map(|bank| ("admin", bank, 0)));
+        let request = fixture.sign_request(ADMIN, START_TIME - request_age_s * SECOND, operation);
+        assert_eq!(fixture.commit_requests(&[request]).entries[0].outcome, expected);
+    }
+}
