@@ -248,7 +248,7 @@ pub enum TransferResponse {
     Unavailable,
     SnapshotLease,
     Headers(Vec<BlockHeader>),
-    /// A chunk exceeds the quota. The sender may well hold it.
+    /// A request for blocks or chunks exceeds the quota. The sender may well hold them.
     Busy,
 }
 

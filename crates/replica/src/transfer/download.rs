@@ -289,6 +289,7 @@ impl Downloader {
         is_in_mempool: impl Fn(&BatchId) -> bool,
     ) -> usize {
         let bytes_before = self.buffered_bytes;
+        let is_busy = matches!(response, TransferResponse::Busy);
         let is_useful = match (&tag, response) {
             (&BlockTag::Headers(last_height), TransferResponse::Headers(headers)) => {
                 let valid =
@@ -337,7 +338,10 @@ impl Downloader {
         if !is_late {
             self.reset_batches(&tag);
         }
-        context.fetches.record_result(context.now, self.get_kind(), from, is_useful);
+        match is_busy {
+            true => context.fetches.record_busy(context.now, self.get_kind(), from),
+            false => context.fetches.record_result(context.now, self.get_kind(), from, is_useful),
+        }
         self.buffered_bytes - bytes_before
     }
 

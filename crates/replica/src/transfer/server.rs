@@ -62,8 +62,10 @@ impl RecentMetadata {
 struct Quota {
     job_count: usize,
     lease_limit: IntervalLimit,
-    /// With their send times.
-    paced_responses: VecDeque<(Micros, PeerMessage)>,
+    /// In order of their ids. Reads finish in any order, and the peer needs its oldest request first.
+    paced_responses: VecDeque<(u64, PeerMessage)>,
+    /// One for each paced response.
+    send_times: VecDeque<Micros>,
 }
 
 #[derive(Default)]
@@ -137,8 +139,14 @@ impl TransferServer {
         request: TransferRequest,
     ) {
         let quota = self.quotas.entry(peer).or_default();
-        let refusal =
-            matches!(request, TransferRequest::Chunk { .. }).then_some(TransferResponse::Busy);
+        let refusal = matches!(
+            request,
+            TransferRequest::Chunk { .. }
+                | TransferRequest::Batches(_)
+                | TransferRequest::Headers { .. }
+                | TransferRequest::Metadata { .. }
+        )
+        .then_some(TransferResponse::Busy);
         // Without its leases, the peer would lose the snapshot that it is being sent.
         let is_lease_due = matches!(request, TransferRequest::SnapshotLease { .. })
             && quota.lease_limit.try_pass(context.now, MIN_LEASE_INTERVAL / 2);
@@ -206,7 +214,9 @@ impl TransferServer {
         if message.get_priority() == Priority::Control {
             context.send_to_peer(peer, message);
         } else {
-            quota.paced_responses.push_back((drained_at.saturating_sub(BURST_DURATION), message));
+            let index = quota.paced_responses.partition_point(|(other, _)| *other <= id);
+            quota.paced_responses.insert(index, (id, message));
+            quota.send_times.push_back(drained_at.saturating_sub(BURST_DURATION));
         }
     }
 
@@ -214,11 +224,12 @@ impl TransferServer {
     pub fn send_responses(&mut self, context: &mut Context) -> Option<Micros> {
         let now = context.now;
         let next_times = self.quotas.iter_mut().filter_map(|(&peer, quota)| {
-            let responses = &mut quota.paced_responses;
-            while let Some((_, message)) = responses.pop_front_if(|(send_at, _)| *send_at <= now) {
+            while quota.send_times.pop_front_if(|send_at| *send_at <= now).is_some()
+                && let Some((_, message)) = quota.paced_responses.pop_front()
+            {
                 context.send_to_peer(peer, message);
             }
-            responses.front().map(|&(send_at, _)| send_at)
+            quota.send_times.front().copied()
         });
         next_times.min()
     }
