@@ -116,7 +116,11 @@ impl State {
     fn count_inactive_replicas(&self, bank: ReplicaId) -> usize {
         let others = (0..).zip(self.totals.members.iter()).filter(|&(id, _)| bank != id);
         others
-            .filter(|(_, member)| !(self.rules_version >= 4 && member.is_suspended))
+            .filter(|(_, member)| {
+                // A block that retires more than f keys at once may never be certified.
+                let is_adopted = self.committee.keys.contains(&member.identity.signing_key);
+                !(self.rules_version >= 4 && member.is_suspended && is_adopted)
+            })
             .filter(|(_, member)| !self.active_keys.contains(&member.identity.signing_key))
             .count()
     }

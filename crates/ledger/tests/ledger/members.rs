@@ -237,6 +237,13 @@ fn suspended_member_that_never_starts_blocks_no_other_replacement() {
         assert_eq!(replace_replica_keys(&mut fixture, 1), Rejected(TooManyKeyChanges));
         let suspension = ConsortiumAction::SetSuspended { bank: 2, is_suspended: true };
         assert_eq!(fixture.run_consortium_action(suspension), Applied);
+        // One epoch still retires at most f keys.
+        assert_eq!(replace_replica_keys(&mut fixture, 1), Rejected(TooManyKeyChanges));
+        let identity = fixture.commit_requests(&[]).members[2].identity.clone();
+        let members = vec![MemberChange::Update { bank: 2, identity, lane_position: 1 }];
+        let change = KeyChange { number: 1, closed_day_count: 0, members };
+        let header = borsh::BorshDeserialize::deserialize_reader(&mut std::io::repeat(0)).unwrap();
+        fixture.ledger.set_committee(&fixture.cluster.committee.create_successor(&header, &change));
         assert_eq!(replace_replica_keys(&mut fixture, 1), expected);
     }
 }
