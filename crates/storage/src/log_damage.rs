@@ -5,12 +5,15 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use wulan_types::Height;
 
 use crate::layout::SegmentId;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct LogDamage {
     lost_byte_counts: BTreeMap<SegmentId, u128>,
+    /// The latest snapshot, if neither it nor its predecessor is usable.
+    pub lost_snapshot_height: Option<Height>,
     /// The first segment after that start. A rejoin that is logged from there on voids the lost records.
     pub next_segment: SegmentId,
 }
@@ -22,12 +25,13 @@ impl LogDamage {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.lost_byte_counts.is_empty()
+        self.lost_byte_counts.is_empty() && self.lost_snapshot_height.is_none()
     }
 
-    /// Returns whether no segment has lost more in `other`.
+    /// Returns whether `other` has lost nothing more.
     pub fn covers_damage(&self, other: &Self) -> bool {
         (other.lost_byte_counts.iter())
             .all(|(segment, count)| self.lost_byte_counts.get(segment) >= Some(count))
+            && other.lost_snapshot_height <= self.lost_snapshot_height
     }
 }

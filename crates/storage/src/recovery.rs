@@ -198,10 +198,11 @@ impl Recovery {
             // The gap keeps the evidence, in case of a crash before the replica has acted on it.
             replay.next_segment += 1;
         }
+        let latest_height = manifest.snapshots.last().map(|own| own.certificate.manifest.height);
+        replay.damage.lost_snapshot_height = latest_height.filter(|_| self.is_snapshot_lost);
         let is_known = replay.rejoin_segment >= Some(manifest.log_damage.next_segment)
             && manifest.log_damage.covers_damage(&replay.damage);
-        replay.summary.is_damaged =
-            self.is_snapshot_lost || !(replay.damage.is_empty() || is_known);
+        replay.summary.is_damaged = !(replay.damage.is_empty() || is_known);
         Ok(replay)
     }
 

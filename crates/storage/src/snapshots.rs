@@ -105,6 +105,7 @@ impl Snapshots {
             let (replay_segment, replay_offset) =
                 self.advance_replay_segment(&certificate.manifest)?;
             manifest.replay_offset = replay_offset;
+            manifest.log_damage.lost_snapshot_height = None;
             catalog.publish_heights([CertifiedHeight { height, stored: None }]);
             manifest.durable_height = manifest.durable_height.max(height);
             self.record_coverage(manifest)?;

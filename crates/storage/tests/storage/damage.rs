@@ -273,3 +273,19 @@ fn an_undecodable_record_with_a_valid_checksum_is_damage() {
     fs::write(&log.segment_path, &log.bytes).unwrap();
     assert!(recover_directory(log.directory.path()).is_damaged);
 }
+
+#[test]
+fn a_lost_snapshot_counts_until_a_rejoin_follows_its_discovery() {
+    let (directory, config) = (tempdir().unwrap(), create_config(1 << 20));
+    for height in [10, 20] {
+        Harness::open(directory.path(), &config).commit_snapshot(height);
+        find_files(directory.path(), "chunk")
+            .iter()
+            .for_each(|path| fs::remove_file(path).unwrap());
+        let mut harness = Harness::open(directory.path(), &config);
+        assert!(harness.recovered.is_damaged, "height {height}");
+        harness.append_and_sync(vec![Record::RejoinState { is_rejoining: true }]);
+        drop(harness);
+        assert!(!recover_directory(directory.path()).is_damaged, "height {height}");
+    }
+}
