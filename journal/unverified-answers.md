@@ -24,7 +24,7 @@ entry moved money, belongs to a page, or still holds its reference. This is the 
 
 | Answer | Why |
 |---|---|
-| Completeness of a page whose blocks f + 1 replicas have pruned | One archive may be the only copy. The home replica's is preferred, and each row is still checked and proven. |
+| Completeness of a page whose blocks f + 1 replicas have pruned | One archive may be the only copy. The home replica's is preferred, each row is still checked and proven, and the page must end in a pruned block. |
 | Open net positions, and balances in a table | They differ between heights, and no client acts on them. `balance` and closed days give proofs. |
 | The background refresh of keys in a process's first minute | It would open f + 1 connections for every command. An unknown signature, a statement and `members` each cause a further refresh. |
 | Anything over HTTP | The API speaks for one replica. The manual says what the caller must compare. |

@@ -7,13 +7,15 @@ use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep, timeout};
-use wulan_types::{QueryAnswer, QueryKind, Refusal, ReplicaId, Threshold};
+use wulan_types::{QueryAnswer, QueryKind, Refusal, ReplicaId, ReplicaSet, Threshold};
 
 use crate::settlement::{FIRST_BACKOFF, MAX_BACKOFF};
 use crate::{Client, ClientError};
 
 /// How long a poll waits for its first f + 1 replicas, and before it repeats an answered query.
 const POLL_DELAY: Duration = Duration::from_millis(250);
+/// How long a poll waits for all replicas, where any one of them may improve its answer.
+const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(1);
 
 type QueryResult = Result<QueryAnswer, ClientError>;
 
@@ -25,6 +27,8 @@ pub(crate) struct ReplicaPoll<'a> {
     started_at: Instant,
     replica_count: usize,
     asked_count: usize,
+    /// They are asked, but the poll does not count on them.
+    late_replicas: ReplicaSet,
     /// Each yields its replica, the backoff of its repetition, and its result.
     queries: FuturesUnordered<BoxFuture<'a, (ReplicaId, Duration, QueryResult)>>,
     results: BTreeMap<ReplicaId, QueryResult>,
@@ -32,16 +36,22 @@ pub(crate) struct ReplicaPoll<'a> {
 
 impl<'a> ReplicaPoll<'a> {
     pub(crate) fn new(client: &'a Client, kind: QueryKind) -> Self {
+        let late_replicas = client.0.state.lock().late_replicas;
         let mut poll = Self {
             client,
             kind,
             started_at: Instant::now(),
             replica_count: client.0.cluster.get_committee().get_size(),
             asked_count: 0,
+            late_replicas,
             queries: FuturesUnordered::new(),
             results: BTreeMap::new(),
         };
-        poll.ask_replicas(poll.get_threshold(Threshold::ExecutionResult));
+        while poll.asked_count < poll.replica_count
+            && poll.list_awaited().get_count() < poll.get_threshold(Threshold::ExecutionResult)
+        {
+            poll.ask_replicas(poll.asked_count + 1);
+        }
         poll
     }
 
@@ -49,11 +59,29 @@ impl<'a> ReplicaPoll<'a> {
         threshold.get_size(self.replica_count)
     }
 
+    /// Lists the replicas that have been asked, from the home replica on.
+    fn list_asked(&self) -> impl Iterator<Item = ReplicaId> + use<> {
+        let ids = 0..self.replica_count as ReplicaId;
+        ids.cycle().skip(self.client.0.home_replica.into()).take(self.asked_count)
+    }
+
+    fn list_awaited(&self) -> ReplicaSet {
+        let silent: ReplicaSet =
+            self.list_asked().filter(|id| !self.results.contains_key(id)).collect();
+        silent.subtract(self.late_replicas)
+    }
+
     fn ask_replicas(&mut self, count: usize) {
-        for offset in std::mem::replace(&mut self.asked_count, count)..count {
-            let replica = (usize::from(self.client.0.home_replica) + offset) % self.replica_count;
-            self.start_query(replica as ReplicaId, Duration::ZERO);
+        let previous_count = std::mem::replace(&mut self.asked_count, count);
+        for replica in self.list_asked().skip(previous_count) {
+            self.start_query(replica, Duration::ZERO);
         }
+    }
+
+    /// Keeps one silent replica from delaying each page of a long read.
+    fn record_late_replicas(&self) {
+        let late_replicas = &mut self.client.0.state.lock().late_replicas;
+        *late_replicas = late_replicas.unite(self.list_awaited());
     }
 
     fn start_query(&mut self, replica: ReplicaId, delay: Duration) {
@@ -73,7 +101,7 @@ impl<'a> ReplicaPoll<'a> {
         if let Some(reason) = self.find_refusal().filter(|&reason| self.is_conclusive(reason)) {
             return Err(ClientError::Refused(reason));
         }
-        if self.results.len() == self.asked_count || self.results.values().any(Result::is_err) {
+        if self.list_awaited().get_count() == 0 || self.results.values().any(Result::is_err) {
             self.ask_replicas(self.replica_count);
         }
         let query_timeout = self.client.get_query_timeout();
@@ -89,14 +117,22 @@ impl<'a> ReplicaPoll<'a> {
                         .find_refusal()
                         .map_or(ClientError::Timeout, ClientError::Refused));
                 }
-                _ => self.ask_replicas(self.replica_count),
+                _ => {
+                    self.record_late_replicas();
+                    self.ask_replicas(self.replica_count);
+                }
             }
         };
         if let Err(error @ ClientError::Signer(_)) = result {
             return Err(error);
         }
         self.start_query(replica, if result.is_ok() { backoff.max(POLL_DELAY) } else { backoff });
-        self.results.insert(replica, result);
+        let is_first_result = self.results.insert(replica, result).is_none();
+        if is_first_result && self.started_at.elapsed() < POLL_DELAY {
+            self.client.0.state.lock().late_replicas.remove(replica);
+        } else if self.started_at.elapsed() > STRAGGLER_TIMEOUT {
+            self.record_late_replicas();
+        }
         Ok(())
     }
 
@@ -113,7 +149,10 @@ impl<'a> ReplicaPoll<'a> {
 
     /// Returns whether every replica has a result, or has had ample time for one.
     pub(crate) fn has_all_prompt_results(&self) -> bool {
-        self.results.len() == self.replica_count || self.started_at.elapsed() > 4 * POLL_DELAY
+        let has_all =
+            self.asked_count == self.replica_count && self.list_awaited().get_count() == 0;
+        (has_all && self.get_home_result().is_some())
+            || self.started_at.elapsed() > STRAGGLER_TIMEOUT
     }
 
     /// Returns the first answer whose key f + 1 answers have.

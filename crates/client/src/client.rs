@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use wulan_types::{
     ClientSigner, KeyHistory, Micros, Operation, QueryAnswer, QueryKind, Refusal, ReplicaId,
-    Request, RequestId, SECOND, Threshold,
+    ReplicaSet, Request, RequestId, SECOND, Threshold,
 };
 
 use crate::agreement::ReplicaPoll;
@@ -53,6 +53,8 @@ pub(crate) struct State {
     pub(crate) terminal: Terminal,
     home_connection: Option<Connection>,
     standby_renewed_at: Micros,
+    /// Those that have kept a poll waiting, and have not answered one in time since.
+    pub(crate) late_replicas: ReplicaSet,
     waiters: BTreeMap<Ticket, oneshot::Sender<Completion>>,
 }
 
@@ -180,6 +182,7 @@ impl Client {
             terminal: Terminal::new(cluster.clone(), signer.clone(), home_replica),
             home_connection: None,
             standby_renewed_at: cluster.get_time(),
+            late_replicas: ReplicaSet::default(),
             waiters: BTreeMap::new(),
         });
         Self(Arc::new(Shared { cluster, home_replica, options, state, signer }))

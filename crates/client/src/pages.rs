@@ -3,7 +3,8 @@
 
 use tokio::time::Instant;
 use wulan_types::{
-    EntryPosition, MAX_PAGE_ROWS, Page, PageScope, QueryAnswer, Refusal, StatementRow, Threshold,
+    EntryPosition, Height, MAX_PAGE_ROWS, Page, PageScope, QueryAnswer, Refusal, StatementRow,
+    Threshold,
 };
 
 use crate::agreement::ReplicaPoll;
@@ -60,12 +61,22 @@ fn has_quorum_of_answers(poll: &ReplicaPoll) -> bool {
     poll.list_answers().len() >= poll.get_threshold(Threshold::Liveness)
 }
 
+fn is_pruned(poll: &ReplicaPoll) -> bool {
+    poll.count_refusals(Refusal::TooOld) >= poll.get_threshold(Threshold::Refusal)
+}
+
+enum SelectedPage {
+    Agreed(Page),
+    /// One replica's.
+    Archived(Page),
+}
+
 /// Returns the page that the results of `poll` justify so far.
 fn select_page(
     poll: &ReplicaPoll,
     start: EntryPosition,
     accepts_one_archive: bool,
-) -> Option<Page> {
+) -> Option<SelectedPage> {
     let pages = list_pages(poll);
     let prefix = find_common_prefix(&pages, poll.get_threshold(Threshold::ExecutionResult))
         .filter(|prefix| prefix.is_complete || prefix.next > start);
@@ -76,17 +87,18 @@ fn select_page(
             || has_quorum_of_answers(poll)
     };
     if prefix.as_ref().is_some_and(is_sufficient) {
-        return prefix;
+        return prefix.map(SelectedPage::Agreed);
     }
     // Once a correct replica has pruned these blocks, one archive may hold the only copy.
-    let is_pruned = poll.count_refusals(Refusal::TooOld) >= poll.get_threshold(Threshold::Refusal);
+    let has_progress =
+        |page: &Page| !page.rows.is_empty() || page.next.height > start.height.max(1);
     let archived_page =
-        (pages.iter().find(|page| accepts_one_archive && is_pruned && page.next > start))
-            .map(|&page| Page { is_complete: false, ..page.clone() });
+        (pages.iter().find(|page| accepts_one_archive && is_pruned(poll) && has_progress(page)))
+            .map(|&page| SelectedPage::Archived(Page { is_complete: false, ..page.clone() }));
     if archived_page.is_some() && poll.get_home_result().is_some_and(Result::is_ok) {
         return archived_page;
     }
-    prefix.or(archived_page).filter(|_| poll.has_all_prompt_results())
+    prefix.map(SelectedPage::Agreed).or(archived_page).filter(|_| poll.has_all_prompt_results())
 }
 
 /// Returns the empty page that names the home replica's oldest block, or an older one if no
@@ -145,12 +157,46 @@ impl Client {
         loop {
             poll.receive_result().await?;
             let page = match start {
-                EntryPosition::OLDEST_RETAINED => select_oldest_page(&poll),
+                EntryPosition::OLDEST_RETAINED => {
+                    select_oldest_page(&poll).map(SelectedPage::Agreed)
+                }
                 _ => select_page(&poll, start, accepts_one_archive),
             };
-            if let Some(page) = page {
-                return Ok(page);
+            match page {
+                Some(SelectedPage::Agreed(page)) => return Ok(page),
+                Some(SelectedPage::Archived(page)) => {
+                    drop(poll);
+                    return Ok(self.limit_to_pruned_blocks(scope, start, page).await);
+                }
+                None => {}
             }
         }
+    }
+
+    /// Halves one archive's `page` until it ends in a pruned block, as it starts in one. Otherwise
+    /// its `next` could skip retained and future blocks.
+    async fn limit_to_pruned_blocks(
+        &self,
+        scope: PageScope,
+        start: EntryPosition,
+        mut page: Page,
+    ) -> Page {
+        let first_height = start.height.max(1);
+        let mut last_height = page.next.height - Height::from(page.next.index == 0);
+        while last_height > first_height && !self.is_block_pruned(scope, last_height).await {
+            last_height = first_height.midpoint(last_height);
+            page.next = EntryPosition { height: last_height + 1, index: 0 };
+        }
+        page.rows.truncate(get_rows_before(&page, page.next).len());
+        page
+    }
+
+    async fn is_block_pruned(&self, scope: PageScope, height: Height) -> bool {
+        let mut poll =
+            ReplicaPoll::new(self, scope.create_query(EntryPosition { height, index: 0 }, 1));
+        while !(is_pruned(&poll) || has_quorum_of_answers(&poll) || poll.has_all_prompt_results())
+            && poll.receive_result().await.is_ok()
+        {}
+        is_pruned(&poll)
     }
 }

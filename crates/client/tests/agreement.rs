@@ -199,3 +199,49 @@ async fn one_replica_cannot_invent_a_currency() {
     .await;
     assert_eq!(create_client(&keys, TIMEOUT).read_currency().await.unwrap(), None);
 }
+
+#[tokio::test]
+async fn one_archive_cannot_skip_blocks_that_others_retain() {
+    for (liar, false_height) in [(0, 10), (2, 10), (2, Height::MAX)] {
+        let keys = start_refusing_servers(move |keyring, kind| match kind {
+            QueryKind::Feed { start, .. } if start.height >= 3 => Ok(QueryAnswer::Page(Page {
+                next: start.max(create_position(10)),
+                ..create_page(start)
+            })),
+            _ if keyring.own_id == liar => Ok(QueryAnswer::Page(Page {
+                next: create_position(false_height),
+                ..Page::default()
+            })),
+            _ => Err(Refusal::TooOld),
+        })
+        .await;
+        let (client, start) = (create_client(&keys, TIMEOUT), create_position(1));
+        assert_eq!(
+            client.read_page(PageScope::Bank(0), start, 100).await.unwrap(),
+            create_page(start)
+        );
+    }
+}
+
+/// Replica 1 ignores its first query. Without a substitute, replicas 0 and 1 would end the second
+/// poll before any other is asked.
+#[tokio::test]
+async fn a_poll_asks_a_substitute_for_a_replica_that_was_late() {
+    let (sender, mut queries) = tokio::sync::mpsc::unbounded_channel();
+    let keys = servers::start_message_servers(move |keyring, message| {
+        let digest = message.compute_digest(&keyring.committee.cluster_id);
+        let ClientMessage::Query(signed) = message else { return None };
+        let QueryKind::Feed { start, .. } = signed.query.kind else { return None };
+        _ = sender.send((keyring.own_id, start.height));
+        let answer = QueryAnswer::Page(create_page(start));
+        ((keyring.own_id, start.height) != (1, 1))
+            .then(|| encode(&ServerMessage::Answer { digest, answer }))
+    })
+    .await;
+    let client = create_client(&keys, TIMEOUT);
+    for height in [1, 2] {
+        client.read_page(PageScope::Bank(0), create_position(height), 100).await.unwrap();
+    }
+    let substitute_query = async { while queries.recv().await != Some((2, 2)) {} };
+    tokio::time::timeout(TIMEOUT, substitute_query).await.unwrap();
+}
