@@ -2,6 +2,7 @@
 
 import datetime
 import re
+import time
 from xml.etree import ElementTree
 
 import pytest
@@ -158,6 +159,14 @@ def test_a_rejected_transaction_stays_rejected(pay_text, tmp_path, number, name)
         assert pay_text(text, name=name).transactions[0].code == "unknown_account"
 
 
+def test_a_rejection_outlasts_other_messages_at_its_path(pay_text, tmp_path):
+    messages = [format_pacs_008((number, "1", "invoice", IBAN)) for number in (71, 72, 73)]
+    for account_map in (ACCOUNT_MAP.replace("1-2", "1-999999"), ACCOUNT_MAP):
+        (tmp_path / "map.csv").write_text(account_map)
+        for text in messages:
+            assert [item.code for item in pay_text(text).transactions] == ["unknown_account"]
+
+
 def test_a_late_delivery_has_the_age_of_its_message(pay_text):
     text = format_pacs_008((33, "1")).replace(CREATION_TIME, "2025-01-08T09:00:00Z")
     with pytest.raises(ValueError, match="--allow-old-file"):
@@ -240,3 +249,23 @@ def test_a_statement_has_every_kind_of_row_and_any_text(network, tmp_path):
     ]
     lines = [element.text for element in ElementTree.parse(path).iterfind(".//{*}Ustrd")]
     assert lines == ["hex:ff00", "hex:ff00", "\ufffd" + "é" * 139, "é", "]]>"]
+
+
+@pytest.mark.parametrize(
+    ("number", "element"), [(74, ""), (75, "<CreDtTm>9999-12-31T00:00:00+00:00</CreDtTm>")]
+)
+def test_a_message_of_unknown_age_needs_the_option(pay_text, number, element):
+    text = re.sub("<CreDtTm>.*</CreDtTm>", element, format_pacs_008((number, "1")))
+    with pytest.raises(ValueError, match=r"unknown age.*--allow-old-file"):
+        pay_text(text)
+    assert pay_text(text, allow_old_file=True).transactions[0].status == "settled"
+
+
+@pytest.mark.parametrize(
+    ("number", "lead_hours", "pattern"),
+    [(76, -24, "%FT24:00:00Z"), (77, -5, "%FT%T.123456789012-05:00"), (78, 12, "%FT%T")],
+)
+def test_any_recent_creation_time_is_paid(pay_text, number, lead_hours, pattern):
+    creation_time = time.strftime(pattern, time.gmtime(time.time() + 3_600 * lead_hours))
+    text = format_pacs_008((number, "1")).replace(CREATION_TIME, creation_time)
+    assert pay_text(text).transactions[0].status == "settled"

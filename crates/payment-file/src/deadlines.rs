@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use wulan_types::{DEFAULT_REFERENCE_WINDOW, Micros, Parameters};
 
-use crate::row_result::{PendingRequests, UNKNOWN_TAG};
+use crate::row_result::{PendingRequests, UNKNOWN_TAG, UNKNOWN_TIME};
 
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Deadlines {
@@ -58,6 +58,13 @@ impl Deadlines {
             None => (self.queried_at)
                 .saturating_add(self.window_us.saturating_sub(self.margin_us).max(self.margin_us)),
         }
+    }
+
+    /// Returns a time before which no run has accepted a message with the `CreDtTm` `created_at`.
+    /// The sender's clock may be ahead by a hundredth of the window.
+    pub fn compute_earliest_delivery(&self, created_at: Option<Micros>) -> Micros {
+        let earliest = created_at.map(|time| time.saturating_sub(self.window_us / 100));
+        earliest.filter(|&time| time <= self.queried_at).unwrap_or(UNKNOWN_TIME)
     }
 
     /// Returns whether a copy of a file of `age_us` can have been paid before the window.

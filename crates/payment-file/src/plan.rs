@@ -98,6 +98,8 @@ pub struct Plan {
     pub(crate) results: Vec<RowResult>,
     /// Sorted.
     pub(crate) unmatched: Vec<Source>,
+    /// See [`Reconciliation::absent_rejections`].
+    pub(crate) absent_rejections: Vec<Source>,
     pub(crate) is_new_list: bool,
     pub(crate) earlier_results: Option<File>,
     pub(crate) journal: Option<Journal>,
@@ -149,13 +151,15 @@ impl Plan {
         reconciliation
             .verify_settlements(ledger, &list, journal.as_ref(), &statuses, &deadlines)
             .await?;
-        let Reconciliation { results, unmatched, unreported_payments, .. } = reconciliation;
+        let Reconciliation { results, unmatched, absent_rejections, unreported_payments, .. } =
+            reconciliation;
         let is_new_list = options.new_list == Some(list.id) && !unmatched.is_empty();
         let plan = Self {
             list,
             paths,
             results,
             unmatched,
+            absent_rejections,
             is_new_list,
             earlier_results,
             journal,
@@ -166,7 +170,8 @@ impl Plan {
         } else {
             plan.check_rerun_rule()?;
         }
-        let created_at = plan.list.message.as_ref().and_then(|message| message.created_at);
+        let created_at = (plan.list.message.as_ref())
+            .map(|message| plan.deadlines.compute_earliest_delivery(message.created_at));
         plan.check_age(modified_at.min(created_at.unwrap_or(Micros::MAX)), ledger.get_time())?;
         Ok(plan)
     }
@@ -258,6 +263,12 @@ impl Plan {
             let cause = match pending.filter(|_| is_late).map(|pending| pending.first_created_at) {
                 Some(UNKNOWN_TIME) => "may have been sent by release 0.2.0 at any time".into(),
                 Some(sent_at) => format!("was first sent {} ago", format_age(sent_at)),
+                None if is_file_too_old
+                    && written_at == UNKNOWN_TIME
+                    && self.list.message.is_some() =>
+                {
+                    "has an unknown age, because CreDtTm is missing or in the future".into()
+                }
                 None if is_file_too_old => format!("was written {} ago", format_age(written_at)),
                 None => continue,
             };

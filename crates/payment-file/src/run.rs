@@ -164,14 +164,16 @@ impl<L: Ledger> Run<L> {
         Ok(())
     }
 
-    /// Writes the result of each row, and then the unmatched records of the earlier results.
+    /// Writes the result of each row, and then the earlier records that outlast their rows.
     fn write_results(&self, get_result: impl Fn(usize) -> RowResult) -> Result<()> {
-        let Plan { list, paths, unmatched, earlier_results, .. } = &self.plan;
+        let Plan { list, paths, unmatched, absent_rejections, earlier_results, .. } = &self.plan;
         let get_line = |source: &Source| match *source {
             Source::Results { line } if earlier_results.is_some() => Some(line),
             _ => None,
         };
-        let lines: Vec<_> = unmatched.iter().filter_map(get_line).collect();
+        let mut lines: Vec<_> =
+            unmatched.iter().chain(absent_rejections).filter_map(get_line).collect();
+        lines.sort_unstable();
         replace_file(&paths.results, &paths.input, |file| {
             let mut writer = ResultsWriter::new(file, list, list.rows.len() + lines.len())?;
             (0..list.rows.len())

@@ -2,7 +2,6 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use jiff::civil::{Date, DateTime};
-use jiff::tz::TimeZone;
 use jiff::{Timestamp, Zoned};
 use wulan_types::{Currency, Micros, ReplicaId};
 
@@ -76,12 +75,24 @@ fn check_settlement_date(record: &Record, today: Date) -> Result<()> {
     Ok(())
 }
 
-/// A time without a UTC offset is in this machine's time zone.
+/// Returns the earliest time that the `xs:dateTime` can mean, in whole seconds.
 fn parse_creation_time(text: &str) -> Result<Micros> {
-    let parse_local_time = |_| TimeZone::system().to_timestamp(text.parse::<DateTime>()?);
-    let time = (text.parse::<Timestamp>().or_else(parse_local_time).ok())
-        .with_context(|| format!("CreDtTm is {text:?}, expected a date and a time"))?;
-    Ok(time.as_microsecond().try_into().unwrap_or_default())
+    let parse_time = || {
+        let (date, rest) = text.split_once('T')?;
+        let (time, offset) = rest.split_at(rest.find(['Z', '+', '-']).unwrap_or(rest.len()));
+        let time = time.split('.').next()?.replace("24:00:00", "23:59:59");
+        // A `Timestamp` lacks the last day of 9999, and no time zone is east of +14:00.
+        let offset = if offset.is_empty() { "+14:00" } else { offset };
+        let local_epoch: Timestamp = format!("1970-01-01T00:00{offset}").parse().ok()?;
+        let local_time: DateTime = format!("{date}T{time}").parse().ok()?;
+        Some(
+            local_time.duration_since(DateTime::constant(1970, 1, 1, 0, 0, 0, 0))
+                + local_epoch.as_duration(),
+        )
+    };
+    let time =
+        parse_time().with_context(|| format!("CreDtTm is {text:?}, expected a date and a time"))?;
+    Ok(time.as_micros().try_into().unwrap_or_default())
 }
 
 /// Passes each transaction to `add_transaction`. The message is valid only if this succeeds.

@@ -49,6 +49,7 @@ impl Matcher {
         let reconciliation = Reconciliation {
             results: vec![RowResult::default(); rows.len()],
             unmatched: Vec::new(),
+            absent_rejections: Vec::new(),
             sources: vec![None; rows.len()],
             ambiguous_indexes: Vec::new(),
             unreported_payments: Vec::new(),
@@ -80,6 +81,9 @@ impl Matcher {
             group.has_unsettled_record |= result.status != RowStatus::Settled;
         }
         if result.is_ledger_rejection() {
+            if list.message.is_some() && !self.row_indexes.contains_key(&reference_hash) {
+                self.reconciliation.absent_rejections.push(source);
+            }
             self.rejections.insert(reference_hash, (content_hash, result));
             return;
         }

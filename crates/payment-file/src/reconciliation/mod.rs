@@ -50,6 +50,8 @@ pub struct Reconciliation {
     /// One for each row.
     pub results: Vec<RowResult>,
     pub unmatched: Vec<Source>,
+    /// The transactions that got RJCT and are not in this message. A later one may repeat them.
+    pub absent_rejections: Vec<Source>,
     /// The settled requests of the journal that no run has reported as settled.
     pub unreported_payments: Vec<(Source, Payment)>,
     /// The source of each row's record.
