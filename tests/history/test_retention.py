@@ -78,3 +78,22 @@ def test_restored_member_fetches_the_blocks_just_below_a_gap(tmp_path):
         cluster.wait_for_full_margin()
         counts = [cluster.get_status(member)["missing_height_count"] for member in (0, 1)]
         assert counts[0] == counts[1] > 0
+
+
+def test_unavailable_archive_is_a_fault_although_no_peer_has_its_blocks(tmp_path):
+    with Cluster(tmp_path, 4, "fixed:pbft:full") as cluster:
+        cluster.write_config(0, retention_bytes=4 * RETENTION_BYTES, archive_directory="archive")
+        for member in (1, 2, 3):
+            cluster.write_config(member, retention_bytes=RETENTION_BYTES)
+        cluster.start_replicas(cluster.members)
+        cluster.pay_transfers(2, 3, 60, 50_000)
+        wait_for_pruning(cluster, [1, 2, 3])
+        cluster.wait_for_full_margin()
+        (cluster.get_home(0) / "archive").rename(tmp_path / "unmounted")
+        # Each round outlasts an exchange of claims.
+        for _ in range(3):
+            cluster.pay_transfers(2, 3, 20, 50_000)
+            wait_for_pruning(cluster, [1, 2, 3])
+        assert cluster.get_status(1)["member_health"][0] != "healthy"
+        (tmp_path / "unmounted").rename(cluster.get_home(0) / "archive")
+        cluster.wait_for_full_margin()

@@ -116,11 +116,31 @@ impl Archive {
             Err(error) if is_known => return Err(error),
             Err(_) => directory.create_marker()?,
         }
-        if is_known {
+        let is_current =
+            directory.resume_write_count(self.manifest.get_manifest().archive_write_count);
+        if !is_current {
+            tracing::warn!("the archive lacks its latest writes, so all payloads are checked");
+            self.manifest.stage_change(|manifest| manifest.complete_heights = Default::default());
+            self.payloads
+                .add_incomplete_heights(1..=self.history.get_coverage().latest_height.max(1));
+        } else if is_known {
             return Ok(());
         }
         self.manifest.stage_change(|manifest| manifest.archive_path = path.into());
-        self.manifest.save_change(|_| Ok(()), |_| Ok(()))
+        self.manifest.save_change(|_| Ok(()), |_| Ok(()))?;
+        if !is_current {
+            // A read-only archive is checked again at the next start.
+            directory.count_write().ok();
+        }
+        Ok(())
+    }
+
+    /// Lets the next start notice a restore from a backup that lacks the payloads written so far.
+    pub fn stage_write_count(&self) {
+        let count = self.opener.directory.get_write_count();
+        self.manifest.stage_change(|manifest| {
+            manifest.archive_write_count = manifest.archive_write_count.max(count)
+        });
     }
 
     /// Runs a job's `call`. Returns `None` if the volume hangs.
@@ -292,6 +312,7 @@ impl Archive {
         let coverage = self.history.get_coverage();
         self.log_gaps(&coverage);
         let has_copied = self.copy_new_payloads();
+        self.stage_write_count();
         let bucket = self.find_outdated_bucket(&coverage, is_copying);
         bucket.into_iter().try_for_each(|bucket| self.update_bucket(bucket, None))?;
         Ok(has_copied? || bucket.is_some())

@@ -9,7 +9,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -19,7 +19,8 @@ use crate::error::PathContext;
 use crate::files::{allow_missing, create_directory, list_entries, replace_file};
 use crate::layout::{BucketId, SHARD_SIZE};
 
-/// Tells an archive without files from the empty directory that an unmount leaves.
+/// Tells an archive without files from the empty directory that an unmount leaves. It holds the
+/// count of payload writes, and sorts first, so a backup has at least the writes that its marker counts.
 const MARKER_NAME: &str = ".wulan-archive";
 /// Files that another process adds are found after this time.
 const LISTING_LIFETIME: Duration = Duration::from_secs(1);
@@ -60,6 +61,7 @@ pub(crate) struct ArchiveDirectory {
     listings: Mutex<BTreeMap<u64, (Instant, Arc<Listing>)>>,
     generation: Mutex<Generation>,
     has_seen_marker: AtomicBool,
+    write_count: AtomicU64,
 }
 
 impl ArchiveDirectory {
@@ -69,6 +71,7 @@ impl ArchiveDirectory {
             listings: Mutex::default(),
             generation: Mutex::new(Generation::new()),
             has_seen_marker: AtomicBool::new(false),
+            write_count: AtomicU64::new(0),
         })
     }
 
@@ -164,6 +167,25 @@ impl ArchiveDirectory {
     pub fn create_marker(&self) -> io::Result<()> {
         let path = self.path.join(MARKER_NAME);
         if path.exists() { Ok(()) } else { replace_file(&path, &[]) }
+    }
+
+    pub fn get_write_count(&self) -> u64 {
+        self.write_count.load(Relaxed)
+    }
+
+    /// Follows a durable write of payloads. Calls must not overlap.
+    pub fn count_write(&self) -> io::Result<()> {
+        let count = self.write_count.fetch_add(1, Relaxed) + 1;
+        self.check_volume()?;
+        replace_file(&self.path.join(MARKER_NAME), count.to_string().as_bytes())
+    }
+
+    /// Continues the count, and returns whether the archive has all `expected_count` writes.
+    pub fn resume_write_count(&self, expected_count: u64) -> bool {
+        let text = fs::read_to_string(self.path.join(MARKER_NAME)).unwrap_or_default();
+        let count = text.parse().unwrap_or(0);
+        self.write_count.fetch_max(expected_count.max(count), Relaxed);
+        count >= expected_count
     }
 
     /// Fails if the directory is missing, or may be the mount point of an unmounted volume.

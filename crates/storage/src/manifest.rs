@@ -68,6 +68,10 @@ pub(crate) struct Manifest {
     pub max_batch_distance: u64,
     /// The `durable_height` of disk format 3 or earlier, which did not measure that distance.
     pub unmeasured_height: Height,
+    /// Replaces a lower `pruning_limit` at a start that has no space to write.
+    pub emergency_pruning_limit: Height,
+    /// The archive has had at least this many writes of payloads.
+    pub archive_write_count: u64,
 }
 
 fn get_manifest_path(root: &Path) -> PathBuf {

@@ -248,7 +248,8 @@ impl PayloadFiles {
         let existing =
             archive.list_paths(bucket, EXTENSION)?.into_iter().find(|path| path.exists());
         let path = existing.map_or_else(|| create_archived_file(archive, bucket, &[]), Ok)?;
-        self.frames[Volume::Archive as usize].append_frames(&path, payloads).map(drop)
+        self.frames[Volume::Archive as usize].append_frames(&path, payloads)?;
+        archive.count_write()
     }
 
     pub fn add_uncopied_bucket(&self, bucket: BucketId, needs_verification: bool) {

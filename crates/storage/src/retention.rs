@@ -86,8 +86,11 @@ impl Pruner {
     /// Prunes until the log has space for a segment and its successor. A start writes before its threads run,
     /// so on a full disk it would fail before a new `retention_bytes` took effect.
     pub fn free_disk_space(&self) -> io::Result<()> {
+        let root = &self.parts.layout.root;
+        let status = rustix::fs::statvfs(root).with_path(root)?;
+        let is_emergency = status.f_bavail.saturating_mul(status.f_frsize) < 2 * self.segment_bytes;
         while self.parts.usage.measure_free_space()? < 2 * self.segment_bytes
-            && self.prune_oldest()?
+            && self.try_prune_oldest(is_emergency)?
         {
             self.parts.allocator.delete_recycled_segments()?;
         }
@@ -96,12 +99,12 @@ impl Pruner {
 
     /// Prunes one segment or one filled bucket if the retention is exceeded. Returns whether it did.
     pub fn prune_oldest(&self) -> io::Result<bool> {
-        let result = self.try_prune_oldest();
+        let result = self.try_prune_oldest(false);
         self.is_blocked.store(result.is_err(), Relaxed);
         result
     }
 
-    fn try_prune_oldest(&self) -> io::Result<bool> {
+    fn try_prune_oldest(&self, is_emergency: bool) -> io::Result<bool> {
         let PrunedParts { manifest, archive, snapshots, usage, .. } = &self.parts;
         // While recovery depends on the previous snapshot, its segments must stay.
         if usage.count_excess_bytes() == 0 || snapshots.has_damaged_snapshot() {
@@ -114,6 +117,7 @@ impl Pruner {
         };
         let Some(plan) = self.plan_pruning(&previous, &coverage, start) else { return Ok(false) };
         let is_needed_by_peers = previous.pruning_limit.is_some_and(|limit| {
+            let limit = limit.max(if is_emergency { previous.emergency_pruning_limit } else { 0 });
             plan.oldest_height > previous.oldest_height.max(limit.saturating_add(1))
         });
         if is_needed_by_peers && archive.is_none() {

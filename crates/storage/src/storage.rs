@@ -284,6 +284,14 @@ impl Store for Storage {
             .set_height(height, |manifest| manifest.pruning_limit.get_or_insert(Height::MAX))
     }
 
+    fn set_emergency_pruning_limit(&self, height: Height) -> io::Result<()> {
+        self.manifest.set_height(height, |manifest| &mut manifest.emergency_pruning_limit)
+    }
+
+    fn is_archive_unavailable(&self) -> bool {
+        self.archive.as_ref().is_some_and(|archive| !archive.access.is_available())
+    }
+
     fn list_absent_heights(&self) -> Option<Vec<RangeInclusive<Height>>> {
         // Pruning only raises the oldest height, so this order reports no pruned height as absent.
         let coverage = self.catalog.get_coverage();
@@ -297,6 +305,7 @@ impl Store for Storage {
     }
 
     fn set_complete_heights(&self, heights: CompleteHeights) -> io::Result<()> {
+        self.archive.iter().for_each(|archive| archive.stage_write_count());
         heights.into_iter().enumerate().try_for_each(|(index, height)| {
             self.manifest.set_height(height, |manifest| &mut manifest.complete_heights[index])
         })

@@ -178,6 +178,16 @@ pub trait Store: Send + Sync {
     /// Keeps the blocks above `height`, here or in the archive, also on a full disk.
     fn set_pruning_limit(&self, height: Height) -> io::Result<()>;
 
+    /// Sets the limit for a start that must prune before it can run and announce a release.
+    fn set_emergency_pruning_limit(&self, _height: Height) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// Returns whether absent data may only be unreadable for now.
+    fn is_archive_unavailable(&self) -> bool {
+        false
+    }
+
     /// Returns the heights from [`Self::get_oldest_height`] on whose blocks neither the data
     /// directory nor the archive holds durably, or `None` while the archive is being listed.
     fn list_absent_heights(&self) -> Option<Vec<RangeInclusive<Height>>>;

@@ -95,6 +95,9 @@ pub(crate) struct Custody {
     survey_at: Option<Micros>,
     /// Whether a snapshot has skipped blocks since the running survey began.
     is_survey_stale: bool,
+    /// Whether blocks have become absent since the history fill last took this flag.
+    pub has_new_gap: bool,
+    is_archive_unavailable: bool,
     epoch_search_limit: IntervalLimit,
     ack_at: Micros,
     /// A height that all members are to acknowledge, and since when.
@@ -139,6 +142,8 @@ impl Custody {
             poll_at: 0,
             survey_at: Some(0),
             is_survey_stale: false,
+            has_new_gap: false,
+            is_archive_unavailable: false,
             epoch_search_limit: IntervalLimit::default(),
             ack_at: 0,
             awaited_height: (0, 0),
@@ -216,6 +221,7 @@ impl Custody {
         self.due_height = *heights.end();
         (self.shortfall, self.is_survey_stale) = (None, true);
         self.absent_heights.insert(heights);
+        self.has_new_gap = true;
     }
 
     /// Follows the upgrade, which has reset every ack in `state`. The own one had `acked_height`, so
@@ -363,9 +369,7 @@ impl Custody {
         state: &CustodyState,
         certified_height: Height,
     ) {
-        let is_replaced =
-            self.replacements.get_members(Height::MAX).contains(context.keyring.own_id)
-                && !state.is_replaced_substitute(context.keyring.own_id);
+        let is_replaced = state.is_substitute_duty_suspended(context.keyring.own_id);
         let retained_height = state.get_retained_height(context.get_committee());
         let bytes_per_s = context.get_background_rate() as usize;
         // New blocks wait for the running round, and must not leave the holders' memory.
@@ -470,7 +474,11 @@ impl Custody {
                 let retained_height = state.get_retained_height(context.get_committee());
                 let fault_bound = context.get_committee().get_fault_bound();
                 let queue = &mut self.queues[duty as usize];
-                for (height, awaited_peers) in fetch.failures {
+                // A peer that lacks history may have the payload once it is repaired.
+                let incomplete_peers =
+                    context.peers.select_peers(|peer| peer.progress.lacks_history);
+                for (height, undecided_peers) in fetch.failures {
+                    let awaited_peers = undecided_peers.unite(incomplete_peers);
                     // Only a retry asks for single requests, and peers may not have a new block yet.
                     let is_conclusive = queue.has_failed(height) && height <= self.due_height;
                     if is_conclusive && awaited_peers.is_empty() && height < retained_height {
@@ -482,7 +490,7 @@ impl Custody {
                     if fetch.payloads.iter().any(|payload| payload.height == height) {
                         queue.add_heights(height..=height);
                     }
-                    if is_conclusive && awaited_peers.get_count() <= fault_bound {
+                    if is_conclusive && undecided_peers.get_count() <= fault_bound {
                         queue.record_denial(height, awaited_peers);
                     }
                 }
@@ -554,6 +562,8 @@ impl Custody {
             &result.unscanned_heights,
             now + result.read_bytes as u64 * SECOND / scan_rate,
         );
+        self.has_new_gap |=
+            result.absent_heights.iter().any(|height| !self.absent_heights.contains(height));
         self.absent_heights.extend(result.absent_heights.iter().map(|&height| height..=height));
         if duty == Duty::Scrub || result.missing_payloads.is_empty() {
             for (missing_duty, payload) in result.missing_payloads {

@@ -150,6 +150,34 @@ impl ReleaseLog {
         state: &CustodyState,
         certified_height: Height,
     ) -> Option<Height> {
+        // Otherwise members that release a block at the same time would each count on the others.
+        let context = claims.context;
+        let mut claim_times: Vec<_> =
+            context.keyring.get_peers().map(|id| context.peers.get_peer(id).holdings_at).collect();
+        let index = claim_times.len() - context.get_committee().get_threshold(Threshold::Handshake);
+        let announced_height =
+            self.find_height(*claim_times.select_nth_unstable(index).1, CLAIM_DELAY);
+        self.compute_limit(claims, state, certified_height, announced_height)
+    }
+
+    /// Returns what the limit would be if this replica had announced the release of all its blocks.
+    pub fn compute_emergency_limit(
+        &self,
+        claims: &Claims,
+        state: &CustodyState,
+        certified_height: Height,
+    ) -> Option<Height> {
+        let own = &Holdings { released_height: certified_height + 1, ..claims.own.clone() };
+        self.compute_limit(&Claims { own, ..*claims }, state, certified_height, own.released_height)
+    }
+
+    fn compute_limit(
+        &self,
+        claims: &Claims,
+        state: &CustodyState,
+        certified_height: Height,
+        announced_height: Height,
+    ) -> Option<Height> {
         let (context, committee) = (claims.context, claims.context.get_committee());
         let list_peers = || context.keyring.get_peers().map(|id| (id, context.peers.get_peer(id)));
         if self.find_height(context.now, 2 * CLAIM_DELAY) == 0 {
@@ -184,11 +212,6 @@ impl ReleaseLog {
             } else {
                 0
             }));
-            // Otherwise members that release a block at the same time would each count on the others.
-            let mut claim_times: Vec<_> = list_peers().map(|(_, peer)| peer.holdings_at).collect();
-            let index = claim_times.len() - committee.get_threshold(Threshold::Handshake);
-            let announced_height =
-                self.find_height(*claim_times.select_nth_unstable(index).1, CLAIM_DELAY);
             for mode in MODES {
                 kept_heights.extend(claims.find_first_shared_height(
                     mode,

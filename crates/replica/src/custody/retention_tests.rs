@@ -97,6 +97,21 @@ fn new_data_directory_prunes_nothing_before_it_knows_the_claims() {
 }
 
 #[test]
+fn start_without_disk_space_may_prune_only_spare_shares() {
+    for (other_release_count, expected) in [(1, LATEST_HEIGHT), (2, 0)] {
+        let (mut fixture, mut releases) =
+            (Fixture::new(1 + other_release_count), ReleaseLog::new(0));
+        fixture.holdings[0].released_height = 1;
+        releases.record_height(0, 1);
+        let (state, claims) = (fixture.state.clone(), fixture.receive_claims(5 * SECOND));
+        assert_eq!(
+            releases.compute_emergency_limit(&claims, &state, LATEST_HEIGHT),
+            Some(expected)
+        );
+    }
+}
+
+#[test]
 fn claims_from_before_the_own_release_do_not_permit_pruning() {
     assert_eq!(Fixture::new(1).find_kept_height(0, 5 * SECOND), 1);
 }

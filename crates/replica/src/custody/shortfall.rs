@@ -119,10 +119,13 @@ impl Custody {
             MODES.map(|mode| limit_height(&[Duty::COPIES[mode]], copied_heights[mode]));
         shortfall.complete_heights =
             [limit_height(&own_duties, first_incomplete - 1), partial_height, coded_height];
+        let is_suspended = state.is_substitute_duty_suspended(context.keyring.own_id);
+        let mut active_duties = Duty::REPAIRS.to_vec();
+        active_duties.retain(|&duty| duty != Duty::Substitute || !is_suspended);
         shortfall.holdings = Holdings {
             oldest_height,
             released_height: self.released_height,
-            needed_height: find_owed_height(Duty::REPAIRS, self.released_height),
+            needed_height: find_owed_height(&active_duties, self.released_height),
             copied_heights,
             gaps: self.absent_heights.iter().take(MAX_CLAIMED_GAPS).cloned().collect(),
             unprobed_peers: list_unprobed_peers(context),
@@ -132,7 +135,8 @@ impl Custody {
             claims.get_first_copied_height().max(copied_heights[mode] + 1)
                 < claims.get_exposed_height(mode)
         };
-        shortfall.lacks_history = !owed_blocks.is_empty()
+        shortfall.lacks_history = self.is_archive_unavailable
+            || !owed_blocks.is_empty()
             || first_incomplete <= self.due_height.min(certified_height)
             || (state.get_partial_heights().is_some() && MODES.into_iter().any(lacks_copies));
         shortfall.awaited_peers = (self.queues.iter())

@@ -36,9 +36,10 @@ impl SpotChecker {
         self.next_check_at.filter(|&time| time <= context.now)?;
         self.next_check_at = Some(context.now + CHECK_INTERVAL);
         let (state, own_id) = (&chain.custody, context.keyring.own_id);
-        // An unresponsive holder becomes overdue instead.
+        // An unresponsive holder becomes overdue instead. One that lacks history counts as faulty already.
         let is_candidate = |&id: &ReplicaId| {
             context.is_peer_live(id)
+                && !context.peers.get_peer(id).progress.lacks_history
                 && state.get_accusation_expiry(id, own_id)
                     < chain.ledger_time + ACCUSATION_LIFETIME / 2
         };

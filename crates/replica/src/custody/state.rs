@@ -185,6 +185,11 @@ impl CustodyState {
             && !self.is_overdue(member)
     }
 
+    /// Returns whether `member` is replaced for its own share, and so copies no other.
+    pub fn is_substitute_duty_suspended(&self, member: ReplicaId) -> bool {
+        self.replacements.0.contains_key(&member) && !self.is_replaced_substitute(member)
+    }
+
     /// Returns the substitutes that hold back the replicated height, and are not replaced.
     pub fn list_late_substitutes(&self) -> ReplicaSet {
         let is_late = |id, ack| {

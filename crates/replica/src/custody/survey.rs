@@ -17,8 +17,9 @@ const SURVEY_INTERVAL: Micros = SECOND;
 const EPOCH_SEARCH_INTERVAL: Micros = 5 * SECOND;
 
 pub(crate) struct Survey {
-    /// These two are `None` while they are unknown, so that the stored values stay.
+    /// These three are `None` while they are unknown, so that the stored values stay.
     pruning_limit: Option<Height>,
+    emergency_limit: Option<Height>,
     complete_heights: Option<CompleteHeights>,
     certified_height: Height,
     /// The peers that this process has not heard, each with the time of its last batch.
@@ -29,6 +30,7 @@ pub(crate) struct SurveyResult {
     absent_heights: RangeInclusiveSet<Height>,
     incomplete_heights: Vec<RangeInclusive<Height>>,
     is_scrub_due: bool,
+    is_archive_unavailable: bool,
     oldest_height: Height,
     released_height: Height,
     complete_heights: CompleteHeights,
@@ -54,11 +56,14 @@ impl Survey {
     /// Returns `None` if the store does not know yet what it holds.
     pub fn run_survey(self, store: &dyn Store) -> io::Result<Option<SurveyResult>> {
         self.pruning_limit.map_or(Ok(()), |height| store.set_pruning_limit(height))?;
+        self.emergency_limit.map_or(Ok(()), |height| store.set_emergency_pruning_limit(height))?;
         self.complete_heights.map_or(Ok(()), |heights| store.set_complete_heights(heights))?;
+        let was_unavailable = store.is_archive_unavailable();
         Ok(store.list_absent_heights().map(|absent_heights| SurveyResult {
             absent_heights: absent_heights.into_iter().collect(),
             incomplete_heights: store.take_incomplete_heights(),
             is_scrub_due: store.take_finished_scrub(),
+            is_archive_unavailable: was_unavailable || store.is_archive_unavailable(),
             oldest_height: store.get_oldest_height(),
             released_height: store.get_released_height(),
             complete_heights: store.get_complete_heights(),
@@ -95,6 +100,10 @@ impl Custody {
                 let claims = Claims { context, own: &shortfall.holdings };
                 self.releases.compute_pruning_limit(&claims, &chain.custody, certified_height)
             }),
+            emergency_limit: shortfall.and_then(|shortfall| {
+                let claims = Claims { context, own: &shortfall.holdings };
+                self.releases.compute_emergency_limit(&claims, &chain.custody, certified_height)
+            }),
             complete_heights: shortfall.map(|shortfall| shortfall.complete_heights),
         };
         self.is_survey_stale = false;
@@ -121,10 +130,13 @@ impl Custody {
             absent_heights.extend(self.absent_heights.clone());
         }
         self.scrubbed_at.take_if(|_| result.is_scrub_due);
+        self.has_new_gap |=
+            absent_heights.iter().any(|run| self.absent_heights.gaps(run).next().is_some());
         for heights in result.incomplete_heights {
             self.due_height = self.due_height.max(*heights.start());
             self.add_filled_heights(state, heights);
         }
+        self.is_archive_unavailable = result.is_archive_unavailable;
         self.released_height = released_height;
         self.releases.record_height(context.now, released_height);
         for run in std::mem::take(&mut self.absent_heights) {

@@ -278,6 +278,9 @@ impl Replica {
         let certified_height = self.certifier.certified_height;
         self.mempool
             .set_excluded_holders(state.custody.get_replacements().get_members(Height::MAX));
+        if std::mem::take(&mut self.custody.has_new_gap) {
+            self.history_fill.reset_deadline(context.now);
+        }
         let is_fill_stalled = self.history_fill.is_stalled(context.now);
         self.custody.is_full_pinned = self.executor.is_full_pinned();
         let mut controls = self.custody.poll(context, state, certified_height, is_fill_stalled);
@@ -309,7 +312,6 @@ impl Replica {
         let state = if is_executed { &self.executor.state } else { &executor.state };
         let skipped_heights = self.certifier.certified_height + 1..=height;
         self.custody.skip_heights(self.context.keyring.own_id, &state.custody, skipped_heights);
-        self.history_fill.reset_deadline(self.context.now);
         // The skipped blocks may hold any pending request, and never reach the gateway.
         self.gateway.refuse_all_pending(&mut self.context);
         if is_executed {

@@ -147,7 +147,11 @@ pub(crate) fn read_response(
             (TransferResponse::Batches(batches), byte_count)
         }
         TransferRequest::Payloads(keys) => {
-            let read_item = |key| Some(read_payload(store, recent_blocks, peer, key));
+            // The peer would take an absent payload for a pruned one.
+            let read_item = |key| {
+                Some(read_payload(store, recent_blocks, peer, key))
+                    .filter(|(payload, _)| payload.is_some() || !store.is_archive_unavailable())
+            };
             let (payloads, byte_count) =
                 read_prefix(keys.iter().take(MAX_PAYLOAD_COUNT), read_item);
             (TransferResponse::Payloads(payloads), byte_count)

@@ -69,6 +69,22 @@ fn a_new_retention_frees_a_disk_without_one_free_byte() {
 }
 
 #[test]
+fn start_without_space_prunes_up_to_the_emergency_limit() {
+    let Some(directory) = enter_small_disk() else { return };
+    let mut harness = Harness::open(&directory, &create_config(1 << 20));
+    harness.append_blocks(&Chain::new(10_000), 1..=400);
+    harness.store.set_pruning_limit(0).unwrap();
+    harness.store.set_emergency_pruning_limit(200).unwrap();
+    harness.commit_snapshot(390);
+    drop(harness);
+    let config = StorageConfig { retention_bytes: Some(4 << 20), ..create_config(1 << 20) };
+    assert_eq!(Harness::open(&directory, &config).store.get_oldest_height(), 1);
+
+    fill_disk(&directory);
+    assert!((2..=201).contains(&Harness::open(&directory, &config).store.get_oldest_height()));
+}
+
+#[test]
 fn the_next_segment_is_not_preallocated_from_the_reserve() {
     let config = StorageConfig { reserve_bytes: Some(u64::MAX), ..create_config(1 << 20) };
     let directory = tempdir().unwrap();

@@ -328,3 +328,29 @@ fn read_waits_for_a_block_that_is_logged_again_without_its_share() {
         assert_eq!(count_compact_batches(&harness, height), 1, "height {height}");
     }
 }
+
+#[test]
+fn archive_from_an_older_backup_voids_the_complete_heights() {
+    let [directory, archive, backup] = [(); 3].map(|()| tempdir().unwrap());
+    let (chain, config) = (Chain::create_partial(400), create_archiving_config(archive.path()));
+    let mut harness = Harness::open(directory.path(), &config);
+    append_blocks(&mut harness, &chain, 1..=800);
+    assert!(wait_for_pruning(&harness) > 256);
+    drop(harness);
+    crate::harness::copy_directory(archive.path(), backup.path());
+    let open_store = || {
+        let harness = Harness::open(directory.path(), &config);
+        wait_until(|| harness.store.list_absent_heights().is_some());
+        harness
+    };
+    let mut harness = open_store();
+    add_payloads(&harness, &chain, 100);
+    harness.store.set_complete_heights([800; 3]).unwrap();
+    append_blocks(&mut harness, &chain, 801..=850);
+    drop(harness);
+    assert_eq!(open_store().store.get_complete_heights(), [800; 3]);
+
+    fs::remove_dir_all(archive.path()).unwrap();
+    fs::rename(backup.path(), archive.path()).unwrap();
+    assert_eq!(open_store().store.get_complete_heights(), [0; 3]);
+}
