@@ -149,3 +149,15 @@ fn replica_is_not_current_after_a_suspension_of_its_host() {
     });
     assert_eq!(states, [false].into());
 }
+
+#[test]
+fn idle_replica_is_soon_current_after_a_small_step_of_its_clock() {
+    let mut plan = create_paused_plan(PBFT, 12.0, 2.0);
+    for (interval, offset_us) in
+        [(6 * SECOND..8 * SECOND, -600_000), (8 * SECOND..17 * SECOND, 600_000)]
+    {
+        let kind = wulan_lab::simulation::DisruptionKind::ClockSkew { replica: 0, offset_us };
+        add_disruption(&mut plan, interval, kind);
+    }
+    assert!(collect_statuses(&plan)[10].is_current);
+}

@@ -68,6 +68,7 @@ impl Replica {
                 if step_us > crate::idle::MAX_CLOCK_DRIFT as i64 {
                     self.caught_up_at = None;
                     self.sealed_batches.clear();
+                    self.idle.record_activity(&self.context);
                 }
                 self.mempool.set_environment(&environment);
                 self.context
