@@ -9,4 +9,4 @@ that second run then revoked the terminal.
 
 **Fix.** In rules version 4, only different limits replace an enrolment. **Cost:** none.
 
-**Tests.** `repeated_enrolment_with_limits_is_a_repeat_from_version_4`. Half of the seeds of the ledger's property test use version 4.
+**Tests.** `repeated_enrolment_with_limits_is_a_repeat_from_version_4`. The ledger's property test runs each seed under both versions.

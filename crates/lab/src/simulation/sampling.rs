@@ -183,19 +183,20 @@ pub fn sample_plan(seed: u64, options: SampleOptions) -> Plan {
     plan
 }
 
-/// Moves the clock errors of every second seed before the first block, unless half of the clocks
+/// Repeats the clock errors of every second seed before the first block, unless half of the clocks
 /// have one. The first ledger time would then be wrong, which is not repairable.
 fn start_with_wrong_clocks(plan: &mut Plan) {
-    let skews = Vec::from_iter(plan.disruptions.iter_mut().filter_map(|disruption| {
+    let skews = Vec::from_iter(plan.disruptions.iter().filter_map(|disruption| {
         let DisruptionKind::ClockSkew { replica, .. } = disruption.kind else { return None };
-        Some((replica, &mut disruption.start))
+        Some((replica, Disruption { start: 0, end: disruption.start / 2, ..disruption.clone() }))
     }));
     let replicas: wulan_types::ReplicaSet = skews.iter().map(|&(replica, _)| replica).collect();
     if 2 * replicas.get_count() >= plan.scenario.replicas {
         plan.skips_startup = false;
     } else if plan.seed.is_multiple_of(2) {
         plan.skips_startup = true;
-        skews.into_iter().for_each(|(_, start)| *start = 0);
+        plan.disruptions
+            .extend(skews.into_iter().map(|(_, skew)| skew).filter(|skew| skew.end > 0));
     }
 }
 

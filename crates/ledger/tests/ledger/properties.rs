@@ -242,10 +242,10 @@ fn assert_same_committed_state(ledger: &Ledger, model: &Model) {
     }
 }
 
-fn run_history(seed: u64) {
+fn run_history(seed: u64, rules_version: Option<RulesVersion>) {
     let mut genesis =
         Genesis::clone(&Fixture::with_reference_limits(30 * SECOND, 3).cluster.genesis);
-    genesis.parameters.rules_version = seed.is_multiple_of(2).then_some(LATEST_RULES_VERSION);
+    genesis.parameters.rules_version = rules_version;
     let scheme = std::sync::Arc::new(testing::HashScheme);
     let fixture = Fixture::from_cluster(testing::TestCluster::from_genesis(genesis, scheme));
     let genesis = &fixture.cluster.genesis;
@@ -319,6 +319,7 @@ proptest! {
 
     #[test]
     fn ledger_matches_the_model(seed: u64) {
-        run_history(seed);
+        run_history(seed, None);
+        run_history(seed, Some(LATEST_RULES_VERSION));
     }
 }
