@@ -134,7 +134,7 @@ impl Membership {
         executed_position > self.signed_position && !is_incarnation_start(executed_position)
     }
 
-    /// Counts an answer, and begins a rejoin if it proves a lost statement, however late it is.
+    /// Counts an answer, and begins a rejoin if it proves a lost statement, also after the handshake.
     pub fn handle_answer(
         &mut self,
         context: &mut Context,

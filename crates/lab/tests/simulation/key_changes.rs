@@ -181,7 +181,8 @@ fn rotation_outlasts_the_loss_of_the_only_certificate() {
 #[test]
 fn returning_replica_takes_no_snapshot_and_no_history_that_retired_keys_forged() {
     // The forged offer arrives before or after replica 3 learns of the change.
-    for offer_delay in [0, 300 * MILLISECOND] {
+    let cases = [0, 300 * MILLISECOND].map(|delay| [(delay, false), (delay, true)]);
+    for (offer_delay, is_forger_first) in cases.concat() {
         let mut plan = create_plan(4, Policy::Fixed(ProtocolKind::Pbft), 7 * SECOND);
         plan.parameters.snapshot_interval_us = 4 * SECOND;
         mark_byzantine(&mut plan, &[0]);
@@ -219,6 +220,7 @@ fn returning_replica_takes_no_snapshot_and_no_history_that_retired_keys_forged()
                 // Member 0 must get a request for the history, however slow it has been.
                 TransferResponse::Metadata(blocks)
                     if transit.from != 0
+                        && is_forger_first
                         && forged_blocks.is_empty()
                         && blocks[0].results.is_some() =>
                 {
@@ -240,7 +242,10 @@ fn returning_replica_takes_no_snapshot_and_no_history_that_retired_keys_forged()
             }
         });
         assert_eq!(fetched_height, Some(forged_height.unwrap() - 1), "{offer_delay}");
-        assert!(!forged_blocks.is_empty(), "{offer_delay}");
+        assert!(
+            !forged_blocks.is_empty() || (offer_delay > 0 && !is_forger_first),
+            "{offer_delay}"
+        );
         assert!(forged_blocks.is_subset(&genuine_blocks), "a forged block was not fetched again");
     }
 }
