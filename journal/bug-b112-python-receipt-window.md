@@ -6,9 +6,9 @@
 
 **Cause.** That of [B19](bug-b19-stale-reference.md), offline.
 
-**Fix.** Another request's settlement counts only within the genesis's reference window of this request. Offline, a window that a quorum has
-shortened since is not known.
+**Fix.** Another request's transfer counts only if the submission of this `Request` has returned it. The first fix compared the times with
+the genesis's window, and another tester broke it by shortening the window.
 
-**Cost.** Under a lengthened window, a later repeat raises `InvalidReceiptError`, although its own `already_settled` receipt verifies.
+**Cost.** A repeat that is restored from bytes must be submitted again before the first receipt verifies for it.
 
-**Test.** `test_the_receipt_of_an_earlier_window_is_not_that_of_an_equal_transfer`.
+**Test.** `test_an_equal_settlement_is_the_result_only_of_a_request_that_repeated_it`.

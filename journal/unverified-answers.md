@@ -18,7 +18,8 @@ entry moved money, belongs to a page, or still holds its reference. This is the 
 | A statement's signatures | Form a certificate across a key change | Verified as a whole, and collected again after a change |
 | A statement's rows | Abort the export | Errors count only once the rows verify |
 
-`ReplicaPoll` asks the home replica and f others. It asks the rest after an error, a disagreement or 250 ms, and repeats each query until the timeout.
+`ReplicaPoll` sends one signed query to the home replica and f others, with a substitute for each that is unreachable or was late.
+It asks the rest after a refusal, a disagreement or 250 ms, and repeats each query until the timeout.
 
 ## What remains one replica's word
 

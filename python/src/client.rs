@@ -309,8 +309,13 @@ impl Terminal {
         python: Python<'_>,
         requests: Vec<Py<Request>>,
     ) -> PyResult<Vec<RawResult>> {
-        let requests = requests.iter().map(|request| request.get().renew_and_pin_bytes());
-        let settlements = self.runtime.run_future(python, self.client.settle_requests(requests))?;
+        let pinned = requests.iter().map(|request| request.get().renew_and_pin_bytes());
+        let settlements = self.runtime.run_future(python, self.client.settle_requests(pinned))?;
+        for (request, settlement) in requests.iter().zip(&settlements) {
+            if let Settlement::Saved(receipt) = settlement {
+                request.get().record_result(receipt);
+            }
+        }
         Ok(settlements.into_iter().map(convert_settlement).collect())
     }
 

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 use wulan_client::Client;
+use wulan_types::{EntryPosition, Receipt};
 
 use crate::create_value_error;
 use crate::runtime::ProcessOwned;
@@ -22,6 +23,8 @@ struct State {
     /// Its signer and the `FORK_COUNT` of that time, until the first use of its id or its bytes.
     /// After that a second signature could pay twice.
     renewal: Option<(ProcessOwned<Client>, u64)>,
+    /// The position of the receipt that its submission returned.
+    result_position: Option<EntryPosition>,
 }
 
 #[pyclass(frozen, module = "wulan")]
@@ -31,7 +34,7 @@ impl Request {
     /// Wraps a request that `client` has just signed.
     pub fn new(request: wulan_types::Request, client: &Client) -> Self {
         let renewal = Some((ProcessOwned::new(client.clone()), FORK_COUNT.load(Relaxed)));
-        Self(Mutex::new(State { request, renewal }))
+        Self(Mutex::new(State { request, renewal, result_position: None }))
     }
 
     /// Returns the request, which never changes afterwards.
@@ -41,9 +44,23 @@ impl Request {
         state.request.clone()
     }
 
+    pub fn record_result(&self, receipt: &Receipt) {
+        self.0.lock().result_position = Some(receipt.get_position());
+    }
+
+    /// An equal transfer in another reference window is another payment, and only the replicas know
+    /// the window. An equal return settles once.
+    pub fn has_result(&self, receipt: &Receipt) -> bool {
+        let request = self.pin_bytes();
+        receipt.is_result_of(&request)
+            && (receipt.proof.entry.request_digest == request.digest
+                || request.operation.get_return().is_some()
+                || self.0.lock().result_position == Some(receipt.get_position()))
+    }
+
     /// Like [`Self::pin_bytes`], but first renews a request that is not pinned.
     pub fn renew_and_pin_bytes(&self) -> wulan_types::Request {
-        let State { request, renewal } = &mut *self.0.lock();
+        let State { request, renewal, .. } = &mut *self.0.lock();
         if let Some((client, fork_count)) = renewal.take()
             && fork_count == FORK_COUNT.load(Relaxed)
         {
@@ -59,7 +76,7 @@ impl Request {
     fn from_bytes(data: &[u8]) -> PyResult<Self> {
         let request =
             wulan_types::Request::decode(data.to_vec().into()).map_err(create_value_error)?;
-        Ok(Self(Mutex::new(State { request, renewal: None })))
+        Ok(Self(Mutex::new(State { request, renewal: None, result_position: None })))
     }
 
     fn to_bytes(&self) -> Vec<u8> {

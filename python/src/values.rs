@@ -75,20 +75,10 @@ impl Cluster {
             )));
         }
         let digest = receipt.proof.entry.request_digest;
-        let window_us = self.get_state().get_genesis().get_reference_limits().window_us;
-        // An equal transfer in another reference window is another payment.
-        let is_result = |request: &wulan_types::Request| {
-            let distance_us =
-                request.id.created_at.abs_diff(receipt.certificate.header.ledger_time);
-            digest == request.digest
-                || (receipt.is_result_of(request)
-                    && (distance_us <= window_us || request.operation.get_return().is_some()))
-        };
-        if let Some(request) = request.map(Request::pin_bytes).filter(|request| !is_result(request))
-        {
+        if let Some(request) = request.filter(|request| !request.has_result(&receipt)) {
             return Err(InvalidReceiptError::new_err(format!(
-                "the receipt is for request digest {digest}, expected {}",
-                request.digest
+                "the receipt is for request digest {digest}, expected {}; a repeat accepts the first receipt only after its own submission has returned it",
+                request.pin_bytes().digest
             )));
         }
         if receipt.proof.entry.get_inconclusive_rejection().is_some() {

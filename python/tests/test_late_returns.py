@@ -2,11 +2,8 @@
 
 import time
 
-import pytest
 from local_cluster import wait_until
 from test_http_api import Api
-
-import wulan
 
 WINDOW_S = 1
 GENESIS_PARAMETERS = {"references": {"window_us": WINDOW_S * 10**6, "capacity": 1_000}}
@@ -43,15 +40,3 @@ def test_a_late_repeat_of_a_settled_return_is_not_rejected(network):
     other = payee.submit_request(sign_return("R2"))
     assert (other.status, other.code) == ("rejected", "return_window_ended")
     assert network.read_credit("1-1") == 100 * len(credits) - 40
-
-
-def test_the_receipt_of_an_earlier_window_is_not_that_of_an_equal_transfer(network):
-    client = network.create_client()
-    first = client.sign_transfer("0-2", "1-2", 900, reference="RENT")
-    text = client.submit_request(first).receipt.to_json()
-    time.sleep(WINDOW_S + 1)
-    assert network.cluster.verify_receipt(text, first).reference == "RENT"
-    with pytest.raises(wulan.InvalidReceiptError):
-        network.cluster.verify_receipt(
-            text, client.sign_transfer("0-2", "1-2", 900, reference="RENT")
-        )

@@ -108,3 +108,13 @@ def test_a_waiting_request_is_renewed_only_if_no_copy_can_exist(network):
     assert (stored.to_bytes(), logged.id) == (stored_bytes, logged_id)
     assert private.id == results[-1].receipt.request_id
     assert network.read_credit("1-5") == 4
+
+
+def test_an_equal_settlement_is_the_result_only_of_a_request_that_repeated_it(network):
+    client = network.create_client()
+    first, second = (client.sign_transfer("0-6", "1-6", 900, reference="RENT") for _ in range(2))
+    text = client.submit_request(first).receipt.to_json()
+    with pytest.raises(wulan.InvalidReceiptError):
+        network.cluster.verify_receipt(text, second)
+    assert client.submit_request(second).is_repeat
+    assert network.cluster.verify_receipt(text, second).reference == "RENT"

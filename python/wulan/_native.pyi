@@ -69,7 +69,8 @@ class Cluster:
         """Verify a receipt offline, and that it is the result of `request` if one is given.
 
         Raises InvalidReceiptError. A valid receipt may prove a rejection or a repeat: credit it
-        only if `rejection` is None and `is_repeat` is false.
+        only if `rejection` is None and `is_repeat` is false. The first receipt of a repeated
+        transfer counts as its result only once that `Request` has been submitted.
         """
 
     def verify_statement(self, statement_json: str) -> Statement:

@@ -9,6 +9,7 @@ use futures_util::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep, timeout};
 use wulan_types::{QueryAnswer, QueryKind, Refusal, ReplicaId, ReplicaSet, Threshold};
 
+use crate::client::SharedQuery;
 use crate::settlement::{FIRST_BACKOFF, MAX_BACKOFF};
 use crate::{Client, ClientError};
 
@@ -24,6 +25,8 @@ type QueryResult = Result<QueryAnswer, ClientError>;
 pub(crate) struct ReplicaPoll<'a> {
     client: &'a Client,
     kind: QueryKind,
+    /// What each replica gets first.
+    first_query: SharedQuery,
     started_at: Instant,
     replica_count: usize,
     asked_count: usize,
@@ -39,6 +42,7 @@ impl<'a> ReplicaPoll<'a> {
         let late_replicas = client.0.state.lock().late_replicas;
         let mut poll = Self {
             client,
+            first_query: client.sign_shared_query(kind.clone()),
             kind,
             started_at: Instant::now(),
             replica_count: client.0.cluster.get_committee().get_size(),
@@ -47,11 +51,7 @@ impl<'a> ReplicaPoll<'a> {
             queries: FuturesUnordered::new(),
             results: BTreeMap::new(),
         };
-        while poll.asked_count < poll.replica_count
-            && poll.list_awaited().get_count() < poll.get_threshold(Threshold::ExecutionResult)
-        {
-            poll.ask_replicas(poll.asked_count + 1);
-        }
+        poll.ask_enough_replicas();
         poll
     }
 
@@ -71,6 +71,16 @@ impl<'a> ReplicaPoll<'a> {
         silent.subtract(self.late_replicas)
     }
 
+    /// Asks further replicas until f + 1 have answered or are expected to.
+    fn ask_enough_replicas(&mut self) {
+        let threshold = self.get_threshold(Threshold::ExecutionResult);
+        while self.asked_count < self.replica_count
+            && self.list_answers().len() + self.list_awaited().get_count() < threshold
+        {
+            self.ask_replicas(self.asked_count + 1);
+        }
+    }
+
     fn ask_replicas(&mut self, count: usize) {
         let previous_count = std::mem::replace(&mut self.asked_count, count);
         for replica in self.list_asked().skip(previous_count) {
@@ -86,12 +96,13 @@ impl<'a> ReplicaPoll<'a> {
 
     fn start_query(&mut self, replica: ReplicaId, delay: Duration) {
         let (client, kind) = (self.client, self.kind.clone());
+        let shared = delay.is_zero().then(|| self.first_query.clone());
         let query = async move {
             if !delay.is_zero() {
                 sleep(delay).await;
             }
             let backoff = (2 * delay).clamp(FIRST_BACKOFF, MAX_BACKOFF);
-            (replica, backoff, client.send_query_to(kind, Some(replica)).await)
+            (replica, backoff, client.send_shared_query(kind, Some(replica), shared).await)
         };
         self.queries.push(query.boxed());
     }
@@ -101,7 +112,8 @@ impl<'a> ReplicaPoll<'a> {
         if let Some(reason) = self.find_refusal().filter(|&reason| self.is_conclusive(reason)) {
             return Err(ClientError::Refused(reason));
         }
-        if self.list_awaited().get_count() == 0 || self.results.values().any(Result::is_err) {
+        self.ask_enough_replicas();
+        if self.list_awaited().get_count() == 0 || self.list_refusals().next().is_some() {
             self.ask_replicas(self.replica_count);
         }
         let query_timeout = self.client.get_query_timeout();

@@ -16,6 +16,7 @@ use wulan_types::{
 use crate::agreement::ReplicaPoll;
 use crate::cluster::KEY_REFRESH_INTERVAL;
 use crate::connection::{Command, Connection};
+use crate::terminal::SigningResult;
 use crate::{ClientError, Cluster, Completion, Lookup, Output, Resolution, Terminal, Ticket};
 
 /// How often a replica that lacks a key change is asked for it again.
@@ -113,6 +114,12 @@ impl Shared {
             self.cluster.connection_pool.get_connection(self, replica).queue_command(command);
         }
     }
+}
+
+#[derive(Clone)]
+pub(crate) struct SharedQuery {
+    signed_at: Micros,
+    signed: SigningResult,
 }
 
 /// Cancels a submission whose future is dropped.
@@ -270,7 +277,7 @@ impl Client {
     }
 
     pub(crate) async fn look_up_execution(&self, id: RequestId) -> Result<Lookup, ClientError> {
-        match self.run_query(QueryKind::Lookup { id }, None).await {
+        match self.run_query(QueryKind::Lookup { id }, None, None).await {
             Completion::Receipt(receipt) => Ok(Lookup::Executed(receipt)),
             Completion::Absent(absences) if id.nonce as u32 == IDEMPOTENT_NONCE_TAG => {
                 Ok(Lookup::Inconclusive(absences))
@@ -293,7 +300,26 @@ impl Client {
         kind: QueryKind,
         replica: Option<ReplicaId>,
     ) -> Result<QueryAnswer, ClientError> {
-        match self.run_query(kind, replica).await {
+        self.send_shared_query(kind, replica, None).await
+    }
+
+    /// Signs a query that several replicas can get, because a token may be slow.
+    pub(crate) fn sign_shared_query(&self, kind: QueryKind) -> SharedQuery {
+        let terminal = &mut self.0.state.lock().terminal;
+        SharedQuery {
+            signed_at: self.0.cluster.get_time(),
+            signed: terminal.sign_query(get_unix_time(), kind),
+        }
+    }
+
+    /// Like [`Self::send_query_to`], but starts with `shared`, which is `kind` signed.
+    pub(crate) async fn send_shared_query(
+        &self,
+        kind: QueryKind,
+        replica: Option<ReplicaId>,
+        shared: Option<SharedQuery>,
+    ) -> Result<QueryAnswer, ClientError> {
+        match self.run_query(kind, replica, shared).await {
             Completion::Answer(answer) => Ok(*answer),
             Completion::Receipt(receipt) => Ok(QueryAnswer::Receipt(receipt)),
             Completion::Absent(mut absences) => Ok(QueryAnswer::Absence(absences.swap_remove(0))),
@@ -326,16 +352,21 @@ impl Client {
     }
 
     /// Signs the query anew for each [`MAX_QUERY_AGE`] of its timeout.
-    async fn run_query(&self, kind: QueryKind, replica: Option<ReplicaId>) -> Completion {
+    async fn run_query(
+        &self,
+        kind: QueryKind,
+        replica: Option<ReplicaId>,
+        mut shared: Option<SharedQuery>,
+    ) -> Completion {
         let mut remaining_us = convert_duration(self.get_query_timeout());
         loop {
-            let (started_at, timeout) =
-                (self.0.cluster.get_time(), remaining_us.min(MAX_QUERY_AGE));
+            let SharedQuery { signed_at, signed } =
+                shared.take().unwrap_or_else(|| self.sign_shared_query(kind.clone()));
             let submit_query = |terminal: &mut Terminal, now| {
-                terminal.submit_query_to(now, get_unix_time(), kind.clone(), replica, timeout)
+                terminal.submit_signed_query(now, signed, replica, remaining_us.min(MAX_QUERY_AGE))
             };
             let completion = self.run_submission(submit_query).await;
-            let age_us = self.0.cluster.get_time() - started_at;
+            let age_us = self.0.cluster.get_time() - signed_at;
             remaining_us = remaining_us.saturating_sub(age_us);
             // A pause of this process can outlast the query's validity before its timer is served.
             let has_expired = age_us >= MAX_QUERY_AGE

@@ -25,6 +25,8 @@ use crate::{Cluster, Resolution};
 /// How far a creation time may be ahead of the clock. Replicas refuse a large lead as `TooEarly`.
 const MAX_CLOCK_LEAD: Micros = SECOND;
 
+pub(crate) type SigningResult = Result<SignedQuery, wulan_types::SignerError>;
+
 /// Names one submission. The same bytes may be submitted several times at once.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ticket {
@@ -233,10 +235,24 @@ impl Terminal {
         replica: Option<ReplicaId>,
         timeout: Micros,
     ) -> Ticket {
-        let routing = replica.map_or(Routing::Entry, Routing::Fixed);
+        let signed = self.sign_query(unix_time, kind);
+        self.submit_signed_query(now, signed, replica, timeout)
+    }
+
+    pub(crate) fn sign_query(&mut self, unix_time: Micros, kind: QueryKind) -> SigningResult {
         let created_at = self.allocate_creation_time(unix_time);
-        let signed = match SignedQuery::sign(&*self.signer, self.get_cluster_id(), created_at, kind)
-        {
+        SignedQuery::sign(&*self.signer, self.get_cluster_id(), created_at, kind)
+    }
+
+    pub(crate) fn submit_signed_query(
+        &mut self,
+        now: Micros,
+        signed: SigningResult,
+        replica: Option<ReplicaId>,
+        timeout: Micros,
+    ) -> Ticket {
+        let routing = replica.map_or(Routing::Entry, Routing::Fixed);
+        let signed = match signed {
             Ok(signed) => signed,
             Err(error) => {
                 let ticket = self.create_ticket(Digest::default());

@@ -245,3 +245,18 @@ async fn a_poll_asks_a_substitute_for_a_replica_that_was_late() {
     let substitute_query = async { while queries.recv().await != Some((2, 2)) {} };
     tokio::time::timeout(TIMEOUT, substitute_query).await.unwrap();
 }
+
+#[tokio::test]
+async fn an_empty_page_of_one_archive_must_finish_a_block() {
+    let keys = start_refusing_servers(|keyring, kind| match kind {
+        QueryKind::Feed { start, .. } if keyring.own_id == 2 && start.index < 100 => {
+            let next = EntryPosition { index: start.index + 1, ..start };
+            Ok(QueryAnswer::Page(Page { next, ..Page::default() }))
+        }
+        _ => Err(Refusal::TooOld),
+    })
+    .await;
+    let result =
+        create_client(&keys, TIMEOUT).read_page(PageScope::Bank(0), create_position(1), 1).await;
+    assert!(matches!(result, Err(ClientError::Refused(Refusal::TooOld))), "{result:?}");
+}

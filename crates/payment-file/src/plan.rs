@@ -148,8 +148,11 @@ impl Plan {
         let ReferenceStatuses { window, statuses } = ledger.read_statuses(&list.rows).await?;
         let deadlines =
             Deadlines::new(window, ledger.get_parameters(), queried_at, options.allow_old_file);
+        let delivered_at = (list.message.as_ref())
+            .map(|message| deadlines.compute_earliest_delivery(message.created_at));
+        let written_at = modified_at.min(delivered_at.unwrap_or(Micros::MAX));
         reconciliation
-            .verify_settlements(ledger, &list, journal.as_ref(), &statuses, &deadlines)
+            .verify_settlements(ledger, &list, journal.as_ref(), &statuses, &deadlines, written_at)
             .await?;
         let Reconciliation { results, unmatched, absent_rejections, unreported_payments, .. } =
             reconciliation;
@@ -170,9 +173,7 @@ impl Plan {
         } else {
             plan.check_rerun_rule()?;
         }
-        let created_at = (plan.list.message.as_ref())
-            .map(|message| plan.deadlines.compute_earliest_delivery(message.created_at));
-        plan.check_age(modified_at.min(created_at.unwrap_or(Micros::MAX)), ledger.get_time())?;
+        plan.check_age(written_at, ledger.get_time())?;
         Ok(plan)
     }
 

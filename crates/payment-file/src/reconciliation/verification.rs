@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use anyhow::{Result, bail, ensure};
-use wulan_types::{EntryPosition, ReferenceStatus, Rejection};
+use wulan_types::{EntryPosition, Micros, ReferenceStatus, Rejection};
 
 use super::{Reconciliation, Source};
 use crate::RunError;
@@ -57,10 +57,13 @@ impl Reconciliation {
         journal: Option<&Journal>,
         statuses: &[ReferenceStatus],
         deadlines: &Deadlines,
+        written_at: Micros,
     ) -> Result<(), RunError> {
         let now = ledger.get_time();
-        let is_late = |result: &RowResult| {
-            result.pending.is_some() && now >= deadlines.compute_deadline(result.pending)
+        let is_file_too_old = deadlines.is_file_too_old(now.saturating_sub(written_at));
+        let is_late = |result: &RowResult| match result.pending {
+            Some(_) => now >= deadlines.compute_deadline(result.pending),
+            None => is_file_too_old && result.status == RowStatus::NotSent,
         };
         let journal_attempts: HashMap<_, _> =
             (journal.into_iter().flat_map(Journal::list_settlements))
@@ -103,6 +106,9 @@ impl Reconciliation {
                     Some(transfer) => {
                         self.apply_settlement(list, index, position, transfer, is_late)?
                     }
+                    None if is_late
+                        && statuses[index] == ReferenceStatus::Conflict(position)
+                        && self.results[index].pending.is_none() => {}
                     None => self.apply_status(list, index, position, statuses[index])?,
                 }
             }

@@ -46,6 +46,8 @@ pub struct State {
     /// A settlement that a test has inserted expires one [`WINDOW`] after the start.
     expiries: HashMap<RequestId, Micros>,
     random: ChaCha8Rng,
+    /// Separate, so that the lag does not change a seed's faults.
+    lag_random: ChaCha8Rng,
     start: (Instant, SystemTime),
 }
 
@@ -125,7 +127,7 @@ impl State {
                 create_rejection(Rejection::InsufficientFunds)
             }
             ReferenceStatus::Unused => {
-                let settled_at = ledger_time - self.random.random_range(0..MAX_LAG);
+                let settled_at = ledger_time - self.lag_random.random_range(0..MAX_LAG);
                 self.expiries.insert(request_id, settled_at + self.limits.window_us);
                 let (payment, reference) = (row.payment, Some(row.reference));
                 self.settlements.push((
@@ -171,6 +173,7 @@ impl ModelLedger {
             replaced_windows: Vec::new(),
             expiries: HashMap::new(),
             random: ChaCha8Rng::seed_from_u64(seed),
+            lag_random: ChaCha8Rng::seed_from_u64(!seed),
             start: (Instant::now(), SystemTime::now()),
         })))
     }

@@ -357,7 +357,9 @@ impl Scenario {
                 self.events.push("settled")
             }
             Err(message) if message.contains("--allow-old-file") => self.events.push("too old"),
-            Ok(Report { stop_reason: Some(StopReason::WindowEnded), .. }) => {
+            Ok(Report { stop_reason: Some(StopReason::WindowEnded), .. })
+                if self.has_ledger_changes =>
+            {
                 self.events.push("too old")
             }
             Ok(report) => return Err(Violation::Blocked(format_results(&report))),

@@ -114,3 +114,14 @@ async fn one_replica_neither_revives_nor_hides_a_settlement() {
         harness.expect_stop(&create_batch("1,a 2,b"), &["a different list"]).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_old_copy_is_not_rejected_because_a_later_payment_reuses_its_reference() {
+    let (harness, mut other_harness) = (Harness::new(None), Harness::new(None));
+    other_harness.ledger = harness.ledger.clone();
+    assert_eq!(harness.pay_text(&create_referenced("1,a")).await, "settled");
+    harness.remove_results();
+    advance(2 * WINDOW).await;
+    assert_eq!(other_harness.pay_text(&create_referenced("2,a")).await, "settled");
+    assert!(harness.pay_file().await.contains("--allow-old-file"));
+}
