@@ -1,4 +1,4 @@
-# K9: A late repeat of a settled return was rejected
+# K9: A late repeat of a settled return was rejected (partly fixed)
 
 **Found by.** The manual stated it as a limit, and a model that tested the known limits reproduced it.
 

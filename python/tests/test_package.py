@@ -147,6 +147,7 @@ def test_a_program_that_lost_its_requests_pays_once(network):
         assert repeat.receipt.request_id == original.request_id
     assert admin.look_up(repeat.request_id).receipt.position == original.receipt.position
     request = admin.sign_transfer("0-10", "1-10", 5, "desk", reference="R-0")
+    assert admin.submit_request(request).is_repeat
     assert network.cluster.verify_receipt(first[0].receipt.to_json(), request).reference == "R-0"
     changed = admin.sign_transfer("0-10", "1-10", 5, "chair", reference="R-0")
     assert admin.submit_request(changed).code == "reference_conflict"

@@ -114,8 +114,9 @@ class Client:
 
     def submit_request(self, request: Request) -> Result:
         """Submit `request` and wait for its result. Repeating the call is safe at any age."""
-        # The copy is never renewed, so a request that the caller has held back still expires.
-        return self.submit_requests([Request.from_bytes(request.to_bytes())])[0]
+        # Reading its bytes prevents a renewal, so a request that the caller has held back expires.
+        request.to_bytes()
+        return self.submit_requests([request])[0]
 
     def submit_requests(self, requests: Iterable[Request]) -> list[Result]:
         """Submit many requests at once, and return their results in the same order.

@@ -260,3 +260,17 @@ async fn an_empty_page_of_one_archive_must_finish_a_block() {
         create_client(&keys, TIMEOUT).read_page(PageScope::Bank(0), create_position(1), 1).await;
     assert!(matches!(result, Err(ClientError::Refused(Refusal::TooOld))), "{result:?}");
 }
+
+/// Known issue: `journal/unverified-answers.md`.
+#[tokio::test]
+#[should_panic(expected = "pruned rows are skipped")]
+async fn one_archive_cannot_omit_rows_of_pruned_blocks() {
+    let keys = start_refusing_servers(|keyring, _| match keyring.own_id {
+        2 => Ok(QueryAnswer::Page(Page { next: create_position(10), ..Page::default() })),
+        _ => Err(Refusal::TooOld),
+    })
+    .await;
+    let result =
+        create_client(&keys, TIMEOUT).read_page(PageScope::Bank(0), create_position(1), 1).await;
+    assert!(result.is_err(), "pruned rows are skipped");
+}
