@@ -1,9 +1,10 @@
 //! A member that ignores the consortium's pin of full replication.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use wulan_lab::scenario::{FaultKind, Rate};
-use wulan_lab::simulation::Transit;
+use wulan_lab::simulation::{NEVER, Transit};
 use wulan_replica::PeerMessage;
 use wulan_types::*;
 
@@ -30,19 +31,20 @@ fn inject_coded_batch(transit: &mut Transit, parent: Tip) {
     }
 }
 
-/// Member 2 gets no payloads for 10 s, and suffers `fault` meanwhile. Returns whether it still has
-/// any to fetch then. The run checks that all correct members end with those that follow the pin.
-fn has_payload_backlog(pin_time: Micros, fault: FaultKind) -> bool {
+/// Member 2 suffers `fault`. If that is a crash, it gets no payloads until second 10. Returns whether it
+/// has any to fetch then. The run checks that all correct members end with those that follow the pin.
+fn has_payload_backlog(pinned_interval: Range<Micros>, fault: FaultKind) -> bool {
     let mut plan = create_plan(4, Policy::Fixed(ProtocolKind::Pbft), 12 * SECOND);
     plan.scenario.phases[0].rate = Rate::Constant(5.0);
     plan.parameters.snapshot_interval_us = SECOND;
     mark_byzantine(&mut plan, &[OWNER]);
     add_disruption(&mut plan, 2 * SECOND..3 * SECOND, create_fault(FaultKind::Wipe, &[OWNER]));
     add_disruption(&mut plan, 6 * SECOND..7 * SECOND, create_fault(fault, &[2]));
-    let (mut is_pinned, mut parent) = (false, None);
+    let pins = [(pinned_interval.start, Some(Replication::Full)), (pinned_interval.end, None)];
+    let (mut pins, mut parent) = (pins.into_iter().peekable(), None);
     let statuses = record_statuses(&plan, 2, |transit| {
-        if transit.time >= pin_time && !std::mem::replace(&mut is_pinned, true) {
-            inject_proposal(transit, ConsortiumAction::PinReplication(Some(Replication::Full)));
+        if let Some((_, mode)) = pins.next_if(|(time, _)| *time <= transit.time) {
+            inject_proposal(transit, ConsortiumAction::PinReplication(mode));
         }
         if let PeerMessage::Batch(batch) = &transit.message
             && batch.id.lane == OWNER
@@ -53,7 +55,7 @@ fn has_payload_backlog(pin_time: Micros, fault: FaultKind) -> bool {
         if let Some(parent) = parent.take_if(|_| transit.time >= SECOND) {
             inject_coded_batch(transit, parent);
         }
-        if transit.to == 2 && transit.time <= 10 * SECOND {
+        if fault == FaultKind::Crash && transit.to == 2 && transit.time <= 10 * SECOND {
             remove_payloads(transit);
         }
         // The owner's replica knows nothing of that batch, and would fork its lane.
@@ -64,12 +66,18 @@ fn has_payload_backlog(pin_time: Micros, fault: FaultKind) -> bool {
 
 #[test]
 fn every_member_stores_a_payload_that_was_coded_after_the_pin() {
-    for fault in [FaultKind::Crash, FaultKind::Wipe] {
-        assert!(has_payload_backlog(0, fault), "{fault}");
-    }
+    assert!(has_payload_backlog(0..NEVER, FaultKind::Crash));
+    // After a wipe, only the run's check of the disks is conclusive.
+    has_payload_backlog(0..NEVER, FaultKind::Wipe);
 }
 
 #[test]
 fn pin_adds_no_copies_of_older_payloads() {
-    assert!(!has_payload_backlog(4 * SECOND, FaultKind::Crash));
+    assert!(!has_payload_backlog(4 * SECOND..NEVER, FaultKind::Crash));
+}
+
+#[test]
+#[should_panic(expected = "replica 2 lacks a payload")] // journal/bug-b65-ignored-pin.md
+fn wiped_member_stores_that_payload_again_after_the_pin_has_ended() {
+    has_payload_backlog(0..4 * SECOND, FaultKind::Wipe);
 }
