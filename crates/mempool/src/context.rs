@@ -16,6 +16,7 @@ use crate::{MempoolConfig, Message, Output};
 
 /// Bounds the effect of one pause of the host.
 const MAX_EGRESS_DELAY_SAMPLE: Micros = 100 * MILLISECOND;
+const EXHAUSTED_CPU_PERMILLE: u16 = 970;
 
 pub struct Context {
     /// The latest time that the driver has passed in.
@@ -98,6 +99,10 @@ impl Context {
 
     pub fn get_mean_link_load(&self) -> LinkLoad {
         LinkLoad::new(self.mean_egress_permille, self.environment.egress_queue_us)
+    }
+
+    pub fn is_cpu_exhausted(&self) -> bool {
+        self.environment.cpu_permille >= EXHAUSTED_CPU_PERMILLE
     }
 
     /// Returns whether the links hold batches for so long that their receivers fetch them.

@@ -24,6 +24,10 @@ const MAX_ORDERING_MARGIN: Micros = 150 * MILLISECOND;
 const INITIAL_FILL_DURATION: Micros = 3 * SECOND;
 /// The certification delay, beyond two round trips, up to which a lane's rate may grow.
 const GROWTH_QUEUEING_DELAY: Micros = 200 * MILLISECOND;
+/// While the CPU is exhausted, a window holds what executes in this time, plus the largest window
+/// divided by `EXHAUSTED_WINDOW_DIVISOR`.
+const EXHAUSTED_BACKLOG_DURATION: Micros = 2 * SECOND;
+const EXHAUSTED_WINDOW_DIVISOR: usize = 128;
 /// A lane floods only with more than the largest window divided by this.
 const FLOOD_WINDOW_DIVISOR: usize = 8;
 
@@ -103,6 +107,15 @@ impl LaneWindow {
         let certified = lane.batches.values().filter(|pending| pending.is_weakly_certified);
         self.growth_limit = (rate.saturating_mul(delay) / SECOND) as usize
             + certified.map(|pending| compute_batch_memory(&pending.batch)).sum::<usize>();
+        // Certifying more batches then takes the CPU time that the commit of the earlier ones needs,
+        // and `delay_limit` falls only after that commit.
+        if context.is_cpu_exhausted() {
+            let rate = self.executed_memory.get_rate(context.now);
+            let backlog = (rate.saturating_mul(EXHAUSTED_BACKLOG_DURATION) / SECOND) as usize;
+            let minimum =
+                MIN_QUEUE_MEMORY.max(context.limits.send_window / EXHAUSTED_WINDOW_DIVISOR);
+            self.growth_limit = self.growth_limit.min(minimum + backlog);
+        }
     }
 
     /// Paces the lane at 1.25 windows for each latency. If all lanes refilled their windows at once,

@@ -25,7 +25,6 @@ const MAX_WEIGHT_PERCENT: usize = 140;
 const OUTAGE_SILENCE: Micros = SECOND;
 const OUTAGE_TIMEOUT: Micros = 20 * SECOND;
 const SLOW_LINK_MARGIN_MS: u16 = 15;
-const EXHAUSTED_CPU_PERMILLE: u16 = 970;
 /// The load is high above the cluster's rate limits divided by this, and for a timeout afterwards.
 const HIGH_LOAD_DIVISOR: u64 = 6;
 const HIGH_LOAD_TIMEOUT: Micros = 5 * SECOND;
@@ -219,7 +218,7 @@ impl Router {
     pub fn run_maintenance(&mut self, context: &mut Context) {
         // Behind standing queues or without CPU time, a long gap between blocks is part of the overload.
         if (self.window.is_reduced() && self.forwarder.is_cluster_queueing())
-            || context.environment.cpu_permille >= EXHAUSTED_CPU_PERMILLE
+            || context.is_cpu_exhausted()
         {
             context.progress.record_progress(context.now);
         }

@@ -22,9 +22,9 @@ use crate::verifier::work::Work;
 use crate::verifier::{MemberWork, Verifier};
 use crate::workers::{JobQueues, Recorder, SharedValue};
 
-/// The time after which an iteration moves on from one peer, so that a flood delays others little.
+/// The least time after which an iteration moves on from one peer, so that a flood delays others little.
 const PEER_TIME_SLICE: Micros = 300;
-/// The same for all terminals together. It grows to half of the previous iteration's duration.
+/// The same for all terminals together.
 const TERMINAL_TIME_SLICE: Micros = 1_500;
 const SLOW_ITERATION: Micros = 30_000;
 const MAX_LOG_QUEUE_BYTES: u64 = 768 * 1024 * 1024;
@@ -112,6 +112,13 @@ impl Outputs {
     }
 }
 
+/// Returns the time slice of each peer, and that of the terminals. Both grow with the previous
+/// iteration's `duration`. Otherwise a core without CPU time would admit requests, and leave their votes queued.
+pub(crate) fn compute_time_slices(duration: Micros, peer_count: usize) -> [Micros; 2] {
+    let peer_time_slice = duration / 3 / peer_count.max(1) as Micros;
+    [PEER_TIME_SLICE.max(peer_time_slice), TERMINAL_TIME_SLICE.max(duration / 2)]
+}
+
 pub(crate) struct CoreLoop {
     pub core: Box<dyn Core>,
     pub inbox: Arc<Inbox>,
@@ -128,7 +135,7 @@ impl CoreLoop {
         let (mut deadline, mut duration) = (0, 0);
         while self.inbox.take_events(&mut backlog, self.clock.get_remaining(deadline)) {
             let started_at = self.clock.get_time();
-            self.run_iteration(&mut backlog, TERMINAL_TIME_SLICE.max(duration / 2));
+            self.run_iteration(&mut backlog, duration);
             deadline = self.core.get_deadline();
             self.outputs.counters.core_iterations.inc();
             duration = self.clock.get_time() - started_at;
@@ -145,7 +152,7 @@ impl CoreLoop {
         self.outputs.recorder.shut_down();
     }
 
-    fn run_iteration(&mut self, backlog: &mut Backlog, terminal_time_slice: Micros) {
+    fn run_iteration(&mut self, backlog: &mut Backlog, previous_duration: Micros) {
         let mut event_count = backlog.completions.len() as u64;
         let mut cpu_permille = None;
         let mut now = self.clock.get_time();
@@ -159,10 +166,12 @@ impl CoreLoop {
         }
         now = self.clock.get_time();
         let terminal_index = backlog.sources.len() - 1;
+        let [peer_time_slice, terminal_time_slice] =
+            compute_time_slices(previous_duration, terminal_index - 1);
         for (index, events) in backlog.sources.iter_mut().enumerate() {
             let is_terminal_queue = index == terminal_index;
             let slice_end =
-                now + if is_terminal_queue { terminal_time_slice } else { PEER_TIME_SLICE };
+                now + if is_terminal_queue { terminal_time_slice } else { peer_time_slice };
             while now < slice_end
                 && let Some(event) = events.pop_front()
             {

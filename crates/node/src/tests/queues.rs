@@ -99,3 +99,12 @@ fn concurrent_workers_lose_no_work() {
         assert_eq!(fixture.wait_for_events(work_count).len(), work_count);
     }
 }
+
+#[test]
+fn peers_keep_their_share_of_a_slow_iteration() {
+    for (duration, peer_count) in [(0, 3), (400_000, 6), (400_000, 30)] {
+        let [peer_slice, terminal_slice] =
+            crate::core_loop::compute_time_slices(duration, peer_count);
+        assert!(2 * peer_count as u64 * peer_slice >= terminal_slice, "{peer_slice} of {duration}");
+    }
+}

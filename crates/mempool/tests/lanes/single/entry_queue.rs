@@ -39,3 +39,25 @@ fn request_is_dropped_only_if_it_expires_while_it_waits() {
     fixture.mempool.submit_request(fixture.now, 1, old).unwrap();
     assert_eq!(fixture.mempool.update_admission(new.id.created_at).1, []);
 }
+
+/// Every batch is certified at once, and none commits.
+#[test]
+fn stall_without_cpu_time_refuses_a_flood_within_a_second() {
+    for (cpu_permille, expected) in [(500, false), (1_000, true)] {
+        let mut fixture = Fixture::new(MempoolConfig::default());
+        fixture.mempool.set_environment(&Environment { cpu_permille, ..Environment::default() });
+        fixture.mempool.set_producing(fixture.now, true);
+        for _ in 0..100 {
+            for _ in 0..80 {
+                let request = fixture.create_request();
+                fixture.mempool.submit_request(fixture.now, 0, request).unwrap();
+            }
+            for batch in fixture.run_iteration(10 * MILLISECOND).sealed {
+                fixture.mempool.handle_batch_synced(fixture.now, batch.id);
+                (1..4).for_each(|peer| fixture.receive_ack(peer, batch.id));
+            }
+        }
+        let is_refused = fixture.mempool.update_admission(0).0.refused_banks.contains(0);
+        assert_eq!(is_refused, expected, "cpu_permille: {cpu_permille}");
+    }
+}
