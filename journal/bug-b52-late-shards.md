@@ -21,6 +21,7 @@ a leader with the wait for batches beyond the slot timeout. All of this is local
 
 **Cost.** A correct lane whose shards alone are late for 300 ms in total is delayed for 64 epochs, and its owner loses the leadership if it leads.
 A leader can still add about one recovery of a shard, by serving f + 1 correct members on time.
+A model that tested the fix showed that it can also add 1.5 round trips to a distant member that a quorum without it needs. Its crash would cost about as much.
 
 **Tests.** `crates/lab/tests/simulation/late_shards.rs`, with f colluders, a delay of 250 ms and a round trip of 10 ms. Median latency from 5 or 6 s on, in ms:
 
