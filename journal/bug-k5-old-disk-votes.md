@@ -15,4 +15,7 @@
 - **Not tried.** A replica that the quorum does not need could rejoin whenever a peer is silent. Every restart beside a member that is down would then
   use up the fault margin and rebuild its payloads.
 - **Cost.** While a peer is down, a restarted replica signs 2 s later. A faulty peer that proves a block and withholds it adds up to 4 s.
+  A replica that starts with new keys waits too, which delays the next key change. In `commit_certificate_of_retired_keys_commits_nothing`, it is
+  `starting` for 0.7 s, until the member that was down returns. That member knows both changes 451 ms after its return (429 to 486 ms with seven other
+  workload seeds). The test's bound had been raised to 1 s with this fix. The original 0.5 s holds, and is restored.
 - **Tests.** `crates/lab/tests/simulation/old_disks.rs`. `old_disk_signs_nothing_while_the_only_peer_with_a_proof_is_unreachable` is expected to fail.

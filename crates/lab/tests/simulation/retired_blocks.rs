@@ -180,8 +180,8 @@ fn commit_certificate_of_retired_keys_commits_nothing() {
         }
     });
     assert!(forgery_count > 0);
-    // The first new key waits for the returning member's answer, so the second change follows the outage.
-    assert!(attack_end.unwrap() - SECOND / 2 < OUTAGE.end + SECOND, "{attack_end:?}");
+    let attack_start = attack_end.unwrap() - SECOND / 2;
+    assert!(attack_start < OUTAGE.end + SECOND / 2, "attack_start is {attack_start} us");
 }
 
 #[test]
