@@ -17,3 +17,5 @@ disk.
 
 **Tests.** `health::restored_member_counts_as_faulty_until_it_has_the_fully_replicated_history`,
 `health::pruned_history_is_owed_by_nobody_and_a_false_claim_of_it_counts_once`, `tests/history/test_seeded.py`.
+`health::fault_margin_covers_history_that_only_f_members_retain` is expected to fail: three of four members claim to have pruned
+the first blocks, and the margin at the fourth stays 1.

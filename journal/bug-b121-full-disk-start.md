@@ -13,3 +13,6 @@ members have copied them. A member whose copies could not be spared still needs 
 
 **Tests.** `retention_tests::start_without_disk_space_may_prune_only_spare_shares`,
 `start_without_space_prunes_up_to_the_emergency_limit`.
+`retention_tests::concurrent_starts_without_disk_space_prune_only_spare_shares` is expected to fail: the emergency limits of all
+six holders of a batch, of ten members, permit pruning it. It checks the limits, and starts no replica. The member whose copies
+cannot be spared has no such test, since the first test requires that it prunes nothing.

@@ -31,3 +31,6 @@ A model that tested the fix showed that it can also add 1.5 round trips to a dis
 | `hotstuff2`, n = 4 and 7 | 166, 283 | 70, 76 |
 | `hotstuff2` with late full batches, n = 7 | 258 | 75 |
 | `zyzzyva`, n = 31, ten colluders | 276 | 46 |
+
+`leader_that_proposes_late_shards_stops_delaying_despite_a_distant_member` is expected to fail. Under `pbft` at n = 4, with a round trip of 200 ms
+to one member, the leader is not blamed, and the median is 289 ms. With its shards on time it is 47 ms.

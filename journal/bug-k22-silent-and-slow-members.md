@@ -14,3 +14,6 @@ correct but slow substitute causes further copies.
 
 **Tests.** `health::replica_that_completes_no_rejoin_counts_as_one_fault`,
 `state_tests::late_substitute_is_replaced_from_rules_version_4_on`.
+`health::silent_replica_that_misses_key_changes_counts_as_one_fault` and
+`health::replica_that_claims_to_lack_key_changes_counts_as_one_fault` are expected to fail: over 45 s after three of seven members
+began to replace their keys, the margin is -1 instead of 1.

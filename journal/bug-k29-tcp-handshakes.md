@@ -7,3 +7,6 @@
 - **Still open.** A member that floods valid messages is held to its quotas, and not suspended. No attempt was made at that.
 - **Cost.** None.
 - **Tests.** `one_source_cancels_only_its_own_handshakes`, `closed_connections_cancel_no_pending_handshake`.
+  The mempool's `flood_of_valid_forwards_leaves_a_large_bank_its_capacity` is expected to fail. Seven members execute 2,000 requests a second, and
+  one bank offers 1,200 of a load of 1,500. While one member forwards 6,000 a second, that bank gets 3,008 refusals in 4 s, and none without the flood.
+  That test has no links, so it shows the lost capacity, not the missing suspension.

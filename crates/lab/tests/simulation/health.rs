@@ -256,6 +256,64 @@ fn replica_that_completes_no_rejoin_counts_as_one_fault() {
     }
 }
 
+/// Three members replace their keys. For over 45 s, member 6 is down or claims to lack the changes.
+fn check_margin_after_key_changes(is_silent: bool) {
+    let mut plan = create_history_plan(7, 60 * SECOND, &[]);
+    for (bank, second) in [(5, 2), (4, 6), (3, 10)] {
+        plan.changes.push(PlannedChange {
+            start: second * SECOND,
+            bank,
+            kind: ChangeKind::Rotation,
+        });
+    }
+    if is_silent {
+        add_disruption(&mut plan, SECOND..60 * SECOND, create_fault(FaultKind::Crash, &[6]));
+    }
+    let statuses = collect_statuses(&plan, |transit| match &mut transit.message {
+        PeerMessage::Progress(progress) if transit.from == 6 => progress.repair_epoch = 0,
+        _ => {}
+    });
+    let ReplicaStatus { is_ready, fault_margin, member_health, .. } = &statuses[0];
+    let are_repaired =
+        member_health[..6].iter().all(|health| matches!(health, Healthy | RepairPending));
+    assert!(*is_ready && are_repaired, "{:?}", statuses[0]);
+    assert!(
+        *fault_margin >= 1,
+        "member 6 counts as several faults: fault_margin is {fault_margin}, member_health is {member_health:?}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "member 6 counts as several faults")]
+fn silent_replica_that_misses_key_changes_counts_as_one_fault() {
+    check_margin_after_key_changes(true);
+}
+
+#[test]
+#[should_panic(expected = "member 6 counts as several faults")]
+fn replica_that_claims_to_lack_key_changes_counts_as_one_fault() {
+    check_margin_after_key_changes(false);
+}
+
+/// Members 1 to 3 claim to have pruned the blocks below 20, so the loss of one disk would destroy them.
+#[test]
+#[should_panic(expected = "the margin ignores history with a single copy")]
+fn fault_margin_covers_history_that_only_f_members_retain() {
+    let statuses = collect_statuses(&create_history_plan(4, DURATION, &[]), |transit| {
+        if let PeerMessage::Holdings(holdings) = &mut transit.message
+            && transit.from != 0
+        {
+            (holdings.oldest_height, holdings.released_height) = (20, 20);
+        }
+    });
+    let ReplicaStatus { is_ready, fault_margin, oldest_height, certified_height, .. } = statuses[0];
+    assert!(is_ready && oldest_height < 20 && certified_height > 20, "{:?}", statuses[0]);
+    assert!(
+        fault_margin < 1,
+        "the margin ignores history with a single copy: fault_margin is {fault_margin}"
+    );
+}
+
 /// Drops the requests for skipped blocks below `end_height`.
 fn drop_history_requests(transit: &mut Transit, end_height: Height) {
     transit.drop_if(matches!(

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use wulan_lab::scenario::{FaultKind, Rate};
+use wulan_lab::scenario::{FaultKind, LinkOverride, Rate};
 use wulan_lab::simulation::{NEVER, RunOutcome};
 use wulan_replica::PeerMessage;
 use wulan_types::*;
@@ -19,6 +19,8 @@ struct Attack {
     colluders: Vec<ReplicaId>,
     /// How many correct members get the colluders' batches on time.
     timely_count: usize,
+    /// A member whose round trips take 200 ms instead of 10.
+    distant_member: Option<ReplicaId>,
 }
 
 impl Attack {
@@ -29,6 +31,7 @@ impl Attack {
             policy: Policy::FixedWith(protocol, Replication::Coded),
             colluders: list_byzantine_members(replica_count),
             timely_count: get_data_shard_count(replica_count) - 1,
+            distant_member: None,
         }
     }
 
@@ -40,6 +43,14 @@ impl Attack {
         let scenario = &mut plan.scenario;
         (scenario.request_bytes, scenario.terminals) = (1_024, 4 * self.replica_count as u32);
         scenario.phases[0].rate = Rate::Constant(100.0);
+        if let Some(member) = self.distant_member {
+            let others = (0..self.replica_count as ReplicaId).filter(|&id| id != member).collect();
+            let between = ["near", "distant"].map(String::from);
+            scenario.sites.extend(between.clone().into_iter().zip([others, vec![member]]));
+            let link =
+                LinkOverride { between, rtt_ms: Some(200.0), jitter_ms: None, loss_percent: None };
+            scenario.phases[0].links.push(link);
+        }
         let mut phase = scenario.phases[0].clone();
         (phase.name, phase.duration_s) = ("measurement".into(), 2.0);
         scenario.phases.push(phase);
@@ -69,14 +80,7 @@ impl Attack {
     /// Returns a description of the outcome if latency stays high, or a correct member is blamed.
     fn find_failure(&self, detection_duration: Micros) -> Option<String> {
         let outcome = self.run_phases(detection_duration);
-        let records = outcome.chain.iter().filter_map(|block| block.decision.get_record());
-        let blamed: BTreeSet<_> = (records.flat_map(|record| &record.decision.reasons))
-            .filter_map(|reason| match *reason {
-                Reason::LeaderFailed { leader, .. } => Some(leader),
-                Reason::ShardsWithheld { lane, .. } => Some(lane),
-                _ => None,
-            })
-            .collect();
+        let blamed = list_blamed_members(&outcome);
         // Under a third of the requests are in the colluders' own lanes, which stay slow.
         let median_ms = outcome.summary.phases[1].p50_ms.unwrap();
         let (policy, replica_count) = (self.policy, self.replica_count);
@@ -85,6 +89,17 @@ impl Attack {
         let is_slow = median_ms > (BATCH_DELAY / MILLISECOND / 2) as f64;
         (is_slow || !blamed.iter().all(|id| self.colluders.contains(id))).then_some(text)
     }
+}
+
+fn list_blamed_members(outcome: &RunOutcome) -> BTreeSet<ReplicaId> {
+    let records = outcome.chain.iter().filter_map(|block| block.decision.get_record());
+    (records.flat_map(|record| &record.decision.reasons))
+        .filter_map(|reason| match *reason {
+            Reason::LeaderFailed { leader, .. } => Some(leader),
+            Reason::ShardsWithheld { lane, .. } => Some(lane),
+            _ => None,
+        })
+        .collect()
 }
 
 #[test]
@@ -99,6 +114,21 @@ fn leader_that_proposes_late_shards_stops_delaying_every_protocol() {
 #[test]
 fn ten_of_31_members_that_propose_late_shards_stop_delaying_the_others() {
     assert_eq!(Attack::new(31, ProtocolKind::Zyzzyva).find_failure(6 * SECOND), None);
+}
+
+/// The ack timeout follows the round trip to member 3, which a quorum without the leader needs.
+#[test]
+#[should_panic(expected = "the leader with late shards is not blamed")]
+fn leader_that_proposes_late_shards_stops_delaying_despite_a_distant_member() {
+    let attack = Attack { distant_member: Some(3), ..Attack::new(4, ProtocolKind::Pbft) };
+    let control = Attack { timely_count: 3, colluders: vec![0], ..attack }.run_phases(5 * SECOND);
+    let outcome = attack.run_phases(5 * SECOND);
+    let [control_ms, median_ms] =
+        [&control, &outcome].map(|run| run.summary.phases[1].p50_ms.unwrap());
+    assert!(
+        list_blamed_members(&outcome).contains(&0) || median_ms < 3.0 * control_ms,
+        "the leader with late shards is not blamed: median_ms is {median_ms}, control_ms is {control_ms}"
+    );
 }
 
 #[test]

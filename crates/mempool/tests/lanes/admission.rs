@@ -50,6 +50,34 @@ fn flood_of_forwards_does_not_displace_a_lanes_own_terminals() {
     assert!(latency < SECOND, "{latency}");
 }
 
+/// Bank 0 offers 80% of a load that is below capacity. Every 10 ms, member 6 forwards
+/// `flood_request_count` valid requests to each other lane. Returns bank 0's refusals in the last 4 s.
+fn count_refusals_of_large_bank(flood_request_count: usize) -> usize {
+    let mut cluster = create_small_cluster(20 * MILLISECOND);
+    cluster.replicas[6].is_up = false;
+    cluster.executions_per_s = 2_000;
+    cluster.set_load(1_500, 80);
+    for sequence_number in 0..1_200 {
+        if sequence_number == 800 {
+            reset_measurements(&mut cluster);
+        }
+        if flood_request_count > 0 {
+            let requests = (0..flood_request_count).map(|_| cluster.create_request()).collect();
+            let packet = Packet::Message(Message::Forward { sequence_number, requests });
+            (0..6).for_each(|to| cluster.send_packet(6, to, &packet));
+        }
+        cluster.run_for(10 * MILLISECOND);
+    }
+    cluster.replicas[0].counters.refused_requests
+}
+
+#[test]
+#[should_panic(expected = "the flood displaces requests of bank 0")]
+fn flood_of_valid_forwards_leaves_a_large_bank_its_capacity() {
+    assert_eq!(count_refusals_of_large_bank(0), 0, "bank 0 is refused without a flood");
+    assert_eq!(count_refusals_of_large_bank(10), 0, "the flood displaces requests of bank 0");
+}
+
 #[test]
 fn forwards_avoid_a_slow_lane_and_return_to_it() {
     let mut cluster = create_small_cluster(50 * MILLISECOND);

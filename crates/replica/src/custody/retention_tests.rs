@@ -43,11 +43,12 @@ impl Fixture {
 
     fn receive_claims(&mut self, now: Micros) -> Claims<'_> {
         self.context.now = now;
-        for id in 1..10 as ReplicaId {
+        let own_id = self.context.keyring.own_id;
+        for id in (0..10 as ReplicaId).filter(|&id| id != own_id) {
             self.context.peers.get_peer_mut(id).heard_at = now;
             self.context.peers.record_holdings(now, id, self.holdings[usize::from(id)].clone());
         }
-        Claims { context: &self.context, own: &self.holdings[0] }
+        Claims { context: &self.context, own: &self.holdings[usize::from(own_id)] }
     }
 
     /// Returns the lowest height that member 0 keeps at `now`, if the claims arrived at `claimed_at`.
@@ -109,6 +110,26 @@ fn start_without_disk_space_may_prune_only_spare_shares() {
             Some(expected)
         );
     }
+}
+
+/// Each holder of a batch stores its emergency limit while no member has released a block.
+#[test]
+#[should_panic(expected = "the remaining shares do not survive f lost disks")]
+fn concurrent_starts_without_disk_space_prune_only_spare_shares() {
+    let keeps_share = |&own_id: &ReplicaId| {
+        let (mut fixture, mut releases) = (Fixture::new(0), ReleaseLog::new(0));
+        fixture.context.keyring.own_id = own_id;
+        releases.record_height(0, 1);
+        let (state, claims) = (fixture.state.clone(), fixture.receive_claims(5 * SECOND));
+        releases.compute_emergency_limit(&claims, &state, LATEST_HEIGHT).unwrap() == 0
+    };
+    let context = create_context();
+    let committee = context.get_committee();
+    let share_count = (0..committee.get_holder_count() as ReplicaId).filter(keeps_share).count();
+    assert!(
+        share_count > committee.get_fault_bound(),
+        "the remaining shares do not survive f lost disks: share_count is {share_count}"
+    );
 }
 
 #[test]
