@@ -7,7 +7,7 @@ RJCT.
 
 **Cause.** The results kept a rejection only for a row of the current message.
 
-**Fix.** They keep the others at their end, where these stop no run. `--new-list` still starts without the old results.
+**Fix.** They keep the others at their end, where these stop no run. `--new-list` discarded them until B131.
 
 **Cost.** The results grow by a row for each rejection at that path.
 

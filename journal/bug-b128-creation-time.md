@@ -8,7 +8,7 @@ were refused with any option.
 **Cause.** An unknown age counted as new, and the parser accepted less than `xs:dateTime`.
 
 **Fix.** Such a message needs `--allow-old-file`. A sender's clock may be ahead by a hundredth of the window, which is added to each
-message's age. A time without an offset gets its earliest meaning.
+message's age. A time without an offset gets its earliest meaning. B132 replaced the rule for future times.
 
 **Cost.** Under a window of less than about a day, a time without an offset needs that option too.
 

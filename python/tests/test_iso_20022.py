@@ -167,6 +167,36 @@ def test_a_rejection_outlasts_other_messages_at_its_path(pay_text, tmp_path):
             assert [item.code for item in pay_text(text).transactions] == ["unknown_account"]
 
 
+def test_a_rejection_outlasts_a_new_list(pay_text, tmp_path):
+    text = format_pacs_008((81, "1"), (82, "1", "invoice", IBAN))
+    expected = [None, "unknown_account"]
+    (tmp_path / "map.csv").write_text(ACCOUNT_MAP.replace("1-2", "1-999999"))
+    assert [item.code for item in pay_text(text).transactions] == expected
+    (tmp_path / "map.csv").write_text(ACCOUNT_MAP)
+    correction = format_pacs_008((83, "1", "invoice", IBAN))
+    with pytest.raises(ValueError, match="--new-list") as error:
+        pay_text(correction)
+    report = pay_text(correction, new_list=str(error.value).split()[-1])
+    assert report.transactions[0].status == "settled"
+    assert [item.code for item in pay_text(text).transactions] == expected
+
+
+@pytest.mark.parametrize("allow_old_file", [False, True])
+def test_no_option_pays_a_future_message(network, pay_text, allow_old_file):
+    creation_time = time.strftime("%FT%TZ", time.gmtime(time.time() + 25 * 3_600))
+    text = format_pacs_008((84, "1")).replace(CREATION_TIME, creation_time)
+    credit = network.read_credit("1-1")
+    with pytest.raises(ValueError, match="ahead of this machine's clock"):
+        pay_text(text, allow_old_file=allow_old_file)
+    assert network.read_credit("1-1") == credit
+
+
+def test_the_age_of_a_message_includes_the_clock_tolerance(pay_text):
+    creation_time = time.strftime("%FT%TZ", time.gmtime(time.time() - 145 * 3_600))
+    with pytest.raises(ValueError, match="--allow-old-file"):
+        pay_text(format_pacs_008((85, "1")).replace(CREATION_TIME, creation_time))
+
+
 def test_a_late_delivery_has_the_age_of_its_message(pay_text):
     text = format_pacs_008((33, "1")).replace(CREATION_TIME, "2025-01-08T09:00:00Z")
     with pytest.raises(ValueError, match="--allow-old-file"):

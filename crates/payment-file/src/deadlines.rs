@@ -60,11 +60,15 @@ impl Deadlines {
         }
     }
 
-    /// Returns a time before which no run has accepted a message with the `CreDtTm` `created_at`.
-    /// The sender's clock may be ahead by a hundredth of the window.
+    /// Returns how far a `CreDtTm` may be ahead. Under the default window it is a day, which covers
+    /// a wrong time zone offset.
+    pub fn get_clock_tolerance(&self) -> Micros {
+        self.window_us / 7
+    }
+
+    /// Returns the time before which no run sends a message with the `CreDtTm` `created_at`.
     pub fn compute_earliest_delivery(&self, created_at: Option<Micros>) -> Micros {
-        let earliest = created_at.map(|time| time.saturating_sub(self.window_us / 100));
-        earliest.filter(|&time| time <= self.queried_at).unwrap_or(UNKNOWN_TIME)
+        created_at.map_or(UNKNOWN_TIME, |time| time.saturating_sub(self.get_clock_tolerance()))
     }
 
     /// Returns whether a copy of a file of `age_us` can have been paid before the window.

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use wulan_client::ReferenceStatuses;
-use wulan_types::{DAY, Micros, ReferenceStatus};
+use wulan_types::{DAY, Micros, ReferenceStatus, SECOND};
 
 use crate::RunError;
 use crate::deadlines::Deadlines;
@@ -173,6 +173,9 @@ impl Plan {
         } else {
             plan.check_rerun_rule()?;
         }
+        if let Some(delivered_at) = delivered_at {
+            plan.check_earliest_delivery(delivered_at)?;
+        }
         plan.check_age(written_at, ledger.get_time())?;
         Ok(plan)
     }
@@ -252,6 +255,18 @@ impl Plan {
         .with_context(|| format!("no record exists at {source:?}"))
     }
 
+    /// No option overrides this: a later run relies on `earliest_delivery` for the message's age.
+    fn check_earliest_delivery(&self, earliest_delivery: Micros) -> Result<()> {
+        let delay_us = earliest_delivery.saturating_sub(self.deadlines.queried_at);
+        ensure!(
+            delay_us == 0 || self.list_unpaid_indexes().next().is_none(),
+            "CreDtTm is more than {} s ahead of this machine's clock, so a later delivery could pay again after the reference window; check both clocks, or run the command again in {} s",
+            self.deadlines.get_clock_tolerance() / SECOND,
+            delay_us.div_ceil(SECOND)
+        );
+        Ok(())
+    }
+
     /// The ledger protects an unpaid row only if no run can have sent it before the window.
     fn check_age(&self, written_at: Micros, now: Micros) -> Result<()> {
         let is_file_too_old = self.deadlines.is_file_too_old(now.saturating_sub(written_at));
@@ -268,7 +283,10 @@ impl Plan {
                     && written_at == UNKNOWN_TIME
                     && self.list.message.is_some() =>
                 {
-                    "has an unknown age, because CreDtTm is missing or in the future".into()
+                    "has an unknown age, because CreDtTm is missing or in the year 9999".into()
+                }
+                None if is_file_too_old && self.list.message.is_some() => {
+                    format!("may have been delivered {} ago", format_age(written_at))
                 }
                 None if is_file_too_old => format!("was written {} ago", format_age(written_at)),
                 None => continue,

@@ -145,7 +145,7 @@ impl<L: Ledger> Run<L> {
             (journal.write_records())
                 .with_context(|| format!("cannot write {}", paths.journal.display()))?;
         }
-        if *is_new_list && earlier_results.take().is_some() {
+        if *is_new_list && earlier_results.is_some() {
             replace_file(&find_archive_path(&paths.results)?, &paths.input, |archive| {
                 std::io::copy(&mut File::open(&paths.results)?, archive)?;
                 Ok(())
@@ -168,11 +168,12 @@ impl<L: Ledger> Run<L> {
     fn write_results(&self, get_result: impl Fn(usize) -> RowResult) -> Result<()> {
         let Plan { list, paths, unmatched, absent_rejections, earlier_results, .. } = &self.plan;
         let get_line = |source: &Source| match *source {
-            Source::Results { line } if earlier_results.is_some() => Some(line),
+            Source::Results { line } => Some(line),
             _ => None,
         };
-        let mut lines: Vec<_> =
-            unmatched.iter().chain(absent_rejections).filter_map(get_line).collect();
+        // `new_list` declares that the unmatched payments are distinct. It revokes no rejection.
+        let unmatched = unmatched.iter().filter(|_| !self.plan.is_new_list);
+        let mut lines: Vec<_> = unmatched.chain(absent_rejections).filter_map(get_line).collect();
         lines.sort_unstable();
         replace_file(&paths.results, &paths.input, |file| {
             let mut writer = ResultsWriter::new(file, list, list.rows.len() + lines.len())?;

@@ -75,8 +75,9 @@ fn check_settlement_date(record: &Record, today: Date) -> Result<()> {
     Ok(())
 }
 
-/// Returns the earliest time that the `xs:dateTime` can mean, in whole seconds.
-fn parse_creation_time(text: &str) -> Result<Micros> {
+/// Returns the earliest time that the `xs:dateTime` can mean, in whole seconds, or `None` for the
+/// year 9999, which is a placeholder.
+fn parse_creation_time(text: &str) -> Result<Option<Micros>> {
     let parse_time = || {
         let (date, rest) = text.split_once('T')?;
         let (time, offset) = rest.split_at(rest.find(['Z', '+', '-']).unwrap_or(rest.len()));
@@ -92,7 +93,7 @@ fn parse_creation_time(text: &str) -> Result<Micros> {
     };
     let time =
         parse_time().with_context(|| format!("CreDtTm is {text:?}, expected a date and a time"))?;
-    Ok(time.as_micros().try_into().unwrap_or_default())
+    Ok((!text.starts_with("9999-")).then(|| time.as_micros().try_into().unwrap_or_default()))
 }
 
 /// Passes each transaction to `add_transaction`. The message is valid only if this succeeds.
@@ -123,7 +124,7 @@ pub fn read_transactions(
         record.require_text("MsgId")?;
         Ok(GroupHeader {
             message_id: record.get_id("MsgId")?.into(),
-            created_at: record.find_text("CreDtTm")?.map(parse_creation_time).transpose()?,
+            created_at: record.find_text("CreDtTm")?.map_or(Ok(None), parse_creation_time)?,
             transaction_count,
             totals: [
                 (names.total, record.find_amount(names.total, currency)?),

@@ -20,6 +20,12 @@ struct Group {
     has_unsettled_record: bool,
 }
 
+struct RejectionRecord {
+    source: Source,
+    content_hash: u64,
+    result: RowResult,
+}
+
 pub struct Matcher {
     reconciliation: Reconciliation,
     /// The index of the row with each [`hash_reference`].
@@ -30,8 +36,8 @@ pub struct Matcher {
     /// The occurrence in each row's record.
     occurrences: Vec<Option<u32>>,
     assigned_reference_hashes: HashSet<u64>,
-    /// The content hash and the result of each final rejection, by reference hash.
-    rejections: HashMap<u64, (u64, RowResult)>,
+    /// The final rejections, by reference hash.
+    rejections: HashMap<u64, Vec<RejectionRecord>>,
 }
 
 impl Matcher {
@@ -52,6 +58,7 @@ impl Matcher {
             absent_rejections: Vec::new(),
             sources: vec![None; rows.len()],
             ambiguous_indexes: Vec::new(),
+            inherited_rejection_indexes: Vec::new(),
             unreported_payments: Vec::new(),
         };
         let (occurrences, assigned_reference_hashes) = (vec![None; rows.len()], HashSet::new());
@@ -81,10 +88,9 @@ impl Matcher {
             group.has_unsettled_record |= result.status != RowStatus::Settled;
         }
         if result.is_ledger_rejection() {
-            if list.message.is_some() && !self.row_indexes.contains_key(&reference_hash) {
-                self.reconciliation.absent_rejections.push(source);
-            }
-            self.rejections.insert(reference_hash, (content_hash, result));
+            let records =
+                self.rejections.entry(reference_hash).or_insert_with(|| Vec::with_capacity(1));
+            records.push(RejectionRecord { source, content_hash, result });
             return;
         }
         if result.status == RowStatus::NotSent {
@@ -112,17 +118,27 @@ impl Matcher {
         Ok(self.reconciliation)
     }
 
-    /// A rejection ends with an edit of its row, unless a status report has named the reference.
+    /// A rejection applies to a row with its reference and content. In a message the reference
+    /// suffices, because a status report has named it.
     fn restore_rejections(&mut self, list: &PaymentList) {
-        for (row, result) in list.rows.iter().zip(&mut self.reconciliation.results) {
+        let Reconciliation { results, absent_rejections, inherited_rejection_indexes, .. } =
+            &mut self.reconciliation;
+        for (row_index, (row, result)) in list.rows.iter().zip(results).enumerate() {
             if result.status == RowStatus::NotSent
-                && let Some(&(content_hash, rejection)) =
-                    self.rejections.get(&hash_reference(row.reference.as_str()))
-                && (content_hash == row.content_hash || list.message.is_some())
+                && let Some(records) =
+                    self.rejections.get_mut(&hash_reference(row.reference.as_str()))
             {
-                *result = rejection;
+                let matches =
+                    records.extract_if(.., |record| record.content_hash == row.content_hash);
+                if let Some(record) = matches.last() {
+                    *result = record.result;
+                } else if let Some(record) = records.first().filter(|_| list.message.is_some()) {
+                    *result = record.result;
+                    inherited_rejection_indexes.push(row_index);
+                }
             }
         }
+        absent_rejections.extend(self.rejections.values().flatten().map(|record| record.source));
     }
 
     /// Gives each row of a batch the reference of its record. The other rows get the lowest unused

@@ -50,7 +50,7 @@ pub struct Reconciliation {
     /// One for each row.
     pub results: Vec<RowResult>,
     pub unmatched: Vec<Source>,
-    /// The transactions that got RJCT and are not in this message. A later one may repeat them.
+    /// The final rejections whose rows have left the list or changed. A later list may repeat them.
     pub absent_rejections: Vec<Source>,
     /// The settled requests of the journal that no run has reported as settled.
     pub unreported_payments: Vec<(Source, Payment)>,
@@ -59,6 +59,8 @@ pub struct Reconciliation {
     /// The rows that are identical to a removed one, if not all of those had settled. The user may
     /// have deleted either a paid or an unpaid one, so no record belongs to them.
     ambiguous_indexes: Vec<usize>,
+    /// The rows that have the rejection of a record with their reference but other content.
+    inherited_rejection_indexes: Vec<usize>,
 }
 
 impl Reconciliation {

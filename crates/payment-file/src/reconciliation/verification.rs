@@ -61,6 +61,12 @@ impl Reconciliation {
     ) -> Result<(), RunError> {
         let now = ledger.get_time();
         let is_file_too_old = deadlines.is_file_too_old(now.saturating_sub(written_at));
+        if is_file_too_old {
+            // Such a row may be the expired payment with which the rejected one conflicted.
+            for &index in &self.inherited_rejection_indexes {
+                self.results[index] = RowResult::default();
+            }
+        }
         let is_late = |result: &RowResult| match result.pending {
             Some(_) => now >= deadlines.compute_deadline(result.pending),
             None => is_file_too_old && result.status == RowStatus::NotSent,

@@ -91,6 +91,25 @@ async fn a_conflict_outlasts_the_window_of_the_other_payment() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_conflict_outlasts_other_lists_at_its_path() {
+    for other_rows in ["3,b", "3,b 4,a"] {
+        let mut harness = Harness::new(None);
+        assert_eq!(harness.pay_text(&create_referenced("1,a")).await, "settled");
+        harness.remove_results();
+        assert_eq!(harness.pay_text(&create_referenced("2,a")).await, "reference_conflict");
+        for (rows, expected) in
+            [(other_rows, "settled"), ("5,c", "settled"), ("2,a", "reference_conflict")]
+        {
+            harness.write_file("payments.csv", create_referenced(rows));
+            harness.rerun_options.new_list = Some(harness.read_list().unwrap().get_id());
+            assert_eq!(harness.pay_file().await.split(' ').next(), Some(expected));
+            advance(2 * WINDOW).await;
+        }
+        assert_eq!(harness.compute_paid_total(), 9);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_paid_row_is_not_rejected_because_a_later_payment_reuses_its_reference() {
     let (harness, mut other_harness) = (Harness::new(None), Harness::new(None));
     other_harness.ledger = harness.ledger.clone();

@@ -1,0 +1,36 @@
+"""Deliveries of a pacs.008 after the end of the reference window."""
+
+import re
+
+import pytest
+from iso_messages import ACCOUNT_MAP, create_uetr, format_pacs_008
+from local_cluster import wait_until
+
+GENESIS_PARAMETERS = {
+    "currency": {"code": "EUR", "exponent": 2},
+    "references": {"window_us": 2 * 10**6, "capacity": 1_000},
+}
+
+
+def test_an_old_paid_message_does_not_inherit_a_conflict(network, tmp_path):
+    client, path, map_path = network.create_client(), tmp_path / "in.xml", tmp_path / "map.csv"
+    map_path.write_text(ACCOUNT_MAP)
+
+    def pay_amount(amount, **options):
+        path.write_text(re.sub("<CreDtTm>.*</CreDtTm>", "", format_pacs_008((1, amount))))
+        return client.pay_message(path, account_map=map_path, **options).transactions[0]
+
+    def has_reference_expired():
+        return client.read_balance("0-1").is_final and not client.look_up_reference(create_uetr(1))
+
+    def try_recording_conflict():
+        wait_until(has_reference_expired)
+        for amount in ("1", "2"):
+            (tmp_path / "in.xml.results.csv").unlink(missing_ok=True)
+            result = pay_amount(amount, allow_old_file=True)
+        return result.code == "reference_conflict"
+
+    wait_until(try_recording_conflict)
+    wait_until(has_reference_expired)
+    with pytest.raises(ValueError, match="--allow-old-file"):
+        pay_amount("1")
