@@ -11,7 +11,8 @@ const ROUND_INTERVAL: Micros = 200 * MILLISECOND;
 const MAX_ROUND_HEIGHTS: usize = 512;
 /// The delay before heights with an unavailable payload are tried again.
 const RETRY_DELAY: Micros = SECOND;
-/// Beyond this many runs, a new one is joined to the previous one.
+/// Beyond this many waiting runs, a new one is joined to the previous one. The other sets are exact:
+/// a joined height would count as owed after each retry, or as denied without a denial.
 const MAX_RUN_COUNT: usize = 4_096;
 
 /// Why a replica is to hold a payload.
@@ -93,7 +94,7 @@ impl RepairQueue {
     }
 
     pub fn defer_height(&mut self, now: Micros, height: Height) {
-        insert_run(&mut self.deferred, height..=height);
+        self.deferred.insert(height..=height);
         self.retry_at = if self.retry_at <= now { now + RETRY_DELAY } else { self.retry_at };
     }
 
@@ -110,15 +111,13 @@ impl RepairQueue {
     }
 
     pub fn record_failure(&mut self, now: Micros, height: Height) {
-        insert_run(&mut self.failed, height..=height);
+        self.failed.insert(height..=height);
         self.defer_height(now, height);
     }
 
     /// Records that all peers but `awaited_peers` lack the payloads that are missing at `height`.
     pub fn record_denial(&mut self, height: Height, awaited_peers: ReplicaSet) {
-        if self.denied.len() < MAX_RUN_COUNT || self.denied.contains_key(&height) {
-            self.denied.insert(height..=height, awaited_peers);
-        }
+        self.denied.insert(height..=height, awaited_peers);
     }
 
     pub fn list_awaited_peers(&self) -> ReplicaSet {
@@ -198,6 +197,21 @@ impl RepairQueue {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_undenied_heights_are_available_beyond_the_maximum_run_count() {
+        let (mut queue, last_height) = (RepairQueue::default(), 4 * MAX_RUN_COUNT as Height);
+        let undenied_height = last_height - 2;
+        for height in (2..=last_height).step_by(2) {
+            queue.record_failure(0, height);
+            if height != undenied_height {
+                queue.record_denial(height, ReplicaSet::default());
+            }
+        }
+        assert_eq!(queue.find_first_available(1), Some(undenied_height));
+        queue.record_denial(undenied_height, ReplicaSet::default());
+        assert_eq!(queue.find_first_available(1), None);
+    }
 
     #[test]
     fn every_deferred_height_is_retried_although_the_higher_ones_fill_a_round() {
