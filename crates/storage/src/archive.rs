@@ -36,7 +36,10 @@ const GAP_WARNING_INTERVAL: Duration = Duration::from_secs(60);
 struct State {
     /// `None` until the first attempt to list the files has ended.
     archived: Option<RangeInclusiveSet<Height>>,
-    is_listed: bool,
+    /// The directory's outage count before the listing that `archived` derives from.
+    outage_count: u64,
+    /// The heights whose read failed during the running update, which may have trusted them.
+    unreadable_heights: RangeInclusiveSet<Height>,
     /// Pruned heights that peers have supplied.
     fetched: BTreeMap<Height, FullBlock>,
     fetched_at: Option<Instant>,
@@ -55,6 +58,14 @@ struct State {
 impl State {
     fn is_archived(&self, height: Height) -> bool {
         self.archived.as_ref().is_some_and(|archived| archived.contains(&height))
+    }
+
+    fn replace_listing(&mut self, archived: RangeInclusiveSet<Height>, outage_count: u64) {
+        // A running restore may still add the files of the heights that have disappeared.
+        for run in self.archived.iter().flat_map(RangeInclusiveSet::iter) {
+            self.suspect_buckets.extend(archived.gaps(run).flat_map(|gap| list_buckets(&gap)));
+        }
+        (self.archived, self.outage_count) = (Some(archived), outage_count);
     }
 
     /// A bucket that keeps failing must not hold back the others.
@@ -80,6 +91,8 @@ pub(crate) struct Archive {
     cached_bucket: Mutex<Option<Arc<ArchiveBucket>>>,
     /// Held while a file is checked or replaced.
     update_lock: Mutex<()>,
+    /// Locked until a listing has checked its doubtful buckets.
+    is_listed: Mutex<bool>,
 }
 
 impl Archive {
@@ -100,9 +113,11 @@ impl Archive {
             state: Mutex::default(),
             cached_bucket: Mutex::default(),
             update_lock: Mutex::default(),
+            is_listed: Mutex::default(),
         };
         // The listing repeats this, and reports a failure.
         archive.mark_directory().ok();
+        archive.state.lock().outage_count = archive.opener.directory.get_outage_count();
         Ok(archive)
     }
 
@@ -116,23 +131,45 @@ impl Archive {
             Err(error) if is_known => return Err(error),
             Err(_) => directory.create_marker()?,
         }
-        let is_current =
-            directory.resume_write_count(self.manifest.get_manifest().archive_write_count);
-        if !is_current {
-            tracing::warn!("the archive lacks its latest writes, so all payloads are checked");
-            self.manifest.stage_change(|manifest| manifest.complete_heights = Default::default());
-            self.payloads
-                .add_incomplete_heights(1..=self.history.get_coverage().latest_height.max(1));
-        } else if is_known {
-            return Ok(());
+        let _guard = self.payloads.lock_archive_writes();
+        if !directory.resume_write_count(self.manifest.get_manifest().archive_write_count) {
+            self.invalidate_payloads(directory.read_expected_payload_bytes().unwrap_or(0));
         }
-        self.manifest.stage_change(|manifest| manifest.archive_path = path.into());
-        self.manifest.save_change(|_| Ok(()), |_| Ok(()))?;
-        if !is_current {
-            // A read-only archive is checked again at the next start.
-            directory.count_write().ok();
+        if !is_known {
+            self.manifest.stage_change(|manifest| manifest.archive_path = path.into());
+            self.manifest.save_change(|_| Ok(()), |_| Ok(()))?;
         }
         Ok(())
+    }
+
+    /// Detects an interrupted backup or restore, which has a current marker without its files.
+    fn check_payload_bytes(&self, had_outage: bool) -> io::Result<()> {
+        let (_guard, directory) = (self.payloads.lock_archive_writes(), &self.opener.directory);
+        let payload_bytes = directory.measure_payload_bytes()?;
+        if had_outage || directory.read_expected_payload_bytes() != Some(payload_bytes) {
+            self.invalidate_payloads(payload_bytes);
+        }
+        Ok(())
+    }
+
+    /// Makes custody check all payloads, and then records `payload_bytes` in the marker.
+    fn invalidate_payloads(&self, payload_bytes: u64) {
+        tracing::warn!("the archive may lack some of its writes, so all payloads are checked");
+        self.manifest.stage_change(|manifest| manifest.complete_heights = Default::default());
+        self.payloads.add_incomplete_heights(1..=self.history.get_coverage().latest_height.max(1));
+        // With a full disk or a read-only archive the marker stays, so the next start checks again.
+        if self.manifest.save_change(|_| Ok(()), |_| Ok(())).is_ok() {
+            self.opener.directory.write_marker(payload_bytes).ok();
+        }
+    }
+
+    fn is_listing_stale(&self) -> bool {
+        self.state.lock().outage_count != self.opener.directory.get_outage_count()
+    }
+
+    /// Returns whether the volume answers and has been listed since its last outage, without blocking.
+    pub fn is_available(&self) -> bool {
+        self.access.is_available() && !self.is_listing_stale()
     }
 
     /// Lets the next start notice a restore from a backup that lacks the payloads written so far.
@@ -152,17 +189,21 @@ impl Archive {
         self.access.run_call(move || call(&archive))?
     }
 
-    /// Lists the files, once. It takes seconds for years of history, so the start does not wait for it.
+    /// Lists the files, once after the start and after each outage. It takes seconds for years of
+    /// history, so the start does not wait for it.
     pub fn list_files(&self) -> io::Result<()> {
-        if self.state.lock().is_listed {
+        let mut is_listed = self.is_listed.lock();
+        let outage_count = self.opener.directory.get_outage_count();
+        let had_outage = self.is_listing_stale();
+        if *is_listed && !had_outage {
             return Ok(());
         }
         let guard = self.update_lock.lock();
-        if self.state.lock().is_listed {
-            return Ok(());
-        }
         let list_archived_buckets = || {
             self.mark_directory()?;
+            self.opener.directory.discard_listings();
+            *self.cached_bucket.lock() = None;
+            self.check_payload_bytes(had_outage)?;
             self.opener.directory.delete_temporary_files(archive_file::EXTENSION)?;
             let last_bucket = get_bucket(self.history.get_coverage().latest_height);
             self.payloads.find_uncopied_buckets(0..=last_bucket)?;
@@ -180,8 +221,8 @@ impl Archive {
         let doubtful_buckets: BTreeSet<_> =
             doubtful_heights.iter().flat_map(list_buckets).collect();
         doubtful_heights.into_iter().for_each(|heights| archived.remove(heights));
-        self.state.lock().archived = Some(archived);
-        self.state.lock().is_listed = true;
+        self.state.lock().replace_listing(archived, outage_count);
+        *is_listed = true;
         drop(guard);
         let results = doubtful_buckets.into_iter().map(|bucket| self.update_bucket(bucket, None));
         Vec::from_iter(results).into_iter().collect()
@@ -216,7 +257,7 @@ impl Archive {
     }
 
     pub fn has_failed_update(&self) -> bool {
-        !self.access.is_available() || !self.state.lock().failed_buckets.is_empty()
+        !self.is_available() || !self.state.lock().failed_buckets.is_empty()
     }
 
     /// Returns the pruned heights that peers should supply now.
@@ -242,7 +283,7 @@ impl Archive {
 
     /// An unavailable archive holds nothing. Returns `None` while the files are being listed.
     pub fn list_archived_heights(&self) -> Option<RangeInclusiveSet<Height>> {
-        if !self.access.is_available() {
+        if !self.is_available() {
             return Some(RangeInclusiveSet::new());
         }
         self.state.lock().archived.clone()
@@ -282,6 +323,7 @@ impl Archive {
             // Another thread does the check, so that no job waits for a bucket to be rewritten.
             let state = &mut *self.state.lock();
             state.archived.as_mut()?.remove(height..=height);
+            state.unreadable_heights.insert(height..=height);
             state.suspect_buckets.insert(bucket);
             state.retries.retain_keys(|key| key != bucket);
         }
@@ -451,6 +493,7 @@ impl Archive {
         bucket: BucketId,
         verified_heights: Option<RangeInclusive<Height>>,
     ) -> io::Result<bool> {
+        self.state.lock().unreadable_heights.clear();
         let update = BucketUpdate::new(&self.opener, bucket, &self.history, &self.payloads)?;
         let mut valid_heights = update.find_valid_heights(|height| {
             self.state.lock().is_archived(height)
@@ -496,8 +539,9 @@ impl Archive {
         };
         {
             let state = &mut *self.state.lock();
+            let unreadable_heights = std::mem::take(&mut state.unreadable_heights);
             replace_heights(state.archived.get_or_insert_default(), &|height| {
-                heights.contains(height)
+                heights.contains(height) && !unreadable_heights.contains(height)
             });
             state.fetched.retain(|height, _| !heights.contains(height));
         }

@@ -16,11 +16,13 @@ use parking_lot::Mutex;
 use rangemap::RangeInclusiveSet;
 
 use crate::error::PathContext;
-use crate::files::{allow_missing, create_directory, list_entries, replace_file};
+use crate::files::{allow_missing, create_directory, get_file_length, list_entries, replace_file};
 use crate::layout::{BucketId, SHARD_SIZE};
+use crate::payload_files;
 
 /// Tells an archive without files from the empty directory that an unmount leaves. It holds the
-/// count of payload writes, and sorts first, so a backup has at least the writes that its marker counts.
+/// count of payload writes, which identifies an old backup, and the total length of the payload
+/// files, which identifies an incomplete one.
 const MARKER_NAME: &str = ".wulan-archive";
 /// Files that another process adds are found after this time.
 const LISTING_LIFETIME: Duration = Duration::from_secs(1);
@@ -61,7 +63,9 @@ pub(crate) struct ArchiveDirectory {
     listings: Mutex<BTreeMap<u64, (Instant, Arc<Listing>)>>,
     generation: Mutex<Generation>,
     has_seen_marker: AtomicBool,
+    has_marker_contents: AtomicBool,
     write_count: AtomicU64,
+    outage_count: AtomicU64,
 }
 
 impl ArchiveDirectory {
@@ -71,7 +75,9 @@ impl ArchiveDirectory {
             listings: Mutex::default(),
             generation: Mutex::new(Generation::new()),
             has_seen_marker: AtomicBool::new(false),
+            has_marker_contents: AtomicBool::new(false),
             write_count: AtomicU64::new(0),
+            outage_count: AtomicU64::new(0),
         })
     }
 
@@ -166,32 +172,76 @@ impl ArchiveDirectory {
     /// Marks the directory as an archive. A full or read-only one is recognised by its files.
     pub fn create_marker(&self) -> io::Result<()> {
         let path = self.path.join(MARKER_NAME);
-        if path.exists() { Ok(()) } else { replace_file(&path, &[]) }
+        if path.exists() { Ok(()) } else { replace_file(&path, b"0 0") }
     }
 
     pub fn get_write_count(&self) -> u64 {
         self.write_count.load(Relaxed)
     }
 
-    /// Follows a durable write of payloads. Calls must not overlap.
-    pub fn count_write(&self) -> io::Result<()> {
+    /// Returns the marker's write count and payload byte count.
+    fn read_marker(&self) -> Option<(u64, u64)> {
+        let text = fs::read_to_string(self.path.join(MARKER_NAME)).ok()?;
+        let (write_count, payload_bytes) = text.split_once(' ')?;
+        write_count.parse().ok().zip(payload_bytes.parse().ok())
+    }
+
+    pub fn read_expected_payload_bytes(&self) -> Option<u64> {
+        self.read_marker().map(|(_, payload_bytes)| payload_bytes)
+    }
+
+    /// Returns the total length of the payload files.
+    pub fn measure_payload_bytes(&self) -> io::Result<u64> {
+        let mut byte_count = 0;
+        for shard in self.list_shards(|_| true)? {
+            for (_, path) in Self::list_shard_files(&shard)? {
+                if has_extension(&path, payload_files::EXTENSION) {
+                    byte_count += get_file_length(&path)?;
+                }
+            }
+        }
+        Ok(byte_count)
+    }
+
+    /// Follows a durable write of `added_bytes` to a payload file. Calls must not overlap.
+    pub fn count_write(&self, added_bytes: u64) -> io::Result<()> {
+        self.write_marker(
+            self.read_expected_payload_bytes().unwrap_or(0).saturating_add(added_bytes),
+        )
+    }
+
+    /// Increments the write count, and stores it with `payload_bytes`. Calls must not overlap.
+    pub fn write_marker(&self, payload_bytes: u64) -> io::Result<()> {
         let count = self.write_count.fetch_add(1, Relaxed) + 1;
         self.check_volume()?;
-        replace_file(&self.path.join(MARKER_NAME), count.to_string().as_bytes())
+        replace_file(&self.path.join(MARKER_NAME), format!("{count} {payload_bytes}").as_bytes())
     }
 
     /// Continues the count, and returns whether the archive has all `expected_count` writes.
     pub fn resume_write_count(&self, expected_count: u64) -> bool {
-        let text = fs::read_to_string(self.path.join(MARKER_NAME)).unwrap_or_default();
-        let count = text.parse().unwrap_or(0);
+        let count = self.read_marker().map_or(0, |(write_count, _)| write_count);
         self.write_count.fetch_max(expected_count.max(count), Relaxed);
         count >= expected_count
     }
 
+    /// Returns a count that increases whenever the volume may have been replaced.
+    pub fn get_outage_count(&self) -> u64 {
+        self.outage_count.load(Relaxed)
+    }
+
     /// Fails if the directory is missing, or may be the mount point of an unmounted volume.
     pub fn check_volume(&self) -> io::Result<()> {
+        self.check_marker().inspect_err(|_| _ = self.outage_count.fetch_add(1, Relaxed))
+    }
+
+    fn check_marker(&self) -> io::Result<()> {
         let path = self.path.join(MARKER_NAME);
-        if allow_missing(File::open(&path)).with_path(&path)?.is_some() {
+        if let Some(marker) = allow_missing(File::open(&path)).with_path(&path)? {
+            // The volume may have been replaced, and its empty marker created, between two checks.
+            let has_contents = marker.metadata().with_path(&path)?.len() > 0;
+            if self.has_marker_contents.swap(has_contents, Relaxed) && !has_contents {
+                self.outage_count.fetch_add(1, Relaxed);
+            }
             self.has_seen_marker.store(true, Relaxed);
             return Ok(());
         }

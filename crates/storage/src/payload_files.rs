@@ -10,7 +10,7 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rangemap::RangeInclusiveSet;
 use wulan_types::{Batch, BatchId, Digest, Height, Payload, Request, decode_request};
 
@@ -234,6 +234,10 @@ impl PayloadFiles {
         self.frames[Volume::Data as usize].append_frames(path, payloads)
     }
 
+    pub fn lock_archive_writes(&self) -> MutexGuard<'_, ()> {
+        self.write_locks[Volume::Archive as usize].lock()
+    }
+
     /// Durably adds `payloads` to one of the archive's files of `bucket`.
     pub fn archive_payloads(
         &self,
@@ -243,13 +247,14 @@ impl PayloadFiles {
         let Some(archive) = self.archive.as_ref().filter(|_| !payloads.is_empty()) else {
             return Ok(());
         };
-        let _guard = self.write_locks[Volume::Archive as usize].lock();
+        let _guard = self.lock_archive_writes();
         archive.check_volume()?;
         let existing =
             archive.list_paths(bucket, EXTENSION)?.into_iter().find(|path| path.exists());
         let path = existing.map_or_else(|| create_archived_file(archive, bucket, &[]), Ok)?;
+        let previous_length = get_file_length(&path)?;
         self.frames[Volume::Archive as usize].append_frames(&path, payloads)?;
-        archive.count_write()
+        archive.count_write(get_file_length(&path)?.saturating_sub(previous_length))
     }
 
     pub fn add_uncopied_bucket(&self, bucket: BucketId, needs_verification: bool) {
@@ -332,7 +337,9 @@ impl PayloadFiles {
             fs::File::open(&path)
                 .and_then(|file| read_intact_sectors(&file, &mut bytes))
                 .with_path(&path)?;
+            let _guard = self.lock_archive_writes();
             create_archived_file(archive, bucket, &bytes)?;
+            archive.count_write(bytes.len() as u64)?;
         }
         delete_file(&path)
     }

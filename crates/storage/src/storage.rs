@@ -289,7 +289,7 @@ impl Store for Storage {
     }
 
     fn is_archive_unavailable(&self) -> bool {
-        self.archive.as_ref().is_some_and(|archive| !archive.access.is_available())
+        self.archive.as_ref().is_some_and(|archive| !archive.is_available())
     }
 
     fn list_absent_heights(&self) -> Option<Vec<RangeInclusive<Height>>> {

@@ -341,3 +341,21 @@ fn the_blocks_beside_a_lasting_gap_are_archived_without_pruning() {
     let expected = Vec::from_iter((1..=100).chain(601..=767));
     assert_eq!(read_heights(directory.path(), Some(archive.path())), expected);
 }
+
+#[test]
+fn a_volume_that_is_replaced_without_a_restart_is_listed_again() {
+    let [directory, archive, backup] = [(); 3].map(|()| tempdir().unwrap());
+    let mut harness = Harness::open(directory.path(), &create_archiving_config(archive.path()));
+    append_with_snapshots(&mut harness, &Chain::new(200), 1..=550);
+    assert!(wait_for_pruning(&harness) > 256);
+    fs::rename(archive.path(), backup.path()).unwrap();
+    fs::create_dir_all(archive.path()).unwrap();
+    fs::write(archive.path().join(".wulan-archive"), []).unwrap();
+    wait_until(|| get_health(&harness).unarchived_height_count >= 256);
+    wait_until(|| !harness.store.is_archive_unavailable());
+    assert!(harness.store.list_absent_heights().unwrap()[0].contains(&100));
+
+    // A restore that follows the listing needs no restart either.
+    crate::harness::copy_directory(backup.path(), archive.path());
+    wait_until(|| harness.store.list_absent_heights() == Some(Vec::new()));
+}

@@ -150,3 +150,24 @@ fn the_scrub_reports_a_damaged_payload_once_and_copies_it_again() {
     let damaged = reader.map(Result::unwrap).filter(|stored| stored.payload_damage.is_some());
     assert_eq!(Vec::from_iter(damaged.map(|stored| stored.block.header.height)), [10, 10]);
 }
+
+#[test]
+fn a_current_marker_without_its_payload_files_resets_the_complete_heights() {
+    let [directory, archive] = [(); 2].map(|()| tempdir().unwrap());
+    let (chain, config) = (Chain::create_partial(400), create_archiving_config(archive.path()));
+    let mut harness = Harness::open(directory.path(), &config);
+    append_blocks(&mut harness, &chain, 1..=800);
+    assert!(wait_for_pruning(&harness) > 256);
+    add_payloads(&harness, &chain, 100);
+    harness.store.set_complete_heights([800; 3]).unwrap();
+    append_blocks(&mut harness, &chain, 801..=850);
+    drop(harness);
+    let read_complete_heights = || {
+        let harness = Harness::open(directory.path(), &config);
+        wait_until(|| harness.store.list_absent_heights().is_some());
+        harness.store.get_complete_heights()
+    };
+    assert_eq!(read_complete_heights(), [800; 3]);
+    fs::remove_file(&find_files(archive.path(), "payloads")[0]).unwrap();
+    assert_eq!(read_complete_heights(), [0; 3]);
+}
