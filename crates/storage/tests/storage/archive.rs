@@ -317,8 +317,10 @@ fn a_hung_archive_is_reported_and_blocks_neither_reads_nor_the_shutdown() {
     assert!(wait_for_pruning(&harness) > 256);
     // Opening a FIFO blocks until it has a writer.
     let path = &find_bucket_files(archive.path(), "000000000000.archive")[0];
-    fs::remove_file(path).unwrap();
-    assert!(std::process::Command::new("mkfifo").arg(path).status().unwrap().success());
+    // The rename is atomic, so no concurrent listing caches the file as missing.
+    let fifo_path = archive.path().join("fifo");
+    assert!(std::process::Command::new("mkfifo").arg(&fifo_path).status().unwrap().success());
+    fs::rename(fifo_path, path).unwrap();
     let thread = std::thread::spawn(move || {
         assert_eq!(harness.store.read_block(10), None);
         assert!(get_health(&harness).is_pruning_blocked);
