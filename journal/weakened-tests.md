@@ -18,3 +18,13 @@ Three exceptions remain:
   `python3 -m outside check` in real time.
 - **The checker of real runs keeps the looser rule of T4**, because exported histories have no batches.
 - **Under rules version 3 the simulated operator still gives up**, because those rules cannot change.
+
+T1 is restored ([K19](bug-k19-empty-rounds.md)), T2 keeps its check after the fault bound was exceeded, `tests/history` covers T3, and
+the two bounds of T7 are expected failures (B116). T6 is open: nobody has checked that regenerated plans fail without their fixes. The plans that
+0.4.0 regenerated are kept in `replaced_plans/`.
+
+After T4, two of 4,000 seeds stalled: the simulated operator kept asking to move the replica of a bank that it had suspended. It now accepts that rejection.
+
+The simulator's and the learner's suites run rules version 4. In one run with version 3, four tests failed. Two show the thrashing that only version 4 fixes.
+`owners_that_withhold_shards_and_report_false_votes_stop_no_protocol` had a gap of 759 ms under `hotstuff2`, against a limit of 600, and
+`latency_beside_a_dead_replica_settles_near_its_healthy_value` killed no leader. Neither is traced.

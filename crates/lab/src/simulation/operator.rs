@@ -203,6 +203,10 @@ impl Operator {
                 }
                 true
             }
+            // The operator has suspended this bank, which therefore may not move its replica.
+            Some(Outcome::Rejected(Rejection::BankSuspended)) => {
+                return change.state = ChangeState::Complete;
+            }
             Some(outcome) => change.blocking_member.take().is_some() || outcome != Outcome::Applied,
             None => UNIX_START + now > *validity.end(),
         };

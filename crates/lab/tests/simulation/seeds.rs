@@ -34,6 +34,16 @@ fn plans_that_once_failed_pass() {
     );
 }
 
+/// These no longer reach their coverage marks, but their faults must still be survived.
+#[test]
+fn replaced_plans_still_pass() {
+    let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/simulation/replaced_plans");
+    for path in read_dir(directory).unwrap().map(|entry| entry.unwrap().path()) {
+        let check = run_plan(&Plan::read_file(&path).unwrap(), false).summary.check;
+        assert!(check.passed, "{path:?}: {:?}", check.violations);
+    }
+}
+
 #[test]
 fn stored_plan_repeats_its_run() {
     let file = tempfile::NamedTempFile::new().unwrap();
