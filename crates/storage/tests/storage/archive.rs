@@ -304,7 +304,10 @@ fn another_clusters_file_of_a_pruned_bucket_is_not_served_and_stops_pruning() {
     let harness = Harness::open(directory.path(), &config);
     wait_until(|| get_health(&harness).is_pruning_blocked);
     assert_eq!(harness.store.read_block(10), None);
-    fs::write(path, own_bytes).unwrap();
+    // A partly written file would count as damaged instead of foreign, which also unblocks pruning.
+    let restored_path = archive.path().join("restored");
+    fs::write(&restored_path, own_bytes).unwrap();
+    fs::rename(restored_path, path).unwrap();
     wait_until(|| !get_health(&harness).is_pruning_blocked);
     assert!(harness.store.read_block(10).is_some());
 }
