@@ -7,3 +7,5 @@
   then fail at once, the status shows it, and the exit does not wait.
 - **Cost:** Two thread switches for each archive read. Jobs can wait during the first 10 s of a hang. A start still waits for the volume.
 - **Tests:** `a_hung_archive_is_reported_and_blocks_neither_reads_nor_the_shutdown`.
+
+One case remains, inferred from a single test failure and not reproduced: if one file hangs only a background thread, nothing reports it, and the shutdown waits.
