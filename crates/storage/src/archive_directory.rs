@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -64,6 +65,8 @@ pub(crate) struct ArchiveDirectory {
     generation: Mutex<Generation>,
     has_seen_marker: AtomicBool,
     has_marker_contents: AtomicBool,
+    /// The directory's device and inode at the latest check.
+    identity: Mutex<Option<(u64, u64)>>,
     write_count: AtomicU64,
     outage_count: AtomicU64,
 }
@@ -76,6 +79,7 @@ impl ArchiveDirectory {
             generation: Mutex::new(Generation::new()),
             has_seen_marker: AtomicBool::new(false),
             has_marker_contents: AtomicBool::new(false),
+            identity: Mutex::default(),
             write_count: AtomicU64::new(0),
             outage_count: AtomicU64::new(0),
         })
@@ -190,13 +194,14 @@ impl ArchiveDirectory {
         self.read_marker().map(|(_, payload_bytes)| payload_bytes)
     }
 
-    /// Returns the total length of the payload files.
+    /// Returns the total length of the payload files. An unreadable one counts as empty, which
+    /// causes a check of all payloads.
     pub fn measure_payload_bytes(&self) -> io::Result<u64> {
         let mut byte_count = 0;
         for shard in self.list_shards(|_| true)? {
             for (_, path) in Self::list_shard_files(&shard)? {
                 if has_extension(&path, payload_files::EXTENSION) {
-                    byte_count += get_file_length(&path)?;
+                    byte_count += get_file_length(&path).unwrap_or(0);
                 }
             }
         }
@@ -239,7 +244,12 @@ impl ArchiveDirectory {
         if let Some(marker) = allow_missing(File::open(&path)).with_path(&path)? {
             // The volume may have been replaced, and its empty marker created, between two checks.
             let has_contents = marker.metadata().with_path(&path)?.len() > 0;
-            if self.has_marker_contents.swap(has_contents, Relaxed) && !has_contents {
+            let is_emptied = self.has_marker_contents.swap(has_contents, Relaxed) && !has_contents;
+            let metadata = fs::metadata(&self.path).with_path(&self.path)?;
+            let identity = (metadata.dev(), metadata.ino());
+            if self.identity.lock().replace(identity).is_some_and(|old| old != identity)
+                || is_emptied
+            {
                 self.outage_count.fetch_add(1, Relaxed);
             }
             self.has_seen_marker.store(true, Relaxed);

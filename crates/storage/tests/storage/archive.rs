@@ -364,3 +364,26 @@ fn a_volume_that_is_replaced_without_a_restart_is_listed_again() {
     crate::harness::copy_directory(backup.path(), archive.path());
     wait_until(|| harness.store.list_absent_heights() == Some(Vec::new()));
 }
+
+#[test]
+fn a_volume_that_is_swapped_for_a_marked_one_is_listed_again() {
+    let [directory, archive, backup] = [(); 3].map(|()| tempdir().unwrap());
+    let mut harness = Harness::open(directory.path(), &create_archiving_config(archive.path()));
+    append_with_snapshots(&mut harness, &Chain::new(200), 1..=550);
+    assert!(wait_for_pruning(&harness) > 256);
+    fs::copy(archive.path().join(".wulan-archive"), backup.path().join(".wulan-archive")).unwrap();
+    let (cwd, flags) = (rustix::fs::CWD, rustix::fs::RenameFlags::EXCHANGE);
+    rustix::fs::renameat_with(cwd, archive.path(), cwd, backup.path(), flags).unwrap();
+    wait_until(|| get_health(&harness).unarchived_height_count >= 256);
+}
+
+#[test]
+fn a_payload_file_without_readable_metadata_does_not_disable_the_archive() {
+    let [directory, archive] = [(); 2].map(|()| tempdir().unwrap());
+    let path = archive.path().join("00000000/000000000099.payloads");
+    fs::create_dir_all(path.parent().unwrap()).unwrap();
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    let mut harness = Harness::open(directory.path(), &create_archiving_config(archive.path()));
+    append_with_snapshots(&mut harness, &Chain::new(200), 1..=550);
+    assert!(wait_for_pruning(&harness) > 256);
+}
