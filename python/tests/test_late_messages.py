@@ -34,3 +34,25 @@ def test_an_old_paid_message_does_not_inherit_a_conflict(network, tmp_path):
     wait_until(has_reference_expired)
     with pytest.raises(ValueError, match="--allow-old-file"):
         pay_amount("1")
+
+
+@pytest.mark.xfail(reason="B139: a new list keeps a conflict, but not the settlement", strict=False)
+def test_a_paid_message_does_not_inherit_a_conflict_after_a_new_list(network, tmp_path):
+    client, path, map_path = network.create_client(), tmp_path / "in.xml", tmp_path / "map.csv"
+    map_path.write_text(ACCOUNT_MAP)
+
+    def pay_transaction(*transaction):
+        path.write_text(re.sub("<CreDtTm>.*</CreDtTm>", "", format_pacs_008(transaction)))
+        options = {"account_map": map_path, "allow_old_file": True}
+        try:
+            return client.pay_message(path, **options).transactions[0]
+        except ValueError as error:
+            options["new_list"] = re.search(r"--new-list (\w+)", str(error))[1]
+            return client.pay_message(path, **options).transactions[0]
+
+    statuses = [pay_transaction(*item).status for item in [(2, "1"), (2, "2"), (3, "3")]]
+    assert statuses == ["settled", "rejected", "settled"]
+    wait_until(
+        lambda: client.read_balance("0-1").is_final and not client.look_up_reference(create_uetr(2))
+    )
+    assert pay_transaction(2, "1").status != "rejected"
