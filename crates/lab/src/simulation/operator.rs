@@ -204,7 +204,9 @@ impl Operator {
                 true
             }
             // The operator has suspended this bank, which therefore may not move its replica.
-            Some(Outcome::Rejected(Rejection::BankSuspended)) => {
+            Some(Outcome::Rejected(Rejection::BankSuspended))
+                if change.planned.kind == ChangeKind::Addresses =>
+            {
                 return change.state = ChangeState::Complete;
             }
             Some(outcome) => change.blocking_member.take().is_some() || outcome != Outcome::Applied,

@@ -31,7 +31,7 @@ fn inject_coded_batch(transit: &mut Transit, parent: Tip) {
     }
 }
 
-/// Member 2 suffers `fault`. If that is a crash, it gets no payloads until second 10. Returns whether it
+/// Member 2 suffers `fault`. Unless the pin ends, it gets no payloads for 10 s. Returns whether it
 /// has any to fetch then. The run checks that all correct members end with those that follow the pin.
 fn has_payload_backlog(pinned_interval: Range<Micros>, fault: FaultKind) -> bool {
     let mut plan = create_plan(4, Policy::Fixed(ProtocolKind::Pbft), 12 * SECOND);
@@ -55,7 +55,7 @@ fn has_payload_backlog(pinned_interval: Range<Micros>, fault: FaultKind) -> bool
         if let Some(parent) = parent.take_if(|_| transit.time >= SECOND) {
             inject_coded_batch(transit, parent);
         }
-        if fault == FaultKind::Crash && transit.to == 2 && transit.time <= 10 * SECOND {
+        if pinned_interval.end == NEVER && transit.to == 2 && transit.time <= 10 * SECOND {
             remove_payloads(transit);
         }
         // The owner's replica knows nothing of that batch, and would fork its lane.
@@ -66,9 +66,9 @@ fn has_payload_backlog(pinned_interval: Range<Micros>, fault: FaultKind) -> bool
 
 #[test]
 fn every_member_stores_a_payload_that_was_coded_after_the_pin() {
-    assert!(has_payload_backlog(0..NEVER, FaultKind::Crash));
-    // After a wipe, only the run's check of the disks is conclusive.
-    has_payload_backlog(0..NEVER, FaultKind::Wipe);
+    for fault in [FaultKind::Crash, FaultKind::Wipe] {
+        assert!(has_payload_backlog(0..NEVER, fault), "{fault}");
+    }
 }
 
 #[test]
