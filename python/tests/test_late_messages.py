@@ -36,7 +36,6 @@ def test_an_old_paid_message_does_not_inherit_a_conflict(network, tmp_path):
         pay_amount("1")
 
 
-@pytest.mark.xfail(reason="B139: a new list keeps a conflict, but not the settlement", strict=False)
 def test_a_paid_message_does_not_inherit_a_conflict_after_a_new_list(network, tmp_path):
     client, path, map_path = network.create_client(), tmp_path / "in.xml", tmp_path / "map.csv"
     map_path.write_text(ACCOUNT_MAP)
@@ -55,4 +54,4 @@ def test_a_paid_message_does_not_inherit_a_conflict_after_a_new_list(network, tm
     wait_until(
         lambda: client.read_balance("0-1").is_final and not client.look_up_reference(create_uetr(2))
     )
-    assert pay_transaction(2, "1").status != "rejected"
+    assert pay_transaction(2, "1").status == "settled"

@@ -104,7 +104,7 @@ def test_another_invoice_at_the_same_path_is_another_payment(network, path):
     pay_file(network, path, 0, *options, "monday")
     path.write_text("from,to,amount,invoice\n0-100,2-7,500,INV-2\n")
     pay_new_list(network, path, 3, *options, "monday")
-    assert list_results(path) == [("rejected", "batch_conflict")]
+    assert list_results(path) == [("rejected", "batch_conflict"), ("settled", "")]
     pay_new_list(network, path, 0, *options, "tuesday")
     assert network.read_credit("2-7") == 1_000
     for invoice in ["INV-1", "INV-2"]:
@@ -125,7 +125,7 @@ def test_a_dry_run_predicts_the_real_run(network, path):
     assert "total is 121" in pay_file(network, path, 1, "--expected-total", "120")["error"]
     assert (network.read_credit("1-2"), read_results(path)) == (11, earlier_results)
     pay_new_list(network, path, 3, "--expected-count", "3", "--expected-total", "121")
-    assert [code for _, code in list_results(path)] == ["", "reference_conflict", ""]
+    assert [code for _, code in list_results(path)] == ["", "reference_conflict", "", ""]
     assert network.read_credit("1-2") == 111
 
 

@@ -8,7 +8,8 @@ use anyhow::{Context, Result, bail, ensure};
 use csv::StringRecord;
 use wulan_types::{
     AccountId, CreditReturn, Digest, MAX_REMITTANCE_BYTES, Operation, PublicKey, Reference,
-    ReferencedTransfer, ReplicaId, Request, RequestId, Signature, hash_bytes, hash_value,
+    ReferencedTransfer, Rejection, ReplicaId, Request, RequestId, Signature, hash_bytes,
+    hash_value,
 };
 
 use crate::amount::DeclaredCurrency;
@@ -159,6 +160,11 @@ impl PaymentList {
             truncate_digest(hash_value("row-tag", &(self.id.0, row.content_hash, &row.reference)))
                 as u32
         })
+    }
+
+    /// Returns whether no rerun sends a row with this rejection. A status report states RJCT as final.
+    pub(crate) fn is_final_rejection(&self, reason: Rejection) -> bool {
+        reason == Rejection::ReferenceConflict || self.message.is_some()
     }
 
     /// A batch numbers remittances that differ only in their Unicode form as equal.

@@ -98,8 +98,8 @@ pub struct Plan {
     pub(crate) results: Vec<RowResult>,
     /// Sorted.
     pub(crate) unmatched: Vec<Source>,
-    /// See [`Reconciliation::absent_rejections`].
-    pub(crate) absent_rejections: Vec<Source>,
+    /// See [`Reconciliation::list_unassigned_lines`].
+    pub(crate) unassigned_lines: Vec<u64>,
     pub(crate) is_new_list: bool,
     pub(crate) earlier_results: Option<File>,
     pub(crate) journal: Option<Journal>,
@@ -154,15 +154,15 @@ impl Plan {
         reconciliation
             .verify_settlements(ledger, &list, journal.as_ref(), &statuses, &deadlines, written_at)
             .await?;
-        let Reconciliation { results, unmatched, absent_rejections, unreported_payments, .. } =
-            reconciliation;
+        let unassigned_lines = reconciliation.list_unassigned_lines();
+        let Reconciliation { results, unmatched, unreported_payments, .. } = reconciliation;
         let is_new_list = options.new_list == Some(list.id) && !unmatched.is_empty();
         let plan = Self {
             list,
             paths,
             results,
             unmatched,
-            absent_rejections,
+            unassigned_lines,
             is_new_list,
             earlier_results,
             journal,

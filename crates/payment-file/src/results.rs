@@ -7,7 +7,7 @@ use std::fs::File;
 use std::io::Write;
 
 use anyhow::{Context, Result, bail, ensure};
-use wulan_types::{EntryPosition, Micros, Rejection};
+use wulan_types::{EntryPosition, Micros};
 
 use crate::batch::{UnsentColumns, parse_occurrence};
 use crate::list::{PaymentList, hash_reference};
@@ -40,6 +40,9 @@ pub struct Record {
     /// The number at the end of a derived reference.
     pub occurrence: Option<u32>,
     pub result: RowResult,
+    /// A final rejection, or a payment that `--new-list` has declared distinct from the later rows.
+    /// It stops no run, and applies again if its row returns.
+    pub is_retained: bool,
 }
 
 /// Covers the cells from `status` to `wulan_request_id`, and the fields of `wulan_state`.
@@ -52,11 +55,12 @@ fn compute_checksum(cells: [&str; 5], fields: &str) -> u32 {
     hasher.finalize()
 }
 
-/// Returns the fields of a `wulan_state` cell whose checksum matches `cells`.
-fn parse_state(state: &str, cells: [&str; 5]) -> Option<[u64; 6]> {
+/// Returns the fields of a `wulan_state` cell whose checksum matches `cells`. The last is 1 for a
+/// retained record, and otherwise absent.
+fn parse_state(state: &str, cells: [&str; 5]) -> Option<[u64; 7]> {
     let (fields, checksum) = state.rsplit_once('_')?;
-    let mut texts = fields.strip_prefix("v3_")?.split('_');
-    let mut values = [0; 6];
+    let mut texts = fields.strip_prefix("v3_")?.split('_').chain(["0"]);
+    let mut values = [0; 7];
     for value in &mut values {
         *value = u64::from_str_radix(texts.next()?, 16).ok()?;
     }
@@ -135,7 +139,7 @@ impl<'a> ResultsReader<'a> {
         self.sheet.check_cell_count(&self.row)?;
         let [_, status, code, height, index, id, reference, state] = self.get_result_cells();
         let has_state = self.has_state();
-        let [reference_hash, content_hash, tag, first_created_at, last_created_at, row_count] =
+        let [reference_hash, content_hash, tag, first_created_at, last_created_at, row_count, flag] =
             if has_state {
                 parse_state(state, [status, code, height, index, id])
                     .context("the result does not match the checksum in wulan_state")?
@@ -150,6 +154,7 @@ impl<'a> ResultsReader<'a> {
                     UNKNOWN_TAG.into(),
                     UNKNOWN_TIME,
                     Micros::MAX,
+                    0,
                     0,
                 ]
             };
@@ -169,10 +174,7 @@ impl<'a> ResultsReader<'a> {
                 result
             }
             "rejected" => match serde_json::from_value(code.into()) {
-                // A status report has stated the rejection as RJCT, which is final.
-                Ok(reason)
-                    if reason == Rejection::ReferenceConflict || self.list.message.is_some() =>
-                {
+                Ok(reason) if flag != 0 || self.list.is_final_rejection(reason) => {
                     RowResult { position, ..RowResult::from_rejection(reason) }
                 }
                 _ => RowResult::default(),
@@ -188,8 +190,9 @@ impl<'a> ResultsReader<'a> {
         let occurrence = parse_occurrence(reference).filter(|_| {
             self.list.batch_id.is_some() && hash_reference(reference) == reference_hash
         });
+        let is_retained = flag != 0 || result.is_ledger_rejection();
         Ok((
-            Record { reference_hash, content_hash, occurrence, result },
+            Record { reference_hash, content_hash, occurrence, result, is_retained },
             has_state.then_some(row_count),
         ))
     }
@@ -242,15 +245,24 @@ impl<'a, W: Write> ResultsWriter<'a, W> {
             content_hash,
             occurrence: None,
             result,
+            is_retained: matches!(result.code, Some(Code::Rejection(reason))
+                if self.list.is_final_rejection(reason)),
         };
         self.write_record(self.list.list_cells(row_index), Some(row.line), reference, record)
     }
 
     /// Copies the records on the sorted `lines` of earlier results. Their `line` becomes empty.
-    pub fn copy_records(&mut self, mut reader: ResultsReader, lines: &[u64]) -> Result<()> {
+    /// With `is_new_list`, all become retained.
+    pub fn copy_records(
+        &mut self,
+        mut reader: ResultsReader,
+        lines: &[u64],
+        is_new_list: bool,
+    ) -> Result<()> {
         let columns: Vec<_> =
             self.list.header.iter().map(|name| reader.find_input_column(name)).collect();
-        while let Some(record) = reader.read_record()? {
+        while let Some(mut record) = reader.read_record()? {
+            record.is_retained |= is_new_list;
             if lines.binary_search(&reader.row.line).is_ok() {
                 let get_cell = |index: usize| &reader.row.cells[index];
                 let cells = columns.iter().map(|index| index.map_or("", get_cell));
@@ -266,7 +278,7 @@ impl<'a, W: Write> ResultsWriter<'a, W> {
         mut input_cells: impl Iterator<Item = &'b str>,
         input_line: Option<u64>,
         reference_text: &str,
-        Record { reference_hash, content_hash, result, .. }: Record,
+        Record { reference_hash, content_hash, result, is_retained, .. }: Record,
     ) -> Result<()> {
         input_cells.try_for_each(|cell| self.writer.write_field(&*escape_cell(cell)))?;
         self.cells.iter_mut().for_each(String::clear);
@@ -285,6 +297,7 @@ impl<'a, W: Write> ResultsWriter<'a, W> {
             "v3_{reference_hash:x}_{content_hash:x}_{tag:x}_{first_created_at:x}_{last_created_at:x}_{:x}",
             self.row_count
         )?;
+        state.push_str(if is_retained { "_1" } else { "" });
         let checksum = compute_checksum([status, code, height, index, id], state);
         write!(state, "_{checksum:08x}")?;
         Ok(self.writer.write_record(&self.cells)?)

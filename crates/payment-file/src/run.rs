@@ -15,7 +15,6 @@ use crate::ledger::Ledger;
 use crate::list::PaymentList;
 use crate::payer::{Payer, StopReason};
 use crate::plan::{FilePaths, Plan, RerunOptions};
-use crate::reconciliation::Source;
 use crate::results::{ResultsReader, ResultsWriter};
 use crate::row_result::RowResult;
 
@@ -164,23 +163,16 @@ impl<L: Ledger> Run<L> {
         Ok(())
     }
 
-    /// Writes the result of each row, and then the earlier records that outlast their rows.
+    /// Writes the result of each row, and then every earlier record that no row continues.
     fn write_results(&self, get_result: impl Fn(usize) -> RowResult) -> Result<()> {
-        let Plan { list, paths, unmatched, absent_rejections, earlier_results, .. } = &self.plan;
-        let get_line = |source: &Source| match *source {
-            Source::Results { line } => Some(line),
-            _ => None,
-        };
-        // `new_list` declares that the unmatched payments are distinct. It revokes no rejection.
-        let unmatched = unmatched.iter().filter(|_| !self.plan.is_new_list);
-        let mut lines: Vec<_> = unmatched.chain(absent_rejections).filter_map(get_line).collect();
-        lines.sort_unstable();
+        let Plan { list, paths, unassigned_lines: lines, earlier_results, .. } = &self.plan;
         replace_file(&paths.results, &paths.input, |file| {
             let mut writer = ResultsWriter::new(file, list, list.rows.len() + lines.len())?;
             (0..list.rows.len())
                 .try_for_each(|index| writer.write_row(index, get_result(index)))?;
             if let Some(earlier_results) = earlier_results.as_ref().filter(|_| !lines.is_empty()) {
-                writer.copy_records(ResultsReader::new(earlier_results, list)?, &lines)?;
+                let reader = ResultsReader::new(earlier_results, list)?;
+                writer.copy_records(reader, lines, self.plan.is_new_list)?;
             }
             writer.flush_output()
         })

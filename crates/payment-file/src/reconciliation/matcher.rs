@@ -20,12 +20,6 @@ struct Group {
     has_unsettled_record: bool,
 }
 
-struct RejectionRecord {
-    source: Source,
-    content_hash: u64,
-    result: RowResult,
-}
-
 pub struct Matcher {
     reconciliation: Reconciliation,
     /// The index of the row with each [`hash_reference`].
@@ -36,8 +30,6 @@ pub struct Matcher {
     /// The occurrence in each row's record.
     occurrences: Vec<Option<u32>>,
     assigned_reference_hashes: HashSet<u64>,
-    /// The final rejections, by reference hash.
-    rejections: HashMap<u64, Vec<RejectionRecord>>,
 }
 
 impl Matcher {
@@ -55,10 +47,10 @@ impl Matcher {
         let reconciliation = Reconciliation {
             results: vec![RowResult::default(); rows.len()],
             unmatched: Vec::new(),
-            absent_rejections: Vec::new(),
             sources: vec![None; rows.len()],
             ambiguous_indexes: Vec::new(),
-            inherited_rejection_indexes: Vec::new(),
+            record_lines: Vec::new(),
+            retained: Default::default(),
             unreported_payments: Vec::new(),
         };
         let (occurrences, assigned_reference_hashes) = (vec![None; rows.len()], HashSet::new());
@@ -69,12 +61,16 @@ impl Matcher {
             groups,
             occurrences,
             assigned_reference_hashes,
-            rejections: HashMap::new(),
         }
     }
 
     pub fn add_record(&mut self, list: &PaymentList, source: Source, record: Record) {
-        let Record { reference_hash, mut content_hash, occurrence, result } = record;
+        let Record { reference_hash, mut content_hash, occurrence, result, is_retained } = record;
+        if let Source::Results { line } = source
+            && result.status != RowStatus::NotSent
+        {
+            self.reconciliation.record_lines.push(line);
+        }
         // The ledger will show whether the payment of such a record is the row's.
         if let Some(&index) = self.row_indexes.get(&reference_hash)
             && (content_hash == UNKNOWN_CONTENT
@@ -83,14 +79,17 @@ impl Matcher {
             content_hash = list.rows[index].content_hash;
         }
         let mut group = self.groups.get_mut(&content_hash);
-        if let Some(group) = &mut group {
+        if let Some(group) = &mut group
+            && (!is_retained || result.is_ledger_rejection())
+        {
             group.added_count -= 1;
             group.has_unsettled_record |= result.status != RowStatus::Settled;
         }
-        if result.is_ledger_rejection() {
-            let records =
-                self.rejections.entry(reference_hash).or_insert_with(|| Vec::with_capacity(1));
-            records.push(RejectionRecord { source, content_hash, result });
+        if is_retained {
+            // The others may be many, and concern no row.
+            if group.is_some() || self.row_indexes.contains_key(&reference_hash) {
+                self.reconciliation.retained.add_record(source, record, content_hash);
+            }
             return;
         }
         if result.status == RowStatus::NotSent {
@@ -112,33 +111,8 @@ impl Matcher {
         if list.batch_id.is_some() {
             self.renumber_references(list)?;
         }
-        if !self.rejections.is_empty() {
-            self.restore_rejections(list);
-        }
+        self.reconciliation.restore_payments(list);
         Ok(self.reconciliation)
-    }
-
-    /// A rejection applies to a row with its reference and content. In a message the reference
-    /// suffices, because a status report has named it.
-    fn restore_rejections(&mut self, list: &PaymentList) {
-        let Reconciliation { results, absent_rejections, inherited_rejection_indexes, .. } =
-            &mut self.reconciliation;
-        for (row_index, (row, result)) in list.rows.iter().zip(results).enumerate() {
-            if result.status == RowStatus::NotSent
-                && let Some(records) =
-                    self.rejections.get_mut(&hash_reference(row.reference.as_str()))
-            {
-                let matches =
-                    records.extract_if(.., |record| record.content_hash == row.content_hash);
-                if let Some(record) = matches.last() {
-                    *result = record.result;
-                } else if let Some(record) = records.first().filter(|_| list.message.is_some()) {
-                    *result = record.result;
-                    inherited_rejection_indexes.push(row_index);
-                }
-            }
-        }
-        absent_rejections.extend(self.rejections.values().flatten().map(|record| record.source));
     }
 
     /// Gives each row of a batch the reference of its record. The other rows get the lowest unused

@@ -3,8 +3,12 @@
 //!
 //! A record belongs to a row with the same reference and content. Any other record is *unmatched*:
 //! its row has left the file or changed.
+//!
+//! No record of the results is ever dropped: either a row's result continues it, or the next results
+//! copy it. `--new-list` only makes the unmatched records *retained*, so that they stop no run.
 
 mod matcher;
+mod retained;
 mod verification;
 
 use std::collections::HashMap;
@@ -15,6 +19,7 @@ use csv::StringRecord;
 use wulan_types::Micros;
 
 use self::matcher::Matcher;
+use self::retained::RetainedRecords;
 use crate::batch::parse_occurrence;
 use crate::journal::Journal;
 use crate::list::{Payment, PaymentList, hash_reference};
@@ -50,8 +55,6 @@ pub struct Reconciliation {
     /// One for each row.
     pub results: Vec<RowResult>,
     pub unmatched: Vec<Source>,
-    /// The final rejections whose rows have left the list or changed. A later list may repeat them.
-    pub absent_rejections: Vec<Source>,
     /// The settled requests of the journal that no run has reported as settled.
     pub unreported_payments: Vec<(Source, Payment)>,
     /// The source of each row's record.
@@ -59,11 +62,21 @@ pub struct Reconciliation {
     /// The rows that are identical to a removed one, if not all of those had settled. The user may
     /// have deleted either a paid or an unpaid one, so no record belongs to them.
     ambiguous_indexes: Vec<usize>,
-    /// The rows that have the rejection of a record with their reference but other content.
-    inherited_rejection_indexes: Vec<usize>,
+    /// The line of each record in the results, in ascending order.
+    record_lines: Vec<u64>,
+    retained: RetainedRecords,
 }
 
 impl Reconciliation {
+    /// Lists the sorted lines of the results whose records no row continues.
+    pub fn list_unassigned_lines(&self) -> Vec<u64> {
+        let mut assigned_sources = Vec::from_iter(self.sources.iter().flatten());
+        assigned_sources.sort_unstable();
+        let is_unassigned =
+            |&line: &u64| assigned_sources.binary_search(&&Source::Results { line }).is_err();
+        self.record_lines.iter().copied().filter(is_unassigned).collect()
+    }
+
     /// Matches the records of `results_file` and `journal` with the rows. It may renumber the
     /// derived references of rows that have the same payment.
     pub fn match_records(
@@ -138,6 +151,7 @@ impl Reconciliation {
                     position,
                     None,
                 ),
+                is_retained: false,
             };
             matcher.add_record(list, Source::Journal { index }, record);
         }

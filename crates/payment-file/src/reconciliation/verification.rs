@@ -61,12 +61,6 @@ impl Reconciliation {
     ) -> Result<(), RunError> {
         let now = ledger.get_time();
         let is_file_too_old = deadlines.is_file_too_old(now.saturating_sub(written_at));
-        if is_file_too_old {
-            // Such a row may be the expired payment with which the rejected one conflicted.
-            for &index in &self.inherited_rejection_indexes {
-                self.results[index] = RowResult::default();
-            }
-        }
         let is_late = |result: &RowResult| match result.pending {
             Some(_) => now >= deadlines.compute_deadline(result.pending),
             None => is_file_too_old && result.status == RowStatus::NotSent,
@@ -120,8 +114,10 @@ impl Reconciliation {
             }
         }
         self.detach_ambiguous_rows();
+        self.restore_rejections(list, is_file_too_old)?;
         self.extend_batch_conflicts(list);
         self.unmatched.sort_unstable();
+        self.unmatched.dedup();
         Ok(())
     }
 
@@ -139,7 +135,7 @@ impl Reconciliation {
         let is_same_transfer = (has_same_reference || transfer.reference.is_none())
             && list.is_same_payment(&transfer.payment, &row.payment)
             && transfer.return_link == row.credit_return.as_ref().map(|own| own.create_link());
-        if result.is_final() && !result.is_ledger_rejection() {
+        if result.is_final() {
             if !is_same_transfer {
                 self.detach_record(row_index);
             }
@@ -186,7 +182,7 @@ impl Reconciliation {
                 position.height,
                 position.index
             );
-            if !result.is_ledger_rejection() {
+            if !self.retained.has_rejection(row) {
                 check_conflict(list, row, position, None)?;
             }
             self.record_conflict(row_index);
@@ -218,15 +214,26 @@ impl Reconciliation {
             .filter(|(_, result)| result.code == Some(Code::BatchConflict))
             .map(|(prefix, _)| prefix)
             .collect();
-        for (prefix, result) in prefixes.zip(&mut self.results) {
-            if result.status == RowStatus::NotSent && conflicting_prefixes.contains(prefix) {
-                result.set_batch_conflict();
+        if conflicting_prefixes.is_empty() {
+            return;
+        }
+        for (row_index, prefix) in prefixes.enumerate() {
+            let result = self.results[row_index];
+            let is_restored = self.retained.restored_indexes.contains(&row_index);
+            if is_restored && result.code == Some(Code::BatchConflict) {
+                self.unmatched.push(Source::Ledger { row_index });
+            } else if (result.status == RowStatus::NotSent || is_restored && result.needs_request())
+                && conflicting_prefixes.contains(prefix)
+            {
+                self.detach_record(row_index);
+                self.results[row_index].set_batch_conflict();
             }
         }
     }
 
-    fn detach_record(&mut self, row_index: usize) {
-        self.unmatched.extend(self.sources[row_index].take());
+    pub(super) fn detach_record(&mut self, row_index: usize) {
+        let is_retained = self.retained.restored_indexes.remove(&row_index);
+        self.unmatched.extend(self.sources[row_index].take().filter(|_| !is_retained));
         self.results[row_index] = RowResult::default();
     }
 }

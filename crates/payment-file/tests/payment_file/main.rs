@@ -4,6 +4,7 @@
 
 mod account_map;
 mod currency;
+mod deliveries;
 mod earlier_releases;
 mod harness;
 mod model_ledger;

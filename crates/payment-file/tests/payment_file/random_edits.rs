@@ -431,11 +431,14 @@ async fn run_seed(
     Ok(scenario.events)
 }
 
+pub fn get_seed_count() -> u64 {
+    std::env::var("WULAN_FILE_SEEDS").map_or(DEFAULT_SEED_COUNT, |text| text.parse().unwrap())
+}
+
 /// Returns the kinds of events of all seeds.
 async fn run_seeds(has_ledger_changes: bool) -> Vec<&'static str> {
-    let seed_count = std::env::var("WULAN_FILE_SEEDS").map(|text| text.parse().unwrap());
     let mut event_counts = BTreeMap::<_, usize>::new();
-    for seed in 0..seed_count.unwrap_or(DEFAULT_SEED_COUNT) {
+    for seed in 0..get_seed_count() {
         let events = run_seed(seed, true, has_ledger_changes)
             .await
             .unwrap_or_else(|violation| panic!("seed {seed}: {violation:?}"));

@@ -144,3 +144,28 @@ async fn an_old_copy_is_not_rejected_because_a_later_payment_reuses_its_referenc
     assert_eq!(other_harness.pay_text(&create_referenced("2,a")).await, "settled");
     assert!(harness.pay_file().await.contains("--allow-old-file"));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_payment_outlasts_a_new_list() {
+    for (batch_id, is_crashed, last_rows, expected) in [
+        (None, false, "1,a 2,b", "earlier earlier"),
+        (None, true, "1,a 2,b", "--allow-old-file"),
+        (Some("may"), false, "1,a", "earlier"),
+        (Some("may"), false, "1,a 2,b", "batch_conflict earlier"),
+    ] {
+        let mut harness = Harness::new(batch_id);
+        let create_text = if batch_id.is_some() { create_batch } else { create_referenced };
+        match is_crashed {
+            true => harness.pay_and_crash(&create_text("1,a")).await,
+            false => assert_eq!(harness.pay_text(&create_text("1,a")).await, "settled"),
+        }
+        for (rows, expected) in [("2,b", "settled"), (last_rows, expected)] {
+            harness.write_file("payments.csv", create_text(rows));
+            harness.rerun_options.new_list = Some(harness.read_list().unwrap().get_id());
+            let result = harness.pay_file().await;
+            assert!(result.contains(expected), "{batch_id:?}, {rows}: {result}");
+            advance(2 * WINDOW).await;
+        }
+        assert_eq!(harness.compute_paid_total(), 3);
+    }
+}

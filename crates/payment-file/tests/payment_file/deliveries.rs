@@ -1,0 +1,171 @@
+//! A seeded sender delivers messages that share a few UETRs to one path, while another payer takes
+//! the same UETRs and reference windows end. The operator passes `--new-list` whenever a run asks.
+//! `WULAN_FILE_SEEDS` sets the number of seeds.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::future::pending;
+use std::time::Duration;
+
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tokio::time::advance;
+use wulan_client::{Client, ClientOptions, Cluster};
+use wulan_payment_file::iso20022::{AccountMap, read_message};
+use wulan_payment_file::{ClusterLedger, Report, RerunOptions, RowStatus, Run, RunError};
+use wulan_types::testing::TestCluster;
+
+use crate::harness::Harness;
+use crate::model_ledger::{ModelLedger, WINDOW};
+use crate::random_edits::get_seed_count;
+
+const STEP_COUNT: usize = 30;
+
+/// The last digit of a UETR, and an amount.
+type Transaction = (u8, u64);
+
+fn format_uetr(number: u8) -> String {
+    format!("00000000-0000-4000-8000-00000000000{number}")
+}
+
+fn format_message(transactions: &[Transaction], created_at: jiff::Timestamp) -> String {
+    let format_transaction = |&(number, amount): &Transaction| {
+        format!(
+            r#"<CdtTrfTxInf><PmtId><UETR>{}</UETR></PmtId><IntrBkSttlmAmt Ccy="JPY">{amount}</IntrBkSttlmAmt>
+<DbtrAgt><FinInstnId><BICFI>AAAADEFF</BICFI></FinInstnId></DbtrAgt>
+<CdtrAgt><FinInstnId><BICFI>BBBBFRPP</BICFI></FinInstnId></CdtrAgt></CdtTrfTxInf>"#,
+            format_uetr(number)
+        )
+    };
+    format!(
+        r#"<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08"><FIToFICstmrCdtTrf>
+<GrpHdr><MsgId>M</MsgId><CreDtTm>{created_at}</CreDtTm><NbOfTxs>{}</NbOfTxs>
+<SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>{}</FIToFICstmrCdtTrf></Document>"#,
+        transactions.len(),
+        String::from_iter(transactions.iter().map(format_transaction))
+    )
+}
+
+/// Returns a client that reads a pacs.008 without a query, because its genesis has the currency.
+fn create_offline_ledger() -> ClusterLedger {
+    let keys = TestCluster::new(4);
+    let mut genesis = (*keys.genesis).clone();
+    genesis.parameters.currency = Some("JPY:0".parse().unwrap());
+    let cluster = Cluster::new(genesis.into()).unwrap();
+    let signer = keys.create_signer("terminal", 0, 0);
+    let client = Client::new(cluster.clone(), signer, 0, ClientOptions::default());
+    ClusterLedger { client, cluster }
+}
+
+struct Scenario<'a> {
+    harness: Harness,
+    offline_ledger: &'a ClusterLedger,
+    event_counts: &'a mut BTreeMap<&'static str, usize>,
+}
+
+impl Scenario<'_> {
+    /// Every delivery has a new `CreDtTm`, so its age protects no transaction.
+    async fn deliver_message(
+        &mut self,
+        name: &str,
+        transactions: &[Transaction],
+    ) -> Option<Report> {
+        let Self { harness, offline_ledger, event_counts } = self;
+        let now = harness.ledger.0.lock().get_system_time().try_into().unwrap();
+        harness.write_file(name, format_message(transactions, now));
+        harness.write_file("map.csv", "identifier,account\nAAAADEFF,0-1\nBBBBFRPP,1-1\n");
+        let account_map = AccountMap::read_file(&harness.get_path("map.csv")).unwrap();
+        let (path, mut options) = (harness.get_path(name), RerunOptions::default());
+        loop {
+            let list = read_message(offline_ledger, &path, &account_map).await.unwrap();
+            let run = Run::prepare_payments(harness.ledger.clone(), &path, list, options, &|_| {});
+            let event = match run.await {
+                Ok(run) => return Some(run.pay_rows(pending(), &|_| {}).await),
+                Err(RunError::ListChanged { list_id, .. }) => {
+                    assert_eq!(options.new_list.replace(list_id), None);
+                    "new list"
+                }
+                Err(_) => "refused",
+            };
+            *event_counts.entry(event).or_default() += 1;
+            if event == "refused" {
+                return None;
+            }
+        }
+    }
+
+    fn count_settlements(&self, (number, amount): Transaction) -> usize {
+        let (state, reference) = (self.harness.ledger.0.lock(), format_uetr(number).parse().ok());
+        (state.settlements.iter())
+            .filter(|(_, paid)| (&paid.reference, paid.payment.amount) == (&reference, amount))
+            .count()
+    }
+
+    async fn run_seed(&mut self, seed: u64) {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let mut final_statuses = HashMap::<Transaction, RowStatus>::new();
+        let (mut rejected_numbers, mut pending_transactions) = (HashSet::new(), HashSet::new());
+        for step in 0..STEP_COUNT {
+            {
+                let mut state = self.harness.ledger.0.lock();
+                state.max_amount = *[1, u64::MAX, u64::MAX].choose(&mut random).unwrap();
+                state.fault_probability = *[0.0, 0.0, 0.7].choose(&mut random).unwrap();
+                state.has_receipts = random.random_bool(0.9);
+                state.has_liar = random.random();
+            }
+            if random.random_bool(0.2) {
+                let transaction = (random.random_range(0..6), 100);
+                self.deliver_message(&format!("other-{step}.xml"), &[transaction]).await;
+            }
+            let first_number = random.random_range(0..5);
+            let transactions = Vec::from_iter(
+                (first_number..first_number + random.random_range(1..3))
+                    .map(|number| (number, random.random_range(1..3))),
+            );
+            let request_count = self.harness.ledger.0.lock().requests.len();
+            let report = self.deliver_message("message.xml", &transactions).await;
+            self.harness.ledger.0.lock().execute_delayed_requests();
+            for (_, row) in &self.harness.ledger.0.lock().requests[request_count..] {
+                let &transaction = (transactions.iter())
+                    .find(|(number, _)| format_uetr(*number) == row.reference.as_str())
+                    .unwrap();
+                assert!(!final_statuses.contains_key(&transaction), "seed {seed}: sent again");
+                let is_allowed = !rejected_numbers.contains(&transaction.0)
+                    || pending_transactions.contains(&transaction);
+                assert!(is_allowed, "seed {seed}: a rejected UETR is sent");
+            }
+            let results = report.iter().flat_map(|report| &report.results);
+            for (&transaction, result) in transactions.iter().zip(results) {
+                let (context, count) =
+                    (format!("seed {seed}, {transaction:?}"), self.count_settlements(transaction));
+                assert!(count <= 1, "{context}: paid twice");
+                let earlier_status = final_statuses.get(&transaction);
+                assert_eq!(*earlier_status.unwrap_or(&result.status), result.status, "{context}");
+                if result.is_final() {
+                    let is_settled = result.status == RowStatus::Settled;
+                    assert_eq!(count, usize::from(is_settled), "{context}: {}", result.status);
+                    final_statuses.insert(transaction, result.status);
+                    rejected_numbers.extend((!is_settled).then_some(transaction.0));
+                    let event = if is_settled { "settled" } else { "rejected" };
+                    *self.event_counts.entry(event).or_default() += 1;
+                } else {
+                    pending_transactions.insert(transaction);
+                }
+            }
+            let delays = [Duration::from_secs(60), WINDOW / 3, 2 * WINDOW];
+            advance(*delays.choose(&mut random).unwrap()).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_sequence_of_deliveries_changes_a_final_status() {
+    let (offline_ledger, mut event_counts) = (&create_offline_ledger(), BTreeMap::new());
+    for seed in (0..get_seed_count()).chain([1_115]) {
+        let mut harness = Harness::new(None);
+        harness.ledger = ModelLedger::new(!seed);
+        Scenario { harness, offline_ledger, event_counts: &mut event_counts }.run_seed(seed).await;
+    }
+    println!("{event_counts:?}");
+    assert!(event_counts.into_keys().eq(["new list", "refused", "rejected", "settled"]));
+}
