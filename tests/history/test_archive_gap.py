@@ -1,4 +1,4 @@
-"""The archive of a member that is down while all others prune."""
+"""The archive of a member that is down while all others exceed their retentions."""
 
 import pytest
 
@@ -6,19 +6,37 @@ from .cluster import Cluster
 from .test_retention import RETENTION_BYTES, wait_for_pruning
 
 
-@pytest.mark.xfail(
-    reason="peers do not keep blocks for a member that is down", raises=AssertionError
-)
-def test_archive_has_the_blocks_of_an_outage(tmp_path):
-    with Cluster(tmp_path, 4, "fixed:pbft:full") as cluster:
-        cluster.write_config(0, retention_bytes=RETENTION_BYTES, archive_directory="archive")
-        for member in (1, 2, 3):
-            cluster.write_config(member, retention_bytes=RETENTION_BYTES)
-        cluster.start_replicas(cluster.members)
-        cluster.stop_replicas([0])
-        cluster.pay_transfers(2, 3, 20, 50_000)
+def start_members(cluster):
+    cluster.write_config(0, retention_bytes=RETENTION_BYTES, archive_directory="archive")
+    for member in (1, 2, 3):
+        cluster.write_config(member, retention_bytes=RETENTION_BYTES)
+    cluster.start_replicas(cluster.members)
+
+
+def wait_for_snapshot(cluster, member):
+    height = cluster.get_status(member)["certified_height"]
+    cluster.pay_until(
+        "the next snapshot", lambda: cluster.get_status(member)["snapshot_height"] > height
+    )
+
+
+@pytest.mark.parametrize("policy", ["fixed:pbft:full", "fixed:pbft:coded"])
+def test_archive_has_the_blocks_of_an_outage(tmp_path, policy):
+    with Cluster(tmp_path, 4, policy) as cluster:
+        start_members(cluster)
+        cluster.pay_transfers(2, 3, 1, 100)
         wait_for_pruning(cluster, [1, 2, 3])
+        cluster.stop_replicas([0])
+        cluster.pay_transfers(2, 0, 20, 50_000)
+        # The restarted peers have not heard member 0.
+        cluster.stop_replicas([1, 2, 3])
+        cluster.start_replicas([1, 2, 3])
+        for _ in range(8):
+            cluster.pay_transfers(2, 3, 10, 50_000)
+            wait_for_snapshot(cluster, 1)
         cluster.start_replicas([0])
         cluster.wait_for_full_margin()
+        wait_for_pruning(cluster, [1, 2, 3])
+        assert cluster.assert_payments(0) == 20
         audit = cluster.run_command(0, "audit")
     assert audit.returncode == 0, audit.stdout

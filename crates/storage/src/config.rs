@@ -14,7 +14,7 @@ const MEBIBYTE: u64 = 1024 * 1024;
 #[serde(default, deny_unknown_fields)]
 pub struct StorageConfig {
     /// Prunes the oldest history beyond this size, but never what follows the latest snapshot.
-    /// It bounds disk use and lets the log reuse its segments, which makes syncs faster
+    /// What peers still need is kept beyond it. The log reuses pruned segments, which makes syncs faster
     /// (`journal/storage-write-path.md`). It is off because deleting history is the operator's choice.
     /// Set it if the disk cannot hold the whole history.
     pub retention_bytes: Option<u64>,

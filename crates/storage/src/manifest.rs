@@ -4,6 +4,7 @@
 //! whole pages, so that one bad sector does not lose the directory. The padding is zeros, so a field
 //! that is added at the end reads as 0, `None` or empty from an older file.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Read};
 use std::ops::RangeInclusive;
@@ -72,6 +73,8 @@ pub(crate) struct Manifest {
     pub emergency_pruning_limit: Height,
     /// The archive has had at least this many writes of payloads.
     pub archive_write_count: u64,
+    /// See [`wulan_types::Store::set_held_height`].
+    pub held_heights: BTreeMap<ReplicaId, Height>,
 }
 
 fn get_manifest_path(root: &Path) -> PathBuf {

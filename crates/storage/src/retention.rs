@@ -55,7 +55,7 @@ pub(crate) struct Pruner {
     parts: PrunedParts,
     segment_bytes: u64,
     dependents: Mutex<SegmentDependents>,
-    /// The last of the steps that wait for the pruning limit, and the bytes that they will free.
+    /// The last of the steps that wait for peers, and the bytes that they will free.
     deferred_steps: Mutex<Option<(PruningPlan, u64)>>,
     released_height: AtomicU64,
     is_blocked: AtomicBool,
@@ -78,7 +78,7 @@ impl Pruner {
         self.is_blocked.load(Relaxed)
     }
 
-    /// Returns the height below which only the pruning limit has kept blocks.
+    /// Returns the height below which only the peers' needs have kept blocks.
     pub fn get_released_height(&self) -> Height {
         self.released_height.load(Relaxed)
     }
@@ -120,7 +120,10 @@ impl Pruner {
             let limit = limit.max(if is_emergency { previous.emergency_pruning_limit } else { 0 });
             plan.oldest_height > previous.oldest_height.max(limit.saturating_add(1))
         });
-        if is_needed_by_peers && archive.is_none() {
+        let is_held = (previous.held_heights.values())
+            .any(|&height| plan.oldest_height > previous.oldest_height.max(height))
+            && usage.count_excess_bytes() < usage.measure_free_space()?;
+        if (is_needed_by_peers || is_held) && archive.is_none() {
             return self.release_blocks(&previous, &coverage, start).map(|()| false);
         }
         *self.deferred_steps.lock() = None;

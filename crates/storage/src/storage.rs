@@ -288,6 +288,20 @@ impl Store for Storage {
         self.manifest.set_height(height, |manifest| &mut manifest.emergency_pruning_limit)
     }
 
+    fn set_held_height(&self, member: ReplicaId, height: Option<Height>) -> io::Result<()> {
+        let Some(height) = height else {
+            self.manifest.stage_change(|manifest| _ = manifest.held_heights.remove(&member));
+            return Ok(());
+        };
+        self.manifest.set_height(height, |manifest| {
+            manifest.held_heights.entry(member).or_insert(Height::MAX)
+        })
+    }
+
+    fn has_archive(&self) -> bool {
+        self.archive.is_some()
+    }
+
     fn is_archive_unavailable(&self) -> bool {
         self.archive.as_ref().is_some_and(|archive| !archive.is_available())
     }

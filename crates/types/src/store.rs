@@ -183,6 +183,16 @@ pub trait Store: Send + Sync {
         Ok(())
     }
 
+    /// Keeps the blocks from `height` on for `member` while they take at most half of the space
+    /// that the retention and the reserve leave. It outlasts a restart, and `None` ends it.
+    fn set_held_height(&self, _member: ReplicaId, _height: Option<Height>) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn has_archive(&self) -> bool {
+        false
+    }
+
     /// Returns whether absent data may only be unreadable for now.
     fn is_archive_unavailable(&self) -> bool {
         false

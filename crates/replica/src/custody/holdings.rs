@@ -19,6 +19,8 @@ pub struct Holdings {
     pub released_height: Height,
     /// The lowest retained height of which it still fetches the block or a payload.
     pub needed_height: Height,
+    /// Whether it has an archive, which is to receive the blocks of an outage too.
+    pub has_archive: bool,
     /// Up to these heights it needs no other member's share of the partial batches that it retains,
     /// and of the coded ones.
     pub copied_heights: [Height; 2],

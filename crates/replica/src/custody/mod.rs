@@ -97,6 +97,7 @@ pub(crate) struct Custody {
     is_survey_stale: bool,
     /// Whether blocks have become absent since the history fill last took this flag.
     pub has_new_gap: bool,
+    has_archive: bool,
     is_archive_unavailable: bool,
     epoch_search_limit: IntervalLimit,
     ack_at: Micros,
@@ -143,6 +144,7 @@ impl Custody {
             survey_at: Some(0),
             is_survey_stale: false,
             has_new_gap: false,
+            has_archive: false,
             is_archive_unavailable: false,
             epoch_search_limit: IntervalLimit::default(),
             ack_at: 0,

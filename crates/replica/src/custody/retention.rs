@@ -4,15 +4,15 @@
 use std::collections::VecDeque;
 use std::ops::{Range, RangeInclusive};
 
-use wulan_types::{Height, Micros, SECOND, Threshold};
+use wulan_types::{Height, Micros, ReplicaId, SECOND, Threshold};
 
 use super::holdings::Holdings;
 use super::state::CustodyState;
 use crate::context::Context;
 use crate::health::is_unresponsive;
 
-/// How long after its release a block is kept for at most f members that still fetch it. They may
-/// all lie, so without a limit they could fill every disk.
+/// How long after its release a block is kept, without spare disk space, for at most f members that
+/// still fetch it. They may all lie, so without a limit they could fill every disk.
 pub(super) const MAX_PRUNING_DELAY: Micros = 3_600 * SECOND;
 pub(super) const MAX_FULL_DISK_DELAY: Micros = 60 * SECOND;
 /// A claim that arrives this long after the own release shows the releases that preceded it.
@@ -20,6 +20,11 @@ const CLAIM_DELAY: Micros = SECOND;
 
 /// The indexes of [`Holdings::copied_heights`].
 pub(super) const MODES: [usize; 2] = [0, 1];
+
+/// Returns whether the needs of peer `id` count. One that restarts while it fetches keeps its claim.
+fn is_fetching(context: &Context, id: ReplicaId) -> bool {
+    context.peers.get_peer(id).progress.lacks_history || !is_unresponsive(context, context.now, id)
+}
 
 /// The claims of all members. One that has not been heard retains everything.
 pub(super) struct Claims<'a> {
@@ -81,6 +86,24 @@ impl Claims<'_> {
     pub fn get_exposed_height(&self, mode: usize) -> Height {
         let pruned_height = self.select_critical_height(mode, |holdings| holdings.oldest_height);
         pruned_height.min(self.get_independent_height(mode))
+    }
+
+    /// Returns, for each peer that has been heard, the height from which spare disk space keeps
+    /// blocks for it. Such a claim needs no time limit, since it can fill no disk.
+    pub fn list_held_heights(&self) -> Vec<(ReplicaId, Option<Height>)> {
+        let find_held_height = |id| {
+            let peer = self.context.peers.get_peer(id);
+            let Holdings { needed_height, has_archive, .. } = *peer.holdings.as_ref()?;
+            let height = if has_archive {
+                // A crash can lose the blocks after its snapshot.
+                Some(needed_height.min(peer.progress.snapshot_height.saturating_add(1)))
+            } else {
+                (is_fetching(self.context, id) && needed_height < self.own.released_height)
+                    .then_some(needed_height)
+            };
+            Some((id, height))
+        };
+        self.context.keyring.get_peers().filter_map(find_held_height).collect()
     }
 
     /// Returns the lowest height that the member with `holdings` must copy before others prune it.
@@ -183,10 +206,7 @@ impl ReleaseLog {
         if self.find_height(context.now, 2 * CLAIM_DELAY) == 0 {
             return self.initial_limit;
         }
-        // A member that restarts while it fetches keeps its claim.
-        let fetching_peers = list_peers().filter(|&(id, peer)| {
-            peer.progress.lacks_history || !is_unresponsive(context, context.now, id)
-        });
+        let fetching_peers = list_peers().filter(|&(id, _)| is_fetching(context, id));
         let unknown = Holdings::default();
         let peer_holdings: Vec<_> =
             fetching_peers.map(|(_, peer)| peer.holdings.as_ref().unwrap_or(&unknown)).collect();

@@ -156,7 +156,42 @@ fn f_liars_delay_pruning_only_for_a_limited_time() {
     }
 }
 
-/// Its claim equals that of a liar who would fill the disk.
+fn find_held_height(fixture: &mut Fixture, member: ReplicaId, silence: Micros) -> Option<Height> {
+    fixture.receive_claims(2 * MAX_PRUNING_DELAY);
+    fixture.context.now += silence;
+    let claims = Claims { context: &fixture.context, own: &fixture.holdings[0] };
+    claims.list_held_heights().into_iter().find(|&(id, _)| id == member).unwrap().1
+}
+
+#[test]
+fn spare_space_keeps_the_blocks_of_a_payee_that_trails_all_retentions_by_hours() {
+    let mut fixture = Fixture::new(9);
+    fixture.update_claims(9..10, |claim| claim.needed_height = 300);
+    assert_eq!([8, 9].map(|id| find_held_height(&mut fixture, id, 0)), [None, Some(300)]);
+    assert_eq!(find_held_height(&mut fixture, 9, MAX_PRUNING_DELAY), None);
+}
+
+#[test]
+fn spare_space_keeps_the_blocks_after_the_snapshot_of_a_silent_member_with_an_archive() {
+    let mut fixture = Fixture::new(9);
+    fixture.update_claims(9..10, |claim| claim.has_archive = true);
+    fixture.context.peers.get_peer_mut(9).progress.snapshot_height = 499;
+    assert_eq!(find_held_height(&mut fixture, 9, MAX_PRUNING_DELAY), Some(500));
+}
+
+#[test]
+fn f_members_that_die_while_they_lack_history_delay_pruning_only_for_a_limited_time() {
+    let mut fixture = Fixture::new(7);
+    fixture.update_claims(7..10, |claim| claim.needed_height = 300);
+    for id in 7..10 {
+        fixture.context.peers.get_peer_mut(id).progress.lacks_history = true;
+        fixture.context.environment.links[usize::from(id)].is_connected = false;
+    }
+    assert_eq!(fixture.get_kept_height(MAX_PRUNING_DELAY - 1), 300);
+    assert_eq!(fixture.get_kept_height(MAX_PRUNING_DELAY), RELEASED_HEIGHT);
+}
+
+/// This limit applies without spare space. The claim equals that of a liar who would fill the disk.
 #[test]
 #[should_panic(expected = "the payee's block is pruned")]
 fn payee_that_trails_all_retentions_by_an_hour_keeps_its_remittances() {

@@ -126,6 +126,7 @@ impl Custody {
             oldest_height,
             released_height: self.released_height,
             needed_height: find_owed_height(&active_duties, self.released_height),
+            has_archive: self.has_archive,
             copied_heights,
             gaps: self.absent_heights.iter().take(MAX_CLAIMED_GAPS).cloned().collect(),
             unprobed_peers: list_unprobed_peers(context),

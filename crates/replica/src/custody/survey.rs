@@ -21,6 +21,7 @@ pub(crate) struct Survey {
     pruning_limit: Option<Height>,
     emergency_limit: Option<Height>,
     complete_heights: Option<CompleteHeights>,
+    held_heights: Vec<(ReplicaId, Option<Height>)>,
     certified_height: Height,
     /// The peers that this process has not heard, each with the time of its last batch.
     unheard_peers: Vec<(ReplicaId, Micros)>,
@@ -30,6 +31,7 @@ pub(crate) struct SurveyResult {
     absent_heights: RangeInclusiveSet<Height>,
     incomplete_heights: Vec<RangeInclusive<Height>>,
     is_scrub_due: bool,
+    has_archive: bool,
     is_archive_unavailable: bool,
     oldest_height: Height,
     released_height: Height,
@@ -55,6 +57,9 @@ fn find_epoch(store: &dyn Store, certified_height: Height, time: Micros) -> Epoc
 impl Survey {
     /// Returns `None` if the store does not know yet what it holds.
     pub fn run_survey(self, store: &dyn Store) -> io::Result<Option<SurveyResult>> {
+        for &(member, height) in &self.held_heights {
+            store.set_held_height(member, height)?;
+        }
         self.pruning_limit.map_or(Ok(()), |height| store.set_pruning_limit(height))?;
         self.emergency_limit.map_or(Ok(()), |height| store.set_emergency_pruning_limit(height))?;
         self.complete_heights.map_or(Ok(()), |heights| store.set_complete_heights(heights))?;
@@ -63,6 +68,7 @@ impl Survey {
             absent_heights: absent_heights.into_iter().collect(),
             incomplete_heights: store.take_incomplete_heights(),
             is_scrub_due: store.take_finished_scrub(),
+            has_archive: store.has_archive(),
             is_archive_unavailable: was_unavailable || store.is_archive_unavailable(),
             oldest_height: store.get_oldest_height(),
             released_height: store.get_released_height(),
@@ -95,6 +101,9 @@ impl Custody {
         });
         let survey = Survey {
             certified_height,
+            held_heights: shortfall.map_or(Vec::new(), |shortfall| {
+                Claims { context, own: &shortfall.holdings }.list_held_heights()
+            }),
             unheard_peers: unheard_peers.map(|id| (id, chain.clocks.get_timestamp(id))).collect(),
             pruning_limit: shortfall.map_or(self.releases.initial_limit, |shortfall| {
                 let claims = Claims { context, own: &shortfall.holdings };
@@ -136,6 +145,7 @@ impl Custody {
             self.due_height = self.due_height.max(*heights.start());
             self.add_filled_heights(state, heights);
         }
+        self.has_archive = result.has_archive;
         self.is_archive_unavailable = result.is_archive_unavailable;
         self.released_height = released_height;
         self.releases.record_height(context.now, released_height);

@@ -128,3 +128,30 @@ fn a_full_disk_is_reported_before_a_write_fails_and_loses_nothing() {
     harness.append_and_sync(vec![Record::RejoinState { is_rejoining: false }]);
     assert_eq!(harness.store.find_missing_heights(u64::MAX), None);
 }
+
+/// The disk has 100 MB, of which the reserve takes 10 and the retention 4.
+#[test]
+fn held_blocks_outlast_a_restart_and_take_at_most_half_of_the_spare_space() {
+    let Some(directory) = enter_small_disk() else { return };
+    let config = StorageConfig { retention_bytes: Some(4 << 20), ..create_config(1 << 20) };
+    let (chain, harness) = (Chain::new(10_000), Harness::open(&directory, &config));
+    harness.store.set_held_height(3, Some(1)).unwrap();
+    drop(harness);
+
+    let mut harness = Harness::open(&directory, &config);
+    let append_blocks = |harness: &mut Harness, last_height: u64| {
+        harness.append_blocks(&chain, last_height - 99..=last_height);
+        harness.commit_snapshot(last_height);
+        wait_until(|| harness.store.get_released_height() + 100 > last_height);
+    };
+    (1..=2).for_each(|step| append_blocks(&mut harness, 100 * step));
+    assert_eq!(harness.store.get_oldest_height(), 1);
+
+    (3..=15).for_each(|step| append_blocks(&mut harness, 100 * step));
+    wait_until(|| harness.store.get_statistics().stored_bytes < 50 << 20);
+    assert!(!harness.store.get_statistics().is_disk_full);
+    assert!(harness.store.get_oldest_height() < 1_300);
+
+    harness.store.set_held_height(3, None).unwrap();
+    wait_until(|| harness.store.get_oldest_height() > 1_400);
+}

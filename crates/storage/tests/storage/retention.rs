@@ -120,3 +120,20 @@ fn larger_segments_do_not_separate_a_retained_block_from_its_batches() {
     wait_until(|| !first_path.exists());
     harness.assert_stored(&chain, harness.store.get_oldest_height()..=100);
 }
+
+#[test]
+#[should_panic(expected = "the held blocks are pruned")] // journal/bug-k6-archive-gap.md
+fn blocks_of_an_outage_beyond_the_spare_space_are_kept() {
+    let config = wulan_storage::StorageConfig {
+        retention_bytes: Some(100_000),
+        reserve_bytes: Some(u64::MAX),
+        ..create_config(64 * 1024)
+    };
+    let directory = tempdir().unwrap();
+    let mut harness = Harness::open(directory.path(), &config);
+    harness.store.set_held_height(3, Some(1)).unwrap();
+    harness.append_blocks(&Chain::new(1_000), 1..=200);
+    harness.commit_snapshot(200);
+    wait_until(|| harness.store.get_released_height() > 1);
+    assert_eq!(harness.store.get_oldest_height(), 1, "the held blocks are pruned");
+}
