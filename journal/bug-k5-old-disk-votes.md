@@ -4,18 +4,50 @@
 - **Symptom.** A replica on an old or truncated disk signed second batches and was barred. Two old disks of four paid a balance twice.
 - **Cause.** The handshake ended with the first n − f − 1 answers and dropped later ones. Peers forgot a vote with its epoch, and a
   batch with their restart. The replica signed while it was still behind.
-- **Fix.** A quorum's answers only let the replica follow. It signs once all peers have answered or 2 s have passed, and it has executed
+
+## Fix
+
+- A quorum's answers only let the replica follow. It signs once all peers have answered or 2 s have passed, and it has executed
   the highest certificate in an answer. Any unknown own batch, vote or header signature causes a rejoin, also in a late answer or a fetched block.
-  A late vote is ignored once the replica has voted in its epoch or passed it, since this process may have signed it.
-  Peers keep each member's last vote across epochs. One unproven claim never causes a rejoin, or one liar would halt a restarted cluster.
-  A rejoin at every start was rejected, because nobody could order it after a common power loss.
-- **What cannot be fixed.** Let only unreachable peers hold the lost statements. The replica then has the same disk and gets the same messages as in
-  a run where it crashed before it signed them and those peers are down. In that run it may be needed for a quorum, and must sign. So it signs in both.
-  Within the fault bound this costs at most an accusation. More than f such disks can fork the ledger. Only a counter outside the disk would tell the runs apart.
-- **Not tried.** A replica that the quorum does not need could rejoin whenever a peer is silent. Every restart beside a member that is down would then
-  use up the fault margin and rebuild its payloads.
-- **Cost.** While a peer is down, a restarted replica signs 2 s later. A faulty peer that proves a block and withholds it adds up to 4 s.
-  A replica that starts with new keys waits too, which delays the next key change. In `commit_certificate_of_retired_keys_commits_nothing`, it is
-  `starting` for 0.7 s, until the member that was down returns. That member knows both changes 451 ms after its return (429 to 486 ms with seven other
-  workload seeds). The test's bound had been raised to 1 s with this fix. The original 0.5 s holds, and is restored.
-- **Tests.** `crates/lab/tests/simulation/old_disks.rs`. `old_disk_signs_nothing_while_the_only_peer_with_a_proof_is_unreachable` is expected to fail.
+- Peers keep each member's last vote across epochs. One unproven claim never causes a rejoin, or one liar would halt a restarted cluster.
+- **A late vote** is compared with the log as it was at the start, and with the first 16,384 votes of the process. The first fix asked the running
+  instance, which accepted any vote of an epoch that it had entered or passed. Votes are recorded where they are signed: a collector's
+  own vote leaves only in a certificate, from which a liar could otherwise quote it as lost.
+- **While a peer is silent**, the replica votes only in epochs that are decided after a batch of this process has executed. No earlier process can
+  know such an epoch. It votes in older ones only when it is needed: fewer than a quorum of peers claim to vote, or no block has executed for 2 s.
+
+## What cannot be fixed
+
+**A replica that is needed.** Let only unreachable peers hold the lost statements. The replica then has the same disk and gets the same messages as in
+a run where it crashed before it signed them and those peers are down. In that run it must sign. So it signs in both. Liars that the
+quorum needs can also force this, by stalling for 2 s. Within the fault bound it costs at most an accusation. More than f such disks can fork the ledger.
+Only a counter outside the disk would tell the runs apart.
+
+**The lane.** A batch does not become harmless with time: two headers of one position are evidence for as long as the incarnation lasts. So a
+replica beside a silent peer has three choices.
+
+| Choice | Effect |
+|---|---|
+| Seal nothing | One member that is down keeps every restarted bank's lane closed. |
+| Start an incarnation, as a rejoin does | That voids its acks and pending batches. With one member down, every restart would use the fault margin. |
+| Seal (chosen) | If the disk is old, the silent peer can later get its lane closed for 30 s. A forked lane does not fork the ledger. |
+
+An incarnation that keeps the acks would be a further choice. It needs a new control record and a change of the model, and was not built.
+
+**A proof that is overwritten.** A peer keeps only each member's latest vote and batch. If new ones reach it before the handshake request does, its answer proves nothing.
+
+A rejoin at every start was rejected, because nobody could order it after a common power loss.
+
+## Cost
+
+While a peer is down, a restarted replica seals 2 s later, and votes up to two epochs after that unless it is needed. Its state is `starting` meanwhile.
+A liar that claims to vote can stall the ledger once for 2 s in that time. A faulty peer that proves a block and withholds it adds up to 4 s.
+A replica that starts with new keys waits too, which delays the next key change. In `commit_certificate_of_retired_keys_commits_nothing`, it is
+`starting` for 0.7 s, until the member that was down returns. That member knows both changes 451 ms after its return (429 to 486 ms with seven other
+workload seeds). The test's bound had been raised to 1 s with this fix. The original 0.5 s holds, and is restored.
+
+## Tests
+
+`crates/lab/tests/simulation/old_disks.rs`. `late_proof_of_a_vote_causes_a_rejoin_in_its_epoch_and_after_it` and
+`replica_that_the_quorum_does_not_need_votes_only_in_new_epochs` fail with the first fix alone.
+`old_disk_signs_nothing_while_the_only_peer_with_a_proof_is_unreachable` is expected to fail.

@@ -1,5 +1,6 @@
 //! The state that every protocol needs: membership, signatures, the checkpoint and peer limits.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -71,6 +72,8 @@ pub struct Context {
     peers: Vec<Peer>,
     bans_end_at: Micros,
     violators: BTreeSet<ReplicaId>,
+    /// See [`crate::Protocol::take_signed_votes`].
+    pub signed_votes: RefCell<Vec<Vote>>,
 }
 
 impl Context {
@@ -93,6 +96,7 @@ impl Context {
             peers: vec![Peer::default(); replica_count],
             bans_end_at: setup.now + BAN_PERIOD,
             violators: BTreeSet::new(),
+            signed_votes: RefCell::default(),
         }
     }
 
@@ -175,7 +179,9 @@ impl Context {
     }
 
     pub fn sign_vote(&self, kind: VoteKind, ballot: &Ballot) -> Signed<Vote> {
-        self.keyring.sign_value(self.create_vote(self.get_own_id(), kind, ballot))
+        let vote = self.create_vote(self.get_own_id(), kind, ballot);
+        self.signed_votes.borrow_mut().push(vote);
+        self.keyring.sign_value(vote)
     }
 
     /// Returns whether `vote` is a proposal of this epoch that names its view's leader as signer.

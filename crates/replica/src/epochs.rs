@@ -15,6 +15,7 @@ use crate::context::Context;
 use crate::early_messages::{EarlyMessages, ReceivedMessage};
 use crate::host::{InstanceHost, Pacer};
 use crate::interface::NoHooks;
+use crate::own_votes::OwnVotes;
 use crate::slots::Slots;
 use crate::{Hooks, PeerMessage};
 
@@ -41,8 +42,8 @@ struct Instance {
 }
 
 impl Instance {
-    fn create_protocol(&self, context: &Context, timeout_level: u32) -> Box<dyn Protocol> {
-        let mut protocol = create_protocol(wulan_consensus::Setup {
+    fn create_setup(&self, context: &Context, timeout_level: u32) -> wulan_consensus::Setup {
+        wulan_consensus::Setup {
             keyring: context.create_epoch_keyring(self.configuration.epoch),
             configuration: self.configuration.clone(),
             now: context.now,
@@ -51,7 +52,11 @@ impl Instance {
             records: self.records.clone(),
             checkpoint: self.checkpoint.clone(),
             executed_slot: self.slots.get_executed_slot(),
-        });
+        }
+    }
+
+    fn create_protocol(&self, context: &Context, timeout_level: u32) -> Box<dyn Protocol> {
+        let mut protocol = create_protocol(self.create_setup(context, timeout_level));
         protocol.set_last_slot(self.slots.get_last_slot());
         protocol
     }
@@ -91,6 +96,7 @@ pub(crate) struct Epochs {
     /// Outputs for other parts of the replica.
     pub observations: Vec<Observation>,
     pub evidence: Vec<Evidence>,
+    pub own_votes: OwnVotes,
     instances: BTreeMap<Epoch, Instance>,
     latest_epoch: Epoch,
     timeout_level: u32,
@@ -112,6 +118,7 @@ impl Epochs {
             hooks: Box::new(NoHooks),
             observations: Vec::new(),
             evidence: Vec::new(),
+            own_votes: OwnVotes::default(),
             instances: BTreeMap::new(),
             latest_epoch: 0,
             timeout_level: 0,
@@ -155,13 +162,11 @@ impl Epochs {
         }
     }
 
-    /// Returns whether the replayed log, or this process, may account for this own vote.
-    pub fn has_signed(&self, context: &Context, vote: &Vote) -> bool {
-        match self.instances.get(&vote.epoch) {
-            Some(Instance { protocol: Some(_), .. }) => true,
-            Some(instance) => instance.create_protocol(context, 0).has_signed(vote),
-            None => vote.epoch < self.latest_epoch,
-        }
+    /// Keeps what the replayed log says of the own votes, for answers that arrive later.
+    pub fn finish_replay(&mut self, context: &Context) {
+        let setups = (self.instances.iter())
+            .map(|(&epoch, instance)| (epoch, instance.create_setup(context, 0)));
+        self.own_votes = OwnVotes::new(setups.collect());
     }
 
     pub fn get_latest_vote(&self, signer: ReplicaId) -> Option<Signed<Vote>> {
@@ -446,6 +451,7 @@ impl Epochs {
             outputs: Vec::new(),
         };
         call(&mut **protocol, &mut host);
+        protocol.take_signed_votes().into_iter().for_each(|vote| self.own_votes.record_vote(vote));
         for output in host.outputs {
             self.handle_output(context, mempool, epoch, output);
         }

@@ -4,14 +4,18 @@
 //! it also waits for the other answers, since one peer may hold the only proof of a lost statement,
 //! and executes every block that an answer has proven. A faulty peer may never answer, or withhold
 //! its blocks, so both waits have a timeout.
+//!
+//! After that timeout the lane runs, since a second batch cannot fork the ledger. A second vote
+//! can, so while the others commit without it, the replica votes only in epochs that were decided
+//! after its start.
 
 use wulan_types::{
-    Author, Digest, Generations, Height, IntervalLimit, MILLISECOND, Micros, Recipients, SECOND,
-    Tally, Threshold,
+    Author, Digest, Epoch, Generations, Height, IntervalLimit, MILLISECOND, Micros, Recipients,
+    SECOND, Tally, Threshold,
 };
 
 use crate::context::Context;
-use crate::{HandshakeAnswer, PeerMessage};
+use crate::{HandshakeAnswer, PeerMessage, ReplicaState};
 
 pub(crate) const HANDSHAKE_INTERVAL: Micros = 100 * MILLISECOND;
 /// How long the other peers may take after a quorum has answered. It covers a new link and a
@@ -20,6 +24,8 @@ const ANSWER_TIMEOUT: Micros = 2 * SECOND;
 /// How long catch-up may make no progress towards a block that only f peers claim. It exceeds the
 /// time after which a snapshot replaces pruned blocks.
 const CATCH_UP_TIMEOUT: Micros = 4 * SECOND;
+/// How long blocks may pause before the replica votes in an epoch that may hold a lost vote.
+const STALL_TIMEOUT: Micros = 2 * SECOND;
 
 /// The parts of an answer that carry no proof.
 struct Claims {
@@ -41,6 +47,9 @@ pub(crate) struct Handshake {
     /// The executed height, and when catch-up last made progress.
     progress: (Height, Micros),
     is_complete: bool,
+    /// Earlier epochs may hold a lost vote that only a silent peer has. It is 0 once all peers
+    /// have answered, or the quorum has needed this replica.
+    first_voting_epoch: Epoch,
     request_limit: IntervalLimit,
 }
 
@@ -54,6 +63,7 @@ impl Handshake {
             proven_height: 0,
             progress: (0, 0),
             is_complete: false,
+            first_voting_epoch: Epoch::MAX,
             request_limit: IntervalLimit::default(),
         }
     }
@@ -64,6 +74,16 @@ impl Handshake {
 
     pub fn is_complete(&self) -> bool {
         self.is_complete
+    }
+
+    pub fn get_first_voting_epoch(&self) -> Epoch {
+        self.first_voting_epoch
+    }
+
+    /// Notes that a batch of this process has executed. No earlier process has seen its block, so
+    /// none has voted in an epoch after `latest_epoch`.
+    pub fn record_own_block(&mut self, latest_epoch: Epoch) {
+        self.first_voting_epoch = self.first_voting_epoch.min(latest_epoch + 1);
     }
 
     /// Returns whether a correct peer knows the cluster to have begun under legacy rules.
@@ -133,14 +153,16 @@ impl Handshake {
         true
     }
 
-    /// Returns whether the handshake ends now.
+    /// Returns whether the handshake ends now, and releases the votes if they are safe or needed.
     pub fn try_complete(
         &mut self,
         context: &Context,
         executed_height: Height,
         is_fetching_snapshot: bool,
     ) -> bool {
-        let Some(answered_at) = self.answered_at.filter(|_| !self.is_complete) else {
+        let Some(answered_at) =
+            self.answered_at.filter(|_| !self.is_complete || self.first_voting_epoch > 0)
+        else {
             return false;
         };
         if executed_height > self.progress.0
@@ -150,17 +172,32 @@ impl Handshake {
             self.progress = (executed_height, context.now);
         }
         let answer_count = self.answers.get_members(&self.link_generations).get_count();
-        let has_answers = answer_count + 1 == context.get_committee().get_size()
-            || context.now >= answered_at + ANSWER_TIMEOUT;
+        let has_all_answers = answer_count + 1 == context.get_committee().get_size();
         let has_caught_up = executed_height >= self.proven_height
             || context.now >= self.progress.1 + CATCH_UP_TIMEOUT;
-        self.is_complete = has_answers && has_caught_up;
-        self.is_complete
+        let was_complete = self.is_complete;
+        self.is_complete |=
+            has_caught_up && (has_all_answers || context.now >= answered_at + ANSWER_TIMEOUT);
+        if self.is_complete && (has_all_answers || self.is_vote_needed(context)) {
+            self.first_voting_epoch = 0;
+        }
+        self.is_complete && !was_complete
+    }
+
+    /// Returns whether the peers cannot commit without this replica. A liar can claim to vote, so a
+    /// stall counts too.
+    fn is_vote_needed(&self, context: &Context) -> bool {
+        let voters = context.keyring.get_peers().filter(|&peer| {
+            context.is_peer_live(peer)
+                && context.peers.get_peer(peer).progress.state == ReplicaState::Voting
+        });
+        voters.count() < context.get_committee().get_threshold(Threshold::Liveness)
+            || context.now >= self.progress.1 + STALL_TIMEOUT
     }
 
     /// Ends the wait, because a rejoin has made the disk's past irrelevant.
     pub fn mark_complete(&mut self) {
-        self.is_complete = true;
+        (self.is_complete, self.first_voting_epoch) = (true, 0);
     }
 
     /// Repeats the request. A peer that was down at the start is asked when it returns.

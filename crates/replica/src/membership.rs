@@ -80,10 +80,17 @@ impl Membership {
     pub fn get_voting_epochs(&self, context: &Context, state: &ChainState) -> Range<Epoch> {
         let has_known_key = self.has_current_key || self.retired_voting_epochs.is_some();
         if has_known_key && self.handshake.is_complete() && !self.is_rejoining {
-            self.get_key_epochs(context, state)
+            let epochs = self.get_key_epochs(context, state);
+            epochs.start.max(self.handshake.get_first_voting_epoch())..epochs.end
         } else {
             0..0
         }
+    }
+
+    /// Returns whether the handshake keeps the replica from voting in `epoch`.
+    pub fn is_handshake_pending(&self, epoch: Epoch) -> bool {
+        !self.is_rejoining
+            && (!self.handshake.is_complete() || epoch < self.handshake.get_first_voting_epoch())
     }
 
     /// Returns the epochs from the latest rejoin to the key's retirement.
@@ -159,7 +166,7 @@ impl Membership {
             vote.signer == context.keyring.own_id
                 && vote.value.epoch >= self.get_key_epochs(context, state).start
                 && context.keyring.verify_own(vote)
-                && !epochs.has_signed(context, &vote.value)
+                && epochs.own_votes.is_lost(&vote.value)
         });
         if has_lost_vote {
             self.begin_rejoin(context, "a peer holds a newer vote");

@@ -497,6 +497,10 @@ impl Protocol for HotStuff2 {
             .is_some_and(|latest| vote.view < latest.value.view || *vote == latest.value)
     }
 
+    fn take_signed_votes(&mut self) -> Vec<Vote> {
+        self.context.signed_votes.take()
+    }
+
     fn get_timeout_level(&self) -> u32 {
         self.context.timeouts.get_level()
     }

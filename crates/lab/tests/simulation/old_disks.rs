@@ -1,5 +1,6 @@
 //! Starts on an old or empty disk, and the waits that they impose on an intact one.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use wulan_lab::scenario::{Fault, FaultKind, FaultTargets};
@@ -100,6 +101,99 @@ fn old_disk_waits_for_the_only_peer_with_a_proof() {
 #[test]
 fn proof_after_the_timeout_still_causes_a_rejoin() {
     assert!(run_with_one_witness(3 * SECOND).has_requested_rejoin);
+}
+
+/// Plans a rollback of replica 3 that ends at 2 s, and loses nothing that a peer holds but votes.
+fn create_lost_vote_plan(epoch_duration_us: Micros) -> Plan {
+    let mut plan = create_plan(4, POLICY, 8 * SECOND);
+    plan.parameters.epoch_duration_us = epoch_duration_us;
+    add_rollback(&mut plan, &[3], SECOND..2 * SECOND, SECOND / 4);
+    plan
+}
+
+/// Leaves the proof of `lost_vote` to replica 2, which answers only from `answer_time` on.
+fn hide_lost_vote(transit: &mut Transit, lost_vote: &mut Option<Vote>, answer_time: Micros) {
+    if transit.from == 3 && (SECOND / 2..SECOND).contains(&transit.time) {
+        let vote = get_vote(&transit.message).map(|(vote, _)| vote);
+        *lost_vote = vote.or(*lost_vote);
+        transit.drop_if(vote.is_none());
+    }
+    if let (3, PeerMessage::HandshakeAnswer(answer)) = (transit.to, &mut transit.message) {
+        let vote = lost_vote.filter(|_| transit.from == 2);
+        answer.vote = vote.map(|vote| transit.keys.create_keyring(3).sign_value(vote));
+        transit.drop_if(transit.from == 2 && (SECOND..answer_time).contains(&transit.time));
+    }
+}
+
+#[test]
+fn late_proof_of_a_vote_causes_a_rejoin_in_its_epoch_and_after_it() {
+    for epoch_duration_us in [100 * MILLISECOND, 7 * SECOND] {
+        let mut plan = create_lost_vote_plan(epoch_duration_us);
+        // The quorum needs replica 3, so it votes before the proof arrives.
+        let partition = create_partition(&[2], &[0, 1, 3], Traffic::All);
+        add_disruption(&mut plan, 2 * SECOND..6 * SECOND, partition);
+        let (mut lost_vote, mut rejoin_time) = (None, None);
+        run_scripted_plan(&plan, |transit| {
+            hide_lost_vote(transit, &mut lost_vote, 6 * SECOND);
+            if matches!(transit.message, PeerMessage::Rejoin(_)) {
+                rejoin_time.get_or_insert(transit.time);
+            }
+        });
+        assert!(rejoin_time >= Some(6 * SECOND), "{epoch_duration_us}: {rejoin_time:?}");
+    }
+}
+
+#[test]
+fn late_answer_with_a_vote_of_the_running_process_causes_no_rejoin() {
+    for protocol in ProtocolKind::ALL {
+        let mut plan = create_plan(4, Policy::Fixed(protocol), 6 * SECOND);
+        add_disruption(&mut plan, SECOND / 2..SECOND, create_fault(FaultKind::Crash, &[3]));
+        let partition = create_partition(&[2], &[0, 1, 3], Traffic::All);
+        add_disruption(&mut plan, SECOND..5 * SECOND, partition);
+        let (mut first_vote, mut is_vote_quoted) = (None, false);
+        let outcome = run_scripted(&plan, |transit| {
+            if transit.from == 3 && transit.time >= SECOND {
+                // A proposal may be another member's.
+                let vote = get_vote(&transit.message).filter(|(_, cut)| cut.is_none());
+                first_vote = first_vote.or(vote.map(|(vote, _)| vote));
+            }
+            if let (2, PeerMessage::HandshakeAnswer(answer)) = (transit.from, &mut transit.message)
+            {
+                answer.vote =
+                    first_vote.map(|vote| transit.keys.create_keyring(3).sign_value(vote));
+                is_vote_quoted = answer.vote.is_some();
+            }
+        });
+        assert!(is_vote_quoted, "{protocol}");
+        assert_eq!(outcome.coverage.counts["rejoin_records"], 0, "{protocol}");
+    }
+}
+
+/// Returns the epoch of the lost vote, and those in which replica 3 votes after its restart.
+/// Replica 2 never answers it, and from `silence_time` on only claims to vote.
+fn run_with_unproven_vote(silence_time: Micros) -> (Epoch, BTreeSet<Epoch>) {
+    let mut plan = create_lost_vote_plan(7 * SECOND);
+    plan.scenario.phases[0].duration_s = 20.0;
+    let (mut lost_vote, mut epochs) = (None, BTreeSet::new());
+    run_scripted(&plan, |transit| {
+        hide_lost_vote(transit, &mut lost_vote, NEVER);
+        let Some((vote, _)) = get_vote(&transit.message) else { return };
+        epochs.extend((transit.from == 3 && transit.time >= 2 * SECOND).then_some(vote.epoch));
+        transit.drop_if(transit.from == 2 && transit.time >= silence_time);
+    });
+    (lost_vote.unwrap().epoch, epochs)
+}
+
+#[test]
+fn replica_that_the_quorum_does_not_need_votes_only_in_new_epochs() {
+    let (lost_epoch, epochs) = run_with_unproven_vote(NEVER);
+    assert_eq!(epochs.first(), Some(&(lost_epoch + 1)));
+}
+
+#[test]
+fn member_that_only_claims_to_vote_cannot_keep_a_restarted_replica_from_voting() {
+    let (lost_epoch, epochs) = run_with_unproven_vote(9 * SECOND / 2);
+    assert_eq!(epochs.first(), Some(&lost_epoch));
 }
 
 /// Known issue. Until the answer, this run equals one with an intact disk and replica 2 down, in

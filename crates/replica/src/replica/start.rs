@@ -53,6 +53,9 @@ impl Replica {
     pub(super) fn advance_handshake(&mut self) {
         let (context, state) = (&mut self.context, &self.executor.state);
         self.membership.send_requests(context, state);
+        if self.caught_up_at.is_some() {
+            self.membership.handshake.record_own_block(state.get_latest_epoch());
+        }
         let is_fetching = self.snapshot_fetch.is_active();
         if self.membership.handshake.try_complete(context, state.height, is_fetching) {
             self.apply_membership();

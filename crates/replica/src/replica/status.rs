@@ -12,7 +12,7 @@ impl Replica {
         let voting_epochs = self.membership.get_voting_epochs(&self.context, state);
         if self.membership.is_starting() || self.upgrade.is_some() {
             ReplicaState::Starting
-        } else if !self.membership.handshake.is_complete() && !self.membership.is_rejoining() {
+        } else if self.membership.is_handshake_pending(state.configuration.epoch) {
             if self.is_behind { ReplicaState::CatchingUp } else { ReplicaState::Starting }
         } else if !voting_epochs.contains(&state.configuration.epoch)
             || self.membership.is_rejoin_volatile(&self.context, self.snapshots.get_height())
