@@ -2,6 +2,7 @@
 
 mod query_plans;
 mod quotas;
+mod read_queue;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -15,15 +16,11 @@ use wulan_types::{
 };
 
 use self::quotas::{ConnectionQuotas, QueryTimes, Signer, SignerQuotas};
+use self::read_queue::{ReadQueue, Reader};
 use crate::context::Context;
-use crate::job::Task;
 use crate::queries::{Read, ReadKind, find_execution_index};
 use crate::{Action, ConnectionId};
 
-/// The most reads that wait for the disk.
-const MAX_READ_COUNT: usize = 64;
-/// Repeated messages leave the other reads to new queries.
-const MAX_REPEAT_READ_COUNT: usize = 48;
 /// The certified blocks, and their bytes, kept in memory for retries. They cover the several
 /// seconds over which terminals retry, since each receipt from disk hashes its whole block.
 const RECENT_BLOCK_COUNT: usize = 1_024;
@@ -71,7 +68,7 @@ pub(crate) struct Gateway {
     unexecutable_quotas: SignerQuotas,
     connection_quotas: ConnectionQuotas,
     query_times: QueryTimes,
-    read_count: usize,
+    reads: ReadQueue,
     admission: AdmissionState,
 }
 
@@ -156,12 +153,13 @@ impl Gateway {
         if let Admission::Refused(reason) = admission {
             return Err(reason);
         }
+        let find_bank = || inputs.ledger.get_owner(&id.terminal).ok_or(Refusal::UnknownTerminal);
         if let Admission::Executed { height } = admission
             && height <= inputs.certified_height
         {
             self.connection_quotas.charge_connection(context, connection)?;
             return self
-                .send_stored_receipt(context, connection, digest, height, id)
+                .send_stored_receipt(context, connection, digest, height, id, find_bank()?)
                 .map(|()| false);
         }
         let unix_time = context.get_unix_time();
@@ -170,7 +168,6 @@ impl Gateway {
             return Err(Refusal::TooEarly);
         }
         let is_unexecuted = matches!(admission, Admission::New);
-        let find_bank = || inputs.ledger.get_owner(&id.terminal).ok_or(Refusal::UnknownTerminal);
         if let Some(pending) = self.pending.get_mut(&digest) {
             self.connection_quotas.charge_connection(context, connection)?;
             if connection != pending.first_connection
@@ -192,8 +189,9 @@ impl Gateway {
         if self.pending.len() >= context.config.max_pending_requests {
             return Err(Refusal::Busy);
         }
+        let age = unix_time.saturating_sub(id.created_at);
         let is_needed = is_unexecuted
-            && (unix_time.saturating_sub(id.created_at) < RETRY_AGE
+            && (age < RETRY_AGE
                 || self.deferred_bytes >= MAX_DEFERRED_BYTES
                 || !mempool.holds_request(&request));
         let mut arrived_at = None;
@@ -204,7 +202,11 @@ impl Gateway {
                 unix_time <= *validity.end() && inputs.ledger.find_execution(&id).is_none();
             let quotas =
                 if can_execute { &mut self.signer_quotas } else { &mut self.unexecutable_quotas };
-            let signer = Signer { terminal: id.terminal, bank };
+            let signer = Signer {
+                terminal: id.terminal,
+                bank,
+                is_overdue: can_execute && age >= RESUBMIT_DELAY,
+            };
             quotas.charge_signer(context, signer, || mempool.submit_request(now, bank, request))?;
         } else {
             self.connection_quotas.charge_connection(context, connection)?;
@@ -251,7 +253,7 @@ impl Gateway {
             {
                 wulan_types::mark_coverage("deferred_retry_is_ordered_again", true);
                 pending.submitted_at = now;
-                let signer = Signer { terminal: request.id.terminal, bank };
+                let signer = Signer { terminal: request.id.terminal, bank, is_overdue: true };
                 let submit = || mempool.submit_request(now, bank, request);
                 if let Err(reason) = self.signer_quotas.charge_signer(context, signer, submit) {
                     self.refuse_pending(context, digest, reason);
@@ -296,7 +298,7 @@ impl Gateway {
 
     /// Counts `query` of a terminal of `bank` against its signer or, if it may be a repeat, against
     /// `connection`.
-    pub fn charge_query(
+    fn charge_query(
         &mut self,
         context: &Context,
         connection: ConnectionId,
@@ -304,15 +306,12 @@ impl Gateway {
         query: &Query,
     ) -> Result<(), Refusal> {
         let terminal = query.terminal;
-        if self.query_times.record_query(terminal, query.created_at) {
-            return self.signer_quotas.charge_signer(context, Signer { terminal, bank }, || Ok(()));
+        if self.query_times.may_be_repeat(query) {
+            return self.connection_quotas.charge_connection(context, connection);
         }
-        self.check_repeat_reads()?;
-        self.connection_quotas.charge_connection(context, connection)
-    }
-
-    fn check_repeat_reads(&self) -> Result<(), Refusal> {
-        (self.read_count < MAX_REPEAT_READ_COUNT).then_some(()).ok_or(Refusal::Busy)
+        self.query_times.record_query(query);
+        let signer = Signer { terminal, bank, is_overdue: false };
+        self.signer_quotas.charge_signer(context, signer, || Ok(()))
     }
 
     /// Forgets the pending request `digest`, and returns the connections that waited for it.
@@ -340,11 +339,12 @@ impl Gateway {
         digest: Digest,
         height: Height,
         id: RequestId,
+        bank: ReplicaId,
     ) -> Result<(), Refusal> {
         let Some(block) = self.find_recent_block(height) else {
-            self.check_repeat_reads()?;
-            return self.start_read(
+            return self.reads.submit_read(
                 context,
+                Reader { bank, is_repeat: true },
                 Read {
                     connection,
                     digest,
@@ -359,17 +359,8 @@ impl Gateway {
         Ok(())
     }
 
-    pub fn start_read(&mut self, context: &mut Context, read: Read) -> Result<(), Refusal> {
-        if self.read_count >= MAX_READ_COUNT {
-            return Err(Refusal::Busy);
-        }
-        self.read_count += 1;
-        context.run_task(Task::Read(Box::new(read), context.keyring.clone()));
-        Ok(())
-    }
-
-    pub fn finish_read(&mut self) {
-        self.read_count = self.read_count.saturating_sub(1);
+    pub fn finish_read(&mut self, context: &mut Context) {
+        self.reads.finish_read(context);
     }
 
     /// Answers the requests that `block` executed or refused, and returns how long they waited.

@@ -9,6 +9,7 @@ use wulan_types::{
 
 use crate::ConnectionId;
 use crate::context::Context;
+use crate::gateway::read_queue::Reader;
 use crate::gateway::{Gateway, GatewayInputs, ServiceLevel};
 use crate::queries::references::ReferenceQuery;
 use crate::queries::statements::{Bounds, SummaryRead};
@@ -43,6 +44,7 @@ impl Gateway {
         digest: Digest,
         query: &Query,
     ) {
+        let is_repeat = self.query_times.may_be_repeat(query);
         let result =
             self.plan_query(context, inputs, connection, query).and_then(|plan| match plan {
                 Plan::Answer(answer) => {
@@ -52,7 +54,12 @@ impl Gateway {
                     context.send_reply(connection, ServerMessage::Answer { digest, answer });
                     Ok(())
                 }
-                Plan::Read(kind) => self.start_read(context, Read { connection, digest, kind }),
+                Plan::Read(kind) => {
+                    let bank =
+                        inputs.ledger.get_owner(&query.terminal).ok_or(Refusal::UnknownTerminal)?;
+                    let read = Read { connection, digest, kind };
+                    self.reads.submit_read(context, Reader { bank, is_repeat }, read)
+                }
             });
         if let Err(reason) = result {
             context.send_refusal(connection, digest, inputs.mask_stale_refusal(reason));

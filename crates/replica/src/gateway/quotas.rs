@@ -5,7 +5,7 @@
 
 use foldhash::HashMap;
 use wulan_types::{
-    IntervalLimit, Micros, PublicKey, RateLimiter, Refusal, ReplicaId, SECOND, compute_cost,
+    IntervalLimit, Micros, PublicKey, Query, RateLimiter, Refusal, ReplicaId, SECOND, compute_cost,
 };
 
 use crate::ConnectionId;
@@ -18,13 +18,28 @@ const REVOKED_KEY_QUERIES_PER_S: u64 = 20;
 pub(super) struct Signer {
     pub terminal: PublicKey,
     pub bank: ReplicaId,
+    /// Whether the message is a request that no lane has ordered in time. What a member relays from
+    /// a lane is not, so such requests have priority within their bank's rate.
+    pub is_overdue: bool,
+}
+
+#[derive(Default)]
+struct BankQuota {
+    all_messages: RateLimiter,
+    overdue_requests: RateLimiter,
+}
+
+impl BankQuota {
+    fn is_ready(&self, now: Micros, is_overdue: bool) -> bool {
+        if is_overdue { &self.overdue_requests } else { &self.all_messages }.is_ready(now)
+    }
 }
 
 /// One rate limit for each terminal, and one for each other bank.
 #[derive(Default)]
 pub(super) struct SignerQuotas {
     terminals: HashMap<PublicKey, RateLimiter>,
-    banks: HashMap<ReplicaId, RateLimiter>,
+    banks: HashMap<ReplicaId, BankQuota>,
 }
 
 impl SignerQuotas {
@@ -50,13 +65,19 @@ impl SignerQuotas {
         let terminal = self.terminals.entry(signer.terminal).or_default();
         let bank = (signer.bank != context.keyring.own_id)
             .then(|| self.banks.entry(signer.bank).or_default());
-        if !terminal.is_ready(now) || bank.as_ref().is_some_and(|bank| !bank.is_ready(now)) {
+        if !terminal.is_ready(now)
+            || bank.as_ref().is_some_and(|bank| !bank.is_ready(now, signer.is_overdue))
+        {
             return Err(Refusal::Busy);
         }
         admit()?;
         terminal.charge_cost(now, compute_cost(1, config.terminal_requests_per_s));
         if let Some(bank) = bank {
-            bank.charge_cost(now, compute_cost(1, config.foreign_bank_requests_per_s));
+            let cost = compute_cost(1, config.foreign_bank_requests_per_s);
+            bank.all_messages.charge_cost(now, cost);
+            if signer.is_overdue {
+                bank.overdue_requests.charge_cost(now, cost);
+            }
         }
         Ok(())
     }
@@ -90,11 +111,12 @@ impl ConnectionQuotas {
 pub(super) struct QueryTimes(HashMap<PublicKey, Micros>);
 
 impl QueryTimes {
-    /// Records `created_at`, and returns whether it is the latest of `terminal` so far.
-    pub fn record_query(&mut self, terminal: PublicKey, created_at: Micros) -> bool {
-        let latest = self.0.entry(terminal).or_default();
-        let is_latest = created_at > *latest;
-        *latest = created_at.max(*latest);
-        is_latest
+    pub fn may_be_repeat(&self, query: &Query) -> bool {
+        self.0.get(&query.terminal).is_some_and(|&latest| query.created_at <= latest)
+    }
+
+    /// Requires that `query` is no repeat.
+    pub fn record_query(&mut self, query: &Query) {
+        self.0.insert(query.terminal, query.created_at);
     }
 }

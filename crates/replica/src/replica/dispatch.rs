@@ -295,11 +295,11 @@ impl Replica {
         let context = &mut self.context;
         match result {
             TaskResult::Read { connection, message } => {
-                self.gateway.finish_read();
+                self.gateway.finish_read(context);
                 context.send_reply(connection, message);
             }
             TaskResult::IncompleteRead(receipts) => {
-                self.gateway.finish_read();
+                self.gateway.finish_read(context);
                 self.custody.complete_receipts(context, receipts);
             }
             TaskResult::Custody(result) => {
