@@ -9,7 +9,7 @@ use wulan_types::{
 };
 
 use crate::Ledger;
-use crate::operations::require_condition;
+use crate::operations::{compute_share, require_condition};
 use crate::state::State;
 
 /// The most credits of one bank that have a return and an open window. It bounds every member's memory.
@@ -26,10 +26,19 @@ pub(crate) struct CreditKey {
     account_number: u32,
 }
 
+#[derive(Clone, Copy)]
+struct ReturnedAmount {
+    total: u64,
+    /// The key that made the credit's first return. Rules version 3 has no shares, and records none.
+    key_row: Option<u32>,
+}
+
 /// One bank's returns. A clone shares the map's nodes, so a snapshot or a rollback copies none.
 #[derive(Clone, Default)]
 pub(crate) struct ReturnTable {
-    returned_amounts: MapS<CreditKey, u64>,
+    returned_amounts: MapS<CreditKey, ReturnedAmount>,
+    /// How many of those name each key row. No count is zero.
+    key_counts: MapS<u32, u32>,
     replaced_windows: Vec<ReplacedWindow>,
 }
 
@@ -51,9 +60,40 @@ pub(crate) enum ReturnItem {
     /// The window and the time of one at [`LAST_POSITION`].
     ReplacedWindow((Micros, Micros)),
     PositionedWindow(ReplacedWindow),
+    /// With the row of the key whose share it uses.
+    ReturnedAmountOfKey(CreditKey, u64, u32),
 }
 
 impl ReturnTable {
+    fn get_key_count(&self, key_row: u32) -> u32 {
+        self.key_counts.get(&key_row).copied().unwrap_or(0)
+    }
+
+    fn has_capacity(&self, key_row: Option<u32>, share_percent: u8) -> bool {
+        let free_count = MAX_RETURNED_CREDITS.saturating_sub(self.returned_amounts.len()) as u32;
+        match key_row.map(|row| self.get_key_count(row)) {
+            Some(key_count) => key_count < compute_share(key_count, free_count, share_percent),
+            None => free_count > 0,
+        }
+    }
+
+    fn set_amount(&mut self, credit: CreditKey, amount: ReturnedAmount) {
+        if self.returned_amounts.insert_cow(credit, amount).is_none()
+            && let Some(row) = amount.key_row
+        {
+            self.key_counts.insert_cow(row, self.get_key_count(row) + 1);
+        }
+    }
+
+    fn remove_amount(&mut self, credit: &CreditKey) {
+        if let Some(row) = self.returned_amounts.remove_cow(credit).and_then(|old| old.key_row) {
+            match self.get_key_count(row) {
+                0 | 1 => self.key_counts.remove_cow(&row),
+                count => self.key_counts.insert_cow(row, count - 1),
+            };
+        }
+    }
+
     /// A credit has the shortest reference window that has applied since it settled. So a window
     /// never reopens, and the reference of a return outlasts it.
     fn compute_deadline(&self, credit: &CreditKey, current_window_us: Micros) -> Micros {
@@ -72,7 +112,10 @@ pub(crate) fn iterate_return_items(
 ) -> impl Iterator<Item = (ReplicaId, ReturnItem)> {
     (0..).zip(tables).flat_map(|(bank, table)| {
         (table.returned_amounts.into_iter())
-            .map(|(key, amount)| ReturnItem::ReturnedAmount(*key, *amount))
+            .map(|(&key, amount)| match amount.key_row {
+                Some(row) => ReturnItem::ReturnedAmountOfKey(key, amount.total, row),
+                None => ReturnItem::ReturnedAmount(key, amount.total),
+            })
             .chain(table.replaced_windows.iter().map(|&window| match window.position {
                 LAST_POSITION => ReturnItem::ReplacedWindow((window.window_us, window.replaced_at)),
                 _ => ReturnItem::PositionedWindow(window),
@@ -122,17 +165,21 @@ impl State {
             account_number: payment.from.number,
         };
         require_condition(self.is_returnable(bank, &key), Rejection::ReturnWindowEnded)?;
-        let previous_amount = table.returned_amounts.get(&key).copied();
-        let total_amount = (previous_amount.unwrap_or(0).checked_add(payment.amount))
+        let stored = table.returned_amounts.get(&key).copied();
+        let mut returned = stored.unwrap_or(ReturnedAmount {
+            total: 0,
+            key_row: (self.rules_version >= 4).then_some(key_row),
+        });
+        returned.total = (returned.total.checked_add(payment.amount))
             .filter(|&total| total <= credit_return.get_original_amount())
             .ok_or(Rejection::ReturnExceedsOriginal)?;
-        let has_capacity =
-            previous_amount.is_some() || table.returned_amounts.len() < MAX_RETURNED_CREDITS;
+        let has_capacity = stored.is_some()
+            || table.has_capacity(returned.key_row, self.references[bank].share_percent);
         require_condition(has_capacity, Rejection::LimitReached)?;
         let outcome =
             self.apply_referenced_transfer(key_row, &payment, None, max_amount, position)?;
         if outcome == Outcome::Settled {
-            self.get_return_table_mut(bank).returned_amounts.insert_cow(key, total_amount);
+            self.get_return_table_mut(bank).set_amount(key, returned);
         }
         Ok(outcome)
     }
@@ -163,7 +210,7 @@ impl State {
             let keys = self.totals.returns[bank].returned_amounts.into_iter().map(|(key, _)| *key);
             let ended_keys = keys.take_while(|key| !self.is_returnable(bank, key));
             for key in ended_keys.take(MAX_PRUNED_CREDITS).collect::<Vec<_>>() {
-                self.get_return_table_mut(bank).returned_amounts.remove_cow(&key);
+                self.get_return_table_mut(bank).remove_amount(&key);
             }
         }
     }
@@ -178,8 +225,11 @@ impl State {
         }
         let table = self.get_return_table_mut(bank.into());
         match item {
-            ReturnItem::ReturnedAmount(key, amount) => {
-                _ = table.returned_amounts.insert_cow(key, amount)
+            ReturnItem::ReturnedAmount(key, total) => {
+                table.set_amount(key, ReturnedAmount { total, key_row: None })
+            }
+            ReturnItem::ReturnedAmountOfKey(key, total, row) => {
+                table.set_amount(key, ReturnedAmount { total, key_row: Some(row) })
             }
             ReturnItem::ReplacedWindow((window_us, replaced_at)) => {
                 let window = ReplacedWindow { window_us, replaced_at, position: LAST_POSITION };

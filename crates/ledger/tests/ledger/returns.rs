@@ -223,3 +223,43 @@ fn a_nested_return_does_not_decode() {
     let error = decode::<CreditReturn>(&encode(&credit_return)).unwrap_err();
     assert!(error.0.contains("not a settled transfer"), "{error}");
 }
+
+/// Pays `count` credits of 2 in one block, and returns 1 of each with key 0 of bank 1.
+fn return_new_credits(fixture: &mut Fixture, count: u64) -> (Vec<Receipt>, usize) {
+    let times = fixture.time + 1..=fixture.time + count;
+    fixture.time += count;
+    let transfers = times.clone().map(|created_at| {
+        fixture.sign_request(("terminal", 0, 0), created_at, create_transfer((0, 0), (1, 0), 2))
+    });
+    let entries = fixture.commit_requests(&Vec::from_iter(transfers)).entries;
+    let credits = fixture.create_receipts(fixture.height, fixture.time, &entries);
+    let returns = times.zip(&credits).map(|(created_at, credit)| {
+        let order = fixture.create_return(credit, Some(1), &format!("R{created_at}")).unwrap();
+        fixture.sign_request(("terminal", 1, 0), created_at, Operation::Return(order.into()))
+    });
+    let entries = fixture.commit_requests(&Vec::from_iter(returns)).entries;
+    (credits, entries.iter().filter(|entry| entry.outcome == Settled).count())
+}
+
+#[test]
+fn one_key_holds_only_its_share_of_the_returned_credits() {
+    const SHARE: usize = wulan_ledger::MAX_RETURNED_CREDITS / 100;
+    for (rules_version, expected_count) in [(3, SHARE + 2), (4, SHARE)] {
+        let mut fixture = Fixture::with_reference_limits(WINDOW, 100_000_000);
+        fixture.ledger.set_rules_version(rules_version);
+        fixture.run_consortium_action(ConsortiumAction::SetReferenceShare { bank: 1, percent: 1 });
+        let (credits, settled_count) = return_new_credits(&mut fixture, SHARE as u64 + 2);
+        assert_eq!(settled_count, expected_count);
+        restart_ledger(&mut fixture);
+        fixture.ledger.set_rules_version(rules_version);
+        let expected = if rules_version == 4 { Rejected(LimitReached) } else { Settled };
+        assert_eq!(run_return(&mut fixture, &credits[SHARE], 1, "NEW"), expected);
+        assert_eq!(run_return(&mut fixture, &credits[0], 1, "REST"), Settled);
+        let order = fixture.create_return(&credits[SHARE + 1], Some(1), "OTHER").unwrap();
+        let outcome = fixture.run_operation(("terminal", 1, 1), Operation::Return(order.into()));
+        assert_eq!(outcome, Settled);
+        fixture.time += 2 * WINDOW;
+        fixture.commit_requests(&[]);
+        assert_eq!(return_new_credits(&mut fixture, 1).1, 1, "ended windows free the share");
+    }
+}
