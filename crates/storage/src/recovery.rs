@@ -25,8 +25,10 @@ use crate::segment_chain::SegmentChain;
 use crate::tracker::{LogPosition, Tracker};
 use crate::{Log, Storage, StorageConfig, StorageError};
 
-/// Bounds the memory of the blocks that wait for the key index.
-const MAX_UNINDEXED_BLOCKS: usize = 64;
+/// Bound the memory of the blocks that wait for the key index. A block takes one token of the
+/// indexer's queue, and another for each `TOKEN_BYTES` of its entries.
+const INDEX_TOKEN_COUNT: usize = 64;
+const TOKEN_BYTES: usize = 512 << 10;
 
 /// What replay found.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -164,7 +166,7 @@ impl Recovery {
         let segments = self.replay_segment..replay.next_segment;
         let snapshot = self.snapshot.as_ref().map(|snapshot| &snapshot.manifest);
         thread::scope(|scope| {
-            let (index_sender, index_receiver) = sync_channel(MAX_UNINDEXED_BLOCKS);
+            let (index_sender, index_receiver) = sync_channel(INDEX_TOKEN_COUNT);
             let indexer =
                 scope.spawn(move || index_receiver.iter().try_for_each(|()| self.index_blocks()));
             read_log(layout, segments, snapshot, |segment, item| match item {
@@ -178,9 +180,13 @@ impl Recovery {
                 LogItem::Record { offset, record } => {
                     let location = Location { file: FileId::Segment(segment), offset };
                     if let Some(height) = replay.tracker.track_record(&record, segment, location) {
+                        let entry_bytes = height
+                            .stored
+                            .as_ref()
+                            .map_or(0, |(_, block)| block.estimate_entry_bytes());
                         self.storage.catalog.publish_heights([height]);
                         // If the indexer has stopped, its join returns the error.
-                        _ = index_sender.send(());
+                        _ = (0..=entry_bytes / TOKEN_BYTES).try_for_each(|_| index_sender.send(()));
                     }
                     if matches!(*record, Record::RejoinState { is_rejoining: true }) {
                         replay.rejoin_segment = Some(segment);

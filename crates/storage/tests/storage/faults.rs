@@ -4,13 +4,14 @@
 use std::fs;
 use std::path::Path;
 use std::process::Command;
+use std::sync::Arc;
 
 use tempfile::tempdir;
-use wulan_storage::StorageConfig;
-use wulan_types::{Height, Store};
+use wulan_storage::{Recovery, StorageConfig};
+use wulan_types::{Addresses, BankAction, Entry, Height, Operation, Record, Store};
 
 use crate::archive::{create_archiving_config, get_health};
-use crate::chain::Chain;
+use crate::chain::{CLUSTER_ID, Chain, create_test_block};
 use crate::damage::UnsyncedLog;
 use crate::harness::{
     Harness, create_config, find_files, find_offset, recover_directory, wait_until,
@@ -127,4 +128,38 @@ fn an_archived_block_is_served_again_once_its_read_error_ends() {
     set_unreadable_sector(path, None);
     wait_until(|| get_health(&harness).unarchived_height_count == 0);
     harness.assert_stored(&chain, 1..=3);
+}
+
+#[test]
+fn replay_holds_few_large_blocks_while_the_index_is_slow() {
+    if !preload_fault_library() {
+        return;
+    }
+    let (directory, config) = (tempdir().unwrap(), StorageConfig::default());
+    let addresses = Addresses { peer_address: "a".repeat(128_000), client_address: "".into() };
+    let entry = Entry {
+        operation: Operation::Bank(BankAction::SetAddresses(addresses).into()),
+        ..Chain::new(0).create_block(1).block.entries[0].clone()
+    };
+    let mut harness = Harness::open(directory.path(), &config);
+    for height in 1..=50 {
+        let block = create_test_block(height, vec![entry.clone(); 32], Vec::new());
+        harness.append_and_sync(block.create_records());
+    }
+    wait_until(|| !find_files(directory.path(), "heights").is_empty());
+    drop(harness);
+    fs::write(find_files(directory.path(), "heights")[0].with_added_extension("slow"), "").unwrap();
+
+    let (mut blocks, mut max_held_count) = (Vec::new(), 0);
+    let mut recovery = Recovery::open_directory(directory.path(), CLUSTER_ID, 0, config).unwrap();
+    let mut count_held_blocks = |record| {
+        if let Record::Block(block) = record {
+            blocks.push(Arc::downgrade(&block));
+            let held = blocks.iter().filter(|block| block.strong_count() > 0);
+            max_held_count = held.count().max(max_held_count);
+        }
+    };
+    recovery.replay_records(&mut count_held_blocks).unwrap();
+    assert_eq!(blocks.len(), 50);
+    assert!(max_held_count <= 20, "the replay held {max_held_count} blocks of 4 MB");
 }
