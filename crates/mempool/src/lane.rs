@@ -53,6 +53,7 @@ pub struct PendingBatch {
     pub is_awaited: bool,
     /// Whether a member has lost its disk since the batch was weakly certified.
     has_outlived_disk: bool,
+    has_oversized_operation: bool,
     /// Runs while [`Self::needs_payload`] holds. For a coded batch it asks only the owner.
     pub payload_fetch: FetchAttempts,
     /// Asks for other members' shards, until k have arrived.
@@ -77,6 +78,7 @@ pub struct Lane {
     pub owner: ReplicaId,
     pub executed: Tip,
     pub is_closed: bool,
+    limits_operations: bool,
     pub owner_key: OwnerKey,
     pub batches: BTreeMap<Tip, PendingBatch>,
     pub missing: BTreeMap<Tip, MissingBatch>,
@@ -159,6 +161,7 @@ impl Lane {
             owner,
             executed: progress.executed,
             is_closed: progress.is_closed,
+            limits_operations: progress.limits_operations,
             owner_key: OwnerKey::Established,
             batches: BTreeMap::new(),
             missing: BTreeMap::new(),
@@ -255,6 +258,8 @@ impl Lane {
         }
         let pending = PendingBatch {
             parent_digest: batch.header.value.parent,
+            has_oversized_operation: (batch.requests.iter())
+                .any(|request| request.operation.is_oversized(self.acked_positions.len())),
             batch,
             stored_at: now,
             acks: Tally::default(),
@@ -481,6 +486,7 @@ impl Lane {
     /// Moves the executed prefix, and returns the batches that are no longer pending.
     pub fn advance_prefix(&mut self, progress: LaneProgress) -> Vec<PendingBatch> {
         let position = progress.executed.position;
+        self.limits_operations = progress.limits_operations;
         if position < self.executed.position
             || (progress.executed == self.executed && progress.is_closed == self.is_closed)
         {

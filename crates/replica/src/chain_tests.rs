@@ -354,3 +354,23 @@ fn lane_that_carries_a_forgery_causes_no_further_verification_until_the_next_dec
     chain.run_block(&valid, false);
     assert_eq!(get_effects(&chain), (2, 1));
 }
+
+#[test]
+fn operations_are_limited_for_good_once_the_rules_and_the_owner_have_version_4() {
+    let mut chain = Chain::new();
+    let set_rules_version = |chain: &mut Chain, version| {
+        Arc::make_mut(&mut chain.executor.state.configuration).rules_version = version;
+    };
+    let list_limits = |chain: &Chain| {
+        let lanes = chain.executor.state.get_lane_progress();
+        Vec::from_iter(lanes.iter().map(|lane| lane.limits_operations))
+    };
+    set_rules_version(&mut chain, 3);
+    let versions = (0..).zip([4, 4, 4, 3].map(Control::SupportedRules));
+    chain.run_block(&Vec::from_iter(versions), false);
+    assert_eq!(list_limits(&chain), [false; 4]);
+    set_rules_version(&mut chain, 4);
+    assert_eq!(list_limits(&chain), [true, true, true, false]);
+    chain.run_block(&[(0, Control::SupportedRules(3)), (3, Control::SupportedRules(4))], false);
+    assert_eq!(list_limits(&chain), [true; 4]);
+}

@@ -143,7 +143,7 @@ impl Operation {
         }
     }
 
-    /// Returns whether only padding explains the size. Admission refuses such an operation, but
+    /// Returns whether only padding explains the size. Admission and voting refuse it, but
     /// it still decodes and executes, because stored batches may hold one.
     pub fn is_oversized(&self, member_count: usize) -> bool {
         self.estimate_heap_bytes()

@@ -548,7 +548,7 @@ impl Replica {
 }
 
 fn convert_to_progress(executed: &[Tip]) -> Vec<LaneProgress> {
-    executed.iter().map(|&executed| LaneProgress { executed, is_closed: false }).collect()
+    executed.iter().map(|&executed| LaneProgress { executed, ..LaneProgress::default() }).collect()
 }
 
 pub fn create_configuration(replica_count: usize) -> EpochConfiguration {

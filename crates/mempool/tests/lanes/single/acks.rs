@@ -213,3 +213,33 @@ fn acks_of_later_incarnations_count_before_the_first_block_after_a_start() {
     fixture.receive_ack_of_author(Author { incarnation: 1, ..2.into() }, batch.id);
     assert_eq!(fixture.mempool.get_availability(&batch.id), Availability::WeaklyCertified);
 }
+
+#[test]
+fn batch_with_an_oversized_operation_gets_no_record_ack_or_vote() {
+    for (approval_count, limits_operations, is_accepted) in
+        [(4, true, true), (1_300, false, true), (1_300, true, false)]
+    {
+        let mut fixture = Fixture::new(MempoolConfig::default());
+        let progress = LaneProgress { limits_operations, ..LaneProgress::default() };
+        fixture.mempool.advance_lanes(fixture.now, &[progress; 4]);
+        let (keys, action) = (&fixture.keys, ConsortiumAction::PinReplication(None));
+        let admin = keys.create_signer("admin", 0, 0);
+        let operation = keys.approve_action(action, 0, vec![admin.clone(); approval_count]);
+        let request = Request::sign(&*admin, &keys.committee.cluster_id, 1, operation, &[]);
+        let requests = vec![request.unwrap()];
+        let batch =
+            Arc::new(Batch::sign(&keys.create_keyring(1), Tip::default(), 0, Vec::new(), requests));
+        fixture.mempool.handle_batch(fixture.now, 1.into(), batch.clone());
+        assert_eq!(fixture.run_iteration(0).persisted.contains(&batch.id), is_accepted);
+        assert_eq!(fixture.store_batch(&batch).acked.contains(&batch.id), is_accepted);
+        let cut = create_cut(batch.id);
+        fixture.mempool.record_proposed(fixture.now, &cut);
+        fixture.can_vote(&cut);
+        fixture.run_iteration(SECOND);
+        assert_eq!(fixture.can_vote(&cut), is_accepted);
+        // A correct member has acked it before the limit applied there.
+        fixture.receive_ack(2, batch.id);
+        fixture.run_iteration(0);
+        assert!(fixture.can_vote(&cut));
+    }
+}
