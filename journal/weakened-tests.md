@@ -26,5 +26,10 @@ the two bounds of T7 are expected failures (B116). T6 is open: nobody has checke
 After T4, two of 4,000 seeds stalled: the simulated operator kept asking to move the replica of a bank that it had suspended. It now accepts that rejection.
 
 The simulator's and the learner's suites run rules version 4. In one run with version 3, four tests failed. Two show the thrashing that only version 4 fixes.
-`owners_that_withhold_shards_and_report_false_votes_stop_no_protocol` had a gap of 759 ms under `hotstuff2`, against a limit of 600, and
-`latency_beside_a_dead_replica_settles_near_its_healthy_value` killed no leader. Neither is traced.
+The other two were no regressions. Under version 3 each replica now advertises version 4 at its start, which shifts the schedule, and both tests had passed by chance.
+Both now run under both versions.
+
+| Test, under `hotstuff2` | Seeds that fail it at 399ce94, and under version 3 at 30c61af | Cause | Change |
+|---|---|---|---|
+| `owners_that_withhold_shards_and_report_false_votes_stop_no_protocol` | 4 and 5 of 30 | A stall in the first epoch, whose view timeout exceeds a second | [K20](bug-k20-shard-recovery.md) shortens it. Two of the 30 still fail, with two faulty leaders in a row. |
+| `latency_beside_a_dead_replica_settles_near_its_healthy_value` | 8 and 11 of 16 | Its guard demanded a view change, but skipping a dead member in a rotation counts as none | For that protocol, the guard now demands that each dead replica was still in a rotation. The bounds are the same. |

@@ -39,6 +39,7 @@ pub struct Timeouts {
     quorum_lag: Micros,
     slot_timeout: Micros,
     progress_timeout: Micros,
+    shard_timeout: Micros,
     takeover_timeout: Micros,
     proposal_timeout: Micros,
     unresponsive_peers: Vec<ReplicaId>,
@@ -82,6 +83,8 @@ impl Timeouts {
         };
         let commit_timeout = measured_timeout.max(configured_timeout).max(MIN_PROGRESS_TIMEOUT);
         self.progress_timeout = commit_timeout + IDLE_INTERVAL + recovery_duration + lag_allowance;
+        self.shard_timeout =
+            measured_timeout.max(MIN_PROGRESS_TIMEOUT) + IDLE_INTERVAL + lag_allowance;
         self.takeover_timeout = lag_allowance
             + configured_timeout.max(measured_timeout + IDLE_INTERVAL + recovery_duration);
         self.proposal_timeout = configured_timeout.max(self.slot_timeout + self.block_interval);
@@ -152,6 +155,12 @@ impl Timeouts {
     /// Returns the time without progress after which the leader is suspected.
     pub fn get_progress_timeout(&self) -> Micros {
         self.apply_level(self.progress_timeout)
+    }
+
+    /// Returns how long a proposal waits for missing shards. The configured timeout protects a
+    /// leader from exclusion and can be far longer, but a view that a lane blocks excludes nobody.
+    pub fn get_shard_timeout(&self) -> Micros {
+        self.apply_level(self.shard_timeout)
     }
 
     /// Returns the time from entering a view until its stable leader's first proposal. It needs no

@@ -58,12 +58,21 @@ impl OpenProposal {
         true
     }
 
-    /// Returns whether the members have had time to decode the batch of a failed owner, in vain.
+    /// Returns whether the members have had time to decode a withheld batch, in vain.
     /// Only the next view can omit it, so the progress timeout need not expire.
-    pub fn is_unrecoverable(&self, context: &Context, host: &dyn Host) -> bool {
+    pub fn is_unrecoverable(
+        &self,
+        context: &Context,
+        host: &dyn Host,
+        time_without_progress: Micros,
+    ) -> bool {
+        let list_lanes = || match time_without_progress > context.timeouts.get_shard_timeout() {
+            true => self.list_withheld_lanes(context, host),
+            false => self.list_abandoned_lanes(context, host),
+        };
         !context.has_failed_view
             && host.get_time() > self.stored_at + context.timeouts.get_slot_timeout()
-            && !self.list_abandoned_lanes(context, host).is_empty()
+            && !list_lanes().is_empty()
     }
 }
 

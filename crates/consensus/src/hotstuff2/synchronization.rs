@@ -78,7 +78,7 @@ impl HotStuff2 {
             self.pacemaker.request_successor(context, awaited_view, should_skip)
         } else {
             let is_unrecoverable = (self.find_open_proposal())
-                .is_some_and(|proposal| proposal.is_unrecoverable(context, host));
+                .is_some_and(|proposal| proposal.is_unrecoverable(context, host, waiting_time));
             (is_proposal_overdue
                 || is_unrecoverable
                 || waiting_time > context.timeouts.get_progress_timeout())

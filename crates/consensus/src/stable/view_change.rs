@@ -57,7 +57,10 @@ impl StableLeader {
         });
         if self.check_rounds(host)
             || self.has_leader_failed(host, 1)
-            || proposal.is_some_and(|proposal| proposal.is_unrecoverable(&self.context, host))
+            || proposal.is_some_and(|proposal| {
+                let waiting_time = self.pacemaker.get_time_without_progress(now);
+                proposal.is_unrecoverable(&self.context, host, waiting_time)
+            })
         {
             self.suspect_leader(host);
         }

@@ -6,7 +6,10 @@ use wulan_consensus::Message;
 use wulan_lab::scenario::{FaultKind, Rate};
 use wulan_lab::simulation::{NEVER, Plan, Transit};
 use wulan_replica::PeerMessage;
-use wulan_types::{Epoch, MILLISECOND, Micros, Policy, ProtocolKind, Replication, SECOND, View};
+use wulan_types::{
+    Epoch, LATEST_RULES_VERSION, MILLISECOND, Micros, Policy, ProtocolKind, Replication,
+    RulesVersion, SECOND, View,
+};
 
 use crate::support::{add_disruption, create_fault, create_plan, mark_byzantine, run_scripted};
 
@@ -75,9 +78,19 @@ fn owners_that_crash_during_a_send_cost_at_most_one_view_change() {
 
 #[test]
 fn owners_that_withhold_shards_and_report_false_votes_stop_no_protocol() {
+    check_withheld_shards_and_false_votes(Some(LATEST_RULES_VERSION));
+}
+
+#[test]
+fn owners_that_withhold_shards_stop_no_protocol_under_rules_version_3() {
+    check_withheld_shards_and_false_votes(None);
+}
+
+fn check_withheld_shards_and_false_votes(rules_version: Option<RulesVersion>) {
     let mut marks = BTreeSet::new();
     for protocol in ProtocolKind::ALL {
         let mut plan = create_coded_plan(protocol, 7 * SECOND);
+        plan.parameters.rules_version = rules_version;
         plan.scenario.phases[0].rate = Rate::Constant(50.0);
         let fault = create_fault(FaultKind::WithholdFullForms, &OWNERS);
         add_disruption(&mut plan, 0..NEVER, fault);
@@ -97,9 +110,8 @@ fn owners_that_withhold_shards_and_report_false_votes_stop_no_protocol() {
     );
 }
 
-#[test]
-#[should_panic(expected = "failed views")] // journal/bug-k20-shard-recovery.md
-fn owners_that_withhold_shards_cost_no_view_change() {
+/// Runs 2 s in which the owners send their shards to the leader alone.
+fn run_with_withheld_shards() -> ProgressLog {
     let mut plan = create_coded_plan(ProtocolKind::Pbft, 2 * SECOND);
     mark_byzantine(&mut plan, &OWNERS);
     let mut log = ProgressLog::default();
@@ -109,5 +121,19 @@ fn owners_that_withhold_shards_cost_no_view_change() {
         transit.drop_if(is_coded && is_withheld && transit.time < 2 * SECOND);
         log.record_message(transit);
     });
+    log
+}
+
+/// The first epoch's view timeout exceeds a second.
+#[test]
+fn withheld_shards_end_a_view_before_a_long_configured_timeout() {
+    let longest_gap = run_with_withheld_shards().longest_gap;
+    assert!(longest_gap < 600 * MILLISECOND, "longest_gap is {longest_gap}");
+}
+
+#[test]
+#[should_panic(expected = "failed views")] // journal/bug-k20-shard-recovery.md
+fn owners_that_withhold_shards_cost_no_view_change() {
+    let log = run_with_withheld_shards();
     assert!(log.views.is_empty(), "failed views: {:?}", log.views);
 }
