@@ -21,7 +21,6 @@ a leader with the wait for batches beyond the slot timeout. All of this is local
 
 **Cost.** A correct lane whose shards alone are late for 300 ms in total is delayed for 64 epochs, and its owner loses the leadership if it leads.
 A leader can still add about one recovery of a shard, by serving f + 1 correct members on time.
-A model that tested the fix showed that it can also add 1.5 round trips to a distant member that a quorum without it needs. Its crash would cost about as much.
 
 **Tests.** `crates/lab/tests/simulation/late_shards.rs`, with f colluders, a delay of 250 ms and a round trip of 10 ms. Median latency from 5 or 6 s on, in ms:
 
@@ -32,5 +31,16 @@ A model that tested the fix showed that it can also add 1.5 round trips to a dis
 | `hotstuff2` with late full batches, n = 7 | 258 | 75 |
 | `zyzzyva`, n = 31, ten colluders | 276 | 46 |
 
-`leader_that_proposes_late_shards_stops_delaying_despite_a_distant_member` is expected to fail. Under `pbft` at n = 4, with a round trip of 200 ms
-to one member, the leader is not blamed, and the median is 289 ms. With its shards on time it is 47 ms.
+## A distant member
+
+A model that tested the fix showed a gap. If a quorum without the leader needs a distant member, that member's ack is overdue only after 1.5 of
+its round trips, so f + 1 acks never were. Under `pbft` at n = 4, with 200 ms to one member, the median stayed at 289 ms instead of 47.
+
+The lane cannot be blamed there: its peers see the same if a faulty neighbour withholds its acks. But the leader can be moved, because a correct one
+stops proposing a lane's uncertified tips once they make voters wait. So a wait beyond the nearest quorum's certification timeout that no lane explains now fills
+the leader's bucket of expected delay, which excludes nobody. The median is 49 ms, in `leader_that_proposes_late_shards_stops_delaying_despite_a_distant_member`.
+
+We rejected counting a replica's own missing shard as proof: one lost packet and f liars would then delay a correct lane.
+
+**Cost.** Where a quorum without them needs distant members, faulty members that send their acks to the leader alone can move a correct leader, within the
+back-off of such moves. They can also still withhold their votes there, which costs what their crash would, whoever leads.

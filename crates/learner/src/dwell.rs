@@ -6,6 +6,8 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{Epoch, Micros, RulesVersion, SECOND};
 
+use crate::extension::{deserialize_extended, serialize_extended};
+
 /// A switch needs gains that add up to this many margins over consecutive decisions. A third of a
 /// margin in each is taken to be noise.
 const REQUIRED_MARGIN_COUNT: i64 = 2;
@@ -57,25 +59,20 @@ struct SwitchRate {
     charged_until: Epoch,
 }
 
-/// Precedes `charged_until`. No level has this value, so a version 3 state keeps its encoding.
-const CHARGE_TAG: u32 = u32::MAX;
-
 impl BorshSerialize for SwitchRate {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        if self.charged_until > 0 {
-            (CHARGE_TAG, self.charged_until).serialize(writer)?;
-        }
-        self.level.serialize(writer)
+        serialize_extended(
+            (self.charged_until > 0).then_some(self.charged_until),
+            self.level,
+            writer,
+        )
     }
 }
 
 impl BorshDeserialize for SwitchRate {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (charged_until, level) = match u32::deserialize_reader(reader)? {
-            CHARGE_TAG => <_>::deserialize_reader(reader)?,
-            level => (0, level),
-        };
-        Ok(Self { level, charged_until })
+        let (charged_until, level) = deserialize_extended(reader)?;
+        Ok(Self { level, charged_until: charged_until.unwrap_or(0) })
     }
 }
 

@@ -24,6 +24,10 @@ fn are_close(first: u32, second: u32, offset: u64, percent: u64) -> bool {
     u64::from(first.abs_diff(second)) * 100 <= (u64::from(first.min(second)) + offset) * percent
 }
 
+pub(crate) fn are_loads_similar(first_per_s: u32, second_per_s: u32) -> bool {
+    are_close(first_per_s, second_per_s, 2_000, 60)
+}
+
 impl Features {
     pub fn from_conditions(conditions: &Conditions) -> Self {
         Self {
@@ -43,11 +47,15 @@ impl Features {
     }
 
     fn has_similar_load(&self, other: &Self) -> bool {
-        are_close(self.requests_per_s, other.requests_per_s, 2_000, 60)
+        are_loads_similar(self.requests_per_s, other.requests_per_s)
     }
 
     pub fn has_lower_load(&self, other: &Self) -> bool {
         self.requests_per_s < other.requests_per_s && !self.has_similar_load(other)
+    }
+
+    pub fn raise_load(self, min_requests_per_s: u32) -> Self {
+        Self { requests_per_s: self.requests_per_s.max(min_requests_per_s), ..self }
     }
 
     fn has_similar_demand(&self, other: &Self) -> bool {
@@ -83,6 +91,10 @@ pub(crate) struct Changes {
 }
 
 impl Changes {
+    pub fn get_requests_per_s(&self) -> u32 {
+        self.features.map_or(0, |features| features.requests_per_s)
+    }
+
     pub fn record_conditions(&mut self, conditions: &Conditions) {
         let features = Features::from_conditions(conditions);
         let previous = self.features.replace(features);

@@ -10,6 +10,7 @@ mod capacity;
 mod conditions;
 mod dwell;
 mod explain;
+mod extension;
 mod features;
 mod lanes;
 mod leaders;

@@ -1,6 +1,7 @@
 //! Each member's record as a leader and a voter, and the leader order that follows from it.
 
 use std::cmp::Reverse;
+use std::io;
 use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -11,8 +12,9 @@ use wulan_types::{
 
 use crate::arm::Arm;
 use crate::conditions::Conditions;
+use crate::extension::{deserialize_extended, serialize_extended};
 use crate::model::Model;
-use crate::reports::{MAX_DELAY_US, ReportTable};
+use crate::reports::{MAX_DELAY_US, MAX_EXPLAINED_EXCESS_US, ReportTable};
 use crate::statistics::{Random, compute_median};
 
 /// Each failure doubles the next exclusion.
@@ -41,6 +43,28 @@ impl EpochBackoff {
         if epoch.is_multiple_of(period) && self.ends_in < epoch {
             self.failure_count = self.failure_count.saturating_sub(1);
         }
+    }
+}
+
+/// Limits the replacements of late leaders.
+#[derive(Debug, Clone, Copy, Default)]
+struct ReplacementBackoffs {
+    common: EpochBackoff,
+    /// From rules version 4, for delays that faulty members cannot impose on a correct leader. They can
+    /// use up `common` in that way, and then lead slowly themselves.
+    unexplained: Option<EpochBackoff>,
+}
+
+impl BorshSerialize for ReplacementBackoffs {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        serialize_extended(self.unexplained, self.common, writer)
+    }
+}
+
+impl BorshDeserialize for ReplacementBackoffs {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (unexplained, common) = deserialize_extended(reader)?;
+        Ok(Self { common, unexplained })
     }
 }
 
@@ -85,7 +109,7 @@ pub(crate) enum LeaderRank {
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct MemberRecords {
     records: Vec<MemberRecord>,
-    replacement_backoff: EpochBackoff,
+    replacement_backoffs: ReplacementBackoffs,
     /// A barred lane is delayed, so leaders propose only its certified tips.
     lane_backoffs: Vec<EpochBackoff>,
     /// The configured leader, and the first epoch whose vote lags all follow its proposals.
@@ -98,7 +122,7 @@ impl MemberRecords {
     pub fn new(replica_count: usize) -> Self {
         Self {
             records: vec![MemberRecord::default(); replica_count],
-            replacement_backoff: EpochBackoff::default(),
+            replacement_backoffs: ReplacementBackoffs::default(),
             lane_backoffs: vec![EpochBackoff::default(); replica_count],
             term: (0, 0),
             voter_delays_us: vec![0; replica_count],
@@ -166,15 +190,21 @@ impl MemberRecords {
         configuration: &EpochConfiguration,
     ) -> Option<LeaderDelay> {
         let (epoch, leader) = (configuration.epoch, configuration.leader_order[0]);
-        self.replacement_backoff.decay_failure_count(epoch, REPLACEMENT_DECAY_EPOCHS);
+        let ReplacementBackoffs { common, unexplained } = &mut self.replacement_backoffs;
+        for backoff in [&mut *common].into_iter().chain(unexplained.as_mut()) {
+            backoff.decay_failure_count(epoch, REPLACEMENT_DECAY_EPOCHS);
+        }
         let delays = table.iterate_reports().filter_map(|(_, report)| report.leader_delay);
         let mut delays: Vec<_> = delays.filter(|delay| delay.leader == leader).collect();
         delays.sort_by_key(|delay| Reverse(delay.excess_us));
         let delay = *delays.get(get_fault_bound(self.records.len()))?;
         let record = &mut self.records[usize::from(leader)];
-        (self.replacement_backoff.ends_in.max(record.replaced_until) <= epoch).then(|| {
+        let is_unexplained =
+            configuration.rules_version >= 4 && delay.excess_us > MAX_EXPLAINED_EXCESS_US;
+        let backoff = if is_unexplained { unexplained.get_or_insert_default() } else { common };
+        (backoff.ends_in.max(record.replaced_until) <= epoch).then(|| {
             wulan_types::mark_coverage("late_leader_is_replaced", true);
-            self.replacement_backoff.record_failure(epoch, REPLACEMENT_EPOCHS);
+            backoff.record_failure(epoch, REPLACEMENT_EPOCHS);
             (record.replaced_until, record.late_until) =
                 (epoch + 2, epoch + EXCLUSION_EPOCHS.start());
             delay

@@ -1,10 +1,12 @@
 //! Each member's latest report, with every field clipped.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wulan_types::{DecisionInput, Epoch, Report};
+use wulan_types::{DecisionInput, Epoch, Micros, Report};
 
 /// The clip for every reported duration. It also stands for "unreachable" and "missing".
 pub(crate) const MAX_DELAY_US: u32 = 8_000_000;
+/// The clip for a leader's reported excess delay, unless the reporter has also complained about it.
+pub(crate) const MAX_EXPLAINED_EXCESS_US: Micros = 50_000;
 /// The most epochs by which a report in use lags the decision.
 pub(crate) const MAX_REPORT_AGE: Epoch = 4;
 /// For this many epochs reports repeat a blocked view, and the bar for a lost view waits for them.

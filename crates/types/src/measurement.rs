@@ -44,7 +44,8 @@ pub struct Report {
     pub leader_delay: Option<LeaderDelay>,
 }
 
-/// A leader whose proposals were persistently later than expected, the latest by `excess_us`.
+/// A leader whose proposals were persistently later than expected, by up to `excess_us`. That is
+/// clipped while faulty lanes can explain the delay.
 #[derive(
     Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
@@ -64,16 +65,19 @@ pub struct ProposalTiming {
     pub unexplained_wait_us: Micros,
 }
 
-/// The coded batches of an open proposal whose shards are overdue at a correct member.
+/// The coded batches of an open proposal that the nearest quorum should have acked by now.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct LateShards {
-    /// Their lanes, apart from the delayed and the closed ones.
+    /// The lanes whose shards are overdue at a correct member, apart from the delayed and the closed ones.
     pub undelayed_lanes: ReplicaSet,
     /// One is in a lane of which a correct leader proposes only certified tips.
     pub has_delayed_lane: bool,
     /// That batch would be certified here by now if it had been certified at the leader.
     pub exceeds_allowance: bool,
-    /// The longest time for which one is overdue.
+    /// One has at most f overdue acks, since a quorum now needs distant members. Its owner may
+    /// have withheld the shards, or those members their acks.
+    pub has_unattributed_batch: bool,
+    /// The time for which their certification is overdue.
     pub excess_us: Micros,
 }
 

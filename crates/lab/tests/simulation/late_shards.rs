@@ -116,15 +116,15 @@ fn ten_of_31_members_that_propose_late_shards_stop_delaying_the_others() {
     assert_eq!(Attack::new(31, ProtocolKind::Zyzzyva).find_failure(6 * SECOND), None);
 }
 
-/// The ack timeout follows the round trip to member 3, which a quorum without the leader needs.
+/// The ack of member 3, which a quorum without the leader needs, is never overdue.
 #[test]
-#[should_panic(expected = "the leader with late shards is not blamed")]
 fn leader_that_proposes_late_shards_stops_delaying_despite_a_distant_member() {
     let attack = Attack { distant_member: Some(3), ..Attack::new(4, ProtocolKind::Pbft) };
     let control = Attack { timely_count: 3, colluders: vec![0], ..attack }.run_phases(5 * SECOND);
     let outcome = attack.run_phases(5 * SECOND);
     let [control_ms, median_ms] =
         [&control, &outcome].map(|run| run.summary.phases[1].p50_ms.unwrap());
+    println!("median_ms is {median_ms}, control_ms is {control_ms}");
     assert!(
         list_blamed_members(&outcome).contains(&0) || median_ms < 3.0 * control_ms,
         "the leader with late shards is not blamed: median_ms is {median_ms}, control_ms is {control_ms}"

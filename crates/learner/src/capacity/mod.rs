@@ -32,6 +32,8 @@ const MIN_DURATION_US: Micros = 100_000;
 const MAX_LOAD: u64 = 1 << 34;
 /// A lowered limit recovers by one permille in this many epochs.
 const DECAY_EPOCHS: Epoch = 8;
+/// Partial replication that needs more of the links is chosen only if requests may be queueing.
+const MAX_PRECAUTION_LINK_PERMILLE: u64 = 500;
 /// A wait this far above the prediction and a quarter shows queueing, and twice as far an overload.
 const QUEUEING_US: u32 = 20_000;
 
@@ -217,11 +219,28 @@ impl Capacity {
             + u64::from(self.mode_penalty_us) * u64::from(mode != Replication::Full)
     }
 
-    /// Ranks the modes for `arm`. Without a model, all have the same message delays.
-    pub fn rank_modes(&self, model: Option<&Model>, arm: Arm) -> ModeRanking<'_> {
+    /// Returns whether a change to partial replication would make the links busy, and have no queue to shorten.
+    fn is_partial_futile(&self, configuration: &EpochConfiguration) -> bool {
+        let work = self.compute_work(Replication::Partial, self.load);
+        configuration.rules_version >= 4
+            && configuration.replication != Replication::Partial
+            && self.queueing == Queueing::None
+            && self.link_cost.predict_permille(work.links) > MAX_PRECAUTION_LINK_PERMILLE
+    }
+
+    /// Ranks the modes for `arm` that may follow `configuration`. Without a model, all have the same
+    /// message delays.
+    pub fn rank_modes(
+        &self,
+        model: Option<&Model>,
+        arm: Arm,
+        configuration: &EpochConfiguration,
+    ) -> ModeRanking<'_> {
         let conditions = model.map(|model| model.conditions);
         let is_allowed = |&mode: &Replication| {
-            mode != Replication::Partial || !conditions.is_some_and(Conditions::lacks_holders)
+            mode != Replication::Partial
+                || !(conditions.is_some_and(Conditions::lacks_holders)
+                    || self.is_partial_futile(configuration))
         };
         let add_delay = |replication| {
             let arm = Arm { replication, ..arm };

@@ -9,6 +9,8 @@ use wulan_types::{
     NO_LEADER, ProposalTiming, ReplicaId, ReplicaSet, SECOND, get_fault_bound,
 };
 
+use crate::reports::MAX_EXPLAINED_EXCESS_US;
+
 /// A bucket holds this much overdue time, or `CAPACITY_ROUND_TRIPS` if that is more.
 const MIN_CAPACITY_US: Micros = 300 * MILLISECOND;
 const CAPACITY_ROUND_TRIPS: Micros = 4;
@@ -21,6 +23,9 @@ const LONG_TERM_FACTOR: Micros = 4;
 const EXPECTED_SLACK_US: Micros = 5 * MILLISECOND;
 const MAX_SLACK_US: Micros = 15 * MILLISECOND;
 const MAX_SLACK_DOUBLING_COUNT: usize = 6;
+/// Reports have a leader's whole excess for this long after it has exceeded the limit, so that the
+/// reports of one decision agree although the members' buckets fill at different times.
+const LIMIT_MEMORY_US: Micros = 4 * SECOND;
 /// An idle bank has no new latency samples, so their average halves in this time, or in one latency.
 const LATENCY_HALF_LIFE_US: Micros = 250 * MILLISECOND;
 
@@ -144,12 +149,12 @@ impl LeaderMonitor {
         if let Some(record) = self.records.get_mut(usize::from(leader))
             && record.stalls.add_sample(stall, bounds.capacity_us)
         {
-            self.unreported_delay = Some(delay);
+            self.record_delay(delay);
         }
     }
 
     /// Charges a wait for `shards` to their lanes, and to `leader` if one of those is its own or is
-    /// delayed. Returns the lanes to report.
+    /// delayed, or if no lane can be blamed. Returns the lanes to report.
     pub fn record_shard_wait(
         &mut self,
         now: Micros,
@@ -163,7 +168,11 @@ impl LeaderMonitor {
         if shards.exceeds_allowance {
             self.check_limit(leader, sample, &bounds);
         }
-        if shards.has_delayed_lane || shards.undelayed_lanes.contains(leader) {
+        // A correct leader stops proposing a lane's uncertified tips once they make voters wait.
+        if shards.has_delayed_lane
+            || shards.has_unattributed_batch
+            || shards.undelayed_lanes.contains(leader)
+        {
             let delay = LeaderDelay { leader, excess_us: shards.excess_us };
             self.check_expected_delay(delay, sample, &bounds);
         }
@@ -178,8 +187,14 @@ impl LeaderMonitor {
         if let Some(record) = self.records.get_mut(usize::from(delay.leader))
             && record.beyond_expected.add_sample(sample, bounds.capacity_us)
         {
-            self.unreported_delay = Some(delay);
+            self.record_delay(delay);
         }
+    }
+
+    fn record_delay(&mut self, delay: LeaderDelay) {
+        self.unreported_delay
+            .take_if(|other| other.leader != delay.leader || other.excess_us < delay.excess_us);
+        self.unreported_delay.get_or_insert(delay);
     }
 
     /// Charges a rotating leader's proposal, which stands for all the turns of one rotation.
@@ -247,7 +262,12 @@ impl LeaderMonitor {
     }
 
     /// Returns the leader that was persistently later than expected since the previous call.
-    pub fn take_delay(&mut self) -> Option<LeaderDelay> {
-        self.unreported_delay.take()
+    pub fn take_delay(&mut self, now: Micros) -> Option<LeaderDelay> {
+        let mut delay = self.unreported_delay.take()?;
+        let exceeded_limit_at = self.records[usize::from(delay.leader)].exceeded_limit_at;
+        if exceeded_limit_at.is_none_or(|time| time + LIMIT_MEMORY_US < now) {
+            delay.excess_us = delay.excess_us.min(MAX_EXPLAINED_EXCESS_US);
+        }
+        Some(delay)
     }
 }

@@ -67,6 +67,9 @@ pub(super) struct LatencyTable {
     ledger_time: Micros,
     /// The prior of what the wait for the last lane costs `leaderless`.
     round_cost_us: i64,
+    /// The highest load that keeps recurring. Each decision sets it before it estimates a protocol.
+    #[borsh(skip)]
+    pub peak_requests_per_s: u32,
 }
 
 impl LatencyTable {
@@ -81,7 +84,11 @@ impl LatencyTable {
 
     /// Returns the offset that has been measured under the present conditions.
     pub fn find_offset(&self, factor: Factor) -> Option<i64> {
-        let mut cells = self.iterate_cells().filter(|cell| cell.applies_to(&self.features));
+        self.find_offset_at(factor, &self.features)
+    }
+
+    fn find_offset_at(&self, factor: Factor, features: &Features) -> Option<i64> {
+        let mut cells = self.iterate_cells().filter(|cell| cell.applies_to(features));
         cells.find(|cell| cell.factor == factor).map(|cell| cell.offset_us)
     }
 
@@ -93,11 +100,16 @@ impl LatencyTable {
                 let cell = self.iterate_cells().find(|cell| cell.factor == factor);
                 Some(cell.map_or(self.round_cost_us, |cell| cell.offset_us))
             }
-            // An unmeasured protocol is not credited with another's gain.
-            Factor::Protocol(_) => (ProtocolKind::ALL.into_iter().map(Factor::Protocol))
-                .filter(|&other| other != LEADERLESS)
-                .filter_map(|other| self.find_offset(other))
-                .max(),
+            Factor::Protocol(_) => {
+                // Otherwise each trough of a swinging load would resume a slow protocol.
+                let features = self.features.raise_load(self.peak_requests_per_s);
+                let find_offset = |other| self.find_offset_at(other, &features);
+                // An unmeasured protocol is not credited with another's gain.
+                let others = ProtocolKind::ALL.into_iter().map(Factor::Protocol);
+                find_offset(factor).or_else(|| {
+                    others.filter(|&other| other != LEADERLESS).filter_map(find_offset).max()
+                })
+            }
             _ => None,
         };
         self.find_offset(factor).or_else(find_prior).unwrap_or(0)

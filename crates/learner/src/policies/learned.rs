@@ -2,11 +2,11 @@
 //! also tries an action whose score may be wrong.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wulan_types::{Epoch, Reason, ReplicaId};
+use wulan_types::{Epoch, Reason, ReplicaId, Replication};
 
 use super::latency_table::{Factor, LatencyTable};
 use super::priors::estimate_round_cost;
-use super::rewards::Rewards;
+use super::reward_history::RewardHistory;
 use super::scores::{Candidate, Scores};
 use super::{Action, Choice, Situation};
 use crate::arm::Arm;
@@ -28,7 +28,7 @@ struct Trial {
 pub(crate) struct LearnedPolicy {
     pub ignores_rewards: bool,
     table: LatencyTable,
-    rewards: Rewards,
+    rewards: RewardHistory,
     selection: Selection,
 }
 
@@ -62,6 +62,7 @@ impl LearnedPolicy {
             situation.input.ledger_time,
             estimate_round_cost(situation),
         );
+        self.table.peak_requests_per_s = self.rewards.find_recurring_peak();
     }
 
     /// Returns whether the ending epoch is a sample.
@@ -70,7 +71,7 @@ impl LearnedPolicy {
             return false;
         }
         let running = situation.get_running_action();
-        if let Some(comparison) = self.rewards.take_comparison() {
+        if let Some(comparison) = self.rewards.active.take_comparison() {
             self.table.record_comparison(&comparison);
         } else if running.arm.needs_all_votes()
             && let Some(rise_us) = self.rewards.take_rise()
@@ -92,6 +93,7 @@ impl LearnedPolicy {
             selection.dwell.release_once(situation.input.epoch);
         }
 
+        let rewards = &rewards.active;
         let (running, error_us) = (situation.get_running_action(), rewards.find_latest_error());
         let scores = Scores::new(situation, model, table, error_us);
         let current = scores.score_arm(running.arm.apply_rules(situation.input));
@@ -116,10 +118,16 @@ impl Selection {
     ) -> Option<Choice> {
         let best = scores.candidates.iter().min_by_key(|candidate| candidate.score_us)?;
         let (epoch, gain_us) = (situation.input.epoch, current.score_us - best.score_us);
+        // The load chooses the replication mode, which must not disguise a reversal.
+        let [current_arm, best_arm] = [current.action.arm, best.action.arm].map(|arm| {
+            match situation.configuration.rules_version >= 4 {
+                true => Arm { replication: Replication::Full, ..arm },
+                false => arm,
+            }
+        });
         let mut reason = Reason::BestRemaining(best.export_score());
         if scores.is_allowed(current.action) {
-            let is_confirmed =
-                self.dwell.confirm_gain(epoch, best.action.arm, gain_us, margin_us)?;
+            let is_confirmed = self.dwell.confirm_gain(epoch, best_arm, gain_us, margin_us)?;
             reason = Reason::CandidateWins {
                 winner: best.export_score(),
                 current: current.export_score(),
@@ -133,8 +141,8 @@ impl Selection {
         self.dwell.record_switch(
             situation.configuration.rules_version,
             epoch,
-            current.action.arm,
-            best.action.arm,
+            current_arm,
+            best_arm,
         );
         Some(Choice::new(best.action, reason))
     }
@@ -146,7 +154,7 @@ impl Selection {
         current: Candidate,
         error_us: i64,
     ) -> Option<Choice> {
-        let (epoch, baseline) = (situation.input.epoch, situation.get_running_action());
+        let (epoch, baseline) = (situation.input.epoch, situation.get_compared_action());
         if current.action != baseline
             || !(self.dwell.has_passed(epoch) && self.trial_dwell.has_passed(epoch))
         {
@@ -171,10 +179,13 @@ impl Selection {
         error_us: Option<i64>,
     ) -> Option<Choice> {
         let (trial, running) = (self.trial.take()?, situation.get_running_action());
-        let is_undisturbed = is_sampled && scores.is_allowed(running);
-        if is_undisturbed && error_us.is_none() && situation.input.epoch < trial.last_epoch {
+        let continued = situation.get_compared_action();
+        let is_undisturbed = is_sampled && scores.is_allowed(continued);
+        // After a step, the load is not the one that called for the trial. The next epoch's may be.
+        let is_measured = error_us.is_some() && situation.changes.demand.is_steady();
+        if is_undisturbed && !is_measured && situation.input.epoch < trial.last_epoch {
             self.trial = Some(trial);
-            return Some(Choice::new(running, Reason::TrialAwaitsReports));
+            return Some(Choice::new(continued, Reason::TrialAwaitsReports));
         }
         let mut baseline = scores.score_arm(trial.baseline.arm);
         if !scores.is_allowed(baseline.action) || scores.table.has_compared(running, trial.baseline)

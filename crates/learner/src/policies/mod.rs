@@ -4,6 +4,7 @@ mod forest;
 mod latency_table;
 mod learned;
 mod priors;
+mod reward_history;
 mod rewards;
 mod scores;
 
@@ -55,6 +56,8 @@ pub(crate) struct Situation<'a> {
     pub leader_offsets_us: Vec<i64>,
     pub capacity: &'a Capacity,
     pub changes: Changes,
+    /// The load in the previous decision that had a quorum of reports.
+    pub previous_requests_per_s: u32,
     /// Whether an alarm, a view change or a slow leader disturbed the epoch.
     pub has_failures: bool,
     /// Whether a lane was late under `leaderless`, or a leader had to take over.
@@ -65,7 +68,7 @@ impl Situation<'_> {
     /// Returns `arm` in the replication mode that the consortium or the load calls for.
     fn apply_mode(&self, arm: Arm) -> Arm {
         let replication = self.input.pinned_replication.unwrap_or_else(|| {
-            let ranking = self.capacity.rank_modes(self.model.as_ref(), arm);
+            let ranking = self.capacity.rank_modes(self.model.as_ref(), arm, self.configuration);
             ranking.choose_mode(self.configuration.replication)
         });
         Arm { replication, ..arm }
@@ -79,6 +82,16 @@ impl Situation<'_> {
     fn get_running_action(&self) -> Action {
         let leader = self.configuration.leader_order[0];
         Action { arm: Arm::from_configuration(self.configuration), leader }
+    }
+
+    /// Returns the running action as a trial sees it. A change of the replication mode disturbs a
+    /// trial, unless it follows a step of the load, since it then recurs with that step.
+    fn get_compared_action(&self) -> Action {
+        let running = self.get_running_action();
+        match self.changes.demand.is_steady() {
+            true => running,
+            false => Action { arm: self.get_current_arm(), ..running },
+        }
     }
 
     fn create_choice(&self, arm: Arm, reason: Reason) -> Choice {

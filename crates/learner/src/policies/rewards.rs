@@ -38,6 +38,7 @@ pub(super) struct Comparison {
     pub common_error_us: i64,
 }
 
+/// Samples that may be compared with each other.
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Rewards {
     samples: VecDeque<Sample>,
@@ -48,16 +49,21 @@ pub(super) struct Rewards {
 }
 
 impl Rewards {
-    /// Adds the ending epoch and the new reports. Returns false, and forgets all samples instead,
-    /// if the conditions have changed during that epoch. The set of live members is no such
-    /// condition, because one faulty member can change it in every epoch.
-    pub fn record_epoch(&mut self, situation: &Situation, model: &Model) -> bool {
-        let conditions = model.conditions;
-        if !situation.changes.demand.is_steady() || situation.has_failures {
-            self.samples.clear();
-            return false;
-        }
-        let counts = conditions.lane_request_counts.iter().copied();
+    pub fn clear_samples(&mut self) {
+        self.samples.clear();
+    }
+
+    pub fn get_sample_count(&self) -> usize {
+        self.samples.len()
+    }
+
+    pub fn get_latest_epoch(&self) -> Option<Epoch> {
+        self.samples.back().map(|sample| sample.epoch)
+    }
+
+    /// Adds the ending epoch.
+    pub fn add_sample(&mut self, situation: &Situation, model: &Model) {
+        let counts = model.conditions.lane_request_counts.iter().copied();
         let max_count = (2 * compute_median(counts.clone())).min(u16::MAX.into());
         self.weights = counts.map(|count| count.min(max_count) as i64 + 1).collect();
         if self.samples.len() == MAX_SAMPLE_COUNT {
@@ -68,6 +74,10 @@ impl Rewards {
             action: situation.get_running_action(),
             errors_us: vec![None; self.weights.len()],
         });
+    }
+
+    /// Adds the new reports to the samples, whose load was about `requests_per_s`.
+    pub fn add_reports(&mut self, situation: &Situation, model: &Model, requests_per_s: u32) {
         for sample in &mut self.samples {
             let mut predictions_us = None;
             for &reporter in situation.new_reporters {
@@ -81,13 +91,12 @@ impl Rewards {
                         model.predict_latencies(arm, &model.predict_first_round(arm, &order))
                     });
                     let predicted_us = i64::from(predictions_us[reporter]);
-                    let wait_us = i64::from(compute_wait(report, conditions.requests_per_s));
+                    let wait_us = i64::from(compute_wait(report, requests_per_s));
                     sample.errors_us[reporter] =
                         Some(wait_us.min(MAX_WAIT_FACTOR * predicted_us) - predicted_us);
                 }
             }
         }
-        true
     }
 
     /// Returns the weighted mean without the f lowest and f highest values, so it lies between two
@@ -165,9 +174,13 @@ impl Rewards {
     }
 
     /// Returns by how much the latest sample exceeds the previous one of the same action, once.
-    pub fn take_rise(&mut self) -> Option<i64> {
+    /// Samples before `first_epoch` do not count.
+    pub fn take_rise(&mut self, first_epoch: Epoch) -> Option<i64> {
         let [latest, previous, ..] = self.list_complete_samples()[..] else { return None };
-        if latest.action != previous.action || latest.epoch <= self.used_epoch {
+        if latest.action != previous.action
+            || latest.epoch <= self.used_epoch
+            || previous.epoch < first_epoch
+        {
             return None;
         }
         let rise_us = self.compute_difference(latest, previous);

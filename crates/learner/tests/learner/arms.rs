@@ -162,15 +162,37 @@ fn busy_links_get_coded_replication_although_the_cpu_is_saturated() {
 
 /// Partial replication needs 69% of the links at 150,000 requests a second.
 #[test]
-#[should_panic(expected = "an epoch is not coded")] // journal/bug-b116-partial-on-busy-links.md
+#[should_panic(expected = "no partial at 80,000")] // journal/bug-b116-partial-on-busy-links.md
 fn partial_is_never_tried_on_busy_links() {
     let mut fixture = create_fixture(Policy::Learned, REGIONAL);
     (fixture.requests_per_s, fixture.cpu_permille) = (150_000, 950);
     assert!(fixture.run_epochs(20).iter().all(is_coded), "an epoch is not coded");
     fixture.requests_per_s = 80_000;
-    assert_eq!(fixture.run_epochs(5)[4].replication, Replication::Partial);
+    assert_eq!(fixture.run_epochs(5)[4].replication, Replication::Partial, "no partial at 80,000");
     fixture.requests_per_s = 150_000;
     assert!(fixture.run_epochs(20).iter().all(is_coded));
+}
+
+#[test]
+fn partial_is_not_tried_on_busy_links_while_no_request_queues() {
+    let mut fixture = create_fixture(Policy::Learned, REGIONAL);
+    (fixture.requests_per_s, fixture.cpu_permille) = (150_000, 950);
+    for epoch in fixture.run_epochs(200) {
+        let threshold = epoch.partial_load_threshold.unwrap_or(u64::MAX);
+        assert!(is_coded(&epoch) && threshold > 150_000 * 1_024, "{epoch:?}");
+    }
+}
+
+/// Until `partial` has run, these hosts send the same reports as those of `check_overload`.
+#[test]
+fn partial_ends_an_overload_of_the_cpu_although_it_makes_the_links_busy() {
+    let mut fixture = create_fixture(Policy::Learned, REGIONAL);
+    (fixture.requests_per_s, fixture.cpu_permille) = (130_000, 750);
+    fixture.partial_cpu_percent = 60;
+    fixture.get_overhead_us =
+        |configuration| 300_000 * u32::from(configuration.replication != Replication::Partial);
+    let epochs = fixture.run_epochs(40);
+    assert!(epochs[4..].iter().all(|epoch| epoch.replication == Replication::Partial));
 }
 
 #[test]

@@ -158,7 +158,6 @@ fn no_arm_is_tried_whose_prediction_exceeds_the_measured_latency() {
 }
 
 #[test]
-#[should_panic(expected = "zyzzyva runs at [5000, 20000]")] // journal/bug-k30-bounded-slowdowns.md
 fn rewards_correct_the_prior_although_the_load_changes_in_every_epoch() {
     for rates in [[5_000, 5_000], [5_000, 20_000]] {
         let mut fixture = Fixture::new(Policy::Learned, Network::Uniform { round_trip_ms: 56 });
@@ -168,5 +167,59 @@ fn rewards_correct_the_prior_although_the_load_changes_in_every_epoch() {
         }
         let protocol = fixture.get_configuration().protocol;
         assert!(protocol == ProtocolKind::Leaderless, "{protocol} runs at {rates:?}");
+    }
+}
+
+/// Runs 300 epochs at the loads of `get_rate`, and lists their protocols. `slow_protocol` adds 100 ms,
+/// and the load 1 ms for each 1,000 requests a second.
+fn run_varying_load(
+    fixture: &mut Fixture,
+    slow_protocol: Option<ProtocolKind>,
+    get_rate: impl Fn(&EpochConfiguration) -> u64,
+) -> Vec<ProtocolKind> {
+    let run_epoch = |_| {
+        let protocol = fixture.get_configuration().protocol;
+        fixture.requests_per_s = get_rate(fixture.get_configuration());
+        let delay_ms = 100 * u32::from(Some(protocol) == slow_protocol);
+        run_shared_delays(fixture, &[delay_ms + fixture.requests_per_s as u32 / 1_000], &[]);
+        fixture.learner = decode(&encode(&fixture.learner)).unwrap();
+        protocol
+    };
+    (0..300).map(run_epoch).collect()
+}
+
+#[test]
+fn members_that_vary_the_load_cannot_hide_a_slow_protocol() {
+    let loads: [fn(Epoch) -> u64; 8] = [
+        |epoch| [5_000, 20_000][epoch as usize / 3 % 2],
+        |epoch| [5_000, 20_000][epoch as usize / 4 % 2],
+        |epoch| [5_000, 20_000][epoch as usize / 5 % 2],
+        |epoch| [5_000, 20_000][epoch as usize % 2],
+        |epoch| [20_000, 5_000][epoch as usize % 2],
+        |epoch| [5_000, 12_000, 30_000][epoch as usize % 3],
+        |epoch| [5_000, 20_000][epoch as usize / 2 % 2],
+        |epoch| 5_000 + 100 * u64::from(hash_value("load", &epoch).0[0]),
+    ];
+    for (index, get_rate) in loads.into_iter().enumerate() {
+        let mut fixture = Fixture::create_with_leader(Policy::Learned, NEAR);
+        let slow_protocol = ProtocolKind::Zyzzyva;
+        let protocols =
+            run_varying_load(&mut fixture, Some(slow_protocol), |next| get_rate(next.epoch));
+        let slow_count = protocols.iter().filter(|&&protocol| protocol == slow_protocol).count();
+        assert!(slow_count <= 30, "load {index}: slow_count is {slow_count} of 300 epochs");
+    }
+}
+
+/// The members load every epoch of the best protocol more than those of the others.
+#[test]
+fn members_that_vary_the_load_cannot_frame_a_protocol() {
+    for rates in [[40_000, 5_000], [40_000, 15_000]] {
+        let mut fixture = Fixture::create_with_leader(Policy::Learned, NEAR);
+        let protocols = run_varying_load(&mut fixture, None, |next| match next.protocol {
+            ProtocolKind::Zyzzyva => [rates[0], 100_000][next.epoch as usize % 2],
+            _ => rates[1],
+        });
+        let other_count = protocols.iter().filter(|&&other| other != ProtocolKind::Zyzzyva).count();
+        assert!(other_count <= 20, "other_count is {other_count} of 300 epochs at {rates:?}");
     }
 }

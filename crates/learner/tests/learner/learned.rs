@@ -284,3 +284,28 @@ fn members_that_load_only_leaderless_epochs_cannot_make_the_protocol_thrash() {
         assert!((2..=15).contains(&counts[0]) && counts[1] <= 70, "{counts:?} switches");
     }
 }
+
+/// `leaderless` is the best protocol unless the colluders' inactive lanes carry requests. The load of
+/// those requests also calls for coded replication.
+#[test]
+fn members_whose_load_also_changes_the_replication_mode_cannot_make_the_protocol_thrash() {
+    let mut fixture = Fixture::new(Policy::Learned, Network::Uniform { round_trip_ms: 60 });
+    fixture.link_capacity_per_s = 45_000;
+    let mut epochs = Vec::new();
+    for _ in 0..1_000 {
+        let is_leaderless = fixture.get_configuration().protocol == ProtocolKind::Leaderless;
+        fixture.requests_per_s = if is_leaderless { 40_000 } else { 2_000 };
+        let mut input = fixture.create_input(|_, report| {
+            for lane in COLLUDERS {
+                (report.round_lag_us[lane], report.vote_lag_us[lane]) = (140_000, 140_000);
+            }
+        });
+        for lane in COLLUDERS {
+            input.lane_request_counts[lane] = 1_900 * u32::from(is_leaderless);
+        }
+        epochs.push(fixture.learner.decide(&input).configuration);
+    }
+    let switch_count =
+        epochs.windows(2).filter(|pair| pair[0].protocol != pair[1].protocol).count();
+    assert!((2..=70).contains(&switch_count), "switch_count is {switch_count}");
+}

@@ -135,6 +135,18 @@ fn delay_that_a_lane_could_explain_is_reported_without_a_complaint() {
 }
 
 #[test]
+fn reported_excess_is_clipped_unless_the_leader_has_exceeded_the_limit() {
+    for (late_lane_count, expected) in [(10, false), (11, true)] {
+        let mut watch = Watch::new(ProtocolKind::Pbft);
+        watch.run_for(1_000, |lane| if lane < late_lane_count { 150 } else { 0 });
+        watch.start_epoch();
+        watch.run_for(500, |_| 40);
+        let excess_us = watch.list_reports()[1].1.leader_delay.unwrap().excess_us;
+        assert_eq!(excess_us > 50 * MILLISECOND, expected, "excess_us is {excess_us}");
+    }
+}
+
+#[test]
 fn short_epochs_and_terms_hide_no_delay() {
     let mut watch = Watch::new(ProtocolKind::Pbft);
     for _ in 0..8 {

@@ -266,3 +266,22 @@ fn leader_that_f_plus_one_members_report_late_is_replaced_soon_after_false_repor
     let is_replaced = (0..10).any(|_| report_late_leader(&mut fixture, 11) != leader);
     assert!(is_replaced, "the late leader stays");
 }
+
+#[test]
+fn delays_that_faulty_lanes_explain_do_not_protect_a_leader_beyond_the_limit() {
+    let mut fixture = Fixture::new(PBFT, NEAR);
+    (0..150).for_each(|_| _ = report_late_leader(&mut fixture, 11));
+    let mut report_delays = |beyond_limit_count: usize| {
+        let leader = fixture.get_leader();
+        fixture.run_altered_epochs(1, |member, report| {
+            let excess_us = if member < beyond_limit_count { 200_000 } else { 50_000 };
+            report.leader_delay = (member < 15).then_some(LeaderDelay { leader, excess_us });
+        });
+        fixture.learner = decode(&encode(&fixture.learner)).unwrap();
+        fixture.get_leader() != leader
+    };
+    assert!(!(0..10).any(|_| report_delays(10)), "ten reports bypass the back-off");
+    assert!(report_delays(11), "the leader beyond the limit stays");
+    let replacement_count = (0..1_000).filter(|_| report_delays(11)).count();
+    assert!(replacement_count <= 14, "replacement_count is {replacement_count}");
+}

@@ -6,8 +6,8 @@ use super::Mempool;
 use crate::lane::Lane;
 
 impl Mempool {
-    /// Finds the lanes in which `cut`, proposed `proposal_age` ago, covers a coded batch whose shard is
-    /// overdue at a correct member. `delayed_lanes` are those of the cut's epoch.
+    /// Finds the lanes in which `cut`, proposed `proposal_age` ago, covers a coded batch whose
+    /// certification is overdue. `delayed_lanes` are those of the cut's epoch.
     pub fn find_late_shards(
         &self,
         cut: &Cut,
@@ -15,14 +15,16 @@ impl Mempool {
         delayed_lanes: &[ReplicaId],
     ) -> Option<LateShards> {
         let (timing, mut late) = (&self.context.timing, LateShards::default());
-        if proposal_age <= timing.get_certification_timeout() {
+        let certification_timeout = timing.get_certification_timeout();
+        if proposal_age <= certification_timeout {
             return None;
         }
         for (lane, &tip) in self.lanes.iter().zip(&cut.tips) {
-            let timeout = self.compute_ack_timeout(lane, tip);
-            let Some(timeout) = timeout.filter(|&timeout| timeout < proposal_age) else { continue };
-            late.excess_us = late.excess_us.max(proposal_age - timeout);
-            if lane.permits_optimistic_tips(delayed_lanes) {
+            let Some(timeout) = self.compute_ack_timeout(lane, tip) else { continue };
+            late.excess_us = proposal_age - certification_timeout;
+            if proposal_age <= timeout {
+                late.has_unattributed_batch = true;
+            } else if lane.permits_optimistic_tips(delayed_lanes) {
                 late.undelayed_lanes.insert(lane.owner);
             } else {
                 late.has_delayed_lane = true;
