@@ -3,17 +3,32 @@
 **Found.** The authors knew it, and a model that had not written the code reproduced it. With one of seven down, three finished
 rebuilds gave a margin of -1. A substitute at 1 kB/s held `replicated_height` back and stayed healthy.
 
-**Cause.** Every rejoin counted at the replica that had not executed it. Substitutes were never replaced.
+## The slow substitute: fixed
 
-**Fix.** After 45 s such a replica counts as one fault in place of the members that have rejoined. They have signed nothing false,
-so they can mislead no other replica. The 45 s are a policy, not a bound that safety needs: a short outage keeps the stricter
-count. Under rules version 4, a substitute that trails the median at three reviews is replaced and counts as faulty.
+Substitutes were never replaced. Under rules version 4, one that trails the median at three reviews is replaced and counts as faulty.
+A correct but slow substitute thus causes further copies. The test is `state_tests::late_substitute_is_replaced_from_rules_version_4_on`.
 
-**Cost and limits.** Key changes still count for as long as one replica has not executed them, since retired keys may be stolen. A
-correct but slow substitute causes further copies.
+## The margin: it is as promised
 
-**Tests.** `health::replica_that_completes_no_rejoin_counts_as_one_fault`,
-`state_tests::late_substitute_is_replaced_from_rules_version_4_on`.
-`health::silent_replica_that_misses_key_changes_counts_as_one_fault` and
-`health::replica_that_claims_to_lack_key_changes_counts_as_one_fault` are expected to fail: over 45 s after three of seven members
-began to replace their keys, the margin is -1 instead of 1.
+The margin "counts `repair_pending` until every replica has completed the repair". With member 6 of seven down:
+
+| Source | Pending repairs | Expected margin |
+|---|---|---|
+| The promise | k | 2 - max(1, k) |
+| The script of B69 | 2 | 0 |
+| The script of K22 | 3 | 1 |
+
+Member 6 completes nothing while it is down. So K22's script contradicts the promise, whatever the rule. It also contradicts B69's script
+unless the margin rises with time, or with a further repair. The promise is the safe side. A replica that was only down is correct, and must
+never answer wrongly. When it returns, it accepts what the repaired members signed before, and more than f such members can mislead it. No
+status can tell whether retired keys were stolen, or whether a replica that claims to lack a repair lies.
+
+| Tried or considered | Result |
+|---|---|
+| After 45 s, the lagging replica counts in place of the members that have rejoined | Built. Both scripts passed, but only because 45 s lay between their durations. From then on the margin was higher than promised, so we removed it. |
+| The lagging replica counts as the one fault at once | The margin in B69's state would be 1. |
+| It counts as the one fault once more than f repairs are pending | By calculation both scripts pass, but the margin rises from 0 to 1 at the moment when that replica stops being safe. |
+
+**Cost.** While a replica is down, or claims to lack the repairs, each repair lowers the margin. Payments settle, and the status is ready. K22's first script fails.
+
+**Test.** `health::pending_repairs_count_without_a_timeout`. It replaces `replica_that_completes_no_rejoin_counts_as_one_fault` and two expected failures, which all demanded a margin above the promised one.

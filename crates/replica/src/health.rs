@@ -20,9 +20,6 @@ const STALL_TIMEOUT: Micros = 3 * SECOND;
 const MAX_SILENCE: Micros = 2 * SECOND;
 /// Two seconds at the shortest block interval.
 const MAX_LAG_BLOCKS: Height = 1_000;
-/// A replica that is silent, or has not completed a rejoin of another member, for this long counts
-/// as a fault in place of the members that have rejoined.
-const REJOIN_TIMEOUT: Micros = 45 * SECOND;
 
 /// What the monitor reads of the other parts of a replica.
 pub(crate) struct HealthInputs<'a> {
@@ -77,12 +74,9 @@ struct MemberProgress {
     height_raised_at: Micros,
     /// The latest `repair_epoch` of the member. It is estimated until the member is heard.
     epoch: Epoch,
-    /// The members whose key change it has yet to complete, and those whose rejoin. What they signed
-    /// before still counts there.
-    pending_key_changes: ReplicaSet,
-    pending_rejoins: ReplicaSet,
-    /// [`REJOIN_TIMEOUT`] after it was last heard with no pending rejoin.
-    rejoin_deadline: Micros,
+    /// The members whose key change or rejoin it has yet to complete. What they signed before still
+    /// counts there.
+    pending_repairs: ReplicaSet,
 }
 
 impl MemberProgress {
@@ -99,32 +93,19 @@ impl MemberProgress {
         let (committee, rejoin_epoch) =
             (context.get_committee(), claimed_epoch.unwrap_or(peer.last_batch_epoch));
         let known_committee = context.get_epoch_committee(self.epoch);
-        (self.pending_key_changes, self.pending_rejoins) = Default::default();
+        self.pending_repairs = ReplicaSet::default();
         for (repaired_id, member) in (0..).zip(&inputs.state.members) {
             // A key change resets the nonce.
             let has_rejoined = member.rejoin_nonce != Digest::default();
-            if member.first_voting_epoch > self.epoch
-                && (!has_rejoined
-                    || known_committee.get_key_generation(repaired_id)
-                        != committee.get_key_generation(repaired_id))
+            let has_new_keys = !has_rejoined
+                || known_committee.get_key_generation(repaired_id)
+                    != committee.get_key_generation(repaired_id);
+            if (has_new_keys && member.first_voting_epoch > self.epoch)
+                || (has_rejoined && member.first_voting_epoch > rejoin_epoch)
             {
-                self.pending_key_changes.insert(repaired_id);
-            } else if has_rejoined && member.first_voting_epoch > rejoin_epoch {
-                self.pending_rejoins.insert(repaired_id);
+                self.pending_repairs.insert(repaired_id);
             }
         }
-        if claimed_epoch.is_none() {
-            let silence =
-                context.get_unix_time().saturating_sub(inputs.state.clocks.get_timestamp(id));
-            self.rejoin_deadline = (context.now + REJOIN_TIMEOUT).saturating_sub(silence);
-        } else if self.pending_rejoins.is_empty() {
-            self.rejoin_deadline =
-                if is_own { context.now } else { peer.heard_at } + REJOIN_TIMEOUT;
-        }
-    }
-
-    fn list_pending_repairs(&self) -> ReplicaSet {
-        self.pending_key_changes.unite(self.pending_rejoins)
     }
 }
 
@@ -193,24 +174,9 @@ impl HealthMonitor {
     /// Returns f minus the most faults that the cluster, or any one replica, has to tolerate.
     pub fn compute_fault_margin(&self, inputs: &HealthInputs, health: &[MemberHealth]) -> i64 {
         let faulty_members = list_faulty_members(health);
-        let is_overdue = |observer: &MemberProgress| {
-            !observer.pending_rejoins.is_empty() && inputs.context.now > observer.rejoin_deadline
-        };
-        let overdue_members = (0..).zip(&self.members).filter(|(_, observer)| is_overdue(observer));
-        let overdue_count =
-            faulty_members.unite(overdue_members.map(|(id, _)| id).collect()).get_count();
         let count_faults_at = |(id, observer): (ReplicaId, &MemberProgress)| {
-            let count_with = |repairs| {
-                faulty_members.unite(repairs).subtract([id].into_iter().collect()).get_count()
-            };
-            let count = count_with(observer.list_pending_repairs());
-            // Members that only lost their disks have signed nothing false, so they can mislead no
-            // replica but this one. Retired keys may be stolen.
-            if is_overdue(observer) {
-                count.min(overdue_count).max(count_with(observer.pending_key_changes))
-            } else {
-                count
-            }
+            let members = faulty_members.unite(observer.pending_repairs);
+            members.subtract([id].into_iter().collect()).get_count()
         };
         let fault_counts = (0..).zip(&self.members).map(count_faults_at);
         inputs.context.get_committee().get_fault_bound() as i64
@@ -269,7 +235,7 @@ impl HealthMonitor {
             (certified_at > member.lane_advanced_at + STALL_TIMEOUT, MemberHealth::LaneStalled),
             (lacks_payloads, MemberHealth::MissingPayloads),
             (
-                self.members.iter().any(|observer| observer.list_pending_repairs().contains(id)),
+                self.members.iter().any(|observer| observer.pending_repairs.contains(id)),
                 MemberHealth::RepairPending,
             ),
         ];

@@ -240,59 +240,36 @@ fn create_history_plan(replica_count: usize, duration: Micros, wipes: &[(u16, Mi
     plan
 }
 
+/// Three of seven members are repaired in turn. For over 45 s, member 6 is down or claims to lack the
+/// repairs, so their earlier statements would still count there.
 #[test]
-fn replica_that_completes_no_rejoin_counts_as_one_fault() {
-    for is_silent in [true, false] {
-        let mut plan = create_history_plan(7, 54 * SECOND, &[(5, 2), (4, 4), (3, 6)]);
+fn pending_repairs_count_without_a_timeout() {
+    for (is_silent, has_key_changes) in [(true, false), (false, false), (true, true), (false, true)]
+    {
+        let repairs = [(5, 2), (4, 6), (3, 10)];
+        let mut plan =
+            create_history_plan(7, 60 * SECOND, if has_key_changes { &[] } else { &repairs });
+        if has_key_changes {
+            plan.changes.extend(repairs.map(|(bank, second)| PlannedChange {
+                start: second * SECOND,
+                bank,
+                kind: ChangeKind::Rotation,
+            }));
+        }
         if is_silent {
-            add_disruption(&mut plan, SECOND..54 * SECOND, create_fault(FaultKind::Crash, &[6]));
+            add_disruption(&mut plan, SECOND..60 * SECOND, create_fault(FaultKind::Crash, &[6]));
         }
         let statuses = collect_statuses(&plan, |transit| match &mut transit.message {
             PeerMessage::Progress(progress) if transit.from == 6 => progress.repair_epoch = 0,
             _ => {}
         });
-        assert_eq!(statuses[0].member_health[3..6], [RepairPending; 3]);
-        assert_eq!(statuses[0].fault_margin, 1, "is_silent: {is_silent}");
+        let ReplicaStatus { is_ready, fault_margin, member_health, .. } = &statuses[0];
+        assert_eq!(
+            (*is_ready, *fault_margin, &member_health[3..6]),
+            (true, -1, &[RepairPending; 3][..]),
+            "is_silent: {is_silent}, has_key_changes: {has_key_changes}"
+        );
     }
-}
-
-/// Three members replace their keys. For over 45 s, member 6 is down or claims to lack the changes.
-fn check_margin_after_key_changes(is_silent: bool) {
-    let mut plan = create_history_plan(7, 60 * SECOND, &[]);
-    for (bank, second) in [(5, 2), (4, 6), (3, 10)] {
-        plan.changes.push(PlannedChange {
-            start: second * SECOND,
-            bank,
-            kind: ChangeKind::Rotation,
-        });
-    }
-    if is_silent {
-        add_disruption(&mut plan, SECOND..60 * SECOND, create_fault(FaultKind::Crash, &[6]));
-    }
-    let statuses = collect_statuses(&plan, |transit| match &mut transit.message {
-        PeerMessage::Progress(progress) if transit.from == 6 => progress.repair_epoch = 0,
-        _ => {}
-    });
-    let ReplicaStatus { is_ready, fault_margin, member_health, .. } = &statuses[0];
-    let are_repaired =
-        member_health[..6].iter().all(|health| matches!(health, Healthy | RepairPending));
-    assert!(*is_ready && are_repaired, "{:?}", statuses[0]);
-    assert!(
-        *fault_margin >= 1,
-        "member 6 counts as several faults: fault_margin is {fault_margin}, member_health is {member_health:?}"
-    );
-}
-
-#[test]
-#[should_panic(expected = "member 6 counts as several faults")]
-fn silent_replica_that_misses_key_changes_counts_as_one_fault() {
-    check_margin_after_key_changes(true);
-}
-
-#[test]
-#[should_panic(expected = "member 6 counts as several faults")]
-fn replica_that_claims_to_lack_key_changes_counts_as_one_fault() {
-    check_margin_after_key_changes(false);
 }
 
 /// Members 1 to 3 claim to have pruned the blocks below 20, so the loss of one disk would destroy them.
