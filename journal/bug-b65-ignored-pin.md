@@ -13,8 +13,9 @@ Refusing such batches was no option. A batch belongs to no epoch, so voters cann
 
 **Cost.** Those payloads have the margin of their own mode until the background fetch ends. The faulty member causes that traffic, and is not named.
 
-**Open.** A model that tested this fix showed that the duty ends with the pin: a disk that is replaced later gets only its share of those payloads.
-To know which epochs were pinned, every scan of every coded cluster would have to read its blocks twice, or the replicated state would have to list them. We built neither.
-`wiped_member_stores_that_payload_again_after_the_pin_has_ended` is expected to fail.
+**After the pin.** A model that tested the first fix showed that the duty ended with the pin: a disk that was replaced later got only its share of those payloads. Now every
+scan of a stored block looks up its epoch's decision. The history fill stores the latest blocks first, so that decision may still be absent. The heights are then scanned again when it arrives.
+Counting an unknown decision as a pin would make each rebuild of a coded cluster copy the epoch at the fill's lower end. A scrub or a rebuild under `partial` or `coded` now reads
+each block twice, though not its batches. We did not measure that.
 
 **Tests.** `crates/lab/tests/simulation/pinned_replication.rs`. The simulator's check of custody now includes the pin.

@@ -77,7 +77,6 @@ fn pin_adds_no_copies_of_older_payloads() {
 }
 
 #[test]
-#[should_panic(expected = "replica 2 lacks a payload")] // journal/bug-b65-ignored-pin.md
 fn wiped_member_stores_that_payload_again_after_the_pin_has_ended() {
     has_payload_backlog(0..4 * SECOND, FaultKind::Wipe);
 }

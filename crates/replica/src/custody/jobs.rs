@@ -64,6 +64,8 @@ pub(crate) struct ScanResult {
     /// Only a scrub lists other duties than its own.
     pub missing_payloads: Vec<(Duty, MissingPayload)>,
     pub absent_heights: Vec<Height>,
+    /// The heights whose pin is unknown, each with the absent block that precedes it.
+    pub undecided_heights: Vec<(Height, Height)>,
     /// The heights beyond the limits of one scan, and those whose payloads it could not store.
     pub unscanned_heights: Vec<Height>,
     pub read_bytes: usize,
@@ -130,9 +132,14 @@ impl Scan {
             if checks_requests {
                 // A recent block precedes the pin by seconds at most, so it needs no search.
                 let (header, read_bytes) = (&inventory.block.header, &mut result.read_bytes);
-                let is_pinned = self.is_full_pinned
-                    && (recent.is_some()
-                        || pinned_epochs.contains_block(store, header, read_bytes));
+                let is_pinned = match recent {
+                    Some(_) => Ok(self.is_full_pinned),
+                    None => pinned_epochs.contains_block(store, header, read_bytes),
+                };
+                let is_pinned = is_pinned.unwrap_or_else(|absent_height| {
+                    result.undecided_heights.push((height, absent_height));
+                    self.is_full_pinned
+                });
                 let entries = inventory.block.entries.iter();
                 digests.extend(
                     entries

@@ -19,6 +19,7 @@ mod state;
 mod state_tests;
 mod survey;
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -87,6 +88,8 @@ pub(crate) struct Custody {
     submitted_requests: SubmittedRequests,
     /// Whether the consortium has pinned full replication. [`Duty::Party`] then covers all banks.
     pub is_full_pinned: bool,
+    /// The heights whose pin is unknown until the history fill stores the block that is the key.
+    undecided_heights: BTreeMap<Height, RangeInclusiveSet<Height>>,
     pub fetcher: PayloadFetcher<Purpose>,
     spot_checker: SpotChecker,
     controls: Vec<Control>,
@@ -137,6 +140,7 @@ impl Custody {
             recent_blocks: RecentBlocks::default(),
             submitted_requests: SubmittedRequests::default(),
             is_full_pinned: false,
+            undecided_heights: BTreeMap::new(),
             fetcher: PayloadFetcher::default(),
             spot_checker: SpotChecker::new(hash_value("spot-check-seed", &seed)),
             controls: Vec::new(),
@@ -347,6 +351,14 @@ impl Custody {
         let first_replaced = self.replacements.find_first_addition(&Replacements::default());
         self.get_queue(Duty::Substitute)
             .remove_heights(0..=first_replaced.map_or(last_height, |first| first - 1));
+        self.undecided_heights.retain(|absent_height, heights| {
+            let is_absent = self.absent_heights.contains(absent_height);
+            if !is_absent && *absent_height >= oldest_height {
+                let queue = &mut self.queues[Duty::Party as usize];
+                heights.iter().for_each(|run| queue.add_heights(run.clone()));
+            }
+            is_absent
+        });
         // Repair must not use up the reserve.
         if context.environment.is_disk_full {
             return;
@@ -567,6 +579,9 @@ impl Custody {
         self.has_new_gap |=
             result.absent_heights.iter().any(|height| !self.absent_heights.contains(height));
         self.absent_heights.extend(result.absent_heights.iter().map(|&height| height..=height));
+        for (height, absent_height) in result.undecided_heights {
+            self.undecided_heights.entry(absent_height).or_default().insert(height..=height);
+        }
         if duty == Duty::Scrub || result.missing_payloads.is_empty() {
             for (missing_duty, payload) in result.missing_payloads {
                 let height = payload.get_height();

@@ -3,34 +3,34 @@
 
 use std::collections::BTreeMap;
 
-use wulan_types::{BlockHeader, Epoch, Replication, Store};
+use wulan_types::{BlockHeader, Epoch, Height, Replication, Store};
 
 use super::jobs::estimate_read_bytes;
 
 /// Caches whether each epoch's decision has the pin.
 #[derive(Default)]
-pub(super) struct PinnedEpochs(BTreeMap<Epoch, bool>);
+pub(super) struct PinnedEpochs(BTreeMap<Epoch, Result<bool, Height>>);
 
 impl PinnedEpochs {
-    /// Returns whether the epoch of `header` was decided under the pin, and adds to `read_bytes`.
+    /// Returns whether the epoch of `header` was decided under the pin, or the height of the absent
+    /// block that ended the search. Adds to `read_bytes`.
     pub fn contains_block(
         &mut self,
         store: &dyn Store,
         header: &BlockHeader,
         read_bytes: &mut usize,
-    ) -> bool {
+    ) -> Result<bool, Height> {
         *self.0.entry(header.epoch).or_insert_with(|| {
             for height in (1..header.height).rev() {
-                // The decision is unknown, and a needless copy loses nothing.
-                let Some((block, _)) = store.read_block(height) else { return true };
+                let (block, _) = store.read_block(height).ok_or(height)?;
                 *read_bytes += estimate_read_bytes(&block);
                 if block.header.epoch < header.epoch && block.header.decision_digest.is_some() {
                     let mode =
                         block.decision.get_record().map(|record| record.input.pinned_replication);
-                    return mode == Some(Some(Replication::Full));
+                    return Ok(mode == Some(Some(Replication::Full)));
                 }
             }
-            false
+            Ok(false)
         })
     }
 }
