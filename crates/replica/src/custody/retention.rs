@@ -78,7 +78,8 @@ impl Claims<'_> {
         let is_worth_copying = common_height <= 1
             || 2 * latest_height.saturating_sub(end) < latest_height.saturating_sub(common_height)
             || !self.context.peers.select_peers(|peer| peer.progress.is_disk_full).is_empty();
-        let end = if is_worth_copying { end } else { end.min(self.get_exposed_height(mode)) };
+        let pruned_height = self.select_critical_height(mode, |holdings| holdings.oldest_height);
+        let end = if is_worth_copying { end } else { end.min(pruned_height) };
         self.get_first_copied_height()..end
     }
 
@@ -173,14 +174,28 @@ impl ReleaseLog {
         state: &CustodyState,
         certified_height: Height,
     ) -> Option<Height> {
-        // Otherwise members that release a block at the same time would each count on the others.
-        let context = claims.context;
+        let announced_height = self.find_announced_height(claims.context);
+        self.compute_limit(claims, state, certified_height, announced_height)
+    }
+
+    /// Returns the own release that the peers' claims follow. Otherwise members that release a block
+    /// at the same time would each count on the others.
+    fn find_announced_height(&self, context: &Context) -> Height {
         let mut claim_times: Vec<_> =
             context.keyring.get_peers().map(|id| context.peers.get_peer(id).holdings_at).collect();
         let index = claim_times.len() - context.get_committee().get_threshold(Threshold::Handshake);
-        let announced_height =
-            self.find_height(*claim_times.select_nth_unstable(index).1, CLAIM_DELAY);
-        self.compute_limit(claims, state, certified_height, announced_height)
+        self.find_height(*claim_times.select_nth_unstable(index).1, CLAIM_DELAY)
+    }
+
+    /// Returns whether other members may depend on an own share below `height`.
+    pub fn has_needed_shares(&self, claims: &Claims, state: &CustodyState, height: Height) -> bool {
+        let Some(partial_heights) = state.get_partial_heights() else { return false };
+        let announced_height = self.find_announced_height(claims.context);
+        (MODES.into_iter())
+            .filter_map(|mode| {
+                claims.find_first_shared_height(mode, &partial_heights, announced_height)
+            })
+            .any(|first| first < height)
     }
 
     /// Returns what the limit would be if this replica had announced the release of all its blocks.

@@ -112,6 +112,29 @@ fn start_without_disk_space_may_prune_only_spare_shares() {
     }
 }
 
+/// Members have pruned without an announcement, and two shares of a partial batch can be spared.
+#[test]
+fn unannounced_pruning_is_a_fault_until_the_other_members_have_copied_the_payloads() {
+    let has_needed_shares = |fixture: &mut Fixture, claimed_at| {
+        let mut releases = ReleaseLog::new(0);
+        releases.record_height(0, RELEASED_HEIGHT);
+        let (state, claims) = (fixture.state.clone(), fixture.receive_claims(claimed_at));
+        releases.has_needed_shares(&claims, &state, RELEASED_HEIGHT)
+    };
+    assert!(has_needed_shares(&mut Fixture::new(2), 0));
+    assert!(!has_needed_shares(&mut Fixture::new(2), 5 * SECOND));
+
+    let mut fixture = Fixture::new(3);
+    fixture.update_claims(0..3, |claim| claim.oldest_height = RELEASED_HEIGHT);
+    fixture.update_claims(3..10, |claim| claim.released_height = 850);
+    assert!(has_needed_shares(&mut fixture, 5 * SECOND));
+    fixture.context.keyring.own_id = 9;
+    assert_eq!(fixture.receive_claims(5 * SECOND).get_copy_heights(0, LATEST_HEIGHT), 850..900);
+    fixture.context.keyring.own_id = 0;
+    fixture.update_claims(3..10, |claim| claim.copied_heights[0] = RELEASED_HEIGHT - 1);
+    assert!(!has_needed_shares(&mut fixture, 5 * SECOND));
+}
+
 /// Each holder of a batch stores its emergency limit while no member has released a block.
 #[test]
 #[should_panic(expected = "the remaining shares do not survive f lost disks")]

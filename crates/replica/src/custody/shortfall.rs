@@ -137,6 +137,7 @@ impl Custody {
                 < claims.get_exposed_height(mode)
         };
         shortfall.lacks_history = self.is_archive_unavailable
+            || self.emergency_pruned_height > 0
             || !owed_blocks.is_empty()
             || first_incomplete <= self.due_height.min(certified_height)
             || (state.get_partial_heights().is_some() && MODES.into_iter().any(lacks_copies));
