@@ -12,8 +12,19 @@ a dispute, and the margin counts a greedy vertex cover of the disputes.
 
 **Cost and limits.** The margin returns only after the whole fill: about 33 s for 120 MB at 4 MB/s, instead of 1 s. One more
 message to each peer each second, and 17 bytes in `Progress`. A liar that really has old history, and delivers 10 blocks or 100 kB
-a second, prolongs a restore. History that at most f members retain is not covered: protecting it would let a liar fill every
-disk.
+a second, prolongs a restore.
+
+**History that at most f members retain.** The margin cannot cover it, for three reasons.
+
+- The margin is promised to be f minus the unhealthy members. With all members healthy it is f, however few of them retain a block.
+- The members of a pruning cluster do not prune in step, so the oldest block often has one copy. With four members and equal retentions of 3 MB, that was so in
+  16 of 40 samples under load. A margin of "copies minus one" would flap to 0 without any fault. Beside a single archive it would be 0 for good, and no disk could be replaced by it.
+- Giving such history f + 1 copies would let one member's setting, or its lie, override every other retention.
+
+Lowering the margin only at the member that retains the history has the first two flaws too, and leaves it false at the other banks. Archives at f + 1 members, or a backup, cover that history.
+
+**A member that dies or lies with `lacks_history`** counts once: it is unhealthy, so no dispute with it counts again. It is one of the f members whose claims
+hold pruning only for [a limited time or space](bug-b2-pruning-outruns-payee.md).
 
 **Tests.** `health::restored_member_counts_as_faulty_until_it_has_the_fully_replicated_history`,
 `health::pruned_history_is_owed_by_nobody_and_a_false_claim_of_it_counts_once`, `tests/history/test_seeded.py`.
