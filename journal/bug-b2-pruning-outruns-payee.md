@@ -8,9 +8,25 @@ lacked up to 5,235 remittances that all peers had pruned.
 **Fix.** Each member claims the lowest height that it still fetches, and peers keep it. A fetch is abandoned only when every peer
 has denied a retry. Overdue copies make the payee `missing_payloads`.
 
-**Cost and limits.** A disk may exceed its retention by one hour of traffic. A slow payee cannot be told from a liar, so a claim
-of at most f members holds a block only for an hour after its release, or a minute on a full disk. A payee that trails every
-peer's retention by more still loses remittances. Refusing its credits instead was not built: it would also stop the credits of a
-bank that rebuilds its disk.
+That first fix kept a block for at most f members only for an hour after its release, or a minute on a full disk, since a slow payee cannot be
+told from a liar. A payee could still trail by more, for two reasons of our own making: its background rate limited it, and it fetched the latest
+blocks first. Two changes followed.
 
-**Tests.** `test_pruning_waits_for_a_slow_payee`, `retention_tests::f_liars_delay_pruning_only_for_a_limited_time`.
+- Once f + 1 members have released a block whose requests it lacks, the payee ignores the background rate, and every other round starts at the oldest height.
+- Beyond the time limit, peers keep the blocks while they have spare disk space, as for [an absent archive](bug-k6-archive-gap.md).
+
+**Cost.** A liar can take an hour of traffic of each disk, or half of its spare space if that is more. A trailing payee may exceed `history_fill_bytes_per_s`.
+
+**What remains.** A payee still loses remittances if it cannot fetch them for over an hour and until the spare space of all peers is used up, or within
+a minute if all their disks are full. Its links are then slower than its credits, or its own disk is full.
+
+| Considered, and not built | Why |
+|---|---|
+| Hold without a limit, and refuse all work when the disks are full | One liar halts the ledger. |
+| Refuse only the credits of the trailing bank | It does not bound the hold, since the other banks' traffic goes on and history is pruned from its start. A terminal takes `busy` for overload and narrows its window for all its payments, so one liar would slow every bank that pays it. |
+| That with a refusal code of its own, and a second store for only what the payee is owed | This would close the rest, up to a quota for each member. It needs a new code in every client and in payment files, and lets a faulty replica block the credits of its bank. |
+
+**Tests.** `test_pruning_waits_for_a_slow_payee`, `test_payee_fetches_released_remittances_beyond_its_background_rate`, and in `retention_tests`:
+`f_liars_delay_pruning_only_for_a_limited_time`, `spare_space_keeps_the_blocks_of_a_payee_that_trails_all_retentions_by_hours` and
+`f_members_that_die_while_they_lack_history_delay_pruning_only_for_a_limited_time`. `payee_that_trails_all_retentions_by_an_hour_keeps_its_remittances`
+shows the limit without spare space, and is expected to fail.

@@ -27,6 +27,19 @@ def test_pruning_waits_for_a_slow_payee(tmp_path):
         assert cluster.assert_payments(1) == 120
 
 
+def test_payee_fetches_released_remittances_beyond_its_background_rate(tmp_path):
+    """At that rate the copies would take over half an hour."""
+    with Cluster(tmp_path, 4, "fixed:pbft:coded") as cluster:
+        for member in (0, 2, 3):
+            cluster.write_config(member, retention_bytes=RETENTION_BYTES)
+        cluster.write_config(1, fill_bytes_per_s=4_000)
+        cluster.start_replicas(cluster.members)
+        for _ in range(160):
+            cluster.pay_transfers(0, 1, 1, 50_000)
+        wait_for_pruning(cluster, [0, 2, 3])
+        assert cluster.assert_payments(1) == 160
+
+
 def test_two_short_retentions_do_not_endanger_what_the_others_retain(tmp_path):
     """Without the owner, one shard remains of the two that decode a remittance."""
     with Cluster(tmp_path, 4, "fixed:pbft:coded") as cluster:

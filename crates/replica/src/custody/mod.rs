@@ -86,6 +86,8 @@ pub(crate) struct Custody {
     assessment_limit: IntervalLimit,
     holdings_limit: IntervalLimit,
     releases: ReleaseLog,
+    /// The rounds of [`Duty::Party`] in a row at which f + 1 members had released a waiting height.
+    urgent_round_count: u64,
     recent_blocks: RecentBlocks,
     submitted_requests: SubmittedRequests,
     /// Whether the consortium has pinned full replication. [`Duty::Party`] then covers all banks.
@@ -140,6 +142,7 @@ impl Custody {
             assessment_limit: IntervalLimit::default(),
             holdings_limit: IntervalLimit::default(),
             releases: ReleaseLog::new(chain.height),
+            urgent_round_count: 0,
             recent_blocks: RecentBlocks::default(),
             submitted_requests: SubmittedRequests::default(),
             is_full_pinned: false,
@@ -392,7 +395,14 @@ impl Custody {
         // New blocks wait for the running round, and must not leave the holders' memory.
         let round_bytes = MAX_ROUND_BYTES.min(bytes_per_s.div_ceil(2));
         for duty in Duty::ALL {
+            // Peers wait only for a limited time for a payee, so it must not wait for its own rate limit.
+            let urgent_end = (self.get_queue(duty).find_lowest_round_end(retained_height))
+                .filter(|_| duty == Duty::Party);
+            // The other rounds keep a long check of old blocks from delaying the new ones.
+            let max_height = (urgent_end.filter(|_| self.urgent_round_count.is_multiple_of(2)))
+                .map_or(certified_height, |end| end.min(certified_height));
             let (max_missing_bytes, max_read_bytes) = match duty {
+                Duty::Party if urgent_end.is_some() => (MAX_ROUND_BYTES / 4, MIN_SCAN_BYTES),
                 Duty::NewShare => (MAX_ROUND_BYTES / 4, MIN_SCAN_BYTES),
                 // The current rate fixes the pause after a round, which must not outlast the load.
                 Duty::Scrub => (MAX_ROUND_BYTES / 4, MIN_SCAN_BYTES.min(bytes_per_s)),
@@ -400,7 +410,10 @@ impl Custody {
                 Duty::Substitute if is_replaced => continue,
                 _ => (round_bytes, MIN_SCAN_BYTES.max(round_bytes / 2)),
             };
-            if let Some(heights) = self.get_queue(duty).start_round(context.now, certified_height) {
+            if let Some(heights) = self.get_queue(duty).start_round(context.now, max_height) {
+                if duty == Duty::Party {
+                    self.urgent_round_count = urgent_end.map_or(0, |_| self.urgent_round_count + 1);
+                }
                 let (replacements, recent_blocks) =
                     (self.replacements.clone(), self.recent_blocks.clone());
                 let queue = &self.queues[duty as usize];
@@ -597,8 +610,9 @@ impl Custody {
             return self.get_queue(duty).finish_round();
         }
         // A new share is what its owner should have sent, so it adds no load.
-        let policy =
-            if duty == Duty::NewShare { FetchPolicy::Immediate } else { FetchPolicy::Background };
+        let is_immediate =
+            duty == Duty::NewShare || (duty == Duty::Party && self.urgent_round_count > 0);
+        let policy = if is_immediate { FetchPolicy::Immediate } else { FetchPolicy::Background };
         let missing = result.missing_payloads.into_iter().map(|(_, payload)| payload).collect();
         self.fetcher.start_fetch(now, Purpose::Repair(duty), policy, missing);
     }

@@ -160,6 +160,12 @@ impl RepairQueue {
         due_at.filter(|_| self.active.is_empty()).map(|time| time.max(self.next_round_at))
     }
 
+    /// Returns the end of a round over the lowest waiting heights, if they begin below `end_height`.
+    pub fn find_lowest_round_end(&self, end_height: Height) -> Option<Height> {
+        let first = *self.waiting.first()?.start();
+        (first < end_height).then_some(first + MAX_ROUND_HEIGHTS as Height - 1)
+    }
+
     /// Returns the heights of a new round, if one is due.
     pub fn start_round(&mut self, now: Micros, max_height: Height) -> Option<Vec<Height>> {
         self.get_deadline(max_height).filter(|&deadline| deadline <= now)?;
