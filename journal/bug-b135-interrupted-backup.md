@@ -10,7 +10,11 @@ payloads before it counts as healthy. Checking them at every start was rejected:
 long as reading the whole history takes.
 
 **Cost and limits.** One `stat` for each payload file in a listing. A crash between a write and its marker, or a restore with
-`rsync`'s numbered copies, also causes the full check. The length does not cover block files: a missing one is found by the listing,
-but an older version of one only by the scrub.
+`rsync`'s numbered copies, also causes the full check.
 
-**Test.** `a_current_marker_without_its_payload_files_resets_the_complete_heights`.
+**Block files.** The listing took each block file for complete, so a backup of one from before its gap was filled went unnoticed until the scrub. Reading the index of
+every file at each start would take hours for years of history. Instead, a file that lacks heights now lies in a directory that ends with `-partial`, and the complete
+one gets a new path. The listing reads each bucket that has only such files. A partial file of release 0.3.0 or earlier has no such mark.
+
+**Tests.** `a_current_marker_without_its_payload_files_resets_the_complete_heights`,
+`an_outdated_block_file_of_a_restored_archive_is_found_without_the_scrub`.

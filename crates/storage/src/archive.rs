@@ -212,12 +212,14 @@ impl Archive {
         let buckets = list_archived_buckets()
             .inspect_err(|_| _ = self.state.lock().archived.get_or_insert_default())?;
         let mut archived =
-            RangeInclusiveSet::from_iter(buckets.into_iter().map(get_bucket_heights));
+            RangeInclusiveSet::from_iter(buckets.keys().copied().map(get_bucket_heights));
         // A file that lacked heights may have been replaced. The manifest does not know the files
         // that were written after it or before its directory, which may be partial beside a gap.
         let mut doubtful_heights = self.manifest.get_manifest().archive_gaps;
         let run_ends = archived.iter().flat_map(|run| [*run.start(), *run.end()]);
         doubtful_heights.extend(run_ends.map(|height| height..=height));
+        let partial_buckets = buckets.into_iter().filter(|&(_, is_partial)| is_partial);
+        doubtful_heights.extend(partial_buckets.map(|(bucket, _)| get_bucket_heights(bucket)));
         let doubtful_buckets: BTreeSet<_> =
             doubtful_heights.iter().flat_map(list_buckets).collect();
         doubtful_heights.into_iter().for_each(|heights| archived.remove(heights));

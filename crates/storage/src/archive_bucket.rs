@@ -1,6 +1,6 @@
 //! The blocks of one bucket, merged from all of its archive files.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -30,11 +30,22 @@ impl BucketOpener {
         Self { directory, cluster_id: manifest.map(|manifest| manifest.cluster_id), owner }
     }
 
-    pub fn list_buckets(&self) -> io::Result<BTreeSet<BucketId>> {
+    /// See [`ArchiveDirectory::list_buckets`].
+    pub fn list_buckets(&self) -> io::Result<BTreeMap<BucketId, bool>> {
         self.directory.list_buckets(EXTENSION)
     }
 
     pub fn open_bucket(&self, bucket: BucketId) -> io::Result<ArchiveBucket> {
+        let opened = self.open_listed_files(bucket)?;
+        if opened.open_error.is_none() {
+            return Ok(opened);
+        }
+        // A complete file may have replaced a partial one since the listing.
+        self.directory.discard_listings();
+        self.open_listed_files(bucket)
+    }
+
+    fn open_listed_files(&self, bucket: BucketId) -> io::Result<ArchiveBucket> {
         let (mut files, mut open_error, mut foreign_path) = (Vec::new(), None, None);
         for path in self.directory.list_paths(bucket, EXTENSION)? {
             match ArchiveFile::open(path, bucket) {

@@ -2,9 +2,11 @@
 //!
 //! A file that is created again after a loss may hold less than its backup, so it must not get the
 //! same path. Each process therefore creates its files in directories of its own,
-//! `SHARD-GENERATION/BUCKET.EXTENSION`, and readers merge all files of a bucket.
+//! `SHARD-GENERATION/BUCKET.EXTENSION`, and readers merge all files of a bucket. A file that lacks
+//! heights of its bucket lies in `SHARD-GENERATION-partial`, so that its backup cannot pass for the
+//! complete file that follows it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::MetadataExt;
@@ -25,6 +27,7 @@ use crate::payload_files;
 /// count of payload writes, which identifies an old backup, and the total length of the payload
 /// files, which identifies an incomplete one.
 const MARKER_NAME: &str = ".wulan-archive";
+const PARTIAL_SUFFIX: &str = "-partial";
 /// Files that another process adds are found after this time.
 const LISTING_LIFETIME: Duration = Duration::from_secs(1);
 
@@ -57,6 +60,19 @@ fn parse_file_name(path: &Path) -> Option<(BucketId, &str)> {
 
 fn has_extension(path: &Path, extension: &str) -> bool {
     parse_file_name(path).is_some_and(|(_, found)| found == extension)
+}
+
+pub(crate) fn is_partial_file(path: &Path) -> bool {
+    let directory = path.parent().map(|directory| directory.as_os_str().as_encoded_bytes());
+    directory.is_some_and(|directory| directory.ends_with(PARTIAL_SUFFIX.as_bytes()))
+}
+
+/// Returns the path, in an existing directory, that replaces the allocated `path` for a partial file.
+pub(crate) fn create_partial_path(path: &Path) -> io::Result<PathBuf> {
+    let mut directory = path.parent().unwrap_or(path).as_os_str().to_owned();
+    directory.push(PARTIAL_SUFFIX);
+    create_directory(directory.as_ref())?;
+    Ok(Path::new(&directory).join(path.file_name().unwrap_or_default()))
 }
 
 pub(crate) struct ArchiveDirectory {
@@ -97,13 +113,14 @@ impl ArchiveDirectory {
         Ok(files.filter(|(bucket, _)| bucket / SHARD_SIZE == *shard).collect())
     }
 
-    /// Lists the buckets that have a file with `extension`.
-    pub fn list_buckets(&self, extension: &str) -> io::Result<BTreeSet<BucketId>> {
-        let mut buckets = BTreeSet::new();
+    /// Lists the buckets that have a file with `extension`, each with whether all of those are partial.
+    pub fn list_buckets(&self, extension: &str) -> io::Result<BTreeMap<BucketId, bool>> {
+        let mut buckets = BTreeMap::new();
         for shard in self.list_shards(|_| true)? {
             let files = Self::list_shard_files(&shard)?.into_iter();
-            let files = files.filter(|(_, path)| has_extension(path, extension));
-            buckets.extend(files.map(|(bucket, _)| bucket));
+            for (bucket, path) in files.filter(|(_, path)| has_extension(path, extension)) {
+                *buckets.entry(bucket).or_insert(true) &= is_partial_file(&path);
+            }
         }
         Ok(buckets)
     }

@@ -1,12 +1,12 @@
 //! Checks the files of one bucket of the archive, and adds blocks to it.
 
 use std::collections::BTreeSet;
-use std::io;
+use std::{fs, io};
 
 use wulan_types::{Height, Payload};
 
 use crate::archive_bucket::{ArchiveBucket, BucketOpener};
-use crate::archive_directory::ArchiveDirectory;
+use crate::archive_directory::{ArchiveDirectory, create_partial_path, is_partial_file};
 use crate::archive_file::{ArchiveFile, EXTENSION, write_archive_file};
 use crate::error::{PathContext, create_data_error};
 use crate::full_block::FullBlock;
@@ -123,11 +123,18 @@ impl<'a> BucketUpdate<'a> {
             });
             let written = write_archive_file(&path, blocks)?;
             // A file is replaced only by one with all that it, and so its backup, has ever held.
-            match self.files.find_intact_path() {
-                Some(intact_path) => written.commit_file(intact_path),
-                None if first_path.is_none() || restores_everything => written.commit_file(&path),
-                None => written.commit_file(&allocate_path()?),
+            let replaced_path =
+                self.files.find_intact_path().or(first_path.filter(|_| restores_everything));
+            let is_partial = written.heights.len() < get_bucket_heights(bucket).count();
+            if let Some(path) = replaced_path.filter(|path| is_partial || !is_partial_file(path)) {
+                return written.commit_file(path);
             }
+            let path = if first_path.is_some() { allocate_path()? } else { path };
+            let path = if is_partial { create_partial_path(&path)? } else { path };
+            let heights = written.commit_file(&path)?;
+            // A remaining one only takes space.
+            replaced_path.inspect(|path| _ = fs::remove_file(path));
+            Ok(heights)
         };
         let result = write_blocks();
         new_path.iter().for_each(|path| self.directory.finish_creation(path));

@@ -30,7 +30,7 @@ impl BlockReader {
             archive_directory.map(|path| BucketOpener::new(ArchiveDirectory::new(path), None));
         if let Some(archive) = &archive {
             std::fs::read_dir(&archive.directory.path).with_path(&archive.directory.path)?;
-            if let Some(bucket) = archive.list_buckets()?.pop_last() {
+            if let Some((bucket, _)) = archive.list_buckets()?.pop_last() {
                 let files = archive.open_bucket(bucket)?;
                 let heights = get_bucket_heights(bucket).filter(|&height| files.has_height(height));
                 last_height = heights.fold(last_height, Height::max);

@@ -127,7 +127,9 @@ impl HistoryReader {
         let live_heights = reader.manifest.oldest_height..=reader.last_height;
         reader.candidate_heights.extend(Some(live_heights).filter(|heights| !heights.is_empty()));
         let buckets = reader.archive.as_ref().map(BucketOpener::list_buckets).transpose()?;
-        reader.candidate_heights.extend(buckets.into_iter().flatten().map(get_bucket_heights));
+        reader
+            .candidate_heights
+            .extend(buckets.unwrap_or_default().into_keys().map(get_bucket_heights));
         Ok(reader)
     }
 

@@ -387,3 +387,36 @@ fn a_payload_file_without_readable_metadata_does_not_disable_the_archive() {
     append_with_snapshots(&mut harness, &Chain::new(200), 1..=550);
     assert!(wait_for_pruning(&harness) > 256);
 }
+
+#[test]
+fn an_outdated_block_file_of_a_restored_archive_is_found_without_the_scrub() {
+    let [directory, archive, backup] = [(); 3].map(|()| tempdir().unwrap());
+    let chain = Chain::new(200);
+    let mut harness = Harness::open(directory.path(), &create_copying_config(archive.path()));
+    harness.append_blocks(&chain, 1..=300);
+    harness.commit_snapshot(400);
+    harness.append_blocks(&chain, 401..=800);
+    wait_until(|| find_files(archive.path(), "archive").len() == 3);
+    drop(harness);
+    crate::harness::copy_directory(archive.path(), backup.path());
+
+    let harness = Harness::open(directory.path(), &create_copying_config(archive.path()));
+    for height in (301..=400).rev() {
+        let filled = chain.create_block(height);
+        harness.store.fill_history(filled.block, filled.certificate, filled.batches).unwrap();
+    }
+    harness.store.sync_history().unwrap();
+    drop(harness);
+    let mut harness = Harness::open(directory.path(), &create_archiving_config(archive.path()));
+    append_with_snapshots(&mut harness, &chain, 801..=1_000);
+    assert!(wait_for_pruning(&harness) > 512);
+    harness.commit_snapshot(1_001);
+    drop(harness);
+    assert_eq!(find_bucket_files(archive.path(), "000000000001.archive").len(), 1);
+
+    let config = StorageConfig { scrub_bytes_per_s: 0, ..create_archiving_config(backup.path()) };
+    let harness = Harness::open(directory.path(), &config);
+    wait_until(|| {
+        harness.store.list_absent_heights().is_some_and(|runs| runs.contains(&(301..=400)))
+    });
+}
