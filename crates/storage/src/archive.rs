@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use rangemap::RangeInclusiveSet;
 use wulan_types::{Batch, BatchId, Block, BlockCertificate, Height};
 
-use crate::archive_access::ArchiveAccess;
+use crate::archive_access::{ArchiveAccess, CALL_TIMEOUT, UPDATE_TIMEOUT};
 use crate::archive_bucket::{ArchiveBucket, BucketOpener};
 use crate::archive_directory::ArchiveDirectory;
 use crate::archive_file;
@@ -313,6 +313,7 @@ impl Archive {
         if !self.state.lock().is_archived(height) {
             return None;
         }
+        let _call = self.access.watch_call(CALL_TIMEOUT);
         let read_files =
             |files: Arc<ArchiveBucket>| files.has_height(height).then(|| read(&files).ok())?;
         let (bucket, cached_bucket) = (get_bucket(height), self.cached_bucket.lock().clone());
@@ -382,6 +383,7 @@ impl Archive {
             return Ok(false);
         };
         let (_guard, heights) = (self.update_lock.lock(), get_bucket_heights(bucket));
+        let _call = self.access.watch_call(UPDATE_TIMEOUT);
         // The first update of a bucket copies the payloads that it has by then.
         if self.find_next_archived(*heights.start()).is_some_and(|first| heights.contains(&first)) {
             self.payloads.copy_bucket(bucket, needs_verification).inspect_err(|_| {
@@ -469,6 +471,7 @@ impl Archive {
         verified_heights: Option<RangeInclusive<Height>>,
     ) -> io::Result<()> {
         let _guard = self.update_lock.lock();
+        let _call = self.access.watch_call(UPDATE_TIMEOUT);
         self.opener.directory.check_volume()?;
         self.opener.directory.discard_listings();
         let result = self.update_files(bucket, verified_heights);

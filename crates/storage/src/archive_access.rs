@@ -1,7 +1,7 @@
 //! Runs the archive calls of jobs on threads of their own, because a call to a hung volume, such as
 //! a hard NFS mount, never returns.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
@@ -11,18 +11,32 @@ use parking_lot::Mutex;
 use crate::archive_directory::ArchiveDirectory;
 
 const THREAD_COUNT: usize = 4;
-const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// An update reads and writes a whole bucket.
+pub(crate) const UPDATE_TIMEOUT: Duration = Duration::from_secs(60);
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 struct State {
-    /// When each unfinished call started, in order.
-    start_times: BTreeMap<u64, Instant>,
+    /// The deadline and the number of each unfinished call.
+    deadlines: BTreeSet<(Instant, u64)>,
     call_count: u64,
     is_probing: bool,
     probed_at: Option<Instant>,
     has_probe_failed: bool,
     is_hung: bool,
+}
+
+/// Marks a call as unfinished until it is dropped.
+pub(crate) struct CallGuard {
+    state: Arc<Mutex<State>>,
+    key: (Instant, u64),
+}
+
+impl Drop for CallGuard {
+    fn drop(&mut self) {
+        self.state.lock().deadlines.remove(&self.key);
+    }
 }
 
 pub(crate) struct ArchiveAccess {
@@ -38,13 +52,23 @@ impl ArchiveAccess {
         Ok(Self { directory, threads: threads.map_err(io::Error::other)?, state: Arc::default() })
     }
 
-    fn start_call(&self, state: &mut State, call: impl FnOnce() + Send + 'static) {
-        let (shared_state, id) = (self.state.clone(), state.call_count);
+    fn create_guard(&self, state: &mut State, timeout: Duration) -> CallGuard {
+        let key = (Instant::now() + timeout, state.call_count);
         state.call_count += 1;
-        state.start_times.insert(id, Instant::now());
+        state.deadlines.insert(key);
+        CallGuard { state: self.state.clone(), key }
+    }
+
+    /// For a background thread, which calls the volume itself. One file can hang while the probe passes.
+    pub fn watch_call(&self, timeout: Duration) -> CallGuard {
+        self.create_guard(&mut self.state.lock(), timeout)
+    }
+
+    fn start_call(&self, state: &mut State, call: impl FnOnce() + Send + 'static) {
+        let guard = self.create_guard(state, CALL_TIMEOUT);
         self.threads.spawn_fifo(move || {
             call();
-            shared_state.lock().start_times.remove(&id);
+            drop(guard);
         });
     }
 
@@ -74,11 +98,11 @@ impl ArchiveAccess {
                 (state.is_probing, state.has_probe_failed) = (false, has_failed);
             });
         }
-        let oldest_start = state.start_times.values().next();
-        let is_hung = oldest_start.is_some_and(|time| time.elapsed() >= CALL_TIMEOUT);
+        let is_hung =
+            state.deadlines.first().is_some_and(|&(deadline, _)| deadline <= Instant::now());
         if !std::mem::replace(&mut state.is_hung, is_hung) && is_hung {
             let directory = self.directory.path.display();
-            tracing::error!(%directory, "the archive has not answered for {CALL_TIMEOUT:?}");
+            tracing::error!(%directory, "the archive has not answered for at least {CALL_TIMEOUT:?}");
         }
         is_hung
     }

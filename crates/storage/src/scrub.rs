@@ -9,6 +9,7 @@ use wulan_types::Height;
 
 use crate::StorageConfig;
 use crate::archive::Archive;
+use crate::archive_access::UPDATE_TIMEOUT;
 use crate::history::History;
 use crate::manifest::ManifestFile;
 use crate::payload_files::PayloadFiles;
@@ -79,6 +80,7 @@ impl Scrubber {
                 self.history.read_full_block(height),
                 archive.and_then(|archive| archive.read_full_block(height)),
             ];
+            let _call = archive.map(|archive| archive.access.watch_call(UPDATE_TIMEOUT));
             byte_count += BLOCK_COST_BYTES
                 + self.payloads.check_height(height, copies[1].is_some())
                 + copies.iter().flatten().map(|copy| copy.estimate_bytes()).sum::<u64>();

@@ -312,18 +312,42 @@ fn another_clusters_file_of_a_pruned_bucket_is_not_served_and_stops_pruning() {
     assert!(harness.store.read_block(10).is_some());
 }
 
+fn hang_first_file(archive: &Path) {
+    // Opening a FIFO blocks until it has a writer.
+    let path = &find_bucket_files(archive, "000000000000.archive")[0];
+    // The rename is atomic, so no concurrent listing caches the file as missing.
+    let fifo_path = archive.join("fifo");
+    assert!(std::process::Command::new("mkfifo").arg(&fifo_path).status().unwrap().success());
+    fs::rename(fifo_path, path).unwrap();
+}
+
+#[test]
+fn a_file_that_hangs_only_the_scrub_is_reported_and_does_not_block_the_shutdown() {
+    let (directory, archive, chain) = (tempdir().unwrap(), tempdir().unwrap(), Chain::new(200));
+    let config = StorageConfig {
+        scrub_bytes_per_s: 10_000_000,
+        scrub_interval_s: 0,
+        ..create_copying_config(archive.path())
+    };
+    let mut harness = Harness::open(directory.path(), &config);
+    append_with_snapshots(&mut harness, &chain, 1..=550);
+    wait_until(|| find_files(archive.path(), "archive").len() == 2);
+    hang_first_file(archive.path());
+    let thread = std::thread::spawn(move || {
+        wait_until(|| harness.store.is_archive_unavailable());
+        drop(harness);
+    });
+    wait_until(|| thread.is_finished());
+    thread.join().unwrap();
+}
+
 #[test]
 fn a_hung_archive_is_reported_and_blocks_neither_reads_nor_the_shutdown() {
     let (directory, archive, chain) = (tempdir().unwrap(), tempdir().unwrap(), Chain::new(200));
     let mut harness = Harness::open(directory.path(), &create_archiving_config(archive.path()));
     append_with_snapshots(&mut harness, &chain, 1..=550);
     assert!(wait_for_pruning(&harness) > 256);
-    // Opening a FIFO blocks until it has a writer.
-    let path = &find_bucket_files(archive.path(), "000000000000.archive")[0];
-    // The rename is atomic, so no concurrent listing caches the file as missing.
-    let fifo_path = archive.path().join("fifo");
-    assert!(std::process::Command::new("mkfifo").arg(&fifo_path).status().unwrap().success());
-    fs::rename(fifo_path, path).unwrap();
+    hang_first_file(archive.path());
     let thread = std::thread::spawn(move || {
         assert_eq!(harness.store.read_block(10), None);
         assert!(get_health(&harness).is_pruning_blocked);
