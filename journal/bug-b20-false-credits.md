@@ -16,3 +16,17 @@ measured.
 
 **Test.** `a_page_with_a_wrong_outcome_scope_or_order_causes_a_failover` and `one_replica_cannot_omit_invent_skip_or_stall_rows` in
 `crates/client/tests/agreement.rs`.
+
+## Pruned blocks
+
+Where f + 1 replicas had pruned a block, any one replica's page counted, so any member could hide a bank's old credits. `read_page` now
+takes a single page only from the home replica, and otherwise fails with `too_old`. A search for one row, by a pacs.004 or a late return,
+still takes any archive, since it proves what it finds and pays nothing on an absence.
+
+**Cost.** A bank reads blocks that at most f other members hold only by naming one of them with `--replica`.
+
+**What remains.** The home replica itself can omit rows there. A client that gets one page and n - 1 times `too_old` cannot tell a correct
+sole archive from a lying one: no header commits to a bank's rows, and a terminal may not see the other entries of a block. Refusing both
+would make the bank's own archive unreadable, which is the loss that B4 fixed. `rebuild-statement` checks that archive's whole blocks.
+
+**Test.** `one_archive_cannot_omit_rows_of_pruned_blocks`. `the_home_archive_cannot_omit_rows_of_pruned_blocks` is expected to fail.

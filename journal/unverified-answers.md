@@ -25,7 +25,7 @@ It asks the rest after a refusal, a disagreement or 250 ms, and repeats each que
 
 | Answer | Why |
 |---|---|
-| Completeness of a page whose blocks f + 1 replicas have pruned | One archive may be the only copy. The home replica's is preferred, each row is still checked and proven, and the page must end in a pruned block. |
+| Completeness of a page whose blocks f + 1 replicas have pruned | The bank's own archive may be the only copy. Only the home replica is trusted so, each row is still checked and proven, and the page must end in a pruned block. |
 | Open net positions, and balances in a table | They differ between heights, and no client acts on them. `balance` and closed days give proofs. |
 | The background refresh of keys in a process's first minute | It would open f + 1 connections for every command. An unknown signature, a statement and `members` each cause a further refresh. |
 | Anything over HTTP | The API speaks for one replica. The manual says what the caller must compare. |

@@ -197,7 +197,7 @@ async fn print_pages(
             Err(error) => {
                 let advice = match error {
                     ClientError::Refused(Refusal::TooOld) => format!(
-                        "The replicas asked have pruned or lack block {}. Skip pruned blocks with --start oldest. A clock that is over 60 s slow has the same effect.",
+                        "The replicas asked have pruned or lack block {}, or too few hold it to confirm its rows. Name a replica whose archive you trust with --replica, or skip pruned blocks with --start oldest. A clock that is over 60 s slow has the same effect.",
                         start.height.max(1)
                     ),
                     _ => String::new(),

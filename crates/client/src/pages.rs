@@ -65,6 +65,16 @@ fn is_pruned(poll: &ReplicaPoll) -> bool {
     poll.count_refusals(Refusal::TooOld) >= poll.get_threshold(Threshold::Refusal)
 }
 
+/// Whose page suffices alone for blocks that f + 1 replicas have pruned.
+#[derive(Clone, Copy)]
+pub(crate) enum AcceptedArchive {
+    None,
+    /// The bank's own, or the one that the user has chosen.
+    Home,
+    /// Only for a caller that concludes nothing from the absence of a row.
+    Any,
+}
+
 enum SelectedPage {
     Agreed(Page),
     /// One replica's.
@@ -75,7 +85,7 @@ enum SelectedPage {
 fn select_page(
     poll: &ReplicaPoll,
     start: EntryPosition,
-    accepts_one_archive: bool,
+    accepted_archive: AcceptedArchive,
 ) -> Option<SelectedPage> {
     let pages = list_pages(poll);
     let prefix = find_common_prefix(&pages, poll.get_threshold(Threshold::ExecutionResult))
@@ -92,10 +102,16 @@ fn select_page(
     // Once a correct replica has pruned these blocks, one archive may hold the only copy.
     let has_progress =
         |page: &Page| !page.rows.is_empty() || page.next.height > start.height.max(1);
+    let has_home_page = poll.get_home_result().is_some_and(Result::is_ok);
+    let accepted_count = match accepted_archive {
+        AcceptedArchive::None => 0,
+        AcceptedArchive::Home => has_home_page.into(),
+        AcceptedArchive::Any => pages.len(),
+    };
     let archived_page =
-        (pages.iter().find(|page| accepts_one_archive && is_pruned(poll) && has_progress(page)))
+        (pages.iter().take(accepted_count).find(|page| is_pruned(poll) && has_progress(page)))
             .map(|&page| SelectedPage::Archived(Page { is_complete: false, ..page.clone() }));
-    if archived_page.is_some() && poll.get_home_result().is_some_and(Result::is_ok) {
+    if archived_page.is_some() && has_home_page {
         return archived_page;
     }
     prefix.map(SelectedPage::Agreed).or(archived_page).filter(|_| poll.has_all_prompt_results())
@@ -114,19 +130,44 @@ fn select_oldest_page(poll: &ReplicaPoll) -> Option<Page> {
 }
 
 impl Client {
-    /// Reads up to `row_limit` rows. f + 1 replicas agree on them and on `next`, unless replicas
-    /// have pruned their blocks. A replica ends a page after a few milliseconds, so this continues
-    /// until the page is full or complete, or the query timeout has passed.
+    /// Reads up to `row_limit` rows. f + 1 replicas agree on them and on `next`. For blocks that
+    /// f + 1 have pruned, the home replica's page suffices, but no other single replica's.
     pub async fn read_page(
         &self,
         scope: PageScope,
         start: EntryPosition,
         row_limit: u32,
     ) -> Result<Page, ClientError> {
+        self.fill_page(scope, start, row_limit, AcceptedArchive::Home).await
+    }
+
+    /// Like [`Self::read_page`], but any one replica may supply pruned blocks, and so omit their
+    /// rows. It serves to find a row, not to show that there is none.
+    pub async fn search_page(
+        &self,
+        scope: PageScope,
+        start: EntryPosition,
+        row_limit: u32,
+    ) -> Result<Page, ClientError> {
+        self.fill_page(scope, start, row_limit, AcceptedArchive::Any).await
+    }
+
+    /// A replica ends a page after a few milliseconds, so this continues until the page is full or
+    /// complete, or the query timeout has passed.
+    async fn fill_page(
+        &self,
+        scope: PageScope,
+        start: EntryPosition,
+        row_limit: u32,
+        accepted_archive: AcceptedArchive,
+    ) -> Result<Page, ClientError> {
         let (mut page, started_at) = (Page { next: start, ..Page::default() }, Instant::now());
         let mut missing_count = row_limit.clamp(1, MAX_PAGE_ROWS);
         loop {
-            let part = match self.read_agreed_page(scope, page.next, missing_count, true).await {
+            let part = match self
+                .read_agreed_page(scope, page.next, missing_count, accepted_archive)
+                .await
+            {
                 Ok(part) => part,
                 // The next call reports the error.
                 Err(_) if page.next != start => return Ok(page),
@@ -145,13 +186,12 @@ impl Client {
         }
     }
 
-    /// With `accepts_one_archive`, one replica's page suffices for blocks that f + 1 have pruned.
     pub(crate) async fn read_agreed_page(
         &self,
         scope: PageScope,
         start: EntryPosition,
         row_limit: u32,
-        accepts_one_archive: bool,
+        accepted_archive: AcceptedArchive,
     ) -> Result<Page, ClientError> {
         let mut poll = ReplicaPoll::new(self, scope.create_query(start, row_limit));
         loop {
@@ -160,7 +200,7 @@ impl Client {
                 EntryPosition::OLDEST_RETAINED => {
                     select_oldest_page(&poll).map(SelectedPage::Agreed)
                 }
-                _ => select_page(&poll, start, accepts_one_archive),
+                _ => select_page(&poll, start, accepted_archive),
             };
             match page {
                 Some(SelectedPage::Agreed(page)) => return Ok(page),

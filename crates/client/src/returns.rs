@@ -5,6 +5,7 @@ use wulan_types::{
     Refusal, Request, ReturnOrder, StatementRow,
 };
 
+use crate::pages::AcceptedArchive;
 use crate::settlement::FIRST_BACKOFF;
 use crate::{Client, ClientError, Cluster};
 
@@ -57,10 +58,9 @@ impl Client {
         let (scope, mut pruning_error) = (PageScope::Account(payment.from), None);
         while start < end {
             // One archive suffices to find the return, but not to show that there is none.
-            let page = match self
-                .read_agreed_page(scope, start, MAX_PAGE_ROWS, pruning_error.is_some())
-                .await
-            {
+            let archive =
+                pruning_error.as_ref().map_or(AcceptedArchive::None, |_| AcceptedArchive::Any);
+            let page = match self.read_agreed_page(scope, start, MAX_PAGE_ROWS, archive).await {
                 Err(error @ ClientError::Refused(Refusal::TooOld)) if pruning_error.is_none() => {
                     pruning_error = Some(error);
                     continue;

@@ -158,7 +158,12 @@ async fn a_page_is_too_old_only_if_the_home_replica_lacks_it_too() {
         .await;
         let timeout = if home_refusal.is_some() { Duration::from_secs(1) } else { TIMEOUT };
         let client = create_client(&keys, timeout);
-        match client.read_page(PageScope::Bank(0), create_position(1), 2).await {
+        let (scope, start) = (PageScope::Bank(0), create_position(1));
+        let result = match holder {
+            Some(3) => client.search_page(scope, start, 2).await,
+            _ => client.read_page(scope, start, 2).await,
+        };
+        match result {
             Ok(page) if holder.is_some() => assert_eq!(page.rows.len(), 2),
             Err(ClientError::Timeout) if home_refusal.is_some() => {}
             Err(ClientError::Refused(Refusal::TooOld))
@@ -216,10 +221,11 @@ async fn one_archive_cannot_skip_blocks_that_others_retain() {
         })
         .await;
         let (client, start) = (create_client(&keys, TIMEOUT), create_position(1));
-        assert_eq!(
-            client.read_page(PageScope::Bank(0), start, 100).await.unwrap(),
-            create_page(start)
-        );
+        let result = match liar {
+            0 => client.read_page(PageScope::Bank(0), start, 100).await,
+            _ => client.search_page(PageScope::Bank(0), start, 100).await,
+        };
+        assert_eq!(result.unwrap(), create_page(start));
     }
 }
 
@@ -257,16 +263,27 @@ async fn an_empty_page_of_one_archive_must_finish_a_block() {
     })
     .await;
     let result =
-        create_client(&keys, TIMEOUT).read_page(PageScope::Bank(0), create_position(1), 1).await;
+        create_client(&keys, TIMEOUT).search_page(PageScope::Bank(0), create_position(1), 1).await;
     assert!(matches!(result, Err(ClientError::Refused(Refusal::TooOld))), "{result:?}");
 }
 
-/// Known issue: `journal/unverified-answers.md`.
+#[tokio::test]
+async fn one_archive_cannot_omit_rows_of_pruned_blocks() {
+    check_omission_of_pruned_rows(2).await;
+}
+
+/// Known issue: `journal/bug-b20-false-credits.md`.
 #[tokio::test]
 #[should_panic(expected = "pruned rows are skipped")]
-async fn one_archive_cannot_omit_rows_of_pruned_blocks() {
-    let keys = start_refusing_servers(|keyring, _| match keyring.own_id {
-        2 => Ok(QueryAnswer::Page(Page { next: create_position(10), ..Page::default() })),
+async fn the_home_archive_cannot_omit_rows_of_pruned_blocks() {
+    check_omission_of_pruned_rows(0).await;
+}
+
+async fn check_omission_of_pruned_rows(liar: ReplicaId) {
+    let keys = start_refusing_servers(move |keyring, _| match keyring.own_id {
+        id if id == liar => {
+            Ok(QueryAnswer::Page(Page { next: create_position(10), ..Page::default() }))
+        }
         _ => Err(Refusal::TooOld),
     })
     .await;

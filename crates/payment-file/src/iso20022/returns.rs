@@ -151,7 +151,7 @@ async fn locate_credits(
     let Some(key) = indexes.keys().next() else { return Ok(()) };
     let scope = PageScope::Bank(key.payee_bank);
     let read_page = |start, row_limit| async move {
-        match client.read_page(scope, start, row_limit).await {
+        match client.search_page(scope, start, row_limit).await {
             Err(ClientError::Refused(Refusal::TooOld)) => Ok(None),
             result => result.map(Some),
         }
