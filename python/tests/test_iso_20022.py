@@ -139,17 +139,7 @@ def test_a_changed_map_does_not_reject_a_settled_transaction(pay_text, tmp_path)
     assert read_fields(path, "TxInfAndSts", "TxSts") == [("ACSC",)]
 
 
-@pytest.mark.parametrize(
-    ("number", "name"),
-    [
-        (31, "message.xml"),
-        pytest.param(
-            32,
-            "copy.xml",
-            marks=pytest.mark.xfail(strict=True, reason="journal/bug-k8-rjct-is-retried.md"),
-        ),
-    ],
-)
+@pytest.mark.parametrize(("number", "name"), [(31, "message.xml"), (32, "copy.xml")])
 def test_a_rejected_transaction_stays_rejected(pay_text, tmp_path, number, name):
     text = format_pacs_008((number, "1", "invoice", IBAN))
     (tmp_path / "map.csv").write_text(ACCOUNT_MAP.replace("1-2", "1-999999"))
@@ -157,6 +147,15 @@ def test_a_rejected_transaction_stays_rejected(pay_text, tmp_path, number, name)
     (tmp_path / "map.csv").write_text(ACCOUNT_MAP)
     for _ in range(2):
         assert pay_text(text, name=name).transactions[0].code == "unknown_account"
+
+
+def test_a_rejection_that_the_ledger_cannot_record_is_pending(pay_text):
+    text = format_pacs_008((33, "1"))
+    path = pay_text(text, bank=2).status_report_path
+    assert read_fields(path, "FIToFIPmtStsRpt", "GrpSts", "TxSts", "Cd") == [
+        ("PDNG", "PDNG", "AG01")
+    ]
+    assert pay_text(text).transactions[0].status == "settled"
 
 
 def test_a_rejection_outlasts_other_messages_at_its_path(pay_text, tmp_path):

@@ -248,10 +248,18 @@ impl Ledger {
             fingerprint,
             nonce,
         });
-        let result = self.state.apply_operation(key_row, authority, request, payment, position);
-        Ok(Some(result.unwrap_or_else(|rejection| {
-            let repeat_outcome = self.state.apply_repeat(authority, request, payment);
-            repeat_outcome.unwrap_or(Outcome::Rejected(rejection))
+        let state = &mut self.state;
+        let rejection_key = state.find_rejection_key(authority, request);
+        let result = (rejection_key.map_or(Ok(()), |key| state.require_no_rejection(key)))
+            .and_then(|()| state.apply_operation(key_row, authority, request, payment, position));
+        Ok(Some(result.unwrap_or_else(|reason| {
+            state.apply_repeat(authority, request, payment).unwrap_or_else(|| {
+                Outcome::Rejected(
+                    rejection_key.map_or(reason, |key| {
+                        state.record_rejection(key_row, key, reason, position)
+                    }),
+                )
+            })
         })))
     }
 

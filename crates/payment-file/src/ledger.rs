@@ -9,8 +9,8 @@ use wulan_client::{
     Client, ClientError, Cluster, ReferenceStatuses, Settlement, tag_idempotent_nonce,
 };
 use wulan_types::{
-    CreditReturn, Currency, Digest, EntryPosition, Micros, Outcome, Parameters, QueryAnswer,
-    QueryKind, Receipt, Reference, Refusal, Rejection, Request, RequestId, ReturnLink,
+    CreditReturn, Currency, Digest, EntryPosition, FINAL_NONCE_TAG, Micros, Outcome, Parameters,
+    QueryAnswer, QueryKind, Receipt, Reference, Refusal, Rejection, Request, RequestId, ReturnLink,
 };
 
 use crate::list::{Payment, Row};
@@ -180,7 +180,10 @@ impl Ledger for ClusterLedger {
     }
 
     async fn sign_row(&self, row: Row, tag: u32) -> Result<(RequestId, Request), ClientError> {
-        let nonce = tag_idempotent_nonce(u64::from(tag) << u32::BITS);
+        let nonce = match u64::from(tag) << u32::BITS {
+            nonce if row.has_status_report => nonce | u64::from(FINAL_NONCE_TAG),
+            nonce => tag_idempotent_nonce(nonce),
+        };
         let client = self.client.clone();
         let sign_request = move || {
             let remittance = row.payment.remittance.as_bytes();

@@ -7,6 +7,7 @@
 
 mod amount;
 mod batch;
+mod conflicts;
 mod csv_reader;
 mod deadlines;
 mod file_lock;

@@ -56,6 +56,8 @@ pub struct Row {
     pub line: u64,
     pub payment: Payment,
     pub reference: Reference,
+    /// Whether it is a transaction of a message, whose rejection the ledger is to record.
+    pub has_status_report: bool,
     /// Covers the payment, and either the reference or the batch id and the unsent cells.
     pub(crate) content_hash: u64,
     /// Present if the payment returns a credit.
@@ -164,7 +166,7 @@ impl PaymentList {
 
     /// Returns whether no rerun sends a row with this rejection. A status report states RJCT as final.
     pub(crate) fn is_final_rejection(&self, reason: Rejection) -> bool {
-        reason == Rejection::ReferenceConflict || self.message.is_some()
+        reason == Rejection::ReferenceConflict || (self.message.is_some() && reason.is_recordable())
     }
 
     /// A batch numbers remittances that differ only in their Unicode form as equal.
@@ -250,7 +252,17 @@ impl<'a> ListBuilder<'a> {
             }
             _ => bail!("expected either a reference or a batch id"),
         };
-        self.push_row(Row { line, payment, reference, content_hash, credit_return: None }, cells)
+        self.push_row(
+            Row {
+                line,
+                payment,
+                reference,
+                has_status_report: false,
+                content_hash,
+                credit_return: None,
+            },
+            cells,
+        )
     }
 
     /// Adds a row for `credit_return`, which was created with `remittance`.
@@ -266,7 +278,8 @@ impl<'a> ListBuilder<'a> {
         let ReferencedTransfer { from, to, amount, reference, .. } = content;
         let payment = Payment { from, to, amount, remittance };
         let credit_return = Some(Box::new(credit_return));
-        let row = Row { line, payment, reference, content_hash, credit_return };
+        let row =
+            Row { line, payment, reference, has_status_report: false, content_hash, credit_return };
         // The proof of the credit leaves less space for the remittance than a transfer has.
         let id = RequestId { terminal: PublicKey::default(), created_at: 1, nonce: 1 };
         let (operation, remittance) = (row.create_operation(), row.payment.remittance.as_bytes());

@@ -132,6 +132,12 @@ impl RowResult {
         matches!(self.code, Some(Code::Rejection(_)))
     }
 
+    /// Returns whether an entry has rejected the row so that no delivery of its message pays it.
+    pub fn is_recorded_rejection(&self) -> bool {
+        matches!(self.code, Some(Code::Rejection(reason)) if reason.is_recordable())
+            && self.position.is_some()
+    }
+
     /// A request under a reference that is known to have settled could only pay again.
     pub(crate) fn needs_request(&self) -> bool {
         !self.is_final() && self.position.is_none()

@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Error, Result};
 
 use crate::RunError;
+use crate::conflicts::record_conflicts;
 use crate::file_lock::FileLock;
 use crate::iso20022::write_status_report;
 use crate::ledger::Ledger;
@@ -186,12 +187,26 @@ impl<L: Ledger> Run<L> {
     ) -> Report {
         let (mut stop_reason, mut write_error) = (None, None);
         let indexes: Vec<_> = self.plan.list_unpaid_indexes().collect();
-        if !indexes.is_empty() {
-            let Plan { list, results, deadlines, .. } = &mut self.plan;
-            let interrupt = Box::pin(interrupt);
+        let Plan { list, results, deadlines, .. } = &mut self.plan;
+        let conflict_indexes = Vec::from_iter((0..results.len()).filter(|&index| {
+            let result = &results[index];
+            list.message.is_some() && result.is_ledger_rejection() && result.position.is_none()
+        }));
+        if !indexes.is_empty() || !conflict_indexes.is_empty() {
+            let mut interrupt = std::pin::pin!(interrupt);
+            let signal = Box::pin(interrupt.as_mut());
             let payer =
-                Payer::new(&self.ledger, list, results, *deadlines, interrupt, report_progress);
+                Payer::new(&self.ledger, list, results, *deadlines, signal, report_progress);
             stop_reason = payer.pay_rows(indexes).await;
+            let can_continue = matches!(stop_reason, None | Some(StopReason::LateReturn));
+            if can_continue && !conflict_indexes.is_empty() {
+                tokio::select! {
+                    () = interrupt => stop_reason = Some(StopReason::Interrupted),
+                    result = record_conflicts(&self.ledger, list, results, conflict_indexes) => {
+                        stop_reason = result.err().or(stop_reason);
+                    }
+                }
+            }
             write_error = self.write_results(|index| self.plan.results[index]).err();
         }
         let Plan { list, results, paths, .. } = self.plan;

@@ -106,6 +106,12 @@ pub enum Rejection {
 }
 
 impl Rejection {
+    /// Returns whether the ledger records it for a request with [`crate::FINAL_NONCE_TAG`]. The
+    /// others may mean that the key cannot add to its bank's reference table.
+    pub fn is_recordable(self) -> bool {
+        !matches!(self, Self::NotAuthorized | Self::BankSuspended | Self::ReferenceTableFull)
+    }
+
     /// Returns what every interface says if this rejection leaves the operation's result unknown.
     pub fn get_inconclusive_message(self) -> &'static str {
         match self {

@@ -12,6 +12,10 @@ use crate::{DecodeError, Micros, PublicKey};
 /// The bytes that a nonce adds to an id.
 pub const NONCE_BYTES: usize = 8;
 
+/// The lower half of the nonce of a referenced transfer or a return whose rejection is final for its
+/// reference: for a reference window, every request with this tag gets the same rejection.
+pub const FINAL_NONCE_TAG: u32 = u32::from_le_bytes(*b"last");
+
 /// The top byte of the encoded `created_at` if a nonce follows it.
 const NONCE_FLAG: u64 = 0x80 << 56;
 /// Exceeds every time whose top byte is free for the flag.

@@ -6,6 +6,7 @@ mod key_usage;
 pub(crate) mod log;
 mod prefetch;
 mod reads;
+mod rejections;
 mod rules;
 mod snapshot;
 mod stored;

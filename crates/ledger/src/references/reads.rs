@@ -110,7 +110,10 @@ pub struct ReferenceLookup {
 }
 
 impl ReferenceLookup {
-    fn find_record(&self, extents: &ReferenceExtents) -> Result<Option<Record>, ReferenceReads> {
+    pub(super) fn find_record(
+        &self,
+        extents: &ReferenceExtents,
+    ) -> Result<Option<Record>, ReferenceReads> {
         if self.record.is_some() {
             return Ok(self.record);
         }

@@ -11,7 +11,7 @@ use crate::operations::require_condition;
 use crate::state::{State, Undo};
 
 impl State {
-    fn defer_block(&mut self, reads: ReferenceReads) -> Rejection {
+    pub(super) fn defer_block(&mut self, reads: ReferenceReads) -> Rejection {
         self.missing_reads.add_reads(reads);
         Rejection::ReferenceTableFull
     }

@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod final_rejections;
 mod fixture;
 mod members;
 mod model;

@@ -78,6 +78,7 @@ pub async fn read_message(
     };
     let mut list = builder.build_list()?;
     list.message = Some(identity);
+    list.rows.iter_mut().for_each(|row| row.has_status_report = true);
     Ok(list)
 }
 

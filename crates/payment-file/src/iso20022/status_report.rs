@@ -12,7 +12,7 @@ use super::xml_writer::{MessageWriter, format_id_prefix};
 use super::{MessageIdentity, PAYMENT_COLUMNS};
 use crate::plan::FilePaths;
 use crate::run::find_archive_path;
-use crate::{Code, PaymentList, RowCounts, RowResult, RowStatus};
+use crate::{Code, PaymentList, RowResult, RowStatus};
 
 const BUFFER_BYTES: usize = 256 * 1024;
 /// A report's `MsgId` is within this many first bytes.
@@ -36,11 +36,21 @@ fn get_reason_code(code: Code) -> &'static str {
     }
 }
 
+/// RJCT is final, so it needs a rejection that another delivery would get too.
+fn get_status(result: &RowResult) -> &'static str {
+    match result.status {
+        RowStatus::Settled => "ACSC",
+        _ if result.is_recorded_rejection() => "RJCT",
+        _ => "PDNG",
+    }
+}
+
 fn get_group_status(results: &[RowResult]) -> &'static str {
-    match RowCounts::from_results(results) {
-        RowCounts { settled, rejected, .. } if settled + rejected < results.len() => "PDNG",
-        RowCounts { rejected: 0, .. } => "ACSC",
-        RowCounts { settled: 0, .. } => "RJCT",
+    let has_status = |status| results.iter().any(|result| get_status(result) == status);
+    match ["PDNG", "ACSC", "RJCT"].map(has_status) {
+        [true, ..] => "PDNG",
+        [_, _, false] => "ACSC",
+        [_, false, _] => "RJCT",
         _ => "PART",
     }
 }
@@ -93,12 +103,8 @@ pub fn write_status_report(
         if row.credit_return.is_none() {
             writer.write_text("OrgnlUETR", row.reference.as_str())?;
         }
-        let (status, position) = match result.status {
-            RowStatus::Settled => ("ACSC", result.position),
-            RowStatus::Rejected => ("RJCT", None),
-            RowStatus::Refused | RowStatus::Unknown | RowStatus::NotSent => ("PDNG", None),
-        };
-        writer.write_text("TxSts", status)?;
+        let position = result.position.filter(|_| result.status == RowStatus::Settled);
+        writer.write_text("TxSts", get_status(result))?;
         if let Some(code) = result.code {
             writer.open_path("StsRsnInf")?;
             writer.write_text("Rsn/Cd", get_reason_code(code))?;

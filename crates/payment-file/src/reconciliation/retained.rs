@@ -119,7 +119,8 @@ impl Reconciliation {
                     record.result.is_ledger_rejection() && record.result.code != conflict_code
                 }) =>
             {
-                self.results[index] = rejection.result
+                self.results[index] =
+                    RowResult { request_id: None, position: None, ..rejection.result }
             }
             Some(_) => bail!(
                 "line {}: reference {} has both a rejected transaction and one that may be paid, and this transaction may be either; check it with `wulan find-payment`, and remove it or give it a new reference",

@@ -125,7 +125,8 @@ impl Scenario<'_> {
             let request_count = self.harness.ledger.0.lock().requests.len();
             let report = self.deliver_message("message.xml", &transactions).await;
             self.harness.ledger.0.lock().execute_delayed_requests();
-            for (_, row) in &self.harness.ledger.0.lock().requests[request_count..] {
+            let requests = self.harness.ledger.0.lock().requests[request_count..].to_vec();
+            for (_, row) in requests.iter().filter(|(_, row)| row.payment.amount > 0) {
                 let &transaction = (transactions.iter())
                     .find(|(number, _)| format_uetr(*number) == row.reference.as_str())
                     .unwrap();
@@ -168,4 +169,19 @@ async fn no_sequence_of_deliveries_changes_a_final_status() {
     }
     println!("{event_counts:?}");
     assert!(event_counts.into_keys().eq(["new list", "refused", "rejected", "settled"]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_conflict_is_not_paid_at_another_path_once_its_reference_is_free() {
+    let (offline_ledger, event_counts) = (&create_offline_ledger(), &mut BTreeMap::new());
+    let mut scenario = Scenario { harness: Harness::new(None), offline_ledger, event_counts };
+    for (name, amount, expected) in
+        [("a.xml", 1, "ACSC"), ("b.xml", 2, "RJCT"), ("c.xml", 2, "RJCT")]
+    {
+        let report = scenario.deliver_message(name, &[(0, amount)]).await.unwrap();
+        let text = std::fs::read_to_string(report.status_report_path.unwrap()).unwrap();
+        assert!(text.contains(&format!("<TxSts>{expected}<")), "{name}: {text}");
+        advance(WINDOW * 2 / 3).await;
+    }
+    assert_eq!(scenario.harness.compute_paid_total(), 1);
 }

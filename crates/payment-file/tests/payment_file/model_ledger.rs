@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 use wulan_client::{ClientError, ReferenceStatuses};
 use wulan_payment_file::{Answer, Ledger, Row, SettledTransfer};
 use wulan_types::{
-    Currency, Digest, EntryPosition, Micros, Parameters, PublicKey, ReferenceLimits,
+    Currency, Digest, EntryPosition, Micros, Parameters, PublicKey, Reference, ReferenceLimits,
     ReferenceStatus, Refusal, Rejection, Request, RequestId, SECOND,
 };
 
@@ -45,6 +45,8 @@ pub struct State {
     replaced_windows: Vec<(Micros, Micros)>,
     /// A settlement that a test has inserted expires one [`WINDOW`] after the start.
     expiries: HashMap<RequestId, Micros>,
+    /// The recorded rejections of transactions, with their expiries.
+    rejections: HashMap<Reference, (Rejection, Micros)>,
     random: ChaCha8Rng,
     /// Separate, so that the lag does not change a seed's faults.
     lag_random: ChaCha8Rng,
@@ -118,11 +120,22 @@ impl State {
     fn execute_request(&mut self, request_id: RequestId, row: Row) -> Answer {
         let position = EntryPosition { height: 1_000 + self.settlements.len() as u64, index: 0 };
         let ledger_time = self.get_time();
-        let create_rejection = |reason| Answer::Rejected { reason, position, ledger_time };
-        match self.get_status(&row) {
+        let (status, expiry) = (self.get_status(&row), ledger_time + self.limits.window_us);
+        self.rejections.retain(|_, (_, expiry)| *expiry >= ledger_time);
+        let recorded =
+            self.rejections.get(&row.reference).filter(|_| row.has_status_report).copied();
+        let mut create_rejection = |reason| {
+            if row.has_status_report {
+                self.rejections.insert(row.reference.clone(), (reason, expiry));
+            }
+            Answer::Rejected { reason, position, ledger_time }
+        };
+        match status {
             _ if ledger_time > request_id.created_at + VALIDITY => Answer::NeverExecuted,
             ReferenceStatus::Settled(position) => Answer::Settled { position, request_id: None },
+            _ if recorded.is_some() => create_rejection(recorded.unwrap().0),
             ReferenceStatus::Conflict(_) => create_rejection(Rejection::ReferenceConflict),
+            _ if row.payment.amount == 0 => create_rejection(Rejection::InvalidAmount),
             _ if row.payment.amount > self.max_amount => {
                 create_rejection(Rejection::InsufficientFunds)
             }
@@ -172,6 +185,7 @@ impl ModelLedger {
             limits: ReferenceLimits { window_us: WINDOW.as_micros() as Micros, capacity: u32::MAX },
             replaced_windows: Vec::new(),
             expiries: HashMap::new(),
+            rejections: HashMap::new(),
             random: ChaCha8Rng::seed_from_u64(seed),
             lag_random: ChaCha8Rng::seed_from_u64(!seed),
             start: (Instant::now(), SystemTime::now()),
