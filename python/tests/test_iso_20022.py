@@ -34,6 +34,7 @@ def pay_text(network, tmp_path):
     return pay_message
 
 
+FOREIGN_AGENT = format_agent("InstdAgt", 2).replace(BICS[2], "ZZZZUS33")
 INVALID_EDITS = [
     ("<NbOfTxs>2", "<NbOfTxs>3", "it has 2 transactions, but NbOfTxs is 3"),
     ("<NbOfTxs>2", "<NbOfTxs>1", "line 12, transaction 2: NbOfTxs is only 1"),
@@ -58,6 +59,8 @@ INVALID_EDITS = [
     (IBAN, IBAN[:-1] + "7", "wrong check digits"),
     ("</GrpHdr>", format_agent("InstdAgt", 2) + "</GrpHdr>", "maps to bank 2"),
     ("<Dbtr>", format_agent("IntrmyAgt1", 2) + "<Dbtr>", "it has IntrmyAgt"),
+    ("</GrpHdr>", FOREIGN_AGENT + "</GrpHdr>", "InstdAgt/FinInstnId/BICFI is ZZZZUS33"),
+    ("<Dbtr>", "<SttlmTmReq><TillTm>00:00:01</TillTm></SttlmTmReq><Dbtr>", "TillTm"),
     ("CLRG", "COVE", 'SttlmMtd is "COVE"'),
     ("Dt>2025", "Dt>2999", "expected a date up to today"),
     ("pacs.008", "pacs.009", 'it is a "pacs.009.001.08"'),
@@ -117,6 +120,13 @@ def test_every_serialization_of_a_message_is_the_same_payment(pay_text):
         assert [(row.position, row.status, row.is_repeat) for row in rows] == expected
 
 
+def test_the_creditor_agent_may_be_instructed_without_a_map_entry(pay_text, tmp_path):
+    (tmp_path / "map.csv").write_text(ACCOUNT_MAP.replace("BBBBFRPP,1-1\n", ""))
+    agent = format_agent("InstdAgt", 1).replace("XXX", "")
+    text = format_pacs_008((9, "1", "invoice", IBAN)).replace("</GrpHdr>", agent + "</GrpHdr>")
+    assert pay_text(text).transactions[0].status == "settled"
+
+
 def test_the_rerun_rule_covers_messages(pay_text):
     pay_text(format_pacs_008((10, "1")))
     with pytest.raises(ValueError, match="may or may not be the same payment") as error:
@@ -149,9 +159,12 @@ def test_a_rejected_transaction_stays_rejected(pay_text, tmp_path, number, name)
         assert pay_text(text, name=name).transactions[0].code == "unknown_account"
 
 
-def test_a_rejection_that_the_ledger_cannot_record_is_pending(pay_text):
-    text = format_pacs_008((33, "1"))
-    path = pay_text(text, bank=2).status_report_path
+def test_a_rejection_that_the_ledger_cannot_record_is_pending(network, pay_text, tmp_path):
+    text = format_pacs_008((33, "1")).replace(BICS[1], BICS[2])
+    network.submit_proposal(tmp_path, "suspend", "--bank", 2)
+    path = pay_text(text).status_report_path
+    (tmp_path / "later").mkdir()
+    network.submit_proposal(tmp_path / "later", "reinstate", "--bank", 2)
     assert read_fields(path, "FIToFIPmtStsRpt", "GrpSts", "TxSts", "Cd") == [
         ("PDNG", "PDNG", "AG01")
     ]

@@ -14,7 +14,7 @@ const COLUMNS: [&str; 2] = ["identifier", "account"];
 const BIC_LENGTH: usize = 11;
 
 /// Returns a BIC with its branch code, or an IBAN, in capitals and without white space.
-fn normalize_identifier(text: &str) -> Result<String> {
+pub(super) fn normalize_identifier(text: &str) -> Result<String> {
     let mut identifier = text.to_ascii_uppercase();
     identifier.retain(|symbol| !symbol.is_whitespace());
     let bytes = identifier.as_bytes();

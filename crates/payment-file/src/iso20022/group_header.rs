@@ -5,6 +5,7 @@ use jiff::civil::{Date, DateTime};
 use jiff::{Timestamp, Zoned};
 use wulan_types::{Currency, Micros, ReplicaId};
 
+use super::account_map::normalize_identifier;
 use super::xml_reader::{MessageReader, Record};
 use super::{AccountMap, MessageIdentity};
 use crate::amount::parse_decimal;
@@ -13,12 +14,13 @@ use crate::amount::parse_decimal;
 const MAX_TRANSACTION_COUNT: usize = 5_000_000;
 pub const AGENT_PATHS: [&str; 2] = ["InstgAgt/FinInstnId/BICFI", "InstdAgt/FinInstnId/BICFI"];
 /// These change who settles, or when.
-const UNSUPPORTED_PATHS: [&str; 6] = [
+const UNSUPPORTED_PATHS: [&str; 7] = [
     "IntrmyAgt",
     "PrvsInstgAgt",
     "RtrChain/IntrmyAgt",
     "RtrChain/PrvsInstgAgt",
     "SttlmTmReq/FrTm",
+    "SttlmTmReq/TillTm",
     "SttlmTmReq/RjctTm",
 ];
 
@@ -32,8 +34,16 @@ pub struct ElementNames {
 pub struct Transaction<'a> {
     pub record: &'a Record,
     pub amount: u64,
-    /// The banks of [`AGENT_PATHS`] in the transaction or else the header, if the map has them.
-    pub agent_banks: [Option<ReplicaId>; 2],
+    /// Those of [`AGENT_PATHS`] in the transaction or else the header.
+    pub agents: [Option<Agent>; 2],
+}
+
+#[derive(Clone)]
+pub struct Agent {
+    /// With its branch code.
+    pub bic: String,
+    /// Present if the map has `bic`.
+    pub bank: Option<ReplicaId>,
 }
 
 struct GroupHeader {
@@ -42,20 +52,22 @@ struct GroupHeader {
     transaction_count: usize,
     /// Each stated sum with its element's name.
     totals: [(&'static str, Option<u64>); 2],
-    agent_banks: [Option<ReplicaId>; 2],
+    agents: [Option<Agent>; 2],
 }
 
-fn find_agent_banks(
+fn find_agents(
     record: &Record,
     account_map: &AccountMap,
-    mut banks: [Option<ReplicaId>; 2],
-) -> Result<[Option<ReplicaId>; 2]> {
-    for (bank, path) in banks.iter_mut().zip(AGENT_PATHS) {
+    mut agents: [Option<Agent>; 2],
+) -> Result<[Option<Agent>; 2]> {
+    for (agent, path) in agents.iter_mut().zip(AGENT_PATHS) {
         if let Some(bic) = record.find_text(path)? {
-            *bank = account_map.find_account(bic).context(path)?.map(|account| account.bank);
+            let bic = normalize_identifier(bic).context(path)?;
+            let bank = account_map.find_account(&bic)?.map(|account| account.bank);
+            *agent = Some(Agent { bic, bank });
         }
     }
-    Ok(banks)
+    Ok(agents)
 }
 
 /// The ledger settles at once, so it cannot hold a payment until a later date.
@@ -130,7 +142,7 @@ pub fn read_transactions(
                 (names.total, record.find_amount(names.total, currency)?),
                 ("CtrlSum", control_sum.transpose().context("CtrlSum")?),
             ],
-            agent_banks: find_agent_banks(record, account_map, [None; 2])?,
+            agents: find_agents(record, account_map, [None, None])?,
         })
     };
     let header = parse_header().with_context(|| format!("line {}, GrpHdr", record.line))?;
@@ -158,8 +170,8 @@ pub fn read_transactions(
             let amount = (record.find_amount(names.amount, currency)?)
                 .with_context(|| format!("{} is missing", names.amount))?;
             total += i128::from(amount);
-            let agent_banks = find_agent_banks(record, account_map, header.agent_banks)?;
-            add_transaction(Transaction { record, amount, agent_banks })
+            let agents = find_agents(record, account_map, header.agents.clone())?;
+            add_transaction(Transaction { record, amount, agents })
         };
         parse_transaction()
             .with_context(|| format!("line {}, transaction {count}", record.line))?;

@@ -60,9 +60,9 @@ struct Instruction {
 
 impl Instruction {
     fn parse_transaction(transaction: Transaction, currency: Currency) -> Result<Self> {
-        let Transaction { record, amount, agent_banks } = transaction;
+        let Transaction { record, amount, agents } = transaction;
         let [payee_bank, payer_bank] = [0, 1].map(|index| {
-            agent_banks[index].with_context(|| {
+            agents[index].as_ref().and_then(|agent| agent.bank).with_context(|| {
                 format!("{} is missing, or not in the account map", AGENT_PATHS[index])
             })
         });

@@ -1,10 +1,11 @@
 //! pacs.008: customer credit transfers.
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use csv::StringRecord;
 use wulan_types::{AccountId, Currency};
 
-use super::group_header::{AGENT_PATHS, ElementNames, Transaction, read_transactions};
+use super::account_map::normalize_identifier;
+use super::group_header::{AGENT_PATHS, Agent, ElementNames, Transaction, read_transactions};
 use super::xml_reader::{MessageReader, Record};
 use super::{AccountMap, MessageIdentity, fill_cells, parse_uetr};
 use crate::{ListBuilder, Payment};
@@ -14,13 +15,31 @@ const NAMES: ElementNames = ElementNames {
     amount: "IntrBkSttlmAmt",
     total: "TtlIntrBkSttlmAmt",
 };
+/// By side: the debtor's, then the creditor's.
+const IBAN_PATHS: [&str; 2] = ["DbtrAcct/Id/IBAN", "CdtrAcct/Id/IBAN"];
+const BIC_PATHS: [&str; 2] = ["DbtrAgt/FinInstnId/BICFI", "CdtrAgt/FinInstnId/BICFI"];
 
-fn resolve_account(
-    record: &Record,
-    account_map: &AccountMap,
-    iban_path: &'static str,
-    bic_path: &'static str,
-) -> Result<AccountId> {
+/// An instructing or instructed agent that is not the bank of its side's `account` is an intermediary.
+fn check_agent(record: &Record, side: usize, agent: Agent, account: AccountId) -> Result<()> {
+    let (path, own_path, Agent { bic, bank }) = (AGENT_PATHS[side], BIC_PATHS[side], agent);
+    match bank {
+        Some(bank) => {
+            ensure!(
+                bank == account.bank,
+                "{path} maps to bank {bank}, but the account is {account}"
+            )
+        }
+        None => ensure!(
+            record.find_text(own_path)?.map(normalize_identifier).transpose()?.as_ref()
+                == Some(&bic),
+            "{path} is {bic}, which is neither {own_path} nor in the account map; the ledger settles between two banks"
+        ),
+    }
+    Ok(())
+}
+
+fn resolve_account(record: &Record, account_map: &AccountMap, side: usize) -> Result<AccountId> {
+    let (iban_path, bic_path) = (IBAN_PATHS[side], BIC_PATHS[side]);
     let (iban, bic) = (record.find_text(iban_path)?, record.find_text(bic_path)?);
     let find_account =
         |text: Option<&str>| text.map_or(Ok(None), |text| account_map.find_account(text));
@@ -44,16 +63,12 @@ pub fn read_transfers(
 ) -> Result<MessageIdentity> {
     let mut cells = StringRecord::new();
     read_transactions(reader, &NAMES, currency, account_map, |transaction| {
-        let Transaction { record, amount, agent_banks } = transaction;
+        let Transaction { record, amount, agents } = transaction;
         let reference = parse_uetr(record.require_text("PmtId/UETR")?)?;
-        let from =
-            resolve_account(record, account_map, "DbtrAcct/Id/IBAN", "DbtrAgt/FinInstnId/BICFI")?;
-        let to =
-            resolve_account(record, account_map, "CdtrAcct/Id/IBAN", "CdtrAgt/FinInstnId/BICFI")?;
-        for ((path, bank), account) in AGENT_PATHS.iter().zip(agent_banks).zip([from, to]) {
-            if let Some(bank) = bank.filter(|&bank| bank != account.bank) {
-                bail!("{path} maps to bank {bank}, but the account is {account}");
-            }
+        let [from, to] = [0, 1].map(|side| resolve_account(record, account_map, side));
+        let (from, to) = (from?, to?);
+        for (side, (agent, account)) in agents.into_iter().zip([from, to]).enumerate() {
+            agent.map_or(Ok(()), |agent| check_agent(record, side, agent, account))?;
         }
         let lines: Vec<_> = (record.list_texts("RmtInf/Ustrd"))
             .chain(record.list_texts("RmtInf/Strd/CdtrRefInf/Ref"))
