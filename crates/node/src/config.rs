@@ -105,8 +105,8 @@ impl NodeConfig {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ClientPortConfig {
-    /// At this limit, a new connection evicts the oldest one that has shown no enrolled key, or
-    /// else the one that has been idle for longest. The limit on open files lowers it.
+    /// At this limit, a new connection evicts the oldest one that has shown no enrolled key, if
+    /// those are an eighth of all, or else the one that has been idle for longest. The limit on open files lowers it.
     pub max_connections: usize,
     /// The time allowed for a TLS handshake, for the rest of a started message, and for a write.
     pub io_timeout_ms: u64,

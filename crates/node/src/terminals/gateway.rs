@@ -15,6 +15,9 @@ use crate::activity::Activity;
 use crate::clock::Clock;
 use crate::verifier::Verifier;
 
+/// Connections that have not shown an enrolled key may always take this fraction of a full port.
+const UNAUTHENTICATED_SHARE_DIVISOR: usize = 8;
+
 /// Output of the core for terminals.
 pub(crate) enum Reply {
     Message { connection: ConnectionId, message: ServerMessage },
@@ -37,10 +40,14 @@ impl SessionTable {
 
     fn evict_connection(&mut self) {
         let find_longest_idle = || {
-            let sessions = self.connections.values();
+            let sessions = self.connections.values().filter(|session| session.is_authenticated());
             sessions.min_by_key(|session| session.served_at.load(Relaxed)).map(|session| session.id)
         };
-        let id = self.unauthenticated_ids.first().copied().or_else(find_longest_idle);
+        // Without this reserve, each new terminal at a full port would evict the previous one.
+        let has_reserve = self.unauthenticated_ids.len() * UNAUTHENTICATED_SHARE_DIVISOR
+            >= self.connections.len();
+        let oldest_id = self.unauthenticated_ids.first().copied();
+        let id = oldest_id.filter(|_| has_reserve).or_else(find_longest_idle);
         if let Some(session) = id.and_then(|id| self.remove_session(id)) {
             session.close_connection();
         }

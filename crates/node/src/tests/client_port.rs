@@ -195,6 +195,20 @@ async fn new_connections_evict_unauthenticated_ones_first() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn concurrent_new_terminals_enter_a_port_that_is_full_of_established_ones() {
+    let port =
+        Port::start_port(ClientPortConfig { max_connections: 16, ..ClientPortConfig::default() });
+    let mut connections = Vec::new();
+    for _ in 0..16 {
+        connections.push(port.open_authenticated_connection().await);
+    }
+    let (mut first, _second) = (port.open_connection().await, port.open_connection().await);
+    first.send_bytes(&encode(&vec![u8::MAX])).await;
+    assert!(first.read_message().await.is_some(), "the second new connection evicted the first");
+    assert_eq!(port.gateway.get_connection_count(), 16);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_terminal_that_does_not_read_is_disconnected() {
     let config = ClientPortConfig { io_timeout_ms: 3_600_000, ..ClientPortConfig::default() };
     let port = Port::start_port(config);
