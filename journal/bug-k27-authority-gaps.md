@@ -7,12 +7,19 @@
 Two such proposals are ordered by their submission. `admin approve` now refuses them, so no quorum can approve a new one. Approvals that
 exist stay valid until they expire. Test: `a_proposal_is_approved_only_after_its_creation_time`.
 
-## A narrowed key confirms a guessed payment: open
+## A narrowed key confirms a guessed payment: no fix keeps the promise of repeats
 
-A key that may not debit an account gets `settled` if it repeats a payment of that account exactly, and `not_authorized` otherwise.
-Checking the range first would say `rejected` of a payment that was made, to a terminal that was narrowed between its send and its retry; it
-would then pay again by other means. Confirming only to the key that paid fails alike when a second terminal retries. Answering both
-guesses with a refusal instead of a rejection would close the gap, and changes a documented result code. It was not built.
+A key that may not debit an account gets `settled` if it repeats a payment of that account exactly, and `not_authorized` otherwise. The
+manual promises that a repeat is `settled` despite a narrowed key, whichever key paid. A wrong guess moved nothing, so it cannot be
+`settled`. The two results therefore differ under any rule that keeps that promise, and a guess is the same request as a repeat.
+
+| Rule | Why not |
+|---|---|
+| Check the range first | It says `rejected` of a payment that was made, which invites a second one by other means. |
+| Confirm only to the key that paid | The same, when a second terminal retries. |
+| Refuse both guesses | It closes the gap, but a narrowed key's repeat is no longer `settled`, and its other payments no longer `not_authorized`. Both are promised. |
+
+A guess needs the reference, both accounts, the amount and the remittance, and leaves an entry in the ledger.
 Expected failure: `narrowed_key_cannot_confirm_a_guessed_payment`.
 
 ## A barred admin key enrols a terminal that pays: open

@@ -2,7 +2,6 @@
 
 import time
 
-import pytest
 from local_cluster import wait_until
 from test_http_api import Api
 
@@ -48,9 +47,8 @@ def test_a_late_repeat_of_a_settled_return_is_not_rejected(network):
     assert network.read_credit("1-1") == 100 * len(credits) - 40
 
 
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="journal/bug-k9-late-return.md")
 def test_a_late_repeat_of_a_suspended_bank_is_not_rejected(network, tmp_path):
     payee, sign_return, *_ = settle_old_return(network, "3-1")
     network.submit_proposal(tmp_path, "suspend", "--bank", 3)
-    if (repeat := payee.submit_request(sign_return("R1"))).status == "rejected":
-        raise ValueError(f"a settled return is rejected as {repeat.code}")
+    repeat = payee.submit_request(sign_return("R1"))
+    assert (repeat.status, repeat.is_repeat) == ("settled", True)

@@ -2,7 +2,7 @@
 
 use wulan_types::{
     BankAction, CompactRequest, ConsortiumAction, ConsortiumProposal, Enrolment, EntryPosition,
-    Operation, Outcome, Permissions, ReferenceStatus, ReplicaId, Signable,
+    Operation, Outcome, Permissions, ReferenceStatus, Rejection, ReplicaId, Signable,
 };
 
 use crate::accounts::pack_account;
@@ -10,7 +10,7 @@ use crate::references::PaymentDigests;
 use crate::state::{Authority, Role, State};
 
 impl State {
-    /// Returns the outcome that replaces the rejection of `operation`, if that is in effect.
+    /// Returns the outcome that replaces the rejection of `operation`, if that is or may be in effect.
     pub fn apply_repeat(
         &mut self,
         Authority { bank, role, .. }: Authority,
@@ -28,7 +28,10 @@ impl State {
                 let payment = prefetched.unwrap_or_else(|| PaymentDigests::new(transfer));
                 let status = self.get_reference_status(payment).ok()?;
                 let ReferenceStatus::Settled(EntryPosition { height, index }) = status else {
-                    return None;
+                    // Any other rejection would be final, but the first return may have settled.
+                    let is_late = self.rules_version >= 4
+                        && operation.get_return().is_some_and(|own| self.is_late_return(bank, own));
+                    return is_late.then_some(Outcome::Rejected(Rejection::ReturnWindowEnded));
                 };
                 return Some(Outcome::AlreadySettled { height, index });
             }

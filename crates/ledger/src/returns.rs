@@ -26,6 +26,16 @@ pub(crate) struct CreditKey {
     account_number: u32,
 }
 
+impl CreditKey {
+    fn from_return(credit_return: &CreditReturn) -> Self {
+        Self {
+            credited_at: credit_return.header.ledger_time,
+            position: credit_return.get_original_position(),
+            account_number: credit_return.transfer.from.number,
+        }
+    }
+}
+
 #[derive(Clone, Copy)]
 struct ReturnedAmount {
     total: u64,
@@ -159,11 +169,7 @@ impl State {
         let payment = credit_return.create_payment();
         let bank = usize::from(payment.from.bank);
         let table = &self.totals.returns[bank];
-        let key = CreditKey {
-            credited_at: credit_return.header.ledger_time,
-            position: credit_return.get_original_position(),
-            account_number: payment.from.number,
-        };
+        let key = CreditKey::from_return(credit_return);
         require_condition(self.is_returnable(bank, &key), Rejection::ReturnWindowEnded)?;
         let stored = table.returned_amounts.get(&key).copied();
         let mut returned = stored.unwrap_or(ReturnedAmount {
@@ -182,6 +188,13 @@ impl State {
             self.get_return_table_mut(bank).set_amount(key, returned);
         }
         Ok(outcome)
+    }
+
+    /// Returns whether `credit_return` is a valid return of `bank` whose window has ended.
+    pub fn is_late_return(&self, bank: ReplicaId, credit_return: &CreditReturn) -> bool {
+        credit_return.transfer.from.bank == bank
+            && !self.is_returnable(bank.into(), &CreditKey::from_return(credit_return))
+            && credit_return.verify_original(&self.committee)
     }
 
     fn is_returnable(&self, bank: usize, credit: &CreditKey) -> bool {

@@ -165,7 +165,14 @@ impl<'a> LedgerModel<'a> {
                     &operation.get_payment().filter(|payment| payment.from.bank == bank)?;
                 let outcome =
                     self.references[usize::from(bank)].find_outcome(ledger_time, key, transfer);
-                return outcome.filter(|outcome| matches!(outcome, Outcome::AlreadySettled { .. }));
+                let window_us = self.references[usize::from(bank)].limits.window_us;
+                let late_rejection = (operation.get_return())
+                    .and_then(|own| self.returns.find_rejection(ledger_time, window_us, own))
+                    .filter(|&reason| reason == Rejection::ReturnWindowEnded)
+                    .filter(|_| self.authority.rules_version >= 4);
+                return (outcome
+                    .filter(|outcome| matches!(outcome, Outcome::AlreadySettled { .. })))
+                .or(late_rejection.map(Outcome::Rejected));
             }
             Operation::Bank(_) if !self.authority.is_admin(&key) => false,
             Operation::Bank(action) => match **action {

@@ -191,6 +191,12 @@ impl Model {
                     {
                         return Some(Outcome::AlreadySettled { height, index });
                     }
+                    _ if self.parameters.get_initial_rules_version() >= 4
+                        && operation.get_transfer()?.0.bank == bank
+                        && self.check_credit(operation.get_return()?) == Err(ReturnWindowEnded) =>
+                    {
+                        return Some(Outcome::Rejected(ReturnWindowEnded));
+                    }
                     _ => false,
                 }
             }
@@ -343,13 +349,8 @@ impl Model {
     }
 
     /// It compares the original with its own history, and reads no proof.
-    fn apply_return(
-        &mut self,
-        key: PublicKey,
-        credit_return: &CreditReturn,
-    ) -> Result<Outcome, Rejection> {
-        let (position, payment) =
-            (credit_return.get_original_position(), credit_return.create_payment());
+    fn check_credit(&self, credit_return: &CreditReturn) -> Result<(), Rejection> {
+        let (position, payment) = (credit_return.get_original_position(), &credit_return.transfer);
         let (entry, deadline, remaining_amount) =
             self.credits.get(&position).ok_or(InvalidOriginal)?;
         let (payer, payee, _) = entry.operation.get_transfer().unwrap();
@@ -358,8 +359,18 @@ impl Model {
             ((payee, payer) != (payment.from, payment.to), InvalidOriginal),
             (self.time > *deadline, ReturnWindowEnded),
             (payment.amount > *remaining_amount, ReturnExceedsOriginal),
-        ])?;
-        let outcome = self.apply_referenced_transfer(payee.bank, key, &payment)?;
+        ])
+    }
+
+    fn apply_return(
+        &mut self,
+        key: PublicKey,
+        credit_return: &CreditReturn,
+    ) -> Result<Outcome, Rejection> {
+        self.check_credit(credit_return)?;
+        let (position, payment) =
+            (credit_return.get_original_position(), credit_return.create_payment());
+        let outcome = self.apply_referenced_transfer(payment.from.bank, key, &payment)?;
         if outcome == Outcome::Settled {
             self.credits.get_mut(&position).unwrap().2 -= payment.amount;
         }

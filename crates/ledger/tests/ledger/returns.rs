@@ -66,6 +66,30 @@ fn a_repeat_gets_the_first_result_with_another_proof_and_after_the_window() {
 }
 
 #[test]
+fn no_other_rejection_hides_that_a_return_is_late() {
+    for (rules_version, expected) in
+        [(3, [NotAuthorized, BankSuspended]), (4, [ReturnWindowEnded; 2])]
+    {
+        let (mut fixture, credit) = settle_credit();
+        fixture.ledger.set_rules_version(rules_version);
+        assert_eq!(run_return(&mut fixture, &credit, 10, "R1"), Settled);
+        fixture.time += 2 * WINDOW;
+        let BankAction::Enrol(enrolment) = fixture.create_enrolment(("terminal", 1, 0), 1) else {
+            panic!()
+        };
+        let update = PermissionUpdate { accounts: Some((5, 5)), max_amount: None };
+        fixture.run_bank_action(1, update.create_action(enrolment));
+        let narrowed_outcome = run_return(&mut fixture, &credit, 10, "R1");
+        fixture
+            .run_consortium_action(ConsortiumAction::SetSuspended { bank: 1, is_suspended: true });
+        let outcomes = [narrowed_outcome, run_return(&mut fixture, &credit, 10, "R1")];
+        assert_eq!(outcomes, expected.map(Rejected));
+        let repeat = Operation::Return(fixture.create_return(&credit, None, "R1").unwrap().into());
+        assert_eq!(fixture.run_operation(("terminal", 2, 0), repeat), Rejected(NotAuthorized));
+    }
+}
+
+#[test]
 fn a_reference_identifies_the_return_of_one_credit() {
     let (mut fixture, credit) = settle_credit();
     let other_credit = add_credit(&mut fixture);
