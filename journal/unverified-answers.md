@@ -41,8 +41,9 @@ It asks the rest after a refusal, a disagreement or 250 ms, and repeats each que
 
 ## The test
 
-`crates/cli/tests/commands/lying_replica` puts a proxy with replica 0's keys before a real cluster. For twelve calls it alters each field of each
-answer to a seeded value, replays true old answers, and gives every refusal: about 800 cases. Each call must give the true result.
+`crates/cli/tests/commands/lying_replica` puts a proxy with replica 0's keys before a real cluster. For fourteen calls, a payment file among them, it alters each field of each
+answer to a seeded value, replays true old answers, and gives every refusal. Each call must give the true result. No call gets open net
+positions, the progress of a long statement, or the proof of an invalid remittance.
 
 Its first run gave no wrong result, but showed that a signer that answers `busy` held a statement for a whole query timeout.
 A signer now gets 1 s at first, and longer only after the others have been tried.

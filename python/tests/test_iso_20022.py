@@ -160,7 +160,7 @@ def test_a_rejected_transaction_stays_rejected(pay_text, tmp_path, number, name)
 
 
 def test_a_rejection_that_the_ledger_cannot_record_is_pending(network, pay_text, tmp_path):
-    text = format_pacs_008((33, "1")).replace(BICS[1], BICS[2])
+    text = format_pacs_008((39, "1")).replace(BICS[1], BICS[2])
     network.submit_proposal(tmp_path, "suspend", "--bank", 2)
     path = pay_text(text).status_report_path
     (tmp_path / "later").mkdir()
@@ -270,7 +270,9 @@ def test_a_return_must_match_its_credit(pay_text):
         (message.replace("AC04", "AM05"), "reference_conflict"),
         (format_pacs_004("R21", 20, "2.01"), "return_exceeds_original"),
     ]:
-        assert pay_text(text, bank=1, name=f"{expected}.xml").transactions[0].code == expected
+        report = pay_text(text, bank=1, name=f"{expected}.xml")
+        assert report.transactions[0].code == expected
+        assert read_fields(report.status_report_path, "TxInfAndSts", "TxSts") == [("RJCT",)]
 
 
 def test_a_statement_has_every_kind_of_row_and_any_text(network, tmp_path):

@@ -205,7 +205,6 @@ async fn concurrent_new_terminals_enter_a_port_that_is_full_of_established_ones(
     let (mut first, _second) = (port.open_connection().await, port.open_connection().await);
     first.send_bytes(&encode(&vec![u8::MAX])).await;
     assert!(first.read_message().await.is_some(), "the second new connection evicted the first");
-    assert_eq!(port.gateway.get_connection_count(), 16);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use wulan_client::{Client, ClientOptions, Cluster, Lookup, Settlement};
 use wulan_node::{Home, get_unix_time, read_genesis_file};
+use wulan_payment_file::{ClusterLedger, ListOptions, RowResult, Run, read_csv};
 use wulan_types::*;
 
 use self::proxy::{Fault, list_fields, start_proxy};
@@ -23,6 +24,8 @@ const ACCOUNT: PageScope = PageScope::Account(AccountId { bank: 0, number: 1 });
 #[derive(Debug, Clone, Copy)]
 enum Call {
     Pay,
+    PayFile,
+    ReadStatuses,
     SettleExpiredRepeat,
     LookUp(RequestId),
     LookUpReference(&'static str),
@@ -35,12 +38,13 @@ enum Call {
 }
 
 /// Creates a client that has learnt nothing, of the liar either.
-fn create_client(path: &Path, bank: ReplicaId) -> Client {
+fn create_ledger(path: &Path, bank: ReplicaId) -> ClusterLedger {
     let genesis = read_genesis_file(&path.join("genesis.json")).unwrap();
     let key = std::fs::read_to_string(path.join(format!("bank-{bank}/admin.key"))).unwrap();
     let signer = Ed25519.create_signer(&hex::FromHex::from_hex(key.trim()).unwrap());
     let options = ClientOptions { timeout: Some(TIMEOUT), ..ClientOptions::default() };
-    Client::new(Cluster::new(genesis.into()).unwrap(), signer, bank, options)
+    let cluster = Cluster::new(genesis.into()).unwrap();
+    ClusterLedger { client: Client::new(cluster.clone(), signer, bank, options), cluster }
 }
 
 fn create_transfer(from: &str, reference: &str) -> Operation {
@@ -54,7 +58,8 @@ fn describe_receipt(receipt: &Receipt) -> String {
 }
 
 async fn run_call(path: &Path, call: Call, payment_count: &Cell<u64>) -> anyhow::Result<String> {
-    let client = create_client(path, 0);
+    let ledger = create_ledger(path, 0);
+    let client = &ledger.client;
     let settle_request = async |request| match client.settle_request(request).await {
         Settlement::Saved(receipt) => Ok(receipt),
         settlement => anyhow::bail!("{settlement:?}"),
@@ -66,6 +71,33 @@ async fn run_call(path: &Path, call: Call, payment_count: &Cell<u64>) -> anyhow:
                 client.sign_request(create_transfer("0-2", &format!("P{number}")), b"rent")?;
             let receipt = settle_request(request.clone()).await?;
             format!("{:?} {}", receipt.proof.entry.outcome, receipt.proof.entry.id == request.id)
+        }
+        // Without results, only the replicas show which rows are settled, conflicting and new.
+        Call::PayFile => {
+            let number = payment_count.replace(payment_count.get() + 1);
+            let file_path = path.join(format!("{number}.csv"));
+            let rows = format!("0-1,1-1,1,A,rent\n0-2,1-1,1,B,rent\n0-2,1-1,1,P{number},rent\n");
+            std::fs::write(&file_path, format!("from,to,amount,reference,remittance\n{rows}"))?;
+            let options = ListOptions { bank_count: 4, ..ListOptions::default() };
+            let list = read_csv(std::fs::File::open(&file_path)?, &Default::default(), &options)?;
+            let run = Run::prepare_payments(
+                ledger.clone(),
+                &file_path,
+                list,
+                Default::default(),
+                &|_| {},
+            );
+            let report = run.await?.pay_rows(std::future::pending(), &|_| {}).await;
+            let describe_result = |row: &RowResult| {
+                format!("{} {:?} {}", row.status, row.code, row.is_from_earlier_run)
+            };
+            report.results.iter().map(describe_result).collect()
+        }
+        Call::ReadStatuses => {
+            let operations = [("0-1", "A"), ("0-2", "B"), ("0-1", "D")]
+                .map(|(from, reference)| create_transfer(from, reference));
+            let transfers = operations.iter().filter_map(Operation::get_referenced_transfer);
+            format!("{:?}", client.read_reference_statuses(transfers.cloned()).await?)
         }
         Call::SettleExpiredRepeat => {
             let genesis = read_genesis_file(&path.join("genesis.json"))?;
@@ -158,7 +190,8 @@ fn no_altered_or_replayed_answer_of_one_replica_changes_a_result() {
         || run_wulan(path, "balance 0-2 --key bank-0/admin.key", 0)["balance"].as_u64().unwrap();
 
     use Call::*;
-    let early_calls = [LookUpReference("A"), ReadRows, ListTerminals, ReadCurrency, RefreshKeys];
+    let early_calls =
+        [LookUpReference("A"), ReadStatuses, ReadRows, ListTerminals, ReadCurrency, RefreshKeys];
     let (old_results, mut old_answers) = (early_calls.map(get_result), take_answers());
     let (id, initial_balance) = (create_history(path, &home.genesis), read_balance());
     for (call, old_result) in early_calls.into_iter().zip(old_results) {
@@ -171,6 +204,7 @@ fn no_altered_or_replayed_answer_of_one_replica_changes_a_result() {
         LookUpReference("D"),
         ReadClosedDay,
         Pay,
+        PayFile,
         SettleExpiredRepeat,
         ExportStatement,
     ];
