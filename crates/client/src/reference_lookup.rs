@@ -8,7 +8,7 @@ use wulan_types::{
 };
 
 use crate::agreement::ReplicaPoll;
-use crate::{Client, ClientError};
+use crate::{Client, ClientError, ReferenceStatuses};
 
 fn get_receipt(answer: &QueryAnswer) -> Option<&Receipt> {
     let QueryAnswer::Receipt(receipt) = answer else { return None };
@@ -67,17 +67,11 @@ impl Client {
         &self,
         receipt: &Receipt,
     ) -> Result<(ReferenceStatus, Micros), ClientError> {
-        let get_status = |answer: &QueryAnswer| match answer {
-            QueryAnswer::ReferenceStatuses { window_us, statuses, .. } => {
-                Some((*statuses.first()?, *window_us))
-            }
-            _ => None,
-        };
         let payment = receipt.proof.entry.operation.get_payment();
-        let transfers = Vec::from_iter(payment.map(|payment| payment.into_owned()));
-        let answer =
-            self.read_agreed_answer(QueryKind::ReferenceStatuses { transfers }, get_status).await?;
-        get_status(&answer).ok_or(ClientError::Timeout)
+        let transfers = payment.map(|payment| payment.into_owned()).into_iter();
+        let ReferenceStatuses { window, statuses } =
+            self.read_reference_statuses(transfers).await?;
+        Ok((*statuses.first().ok_or(ClientError::Timeout)?, window.as_micros() as Micros))
     }
 
     /// Finds the settlement of the same payment as the expired `request`. An equal transfer in an

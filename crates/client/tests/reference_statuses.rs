@@ -39,3 +39,32 @@ async fn the_home_replica_alone_changes_neither_the_window_nor_a_status() {
         assert_eq!(client.read_reference_statuses(transfers).await.unwrap(), expected);
     }
 }
+
+/// After a window is lengthened, each block of a replica changes the window that it states.
+#[tokio::test]
+async fn a_pruned_holder_is_confirmed_by_replicas_that_state_different_windows() {
+    let position = EntryPosition { height: 3, index: 0 };
+    let keys = servers::start_refusing_servers(move |keyring, kind| match kind {
+        QueryKind::ReferenceStatuses { .. } => Ok(QueryAnswer::ReferenceStatuses {
+            height: 9,
+            window_us: DAY + Micros::from(keyring.own_id),
+            statuses: vec![ReferenceStatus::Settled(position)],
+        }),
+        QueryKind::Reference { reference, .. } if keyring.own_id == 0 => {
+            let [from, to] = [0, 1].map(|bank| AccountId { bank, number: 0 });
+            let entry = Entry {
+                id: RequestId::new(PublicKey::default(), 1),
+                request_digest: Digest::default(),
+                operation: Operation::create_transfer(from, to, 1, Some(reference), b""),
+                outcome: Outcome::Settled,
+            };
+            let row = StatementRow { position, ledger_time: DAY, entry };
+            Ok(QueryAnswer::Receipt(servers::certify_row(keyring, row).into()))
+        }
+        _ => Err(Refusal::TooOld),
+    })
+    .await;
+    let client = create_client(&keys, Duration::from_secs(20));
+    let receipt = client.look_up_reference(0, "RENT".parse().unwrap()).await.unwrap();
+    assert_eq!(receipt.unwrap().get_position(), position);
+}
