@@ -319,16 +319,18 @@ impl Terminal {
         Ok(settlements.into_iter().map(convert_settlement).collect())
     }
 
-    fn look_up(&self, python: Python<'_>, request_id: &str) -> PyResult<RawResult> {
-        let lookup =
-            self.runtime.run_future(python, self.client.look_up(parse_text(request_id)?))?;
-        Ok(convert_settlement(match lookup {
+    /// Also returns the canonical text of `request_id`.
+    fn look_up(&self, python: Python<'_>, request_id: &str) -> PyResult<(String, RawResult)> {
+        let id = parse_text(request_id)?;
+        let settlement = match self.runtime.run_future(python, self.client.look_up(id))? {
             Ok(Lookup::Executed(receipt)) => Settlement::Saved(receipt),
             Ok(Lookup::NeverExecuted(_)) => Settlement::NeverExecuted,
             Ok(Lookup::Inconclusive(_)) => Settlement::Inconclusive(Rejection::Expired),
             Err(ClientError::Refused(reason)) => Settlement::Refused(reason),
+            Err(error) if !error.is_transient() => return Err(convert_client_error(error)),
             Ok(Lookup::Undecided) | Err(_) => Settlement::Unknown,
-        }))
+        };
+        Ok((id.to_string(), convert_settlement(settlement)))
     }
 
     fn look_up_reference(

@@ -48,6 +48,11 @@ impl Request {
         self.0.lock().result_position = Some(receipt.get_position());
     }
 
+    /// Returns whether its submission returned the entry of `receipt` as a final result.
+    pub fn has_recorded_result(&self, receipt: &Receipt) -> bool {
+        self.0.lock().result_position == Some(receipt.get_position())
+    }
+
     /// An equal transfer in another reference window is another payment, and only the replicas know
     /// the window. An equal return settles once.
     pub fn has_result(&self, receipt: &Receipt) -> bool {
@@ -55,7 +60,7 @@ impl Request {
         receipt.is_result_of(&request)
             && (receipt.proof.entry.request_digest == request.digest
                 || request.operation.get_return().is_some()
-                || self.0.lock().result_position == Some(receipt.get_position()))
+                || self.has_recorded_result(receipt))
     }
 
     /// Like [`Self::pin_bytes`], but first renews a request that is not pinned.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 use wulan_types::{
-    ClientSigner, Ed25519, Enrolment, Genesis, INCONCLUSIVE_MESSAGE, Outcome, Reference, ReplicaId,
+    ClientSigner, Ed25519, Enrolment, Genesis, Outcome, Reference, Rejection, ReplicaId,
     SignatureScheme,
 };
 
@@ -81,8 +81,13 @@ impl Cluster {
                 request.pin_bytes().digest
             )));
         }
-        if receipt.proof.entry.get_inconclusive_rejection().is_some() {
-            let message = format!("the receipt proves no result: {INCONCLUSIVE_MESSAGE}");
+        // A submission has searched the history for an earlier settlement of a late return.
+        let is_searched = request.is_some_and(|request| request.has_recorded_result(&receipt));
+        let late_return = receipt.proof.entry.get_late_return().filter(|_| !is_searched);
+        let late_reason = late_return.map(|_| Rejection::ReturnWindowEnded);
+        if let Some(reason) = receipt.proof.entry.get_inconclusive_rejection().or(late_reason) {
+            let message =
+                format!("the receipt proves no result: {}", reason.get_inconclusive_message());
             return Err(InvalidReceiptError::new_err(message));
         }
         Ok(Receipt(Box::new(receipt)))

@@ -118,3 +118,22 @@ def test_an_equal_settlement_is_the_result_only_of_a_request_that_repeated_it(ne
         network.cluster.verify_receipt(text, second)
     assert client.submit_request(second).is_repeat
     assert network.cluster.verify_receipt(text, second).reference == "RENT"
+
+
+def test_an_older_enrolment_is_not_renewed_past_a_later_restriction(network):
+    admin = wulan.Client(network.cluster, wulan.read_key(network.directory / "bank-0/admin.key"))
+    key = wulan.Key(os.urandom(32))
+    enrolment = key.request_enrolment(network.cluster, 0)
+    older = admin.sign_enrolment(enrolment, max_amount=1_000)
+    assert admin.submit_request(admin.sign_enrolment(enrolment, max_amount=0)).status == "settled"
+    time.sleep(3.1)  # Over a tenth of the validity.
+    assert admin.submit_requests([older])[0].code in ("superseded", "expired")
+    client = wulan.Client(network.cluster, key)
+    assert client.submit_request(client.sign_transfer("0-7", "1-7", 1)).status != "settled"
+
+
+def test_a_lookup_by_another_spelling_of_the_id_is_no_repeat(network):
+    client = network.create_client()
+    result = client.submit_request(client.sign_transfer("0-8", "1-8", 1))
+    lookup = client.look_up(result.request_id.upper())
+    assert (lookup.request_id, lookup.is_repeat) == (result.request_id, False)

@@ -89,3 +89,13 @@ def test_callers_of_two_keys_wait_at_the_session_limit(token):
     with ThreadPoolExecutor(8) as pool:
         ids = pool.map(lambda client: client.sign_transfer("0-1", "1-1", 1).id, clients * 20)
         assert len(set(ids)) == 40
+
+
+def test_a_lookup_raises_the_failure_of_its_token(network, token):
+    payer = network.create_client()
+    request_id = payer.submit_request(payer.sign_transfer("0-1", "1-1", 1)).request_id
+    client = wulan.Client(network.cluster, wulan.Key.open_token(token.path, "bank", "first"))
+    token.get_variable("login_code").value = 0xA0
+    token.library.close_all_sessions()
+    with pytest.raises(wulan.SignerError, match="PIN"):
+        client.look_up(request_id)

@@ -123,7 +123,8 @@ class Client:
 
         They execute independently and in any order. A request expires 30 s after it is signed, so
         one that has waited is signed again when it is sent, unless its `id` or `to_bytes()` has
-        been read. Submit requests that you store in lists of up to about 100,000.
+        been read, it is an administrative change, or its age nears its reference's window. Submit
+        requests that you store in lists of up to about 100,000.
         """
         requests = list(requests)
         results = self._terminal.submit_requests(requests)
@@ -138,8 +139,8 @@ class Client:
 
     def look_up(self, request_id: str) -> Result:
         """Find out what became of this bank's request, or read a credit to this bank."""
-        status, code, receipt = self._terminal.look_up(request_id)
-        return Result(request_id, Status(status), code, receipt)
+        canonical_id, (status, code, receipt) = self._terminal.look_up(request_id)
+        return Result(canonical_id, Status(status), code, receipt)
 
     def look_up_reference(self, reference: str, *, bank: int | None = None) -> Receipt | None:
         """Find the transfer that this bank settled under `reference` in the reference window.
