@@ -48,6 +48,14 @@ fn find_common_prefix(pages: &[&Page], threshold: usize) -> Option<Page> {
     })
 }
 
+/// Returns a position that follows all rows that a correct replica had when it answered.
+fn find_latest_position(pages: &[&Page], threshold: usize) -> Option<EntryPosition> {
+    let mut ends =
+        Vec::from_iter(pages.iter().filter(|page| page.is_complete).map(|page| page.next));
+    ends.sort_unstable();
+    ends.get(threshold - 1).copied()
+}
+
 fn list_pages<'a>(poll: &'a ReplicaPoll) -> Vec<&'a Page> {
     let get_page = |answer: &'a QueryAnswer| match answer {
         QueryAnswer::Page(page) => Some(page),
@@ -86,14 +94,21 @@ fn select_page(
     poll: &ReplicaPoll,
     start: EntryPosition,
     accepted_archive: AcceptedArchive,
+    latest_position: Option<EntryPosition>,
 ) -> Option<SelectedPage> {
     let pages = list_pages(poll);
     let prefix = find_common_prefix(&pages, poll.get_threshold(Threshold::ExecutionResult))
+        .map(|prefix| Page {
+            is_complete: prefix.is_complete
+                || latest_position.is_some_and(|end| prefix.next >= end),
+            ..prefix
+        })
         .filter(|prefix| prefix.is_complete || prefix.next > start);
-    // A faulty replica among the first f + 1 could keep every prefix short.
+    // A faulty replica among the first f + 1 could keep every prefix short, or raise `latest_position`.
     let is_sufficient = |prefix: &Page| {
         prefix.is_complete
-            || pages.iter().all(|page| page.rows.len() < 2 * prefix.rows.len())
+            || (latest_position.is_none()
+                && pages.iter().all(|page| page.rows.len() < 2 * prefix.rows.len()))
             || has_quorum_of_answers(poll)
     };
     if prefix.as_ref().is_some_and(is_sufficient) {
@@ -162,10 +177,16 @@ impl Client {
         accepted_archive: AcceptedArchive,
     ) -> Result<Page, ClientError> {
         let (mut page, started_at) = (Page { next: start, ..Page::default() }, Instant::now());
-        let mut missing_count = row_limit.clamp(1, MAX_PAGE_ROWS);
+        let (mut missing_count, mut latest_position) = (row_limit.clamp(1, MAX_PAGE_ROWS), None);
         loop {
             let part = match self
-                .read_agreed_page(scope, page.next, missing_count, accepted_archive)
+                .read_agreed_page(
+                    scope,
+                    page.next,
+                    missing_count,
+                    accepted_archive,
+                    &mut latest_position,
+                )
                 .await
             {
                 Ok(part) => part,
@@ -186,12 +207,15 @@ impl Client {
         }
     }
 
+    /// While rows keep arriving, no f + 1 pages end together. So a page is also complete once it
+    /// reaches `latest_position`, which carries [`find_latest_position`] between the calls of one read.
     pub(crate) async fn read_agreed_page(
         &self,
         scope: PageScope,
         start: EntryPosition,
         row_limit: u32,
         accepted_archive: AcceptedArchive,
+        latest_position: &mut Option<EntryPosition>,
     ) -> Result<Page, ClientError> {
         let mut poll = ReplicaPoll::new(self, scope.create_query(start, row_limit));
         loop {
@@ -200,10 +224,15 @@ impl Client {
                 EntryPosition::OLDEST_RETAINED => {
                     select_oldest_page(&poll).map(SelectedPage::Agreed)
                 }
-                _ => select_page(&poll, start, accepted_archive),
+                _ => select_page(&poll, start, accepted_archive, *latest_position),
             };
             match page {
-                Some(SelectedPage::Agreed(page)) => return Ok(page),
+                Some(SelectedPage::Agreed(page)) => {
+                    let threshold = poll.get_threshold(Threshold::ExecutionResult);
+                    let position = find_latest_position(&list_pages(&poll), threshold);
+                    *latest_position = position.into_iter().chain(*latest_position).min();
+                    return Ok(page);
+                }
                 Some(SelectedPage::Archived(page)) => {
                     drop(poll);
                     return Ok(self.limit_to_pruned_blocks(scope, start, page).await);

@@ -60,7 +60,10 @@ impl Client {
             // One archive suffices to find the return, but not to show that there is none.
             let archive =
                 pruning_error.as_ref().map_or(AcceptedArchive::None, |_| AcceptedArchive::Any);
-            let page = match self.read_agreed_page(scope, start, MAX_PAGE_ROWS, archive).await {
+            let page = match self
+                .read_agreed_page(scope, start, MAX_PAGE_ROWS, archive, &mut None)
+                .await
+            {
                 Err(error @ ClientError::Refused(Refusal::TooOld)) if pruning_error.is_none() => {
                     pruning_error = Some(error);
                     continue;

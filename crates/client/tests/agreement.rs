@@ -146,6 +146,30 @@ async fn one_replica_cannot_omit_invent_skip_or_stall_rows() {
     }
 }
 
+/// Each query adds a block with a row, so no two replicas end their pages at the same one.
+#[tokio::test]
+async fn a_page_completes_while_rows_keep_arriving() {
+    for liar in [None, Some(0), Some(1)] {
+        let latest_height = std::sync::Arc::new(std::sync::atomic::AtomicU64::new(5));
+        let keys = start_refusing_servers(move |keyring, kind| {
+            let QueryKind::Feed { start, row_limit, .. } = kind else {
+                return Err(Refusal::Malformed);
+            };
+            let end_height = latest_height.fetch_add(1, std::sync::atomic::Ordering::Relaxed) + 1;
+            let lead = if Some(keyring.own_id) == liar { 500 } else { 0 };
+            let next_height = (end_height + lead).min(start.height + u64::from(row_limit));
+            let rows = (start.height..next_height).map(create_row).collect();
+            let is_complete = next_height >= end_height;
+            Ok(QueryAnswer::Page(Page { rows, next: create_position(next_height), is_complete }))
+        })
+        .await;
+        let client = create_client(&keys, TIMEOUT);
+        let page = client.read_page(PageScope::Bank(0), create_position(1), 1_000).await.unwrap();
+        let row_count = page.rows.len();
+        assert!(page.is_complete && (5..500).contains(&row_count), "{liar:?}: {row_count} rows");
+    }
+}
+
 #[tokio::test]
 async fn a_page_is_too_old_only_if_the_home_replica_lacks_it_too() {
     for (holder, home_refusal) in

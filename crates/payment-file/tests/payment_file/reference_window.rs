@@ -169,3 +169,18 @@ async fn a_payment_outlasts_a_new_list() {
         assert_eq!(harness.compute_paid_total(), 3);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_conflict_outlasts_the_unknown_result_of_an_interrupted_run() {
+    let (mut harness, mut other_harness) = (Harness::new(None), Harness::new(None));
+    other_harness.ledger = harness.ledger.clone();
+    harness.write_file("payments.csv", create_referenced("1,a"));
+    drop(harness.prepare_run().await.unwrap());
+    assert_eq!(other_harness.pay_text(&create_referenced("2,a")).await, "settled");
+    for has_receipts in [true, false, true, true] {
+        harness.ledger.0.lock().has_receipts = has_receipts;
+        assert_eq!(harness.pay_file().await, "reference_conflict");
+        harness.rerun_options.allow_old_file = true;
+        advance(WINDOW * 2 / 3).await;
+    }
+}
