@@ -1,9 +1,25 @@
-# K16: a wrong majority of clocks stops the ledger (open)
+# K16: a wrong majority of clocks stops the ledger (partly fixed)
 
 - **Found by** the project's own review, and reproduced on real processes by a model that tested the known limits.
 - **Symptom.** Three of four clocks are an hour ahead, either with one terminal's for longer than the hold, or at the first start.
   After the correction, every request expires until the true time has caught up.
 - **Cause.** Ledger time follows those clocks, and never decreases.
+
+## The first start
+
+**Fix.** In rules version 4, the first time needs a terminal's agreement, as a jump does, unless every member's clock agrees.
+Until then ledger time is 0, so nothing executes or expires. The replicas are ready, since the first request or query is the confirmation.
+
+**Cost.** A cluster that starts without one of its members takes no snapshot, does not become idle, and ends epochs only by their block count,
+until that member or a terminal appears. A liar can impose that too.
+
+| Other design | Why not |
+|---|---|
+| Always wait for a terminal | It would also cover a start with all clocks ahead, but every new cluster would pay the cost above. |
+| Let ledger time decrease until the first request | Headers promise that it never does, the store searches blocks by it, and absences are not recorded, so no replicated rule knows that none was signed. |
+| A time in the genesis, from which the first time is a jump | Every bank builds the genesis itself and must get the same digest, so the time would have to be an option. |
+
+## A confirmed jump
 
 A model that had written none of this code checked each proposed fix by argument. None was built.
 
@@ -13,11 +29,11 @@ A model that had written none of this code checked each proposed fix by argument
 | A quorum approves large jumps | Payments would no longer resume by themselves after a long outage, which is promised too, and takes no wrong clock. |
 | Lower ledger time afterwards | A request dated inside the skipped hour may have a proof of absence, so its payment may have been signed again. Absences are not recorded. The request would become valid, and pay twice. |
 | Terminals date requests by ledger time | It is safe, but changes every client. Ledger time would also stand still for that hour, so nothing would expire and receipts would be misdated. |
-| A time in the genesis | It is only a lower bound, since a cluster may start days later. It cannot reject clocks that are ahead. |
-| The first time waits for a terminal | **This is sound for the first start**, unless that terminal is wrong too. It is not small: epochs, snapshots and readiness run on ledger time, so a new cluster would have none of them until its first request. |
 
-So a confirmed jump has no fix that keeps both the finality of absences and the automatic end of an outage. The first start has one, which
-was not made: nothing has executed then, so initialising the cluster again loses nothing.
+So a confirmed jump has no fix that keeps both the finality of absences and the automatic end of an outage.
 
-**Tests**, all expected to fail: `payments_resume_after_a_confirmed_jump_is_corrected`, `payments_resume_after_a_wrong_first_time_is_corrected`,
-and `payments_resume_after_most_clocks_were_ahead_at_the_first_start` in the simulator.
+## Tests
+
+`payments_resume_after_a_wrong_first_time_is_corrected` and `payments_resume_after_most_clocks_were_ahead_at_the_first_start` failed before the fix.
+`new_cluster_with_a_member_down_is_ready_and_its_first_request_starts_ledger_time` covers the wait.
+`payments_resume_after_a_confirmed_jump_is_corrected` and `payments_resume_after_every_clock_was_ahead_at_the_first_start` are expected to fail.

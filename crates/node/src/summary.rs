@@ -14,6 +14,10 @@ pub(crate) fn describe_health(status: &NodeStatus) -> String {
         (Some(problem), _) => {
             format!("not ready ({}): {}", get_code(problem), describe_problem(problem, status))
         }
+        (None, Some(_)) if replica.ledger_time == 0 => {
+            "ready: it votes; ledger time starts once a terminal's clock or all members' agree"
+                .into()
+        }
         (None, Some(jump)) => format!(
             "ready: it votes; a terminal's clock must confirm that the clocks jumped by {}",
             format_duration(jump.size_us)

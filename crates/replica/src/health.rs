@@ -279,7 +279,10 @@ impl HealthMonitor {
             ),
             (is_block_overdue, Problem::Stalled),
             (now > lane.lane_advanced_at + STALL_TIMEOUT, Problem::LaneStalled),
-            (state.ledger_time == 0 || !lane.has_lane_advanced, Problem::Starting),
+            (
+                !state.clocks.has_first_time(state.ledger_time) || !lane.has_lane_advanced,
+                Problem::Starting,
+            ),
             (is_jump_blocking, Problem::ClockJump),
             (
                 clock_error > inputs.context.genesis.parameters.validity_before_us,

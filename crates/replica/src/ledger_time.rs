@@ -3,7 +3,8 @@
 //! Ledger time follows the median lane and never decreases, because an expiry is final. A wrong
 //! jump would therefore expire every request until the true time had caught up. So a jump is
 //! *pending* until the clocks have kept the new time for a while and a terminal's clock agrees.
-//! Meanwhile ledger time stands still and no request executes. See `journal/ledger-time.md`.
+//! Meanwhile ledger time stands still and no request executes. The first time needs a terminal too,
+//! unless every member's clock agrees. See `journal/ledger-time.md`.
 
 use std::sync::Arc;
 
@@ -176,7 +177,11 @@ impl LaneClocks {
             elapsed[lane] += self.0[lane].record_batch(batch);
         }
         if previous == 0 {
-            return self.find_first_time().into();
+            let first_time = self.find_first_time();
+            let is_confirmed = rules_version < 4
+                || self.count_near_lanes(first_time) == self.0.len()
+                || self.has_terminal_near(first_time);
+            return if is_confirmed { first_time } else { 0 }.into();
         }
         let mut has_readings = false;
         for batch in batches {
@@ -220,25 +225,39 @@ impl LaneClocks {
             let held_count = self.0.iter().filter(|lane| {
                 !lane.is_continuous(ledger_time) && lane.is_hold_complete(ledger_time)
             });
-            let is_hold_complete = held_count.count() > get_fault_bound(self.0.len());
+            // The first time has no hold, since no earlier one tells the size of the jump.
+            let is_hold_complete = match ledger_time {
+                0 => self.find_first_time() > 0,
+                _ => held_count.count() > get_fault_bound(self.0.len()),
+            };
             PendingJump { size_us, is_hold_complete }
         })
+    }
+
+    /// Returns whether ledger time has started, or only waits for a terminal to confirm the first.
+    pub fn has_first_time(&self, ledger_time: Micros) -> bool {
+        ledger_time > 0 || self.find_first_time() > 0
     }
 
     /// Returns the median if half of the clocks agree with it, and otherwise zero. While lanes lack
     /// a batch, one early timestamp can be the median, and the true time would then be a jump.
     fn find_first_time(&self) -> Micros {
         let median = self.get_median();
-        let is_near = |lane: &&LaneClock| lane.timestamp.abs_diff(median) <= MAX_CLOCK_STEP / 2;
-        let near_count = self.0.iter().filter(|lane| lane.timestamp > 0).filter(is_near).count();
-        if 2 * near_count >= self.0.len() { median } else { 0 }
+        if 2 * self.count_near_lanes(median) >= self.0.len() { median } else { 0 }
+    }
+
+    fn count_near_lanes(&self, time: Micros) -> usize {
+        let is_near = |lane: &&LaneClock| lane.timestamp.abs_diff(time) <= MAX_CLOCK_STEP / 2;
+        self.0.iter().filter(|lane| lane.timestamp > 0).filter(is_near).count()
+    }
+
+    fn has_terminal_near(&self, time: Micros) -> bool {
+        self.0.iter().any(|carrier| carrier.terminal_time.abs_diff(time) <= MAX_CLOCK_STEP)
     }
 
     fn is_trusted(&self, lane: &LaneClock, ledger_time: Micros) -> bool {
-        let agrees_with_lane =
-            |carrier: &LaneClock| carrier.terminal_time.abs_diff(lane.timestamp) <= MAX_CLOCK_STEP;
         lane.is_continuous(ledger_time)
-            || (lane.is_hold_complete(ledger_time) && self.0.iter().any(agrees_with_lane))
+            || (lane.is_hold_complete(ledger_time) && self.has_terminal_near(lane.timestamp))
     }
 
     fn get_median(&self) -> Micros {

@@ -141,8 +141,8 @@ fn only_valid_readings_of_the_latest_batches_advance_ledger_time() {
 fn one_early_timestamp_in_the_first_block_does_not_stop_a_new_cluster() {
     let clocks = LaneClocks::new([0; 31].into_iter());
     let mut lanes = Lanes { clocks, ledger_time: 0, ..Lanes::new() };
-    lanes.run_block(|lane| [1, START_TIME, 0][usize::from(lane).div_ceil(15)], None);
-    lanes.run_block(|lane| if lane == 0 { 1 } else { START_TIME + SECOND }, None);
+    lanes.run_block(|lane| [1, START_TIME, 0][usize::from(lane).div_ceil(15)], Some(START_TIME));
+    lanes.run_block(|lane| if lane == 0 { 1 } else { START_TIME + SECOND }, Some(START_TIME));
     assert_eq!(lanes.ledger_time, START_TIME + SECOND);
 }
 
@@ -280,6 +280,14 @@ fn payments_resume_after_a_confirmed_jump_is_corrected() {
 /// The same open bug, without a terminal.
 #[test]
 #[should_panic(expected = "requests expire after the correction")]
+fn payments_resume_after_every_clock_was_ahead_at_the_first_start() {
+    let clocks = LaneClocks::new([0; 31].into_iter());
+    let mut lanes = Lanes { clocks, ledger_time: 0, ..Lanes::new() };
+    lanes.run_block(|_| START_TIME + 3_600 * SECOND, None);
+    assert_recovery_after_correction(lanes);
+}
+
+#[test]
 fn payments_resume_after_a_wrong_first_time_is_corrected() {
     let clocks = LaneClocks::new([0; 31].into_iter());
     let mut lanes = Lanes { clocks, ledger_time: 0, ..Lanes::new() };

@@ -184,7 +184,7 @@ pub fn sample_plan(seed: u64, options: SampleOptions) -> Plan {
 }
 
 /// Repeats the clock errors of every second seed before the first block, unless half of the clocks
-/// have one. The first ledger time would then be wrong, which is not repairable.
+/// have one. Under rules version 3, the first ledger time would then be wrong for good.
 fn start_with_wrong_clocks(plan: &mut Plan) {
     let skews = Vec::from_iter(plan.disruptions.iter().filter_map(|disruption| {
         let DisruptionKind::ClockSkew { replica, .. } = disruption.kind else { return None };

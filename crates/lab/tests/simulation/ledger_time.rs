@@ -3,10 +3,10 @@
 use std::ops::Range;
 
 use wulan_lab::scenario::{FaultKind, Rate};
-use wulan_lab::simulation::{DisruptionKind, Plan, RunOutcome, Traffic, run_plan};
+use wulan_lab::simulation::{DisruptionKind, NEVER, Plan, RunOutcome, Traffic, run_plan};
 use wulan_types::{Micros, Policy, ProtocolKind, SECOND};
 
-use crate::support::{add_disruption, create_fault, create_partition, create_plan};
+use crate::support::{add_disruption, create_fault, create_partition, create_plan, run_scripted};
 
 const DAY: Micros = 86_400 * SECOND;
 const YEAR: Micros = 365 * DAY;
@@ -39,12 +39,17 @@ fn measure_ledger_duration(outcome: &RunOutcome) -> Micros {
 
 /// Runs `plan`, and asserts that ledger time kept to the true time and that the last phase settled.
 fn run_and_check_recovery(plan: &Plan) -> RunOutcome {
+    run_and_check_recovery_from(plan, 0)
+}
+
+/// Does the same for a plan in which ledger time cannot start before `first_time_at`.
+fn run_and_check_recovery_from(plan: &Plan, first_time_at: Micros) -> RunOutcome {
     let outcome = run_plan(plan, false);
     assert!(outcome.summary.check.passed, "{:?}", outcome.summary.check.violations);
     let last_phase = outcome.summary.phases.last().unwrap();
     assert!(last_phase.offered > 0 && last_phase.saved == last_phase.offered, "{last_phase:?}");
     let true_duration = outcome.started_at + plan.scenario.get_duration() + outcome.recovery_time;
-    assert!(measure_ledger_duration(&outcome).abs_diff(true_duration) < 2 * SECOND);
+    assert!(measure_ledger_duration(&outcome).abs_diff(true_duration - first_time_at) < 2 * SECOND);
     outcome
 }
 
@@ -155,11 +160,28 @@ fn first_ledger_time_is_correct_with_fewer_than_half_of_the_clocks_wrong() {
     }
 }
 
-/// An open bug: see `journal/bug-k16-wrong-majority-clocks.md`.
 #[test]
-#[should_panic(expected = "stall: no progress")]
 fn payments_resume_after_most_clocks_were_ahead_at_the_first_start() {
-    run_and_check_recovery(&create_wrong_start_plan(4, 3, 3_600 * SECOND));
+    for (replica_count, wrong_count) in [(4, 3), (7, 4), (7, 6)] {
+        let plan = create_wrong_start_plan(replica_count, wrong_count, 3_600 * SECOND);
+        run_and_check_recovery_from(&plan, 3 * SECOND);
+    }
+}
+
+#[test]
+fn new_cluster_with_a_member_down_is_ready_and_its_first_request_starts_ledger_time() {
+    let mut plan = create_phased_plan(4, &[(5 * SECOND, 0.0), (SECOND, 50.0)]);
+    (plan.skips_startup, plan.parameters.rules_version) = (true, Some(4));
+    add_disruption(&mut plan, 0..NEVER, create_fault(FaultKind::Crash, &[3]));
+    let mut status = None;
+    let outcome = run_scripted(&plan, |transit| {
+        if transit.time > 4 * SECOND && status.is_none() {
+            status = (transit.get_status)(0);
+        }
+    });
+    assert_eq!(status.map(|status| (status.problem, status.ledger_time)), Some((None, 0)));
+    let latency_ms = outcome.summary.phases[1].p999_ms.unwrap();
+    assert!(latency_ms < 500.0, "{latency_ms} ms");
 }
 
 fn create_wrong_start_plan(replica_count: usize, wrong_count: u16, offset: Micros) -> Plan {
