@@ -262,8 +262,8 @@ impl HealthMonitor {
         let has_quorum = inputs.get_active_members(now).get_count()
             >= inputs.context.get_committee().get_threshold(Threshold::Liveness);
         find_first_condition([
-            (inputs.is_upgrading, Problem::Upgrading),
             (inputs.context.keyring.has_retired_key(), Problem::RetiredKey),
+            (inputs.is_upgrading, Problem::Upgrading),
             (!inputs.context.keyring.has_current_key(), Problem::UnknownKey),
             // No start, rejoin or catch-up ends during a stall, so they must not hide it.
             (is_block_overdue && !has_quorum && state.ledger_time > 0, Problem::Stalled),

@@ -41,6 +41,8 @@ pub struct Cluster {
     now: Micros,
     pub clock_offset_us: Micros,
     pub absent_members: Vec<ReplicaId>,
+    /// Replaces the signing key of each replica that starts.
+    pub signer: Option<Arc<dyn Signer>>,
     /// A replica crashes instead of appending more records than this in one run.
     pub record_limit: u64,
     /// No replica serves a block up to this height.
@@ -70,6 +72,7 @@ impl Cluster {
             now: 0,
             clock_offset_us: 0,
             absent_members: Vec::new(),
+            signer: None,
             record_limit: u64::MAX,
             withheld_height: 0,
             refusals: None,
@@ -156,7 +159,8 @@ impl Cluster {
         for &bank in banks {
             self.processes.remove(&bank);
             let (home, mut disk) = (self.open_home(bank), self.open_disk(bank));
-            let (keyring, storage) = (home.create_keyring(), disk.get_store());
+            let (mut keyring, storage) = (home.create_keyring(), disk.get_store());
+            keyring.signer = self.signer.clone().unwrap_or(keyring.signer);
             let mut config = home.config.replica;
             config.upgrade_absent_members.extend(&self.absent_members);
             let nonce = Digest(rand::random());

@@ -380,6 +380,34 @@ fn the_version_2_sample_has_compact_batches_key_changes_and_leaderless_blocks() 
     }));
 }
 
+/// The sample lacks the secret keys that its changes have retired.
+struct RetiredSigner(PublicKey);
+
+impl Signer for RetiredSigner {
+    fn get_public_key(&self) -> PublicKey {
+        self.0
+    }
+
+    fn sign_digest(&self, _: &Digest) -> Signature {
+        Signature::default()
+    }
+}
+
+#[test]
+fn a_waiting_upgrade_does_not_hide_a_retired_key() {
+    let mut cluster = Cluster::extract_sample(VERSION_2);
+    let (committee, genesis_keys) = (&cluster.committee, &cluster.committee.get_at_epoch(0).keys);
+    let (bank, &key) = ((0..).zip(genesis_keys.iter()))
+        .find(|&(bank, key)| committee.is_retired_key(bank, key))
+        .unwrap();
+    cluster.signer = Some(Arc::new(RetiredSigner(key)));
+    cluster.start_replicas(&[bank]);
+    cluster.assert_stalled(&[bank], "");
+    let status = cluster.get_status(bank).unwrap();
+    assert!(status.upgrade_progress.is_some());
+    assert_eq!(status.problem, Some(wulan_replica::Problem::RetiredKey));
+}
+
 /// One reference is in the snapshot, and one in the block that only bank 0 has logged.
 #[test]
 fn references_of_version_2_stay_taken() {
