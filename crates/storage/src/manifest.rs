@@ -75,8 +75,6 @@ pub(crate) struct Manifest {
     pub archive_write_count: u64,
     /// See [`wulan_types::Store::set_held_height`].
     pub held_heights: BTreeMap<ReplicaId, Height>,
-    /// See [`wulan_types::Store::get_emergency_pruned_height`].
-    pub emergency_pruned_height: Height,
 }
 
 fn get_manifest_path(root: &Path) -> PathBuf {

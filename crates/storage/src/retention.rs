@@ -116,17 +116,14 @@ impl Pruner {
             oldest_height: previous.oldest_height,
         };
         let Some(plan) = self.plan_pruning(&previous, &coverage, start) else { return Ok(false) };
-        let prunes_height =
-            |height: Height| plan.oldest_height > previous.oldest_height.max(height);
-        let exceeds_limit = |limit: Height| prunes_height(limit.saturating_add(1));
-        let exceeds_pruning_limit =
-            archive.is_none() && previous.pruning_limit.is_some_and(exceeds_limit);
-        let is_needed_by_peers = exceeds_pruning_limit
-            && (!is_emergency || exceeds_limit(previous.emergency_pruning_limit));
-        let is_held = archive.is_none()
-            && previous.held_heights.values().copied().any(prunes_height)
+        let is_needed_by_peers = previous.pruning_limit.is_some_and(|limit| {
+            let limit = limit.max(if is_emergency { previous.emergency_pruning_limit } else { 0 });
+            plan.oldest_height > previous.oldest_height.max(limit.saturating_add(1))
+        });
+        let is_held = (previous.held_heights.values())
+            .any(|&height| plan.oldest_height > previous.oldest_height.max(height))
             && usage.count_excess_bytes() < usage.measure_free_space()?;
-        if is_needed_by_peers || is_held {
+        if (is_needed_by_peers || is_held) && archive.is_none() {
             return self.release_blocks(&previous, &coverage, start).map(|()| false);
         }
         *self.deferred_steps.lock() = None;
@@ -138,9 +135,6 @@ impl Pruner {
             |manifest| {
                 manifest.first_segment = plan.first_segment;
                 manifest.oldest_height = plan.oldest_height;
-                if exceeds_pruning_limit {
-                    manifest.emergency_pruned_height = plan.oldest_height;
-                }
                 manifest.settled_bytes = usage.get_settled_bytes().saturating_sub(pruned_bytes);
                 Ok(())
             },

@@ -288,14 +288,6 @@ impl Store for Storage {
         self.manifest.set_height(height, |manifest| &mut manifest.emergency_pruning_limit)
     }
 
-    fn get_emergency_pruned_height(&self) -> Height {
-        self.manifest.get_manifest().emergency_pruned_height
-    }
-
-    fn clear_emergency_pruned_height(&self) {
-        self.manifest.stage_change(|manifest| manifest.emergency_pruned_height = 0);
-    }
-
     fn set_held_height(&self, member: ReplicaId, height: Option<Height>) -> io::Result<()> {
         let Some(height) = height else {
             self.manifest.stage_change(|manifest| _ = manifest.held_heights.remove(&member));

@@ -183,14 +183,6 @@ pub trait Store: Send + Sync {
         Ok(())
     }
 
-    /// Returns the height below which such a start has pruned beyond the pruning limit, or 0.
-    fn get_emergency_pruned_height(&self) -> Height {
-        0
-    }
-
-    /// Resets [`Self::get_emergency_pruned_height`]. A crash may undo it.
-    fn clear_emergency_pruned_height(&self) {}
-
     /// Keeps the blocks from `height` on for `member` while they take at most half of the space
     /// that the retention and the reserve leave. It outlasts a restart, and `None` ends it.
     fn set_held_height(&self, _member: ReplicaId, _height: Option<Height>) -> io::Result<()> {

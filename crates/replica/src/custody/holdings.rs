@@ -36,6 +36,12 @@ impl Holdings {
         self.released_height.max(self.copied_heights[mode].saturating_add(1))
     }
 
+    /// Returns the lowest height of which the sender stores the block.
+    pub(super) fn find_first_stored_height(&self) -> Height {
+        let gap = self.gaps.first().filter(|gap| gap.contains(&self.oldest_height));
+        gap.map_or(self.oldest_height, |gap| gap.end().saturating_add(1))
+    }
+
     /// Returns whether block `height` is stored, and the lowest height down to which that is the same.
     pub(crate) fn find_run(&self, height: Height) -> (bool, Height) {
         if height < self.oldest_height {

@@ -69,8 +69,6 @@ pub(crate) struct Custody {
     oldest_height: Option<Height>,
     /// What the retention would have pruned, if the other members did not need it.
     released_height: Height,
-    /// See [`wulan_types::Store::get_emergency_pruned_height`].
-    emergency_pruned_height: Height,
     /// The replacements whose heights have been queued.
     replacements: Replacements,
     /// Up to these heights, only the own acks from before this start show that a duty is met.
@@ -131,7 +129,6 @@ impl Custody {
             absent_heights: RangeInclusiveSet::new(),
             oldest_height: None,
             released_height: 0,
-            emergency_pruned_height: 0,
             replacements: chain.custody.get_replacements().clone(),
             queued_copy_heights: [0; 2],
             first_copied_height: 1,

@@ -26,6 +26,14 @@ fn is_fetching(context: &Context, id: ReplicaId) -> bool {
     context.peers.get_peer(id).progress.lacks_history || !is_unresponsive(context, context.now, id)
 }
 
+/// Returns whether the retention from `heights.start` covers all blocks, or twice as many as that
+/// from `heights.end`.
+fn are_retentions_unequal(heights: Range<Height>, latest_height: Height) -> bool {
+    let [long, short] =
+        [heights.start, heights.end].map(|first| latest_height.saturating_sub(first));
+    heights.start <= 1 || 2 * short < long
+}
+
 /// The claims of all members. One that has not been heard retains everything.
 pub(super) struct Claims<'a> {
     pub context: &'a Context,
@@ -47,16 +55,40 @@ impl Claims<'_> {
         self.select_height(rank, get_height)
     }
 
-    /// Returns the height that so many members have reached that the shares of the others would not
-    /// survive f lost disks.
-    fn select_critical_height(&self, mode: usize, get_height: fn(&Holdings) -> Height) -> Height {
+    /// Returns how many members' shares can go, so that those of the others survive f lost disks.
+    fn count_spare_shares(&self, mode: usize) -> usize {
         let committee = self.context.get_committee();
         let (member_count, fault_bound) = (committee.get_size(), committee.get_fault_bound());
         let spare_counts = [
             committee.get_holder_count().min(member_count) - (fault_bound + 1),
             member_count - fault_bound - committee.get_shard_code().get_data_shard_count(),
         ];
-        self.select_height(member_count - spare_counts[mode], get_height)
+        spare_counts[mode]
+    }
+
+    /// Returns the height that more members have reached than there are spare shares.
+    fn select_critical_height(&self, mode: usize, get_height: fn(&Holdings) -> Height) -> Height {
+        let member_count = self.context.get_committee().get_size();
+        self.select_height(member_count - self.count_spare_shares(mode), get_height)
+    }
+
+    /// Returns the own claim and those that have been heard, by member.
+    fn list_known_claims(&self) -> impl Iterator<Item = (ReplicaId, &Holdings)> {
+        self.context.get_committee().get_ids().filter_map(|id| {
+            let is_own = id == self.context.keyring.own_id;
+            let holdings = self.context.peers.get_peer(id).holdings.as_ref();
+            Some((id, if is_own { self.own } else { holdings? }))
+        })
+    }
+
+    /// Like [`Self::select_common_height`], but only members that claim to store a block retain it.
+    fn select_stored_height(&self, get_height: impl Fn(&Holdings) -> Height) -> Height {
+        let claims = self.list_known_claims();
+        let mut heights: Vec<_> = claims
+            .map(|(_, claim)| get_height(claim).max(claim.find_first_stored_height()))
+            .collect();
+        heights.sort_unstable();
+        heights.get(self.context.get_committee().get_fault_bound()).copied().unwrap_or(Height::MAX)
     }
 
     /// Returns the height below which all but f members need no other member's share.
@@ -75,8 +107,7 @@ impl Claims<'_> {
         let end = self.select_critical_height(mode, get_released).min(latest_height + 1);
         let common_height = self.select_common_height(get_released);
         // Between similar retentions, waiting costs less than copying each payload before it is pruned.
-        let is_worth_copying = common_height <= 1
-            || 2 * latest_height.saturating_sub(end) < latest_height.saturating_sub(common_height)
+        let is_worth_copying = are_retentions_unequal(common_height..end, latest_height)
             || !self.context.peers.select_peers(|peer| peer.progress.is_disk_full).is_empty();
         let pruned_height = self.select_critical_height(mode, |holdings| holdings.oldest_height);
         let end = if is_worth_copying { end } else { end.min(pruned_height) };
@@ -87,6 +118,48 @@ impl Claims<'_> {
     pub fn get_exposed_height(&self, mode: usize) -> Height {
         let pruned_height = self.select_critical_height(mode, |holdings| holdings.oldest_height);
         pruned_height.min(self.get_independent_height(mode))
+    }
+
+    /// Returns whether this member counts as a fault for blocks that too many members have pruned
+    /// before the others had copied them, as an earlier release or a start without space does. Either
+    /// side may lie, so the smaller one counts: those that pruned beyond the spare shares, or those
+    /// that lack the copies.
+    pub fn is_faulty_for_early_pruning(
+        &self,
+        mode: usize,
+        partial_heights: &RangeInclusive<Height>,
+        latest_height: Height,
+    ) -> bool {
+        let get_first = |claim: &Holdings| {
+            let first = claim.get_independent_height(mode).max(*partial_heights.start());
+            first.max(claim.find_first_stored_height())
+        };
+        let pruned_height = self.select_critical_height(mode, |claim| claim.oldest_height);
+        let heights = self.select_stored_height(get_first)..pruned_height;
+        if heights.is_empty() || !partial_heights.contains(&heights.start) {
+            return false;
+        }
+        let list_members = |is_member: &dyn Fn(&Holdings) -> bool, skipped_count| {
+            let claims = self.list_known_claims().filter(|(_, claim)| is_member(claim));
+            Vec::from_iter(claims.map(|(id, _)| id).skip(skipped_count))
+        };
+        // Between similar retentions, the f longest always lack such copies. One liar must not make
+        // them all count.
+        let exempt_count = match are_retentions_unequal(heights.clone(), latest_height) {
+            true => 0,
+            false => self.context.get_committee().get_fault_bound(),
+        };
+        let sides = [
+            list_members(
+                &|claim| claim.oldest_height > heights.start,
+                self.count_spare_shares(mode),
+            ),
+            list_members(&|claim| get_first(claim) < heights.end, exempt_count),
+        ];
+        sides
+            .iter()
+            .min_by_key(|side| side.len())
+            .is_some_and(|side| side.contains(&self.context.keyring.own_id))
     }
 
     /// Returns, for each peer that has been heard, the height from which spare disk space keeps
@@ -167,6 +240,11 @@ impl ReleaseLog {
         count.checked_sub(1).map_or(0, |index| self.changes[index].1)
     }
 
+    /// Returns whether this process is so new that a live peer's first claim may be on its way.
+    pub fn awaits_claims(&self, context: &Context) -> bool {
+        self.find_height(context.now, 2 * CLAIM_DELAY) == 0
+    }
+
     /// Returns the height up to which this replica may prune.
     pub fn compute_pruning_limit(
         &self,
@@ -174,28 +252,14 @@ impl ReleaseLog {
         state: &CustodyState,
         certified_height: Height,
     ) -> Option<Height> {
-        let announced_height = self.find_announced_height(claims.context);
-        self.compute_limit(claims, state, certified_height, announced_height)
-    }
-
-    /// Returns the own release that the peers' claims follow. Otherwise members that release a block
-    /// at the same time would each count on the others.
-    fn find_announced_height(&self, context: &Context) -> Height {
+        // Otherwise members that release a block at the same time would each count on the others.
+        let context = claims.context;
         let mut claim_times: Vec<_> =
             context.keyring.get_peers().map(|id| context.peers.get_peer(id).holdings_at).collect();
         let index = claim_times.len() - context.get_committee().get_threshold(Threshold::Handshake);
-        self.find_height(*claim_times.select_nth_unstable(index).1, CLAIM_DELAY)
-    }
-
-    /// Returns whether other members may depend on an own share below `height`.
-    pub fn has_needed_shares(&self, claims: &Claims, state: &CustodyState, height: Height) -> bool {
-        let Some(partial_heights) = state.get_partial_heights() else { return false };
-        let announced_height = self.find_announced_height(claims.context);
-        (MODES.into_iter())
-            .filter_map(|mode| {
-                claims.find_first_shared_height(mode, &partial_heights, announced_height)
-            })
-            .any(|first| first < height)
+        let announced_height =
+            self.find_height(*claim_times.select_nth_unstable(index).1, CLAIM_DELAY);
+        self.compute_limit(claims, state, certified_height, announced_height)
     }
 
     /// Returns what the limit would be if this replica had announced the release of all its blocks.
@@ -218,7 +282,7 @@ impl ReleaseLog {
     ) -> Option<Height> {
         let (context, committee) = (claims.context, claims.context.get_committee());
         let list_peers = || context.keyring.get_peers().map(|id| (id, context.peers.get_peer(id)));
-        if self.find_height(context.now, 2 * CLAIM_DELAY) == 0 {
+        if self.awaits_claims(context) {
             return self.initial_limit;
         }
         let fetching_peers = list_peers().filter(|&(id, _)| is_fetching(context, id));

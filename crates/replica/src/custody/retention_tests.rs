@@ -112,27 +112,55 @@ fn start_without_disk_space_may_prune_only_spare_shares() {
     }
 }
 
-/// Members have pruned without an announcement, and two shares of a partial batch can be spared.
-#[test]
-fn unannounced_pruning_is_a_fault_until_the_other_members_have_copied_the_payloads() {
-    let has_needed_shares = |fixture: &mut Fixture, claimed_at| {
-        let mut releases = ReleaseLog::new(0);
-        releases.record_height(0, RELEASED_HEIGHT);
-        let (state, claims) = (fixture.state.clone(), fixture.receive_claims(claimed_at));
-        releases.has_needed_shares(&claims, &state, RELEASED_HEIGHT)
-    };
-    assert!(has_needed_shares(&mut Fixture::new(2), 0));
-    assert!(!has_needed_shares(&mut Fixture::new(2), 5 * SECOND));
+/// The last `pruned_count` members have pruned without waiting, and the others retain from `first_height`.
+fn create_early_pruning(pruned_count: usize, first_height: Height) -> Fixture {
+    let mut fixture = Fixture::new(0);
+    for (members, height) in [(0..10, first_height), (10 - pruned_count..10, RELEASED_HEIGHT)] {
+        fixture.update_claims(members, |claim| {
+            (claim.oldest_height, claim.released_height) = (height, height)
+        });
+    }
+    fixture
+}
 
-    let mut fixture = Fixture::new(3);
-    fixture.update_claims(0..3, |claim| claim.oldest_height = RELEASED_HEIGHT);
-    fixture.update_claims(3..10, |claim| claim.released_height = 850);
-    assert!(has_needed_shares(&mut fixture, 5 * SECOND));
-    fixture.context.keyring.own_id = 9;
-    assert_eq!(fixture.receive_claims(5 * SECOND).get_copy_heights(0, LATEST_HEIGHT), 850..900);
+fn count_early_pruning_faults(fixture: &mut Fixture) -> usize {
+    let is_faulty = |&own_id: &ReplicaId| {
+        fixture.context.keyring.own_id = own_id;
+        fixture.receive_claims(SECOND).is_faulty_for_early_pruning(
+            0,
+            &(1..=LATEST_HEIGHT),
+            LATEST_HEIGHT,
+        )
+    };
+    (0..10).filter(is_faulty).count()
+}
+
+/// Two shares of a partial batch can be spared.
+#[test]
+fn pruning_before_the_copies_counts_as_faults_until_they_are_made() {
+    for (pruned_count, expected) in [(2, 0), (3, 1), (5, 3), (6, 4), (7, 0)] {
+        let mut fixture = create_early_pruning(pruned_count, 1);
+        assert_eq!(
+            count_early_pruning_faults(&mut fixture),
+            expected,
+            "{pruned_count} have pruned"
+        );
+        fixture.update_claims(3..10, |claim| claim.copied_heights[0] = RELEASED_HEIGHT - 1);
+        assert_eq!(count_early_pruning_faults(&mut fixture), 0);
+    }
+    let mut fixture = create_early_pruning(3, 850);
+    assert_eq!(count_early_pruning_faults(&mut fixture), 1);
     fixture.context.keyring.own_id = 0;
-    fixture.update_claims(3..10, |claim| claim.copied_heights[0] = RELEASED_HEIGHT - 1);
-    assert!(!has_needed_shares(&mut fixture, 5 * SECOND));
+    assert_eq!(fixture.receive_claims(SECOND).get_copy_heights(0, LATEST_HEIGHT), 850..900);
+}
+
+#[test]
+fn false_retention_beside_similar_ones_counts_once_and_an_empty_disk_not_at_all() {
+    let mut fixture = create_early_pruning(7, 850);
+    fixture.update_claims(9..10, |claim| (claim.oldest_height, claim.released_height) = (1, 1));
+    assert_eq!(count_early_pruning_faults(&mut fixture), 1);
+    fixture.update_claims(9..10, |claim| claim.gaps = vec![1..=950]);
+    assert_eq!(count_early_pruning_faults(&mut fixture), 0);
 }
 
 /// Each holder of a batch stores its emergency limit while no member has released a block.

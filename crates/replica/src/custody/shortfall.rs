@@ -136,11 +136,19 @@ impl Custody {
             claims.get_first_copied_height().max(copied_heights[mode] + 1)
                 < claims.get_exposed_height(mode)
         };
+        let lacks_claims = self.releases.awaits_claims(context)
+            && context.keyring.get_peers().any(|id| context.peers.get_peer(id).holdings.is_none());
+        let exposes_payloads = state.get_partial_heights().is_some_and(|heights| {
+            lacks_claims
+                || MODES.into_iter().any(|mode| {
+                    lacks_copies(mode)
+                        || claims.is_faulty_for_early_pruning(mode, &heights, certified_height)
+                })
+        });
         shortfall.lacks_history = self.is_archive_unavailable
-            || self.emergency_pruned_height > 0
             || !owed_blocks.is_empty()
             || first_incomplete <= self.due_height.min(certified_height)
-            || (state.get_partial_heights().is_some() && MODES.into_iter().any(lacks_copies));
+            || exposes_payloads;
         shortfall.awaited_peers = (self.queues.iter())
             .fold(shortfall.awaited_peers, |peers, queue| peers.unite(queue.list_awaited_peers()));
         self.shortfall = Some(shortfall);

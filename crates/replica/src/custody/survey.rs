@@ -22,8 +22,6 @@ pub(crate) struct Survey {
     emergency_limit: Option<Height>,
     complete_heights: Option<CompleteHeights>,
     held_heights: Vec<(ReplicaId, Option<Height>)>,
-    /// Whether no member depends any more on a share that a start without space has pruned.
-    ends_emergency: bool,
     certified_height: Height,
     /// The peers that this process has not heard, each with the time of its last batch.
     unheard_peers: Vec<(ReplicaId, Micros)>,
@@ -37,7 +35,6 @@ pub(crate) struct SurveyResult {
     is_archive_unavailable: bool,
     oldest_height: Height,
     released_height: Height,
-    emergency_pruned_height: Height,
     complete_heights: CompleteHeights,
     last_batch_epochs: Vec<(ReplicaId, Epoch)>,
 }
@@ -66,9 +63,6 @@ impl Survey {
         self.pruning_limit.map_or(Ok(()), |height| store.set_pruning_limit(height))?;
         self.emergency_limit.map_or(Ok(()), |height| store.set_emergency_pruning_limit(height))?;
         self.complete_heights.map_or(Ok(()), |heights| store.set_complete_heights(heights))?;
-        if self.ends_emergency {
-            store.clear_emergency_pruned_height();
-        }
         let was_unavailable = store.is_archive_unavailable();
         Ok(store.list_absent_heights().map(|absent_heights| SurveyResult {
             absent_heights: absent_heights.into_iter().collect(),
@@ -78,7 +72,6 @@ impl Survey {
             is_archive_unavailable: was_unavailable || store.is_archive_unavailable(),
             oldest_height: store.get_oldest_height(),
             released_height: store.get_released_height(),
-            emergency_pruned_height: store.get_emergency_pruned_height(),
             complete_heights: store.get_complete_heights(),
             last_batch_epochs: (self.unheard_peers.iter())
                 .map(|&(id, time)| (id, find_epoch(store, self.certified_height, time)))
@@ -120,14 +113,6 @@ impl Custody {
                 let claims = Claims { context, own: &shortfall.holdings };
                 self.releases.compute_emergency_limit(&claims, &chain.custody, certified_height)
             }),
-            ends_emergency: shortfall.is_some_and(|shortfall| {
-                let claims = Claims { context, own: &shortfall.holdings };
-                !self.releases.has_needed_shares(
-                    &claims,
-                    &chain.custody,
-                    self.emergency_pruned_height,
-                )
-            }),
             complete_heights: shortfall.map(|shortfall| shortfall.complete_heights),
         };
         self.is_survey_stale = false;
@@ -163,7 +148,6 @@ impl Custody {
         self.has_archive = result.has_archive;
         self.is_archive_unavailable = result.is_archive_unavailable;
         self.released_height = released_height;
-        self.emergency_pruned_height = result.emergency_pruned_height;
         self.releases.record_height(context.now, released_height);
         for run in std::mem::take(&mut self.absent_heights) {
             absent_heights.gaps(&run).for_each(|filled| self.add_filled_heights(state, filled));

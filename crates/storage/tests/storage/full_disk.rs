@@ -81,10 +81,7 @@ fn start_without_space_prunes_up_to_the_emergency_limit() {
     assert_eq!(Harness::open(&directory, &config).store.get_oldest_height(), 1);
 
     fill_disk(&directory);
-    let oldest_height = Harness::open(&directory, &config).store.get_oldest_height();
-    assert!((2..=201).contains(&oldest_height));
-    let harness = Harness::open(&directory, &config);
-    assert_eq!(harness.store.get_emergency_pruned_height(), oldest_height);
+    assert!((2..=201).contains(&Harness::open(&directory, &config).store.get_oldest_height()));
 }
 
 #[test]
