@@ -1,9 +1,13 @@
 """The full copies of coded payloads that two of four members have pruned."""
 
+import json
+import signal
 import time
 
+import pytest
+
 from .cluster import Cluster
-from .test_retention import RETENTION_BYTES
+from .test_retention import RETENTION_BYTES, wait_for_pruning
 
 ARCHIVE = {"retention_bytes": RETENTION_BYTES, "archive_directory": "archive"}
 
@@ -48,3 +52,48 @@ def test_margin_waits_for_the_copies_of_what_was_pruned_early(tmp_path):
         for member in (0, 1):
             restart_member(cluster, member, **ARCHIVE)
         cluster.wait_for_full_margin()
+
+
+@pytest.mark.parametrize("restarts_member_1", [False, True])
+def test_skipped_copies_are_made_once_a_second_member_retains_them(tmp_path, restarts_member_1):
+    with Cluster(tmp_path, 4, "fixed:pbft:coded") as cluster:
+        for member in cluster.members:
+            cluster.write_config(member, **ARCHIVE)
+        cluster.start_replicas(cluster.members)
+        archive_first_payments(cluster, [0, 2, 3])
+        for member in (0, 2, 3):
+            drop_archive(cluster, member)
+        wait_for_pruning(cluster, [0, 2, 3])
+        if restarts_member_1:
+            cluster.stop_replicas([1])
+        cluster.stop_replicas([0])
+        cluster.write_config(0, **ARCHIVE)
+        cluster.start_replicas([0, 1] if restarts_member_1 else [0])
+        cluster.wait_for_full_margin()
+        drop_archive(cluster, 0)
+        feed = cluster.run_command(3, "feed", 3, "--limit", 1)
+    assert feed.returncode == 0, feed.stdout
+    row = json.loads(feed.stdout)["rows"][0]
+    assert row["reference"].startswith("R1-")
+    assert row["remittance"] == cluster.payments[3][row["reference"]][1]
+
+
+def test_audit_reports_lost_copies(tmp_path):
+    with Cluster(tmp_path, 4, "fixed:pbft:coded") as cluster:
+        for member in cluster.members:
+            settings = ARCHIVE if member < 2 else {"retention_bytes": RETENTION_BYTES}
+            cluster.write_config(member, **settings)
+        cluster.start_replicas(cluster.members)
+        archive_first_payments(cluster, cluster.members)
+        wait_for_pruning(cluster, [2, 3])
+        cluster.stop_replicas([0], signal.SIGTERM)
+        assert cluster.run_command(0, "audit").returncode == 0
+        paths = list(cluster.get_home(0).glob("archive/*/000000000000.payloads"))
+        for path in paths:
+            path.write_bytes(bytes(path.stat().st_size))
+        assert cluster.run_command(0, "audit").returncode == 6
+        for path in paths:
+            path.unlink()
+        audit = cluster.run_command(0, "audit")
+    assert audit.returncode == 5
+    assert json.loads(audit.stdout)["missing_copy_count"] > 0

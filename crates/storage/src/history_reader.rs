@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -178,6 +179,16 @@ impl HistoryReader {
     /// Returns the member that the directory belongs to. Release 0.1.0 did not record it.
     pub fn get_owner(&self) -> Option<ReplicaId> {
         self.manifest.owner
+    }
+
+    /// Returns the heights of which the owner has stored all requests of the partial batches, and
+    /// of the coded ones, because other members prune their shares.
+    pub fn get_copied_heights(&self) -> [RangeInclusive<Height>; 2] {
+        let Manifest { first_copied_height, lost_copy_heights, max_copied_heights, .. } =
+            self.manifest;
+        [0, 1].map(|mode| {
+            first_copied_height.max(lost_copy_heights[mode] + 1)..=max_copied_heights[mode]
+        })
     }
 
     /// Returns the latest height that the data directory should hold.

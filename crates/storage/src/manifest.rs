@@ -75,6 +75,12 @@ pub(crate) struct Manifest {
     pub archive_write_count: u64,
     /// See [`wulan_types::Store::set_held_height`].
     pub held_heights: BTreeMap<ReplicaId, Height>,
+    /// Where the copies of `complete_heights` begin.
+    pub first_copied_height: Height,
+    /// For partial and for coded batches, the highest copy that could never be made, and the highest
+    /// complete height. The copies between them were stored once, so an audit expects them.
+    pub lost_copy_heights: [Height; 2],
+    pub max_copied_heights: [Height; 2],
 }
 
 fn get_manifest_path(root: &Path) -> PathBuf {

@@ -320,9 +320,33 @@ impl Store for Storage {
 
     fn set_complete_heights(&self, heights: CompleteHeights) -> io::Result<()> {
         self.archive.iter().for_each(|archive| archive.stage_write_count());
+        self.manifest.stage_change(|manifest| {
+            for (max_height, &height) in manifest.max_copied_heights.iter_mut().zip(&heights[1..]) {
+                *max_height = height.max(*max_height);
+            }
+        });
         heights.into_iter().enumerate().try_for_each(|(index, height)| {
             self.manifest.set_height(height, |manifest| &mut manifest.complete_heights[index])
         })
+    }
+
+    fn set_copy_bounds(&self, first_height: Height, lost_heights: [Height; 2]) {
+        self.manifest.stage_change(|manifest| {
+            if first_height < std::mem::replace(&mut manifest.first_copied_height, first_height) {
+                manifest.complete_heights[1..].fill(0);
+                manifest.max_copied_heights.fill(0);
+            }
+            for (mode, height) in lost_heights.into_iter().enumerate() {
+                if height > manifest.max_copied_heights[mode].max(manifest.lost_copy_heights[mode])
+                {
+                    manifest.lost_copy_heights[mode] = height;
+                }
+            }
+        });
+    }
+
+    fn get_first_copied_height(&self) -> Height {
+        self.manifest.get_manifest().first_copied_height
     }
 
     fn get_complete_heights(&self) -> CompleteHeights {

@@ -207,6 +207,15 @@ pub trait Store: Send + Sync {
 
     fn get_complete_heights(&self) -> CompleteHeights;
 
+    /// Precedes [`Self::set_complete_heights`], whose copies begin at `first_height` and omit those
+    /// that no peer has. `lost_heights` holds the highest such height of each kind since the last call.
+    fn set_copy_bounds(&self, _first_height: Height, _lost_heights: [Height; 2]) {}
+
+    /// Returns the `first_height` that belongs to [`Self::get_complete_heights`], or 0.
+    fn get_first_copied_height(&self) -> Height {
+        0
+    }
+
     /// Reads the requests with `digests` that the stored `block` executed. An element is `None` if
     /// this replica does not hold that request's bytes; another replica may.
     fn read_requests(&self, block: &Block, digests: &[Digest]) -> Vec<Option<Request>> {

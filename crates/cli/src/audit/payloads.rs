@@ -2,6 +2,7 @@
 //! because the replica has only their compact form or one shard.
 
 use std::collections::HashSet;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
@@ -9,8 +10,8 @@ use rayon::prelude::*;
 use serde::Serialize;
 use wulan_storage::StoredBlock;
 use wulan_types::{
-    Batch, Committee, CompactRequest, Micros, ReplicaId, Request, RequestId, SECOND, Signature,
-    SignatureCheck,
+    Batch, Committee, CompactRequest, Height, Micros, ReplicaId, Request, RequestId, SECOND,
+    Signature, SignatureCheck,
 };
 
 const SIGNATURES_PER_THREAD: usize = 128;
@@ -50,6 +51,8 @@ pub struct PayloadTotals {
     sharded_request_count: u64,
     /// The batches of which this replica lacks its share.
     pub missing_batch_count: u64,
+    /// The requests that it has copied because other members prune their shares, and lacks now.
+    pub missing_copy_count: u64,
     /// The unchecked and sharded requests that debit or credit this replica's bank.
     missing_own_request_count: u64,
     /// Those of them that are older than [`COPY_TIMEOUT`].
@@ -62,6 +65,7 @@ impl PayloadTotals {
         &mut self,
         committee: &Committee,
         owner: Option<ReplicaId>,
+        copied_heights: [RangeInclusive<Height>; 2],
         stored: &StoredBlock,
     ) -> Result<()> {
         let StoredBlock { block, batches, added_requests, path, .. } = stored;
@@ -101,6 +105,12 @@ impl PayloadTotals {
         let batch_count = list_batches().filter(|batch| !batch.contains_share(owner)).count();
         let own_entries = block.entries.iter().filter(|entry| entry.has_party(owner));
         let own_count = own_entries.filter(|entry| digests.contains(&entry.request_digest)).count();
+        let copy_count = list_batches()
+            .filter(|batch| copied_heights[usize::from(batch.is_coded())].contains(&height))
+            .flat_map(|batch| batch.requests.iter())
+            .filter(|request| digests.contains(&request.digest))
+            .count();
+        self.missing_copy_count += copy_count as u64;
         self.missing_batch_count += batch_count as u64;
         self.missing_own_request_count += own_count as u64;
         let now = jiff::Timestamp::now().as_microsecond() as Micros;
@@ -108,10 +118,11 @@ impl PayloadTotals {
             self.overdue_own_request_count += own_count as u64;
         }
         // A torn or repaired frame stays in its file, so damage alone is no loss.
-        if let Some(damage) = stored.payload_damage.as_ref().filter(|_| batch_count + own_count > 0)
+        if let Some(damage) =
+            stored.payload_damage.as_ref().filter(|_| batch_count + own_count + copy_count > 0)
         {
             bail!(
-                "block {height} lacks this replica's share of {batch_count} batches and {own_count} requests of its bank: {damage}"
+                "block {height} lacks this replica's share of {batch_count} batches, {own_count} requests of its bank and {copy_count} copies of released requests: {damage}"
             );
         }
         Ok(())

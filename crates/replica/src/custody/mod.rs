@@ -76,6 +76,8 @@ pub(crate) struct Custody {
     /// Up to these heights, the [`Duty::COPIES`] are queued or met.
     queued_copy_heights: [Height; 2],
     first_copied_height: Height,
+    /// The highest copies that have been given up since the last survey.
+    lost_copy_heights: [Height; 2],
     /// A payload that is missing up to this height makes the member count as faulty.
     due_height: Height,
     next_due_height: Height,
@@ -132,6 +134,7 @@ impl Custody {
             replacements: chain.custody.get_replacements().clone(),
             queued_copy_heights: [0; 2],
             first_copied_height: 1,
+            lost_copy_heights: [0; 2],
             due_height: chain.height,
             next_due_height: 0,
             due_limit: IntervalLimit::default(),
@@ -510,6 +513,9 @@ impl Custody {
                     let is_conclusive = queue.has_failed(height) && height <= self.due_height;
                     if is_conclusive && awaited_peers.is_empty() && height < retained_height {
                         tracing::debug!(height, ?duty, "all peers have pruned a missing payload");
+                        if let Some(mode) = Duty::COPIES.iter().position(|&copy| copy == duty) {
+                            self.lost_copy_heights[mode] = self.lost_copy_heights[mode].max(height);
+                        }
                         continue;
                     }
                     queue.record_failure(now, height);

@@ -101,6 +101,13 @@ impl Claims<'_> {
         self.own.released_height.max(self.select_common_height(|holdings| holdings.released_height))
     }
 
+    /// Returns where the copies begin, if they began at `previous_height`. A member that has not been
+    /// heard since the start moves that in neither direction.
+    pub fn update_first_copied_height(&self, previous_height: Height) -> Height {
+        let stored_height = self.select_stored_height(|holdings| holdings.released_height);
+        previous_height.min(stored_height).max(self.get_first_copied_height())
+    }
+
     /// Returns the heights whose payloads this replica is to copy in full.
     pub fn get_copy_heights(&self, mode: usize, latest_height: Height) -> Range<Height> {
         let get_released = |holdings: &Holdings| holdings.released_height;

@@ -21,6 +21,9 @@ pub(crate) struct Survey {
     pruning_limit: Option<Height>,
     emergency_limit: Option<Height>,
     complete_heights: Option<CompleteHeights>,
+    /// See [`Store::set_copy_bounds`] for these two.
+    first_copied_height: Height,
+    lost_copy_heights: [Height; 2],
     held_heights: Vec<(ReplicaId, Option<Height>)>,
     certified_height: Height,
     /// The peers that this process has not heard, each with the time of its last batch.
@@ -36,6 +39,7 @@ pub(crate) struct SurveyResult {
     oldest_height: Height,
     released_height: Height,
     complete_heights: CompleteHeights,
+    first_copied_height: Height,
     last_batch_epochs: Vec<(ReplicaId, Epoch)>,
 }
 
@@ -62,7 +66,10 @@ impl Survey {
         }
         self.pruning_limit.map_or(Ok(()), |height| store.set_pruning_limit(height))?;
         self.emergency_limit.map_or(Ok(()), |height| store.set_emergency_pruning_limit(height))?;
-        self.complete_heights.map_or(Ok(()), |heights| store.set_complete_heights(heights))?;
+        if let Some(heights) = self.complete_heights {
+            store.set_copy_bounds(self.first_copied_height, self.lost_copy_heights);
+            store.set_complete_heights(heights)?;
+        }
         let was_unavailable = store.is_archive_unavailable();
         Ok(store.list_absent_heights().map(|absent_heights| SurveyResult {
             absent_heights: absent_heights.into_iter().collect(),
@@ -73,6 +80,7 @@ impl Survey {
             oldest_height: store.get_oldest_height(),
             released_height: store.get_released_height(),
             complete_heights: store.get_complete_heights(),
+            first_copied_height: store.get_first_copied_height(),
             last_batch_epochs: (self.unheard_peers.iter())
                 .map(|&(id, time)| (id, find_epoch(store, self.certified_height, time)))
                 .collect(),
@@ -114,6 +122,9 @@ impl Custody {
                 self.releases.compute_emergency_limit(&claims, &chain.custody, certified_height)
             }),
             complete_heights: shortfall.map(|shortfall| shortfall.complete_heights),
+            first_copied_height: self.first_copied_height,
+            lost_copy_heights: shortfall
+                .map_or([0; 2], |_| std::mem::take(&mut self.lost_copy_heights)),
         };
         self.is_survey_stale = false;
         run_task(context, CustodyTask::Survey(survey));
@@ -133,6 +144,7 @@ impl Custody {
             peer.last_batch_epoch = peer.last_batch_epoch.max(epoch);
         }
         if self.oldest_height.replace(oldest_height).is_none() {
+            self.first_copied_height = result.first_copied_height.max(1);
             self.resume_repairs(context, state, result.complete_heights);
         }
         if self.is_survey_stale {
@@ -182,12 +194,16 @@ impl Custody {
         let Some(shortfall) = &self.shortfall else { return };
         let claims = Claims { context, own: &shortfall.holdings };
         let copy_heights = MODES.map(|mode| claims.get_copy_heights(mode, certified_height));
+        let first = claims.update_first_copied_height(self.first_copied_height);
+        let previous_first = std::mem::replace(&mut self.first_copied_height, first);
         for (mode, heights) in copy_heights.into_iter().enumerate() {
             let (duty, queued_height) = (Duty::COPIES[mode], self.queued_copy_heights[mode]);
             let last = queued_height.max(heights.end.saturating_sub(1));
+            // These were skipped while at most f members retained them.
+            self.queue_partial_heights(state, duty, first..=queued_height.min(previous_first - 1));
             self.queue_partial_heights(state, duty, queued_height + 1..=last);
-            self.get_queue(duty).remove_heights(0..=heights.start - 1);
-            (self.first_copied_height, self.queued_copy_heights[mode]) = (heights.start, last);
+            self.get_queue(duty).remove_heights(0..=first - 1);
+            self.queued_copy_heights[mode] = last;
         }
     }
 }
