@@ -36,8 +36,8 @@ type Listing = Vec<(BucketId, PathBuf)>;
 
 struct Generation {
     id: u64,
-    /// By extension, the buckets whose path has been used.
-    used_buckets: BTreeMap<&'static str, RangeInclusiveSet<BucketId>>,
+    /// By extension and by whether the file is partial, the buckets whose path has been used.
+    used_buckets: BTreeMap<(&'static str, bool), RangeInclusiveSet<BucketId>>,
 }
 
 impl Generation {
@@ -65,14 +65,6 @@ fn has_extension(path: &Path, extension: &str) -> bool {
 pub(crate) fn is_partial_file(path: &Path) -> bool {
     let directory = path.parent().map(|directory| directory.as_os_str().as_encoded_bytes());
     directory.is_some_and(|directory| directory.ends_with(PARTIAL_SUFFIX.as_bytes()))
-}
-
-/// Returns the path, in an existing directory, that replaces the allocated `path` for a partial file.
-pub(crate) fn create_partial_path(path: &Path) -> io::Result<PathBuf> {
-    let mut directory = path.parent().unwrap_or(path).as_os_str().to_owned();
-    directory.push(PARTIAL_SUFFIX);
-    create_directory(directory.as_ref())?;
-    Ok(Path::new(&directory).join(path.file_name().unwrap_or_default()))
 }
 
 pub(crate) struct ArchiveDirectory {
@@ -166,16 +158,23 @@ impl ArchiveDirectory {
     }
 
     /// Returns a path in an existing directory that no file has ever had.
-    pub fn allocate_path(&self, bucket: BucketId, extension: &'static str) -> io::Result<PathBuf> {
+    pub fn allocate_path(
+        &self,
+        bucket: BucketId,
+        extension: &'static str,
+        is_partial: bool,
+    ) -> io::Result<PathBuf> {
+        let (kind, suffix) =
+            ((extension, is_partial), if is_partial { PARTIAL_SUFFIX } else { "" });
         let id = {
             let generation = &mut *self.generation.lock();
-            if generation.used_buckets.get(extension).is_some_and(|used| used.contains(&bucket)) {
+            if generation.used_buckets.get(&kind).is_some_and(|used| used.contains(&bucket)) {
                 *generation = Generation::new();
             }
-            generation.used_buckets.entry(extension).or_default().insert(bucket..=bucket);
+            generation.used_buckets.entry(kind).or_default().insert(bucket..=bucket);
             generation.id
         };
-        let directory = self.path.join(format!("{:08}-{id:016x}", bucket / SHARD_SIZE));
+        let directory = self.path.join(format!("{:08}-{id:016x}{suffix}", bucket / SHARD_SIZE));
         self.check_volume()?;
         create_directory(&directory)?;
         Ok(directory.join(format!("{bucket:012}.{extension}")))

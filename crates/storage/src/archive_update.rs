@@ -6,7 +6,7 @@ use std::{fs, io};
 use wulan_types::{Height, Payload};
 
 use crate::archive_bucket::{ArchiveBucket, BucketOpener};
-use crate::archive_directory::{ArchiveDirectory, create_partial_path, is_partial_file};
+use crate::archive_directory::{ArchiveDirectory, is_partial_file};
 use crate::archive_file::{ArchiveFile, EXTENSION, write_archive_file};
 use crate::error::{PathContext, create_data_error};
 use crate::full_block::FullBlock;
@@ -102,15 +102,14 @@ impl<'a> BucketUpdate<'a> {
         &self,
         read_addition: impl Fn(Height) -> Option<FullBlock>,
     ) -> io::Result<BTreeSet<Height>> {
-        let (bucket, mut new_path) = (self.files.bucket, None);
-        let mut allocate_path = || {
-            self.directory
-                .allocate_path(bucket, EXTENSION)
-                .map(|path| new_path.insert(path).clone())
+        let (bucket, mut new_paths) = (self.files.bucket, Vec::new());
+        let mut allocate_path = |is_partial| {
+            let path = self.directory.allocate_path(bucket, EXTENSION, is_partial);
+            path.inspect(|path| new_paths.push(path.clone()))
         };
         let mut write_blocks = || {
             let first_path = self.files.files.first().map(ArchiveFile::get_path);
-            let path = first_path.map_or_else(&mut allocate_path, |path| Ok(path.into()))?;
+            let path = first_path.map_or_else(|| allocate_path(true), |path| Ok(path.into()))?;
             let mut restores_everything = true;
             let blocks = get_bucket_heights(bucket).filter_map(|height| {
                 self.read_archived(height).or_else(|| {
@@ -129,15 +128,15 @@ impl<'a> BucketUpdate<'a> {
             if let Some(path) = replaced_path.filter(|path| is_partial || !is_partial_file(path)) {
                 return written.commit_file(path);
             }
-            let path = if first_path.is_some() { allocate_path()? } else { path };
-            let path = if is_partial { create_partial_path(&path)? } else { path };
+            let path =
+                if first_path.is_none() && is_partial { path } else { allocate_path(is_partial)? };
             let heights = written.commit_file(&path)?;
             // A remaining one only takes space.
             replaced_path.inspect(|path| _ = fs::remove_file(path));
             Ok(heights)
         };
         let result = write_blocks();
-        new_path.iter().for_each(|path| self.directory.finish_creation(path));
+        new_paths.iter().for_each(|path| self.directory.finish_creation(path));
         result
     }
 }

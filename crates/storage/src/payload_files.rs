@@ -368,7 +368,7 @@ fn create_archived_file(
     bucket: BucketId,
     contents: &[u8],
 ) -> io::Result<PathBuf> {
-    let path = archive.allocate_path(bucket, EXTENSION)?;
+    let path = archive.allocate_path(bucket, EXTENSION, false)?;
     let result = replace_file(&path, contents);
     archive.finish_creation(&path);
     result.map(|()| path)

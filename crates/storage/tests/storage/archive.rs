@@ -444,3 +444,27 @@ fn an_outdated_block_file_of_a_restored_archive_is_found_without_the_scrub() {
         harness.store.list_absent_heights().is_some_and(|runs| runs.contains(&(301..=400)))
     });
 }
+
+#[test]
+fn completed_partial_files_need_no_directory_of_their_own() {
+    let (directory, archive, chain) = (tempdir().unwrap(), tempdir().unwrap(), Chain::new(50));
+    let mut harness = Harness::open(directory.path(), &create_copying_config(archive.path()));
+    for (first, gap) in [(1, 100), (101, 300), (301, 600)] {
+        harness.append_blocks(&chain, first..=gap - 1);
+        harness.commit_snapshot(gap);
+    }
+    harness.append_blocks(&chain, 601..=800);
+    wait_until(|| find_files(archive.path(), "archive").len() == 3);
+    for height in [600, 300, 100] {
+        let filled = chain.create_block(height);
+        harness.store.fill_history(filled.block, filled.certificate, filled.batches).unwrap();
+    }
+    let list_directories = || {
+        let paths = find_files(archive.path(), "archive").into_iter();
+        Vec::from_iter(paths.map(|path| path.parent().unwrap().to_str().unwrap().to_owned()))
+    };
+    wait_until(|| !list_directories().iter().any(|name| name.ends_with("-partial")));
+    drop(harness);
+    let directories = list_directories();
+    assert_eq!(directories, vec![directories[0].clone(); 3]);
+}
