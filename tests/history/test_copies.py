@@ -19,15 +19,17 @@ def restart_member(cluster, member, **settings):
 
 
 def archive_first_payments(cluster, members):
-    """Bank 2 pays bank 3, so only their copies make members 0 and 1 store the remittances whole."""
+    """Return the name of their last bucket. Members 0 and 1 are no party, and get only shards."""
     cluster.pay_transfers(2, 3, 10, 50_000)
+    bucket = f"{max(height for height, _ in cluster.payments[3].values()) // 256:012}"
 
     def has_pruned_data():
         cluster.pay_transfers(2, 3, 1, 10_000)
         homes = map(cluster.get_home, members)
-        return not any(list(home.glob("data/history/*/000000000000.*")) for home in homes)
+        return not any(list(home.glob(f"data/history/*/{bucket}.*")) for home in homes)
 
-    cluster.wait_until("the first bucket is only in the archives", has_pruned_data)
+    cluster.wait_until("that bucket is only in the archives", has_pruned_data)
+    return bucket
 
 
 def drop_archive(cluster, member):
@@ -71,7 +73,8 @@ def test_skipped_copies_are_made_once_a_second_member_retains_them(tmp_path, res
         cluster.start_replicas([0, 1] if restarts_member_1 else [0])
         cluster.wait_for_full_margin()
         drop_archive(cluster, 0)
-        feed = cluster.run_command(3, "feed", 3, "--limit", 1)
+        # No other replica has these blocks, so the user must choose this one.
+        feed = cluster.run_command(3, "feed", 3, "--limit", 1, "--replica", 1)
     assert feed.returncode == 0, feed.stdout
     row = json.loads(feed.stdout)["rows"][0]
     assert row["reference"].startswith("R1-")
@@ -84,11 +87,11 @@ def test_audit_reports_lost_copies(tmp_path):
             settings = ARCHIVE if member < 2 else {"retention_bytes": RETENTION_BYTES}
             cluster.write_config(member, **settings)
         cluster.start_replicas(cluster.members)
-        archive_first_payments(cluster, cluster.members)
+        bucket = archive_first_payments(cluster, cluster.members)
         wait_for_pruning(cluster, [2, 3])
         cluster.stop_replicas([0], signal.SIGTERM)
         assert cluster.run_command(0, "audit").returncode == 0
-        paths = list(cluster.get_home(0).glob("archive/*/000000000000.payloads"))
+        paths = list(cluster.get_home(0).glob(f"archive/*/{bucket}.payloads"))
         for path in paths:
             path.write_bytes(bytes(path.stat().st_size))
         assert cluster.run_command(0, "audit").returncode == 6
