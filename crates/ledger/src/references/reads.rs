@@ -129,6 +129,15 @@ impl ReferenceLookup {
         Ok(self.find_record(extents)?.map(|record| record.position))
     }
 
+    /// Returns whether the reference is held, but will be free once ledger time has reached `time`.
+    pub fn expires_before(
+        &self,
+        time: Micros,
+        extents: &ReferenceExtents,
+    ) -> Result<bool, ReferenceReads> {
+        Ok(self.find_record(extents)?.is_some_and(|record| !record.holds_key(self.key, time)))
+    }
+
     /// Compares `transfer`, which has this reference, with the settled transfer that holds it.
     pub fn get_status(
         &self,

@@ -188,8 +188,13 @@ impl Gateway {
                 // A receipt is permanent, but its hold on the reference ends.
                 inputs.require_current_state()?;
                 let lookup = inputs.ledger.look_up_reference(bank, reference);
-                return ReferenceQuery::Receipt { height: inputs.certified_height, access, lookup }
-                    .create_plan();
+                return ReferenceQuery::Receipt {
+                    height: inputs.certified_height,
+                    unix_time,
+                    access,
+                    lookup,
+                }
+                .create_plan();
             }
             QueryKind::ReferenceStatuses { ref transfers }
                 if transfers.iter().all(|transfer| access.can_read_account(transfer.from)) =>
@@ -198,6 +203,7 @@ impl Gateway {
                 return ReferenceQuery::from_transfers(
                     inputs.ledger,
                     inputs.certified_height,
+                    unix_time,
                     bank,
                     transfers,
                 )?

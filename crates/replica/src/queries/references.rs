@@ -9,14 +9,20 @@ use wulan_types::{
 use super::{Plan, ReadKind};
 
 /// `height` is the certified one. The ledger also holds later blocks, which may still be undone.
+///
+/// Ledger time stands still in an idle cluster and after an outage. A reference that has expired
+/// only by the replica's clock `unix_time` is `Undecided`: the next block will probably free it, but
+/// no clock proves that.
 pub(crate) enum ReferenceQuery {
     Receipt {
         height: Height,
+        unix_time: Micros,
         access: Access,
         lookup: ReferenceLookup,
     },
     Statuses {
         height: Height,
+        unix_time: Micros,
         window_us: Micros,
         lookups: Vec<(ReferencedTransfer, ReferenceLookup)>,
     },
@@ -26,6 +32,7 @@ impl ReferenceQuery {
     pub fn from_transfers(
         ledger: &Ledger,
         height: Height,
+        unix_time: Micros,
         bank: ReplicaId,
         transfers: &[ReferencedTransfer],
     ) -> Result<Self, Refusal> {
@@ -35,7 +42,12 @@ impl ReferenceQuery {
         let lookups = (transfers.iter())
             .map(|transfer| (transfer.clone(), ledger.look_up_reference(bank, &transfer.reference)))
             .collect();
-        Ok(Self::Statuses { height, window_us: ledger.compute_assured_window(bank), lookups })
+        Ok(Self::Statuses {
+            height,
+            unix_time,
+            window_us: ledger.compute_assured_window(bank),
+            lookups,
+        })
     }
 
     /// Plans the answer, or the reads that it needs.
@@ -50,10 +62,13 @@ impl ReferenceQuery {
         extents: &ReferenceExtents,
     ) -> Result<Result<Plan, Refusal>, ReferenceReads> {
         match *self {
-            Self::Receipt { height, access, ref lookup } => {
+            Self::Receipt { height, unix_time, access, ref lookup } => {
                 Ok(match lookup.find_position(extents)? {
                     None => Ok(Plan::Answer(QueryAnswer::UnusedReference { height })),
                     Some(position) if position.height > height => Err(Refusal::Undecided),
+                    Some(_) if lookup.expires_before(unix_time, extents)? => {
+                        Err(Refusal::Undecided)
+                    }
                     Some(position) if access.permissions.has_all_accounts() => {
                         Ok(Plan::Read(ReadKind::ReceiptAt(position)))
                     }
@@ -63,7 +78,7 @@ impl ReferenceQuery {
                     }
                 })
             }
-            Self::Statuses { height, window_us, ref lookups } => {
+            Self::Statuses { height, unix_time, window_us, ref lookups } => {
                 let (mut statuses, mut missing_reads) = (Vec::new(), ReferenceReads::default());
                 for (transfer, lookup) in lookups {
                     match lookup.get_status(transfer, extents) {
@@ -71,6 +86,9 @@ impl ReferenceQuery {
                             ReferenceStatus::Settled(position)
                             | ReferenceStatus::Conflict(position),
                         ) if position.height > height => return Ok(Err(Refusal::Undecided)),
+                        Ok(_) if lookup.expires_before(unix_time, extents)? => {
+                            return Ok(Err(Refusal::Undecided));
+                        }
                         Ok(status) => statuses.push(status),
                         Err(reads) => missing_reads.add_reads(reads),
                     }

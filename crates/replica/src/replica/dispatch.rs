@@ -3,8 +3,8 @@
 use wulan_ledger::Admission;
 use wulan_mempool::Message as MempoolMessage;
 use wulan_types::{
-    Author, Control, Digest, MILLISECOND, Micros, Observation, Period, Query, QueryKind,
-    Recipients, ReplicaId, Replication, Request,
+    Author, Control, Digest, MAX_STATUS_TRANSFERS, MILLISECOND, Micros, Observation, Period, Query,
+    QueryKind, Recipients, ReplicaId, Replication, Request,
 };
 
 use crate::certifier::Certifier;
@@ -24,6 +24,8 @@ use crate::{Action, ConnectionId, Event, PeerMessage, Replica};
 const SAMPLE_INTERVAL: Micros = 10 * MILLISECOND;
 /// How often a replica orders a terminal's time while ledger time is far behind it.
 const TERMINAL_TIME_INTERVAL: Micros = 500 * MILLISECOND;
+/// An idle replica orders a block before it answers about references at an older ledger time.
+const MAX_REFERENCE_LAG: Micros = 1_000 * MILLISECOND;
 
 pub(super) fn create_gateway_inputs<'a>(
     executor: &'a Executor,
@@ -113,6 +115,7 @@ impl Replica {
 
     fn handle_query(&mut self, connection: ConnectionId, digest: Digest, query: Query) {
         let is_enrolled = self.executor.ledger.get_bank(&query.terminal).is_some();
+        let min_reference_time = self.context.get_unix_time().saturating_sub(MAX_REFERENCE_LAG);
         let expires_at = match query.kind {
             QueryKind::Lookup { id } if is_enrolled => {
                 *self.context.genesis.parameters.get_validity_window(id.created_at).end()
@@ -121,6 +124,13 @@ impl Replica {
                 if is_enrolled =>
             {
                 until
+            }
+            // Any held reference may have expired since the latest block.
+            QueryKind::Reference { .. } if is_enrolled => min_reference_time,
+            QueryKind::ReferenceStatuses { ref transfers }
+                if is_enrolled && transfers.len() <= MAX_STATUS_TRANSFERS =>
+            {
+                min_reference_time
             }
             _ => return self.answer_query(connection, digest, &query),
         };
