@@ -140,11 +140,37 @@ pub fn read_csv(
     let mut sheet = Sheet::read_header(&mut input, &REQUIRED_COLUMNS, is_payment_row)?;
     let mut list = read_rows(&mut sheet, options, list_options)?;
     if sheet.has_padded_quotes {
-        let mut sheet = Sheet::read_header(input, &REQUIRED_COLUMNS, is_payment_row)?;
-        sheet.keeps_padded_quotes = true;
-        list.version_2_list = read_rows(&mut sheet, options, list_options).ok().map(Box::new);
+        list.version_2_list = read_version_2_rows(input, options, list_options)?.map(Box::new);
     }
     Ok(list)
+}
+
+/// Returns the rows that release 0.2.0 may have paid, so it applies none of the later checks. That
+/// release also split a cell at a delimiter between its padded quotation marks.
+fn read_version_2_rows(
+    input: impl Read + Seek,
+    options: &CsvOptions,
+    list_options: &ListOptions,
+) -> Result<Option<PaymentList>> {
+    let mut sheet = Sheet::read_header(input, &REQUIRED_COLUMNS, is_payment_row)?;
+    sheet.keeps_padded_quotes = true;
+    let list_options =
+        ListOptions { expected_count: None, expected_total: None, ..list_options.clone() };
+    let has_batch_id = list_options.batch_id.is_some();
+    let columns = Columns::new(&sheet.header, &options.ignored_columns, has_batch_id)?;
+    let mut builder =
+        ListBuilder::new(&list_options, &sheet.header, &columns.sent, sheet.delimiter);
+    let (mut row, column_count) = (SheetRow::default(), sheet.header.len());
+    while sheet.read_filled_row(&mut row).unwrap_or(false) {
+        if row.cells.iter().skip(column_count).all(|cell| cell.trim().is_empty()) {
+            let cells = row.cells.iter().chain(std::iter::repeat("")).take(column_count).collect();
+            // A run does not continue a list that lacks a row.
+            _ = (columns.parse_row(&cells, options.amount_format)).and_then(
+                |(payment, reference)| builder.add_row(row.line, payment, reference, &cells),
+            );
+        }
+    }
+    Ok(builder.build_list().ok())
 }
 
 fn read_rows(

@@ -130,7 +130,7 @@ pub struct PaymentList {
     pub(crate) currency: DeclaredCurrency,
     /// Present if the list is an ISO 20022 message, which gets a status report.
     pub(crate) message: Option<MessageIdentity>,
-    /// The list that release 0.2.0 read from the same file, if it read a cell differently.
+    /// The valid rows that release 0.2.0 read from the same file, if it read a cell differently.
     pub(crate) version_2_list: Option<Box<Self>>,
     cells: CellArena,
 }
@@ -181,6 +181,12 @@ impl PaymentList {
             )
         });
         left == right
+    }
+
+    /// Returns whether a row has the reference and the payment of `other`.
+    pub(crate) fn contains_row(&self, other: &Row) -> bool {
+        let index = self.row_indexes.get(&hash_reference(other.reference.as_str()));
+        index.is_some_and(|&index| self.is_same_payment(&self.rows[index].payment, &other.payment))
     }
 
     pub(crate) fn list_cells(&self, row_index: usize) -> impl Iterator<Item = &str> {

@@ -6,7 +6,7 @@ use std::fs::{File, Metadata};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::Serialize;
 use wulan_client::ReferenceStatuses;
 use wulan_types::{DAY, Micros, ReferenceStatus, SECOND};
@@ -73,21 +73,34 @@ fn describe_row(row: &Row) -> String {
     format!("line {} ({amount} from {from} to {to}, reference {reference:?})", row.line)
 }
 
-/// Returns the list as release 0.2.0 read it if a row has settled in that form, and otherwise `list`.
+/// Returns the list as release 0.2.0 read it if a row has settled that only that reading has, and
+/// otherwise `list`. A derived reference may belong to different lines in the two readings.
 async fn select_paid_list(
     ledger: &impl Ledger,
     mut list: PaymentList,
 ) -> Result<PaymentList, RunError> {
     let Some(old_list) = list.version_2_list.take() else { return Ok(list) };
-    let different_rows: Vec<_> = (old_list.rows.iter().zip(&list.rows))
-        .filter(|(old_row, row)| {
-            (&old_row.reference, &old_row.payment) != (&row.reference, &row.payment)
-        })
-        .map(|(old_row, _)| old_row.clone())
-        .collect();
-    let statuses = ledger.read_statuses(&different_rows).await?.statuses;
-    let is_paid = statuses.iter().any(|status| matches!(status, ReferenceStatus::Settled(_)));
-    Ok(if is_paid { *old_list } else { list })
+    let old_only_rows =
+        Vec::from_iter(old_list.rows.iter().filter(|row| !list.contains_row(row)).cloned());
+    let statuses = ledger.read_statuses(&old_only_rows).await?.statuses;
+    let Some(paid_index) =
+        statuses.iter().position(|status| matches!(status, ReferenceStatus::Settled(_)))
+    else {
+        return Ok(list);
+    };
+    let get_transfer = |Row { payment, .. }: &Row| (payment.from, payment.to, payment.amount);
+    let differing_index = (0..list.rows.len().max(old_list.rows.len())).find(|&index| {
+        list.rows.get(index).map(get_transfer) != old_list.rows.get(index).map(get_transfer)
+    });
+    match differing_index.map(|index| list.rows.get(index).unwrap_or_else(|| &old_list.rows[index]))
+    {
+        None => Ok(*old_list),
+        Some(row) => Err(anyhow!(
+            "release 0.2.0 paid {} with its quotation marks as text, and line {} cannot be read so; check the rows with `wulan statement`, and put only the unpaid ones into a new file",
+            describe_row(&old_only_rows[paid_index]),
+            row.line
+        ))?,
+    }
 }
 
 /// A list that has passed the rerun rule, with what is known about each row. It is a dry run.

@@ -214,3 +214,29 @@ async fn rows_that_version_2_paid_with_their_quotation_marks_are_not_paid_again(
         assert_eq!(harness.pay_text(&text).await, "earlier");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_row_that_both_readings_have_is_no_sign_of_version_2() {
+    let harness = Harness::new(Some("may"));
+    let text = "from,to,amount,remittance\n0-1,1-1,1, \"a\"\n0-1,1-1,1,a\n0-1,1-1,50, \"b\"\n";
+    assert_eq!(harness.pay_text(text).await, "settled settled settled");
+    assert_eq!(harness.pay_file().await, "earlier earlier earlier");
+    harness.remove_results();
+    assert_eq!(harness.pay_file().await, "earlier earlier earlier");
+}
+
+/// Release 0.2.0 split such a cell, accepted empty cells without a column, and ignored other columns.
+#[tokio::test(start_paused = true)]
+async fn a_row_that_version_2_split_inside_its_quotation_marks_is_not_paid_again() {
+    for (added_row, expected) in
+        [("", "a different list settled"), ("0-1,1-1,7, \"c,d,e\",\n", "line 3")]
+    {
+        let harness = Harness::new(Some("may"));
+        assert_eq!(harness.pay_text(&create_text("remittance", r#"5,"""a""#)).await, "settled");
+        harness.remove_results();
+        let text = format!("from,to,amount,remittance,note\n0-1,1-1,5, \"a,b\",\n{added_row}");
+        let output = harness.pay_text(&text).await;
+        assert_eq!(harness.compute_paid_total(), 5, "{output}");
+        assert!(output.contains(expected), "{output}");
+    }
+}
