@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
 use wulan_types::{
-    BlockReceipts, EntryPosition, MAX_PAGE_ROWS, Outcome, QueryAnswer, QueryKind, Receipt,
+    BlockReceipts, EntryPosition, MAX_PAGE_ROWS, Outcome, QueryAnswer, QueryKind, Receipt, Refusal,
     ReplicaId, StatementRow,
 };
 
@@ -93,6 +93,44 @@ impl Client {
             }
         }
         fetched
+    }
+
+    /// Like [`Self::fetch_receipts`], but omits only the receipts that no later call would get
+    /// either: those that the replicas have pruned, and those that this key may not read.
+    pub async fn fetch_stored_receipts(
+        &self,
+        positions: Vec<EntryPosition>,
+    ) -> Result<BTreeMap<EntryPosition, Receipt>, ClientError> {
+        let mut chunks = (stream::iter(BTreeSet::from_iter(positions))
+            .chunks(MAX_PAGE_ROWS as usize))
+        .map(|chunk| self.fetch_stored_chunk(chunk))
+        .buffer_unordered(RECEIPT_CONCURRENCY);
+        let mut receipts = BTreeMap::new();
+        while let Some(chunk) = chunks.next().await {
+            receipts.extend(chunk?);
+        }
+        Ok(receipts)
+    }
+
+    /// One unreadable position fails a whole query, so such a query is bisected.
+    async fn fetch_stored_chunk(
+        &self,
+        positions: Vec<EntryPosition>,
+    ) -> Result<BTreeMap<EntryPosition, Receipt>, ClientError> {
+        let (mut queries, mut receipts) = (vec![positions], BTreeMap::new());
+        while let Some(mut positions) = queries.pop() {
+            let fetched = self.fetch_chunk(positions.clone()).await;
+            receipts.extend(fetched.receipts);
+            positions.retain(|position| !receipts.contains_key(position));
+            match fetched.error {
+                Some(ClientError::Refused(Refusal::NotAuthorized)) if positions.len() > 1 => {
+                    queries.extend([positions.split_off(positions.len() / 2), positions]);
+                }
+                None | Some(ClientError::Refused(Refusal::TooOld | Refusal::NotAuthorized)) => {}
+                Some(error) => return Err(error),
+            }
+        }
+        Ok(receipts)
     }
 
     /// Every valid answer holds a receipt that was missing, so the loop ends.

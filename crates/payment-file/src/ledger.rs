@@ -1,6 +1,6 @@
 //! What a run needs from the cluster.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -98,7 +98,7 @@ pub trait Ledger: Clone + Send + Sync + 'static {
         rows: &[Row],
     ) -> impl Future<Output = Result<ReferenceStatuses, ClientError>> + Send;
 
-    /// Omits the `positions` for which no replica supplies the receipt of a settled transfer.
+    /// Omits the `positions` that are pruned, that the key may not read, or that hold no settled transfer.
     fn fetch_transfers(
         &self,
         positions: Vec<EntryPosition>,
@@ -131,18 +131,6 @@ pub(crate) fn convert_time(time: SystemTime) -> Micros {
     time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros() as Micros
 }
 
-/// Omits the `positions` whose receipts the replicas refuse.
-pub(crate) async fn fetch_stored_receipts(
-    client: &Client,
-    positions: Vec<EntryPosition>,
-) -> Result<BTreeMap<EntryPosition, Receipt>, ClientError> {
-    let fetched = client.fetch_receipts(positions).await;
-    match fetched.error {
-        Some(error @ ClientError::Timeout) => Err(error),
-        _ => Ok(fetched.receipts),
-    }
-}
-
 impl Ledger for ClusterLedger {
     type SignedRequest = Request;
 
@@ -173,7 +161,7 @@ impl Ledger for ClusterLedger {
         &self,
         positions: Vec<EntryPosition>,
     ) -> Result<HashMap<EntryPosition, SettledTransfer>, ClientError> {
-        let receipts = fetch_stored_receipts(&self.client, positions).await?;
+        let receipts = self.client.fetch_stored_receipts(positions).await?;
         let convert_receipt =
             |(position, receipt)| Some((position, SettledTransfer::from_receipt(&receipt)?));
         Ok(receipts.into_iter().filter_map(convert_receipt).collect())

@@ -1,6 +1,6 @@
 //! pacs.004: returns. Their accounts come from the receipts of the original credits.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::StringRecord;
@@ -14,7 +14,7 @@ use super::feed_scan::scan_feed;
 use super::group_header::{AGENT_PATHS, ElementNames, Transaction, read_transactions};
 use super::xml_reader::MessageReader;
 use super::{AccountMap, MessageIdentity, fill_cells, parse_uetr};
-use crate::ledger::{RECEIPT_CHUNK_LENGTH, fetch_stored_receipts};
+use crate::ledger::RECEIPT_CHUNK_LENGTH;
 use crate::{ClusterLedger, ListBuilder, RunError};
 
 const NAMES: ElementNames = ElementNames {
@@ -196,11 +196,11 @@ pub async fn read_returns(
     for (instructions, positions) in
         instructions.chunks(RECEIPT_CHUNK_LENGTH).zip(positions.chunks(RECEIPT_CHUNK_LENGTH))
     {
-        let mut receipts = fetch_stored_receipts(client, positions.to_vec()).await?;
+        let mut receipts = fetch_credits(client, positions.to_vec()).await?;
         for (instruction, position) in instructions.iter().zip(positions) {
-            // Another, unreadable position may have failed its query.
+            // Another position beyond the latest block may have failed its query.
             if !receipts.contains_key(position) {
-                receipts.extend(fetch_stored_receipts(client, vec![*position]).await?);
+                receipts.extend(fetch_credits(client, vec![*position]).await?);
             }
             let result = match receipts.get(position) {
                 Some(credit) => instruction.add_row(credit, &committee, builder),
@@ -213,4 +213,15 @@ pub async fn read_returns(
         }
     }
     Ok(identity)
+}
+
+/// A message may name a position beyond the latest block. The caller's error then names its line.
+async fn fetch_credits(
+    client: &Client,
+    positions: Vec<EntryPosition>,
+) -> Result<BTreeMap<EntryPosition, Receipt>, ClientError> {
+    match client.fetch_stored_receipts(positions).await {
+        Err(ClientError::Refused(Refusal::Undecided)) => Ok(BTreeMap::new()),
+        result => result,
+    }
 }
