@@ -5,6 +5,7 @@ import os
 from collections.abc import Iterable
 from datetime import datetime, timedelta, timezone
 
+from wulan._fork import close_lock_after_forks
 from wulan._native import (
     ClosedDay,
     Cluster,
@@ -207,7 +208,8 @@ class Client:
         A repeat pays nothing twice. After ValueError, RefusedError, SignerError or TimeoutError,
         this call has sent nothing.
         """
-        rows, *fields = self._terminal.pay_message(path, account_map, new_list, allow_old_file)
+        with close_lock_after_forks(path):
+            rows, *fields = self._terminal.pay_message(path, account_map, new_list, allow_old_file)
         return MessageReport([TransactionResult(*row) for row in rows], *fields)
 
     def export_statement(

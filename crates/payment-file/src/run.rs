@@ -11,7 +11,10 @@ use anyhow::{Context, Error, Result};
 use crate::RunError;
 use crate::conflicts::record_conflicts;
 use crate::file_lock::FileLock;
-use crate::iso20022::write_status_report;
+use crate::iso20022::{
+    archive_report_of_replaced_input, archive_stale_report, remove_earlier_report,
+    write_status_report,
+};
 use crate::ledger::Ledger;
 use crate::list::PaymentList;
 use crate::payer::{Payer, StopReason};
@@ -123,6 +126,10 @@ impl<L: Ledger> Run<L> {
         let lock_path = FilePaths::new(path)?.results.with_extension("lock");
         let lock = (acquire_lock(&lock_path, report_progress).await)
             .with_context(|| format!("cannot lock {}", lock_path.display()))?;
+        if list.message.is_some() {
+            // The run that held the lock may have written a report since the caller's check.
+            archive_stale_report(path)?;
+        }
         let plan = Plan::reconcile_list(&ledger, path, list, options).await?;
         let mut run = Self { ledger, plan, _lock: lock };
         run.record_plan()?;
@@ -133,10 +140,8 @@ impl<L: Ledger> Run<L> {
     fn record_plan(&mut self) -> Result<()> {
         let Plan { list, paths, results, journal, earlier_results, is_new_list, .. } =
             &mut self.plan;
-        // The earlier report may answer another message, and this run may end without one.
-        if list.message.is_some() && paths.status_report.exists() {
-            fs::remove_file(&paths.status_report)
-                .with_context(|| format!("cannot replace {}", paths.status_report.display()))?;
+        if let Some(message) = &list.message {
+            remove_earlier_report(paths, message)?;
         }
         if let Some(journal) = journal {
             let references = (list.rows.iter().zip(&*results))
@@ -220,8 +225,10 @@ impl<L: Ledger> Run<L> {
         if let Some(message) = list.message.as_ref().filter(|_| !has_unrecorded_rejection) {
             let write_report =
                 |file: &mut File| write_status_report(file, message, &list, &results);
-            match replace_file(&paths.status_report, &paths.input, write_report) {
-                Ok(()) => status_report_path = Some(paths.status_report),
+            match replace_file(&paths.status_report, &paths.input, write_report)
+                .and_then(|()| archive_report_of_replaced_input(&paths))
+            {
+                Ok(path) => status_report_path = Some(path),
                 Err(error) => write_error = write_error.or(Some(error)),
             }
         }

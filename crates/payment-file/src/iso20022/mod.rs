@@ -21,7 +21,9 @@ use wulan_types::{AccountId, Currency, Digest, Micros, Reference};
 pub use self::account_map::AccountMap;
 pub use self::statement::{CamtWriter, format_statement};
 pub use self::status_report::archive_stale_report;
-pub(crate) use self::status_report::write_status_report;
+pub(crate) use self::status_report::{
+    archive_report_of_replaced_input, remove_earlier_report, write_status_report,
+};
 use self::xml_reader::MessageReader;
 use crate::plan::FilePaths;
 use crate::{ClusterLedger, ListBuilder, ListOptions, PaymentList, RunError};

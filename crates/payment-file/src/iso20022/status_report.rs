@@ -1,11 +1,11 @@
 //! pacs.002: the status of each transaction of a message.
 
 use std::fs::{self, File};
-use std::io::{BufWriter, Read, Write};
-use std::path::Path;
+use std::io::{BufWriter, ErrorKind, Read, Write};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use wulan_types::Rejection;
+use wulan_types::{Digest, Rejection};
 
 use super::xml_reader::hash_file;
 use super::xml_writer::{MessageWriter, format_id_prefix};
@@ -55,26 +55,60 @@ fn get_group_status(results: &[RowResult]) -> &'static str {
     }
 }
 
+fn hash_input(paths: &FilePaths) -> Result<Digest> {
+    hash_file(&mut File::open(&paths.input)?)
+}
+
 /// Moves the pacs.002 beside `path` to a numbered name unless it answers the message that is there
 /// now. Call it before a run's first step, so that a refused message has no other's report.
 pub fn archive_stale_report(path: &Path) -> Result<()> {
-    let FilePaths { input, status_report, .. } = FilePaths::new(path)?;
-    if !status_report.is_file() {
-        return Ok(());
+    let paths = FilePaths::new(path)?;
+    archive_other_report(&paths, || hash_input(&paths)).map(drop)
+}
+
+/// Frees the report's path for a run of `message`, which may end without one.
+pub fn remove_earlier_report(paths: &FilePaths, message: &MessageIdentity) -> Result<()> {
+    archive_other_report(paths, || Ok(message.digest))?;
+    match fs::remove_file(&paths.status_report) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        result => {
+            result.with_context(|| format!("cannot replace {}", paths.status_report.display()))
+        }
     }
+}
+
+/// Returns the final path of the report that a run has just written. If the next message has
+/// arrived meanwhile, its run may have been refused before this report existed.
+pub fn archive_report_of_replaced_input(paths: &FilePaths) -> Result<PathBuf> {
+    let archive_path = match hash_input(paths) {
+        Ok(digest) => archive_other_report(paths, || Ok(digest))?,
+        Err(_) => None,
+    };
+    Ok(archive_path.unwrap_or_else(|| paths.status_report.clone()))
+}
+
+/// Moves the report unless it answers the message with the given digest, and returns its new path.
+fn archive_other_report(
+    FilePaths { status_report, .. }: &FilePaths,
+    get_digest: impl FnOnce() -> Result<Digest>,
+) -> Result<Option<PathBuf>> {
     let is_current = || -> Result<bool> {
         let mut header = Vec::new();
-        File::open(&status_report)?.take(HEADER_BYTES).read_to_end(&mut header)?;
-        let prefix = format_id_prefix(hash_file(&mut File::open(input)?)?);
+        File::open(status_report)?.take(HEADER_BYTES).read_to_end(&mut header)?;
+        let prefix = format_id_prefix(get_digest()?);
         Ok(String::from_utf8_lossy(&header).contains(&format!("<MsgId>{prefix}")))
     };
-    if is_current().unwrap_or(false) {
-        return Ok(());
+    if !status_report.is_file() || is_current().unwrap_or(false) {
+        return Ok(None);
     }
-    match fs::rename(&status_report, find_archive_path(&status_report)?) {
+    let archive_path = find_archive_path(status_report)?;
+    match fs::rename(status_report, &archive_path) {
+        Ok(()) => Ok(Some(archive_path)),
         // Another run has moved it.
-        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
-        result => result.with_context(|| format!("cannot move {}", status_report.display())),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        Err(error) => {
+            Err(error).with_context(|| format!("cannot move {}", status_report.display()))
+        }
     }
 }
 
