@@ -31,8 +31,9 @@ impl ForwardTarget {
     /// The status does not count the forwards of the last round trip yet.
     pub fn has_credit(&self, context: &Context) -> bool {
         let sent_rate = self.sent_memory.get_rate(context.now);
+        let free_bytes = self.status.get_free_bytes(context.keyring.own_id);
         self.status.spare_percent > 0
-            && sent_rate * context.timing.round_trip / SECOND < self.status.free_bytes.into()
+            && sent_rate * context.timing.round_trip / SECOND < free_bytes.into()
             && self.max_outstanding_memory.is_none_or(|limit| self.outstanding_memory <= limit)
     }
 
@@ -45,7 +46,7 @@ impl ForwardTarget {
     }
 
     pub fn record_decline(&mut self) {
-        self.status.free_bytes = 0;
+        (self.status.free_bytes, self.status.reserve) = (0, None);
     }
 
     pub fn get_status_time(&self) -> Micros {

@@ -30,6 +30,14 @@ const STATUS_TIMEOUT: Micros = REFRESH_INTERVAL + 100 * MILLISECOND;
 /// After this many targets have failed, the own lane is preferred to a further one.
 const MAX_ATTEMPT_COUNT: u32 = 2;
 
+/// Returns whether a correct sender can have made a forward of `requests`. The margin allows for
+/// builds whose memory estimates differ.
+pub fn has_valid_size(requests: &[Request]) -> bool {
+    requests.split_last().is_some_and(|(_, others)| {
+        others.iter().map(compute_request_memory).sum::<usize>() < FORWARD_MEMORY / 4 * 5
+    })
+}
+
 #[derive(Default)]
 struct Forward {
     requests: Vec<Request>,

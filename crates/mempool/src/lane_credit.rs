@@ -4,8 +4,8 @@
 //! each second: `NANOS_PER_SECOND` is a lane at its rate limits.
 
 use wulan_types::{
-    LinkLoad, MILLISECOND, Micros, NANOS_PER_SECOND, Nanos, RateLimiter, ReplicaId, Replication,
-    Request,
+    LinkLoad, MILLISECOND, Micros, NANOS_PER_SECOND, Nanos, RateLimiter, ReplicaId, ReplicaSet,
+    Replication, Request,
 };
 
 use crate::config::compute_request_memory;
@@ -18,6 +18,9 @@ const PACING_BURST: Micros = 30 * MILLISECOND;
 /// A receiver takes from one sender at most its lane's rate divided by this.
 const QUOTA_DIVISOR: u64 = 2;
 const QUOTA_BURST: Micros = 400 * MILLISECOND;
+const SENDER_TIME_CONSTANT: Micros = 500 * MILLISECOND;
+/// Other senders may have this multiple of the load of one that ignores declines.
+const DISPLACEMENT_FACTOR: u64 = 8;
 const MAX_SHARE: u64 = NANOS_PER_SECOND / 10 * 9;
 /// The own lane keeps this fraction of the fair egress, so that its delay is still measured.
 const MIN_SHARE_DIVISOR: u64 = 16;
@@ -51,6 +54,31 @@ pub enum Congestion {
     Cluster,
 }
 
+#[derive(Clone)]
+struct ForwardSender {
+    quota: RateLimiter,
+    admitted_load: RateMeter<SENDER_TIME_CONSTANT>,
+    declined_load: RateMeter<SENDER_TIME_CONSTANT>,
+    admitted_memory: RateMeter<SENDER_TIME_CONSTANT>,
+    declined_at: Micros,
+}
+
+impl ForwardSender {
+    /// A correct sender shrinks its outstanding forwards at each decline. Without credit it sends
+    /// nothing that could lower the ratio, so the verdict expires.
+    fn ignores_declines(&self, now: Micros) -> bool {
+        now < self.declined_at + SENDER_TIME_CONSTANT
+            && self.declined_load.get_rate(now) > 2 * self.admitted_load.get_rate(now)
+    }
+
+    /// Returns the load that this sender's share of the lane entitles each other sender to. That of
+    /// a sender that heeds declines is less than its share, so two cannot raise each other's.
+    fn compute_entitlement(&self, now: Micros) -> u64 {
+        let load = self.admitted_load.get_rate(now);
+        if self.ignores_declines(now) { DISPLACEMENT_FACTOR * load } else { load * 75 / 100 }
+    }
+}
+
 pub struct LaneCredit {
     /// The egress that this host has shown to sustain without delaying its requests.
     learned_egress: u64,
@@ -66,11 +94,18 @@ pub struct LaneCredit {
     share_limiter: RateLimiter,
     own_pacer: RateLimiter,
     total_pacer: RateLimiter,
-    sender_quotas: Vec<RateLimiter>,
+    senders: Vec<ForwardSender>,
 }
 
 impl LaneCredit {
     pub fn new(context: &Context) -> Self {
+        let sender = ForwardSender {
+            quota: RateLimiter::new(QUOTA_BURST),
+            admitted_load: RateMeter::default(),
+            declined_load: RateMeter::default(),
+            admitted_memory: RateMeter::default(),
+            declined_at: 0,
+        };
         let mut credit = Self {
             learned_egress: compute_initial_egress(context),
             growth_penalty: Penalty::default(),
@@ -83,7 +118,7 @@ impl LaneCredit {
             share_limiter: RateLimiter::new(SHARE_BURST),
             own_pacer: RateLimiter::new(PACING_BURST),
             total_pacer: RateLimiter::new(3 * PACING_BURST),
-            sender_quotas: vec![RateLimiter::new(QUOTA_BURST); context.get_replica_count()],
+            senders: vec![sender; context.get_replica_count()],
         };
         credit.update_share(context, 0, Congestion::None, false);
         credit
@@ -98,6 +133,12 @@ impl LaneCredit {
         congestion: Congestion,
         are_forwards_faster: bool,
     ) {
+        // A meter decays exponentially only while it is updated, and a displaced sender's is not.
+        for sender in &mut self.senders {
+            sender.admitted_load.add_amount(context.now, 0);
+            sender.admitted_memory.add_amount(context.now, 0);
+            sender.declined_load.add_amount(context.now, 0);
+        }
         let copy_count = count_copies(context);
         let compute_egress = |load: u64| load * (copy_count + TERMINAL_COPY_COUNT);
         let offered = self.offered_load.get_rate(context.now);
@@ -184,8 +225,12 @@ impl LaneCredit {
         window: &LaneWindow,
         used_memory: usize,
     ) -> bool {
-        let forwarded_memory = window.estimate_memory(self.forwarded_memory.get_rate(context.now));
+        let forwarded_memory = self.estimate_forwarded_memory(context, window);
         used_memory < window.get_size() + forwarded_memory && self.own_pacer.is_ready(context.now)
+    }
+
+    pub fn estimate_forwarded_memory(&self, context: &Context, window: &LaneWindow) -> usize {
+        window.estimate_memory(self.forwarded_memory.get_rate(context.now))
     }
 
     /// Returns the memory size of the forwards that a lane that holds `used_memory` takes.
@@ -212,22 +257,46 @@ impl LaneCredit {
         self.total_pacer.charge_cost(context.now, cost);
     }
 
-    /// Charges a forward, and returns false if it exceeds the quota of its sender.
+    /// Returns the senders that get less of the lane than another one does, and the memory size that
+    /// the other senders hold in it.
+    pub fn find_reserve(&self, context: &Context, window: &LaneWindow) -> (ReplicaSet, usize) {
+        let now = context.now;
+        let entitlements = self.senders.iter().map(|sender| sender.compute_entitlement(now));
+        let entitlement = entitlements.max().unwrap_or(0);
+        let (mut underserved, mut other_memory_per_s) = (ReplicaSet::default(), 0);
+        for (id, sender) in (0..).zip(&self.senders) {
+            if sender.admitted_load.get_rate(now) < entitlement && !sender.ignores_declines(now) {
+                underserved.insert(id);
+            } else {
+                other_memory_per_s += sender.admitted_memory.get_rate(now);
+            }
+        }
+        (underserved, window.estimate_memory(other_memory_per_s))
+    }
+
+    /// Charges a forward, and returns false unless the lane `has_capacity` and its sender has quota.
     pub fn admit_forward(
         &mut self,
         context: &Context,
         window: &LaneWindow,
         sender: ReplicaId,
         requests: &[Request],
+        has_capacity: bool,
     ) -> bool {
         let (now, cost) = (context.now, context.limits.compute_requests_cost(requests));
-        let quota = &mut self.sender_quotas[usize::from(sender)];
-        let is_admitted = quota.admit_cost(now, cost.saturating_mul(QUOTA_DIVISOR));
+        let sender = &mut self.senders[usize::from(sender)];
+        let is_admitted =
+            has_capacity && sender.quota.admit_cost(now, cost.saturating_mul(QUOTA_DIVISOR));
         if is_admitted {
             let memory_bytes = requests.iter().map(compute_request_memory).sum();
             self.total_pacer.charge_cost(now, window.compute_pacing_cost(memory_bytes));
             self.forwarded_memory.add_amount(now, memory_bytes as u64);
             self.forwarded_load.add_amount(now, cost);
+            sender.admitted_load.add_amount(now, cost);
+            sender.admitted_memory.add_amount(now, memory_bytes as u64);
+        } else {
+            sender.declined_load.add_amount(now, cost);
+            sender.declined_at = now;
         }
         is_admitted
     }

@@ -138,13 +138,20 @@ impl Router {
         // The margin holds the forwards of several senders that use the same credit.
         let free_bytes =
             self.get_free_bytes(context, used_memory).saturating_sub(self.window.get_size() / 4);
+        let reserve = (free_bytes == 0 && !self.should_shed_load())
+            .then(|| self.find_reserve(context, producer, own_lane, self.window.get_size() / 4))
+            .flatten();
         LaneStatus {
             free_bytes: u32::try_from(free_bytes).unwrap_or(u32::MAX),
-            spare_percent: used_memory.map_or(0, |_| self.credit.get_spare_percent()),
+            spare_percent: match used_memory {
+                Some(_) => self.credit.get_spare_percent(),
+                None => self.credit.get_spare_percent().min(reserve.is_some().into()),
+            },
             is_queueing: self.window.is_queueing(context),
             queueing_delay_ms: (self.window.get_queueing_delay() / MILLISECOND) as u16,
             entry_delay_ms: self.entry_queue.get_delay_ms(context),
             egress_delay_ms: context.get_egress_delay_ms(),
+            reserve,
         }
     }
 
@@ -188,12 +195,34 @@ impl Router {
     pub fn admit_forward(
         &mut self,
         context: &Context,
-        used_memory: Option<usize>,
+        producer: &Producer,
+        own_lane: &Lane,
         sender: ReplicaId,
         requests: &[Request],
     ) -> bool {
-        self.get_free_bytes(context, used_memory) > 0
-            && self.credit.admit_forward(context, &self.window, sender, requests)
+        let has_capacity =
+            self.get_free_bytes(context, producer.get_used_memory(context, own_lane, 2)) > 0
+                || self
+                    .find_reserve(context, producer, own_lane, 0)
+                    .is_some_and(|(senders, _)| senders.contains(sender));
+        self.credit.admit_forward(context, &self.window, sender, requests, has_capacity)
+    }
+
+    /// Returns the underserved senders and the memory size, less `margin`, that the lane takes from
+    /// them. What the other senders hold does not count against them, so they displace only that.
+    fn find_reserve(
+        &self,
+        context: &Context,
+        producer: &Producer,
+        own_lane: &Lane,
+        margin: usize,
+    ) -> Option<(ReplicaSet, u32)> {
+        let used_memory =
+            producer.get_used_memory(context, own_lane, 1).filter(|_| !self.has_backlog)?;
+        let (senders, reserve_size) = self.credit.find_reserve(context, &self.window);
+        let byte_count =
+            (self.window.get_size() + reserve_size).checked_sub(used_memory + margin)?;
+        (senders.get_count() > 0).then(|| (senders, u32::try_from(byte_count).unwrap_or(u32::MAX)))
     }
 
     fn get_free_bytes(&self, context: &Context, used_memory: Option<usize>) -> usize {

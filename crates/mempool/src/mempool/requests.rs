@@ -1,9 +1,9 @@
 //! How requests, forwards and controls enter the mempool.
 
-use wulan_types::{Control, Digest, MAX_BATCH_BYTES, Micros, Refusal, ReplicaId, Request};
+use wulan_types::{Control, Digest, Micros, Refusal, ReplicaId, Request};
 
 use super::Mempool;
-use crate::config::compute_request_memory;
+use crate::forwarder::has_valid_size;
 use crate::{AdmissionState, LaneStatus, Message, Output};
 
 impl Mempool {
@@ -59,12 +59,11 @@ impl Mempool {
         sequence_number: u64,
         requests: Vec<Request>,
     ) {
-        let memory_bytes: usize = requests.iter().map(compute_request_memory).sum();
-        if requests.is_empty() || memory_bytes > MAX_BATCH_BYTES {
+        if !has_valid_size(&requests) {
             return;
         }
-        let used_memory = self.producer.get_used_memory(&self.context, self.get_own_lane(), 1);
-        if self.router.admit_forward(&self.context, used_memory, from, &requests) {
+        let own_lane = &self.lanes[self.get_own_index()];
+        if self.router.admit_forward(&self.context, &self.producer, own_lane, from, &requests) {
             self.context.outputs.push(Output::VerifyForward { from, requests });
         } else {
             self.context.send_message(from, Message::Decline { sequence_number });

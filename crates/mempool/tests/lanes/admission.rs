@@ -72,10 +72,39 @@ fn count_refusals_of_large_bank(flood_request_count: usize) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "the flood displaces requests of bank 0")]
 fn flood_of_valid_forwards_leaves_a_large_bank_its_capacity() {
     assert_eq!(count_refusals_of_large_bank(0), 0, "bank 0 is refused without a flood");
     assert_eq!(count_refusals_of_large_bank(10), 0, "the flood displaces requests of bank 0");
+}
+
+/// Bank 0 offers 1,200 requests a second and four small banks 300, of a capacity of 2,000. That
+/// leaves 566 each to it and to two members that flood.
+#[test]
+fn flood_of_any_rate_leaves_a_large_bank_an_equal_share() {
+    // The last flood is of forwards that are larger than a correct sender's.
+    for (round_trip_ms, request_count, interval_ms) in
+        [(20, 2, 10), (100, 10, 10), (100, 60, 120), (100, 170, 300)]
+    {
+        let mut cluster = create_small_cluster(round_trip_ms * MILLISECOND);
+        cluster.replicas[5..].iter_mut().for_each(|replica| replica.is_up = false);
+        cluster.executions_per_s = 2_000;
+        cluster.set_load(1_500, 80);
+        let mut run_flood = |duration_ms| {
+            reset_measurements(&mut cluster);
+            for sequence_number in 0..duration_ms / interval_ms {
+                for from in [5, 6] {
+                    let requests = (0..request_count).map(|_| cluster.create_request()).collect();
+                    let packet = Packet::Message(Message::Forward { sequence_number, requests });
+                    (0..5).for_each(|to| cluster.send_packet(from, to, &packet));
+                }
+                cluster.run_for(interval_ms * MILLISECOND);
+            }
+            cluster.replicas[0].counters.refused_requests
+        };
+        run_flood(6_000);
+        let admitted_rate = 1_200 - run_flood(6_000) / 6;
+        assert!(admitted_rate >= 566, "{admitted_rate} beside forwards of {request_count}");
+    }
 }
 
 #[test]
