@@ -10,10 +10,27 @@ the reply queues counted an entry without what it has on the heap. A query in th
 **Fix.** `Block::estimate_entry_bytes` and `Operation::estimate_heap_bytes` serve all of these, and the cache holds 128 MiB. The client port and
 forwards refuse an operation above 2,048 bytes plus 96 for each member, which no valid one reaches.
 
-**Not done.** Voters do not refuse such an operation in a batch. A correct member may have logged one under 0.3.0, and must send it again
-after the upgrade; its peers would then suspend it for good. The byte bounds cover a faulty lane instead. The 256 uncertified blocks stay a
-count, since a key change's proof depends on it. They accumulate only while blocks commit and fewer than f + 1 members sign them.
+**Voting.** A replica neither logs nor acks a batch with such an operation, so it is never certified and gets no vote. The batch is not marked
+invalid and its owner is not suspended: a member that had executed less may have acked it, and then it must stay votable. A correct member may also have
+logged one under 0.3.0, and must send it again. So the limit applies to a lane once rules version 4 is active and its owner's advertisement of that version,
+which follows those batches, has executed. Under version 4 an advertisement cannot fall below the active version. A local allowance for old batches was
+rejected: a leader with some left would propose what its voters refuse, and lose its view.
 
-**Cost.** By calculation, the cache holds about 450,000 referenced transfers instead of 600,000.
+**Other counts.**
 
-**Tests.** `recent_blocks_with_large_entries_are_bounded_in_bytes` (1,025 MB before the fix), `an_oversized_operation_is_refused_before_verification`.
+| Queue | Bound |
+|---|---|
+| Uncertified blocks | 256 blocks and 256 MiB of entries, plus one block. A key change needs only that all replicas pause by the same rule: whoever has certified as much as its signer reaches its block. |
+| Blocks that wait for the index during a replay | About 64 MiB. With a slow index it was 49 of 50 blocks of 4 MB. |
+| The verifier's queue, the log queue, custody, transfer quotas, `receipts` queries | Bytes, by the first fix |
+| A listed table | f + 1 replicas agree on each page ([B110](bug-b110-endless-pages.md)). |
+| A payment file's receipts | Still a count: 4,000 at a time, so 512 MiB in the client at worst |
+| Certified blocks on their way to the recorder and the indexer of a running replica | Still not in bytes. They accumulate only while that thread's writes hang. |
+
+**Left open.** In an upgraded cluster, a faulty member that never advertises any version again is exempt. `wulan status` shows its version, and the byte bounds cover its lane.
+
+**Cost.** By calculation, the cache holds about 450,000 referenced transfers instead of 600,000. Each received batch takes one more pass over its operations.
+
+**Tests.** `recent_blocks_with_large_entries_are_bounded_in_bytes` (1,025 MB before the fix), `an_oversized_operation_is_refused_before_verification`,
+`batch_with_an_oversized_operation_gets_no_record_ack_or_vote`, `operations_are_limited_for_good_once_the_rules_and_the_owner_have_version_4`,
+`uncertified_blocks_are_bounded_in_count_and_in_bytes`, `replay_holds_few_large_blocks_while_the_index_is_slow`.

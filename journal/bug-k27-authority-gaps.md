@@ -22,7 +22,11 @@ manual promises that a repeat is `settled` despite a narrowed key, whichever key
 A guess needs the reference, both accounts, the amount and the remittance, and leaves an entry in the ledger.
 Expected failure: `narrowed_key_cannot_confirm_a_guessed_payment`.
 
-## A barred admin key enrols a terminal that pays: open
+## A barred admin key enrols a terminal that pays: no promise is broken
 
-The admin key is a bank's only authority, so forbidding this would leave a barred bank unable to add a terminal. A fix needs a second
-approver for each bank, which is a new feature. Expected failure: `barred_admin_key_cannot_enrol_a_terminal_that_pays`.
+The manual promises that the barred key's own transfers and returns are `not_authorized`, and that it still administers. The same paragraph says that it can enrol
+a terminal that pays. The ledger cannot tell who holds the enrolled key, so it would have to refuse every paying enrolment of a barred bank. That breaks the promise that
+the key administers. And since the bar is permanent and passes to a replacement, a bank that had revoked or lost its terminals could never pay again.
+Only a second approver for each bank avoids that, which is a new feature.
+
+`barred_admin_key_cannot_enrol_a_terminal_that_pays` stays as an expected failure, to show the limit.

@@ -2,11 +2,22 @@
 
 **Found by** the models that designed the [coded formats](coded-formats.md), by analysis. Nobody has computed a collision.
 
-**Effect.** With 2^64 hashes for each request, a terminal can find two shards under one root. With a faulty owner, some sets of shards then decode to its remittance,
-and others to a proof that the request is inconsistent. The proof is true. The same two can already settle a transfer without any remittance, at no cost.
-No second remittance, no proof against a correct terminal and no change of a balance follows.
+**Effect.** With 2^64 hashes for each request, a terminal can find two shards under one root. A faulty member that serves the second makes the payee's
+replica decode a proof that the request is inconsistent, although other shards decode to its remittance. The batch's owner may be correct.
+No second remittance, no proof against a correct terminal and no change of a balance follows. A faulty terminal with a faulty owner can already settle a
+transfer without any remittance, at no cost.
 
-**Why it stays.** We tried no fix. The terminal signs the root, so replicas cannot widen it. It takes a new request version with 32-byte nodes, and the refusal
-of the present one, since an attacker would keep using that. That would break every released client, and requests that are signed and stored for a retry.
+**Options.** None was built.
+
+| Option | Verdict |
+|---|---|
+| A unique verdict for version 3 | Impossible offline. The remittance gives the signed digest, so it must verify. The proof has the form of a true one, and only a search for the remittance could tell them apart. |
+| A replica that gets a proof decodes all shards with error correction | It would find the remittance, but the member can hand its proof to the client directly. |
+| A new request version beside version 3 | No gain, since the attacker signs the old one. |
+| A new version with 32-byte nodes, and refusal of version 3 | Breaks released clients and stored requests. |
+| A new version, and from some rules version on, version 3 requests stay whole in shard forms, as those of version 2 do | **Sound, and breaks nothing.** No correct replica then needs a proof from shards for a later block, so verifiers can refuse one. |
+
+The last changes the request, batch and proof formats, every signer, and the independent check. At n = 31 a shard record would grow by 80 of 310 bytes, and
+released clients would lose the saving of `coded`. Released verifiers would still accept the proof.
 
 **Test.** `nodes_of_the_shard_tree_resist_collisions` is expected to fail. It checks only the length of a node.

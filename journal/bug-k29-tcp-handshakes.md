@@ -4,9 +4,42 @@
 - **Symptom.** Under `tcp`, 10,000 empty connections a second kept a restarted replica from its peers.
 - **Cause.** A handshake was cancelled once 1,024 newer ones had begun, finished ones included.
 - **Fix.** Only pending handshakes count. Beyond the limit, the source with the most of them loses its oldest.
-- **Still open.** A member that floods valid messages is held to its quotas, and not suspended. No attempt was made at that.
 - **Cost.** None.
 - **Tests.** `one_source_cancels_only_its_own_handshakes`, `closed_connections_cancel_no_pending_handshake`.
-  The mempool's `flood_of_valid_forwards_leaves_a_large_bank_its_capacity` is expected to fail. Seven members execute 2,000 requests a second, and
-  one bank offers 1,200 of a load of 1,500. While one member forwards 6,000 a second, that bank gets 3,008 refusals in 4 s, and none without the flood.
-  That test has no links, so it shows the lost capacity, not the missing suspension.
+
+## A flood of valid forwards took a large bank's capacity
+
+**Symptom.** Seven mempools execute 2,000 requests a second, and one bank offers 1,200 of a load of 1,500. While one member forwarded 6,000 a second, that bank got 448.
+
+**Cause.** A lane advertises credit up to 3/4 of its window, and accepts forwards up to all of it. A member that ignored the credit kept every lane
+in between, so no correct sender saw any.
+
+**Fix.** A receiver measures what each sender gets. One that gets less than 3/4 of another's load has credit for what the larger senders hold, and so displaces
+them. If the other has twice as much declined as accepted, the factor is 8. A forward that is larger than a correct sender's is dropped.
+
+Nobody is suspended. A member that heeds the credit cannot be told from a large bank, so an equal share is all that a bank can be promised.
+
+| Flood, at a round trip of 20 and 100 ms | The bank's rate before | After | An equal share |
+|---|---|---|---|
+| One member, 1,000 a second to each lane | 448, 365 | 1,200, 1,132 | 850 |
+| Two such members | 389, 402 | 1,200, 1,098 | 566 |
+| Two members, 200 a second to each lane | 505, 510 | 1,010, 900 | 566 |
+| Two members, 60 requests every 120 ms | 254, 303 | 831, 660 | 566 |
+| One correct replica that is offered 6,000 a second | 1,171, 1,029 | 878, 854 | 850 |
+| Two such replicas | 1,064, 743 | 578, 549 | 566 |
+
+**What failed.**
+
+| Attempt | Result |
+|---|---|
+| Peers report a backlog, and heavier senders then get half of the window | The window grew to twice its size, and the flood filled it whenever the reports ended: small banks got up to 350 refusals in 2 s. A false report would also put the victim in the flooder's class. |
+| One forward in each round trip for an underserved sender | Waiting forwards often hold one request, so the bank got as little as 272. |
+| A fixed reserve above the window | It admitted forwards to lanes that their own terminals had filled. In an overload without faults, small banks were refused in 7 of 15 configurations, against none. |
+
+**Cost.** A lane's status has 1 more byte, or 21 while it offers such credit. In 15 overloads by two correct banks, the p99 of admitted requests is 990 to 1,310 ms, against 700 to 1,130.
+All figures are from the mempool's test cluster, with n = 7. None is from real processes.
+
+**Left open.** When a flood starts, the windows are still large. For about 4 s small banks are refused too: 1,250 of 4,000 requests, against 1,520 before. A member can repeat that after each pause.
+Expected failure: `start_of_a_flood_does_not_displace_a_lanes_own_terminals`.
+
+**Tests.** `flood_of_valid_forwards_leaves_a_large_bank_its_capacity`, `flood_of_any_rate_leaves_a_large_bank_an_equal_share`.

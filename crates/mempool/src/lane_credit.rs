@@ -225,12 +225,8 @@ impl LaneCredit {
         window: &LaneWindow,
         used_memory: usize,
     ) -> bool {
-        let forwarded_memory = self.estimate_forwarded_memory(context, window);
+        let forwarded_memory = window.estimate_memory(self.forwarded_memory.get_rate(context.now));
         used_memory < window.get_size() + forwarded_memory && self.own_pacer.is_ready(context.now)
-    }
-
-    pub fn estimate_forwarded_memory(&self, context: &Context, window: &LaneWindow) -> usize {
-        window.estimate_memory(self.forwarded_memory.get_rate(context.now))
     }
 
     /// Returns the memory size of the forwards that a lane that holds `used_memory` takes.

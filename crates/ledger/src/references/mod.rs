@@ -31,6 +31,7 @@ use self::stored::StoredPages;
 pub use self::stored::StoredReferences;
 use crate::duplicates::{Fingerprint, get_fingerprint};
 use crate::hash_index::HashIndex;
+use crate::operations::compute_share;
 
 /// All that the table needs to know of a transfer.
 #[derive(Clone, Copy)]
@@ -128,8 +129,7 @@ impl ReferenceTable {
     /// Returns the most references that a key may hold, if it has `key_count` of `held_count`.
     fn compute_key_limit(&self, key_count: u32, held_count: usize) -> u32 {
         let free_count = self.limits.capacity.saturating_sub(held_count as u32);
-        let available_count = u64::from(key_count.saturating_add(free_count));
-        (available_count * u64::from(self.share_percent)).div_ceil(100) as u32
+        compute_share(key_count, free_count, self.share_percent)
     }
 
     /// Returns whether a key that holds `key_count` references may add one. In a full table none may.

@@ -1,5 +1,7 @@
 //! Who is refused in an overload, and which lanes get forwards.
 
+use std::ops::Range;
+
 use wulan_mempool::{MempoolConfig, Message};
 use wulan_types::{MILLISECOND, SECOND};
 
@@ -28,14 +30,14 @@ fn overload_leaves_each_bank_an_equal_share_and_wastes_none() {
     assert!(admitted_rates.iter().sum::<u64>() >= 2_037, "{admitted_rates:?}");
 }
 
-#[test]
-fn flood_of_forwards_does_not_displace_a_lanes_own_terminals() {
+/// Two members flood five small banks' lanes. The results cover `measured_steps` of 10 ms.
+fn flood_small_banks(measured_steps: Range<u64>) -> Cluster {
     let mut cluster = create_small_cluster(20 * MILLISECOND);
     cluster.replicas[5..].iter_mut().for_each(|replica| replica.is_up = false);
     cluster.executions_per_s = 2_000;
     cluster.set_load(1_000, 20);
-    for sequence_number in 0..1_000 {
-        if sequence_number == 600 {
+    for sequence_number in 0..measured_steps.end {
+        if sequence_number == measured_steps.start {
             reset_measurements(&mut cluster);
         }
         let requests = (0..10).map(|_| cluster.create_request()).collect();
@@ -45,9 +47,23 @@ fn flood_of_forwards_does_not_displace_a_lanes_own_terminals() {
         }
         cluster.run_for(10 * MILLISECOND);
     }
+    cluster
+}
+
+#[test]
+fn flood_of_forwards_does_not_displace_a_lanes_own_terminals() {
+    let mut cluster = flood_small_banks(600..1_000);
     assert_eq!(cluster.results.refused_count, 0);
     let latency = cluster.results.compute_percentile(99);
     assert!(latency < SECOND, "{latency}");
+}
+
+/// See `journal/bug-k29-tcp-handshakes.md`.
+#[test]
+#[should_panic(expected = "the start of the flood displaces small banks")]
+fn start_of_a_flood_does_not_displace_a_lanes_own_terminals() {
+    let refused_count = flood_small_banks(0..400).results.refused_count;
+    assert_eq!(refused_count, 0, "the start of the flood displaces small banks");
 }
 
 /// Bank 0 offers 80% of a load that is below capacity. Every 10 ms, member 6 forwards
