@@ -71,11 +71,18 @@ impl ForwardSender {
             && self.declined_load.get_rate(now) > 2 * self.admitted_load.get_rate(now)
     }
 
-    /// Returns the load that this sender's share of the lane entitles each other sender to. That of
-    /// a sender that heeds declines is less than its share, so two cannot raise each other's.
+    /// Returns the load that this sender's share of the lane entitles each other sender to.
     fn compute_entitlement(&self, now: Micros) -> u64 {
         let load = self.admitted_load.get_rate(now);
-        if self.ignores_declines(now) { DISPLACEMENT_FACTOR * load } else { load * 75 / 100 }
+        if self.ignores_declines(now) {
+            DISPLACEMENT_FACTOR * load
+        } else if self.declined_load.get_rate(now) * 2 > load {
+            // It is less than the share, so that two senders cannot raise each other's.
+            load * 75 / 100
+        } else {
+            // Correct senders probe that much, and displacing them would overfill the lanes.
+            0
+        }
     }
 }
 
@@ -253,8 +260,8 @@ impl LaneCredit {
         self.total_pacer.charge_cost(context.now, cost);
     }
 
-    /// Returns the senders that get less of the lane than another one does, and the memory size that
-    /// the other senders hold in it.
+    /// Returns the senders that get less of the lane than a flooding one entitles them to, and the
+    /// memory size that the other senders hold in it.
     pub fn find_reserve(&self, context: &Context, window: &LaneWindow) -> (ReplicaSet, usize) {
         let now = context.now;
         let entitlements = self.senders.iter().map(|sender| sender.compute_entitlement(now));
@@ -267,7 +274,7 @@ impl LaneCredit {
                 other_memory_per_s += sender.admitted_memory.get_rate(now);
             }
         }
-        (underserved, window.estimate_memory(other_memory_per_s))
+        (underserved, window.estimate_memory(other_memory_per_s).min(window.get_size()))
     }
 
     /// Charges a forward, and returns false unless the lane `has_capacity` and its sender has quota.

@@ -96,7 +96,7 @@ fn flood_of_valid_forwards_leaves_a_large_bank_its_capacity() {
 /// Bank 0 offers 1,200 requests a second and four small banks 300, of a capacity of 2,000. That
 /// leaves 566 each to it and to two members that flood.
 #[test]
-fn flood_of_any_rate_leaves_a_large_bank_an_equal_share() {
+fn slow_or_bursty_flood_leaves_a_large_bank_an_equal_share() {
     // The last flood is of forwards that are larger than a correct sender's.
     for (round_trip_ms, request_count, interval_ms) in
         [(20, 2, 10), (100, 10, 10), (100, 60, 120), (100, 170, 300)]
