@@ -10,9 +10,11 @@
 eight reads at a time. A queue may grow by what remains free of 128, and always takes one read. A fixed length for each bank was rejected: with 31 busy
 banks, every answer would come after its timeout.
 
+The queries that wait for remittances from peers had 32 slots for all banks. They are now divided by the same rule, out of 64.
+
 **Cost.** A read beyond the eighth starts only after the core thread has seen another finish. Turns count reads, not their duration.
 
-**Tests.** `one_bank_leaves_disk_reads_for_another`, `new_query_does_not_wait_for_the_backlog_of_other_banks_or_of_replays`.
+**Tests.** `one_bank_leaves_disk_reads_for_another`, `new_query_does_not_wait_for_the_backlog_of_other_banks_or_of_replays`, `one_bank_leaves_remittance_fetches_for_another`.
 
 ## A relaying member used up a bank's failover rate
 

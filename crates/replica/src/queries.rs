@@ -17,6 +17,12 @@ use self::references::ReferenceRead;
 use self::statements::SummaryRead;
 use crate::ConnectionId;
 
+/// Returns whether a party that has `own_count` of `total_count` waiting queries may add one. It
+/// may have as many as remain free of `capacity`, and always one, so it cannot exclude the others.
+pub(crate) fn has_query_share(own_count: usize, total_count: usize, capacity: usize) -> bool {
+    own_count == 0 || own_count + total_count < capacity
+}
+
 /// How a query gets its answer.
 pub(crate) enum Plan {
     Answer(QueryAnswer),
@@ -180,7 +186,7 @@ impl Read {
                 Err(reason) => ServerMessage::Refusal { digest, reason },
             }),
             ReadKind::Receipts { access, positions } => {
-                let mut receipts = IncompleteReceipts::new(connection, digest);
+                let mut receipts = IncompleteReceipts::new(connection, access.bank, digest);
                 Some(match receipts.read_positions(store, access, &positions) {
                     Err(reason) => ServerMessage::Refusal { digest, reason },
                     Ok(()) if receipts.is_complete() => receipts.create_reply(false),

@@ -40,7 +40,7 @@ use self::state::{REVIEW_INTERVAL, Replacements};
 use crate::chain::ChainState;
 use crate::context::Context;
 use crate::job::Task;
-use crate::queries::IncompleteReceipts;
+use crate::queries::{IncompleteReceipts, has_query_share};
 use crate::transfer::{FetchKind, FetchPolicy, FinishedFetch, PayloadFetcher};
 
 const POLL_INTERVAL: Micros = 10 * MILLISECOND;
@@ -53,7 +53,7 @@ const SCAN_BYTES_PER_S: u64 = 20_000_000;
 const MAX_ROUND_BYTES: usize = 64 << 20;
 const MIN_SCAN_BYTES: usize = 4 << 20;
 /// Each holds up to 1 MiB of an answer.
-const MAX_WAITING_QUERIES: usize = 32;
+const WAITING_QUERY_CAPACITY: usize = 64;
 
 pub(crate) enum Purpose {
     Repair(Duty),
@@ -292,8 +292,14 @@ impl Custody {
         context: &mut Context,
         mut receipts: Box<IncompleteReceipts>,
     ) {
-        let is_query = |purpose: &&Purpose| matches!(purpose, Purpose::Query(_));
-        if self.fetcher.list_tags().filter(is_query).count() >= MAX_WAITING_QUERIES {
+        let (mut own_count, mut total_count) = (0, 0);
+        for purpose in self.fetcher.list_tags() {
+            if let Purpose::Query(waiting) = purpose {
+                own_count += usize::from(waiting.bank == receipts.bank);
+                total_count += 1;
+            }
+        }
+        if !has_query_share(own_count, total_count, WAITING_QUERY_CAPACITY) {
             return context.send_reply(receipts.connection, receipts.create_reply(true));
         }
         let missing = receipts.take_missing_payloads();

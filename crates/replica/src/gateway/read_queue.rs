@@ -6,11 +6,10 @@ use wulan_types::{Refusal, ReplicaId};
 
 use crate::context::Context;
 use crate::job::Task;
-use crate::queries::Read;
+use crate::queries::{Read, has_query_share};
 
 /// The driver runs jobs in order of arrival, so it gets only enough to keep its threads busy.
 const MAX_RUNNING_COUNT: usize = 8;
-/// A reader may queue as many reads as remain free of these, and always one.
 const WAITING_CAPACITY: usize = 128;
 
 /// Whose share a read uses.
@@ -39,10 +38,11 @@ impl ReadQueue {
         read: Read,
     ) -> Result<(), Refusal> {
         let queue = self.queues.entry(reader).or_default();
+        if !has_query_share(queue.len(), self.waiting_count, WAITING_CAPACITY) {
+            return Err(Refusal::Busy);
+        }
         if queue.is_empty() {
             self.schedule.push_back(reader);
-        } else if queue.len() + self.waiting_count >= WAITING_CAPACITY {
-            return Err(Refusal::Busy);
         }
         queue.push_back(read);
         self.waiting_count += 1;

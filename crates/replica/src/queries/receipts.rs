@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use wulan_types::{
     Access, BlockCertificate, BlockReceipts, CertifiedBlock, Digest, EntryPosition, EntryProof,
     InconsistencyProof, InvalidRemittance, MAX_SERVER_MESSAGE_BYTES, QueryAnswer, Receipt, Refusal,
-    Remittance, Request, ServerMessage, Store,
+    Remittance, ReplicaId, Request, ServerMessage, Store,
 };
 
 use crate::ConnectionId;
@@ -25,6 +25,7 @@ const MAX_PROOF_BYTES: usize = MAX_SERVER_MESSAGE_BYTES / 4;
 /// The answer to a `Receipts` query, while other replicas may have some of its remittances.
 pub(crate) struct IncompleteReceipts {
     pub connection: ConnectionId,
+    pub bank: ReplicaId,
     digest: Digest,
     blocks: Vec<(BlockCertificate, Vec<EntryProof>)>,
     /// By request digest.
@@ -33,9 +34,10 @@ pub(crate) struct IncompleteReceipts {
 }
 
 impl IncompleteReceipts {
-    pub(super) fn new(connection: ConnectionId, digest: Digest) -> Self {
+    pub fn new(connection: ConnectionId, bank: ReplicaId, digest: Digest) -> Self {
         Self {
             connection,
+            bank,
             digest,
             blocks: Vec::new(),
             remittances: BTreeMap::new(),
@@ -171,6 +173,10 @@ mod tests {
     use wulan_types::{AccountId, Block, Entry, Operation, Outcome, Rejection};
 
     use super::*;
+    use crate::Setup;
+    use crate::context::Context;
+    use crate::custody::Custody;
+    use crate::executor::Executor;
 
     #[test]
     fn request_with_a_wrong_root_is_answered_with_its_proof() {
@@ -193,7 +199,7 @@ mod tests {
             decision: Default::default(),
         };
         let proof = CertifiedBlock::new(block.into(), certificate.clone()).create_proof(0).unwrap();
-        let mut receipts = IncompleteReceipts::new(0, Digest::default());
+        let mut receipts = IncompleteReceipts::new(0, 0, Digest::default());
         receipts.blocks.push((certificate, vec![proof]));
         receipts.add_requests([Ok(request.clone())]);
         let reply = receipts.create_reply(false);
@@ -205,5 +211,24 @@ mod tests {
             [invalid.proof.digest, invalid.receipt.proof.entry.request_digest],
             [request.digest; 2]
         );
+    }
+
+    #[test]
+    fn one_bank_leaves_remittance_fetches_for_another() {
+        let cluster = TestCluster::new(4);
+        let executor = Executor::from_genesis(&cluster.genesis, cluster.committee.cluster_id);
+        let (keyring, nonce) = (cluster.create_keyring(0), Digest::default());
+        let mut custody = Custody::new(&keyring, &nonce, &executor.state);
+        let (genesis, key_changes, config) = (cluster.genesis, Vec::new(), Default::default());
+        let mut context = Context::new(Setup { genesis, keyring, key_changes, config, nonce });
+        let waiting_counts = [1, 2].map(|bank| {
+            for _ in 0..100 {
+                let receipts = IncompleteReceipts::new(0, bank, Digest::default());
+                custody.complete_receipts(&mut context, receipts.into());
+            }
+            let refusal_count = context.actions.drain(..).count();
+            100 - refusal_count
+        });
+        assert_eq!(waiting_counts, [32, 16]);
     }
 }
