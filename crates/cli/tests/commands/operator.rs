@@ -38,7 +38,11 @@ fn readiness_follows_the_cluster_and_liveness_does_not() {
 fn the_alert_rules_name_existing_metrics() {
     let directory = tempfile::tempdir().unwrap();
     let testnet = Testnet::start_cluster(directory.path());
-    run_wulan(directory.path(), "statement 1-1 --replica 0", 4);
+    // The other replicas' refusals can end the command before replica 0 has sent its own.
+    wait_until("replica 0 counts a refusal", || {
+        run_wulan(directory.path(), "statement 1-1 --replica 0", 4);
+        testnet.fetch_page("/metrics").1.contains("wulan_refusals_total{")
+    });
     let (_, metrics) = testnet.fetch_page("/metrics");
     let words = include_str!("../../../../deploy/alerts.yml")
         .split(|character: char| !character.is_ascii_lowercase() && character != '_');
