@@ -56,6 +56,15 @@ impl BlockCertificate {
             )
         })
     }
+
+    /// Returns whether f + 1 signers still have the keys that signed. It verifies no signature.
+    pub fn has_current_signers(&self, committee: &Committee) -> bool {
+        committee.find_signers(&self.header).is_some_and(|signers| {
+            let indexes = self.signatures.iter().map(|&(signer, _)| usize::from(signer));
+            indexes.filter(|&index| signers.keys.get(index) == committee.keys.get(index)).count()
+                >= signers.get_threshold(Threshold::ExecutionResult)
+        })
+    }
 }
 
 /// An executed block. Payloads stay in its batches.

@@ -1,12 +1,16 @@
 //! What the status says while requests do not settle, or would not after one more fault.
 
+use std::ops::RangeInclusive;
+
 use wulan_lab::scenario::{FaultKind, Rate};
 use wulan_lab::simulation::{
     ChangeKind, DisruptionKind, Plan, PlannedChange, Traffic, Transit, run_scripted_plan,
 };
 use wulan_replica::MemberHealth::{self, *};
-use wulan_replica::{PeerMessage, Problem, ReplicaStatus, TransferRequest};
-use wulan_types::{Height, MILLISECOND, Micros, Policy, ProtocolKind, Replication, SECOND, encode};
+use wulan_replica::{PeerMessage, Problem, ReplicaStatus, TransferRequest, TransferResponse};
+use wulan_types::{
+    Height, MILLISECOND, Micros, Policy, ProtocolKind, Replication, SECOND, Signable, encode,
+};
 
 use crate::support::{add_disruption, create_fault, create_partition, create_plan, run_scripted};
 
@@ -307,6 +311,50 @@ fn restored_member_counts_as_faulty_until_it_has_the_fully_replicated_history() 
     }
     let plan = create_history_plan(4, 15 * SECOND, &[(3, 10)]);
     check_status(&collect_statuses(&plan, |_| {})[0], None, 1, [Healthy; 4]);
+}
+
+/// Member 3 is wiped after a `kind` change of member 1. No peer has the blocks 20 to 24, and only member 0
+/// the lower ones, of which member 1's first key has signed those from `first_signed_height` on.
+/// Returns the blocks that member 3 lacks, and the fault margin.
+fn restore_below_gap(
+    kind: ChangeKind,
+    first_signed_height: Height,
+) -> (Vec<RangeInclusive<Height>>, i64) {
+    let mut plan = create_history_plan(4, 60 * SECOND, &[(3, 10)]);
+    plan.changes.push(PlannedChange { start: 6 * SECOND, bank: 1, kind });
+    let mut gaps = Vec::new();
+    let statuses = collect_statuses(&plan, |transit| match &mut transit.message {
+        PeerMessage::Holdings(holdings) => match transit.from {
+            0 => holdings.gaps = vec![20..=24],
+            3 => gaps.clone_from(&holdings.gaps),
+            _ => holdings.oldest_height = 25,
+        },
+        PeerMessage::TransferResponse { response: TransferResponse::Metadata(blocks), .. } => {
+            let certificates = blocks.iter_mut().map(|block| &mut block.certificate);
+            for certificate in certificates.filter(|certificate| certificate.header.height < 20) {
+                let digest = certificate.header.compute_digest(&transit.keys.committee.cluster_id);
+                let signer = if certificate.header.height < first_signed_height { 2 } else { 1 };
+                let sign_as =
+                    |id| (id, transit.keys.create_signer("signing", id, 0).sign_digest(&digest));
+                certificate.signatures = vec![sign_as(0), sign_as(signer)];
+            }
+        }
+        _ => {}
+    });
+    (gaps, statuses[0].fault_margin)
+}
+
+#[test]
+fn blocks_below_a_gap_are_fetched_if_their_signers_have_kept_their_keys() {
+    assert_eq!(restore_below_gap(ChangeKind::Addresses, 1), (vec![20..=24], 1));
+    assert_eq!(restore_below_gap(ChangeKind::Rotation, 20), (vec![20..=24], 1));
+}
+
+/// Member 0 may have forged them with the retired key.
+#[test]
+fn blocks_below_a_gap_that_a_retired_key_signs_are_not_stored_and_count_as_one_fault() {
+    assert_eq!(restore_below_gap(ChangeKind::Rotation, 1), (vec![1..=24], 0));
+    assert_eq!(restore_below_gap(ChangeKind::Rotation, 17), (vec![17..=24], 0));
 }
 
 /// All members claim to have pruned the first blocks, except that a lying member 6 claims to store

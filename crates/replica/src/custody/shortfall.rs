@@ -40,12 +40,8 @@ impl Shortfall {
         for run in absent_heights.iter() {
             let mut last = *run.end();
             while last >= *run.start() {
-                let (sources, mut first) = find_sources(context, peers, last);
+                let (sources, first) = find_sources(context, peers, last);
                 if sources.is_empty() || (is_fill_stalled && sources.get_count() < threshold) {
-                    // Only its child proves a block of retired keys.
-                    if context.key_history.find_change_header(first - 1).is_some() {
-                        first = *run.start();
-                    }
                     unavailable_heights.insert(first.max(*run.start())..=last);
                     self.awaited_peers = self.awaited_peers.unite(sources);
                 }

@@ -67,8 +67,8 @@ pub(crate) struct FillResult {
     pub stored_heights: Vec<Height>,
     /// The peer whose results did not match the next block's header.
     pub invalid_source: Option<ReplicaId>,
-    /// The next block cannot be verified until its child is stored.
-    pub is_child_missing: bool,
+    /// The next block, if it cannot be verified until its child is stored.
+    pub unproven_height: Option<Height>,
 }
 
 /// Durably stores `blocks`, up to the first invalid one.
@@ -92,13 +92,17 @@ fn fill_blocks(
         let Some((block, certificate, batches)) = rebuild_block(downloaded) else {
             return Ok(FillResult { invalid_source: Some(source), ..result });
         };
-        // An attacker may hold f + 1 retired keys, so only the hash chain proves their blocks.
+        // An attacker may hold f + 1 retired keys, so their signatures prove nothing.
         if committee.is_retired_epoch(block.header.epoch) {
-            let Some((child, _)) = store.read_block(block.header.height + 1) else {
-                return Ok(FillResult { is_child_missing: true, ..result });
-            };
-            if child.header.parent != block.header.compute_digest(&committee.cluster_id) {
-                return Ok(FillResult { invalid_source: Some(source), ..result });
+            let digest = block.header.compute_digest(&committee.cluster_id);
+            match store.read_block(block.header.height + 1) {
+                Some((child, _)) if child.header.parent != digest => {
+                    return Ok(FillResult { invalid_source: Some(source), ..result });
+                }
+                None if !certificate.has_current_signers(committee) => {
+                    return Ok(FillResult { unproven_height: Some(block.header.height), ..result });
+                }
+                _ => {}
             }
         }
         result.stored_heights.push(block.header.height);

@@ -125,18 +125,14 @@ impl HistoryFill {
             let (_, other_start) = find_sources(context, peers.subtract(self.failed_sources), last);
             let start =
                 self.run_start.max(other_start).max((last + 1).saturating_sub(self.skip_length));
-            self.skip_heights(context, start..=last);
+            self.skip_heights(start..=last);
             self.skip_length =
                 if start == self.run_start { 1 } else { self.skip_length.saturating_mul(2) };
         }
     }
 
-    fn skip_heights(&mut self, context: &Context, heights: RangeInclusive<Height>) {
-        let (mut start, last) = heights.into_inner();
-        // Only its child proves a block of retired keys.
-        if context.key_history.find_change_header(start - 1).is_some() {
-            start = self.run_start;
-        }
+    fn skip_heights(&mut self, heights: RangeInclusive<Height>) {
+        let (start, last) = heights.into_inner();
         // A stall above the skipped heights must not make the older ones wait for those again.
         let skipped = self.skipped.take().unwrap_or(start..=last);
         self.skipped = Some(start.min(*skipped.start())..=last.max(*skipped.end()));
@@ -168,7 +164,7 @@ impl HistoryFill {
         let index = if starts.len() > 2 * fault_bound { fault_bound } else { 0 };
         let Some(&claimed_start) = starts.get(index) else {
             self.search_at = 0;
-            return self.skip_heights(context, first.max(gap_start)..=last);
+            return self.skip_heights(first.max(gap_start)..=last);
         };
         let window_start = (last + 1).saturating_sub(self.window_length);
         self.heights = Some(first.max(claimed_start).max(window_start)..=last);
@@ -203,9 +199,16 @@ impl HistoryFill {
             let byte_time = MAX_TIME_PER_BYTE * std::mem::take(&mut self.received_bytes);
             self.extend_deadline(context.now, byte_time + MAX_TIME_PER_BLOCK * stored_count);
         }
-        if result.is_child_missing {
-            (self.heights, self.skipped) = (None, None);
-            self.search_at = context.now + CHILD_RETRY_INTERVAL;
+        if let Some(height) = result.unproven_height {
+            self.heights = None;
+            if self.skipped.as_ref().is_some_and(|skipped| skipped.contains(&(height + 1))) {
+                // The child is not coming, but the certificate of a lower block may suffice.
+                self.handle_stall(context, height..=height);
+                self.search_at = 0;
+            } else {
+                self.skipped = None;
+                self.search_at = context.now + CHILD_RETRY_INTERVAL;
+            }
         }
         if let Some(peer) = result.invalid_source {
             self.downloader.penalize_peer(context, peer);
