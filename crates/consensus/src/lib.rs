@@ -25,9 +25,21 @@ pub use message::*;
 pub use stable::{compute_plan, decode_voted_cut};
 
 use stable::StableLeader;
-use wulan_types::ProtocolKind;
+use wulan_types::{DecodeError, ProtocolKind, decode};
+
+/// Fails if an instance of `protocol` cannot restore the record `bytes`.
+pub fn check_record(protocol: ProtocolKind, bytes: &[u8]) -> Result<(), DecodeError> {
+    match protocol {
+        ProtocolKind::HotStuff2 => decode::<ChainBlock>(bytes).map(drop),
+        _ => decode::<stable::Record>(bytes).map(drop),
+    }
+}
 
 /// Creates the instance that `setup.configuration` names, and restores it from `setup.records`.
+///
+/// # Panics
+///
+/// If a record fails [`check_record`].
 pub fn create_protocol(setup: Setup) -> Box<dyn Protocol> {
     let rules: Box<dyn stable::Rules> = match setup.configuration.protocol {
         ProtocolKind::Pbft => Box::new(pbft::Pbft),

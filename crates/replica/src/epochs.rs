@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use wulan_consensus::{Host, Message, Output, Proposal, Protocol, create_protocol};
+use wulan_consensus::{Host, Message, Output, Proposal, Protocol, check_record, create_protocol};
 use wulan_mempool::Mempool;
 use wulan_types::{
     BlockCertificate, BlockHeader, Cut, Epoch, EpochConfiguration, Evidence, Leadership, Micros,
@@ -159,6 +159,24 @@ impl Epochs {
     pub fn restore_record(&mut self, epoch: Epoch, payload: Vec<u8>) {
         if let Some(instance) = self.instances.get_mut(&epoch) {
             instance.records.push(payload);
+        }
+    }
+
+    /// Stops the replica if a replayed record is undecodable. A rejoin would be wrong: a faulty
+    /// program writes such a record at every member, and more than f rejoins halt the cluster.
+    pub fn check_records(&mut self, context: &mut Context) {
+        for (epoch, instance) in &mut self.instances {
+            let protocol = instance.configuration.protocol;
+            let mut records = instance.records.iter().enumerate();
+            if let Some((index, error)) = records
+                .find_map(|(index, bytes)| Some((index, check_record(protocol, bytes).err()?)))
+            {
+                context.stop_replica(format!(
+                    "cannot decode consensus record {index} of epoch {epoch} ({protocol}) in the log, although its checksum is valid: {error}"
+                ));
+                // The log keeps them, and a stopped replica writes and sends nothing.
+                instance.records.clear();
+            }
         }
     }
 

@@ -10,7 +10,7 @@ use std::{io, thread};
 use rayon::prelude::*;
 use wulan_types::{Record, SnapshotManifest};
 
-use crate::error::PathContext;
+use crate::error::{PathContext, create_data_error};
 use crate::files::{evict_file_pages, sync_path};
 use crate::frame::FrameKind;
 use crate::layout::{Layout, SegmentId};
@@ -106,8 +106,15 @@ impl LogReader<'_> {
         }
         let get_group = |frame: &ScannedFrame| frame.range.start / GROUP_BYTES;
         for frames in scan.frames.chunk_by(|left, right| get_group(left) == get_group(right)) {
-            let items =
-                frames.par_iter().filter_map(|frame| self.decode_frame(&scan, frame).transpose());
+            let items = frames.par_iter().filter_map(|frame| {
+                let item = self.decode_frame(&scan, frame).map_err(|error| {
+                    create_data_error(format!(
+                        "cannot decode the record at offset {}, although its checksum is valid: {error}",
+                        frame.range.start
+                    ))
+                });
+                item.transpose()
+            });
             send_group(
                 self.decoders.install(|| items.collect::<io::Result<_>>()).with_path(&path)?,
             )?;

@@ -8,7 +8,7 @@ use std::process::{Command, Stdio};
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::harness::{BINARY, ProcessGroup, Testnet, run_wulan, wait_until};
+use crate::harness::{BINARY, ProcessGroup, Testnet, create_command, run_wulan, wait_until};
 
 /// Kills bank 3's replica, and waits until the testnet has collected the process.
 fn kill_last_replica(testnet: &Testnet) {
@@ -45,6 +45,32 @@ fn a_failed_write_stops_the_replica() {
         "transfer --from 3-1 --to 0-1 --amount 1 --key bank-3/terminal.key",
         0,
     );
+}
+
+#[test]
+fn an_undecodable_consensus_record_stops_each_start_with_an_error_that_names_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    Testnet::start_cluster(path).stop_cluster();
+    let home = wulan_node::Home::open(&path.join("bank-3")).unwrap();
+    let (cluster_id, config) = (home.genesis.compute_cluster_id(), home.config.storage);
+    let disk = wulan_storage::Recovery::open_directory(&home.data_directory, cluster_id, 3, config);
+    let (sender, synced_counts) = std::sync::mpsc::channel();
+    let log = disk.unwrap().start_log(Box::new(move |count| drop(sender.send(count)))).unwrap();
+    // The replay ignores the records of all but the running epochs.
+    let create_record = |epoch| wulan_types::Record::Consensus { epoch, payload: vec![0xff] };
+    log.append((0..10_000).map(create_record).collect());
+    while synced_counts.recv().unwrap().unwrap() < 10_000 {}
+    log.shut_down();
+
+    for _ in 0..2 {
+        let mut command = create_command(path, "start --home bank-3");
+        let mut replica = ProcessGroup::spawn_command(command.stderr(Stdio::piped()));
+        assert_eq!(replica.wait_for_exit(), Some(1));
+        let log = std::io::read_to_string(replica.0.stderr.take().unwrap()).unwrap();
+        assert!(log.contains("cannot decode consensus record "), "{log}");
+        assert!(!log.contains("panicked") && !log.contains("rejoin"), "{log}");
+    }
 }
 
 #[test]

@@ -94,8 +94,7 @@ impl HotStuff2 {
         };
         // Each record is a block that this replica has proposed or voted for.
         for bytes in &setup.records {
-            let block: Arc<ChainBlock> =
-                decode(bytes).expect("the log returns checksummed records of this protocol");
+            let block: Arc<ChainBlock> = decode(bytes).expect("the record has passed check_record");
             if let Some(parent) = &block.parent {
                 instance.chain.raise_certificate(parent);
             }

@@ -15,7 +15,7 @@ impl StableLeader {
     pub(super) fn restore_records(&mut self, setup: &Setup) {
         for bytes in &setup.records {
             // To skip a record would be to forget a promise.
-            match decode(bytes).expect("the log returns checksummed records of this protocol") {
+            match decode(bytes).expect("the record has passed check_record") {
                 Record::Vote(proposal) => self.restore_vote(setup.now, proposal),
                 Record::Lock(lock) => {
                     if let Some(state) = self.slots.get_mut(&lock.ballot.slot) {

@@ -151,6 +151,10 @@ impl<'a> Recovery<'a> {
         let mut replica = self.replica;
         replica.context.now = now;
         replica.certifier.certified_at = now;
+        // No protocol restores the records of a legacy log.
+        if replica.upgrade.is_none() {
+            replica.epochs.check_records(&mut replica.context);
+        }
         replica.epochs.finish_replay(&replica.context);
         replica.membership.signed_position = replica.mempool.get_own_tip().position;
         if (is_damaged || self.is_damaged || self.is_snapshot_damaged)

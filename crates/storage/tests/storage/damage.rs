@@ -258,10 +258,9 @@ fn damage_counts_until_a_rejoin_follows_its_discovery() {
     }
 }
 
-/// A known issue. Only a faulty program or an edit can write such a record.
+/// A faulty program would write such a record at every member, so it must cause no rejoin.
 #[test]
-#[should_panic(expected = "InvalidData")]
-fn an_undecodable_record_with_a_valid_checksum_is_damage() {
+fn an_undecodable_record_with_a_valid_checksum_is_named_and_kept() {
     let mut log = UnsyncedLog::new(0);
     let length = u32::from_le_bytes(log.bytes[9..13].try_into().unwrap()) as usize;
     let (header, payload) =
@@ -271,7 +270,12 @@ fn an_undecodable_record_with_a_valid_checksum_is_damage() {
     let header_crc = crc32fast::hash(&[&[0; 8], &header[..25]].concat());
     header[25..].copy_from_slice(&header_crc.to_le_bytes());
     fs::write(&log.segment_path, &log.bytes).unwrap();
-    assert!(recover_directory(log.directory.path()).is_damaged);
+    let recovery =
+        Recovery::open_directory(log.directory.path(), CLUSTER_ID, 0, StorageConfig::default());
+    let error = recovery.unwrap().start_log(Box::new(drop)).err().unwrap().to_string();
+    let name = log.segment_path.file_name().unwrap().display();
+    assert!(error.contains(&format!("{name}: cannot decode the record at offset 0,")), "{error}");
+    assert_eq!(fs::read(&log.segment_path).unwrap(), log.bytes);
 }
 
 #[test]
