@@ -7,4 +7,4 @@ was healthy while it lacked over 100 blocks.
 
 **Fix.** That of [B1](bug-b1-fault-margin.md): the member reports what it lacks, whatever the replicated state says.
 
-**Tests.** Those of B1. None of them runs an upgrade.
+**Tests.** Those of B1, and `member_that_began_the_upgrade_without_data_is_faulty_until_it_has_the_history`, which fails if absent blocks are left out of the claim.

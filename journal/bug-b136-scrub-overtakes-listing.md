@@ -8,4 +8,5 @@ a height marked it as archived again after the scrub had failed to read it.
 
 **Fix.** Other callers wait until the listing has read those buckets. An update omits the heights whose read failed while it ran.
 
-**Test.** `a_damaged_frame_header_costs_one_block_and_the_original_file_is_kept`, unchanged. It shows the races only by chance.
+**Tests.** `no_pass_ends_before_the_listing_has_read_the_doubtful_buckets` blocks the listing with a FIFO, and fails without the fix of the first race. Only
+`a_damaged_frame_header_costs_one_block_and_the_original_file_is_kept` shows the second, and only by chance.

@@ -25,6 +25,26 @@ fn retry_of_a_request_that_a_snapshot_skipped_is_not_too_old() {
     assert_eq!(cluster.refusals, Some(vec![Refusal::NotReady]));
 }
 
+/// Such a member orders no rejoin, so only its own claim shows the fault.
+#[test]
+fn member_that_began_the_upgrade_without_data_is_faulty_until_it_has_the_history() {
+    let mut cluster = Cluster::extract_sample(VERSION_1);
+    cluster.wipe_disk(3);
+    cluster.withheld_height = VERSION_1.snapshot_height;
+    cluster.start_all();
+    let get_margins =
+        |cluster: &Cluster| [0, 1, 2, 3].map(|bank| cluster.get_status(bank).unwrap().fault_margin);
+    let end_time = cluster.get_unix_time() + 10 * wulan_types::SECOND;
+    cluster.run_until(|cluster| {
+        assert!(get_margins(cluster).iter().all(|&margin| margin < 1));
+        cluster.get_unix_time() >= end_time
+    });
+    assert_eq!(get_margins(&cluster), [0; 4]);
+    cluster.withheld_height = 0;
+    cluster.run_until(|cluster| get_margins(cluster) == [1; 4]);
+    assert!(cluster.holds_history_up_to(3, VERSION_1.snapshot_height));
+}
+
 /// The repair restores the history, and not the log that a start would replay.
 #[test]
 fn repaired_damage_after_the_snapshot_counts_as_a_fault_until_the_next_one() {

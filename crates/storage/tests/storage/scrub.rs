@@ -85,3 +85,25 @@ fn a_restart_continues_the_pass() {
     let damaged_counts: Vec<_> = damaged_counts.collect();
     assert_eq!((damaged_counts[0], damaged_counts[9]), (1, 2));
 }
+
+/// The listing does not count the heights of a partial file as archived until it has read that file.
+#[test]
+fn no_pass_ends_before_the_listing_has_read_the_doubtful_buckets() {
+    let (directory, archive) = (tempdir().unwrap(), tempdir().unwrap());
+    let config = enable_scrub(create_copying_config(archive.path()));
+    drop(Harness::open(directory.path(), &config));
+    let path = archive.path().join("00000000-0-partial/000000000000.archive");
+    std::fs::create_dir(path.parent().unwrap()).unwrap();
+    // The scrub can overtake the listing only if another thread has begun it.
+    for _ in 0..10 {
+        // Opening a FIFO blocks until it has a writer.
+        assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+        let harness = Harness::open(directory.path(), &config);
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        let pass_count = get_health(&harness).scrub_pass_count;
+        let _writer = std::fs::File::options().read(true).write(true).open(&path).unwrap();
+        std::fs::remove_file(&path).unwrap();
+        assert_eq!(pass_count, 0);
+        wait_until(|| get_health(&harness).scrub_pass_count > 0);
+    }
+}
