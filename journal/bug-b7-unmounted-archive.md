@@ -8,5 +8,5 @@
   without dot files.
 - **Rejected:** Comparing device numbers: they can change between boots.
 - **Cost:** An empty replacement volume needs `touch ARCHIVE/.wulan-archive`. A new data directory cannot tell an unmounted volume from a
-  new archive.
+  new archive. [B154](bug-b154-unmounted-archive-after-upgrade.md) covers an upgrade and a changed path.
 - **Tests:** `an_empty_mount_point_stops_pruning_also_after_a_restart`.

@@ -121,21 +121,22 @@ impl Archive {
         Ok(archive)
     }
 
-    /// Accepts an empty directory only if the data directory has not used this path before.
+    /// Accepts an empty directory only if the data directory has never used an archive. The same volume
+    /// may have another path now.
     fn mark_directory(&self) -> io::Result<()> {
         let directory = &self.opener.directory;
         let path = directory.path.as_os_str().as_encoded_bytes();
-        let is_known = self.manifest.get_manifest().archive_path == path;
+        let previous_path = self.manifest.get_manifest().archive_path;
         match directory.check_volume() {
             Ok(()) => drop(directory.create_marker()),
-            Err(error) if is_known => return Err(error),
+            Err(error) if !previous_path.is_empty() => return Err(error),
             Err(_) => directory.create_marker()?,
         }
         let _guard = self.payloads.lock_archive_writes();
         if !directory.resume_write_count(self.manifest.get_manifest().archive_write_count) {
             self.invalidate_payloads(directory.read_expected_payload_bytes().unwrap_or(0));
         }
-        if !is_known {
+        if previous_path != path {
             self.manifest.stage_change(|manifest| manifest.archive_path = path.into());
             self.manifest.save_change(|_| Ok(()), |_| Ok(()))?;
         }

@@ -20,7 +20,7 @@ use crate::files::{
     allow_missing, get_file_length, open_for_writing, read_intact_sectors, replace_file,
 };
 use crate::layout::{BucketId, SegmentId};
-use crate::{FORMAT_VERSION, StorageError};
+use crate::{FORMAT_VERSION, StorageConfig, StorageError};
 
 const MAGIC: [u8; 8] = *b"WULANLOG";
 const PAGE_BYTES: usize = 4096;
@@ -60,7 +60,7 @@ pub(crate) struct Manifest {
     /// Peers may still need this replica's payloads above this height.
     pub pruning_limit: Option<Height>,
     pub complete_heights: wulan_types::CompleteHeights,
-    /// The path of the archive that has been used. If it is empty now, its volume is not mounted.
+    /// The path of the archive that was used last. From then on, an empty directory is a mount point.
     pub archive_path: Vec<u8>,
     /// The offset in the current snapshot's `replay_segment` before which recovery needs no record.
     pub replay_offset: u64,
@@ -119,6 +119,18 @@ impl Manifest {
         }
     }
 
+    /// Fills in what disk formats 1 to 3 did not record.
+    fn migrate_to_version_4(&mut self, config: &StorageConfig) {
+        self.unmeasured_height = self.durable_height;
+        // Their limit ignored the copies that peers have yet to make. A start without space has no other.
+        self.emergency_pruning_limit = self.pruning_limit.replace(0).unwrap_or(Height::MAX);
+        // They wrote to an archive only under a retention.
+        let may_have_archived = self.oldest_height > 1 || config.retention_bytes.is_some();
+        if let Some(path) = config.archive_directory.as_ref().filter(|_| may_have_archived) {
+            self.archive_path = path.as_os_str().as_encoded_bytes().into();
+        }
+    }
+
     /// Returns one copy, padded to at least `min_length`.
     fn encode_copy(&self, min_length: usize) -> Vec<u8> {
         let mut copy = encode(&(MAGIC, FORMAT_VERSION, self));
@@ -160,7 +172,12 @@ pub(crate) struct ManifestFile {
 
 impl ManifestFile {
     /// Reads the manifest of `root`, or creates one if `root` holds no log.
-    pub fn open(root: &Path, cluster_id: Digest, owner: ReplicaId) -> Result<Self, StorageError> {
+    pub fn open(
+        root: &Path,
+        cluster_id: Digest,
+        owner: ReplicaId,
+        config: &StorageConfig,
+    ) -> Result<Self, StorageError> {
         let path = get_manifest_path(root);
         let is_new = !path.try_exists().with_path(&path)? && !root.join("log").exists();
         let (mut manifest, version) = if is_new {
@@ -176,8 +193,8 @@ impl ManifestFile {
         if let Some(found) = manifest.owner.replace(owner).filter(|&found| found != owner) {
             return Err(StorageError::WrongMember { path, found, expected: owner });
         }
-        if version < 4 {
-            manifest.unmeasured_height = manifest.durable_height;
+        if (1..4).contains(&version) {
+            manifest.migrate_to_version_4(config);
         }
         // An earlier release must refuse a log that it would misread.
         if version < FORMAT_VERSION {

@@ -80,7 +80,7 @@ impl Recovery {
             TryLockError::WouldBlock => StorageError::Locked(root.clone()),
             TryLockError::Error(error) => error.into(),
         })?;
-        let manifest_file = ManifestFile::open(&root, cluster_id, owner)?;
+        let manifest_file = ManifestFile::open(&root, cluster_id, owner, &config)?;
         let manifest = manifest_file.get_manifest();
         // A process crash may have come between the manifest's rename and its sync.
         sync_path(&root)?;

@@ -240,6 +240,35 @@ fn an_empty_mount_point_stops_pruning_also_after_a_restart() {
     assert_eq!(read_heights(directory.path(), Some(archive.path())), Vec::from_iter(1..=600));
 }
 
+/// Starts with the empty `mount_point` as the archive, until the operator accepts that.
+fn assert_marker_is_required(directory: &Path, mount_point: &Path) {
+    for _ in 0..2 {
+        let harness = Harness::open(directory, &create_copying_config(mount_point));
+        assert_eq!(fs::read_dir(mount_point).unwrap().count(), 0);
+        wait_until(|| harness.store.is_archive_unavailable());
+    }
+    let harness = Harness::open(directory, &create_copying_config(mount_point));
+    fs::write(mount_point.join(".wulan-archive"), "").unwrap();
+    wait_until(|| !find_files(mount_point, "archive").is_empty());
+    wait_until(|| !harness.store.is_archive_unavailable());
+}
+
+#[test]
+fn an_empty_mount_point_is_refused_after_an_upgrade() {
+    let (directory, mount_point) = (tempdir().unwrap(), tempdir().unwrap());
+    crate::harness::copy_directory(&crate::format::get_sample_path(1), directory.path());
+    assert_marker_is_required(directory.path(), mount_point.path());
+}
+
+#[test]
+fn an_empty_mount_point_is_refused_at_a_new_path() {
+    let [directory, archive, mount_point] = [(); 3].map(|()| tempdir().unwrap());
+    let mut harness = Harness::open(directory.path(), &create_copying_config(archive.path()));
+    harness.append_blocks(&Chain::new(50), 1..=300);
+    drop(harness);
+    assert_marker_is_required(directory.path(), mount_point.path());
+}
+
 #[test]
 fn the_archive_refills_an_emptied_data_directory() {
     let (archive, chain) = (tempdir().unwrap(), Chain::new(50));

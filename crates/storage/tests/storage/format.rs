@@ -80,6 +80,18 @@ fn opens_the_sample_of_every_version() {
 }
 
 #[test]
+fn an_upgraded_directory_is_not_pruned_before_the_replica_has_set_a_limit() {
+    let directory = tempdir().unwrap();
+    copy_directory(&get_sample_path(1), directory.path());
+    let config = StorageConfig { retention_bytes: Some(1), ..create_sample_config() };
+    let harness = Harness::open(directory.path(), &config);
+    wait_until(|| harness.store.get_released_height() > 256);
+    assert_eq!(harness.store.get_oldest_height(), 256);
+    harness.store.set_pruning_limit(u64::MAX).unwrap();
+    wait_until(|| harness.store.get_oldest_height() > 256);
+}
+
+#[test]
 fn refuses_a_newer_version() {
     let directory = tempdir().unwrap();
     let mut copy = [&b"WULANLOG"[..], &(FORMAT_VERSION + 1).to_le_bytes()].concat();
