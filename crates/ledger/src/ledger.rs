@@ -19,6 +19,8 @@ use crate::{BalanceCheckpoint, CommittedView};
 
 /// Few enough requests that their state stays in the first-level cache.
 const PREFETCH_LENGTH: usize = 64;
+/// How long before its creation a request may execute: 1 s for its clock, and 1 s for ledger time's lag.
+const MAX_BACKDATING: Micros = 2 * wulan_types::SECOND;
 
 /// The result of one block.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -237,6 +239,12 @@ impl Ledger {
         if self.state.totals.ledger_time < *window.start() {
             return Err(Refusal::TooEarly);
         }
+        // Whoever orders a request can withhold the timestamps that would make its block current.
+        if self.state.rules_version >= 4
+            && created_at.saturating_sub(self.state.totals.ledger_time) > MAX_BACKDATING
+        {
+            return Err(Refusal::Busy);
+        }
         if self.state.totals.ledger_time > *window.end() {
             return Ok(Some(Outcome::Rejected(Rejection::Expired)));
         }
@@ -346,6 +354,11 @@ impl Ledger {
     /// Returns the limits and the occupancy of the reference table of the member `bank`.
     pub fn get_reference_usage(&self, bank: ReplicaId) -> ReferenceUsage {
         self.state.references[usize::from(bank)].get_usage(self.state.totals.ledger_time)
+    }
+
+    /// Returns the ledger time of the latest block, committed or not.
+    pub fn get_ledger_time(&self) -> Micros {
+        self.state.totals.ledger_time
     }
 
     /// Returns the oldest creation time that the duplicate table covers.

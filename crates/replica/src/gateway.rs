@@ -18,6 +18,7 @@ use wulan_types::{
 use self::quotas::{ConnectionQuotas, QueryTimes, Signer, SignerQuotas};
 use self::read_queue::{ReadQueue, Reader};
 use crate::context::Context;
+use crate::idle::is_behind_idle_peer;
 use crate::queries::{Read, ReadKind, find_execution_index};
 use crate::{Action, ConnectionId};
 
@@ -34,6 +35,8 @@ const RETRY_AGE: Micros = 100 * MILLISECOND;
 const RESUBMIT_DELAY: Micros = SECOND;
 /// Beyond this, a request that is in another lane's batch is ordered again at once.
 const MAX_DEFERRED_BYTES: usize = 64 << 20;
+/// Bounds the requests that are ordered twice because a peer claims to be idle.
+const MAX_IDLE_DEFERRED_COUNT: usize = 256;
 /// The learner does not see this share of a block's longest waits, which one terminal could cause.
 const IGNORED_WAIT_PERCENT: usize = 10;
 
@@ -56,7 +59,8 @@ pub(crate) struct Gateway {
     pending: HashMap<Digest, PendingRequest>,
     /// The keys of `pending` by arrival, with their deadlines.
     arrivals: VecDeque<(Micros, Digest)>,
-    /// The requests that another lane's batch already held, with their arrival times.
+    /// The requests that another lane's batch already held, or that may get a block with an old
+    /// ledger time, with their arrival times.
     deferred: VecDeque<(Micros, Request)>,
     deferred_bytes: usize,
     recent_blocks: VecDeque<Arc<CertifiedBlock>>,
@@ -207,12 +211,17 @@ impl Gateway {
                 bank,
                 is_overdue: can_execute && age >= RESUBMIT_DELAY,
             };
+            let copy = (self.deferred.len() < MAX_IDLE_DEFERRED_COUNT
+                && is_behind_idle_peer(context, inputs.ledger.get_ledger_time()))
+            .then(|| request.clone());
             quotas.charge_signer(context, signer, || mempool.submit_request(now, bank, request))?;
+            if let Some(request) = copy {
+                self.defer_request(now, request);
+            }
         } else {
             self.connection_quotas.charge_connection(context, connection)?;
             if is_unexecuted {
-                self.deferred_bytes += request.get_bytes().len();
-                self.deferred.push_back((now, request));
+                self.defer_request(now, request);
             }
         }
         self.arrivals.push_back((now + (validity.end() - validity.start()), digest));
@@ -227,6 +236,11 @@ impl Gateway {
             },
         );
         Ok(is_needed)
+    }
+
+    fn defer_request(&mut self, now: Micros, request: Request) {
+        self.deferred_bytes += request.get_bytes().len();
+        self.deferred.push_back((now, request));
     }
 
     /// Orders the deferred requests whose batches have not executed. Those may never commit, and

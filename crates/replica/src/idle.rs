@@ -31,6 +31,14 @@ const MAX_REQUEST_DELAY: Micros = SECOND;
 const MAX_BLOCK_GAP: Micros = 250 * MILLISECOND;
 const MAX_DEFERRED_LOOKUPS: usize = 1_024;
 
+/// Returns whether an idle peer's lane may hold `ledger_time` in the past. A block may then refuse
+/// a request whose clock is right, so the gateway orders it again instead of passing that on.
+pub(crate) fn is_behind_idle_peer(context: &Context, ledger_time: Micros) -> bool {
+    let is_idle = |id| context.is_peer_live(id) && context.peers.get_peer(id).progress.is_idle;
+    context.get_unix_time().saturating_sub(ledger_time) > MAX_TIME_LAG
+        && context.keyring.get_peers().any(is_idle)
+}
+
 /// A query about a request or a period that has expired by the clock, but not yet by ledger time.
 pub(crate) struct DeferredLookup {
     pub connection: ConnectionId,
@@ -59,7 +67,7 @@ pub(crate) struct IdleDetector {
     clock_offset_us: i64,
     /// The current second, and the requests that were certified in it.
     request_count: (Micros, usize),
-    /// The ledger time of the latest certified block, and when it last rose.
+    /// The ledger time of the latest certified block, and when that time was current.
     certified_time: Micros,
     advanced_at: Micros,
     /// When this process last certified a block.
@@ -156,7 +164,7 @@ impl IdleDetector {
     ) {
         mempool.set_requests_paused(self.is_ledger_time_stale(context, state));
         if (mempool.has_queued_requests() || !self.lookups.is_empty())
-            && context.now > self.advanced_at + READING_INTERVAL
+            && (!self.is_idle || context.now > self.advanced_at + READING_INTERVAL)
             && self.submit_limit.try_pass(context.now, READING_INTERVAL)
         {
             let readings = self.readings.iter_mut().filter_map(|(latest, _)| latest.take());
@@ -212,16 +220,24 @@ impl IdleDetector {
             self.record_activity(context);
         }
         if block.header.ledger_time > self.certified_time {
-            (self.certified_time, self.advanced_at) = (block.header.ledger_time, now);
+            // While lanes are idle, the median may only move from one old timestamp to the next.
+            // The clock tells when ledger time has instead stood still because it was ahead.
+            let step = block.header.ledger_time - self.certified_time;
+            let clock_lag = context.get_unix_time().saturating_sub(block.header.ledger_time);
+            let lag = now.saturating_sub(self.advanced_at).saturating_sub(step).min(clock_lag);
+            self.advanced_at = if self.is_idle { now - lag } else { now };
+            self.certified_time = block.header.ledger_time;
         }
         if self.is_idle && block.header.decision_digest.is_some() {
             // The learner takes a lane without a batch in a whole epoch for a failed one.
             mempool.request_heartbeat(now, 0);
         }
-        if self.get_idle_duration() > STALL_TIMEOUT {
-            // The block's lanes had too few readings, or left them out. Terminals send again.
-            refusals.retain(|&(_, reason)| reason != Refusal::TooEarly);
-            mempool.request_heartbeat(now, STALL_TIMEOUT);
+        // The block's lanes had too few readings, or left them out.
+        if is_behind_idle_peer(context, block.header.ledger_time) {
+            refusals.retain(|&(_, reason)| !matches!(reason, Refusal::TooEarly | Refusal::Busy));
+        }
+        if self.get_idle_duration() > MAX_TIME_LAG {
+            mempool.request_heartbeat(now, MAX_TIME_LAG);
         }
     }
 

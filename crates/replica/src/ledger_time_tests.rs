@@ -246,12 +246,31 @@ fn no_request_executes_until_most_lanes_confirm_the_end_of_a_stall() {
 
 /// Its batch omits the peers' clock readings.
 #[test]
-#[should_panic(expected = "the receipt is back-dated")]
 fn faulty_lane_cannot_back_date_a_request_in_an_idle_cluster() {
     let mut chain = Chain { request_lead_us: 9 * SECOND, ..Chain::new() };
     let block = chain.run_block([(0, START_TIME)].into_iter());
     let is_current = |entry: &Entry| entry.id.created_at < block.header.ledger_time + 2 * SECOND;
     assert!(block.entries.iter().all(is_current), "the receipt is back-dated");
+}
+
+#[test]
+fn request_executes_once_ledger_time_is_within_two_seconds_of_its_creation() {
+    for (lag_us, entry_count) in [(2 * SECOND + 1, 0), (2 * SECOND, 1)] {
+        let mut chain = Chain { request_lead_us: 9 * SECOND, ..Chain::new() };
+        let created_at = START_TIME + 1 + chain.request_lead_us;
+        let block = chain.run_block((0..31).map(|lane| (lane, created_at - lag_us)));
+        assert_eq!(block.entries.len(), entry_count);
+    }
+}
+
+/// An open bug: see `journal/bug-b115-idle-backdating.md`. The lane has held the request for 20 s.
+#[test]
+#[should_panic(expected = "the receipt is dated before its block")]
+fn faulty_lane_cannot_date_a_delayed_request_at_its_creation() {
+    let true_time = START_TIME + 20 * SECOND;
+    let block = Chain::new().run_block([(0, true_time)].into_iter());
+    let is_current = block.entries.is_empty() || block.header.ledger_time + 2 * SECOND > true_time;
+    assert!(is_current, "the receipt is dated before its block");
 }
 
 /// Runs 70 s with correct clocks, after which a new request must be valid.

@@ -1,11 +1,13 @@
 //! A cluster without load nearly stops, and the requests after a pause do not notice.
 
 use wulan_lab::scenario::{FaultKind, Rate};
-use wulan_lab::simulation::{Plan, RunOutcome};
+use wulan_lab::simulation::{Plan, RunOutcome, Traffic};
 use wulan_replica::{MemberHealth, PeerMessage, Problem, ReplicaStatus};
 use wulan_types::{Micros, Policy, ProtocolKind, Replication, SECOND};
 
-use crate::support::{add_disruption, create_fault, create_plan, run_checked, run_scripted};
+use crate::support::{
+    add_disruption, create_fault, create_partition, create_plan, run_checked, run_scripted,
+};
 
 const PBFT: Policy = Policy::Fixed(ProtocolKind::Pbft);
 
@@ -82,6 +84,52 @@ fn requests_after_a_pause_settle_without_readings() {
     assert!(get_resumed_latency_ms(&outcome) < 1_000.0);
 }
 
+fn add_phase(plan: &mut Plan, duration_s: f64, rate: f64) {
+    let mut phase = plan.scenario.phases[0].clone();
+    phase.name = format!("phase-{}", plan.scenario.phases.len());
+    (phase.duration_s, phase.rate) = (duration_s, Rate::Constant(rate));
+    plan.scenario.phases.push(phase);
+}
+
+#[track_caller]
+fn assert_no_back_dated_entry(outcome: &RunOutcome, max_lag_us: Micros) {
+    for block in &outcome.chain {
+        let latest = block.entries.iter().map(|entry| entry.id.created_at).max().unwrap_or(0);
+        let lag_us = latest.saturating_sub(block.header.ledger_time);
+        assert!(lag_us <= max_lag_us, "block {} is {lag_us} us behind", block.header.height);
+    }
+}
+
+/// Lanes that have sealed a request 7 s before the heartbeats skip theirs, and hold the median.
+#[test]
+fn request_just_after_the_heartbeats_of_some_lanes_gets_the_current_time() {
+    let mut plan = create_plan(4, PBFT, SECOND);
+    (plan.skips_startup, plan.config.idle_timeout_us) = (true, 2 * SECOND);
+    // Version 4 would order a back-dated request again.
+    (plan.parameters.rules_version, plan.parameters.epoch_duration_us) = (None, 10 * SECOND);
+    add_phase(&mut plan, 29.5, 0.0);
+    for _ in 0..60 {
+        for (duration_s, rate) in [(22.3, 0.0), (2.0, 1.0), (5.3, 0.0), (0.4, 3.0)] {
+            add_phase(&mut plan, duration_s, rate);
+        }
+    }
+    assert_no_back_dated_entry(&run_checked(&plan), 3 * SECOND / 2);
+}
+
+/// Only replica 0 hears that replica 3 is not voting, so it stays active and sends no readings.
+#[test]
+fn requests_get_the_current_time_while_only_some_replicas_are_idle() {
+    let mut plan = create_paused_plan(Policy::Learned, 10.0, 0.0);
+    add_phase(&mut plan, 120.0, 0.15);
+    plan.parameters.rules_version = Some(4);
+    for (sources, targets) in [(&[3][..], &[1, 2][..]), (&[1, 2], &[3])] {
+        let partition = create_partition(sources, targets, Traffic::All);
+        add_disruption(&mut plan, 3 * SECOND..136 * SECOND, partition);
+    }
+    add_disruption(&mut plan, 3 * SECOND..4 * SECOND, create_fault(FaultKind::Crash, &[3]));
+    assert_no_back_dated_entry(&run_checked(&plan), 2 * SECOND);
+}
+
 #[test]
 fn leader_that_fails_during_a_pause_is_replaced() {
     for (kind, max_latency_ms) in [(FaultKind::Crash, 500.0), (FaultKind::Censor, 2_000.0)] {
@@ -135,10 +183,10 @@ fn leaderless_rounds_stop_between_rare_requests() {
 /// To a replica, the end of its host's suspension is a step of the wall clock alone.
 #[test]
 fn replica_is_not_current_after_a_suspension_of_its_host() {
-    use wulan_lab::simulation::{DisruptionKind, Traffic};
+    use wulan_lab::simulation::DisruptionKind;
     let mut plan = create_plan(4, PBFT, 5 * SECOND);
     let step = DisruptionKind::ClockSkew { replica: 3, offset_us: 20 * SECOND as i64 };
-    for kind in [step, crate::support::create_partition(&[0, 1, 2], &[3], Traffic::All)] {
+    for kind in [step, create_partition(&[0, 1, 2], &[3], Traffic::All)] {
         add_disruption(&mut plan, 2 * SECOND..4 * SECOND, kind);
     }
     let mut states = std::collections::BTreeSet::new();

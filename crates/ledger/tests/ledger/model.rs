@@ -136,6 +136,10 @@ impl Model {
             Ok(Some(Outcome::Rejected(Conflict)))
         } else if self.time + self.parameters.validity_before_us < id.created_at {
             Err(Refusal::TooEarly)
+        } else if self.parameters.get_initial_rules_version() >= 4
+            && self.time + 2 * SECOND < id.created_at
+        {
+            Err(Refusal::Busy)
         } else if self.time > id.created_at + self.parameters.validity_after_us {
             Ok(Some(Outcome::Rejected(Expired)))
         } else {
