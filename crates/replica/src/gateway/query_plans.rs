@@ -131,10 +131,11 @@ impl Gateway {
             {
                 self.plan_lookup(context, inputs, id)
             }
-            // One refusal stands for every other case, so it reveals nothing of the id.
-            QueryKind::Lookup { id } => (self.plan_lookup(context, inputs, id))
-                .map(filter_lookup)
-                .or(Err(Refusal::NotAuthorized)),
+            QueryKind::Lookup { id } => match self.plan_lookup(context, inputs, id) {
+                // One refusal stands for all but a credit, so it reveals nothing of the id.
+                Err(Refusal::Undecided) => Err(Refusal::NotAuthorized),
+                result => result.map(filter_lookup),
+            },
             QueryKind::KeyChanges { known_count } => return Ok(plan_changes(context, known_count)),
             QueryKind::Currency => {
                 let currency = inputs.ledger.view_committed().get_currency();
@@ -258,6 +259,8 @@ impl Gateway {
                 Ok(ReadKind::Receipt { height, id, is_query: true })
             }
             None if certified_time > *window.end() => Ok(ReadKind::Search { id, window }),
+            // Uncertified blocks have moved the duplicate table past the id, which may have executed.
+            None if id.created_at < inputs.ledger.get_horizon() => Err(Refusal::NotReady),
             _ => Err(Refusal::Undecided),
         }
     }
