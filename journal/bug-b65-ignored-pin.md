@@ -14,8 +14,12 @@ Refusing such batches was no option. A batch belongs to no epoch, so voters cann
 **Cost.** Those payloads have the margin of their own mode until the background fetch ends. The faulty member causes that traffic, and is not named.
 
 **After the pin.** A model that tested the first fix showed that the duty ended with the pin: a disk that was replaced later got only its share of those payloads. Now every
-scan of a stored block looks up its epoch's decision. The history fill stores the latest blocks first, so that decision may still be absent. The heights are then scanned again when it arrives.
+scan of a stored block looks up its epoch's decision. The history fill stores the latest blocks first, so that decision may still be absent. The heights are then scanned again if it arrives with a pin.
 Counting an unknown decision as a pin would make each rebuild of a coded cluster copy the epoch at the fill's lower end. A scrub or a rebuild under `partial` or `coded` now reads
 each block twice, though not its batches. We did not measure that.
+
+**Quadratic rebuild.** Another testing model found that this search made a rebuild quadratic. Each scan began it anew, and a search that exceeded the scan's read limit left
+one height per scan. Each step of the fill also had the undecided heights scanned again. Both costs grow with the square of an epoch's length. The searches now carry over
+from scan to scan and resume at the absent block.
 
 **Tests.** `crates/lab/tests/simulation/pinned_replication.rs`. The simulator's check of custody now includes the pin.

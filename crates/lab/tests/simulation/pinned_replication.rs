@@ -80,3 +80,18 @@ fn pin_adds_no_copies_of_older_payloads() {
 fn wiped_member_stores_that_payload_again_after_the_pin_has_ended() {
     has_payload_backlog(0..4 * SECOND, FaultKind::Wipe);
 }
+
+/// The search for the decision of such an epoch exceeds a scan's read limit.
+#[test]
+fn rebuild_of_a_long_epoch_searches_for_its_pin_once() {
+    let policy = Policy::FixedWith(ProtocolKind::Pbft, Replication::Coded);
+    let mut plan = create_plan(4, policy, 40 * SECOND);
+    plan.scenario.phases[0].rate = Rate::Constant(100.0);
+    plan.parameters.epoch_duration_us = 20 * SECOND;
+    plan.config.history_fill_bytes_per_s = plan.config.min_history_fill_bytes_per_s;
+    add_disruption(&mut plan, 25 * SECOND..26 * SECOND, create_fault(FaultKind::Wipe, &[2]));
+    let statuses = record_statuses(&plan, 2, |_| {});
+    let backlogs: Vec<_> = statuses.iter().map(|status| status.payload_backlog_blocks).collect();
+    assert!(backlogs[26..].iter().any(|&count| count > 512), "{backlogs:?}");
+    assert!(backlogs[38] < 200, "{backlogs:?}");
+}

@@ -55,6 +55,7 @@ pub(crate) struct Scan {
     pub max_missing_bytes: usize,
     pub max_read_bytes: usize,
     pub is_full_pinned: bool,
+    pub pinned_epochs: PinnedEpochs,
     pub replacements: Replacements,
     pub recent_blocks: RecentBlocks,
 }
@@ -64,8 +65,7 @@ pub(crate) struct ScanResult {
     /// Only a scrub lists other duties than its own.
     pub missing_payloads: Vec<(Duty, MissingPayload)>,
     pub absent_heights: Vec<Height>,
-    /// The heights whose pin is unknown, each with the absent block that precedes it.
-    pub undecided_heights: Vec<(Height, Height)>,
+    pub pinned_epochs: PinnedEpochs,
     /// The heights beyond the limits of one scan, and those whose payloads it could not store.
     pub unscanned_heights: Vec<Height>,
     pub read_bytes: usize,
@@ -94,10 +94,11 @@ impl CustodyTask {
 }
 
 impl Scan {
-    fn scan_blocks(&self, store: &dyn Store, keyring: &Keyring) -> io::Result<ScanResult> {
+    fn scan_blocks(mut self, store: &dyn Store, keyring: &Keyring) -> io::Result<ScanResult> {
         let (mut result, mut local_payloads, mut missing_bytes) =
             (ScanResult::default(), Vec::new(), 0);
-        let mut pinned_epochs = PinnedEpochs::default();
+        result.pinned_epochs = std::mem::take(&mut self.pinned_epochs);
+        result.pinned_epochs.resume_searches(store, &mut result.read_bytes);
         for &height in &self.heights {
             if result.read_bytes >= self.max_read_bytes || missing_bytes >= self.max_missing_bytes {
                 result.unscanned_heights.push(height);
@@ -133,13 +134,10 @@ impl Scan {
                 // A recent block precedes the pin by seconds at most, so it needs no search.
                 let (header, read_bytes) = (&inventory.block.header, &mut result.read_bytes);
                 let is_pinned = match recent {
-                    Some(_) => Ok(self.is_full_pinned),
-                    None => pinned_epochs.contains_block(store, header, read_bytes),
+                    Some(_) => None,
+                    None => result.pinned_epochs.contains_block(store, header, read_bytes),
                 };
-                let is_pinned = is_pinned.unwrap_or_else(|absent_height| {
-                    result.undecided_heights.push((height, absent_height));
-                    self.is_full_pinned
-                });
+                let is_pinned = is_pinned.unwrap_or(self.is_full_pinned);
                 let entries = inventory.block.entries.iter();
                 digests.extend(
                     entries
@@ -293,6 +291,7 @@ mod tests {
             max_missing_bytes: 0,
             max_read_bytes: 0,
             is_full_pinned: false,
+            pinned_epochs: PinnedEpochs::default(),
             replacements,
             recent_blocks,
         };

@@ -19,7 +19,6 @@ mod state;
 mod state_tests;
 mod survey;
 
-use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -30,6 +29,7 @@ use wulan_types::{
 };
 
 use self::jobs::{CustodyResult, CustodyTask, Scan, ScanResult};
+use self::pin::PinnedEpochs;
 use self::queue::{Duty, RepairQueue};
 use self::recent::{RecentBlocks, SubmittedRequests};
 use self::retention::ReleaseLog;
@@ -92,8 +92,7 @@ pub(crate) struct Custody {
     submitted_requests: SubmittedRequests,
     /// Whether the consortium has pinned full replication. [`Duty::Party`] then covers all banks.
     pub is_full_pinned: bool,
-    /// The heights whose pin is unknown until the history fill stores the block that is the key.
-    undecided_heights: BTreeMap<Height, RangeInclusiveSet<Height>>,
+    pinned_epochs: PinnedEpochs,
     pub fetcher: PayloadFetcher<Purpose>,
     spot_checker: SpotChecker,
     controls: Vec<Control>,
@@ -146,7 +145,7 @@ impl Custody {
             recent_blocks: RecentBlocks::default(),
             submitted_requests: SubmittedRequests::default(),
             is_full_pinned: false,
-            undecided_heights: BTreeMap::new(),
+            pinned_epochs: PinnedEpochs::default(),
             fetcher: PayloadFetcher::default(),
             spot_checker: SpotChecker::new(hash_value("spot-check-seed", &seed)),
             controls: Vec::new(),
@@ -363,14 +362,11 @@ impl Custody {
         let first_replaced = self.replacements.find_first_addition(&Replacements::default());
         self.get_queue(Duty::Substitute)
             .remove_heights(0..=first_replaced.map_or(last_height, |first| first - 1));
-        self.undecided_heights.retain(|absent_height, heights| {
-            let is_absent = self.absent_heights.contains(absent_height);
-            if !is_absent && *absent_height >= oldest_height {
-                let queue = &mut self.queues[Duty::Party as usize];
-                heights.iter().for_each(|run| queue.add_heights(run.clone()));
-            }
-            is_absent
-        });
+        if let Some(height) =
+            self.pinned_epochs.find_resuming_height(&self.absent_heights, oldest_height)
+        {
+            self.get_queue(Duty::Party).add_heights(height..=height);
+        }
         // Repair must not use up the reserve.
         if context.environment.is_disk_full {
             return;
@@ -437,6 +433,7 @@ impl Custody {
                     max_missing_bytes,
                     max_read_bytes,
                     is_full_pinned: self.is_full_pinned,
+                    pinned_epochs: self.pinned_epochs.clone(),
                     replacements,
                     recent_blocks,
                 };
@@ -604,8 +601,8 @@ impl Custody {
         self.has_new_gap |=
             result.absent_heights.iter().any(|height| !self.absent_heights.contains(height));
         self.absent_heights.extend(result.absent_heights.iter().map(|&height| height..=height));
-        for (height, absent_height) in result.undecided_heights {
-            self.undecided_heights.entry(absent_height).or_default().insert(height..=height);
+        for heights in self.pinned_epochs.merge_searches(result.pinned_epochs) {
+            self.get_queue(Duty::Party).add_heights(heights);
         }
         if duty == Duty::Scrub || result.missing_payloads.is_empty() {
             for (missing_duty, payload) in result.missing_payloads {
