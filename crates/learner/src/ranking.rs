@@ -47,17 +47,18 @@ impl EpochBackoff {
 }
 
 /// Limits the replacements of late leaders.
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Default)]
 struct ReplacementBackoffs {
     common: EpochBackoff,
     /// From rules version 4, for delays that faulty members cannot impose on a correct leader. They can
-    /// use up `common` in that way, and then lead slowly themselves.
-    unexplained: Option<EpochBackoff>,
+    /// use up `common` in that way, and then lead slowly themselves. Each reporter has its own, so f false
+    /// reports and one slow link suspend no other member's reports.
+    unexplained: Option<Vec<EpochBackoff>>,
 }
 
 impl BorshSerialize for ReplacementBackoffs {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        serialize_extended(self.unexplained, self.common, writer)
+        serialize_extended(self.unexplained.as_ref(), self.common, writer)
     }
 }
 
@@ -191,20 +192,35 @@ impl MemberRecords {
     ) -> Option<LeaderDelay> {
         let (epoch, leader) = (configuration.epoch, configuration.leader_order[0]);
         let ReplacementBackoffs { common, unexplained } = &mut self.replacement_backoffs;
-        for backoff in [&mut *common].into_iter().chain(unexplained.as_mut()) {
+        for backoff in [&mut *common].into_iter().chain(unexplained.iter_mut().flatten()) {
             backoff.decay_failure_count(epoch, REPLACEMENT_DECAY_EPOCHS);
         }
-        let delays = table.iterate_reports().filter_map(|(_, report)| report.leader_delay);
-        let mut delays: Vec<_> = delays.filter(|delay| delay.leader == leader).collect();
-        delays.sort_by_key(|delay| Reverse(delay.excess_us));
-        let delay = *delays.get(get_fault_bound(self.records.len()))?;
+        let mut delays: Vec<_> = (table.iterate_reports())
+            .filter_map(|(reporter, report)| Some((reporter, report.leader_delay?)))
+            .filter(|(_, delay)| delay.leader == leader)
+            .collect();
+        delays.sort_by_key(|(_, delay)| Reverse(delay.excess_us));
+        let replica_count = self.records.len();
+        let fault_bound = get_fault_bound(replica_count);
+        let (_, delay) = *delays.get(fault_bound)?;
+        delays.retain(|(_, delay)| delay.excess_us > MAX_EXPLAINED_EXCESS_US);
+        let is_unexplained = configuration.rules_version >= 4 && delays.len() > fault_bound;
+        let (mut backoffs, required_count) = if is_unexplained {
+            let all_backoffs =
+                unexplained.get_or_insert_with(|| vec![EpochBackoff::default(); replica_count]);
+            let reporter_backoffs = (all_backoffs.iter_mut().enumerate())
+                .filter(|(member, _)| delays.iter().any(|(reporter, _)| reporter == member));
+            (reporter_backoffs.map(|(_, backoff)| backoff).collect(), fault_bound + 1)
+        } else {
+            (vec![common], 1)
+        };
+        backoffs.retain(|backoff| backoff.ends_in <= epoch);
         let record = &mut self.records[usize::from(leader)];
-        let is_unexplained =
-            configuration.rules_version >= 4 && delay.excess_us > MAX_EXPLAINED_EXCESS_US;
-        let backoff = if is_unexplained { unexplained.get_or_insert_default() } else { common };
-        (backoff.ends_in.max(record.replaced_until) <= epoch).then(|| {
+        (backoffs.len() >= required_count && record.replaced_until <= epoch).then(|| {
             wulan_types::mark_coverage("late_leader_is_replaced", true);
-            backoff.record_failure(epoch, REPLACEMENT_EPOCHS);
+            for backoff in backoffs {
+                backoff.record_failure(epoch, REPLACEMENT_EPOCHS);
+            }
             (record.replaced_until, record.late_until) =
                 (epoch + 2, epoch + EXCLUSION_EPOCHS.start());
             delay

@@ -285,3 +285,34 @@ fn delays_that_faulty_lanes_explain_do_not_protect_a_leader_beyond_the_limit() {
     let replacement_count = (0..1_000).filter(|_| report_delays(11)).count();
     assert!(replacement_count <= 14, "replacement_count is {replacement_count}");
 }
+
+/// Returns whether the leader is replaced after `reporters` have reported it beyond the limit.
+fn report_delay_beyond_limit(fixture: &mut Fixture, reporters: &[usize]) -> bool {
+    let leader = fixture.get_leader();
+    fixture.run_altered_epochs(1, |member, report| {
+        let delay = LeaderDelay { leader, excess_us: 200_000 };
+        report.leader_delay = reporters.contains(&member).then_some(delay);
+    });
+    fixture.learner = decode(&encode(&fixture.learner)).unwrap();
+    fixture.get_leader() != leader
+}
+
+#[test]
+fn false_reports_and_a_slow_link_do_not_protect_a_leader_that_other_members_report() {
+    let mut fixture = Fixture::new(PBFT, NEAR);
+    (0..150).for_each(|_| _ = report_delay_beyond_limit(&mut fixture, &Vec::from_iter(0..11)));
+    let is_replaced = report_delay_beyond_limit(&mut fixture, &Vec::from_iter(0..21));
+    assert!(!is_replaced, "ten further reports bypass the back-off");
+    let is_replaced = report_delay_beyond_limit(&mut fixture, &Vec::from_iter(11..22));
+    assert!(is_replaced, "the leader beyond the limit stays");
+}
+
+#[test]
+fn liars_that_join_another_slow_link_in_each_epoch_cannot_churn_leaders() {
+    let mut fixture = Fixture::new(PBFT, NEAR);
+    let replacements = (10..REPLICA_COUNT).cycle().take(1_000).filter(|&slow_member| {
+        report_delay_beyond_limit(&mut fixture, &Vec::from_iter((0..10).chain([slow_member])))
+    });
+    let replacement_count = replacements.count();
+    assert!(replacement_count <= 14, "replacement_count is {replacement_count}");
+}
