@@ -11,15 +11,17 @@
 
 use wulan_types::{
     Author, Digest, Epoch, Generations, Height, IntervalLimit, MILLISECOND, Micros, Recipients,
-    SECOND, Tally, Threshold,
+    ReplicaSet, SECOND, Tally, Threshold,
 };
 
 use crate::context::Context;
 use crate::{HandshakeAnswer, PeerMessage, ReplicaState};
 
 pub(crate) const HANDSHAKE_INTERVAL: Micros = 100 * MILLISECOND;
+/// The oldest are kept: they date from the end of the last process that confirmed an answer.
+pub(crate) const MAX_RETAINED_STATEMENTS: usize = 8;
 /// How long the other peers may take after a quorum has answered. It covers a new link and a
-/// request at a round trip of 400 ms.
+/// request at a round trip of 400 ms, and exceeds the silence after which a peer retains statements.
 const ANSWER_TIMEOUT: Micros = 2 * SECOND;
 /// How long catch-up may make no progress towards a block that only f peers claim. It exceeds the
 /// time after which a snapshot replaces pruned blocks.
@@ -74,6 +76,10 @@ impl Handshake {
 
     pub fn is_complete(&self) -> bool {
         self.is_complete
+    }
+
+    pub fn get_answered_peers(&self) -> ReplicaSet {
+        self.answers.get_members(&self.link_generations)
     }
 
     pub fn get_first_voting_epoch(&self) -> Epoch {
@@ -171,7 +177,7 @@ impl Handshake {
         {
             self.progress = (executed_height, context.now);
         }
-        let answer_count = self.answers.get_members(&self.link_generations).get_count();
+        let answer_count = self.get_answered_peers().get_count();
         let has_all_answers = answer_count + 1 == context.get_committee().get_size();
         let has_caught_up = executed_height >= self.proven_height
             || context.now >= self.progress.1 + CATCH_UP_TIMEOUT;
@@ -206,7 +212,7 @@ impl Handshake {
             return;
         }
         self.follow_link_keys(context);
-        let answered_peers = self.answers.get_members(&self.link_generations);
+        let answered_peers = self.get_answered_peers();
         let peers = Vec::from_iter(context.keyring.get_peers().filter(|&peer| {
             !answered_peers.contains(peer) && (!self.is_complete || context.is_peer_live(peer))
         }));

@@ -15,7 +15,7 @@ use wulan_types::{
 use crate::chain::{ChainState, is_incarnation_start};
 use crate::context::Context;
 use crate::epochs::Epochs;
-use crate::handshake::Handshake;
+use crate::handshake::{Handshake, MAX_RETAINED_STATEMENTS};
 use crate::{HandshakeAnswer, PeerMessage};
 
 /// A lost batch that has not executed lies within a lane's window of the disk's latest one.
@@ -40,6 +40,8 @@ pub(crate) struct Membership {
     pub signed_position: u64,
     /// The first batches of this process, by position. A late answer may quote one of them.
     first_headers: BTreeMap<u64, BatchHeader>,
+    /// `signed_position` before the first of them.
+    restored_position: u64,
     send_at: Micros,
     attempt_count: usize,
 }
@@ -57,6 +59,7 @@ impl Membership {
             filled_height: 0,
             signed_position: 0,
             first_headers: BTreeMap::new(),
+            restored_position: 0,
             send_at: 0,
             attempt_count: 0,
         }
@@ -118,6 +121,9 @@ impl Membership {
     }
 
     pub fn record_sealed_batch(&mut self, header: &BatchHeader) {
+        if self.first_headers.is_empty() {
+            self.restored_position = self.signed_position;
+        }
         self.signed_position = header.position;
         if self.first_headers.len() < MAX_FIRST_HEADER_COUNT {
             self.first_headers.insert(header.position, header.clone());
@@ -126,15 +132,22 @@ impl Membership {
 
     /// Begins a rejoin if this replica has signed `header` and does not know it.
     pub fn check_batch(&mut self, context: &mut Context, header: &Signed<BatchHeader>) {
-        let position = header.value.position;
         if header.signer == context.keyring.own_id
             && !self.is_rejoining
-            && (position > self.signed_position
-                || self.first_headers.get(&position).is_some_and(|own| *own != header.value))
+            && self.is_unknown_batch(&header.value)
             && context.keyring.verify_own(header)
         {
             self.begin_rejoin(context, "a peer holds a newer batch");
         }
+    }
+
+    /// Returns whether neither the disk nor this process accounts for `header`. Evidence starts an
+    /// incarnation, so this process may have skipped the position of a lost batch.
+    fn is_unknown_batch(&self, header: &BatchHeader) -> bool {
+        let next_header = self.first_headers.range(header.position..).next();
+        header.position > self.signed_position
+            || (header.position > self.restored_position
+                && next_header.is_some_and(|(_, own)| own != header))
     }
 
     fn is_lost_position(&self, executed_position: u64) -> bool {
@@ -155,13 +168,14 @@ impl Membership {
         {
             return;
         }
-        if let Some(header) = &answer.batch {
+        let retained = answer.retained_statements.iter().take(MAX_RETAINED_STATEMENTS);
+        for header in retained.clone().flat_map(|(header, _)| header).chain(&answer.batch) {
             self.check_batch(context, header);
         }
         if self.handshake.has_lost_batch() {
             self.begin_rejoin(context, "the cluster executed a newer batch");
         }
-        let has_lost_vote = answer.vote.as_ref().is_some_and(|vote| {
+        let has_lost_vote = retained.flat_map(|(_, vote)| vote).chain(&answer.vote).any(|vote| {
             // The replica casts no vote in the epochs before its latest rejoin.
             vote.signer == context.keyring.own_id
                 && vote.value.epoch >= self.get_key_epochs(context, state).start
@@ -208,6 +222,7 @@ impl Membership {
             self.handshake.mark_complete();
             self.filled_height = 0;
             self.signed_position = position;
+            self.first_headers.clear();
             self.nonce = hash_value("nonce", &self.nonce);
         } else if self.has_current_key && self.is_lost_position(position) {
             self.begin_rejoin(context, "the cluster executed a newer batch");

@@ -132,6 +132,8 @@ pub struct Progress {
     pub lacks_history: bool,
     /// The peers that alone may have something else that it lacks, and do not deliver it.
     pub awaited_peers: wulan_types::ReplicaSet,
+    /// The peers whose answer to the handshake the sender's process has received.
+    pub answered_peers: wulan_types::ReplicaSet,
     /// The rest is only for the operator's status.
     pub state: ReplicaState,
     /// The latest epoch that it has entered with no compact batch pending from before a repair.
@@ -141,12 +143,18 @@ pub struct Progress {
     pub unix_time: Micros,
 }
 
+/// A member's latest batch and vote that a peer held at one time.
+pub type LatestStatements = (Option<Signed<BatchHeader>>, Option<Signed<Vote>>);
+
 /// The latest statements of the asking replica that the sender holds.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub struct HandshakeAnswer {
     pub nonce: Digest,
     pub batch: Option<Signed<BatchHeader>>,
     pub vote: Option<Signed<Vote>>,
+    /// What `batch` and `vote` were whenever the asker may have restarted. Its new process may have
+    /// replaced those since.
+    pub retained_statements: Vec<LatestStatements>,
     /// The asker's lane in the sender's executed state, or 0 if that has another key of the asker.
     /// Unlike `batch`, it survives the sender's restart.
     pub executed_position: u64,

@@ -5,6 +5,7 @@ use wulan_types::{
 };
 
 use crate::custody::holdings::MAX_CLAIMED_GAPS;
+use crate::message::LatestStatements;
 use crate::{Holdings, Progress};
 
 /// The longest interval between `Progress` messages, and after one that claims idleness.
@@ -28,6 +29,10 @@ pub(crate) struct Peer {
     pub clock_offset_us: Option<i64>,
     /// A claimed height that is old enough for consensus to have delivered it here too.
     pub overdue_height: Height,
+    /// Its statements at each silence and new link since it last confirmed a handshake answer.
+    pub retained_statements: Vec<LatestStatements>,
+    /// When `retained_statements` was last brought up to date.
+    pub retained_at: Micros,
     pub handshake_limit: IntervalLimit,
     pub sample_limit: IntervalLimit,
     pub resume_limit: IntervalLimit,

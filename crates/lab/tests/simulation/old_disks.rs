@@ -71,6 +71,7 @@ fn vote_of_a_finished_epoch_proves_a_rollback() {
     let restart = Restart::run(&plan, 2 * SECOND, |transit| {
         if let PeerMessage::HandshakeAnswer(answer) = &mut transit.message {
             (answer.batch, answer.executed_position, answer.certificate) = (None, 0, None);
+            answer.retained_statements.clear();
         }
     });
     restart.assert_rejoin_is_first();
@@ -121,6 +122,7 @@ fn hide_lost_vote(transit: &mut Transit, lost_vote: &mut Option<Vote>, answer_ti
     if let (3, PeerMessage::HandshakeAnswer(answer)) = (transit.to, &mut transit.message) {
         let vote = lost_vote.filter(|_| transit.from == 2);
         answer.vote = vote.map(|vote| transit.keys.create_keyring(3).sign_value(vote));
+        answer.retained_statements.clear();
         transit.drop_if(transit.from == 2 && (SECOND..answer_time).contains(&transit.time));
     }
 }
@@ -140,6 +142,68 @@ fn late_proof_of_a_vote_causes_a_rejoin_in_its_epoch_and_after_it() {
             }
         });
         assert!(rejoin_time >= Some(6 * SECOND), "{epoch_duration_us}: {rejoin_time:?}");
+    }
+}
+
+/// Returns when replica 3 requests a rejoin. Its only proof is a batch or a vote in the unaltered
+/// memory of replica 2, which gets its new statements from 4 s on, and its request only at 6 s.
+fn run_with_late_request(plan: &Plan, is_proof_a_vote: bool) -> Option<Micros> {
+    let mut rejoin_time = None;
+    run_scripted_plan(plan, |transit| {
+        if transit.from == 3 && (SECOND / 2..SECOND).contains(&transit.time) {
+            let is_proof = match &transit.message {
+                PeerMessage::Batch(_) => !is_proof_a_vote && transit.to == 2,
+                message => is_proof_a_vote && get_vote(message).is_some(),
+            };
+            transit.drop_if(!is_proof);
+        }
+        match &mut transit.message {
+            PeerMessage::HandshakeRequest { .. } => {
+                transit.drop_if(transit.to == 2 && (SECOND..6 * SECOND).contains(&transit.time))
+            }
+            PeerMessage::HandshakeAnswer(answer) if transit.from != 2 => {
+                (answer.vote, answer.retained_statements) = (None, Vec::new())
+            }
+            PeerMessage::Rejoin(_) => _ = rejoin_time.get_or_insert(transit.time),
+            _ => {}
+        }
+    });
+    rejoin_time
+}
+
+#[test]
+fn new_votes_of_an_old_disk_do_not_replace_the_proof() {
+    for epoch_duration_us in [100 * MILLISECOND, 300 * MILLISECOND] {
+        let rejoin_time = run_with_late_request(&create_lost_vote_plan(epoch_duration_us), true);
+        assert!(rejoin_time >= Some(6 * SECOND), "{epoch_duration_us}: {rejoin_time:?}");
+    }
+}
+
+#[test]
+fn new_batches_of_an_old_disk_do_not_replace_the_proof() {
+    let rejoin_time = run_with_late_request(&create_lost_vote_plan(100 * MILLISECOND), false);
+    assert!(rejoin_time >= Some(6 * SECOND), "{rejoin_time:?}");
+}
+
+#[test]
+fn retained_statements_of_an_intact_disk_cause_no_rejoin() {
+    for protocol in ProtocolKind::ALL {
+        let mut plan = create_plan(4, Policy::Fixed(protocol), 10 * SECOND);
+        for outage in [SECOND / 2..2 * SECOND, 5 * SECOND..11 * SECOND / 2] {
+            add_disruption(&mut plan, outage, create_fault(FaultKind::Crash, &[3]));
+        }
+        let mut retained_count = 0;
+        let outcome = run_scripted(&plan, |transit| match &transit.message {
+            PeerMessage::HandshakeRequest { .. } => {
+                transit.drop_if(transit.to == 2 && (SECOND..9 * SECOND).contains(&transit.time))
+            }
+            PeerMessage::HandshakeAnswer(answer) => {
+                retained_count = answer.retained_statements.len()
+            }
+            _ => {}
+        });
+        assert!(retained_count >= 2, "{protocol}: retained_count is {retained_count}");
+        assert_eq!(outcome.coverage.counts["rejoin_records"], 0, "{protocol}");
     }
 }
 

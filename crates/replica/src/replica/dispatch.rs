@@ -60,7 +60,10 @@ impl Replica {
                 let author = Author { key_generation, ..self.context.generations.get_author(from) };
                 self.handle_peer_message(author, message)
             }
-            Event::Connected(peer) if is_peer(peer) => self.handle_connected(peer),
+            Event::Connected(peer) if is_peer(peer) => {
+                self.retain_statements(peer);
+                self.handle_connected(peer)
+            }
             Event::Peer { .. } | Event::Connected(_) => {}
             Event::Environment(environment) => {
                 // A frozen virtual machine learns of the pause only by a step of its wall clock.
@@ -185,6 +188,9 @@ impl Replica {
             PeerMessage::Progress(progress) => {
                 let delay = 200 * MILLISECOND + 2 * context.environment.get_quorum_round_trip();
                 context.peers.record_progress(now, from, progress, delay);
+                if progress.answered_peers.contains(context.keyring.own_id) {
+                    context.peers.get_peer_mut(from).retained_statements.clear();
+                }
                 let height = progress.certified_height;
                 context.peers.claimed_heights.set_statement(&context.generations, author, height);
                 self.mempool.set_peer_paused(from, progress.declines_batches);

@@ -1,11 +1,33 @@
 //! Both sides of the start-up handshake, and the effect of the membership on the other parts.
 
-use wulan_types::{Author, Digest, Recipients};
+use wulan_types::{Author, Digest, Recipients, ReplicaId};
 
-use crate::handshake::HANDSHAKE_INTERVAL;
+use crate::handshake::{HANDSHAKE_INTERVAL, MAX_RETAINED_STATEMENTS};
 use crate::{HandshakeAnswer, PeerMessage, Replica};
 
 impl Replica {
+    /// Keeps the latest statements of `member`, whose process may have ended. Its next one can sign
+    /// before it has this replica's answer, and would replace the proof that its disk is old.
+    pub(super) fn retain_statements(&mut self, member: ReplicaId) {
+        let latest = (self.mempool.get_latest_header(member), self.epochs.get_latest_vote(member));
+        let peer = self.context.peers.get_peer_mut(member);
+        peer.retained_at = self.context.now;
+        let retained = &mut peer.retained_statements;
+        if retained.len() < MAX_RETAINED_STATEMENTS && retained.last() != Some(&latest) {
+            retained.push(latest);
+        }
+    }
+
+    /// Retains statements once in each silence, since other members relay batches and proposals.
+    fn retain_statements_of_silent_peers(&mut self) {
+        for member in self.context.keyring.get_peers() {
+            let peer = self.context.peers.get_peer(member);
+            if !self.context.is_peer_live(member) && peer.retained_at <= peer.heard_at {
+                self.retain_statements(member);
+            }
+        }
+    }
+
     pub(super) fn answer_handshake(&mut self, author: Author, nonce: Digest) {
         let (context, state, from) = (&mut self.context, &self.executor.state, author.member);
         let limit = &mut context.peers.get_peer_mut(from).handshake_limit;
@@ -22,6 +44,7 @@ impl Replica {
             nonce,
             batch: self.mempool.get_latest_header(from),
             vote: self.epochs.get_latest_vote(from),
+            retained_statements: context.peers.get_peer(from).retained_statements.clone(),
             executed_position: if has_lane { state.get_member(from).executed.position } else { 0 },
             certificate: certificates.max_by_key(|certificate| certificate.header.height).cloned(),
             key_change_count: context.key_history.get_change_count(),
@@ -51,6 +74,7 @@ impl Replica {
     }
 
     pub(super) fn advance_handshake(&mut self) {
+        self.retain_statements_of_silent_peers();
         let (context, state) = (&mut self.context, &self.executor.state);
         self.membership.send_requests(context, state);
         if self.caught_up_at.is_some() {

@@ -36,6 +36,7 @@ impl Replica {
             declines_batches: self.declines_batches,
             stored_chunks: self.snapshot_fetch.get_stored_chunks(),
             lacks_history: shortfall.is_none_or(|shortfall| shortfall.lacks_history),
+            answered_peers: self.membership.handshake.get_answered_peers(),
             awaited_peers: shortfall.map(|shortfall| shortfall.awaited_peers).unwrap_or_default(),
             state: self.get_replica_state(),
             repair_epoch: self.repair_epoch,

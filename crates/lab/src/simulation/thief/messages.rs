@@ -157,6 +157,7 @@ impl Forger<'_> {
                 nonce,
                 batch: Some(self.fork_own_lane(rng).header),
                 vote: Some(keyring.sign_value(self.create_vote(VoteKind::Prepare))),
+                retained_statements: Vec::new(),
                 executed_position: u64::MAX,
                 certificate: None,
                 has_legacy_history: rng.random(),
