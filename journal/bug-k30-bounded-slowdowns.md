@@ -31,10 +31,18 @@ up, and then lead as slowly as the timeouts allow.
 f + 1 reports above the clip have a back-off of their own. The tests are `delays_that_faulty_lanes_explain_do_not_protect_a_leader_beyond_the_limit` and
 `reported_excess_is_clipped_unless_the_leader_has_exceeded_the_limit`.
 
-**Cost.** f liars and one slow link can move the leader twice in 128 epochs instead of once. `explain` shows at most 50 ms for a leader within the limit.
+f liars and one slow link could still use up that second back-off. As a model that reviewed this entry proposed, each reporter now has its own, and a replacement
+needs f + 1 reporters outside theirs. `false_reports_and_a_slow_link_do_not_protect_a_leader_that_other_members_report` failed before.
 
-**What stays.** After false reports, a leader within the limit or within 50 ms still stays for up to 128 epochs. So does a slower one, if slow links or
-a series of faulty leaders have used up the second back-off. The learner sees only reports, and f liars and one slow link send the same ones about every correct leader. So
+| Other design | Why not |
+|---|---|
+| One reporter outside its back-off suffices | The liars could join each slow link in turn. `liars_that_join_another_slow_link_in_each_epoch_cannot_churn_leaders` guards that. |
+| Charge the first back-off to its reporters too | Faulty lanes make all correct members report a correct leader, truthfully, so all would be charged. By delaying their lanes for a third of the members at a time, they would also move the leader nearly three times as often. |
+
+**Cost.** f liars and one slow link can move the leader twice in 128 epochs instead of once, and each further f + 1 members with slow links once more. `explain` shows at most 50 ms for a leader within the limit.
+
+**What stays.** After false reports, a leader within the limit or within 50 ms still stays for up to 128 epochs. So does a slower one, if its own reporters have
+used up their back-offs, as after a series of faulty leaders. The learner sees only reports, and f liars and one slow link send the same ones about every correct leader. So
 any rule that replaces such a leader within k epochs lets them replace a correct one every k epochs.
 
 `leader_that_f_plus_one_members_report_late_is_replaced_soon_after_false_reports` demands k = 10, and is expected to fail. On the same reports,

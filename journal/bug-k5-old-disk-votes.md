@@ -15,6 +15,11 @@
   own vote leaves only in a certificate, from which a liar could otherwise quote it as lost.
 - **While a peer is silent**, the replica votes only in epochs that are decided after a batch of this process has executed. No earlier process can
   know such an epoch. It votes in older ones only when it is needed: fewer than a quorum of peers claim to vote, or no block has executed for 2 s.
+- **A proof is retained.** A peer kept only each member's latest vote and batch, so new ones that preceded the handshake request replaced the proof.
+  A model that reviewed the open bugs judged that fixable. A peer now retains both when the member has been silent for 1 s, and at each new link.
+  A new process signs only after 2 s, so this also precedes what others relay. Answers include them until the member's `Progress` confirms one.
+- **A skipped position.** The retained batch at first caused no rejoin: the fork's evidence had started an incarnation, so its position was below the latest
+  signed one, and no batch of the process had it. Every position above the disk's is now compared with the batches of the process.
 
 ## What cannot be fixed
 
@@ -34,7 +39,8 @@ replica beside a silent peer has three choices.
 
 An incarnation that keeps the acks would be a further choice. It needs a new control record and a change of the model, and was not built.
 
-**A proof that is overwritten.** A peer keeps only each member's latest vote and batch. If new ones reach it before the handshake request does, its answer proves nothing.
+**A sole witness that restarts** before it answers forgets the retained statements. It logs the batches that it acks and quotes the latest, but not the votes that it
+receives. Logging those would close this, at a write for every vote of every member, and was not built.
 
 A rejoin at every start was rejected, because nobody could order it after a common power loss.
 
@@ -46,8 +52,12 @@ A replica that starts with new keys waits too, which delays the next key change.
 `starting` for 0.7 s, until the member that was down returns. That member knows both changes 451 ms after its return (429 to 486 ms with seven other
 workload seeds). The test's bound had been raised to 1 s with this fix. The original 0.5 s holds, and is restored.
 
+`Progress` gains a set of members, and an answer up to eight retained batches and votes.
+
 ## Tests
 
 `crates/lab/tests/simulation/old_disks.rs`. `late_proof_of_a_vote_causes_a_rejoin_in_its_epoch_and_after_it` and
 `replica_that_the_quorum_does_not_need_votes_only_in_new_epochs` fail with the first fix alone.
+`new_votes_of_an_old_disk_do_not_replace_the_proof` and `new_batches_of_an_old_disk_do_not_replace_the_proof` fail without retention.
+On four real processes, a truncated disk whose witness first got its new batches from the others did not rejoin within 15 s. Now it does, and an intact one does not.
 `old_disk_signs_nothing_while_the_only_peer_with_a_proof_is_unreachable` is expected to fail.
