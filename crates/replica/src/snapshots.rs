@@ -52,11 +52,19 @@ impl Snapshots {
 
     /// Starts a snapshot of `executor`, which is at an epoch boundary, unless another has priority.
     pub fn start_snapshot(&mut self, context: &mut Context, executor: &Executor) {
-        let is_kept = |pending: &PendingSnapshot| executor.state.ledger_time < pending.kept_until;
-        if !self.is_job_running && !self.pending.as_ref().is_some_and(is_kept) {
-            self.capture_state(executor, 0);
+        if self.capture_due_state(executor) {
             self.write_snapshot(context);
         }
+    }
+
+    /// Captures what `start_snapshot` would write. Returns false if another snapshot has priority.
+    pub fn capture_due_state(&mut self, executor: &Executor) -> bool {
+        let is_kept = |pending: &PendingSnapshot| executor.state.ledger_time < pending.kept_until;
+        let is_free = !self.is_job_running && !self.pending.as_ref().is_some_and(is_kept);
+        if is_free {
+            self.capture_state(executor, 0);
+        }
+        is_free
     }
 
     /// Captures the state after a key change, which no replica skips. The change retires the

@@ -141,6 +141,10 @@ impl<'a> Recovery<'a> {
             "the replayed header differs from the logged header"
         );
         replica.advance_lanes();
+        // This snapshot is damaged or was never committed, and an idle cluster takes no other.
+        if executed.is_snapshot_due {
+            replica.snapshots.capture_due_state(&replica.executor);
+        }
         replica.add_executed_block(executed, 0);
         Some(())
     }
