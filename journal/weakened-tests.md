@@ -20,7 +20,7 @@ Three exceptions remain:
 - **Under rules version 3 the simulated operator still gives up**, because those rules cannot change.
 
 T1 is restored ([K19](bug-k19-empty-rounds.md)), T2 keeps its check after the fault bound was exceeded, `tests/history` covers T3, and
-the two bounds of T7 are expected failures (B116). T6 is open: nobody has checked that regenerated plans fail without their fixes. The plans that
+the two bounds of T7 are expected failures (B116). [T6](#t6-regenerated-plans-without-their-fixes) is partly open. The plans that
 0.4.0 regenerated are kept in `replaced_plans/`.
 
 After T4, two of 4,000 seeds stalled: the simulated operator kept asking to move the replica of a bank that it had suspended. It now accepts that rejection.
@@ -33,3 +33,37 @@ Both now run under both versions.
 |---|---|---|---|
 | `owners_that_withhold_shards_and_report_false_votes_stop_no_protocol` | 4 and 5 of 30 | A stall in the first epoch, whose view timeout exceeds a second | [K20](bug-k20-shard-recovery.md) shortens it. Two of the 30 still fail, with two faulty leaders in a row. |
 | `latency_beside_a_dead_replica_settles_near_its_healthy_value` | 8 and 11 of 16 | Its guard demanded a view change, but skipping a dead member in a rotation counts as none | For that protocol, the guard now demands that each dead replica was still in a rotation. The bounds are the same. |
+
+## T6: regenerated plans without their fixes
+
+35 plans were regenerated at some time. For 34, the mechanism at the plan's coverage mark was disabled, one at a time, and the plan was run. **Six failed, and 28 passed.**
+`byzantine-replica-overflows` was not checked, because its mark names no fix. Other tests were then run by module or name, not all of them.
+So "none found" does not show that no test fails.
+
+| Plans | Disabled | Plan fails | Other test that fails |
+|---|---|---|---|
+| `ack-before-sync-of-full-form` | Logging the full form | yes | |
+| `handshake-needs-the-outgoing-key` | Counting the outgoing key's answer | yes | |
+| `only-the-rotated-member-…`, `restart-after-uncertified-key-retirement` | Votes of a retired key | both | |
+| `restart-during-handover` | Confirmation by a starting replica | yes | |
+| `snapshot-signed-before-its-certificates` | The wait for durable certificates | yes | |
+| `checkpoint-without-certified-ancestors` | Skipping an unservable checkpoint | no | `checkpoint_that_only_a_faulty_member_holds_does_not_empty_the_new_view` |
+| `collector-withholds-closing-certificate` | Late votes in a closing epoch | no | `collector_of_a_closing_cut_causes_no_complaint_about_its_proposer` |
+| `evicted-batch-of-uncertified-block-1` to `-5` | Pinning | none | `executed_batch_outlasts_the_retention_until_its_block_is_certified` |
+| `failed-leaders-stay-in-the-rotation` | The rank of an excluded leader | no | `excluded_leader_ranks_behind_a_slow_voter` |
+| `retry-waits-for-uncommitted-batch` | Ordering a deferred retry | no | `request_in_a_batch_that_never_commits_is_ordered_again_unless_the_ledger_stalls` |
+| `slow-leader-of-repeated-fallbacks` | Replacing a late leader | no | `leader_that_f_plus_one_members_report_late_is_replaced_but_reports_cannot_churn_leaders` |
+| `snapshot-skips-pending-request` | Refusing pending requests | no | `snapshot_installation_answers_the_requests_of_skipped_blocks` |
+| `stale-fetch-timeout` | Shortening timeouts | no | `fetch_that_was_scheduled_with_a_slow_disk_starts_soon_after_its_recovery` |
+| `ten-members-withhold-metadata` | Hedging | no | `unanswered_metadata_is_requested_from_two_and_then_f_plus_one_peers` |
+| `unresponsive-peer-delays-transfers` | The rank after a timeout | no | `peer_that_times_out_in_one_fetch_is_avoided_by_another` |
+| `commit-counts-unsynced-own-vote` | The wait for the own vote's sync | no | New: `committed_cut_waits_for_the_sync_of_the_own_vote` |
+| `tip-certified-at-one-replica` | Repeating middle acks | no | New: `stalled_lane_repeats_the_acks_of_a_long_chain_in_turn` |
+| `leader-commits-next-epoch-before-closing`, `leader-hides-its-lost-views` | Complaints after the decision | neither | New: `view_lost_in_the_previous_epoch_draws_a_complaint` |
+| `false-delay-report-holds-request` | Hedging in a slow cluster | no | None found |
+| `short-epochs-censor-a-lane` | Refusing a cut without an overdue tip | no | None found |
+| `snapshot-fetch-outlasts-its-interval-1`, `-2` | The least gap for another fetch | neither | None found |
+| `rollback-of-the-only-certificate-of-a-rotation` | The simulated operator's wait for confirmations | no | None found |
+| `idle-run-probes-for-ever`, `run-ends-before-export`, `new-key-relays-…`, `rejoining-member-…`, `queued-key-change-expires` | Corrections of the simulator itself | none | Not searched |
+
+Five of these plans missed their marks in that build, after changes of timing: `false-delay-…`, `idle-run-…`, `run-ends-…`, `snapshot-skips-…` and `unresponsive-peer-…`.

@@ -550,3 +550,34 @@ impl Epochs {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use wulan_types::Digest;
+    use wulan_types::testing::TestCluster;
+
+    use super::*;
+    use crate::executor::Executor;
+    use crate::{ReplicaConfig, Setup};
+
+    #[test]
+    fn committed_cut_waits_for_the_sync_of_the_own_vote() {
+        let cluster = TestCluster::new(4);
+        let state = Executor::from_genesis(&cluster.genesis, cluster.committee.cluster_id).state;
+        let mut context = Context::new(Setup {
+            genesis: cluster.genesis.clone(),
+            keyring: cluster.create_keyring(0),
+            key_changes: Vec::new(),
+            config: ReplicaConfig::default(),
+            nonce: Digest::default(),
+        });
+        let (mut epochs, epoch) = (Epochs::new(&state), state.configuration.epoch);
+        let slots = &mut epochs.instances.get_mut(&epoch).unwrap().slots;
+        slots.add_own_vote(1, 2);
+        slots.add_commit(1, Arc::default(), 3);
+        for (synced_count, is_available) in [(1, false), (2, true)] {
+            context.handle_synced(synced_count);
+            assert_eq!(epochs.get_committed_cut(&context, epoch, 1).is_some(), is_available);
+        }
+    }
+}

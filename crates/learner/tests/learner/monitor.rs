@@ -196,6 +196,20 @@ fn lost_view_draws_a_complaint_only_if_the_leader_is_at_fault() {
     assert_eq!(watch.list_accused(), [1]);
 }
 
+/// A leader can lose its view after the decision block has made it the next epoch's leader.
+#[test]
+fn view_lost_in_the_previous_epoch_draws_a_complaint() {
+    let mut watch = Watch::new(ProtocolKind::Pbft);
+    watch.run_step(0, &|_| 0);
+    watch.record_observation(Observation::ViewChange {
+        epoch: watch.configuration.epoch - 1,
+        replaced_leader: 0,
+        is_leader_at_fault: true,
+    });
+    watch.run_step(2, &|_| 0);
+    assert_eq!(watch.list_accused(), [0]);
+}
+
 #[test]
 fn stall_jump_and_overload_cause_no_complaint() {
     let mut watch = Watch::new(ProtocolKind::Prime);

@@ -37,6 +37,25 @@ fn stalled_lane_repeats_its_acks() {
     assert_eq!(fixture.run_iteration(0).acked, [parent.id, child.id]);
 }
 
+/// Any of them may be a tip that only one replica saw certified.
+#[test]
+fn stalled_lane_repeats_the_acks_of_a_long_chain_in_turn() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    let (mut parent, mut unrepeated_ids) = (Tip::default(), Vec::new());
+    for _ in 0..30 {
+        let batch = fixture.create_batch(1, parent);
+        fixture.store_batch(&batch);
+        parent = batch.id.get_tip();
+        unrepeated_ids.push(batch.id);
+    }
+    for _ in 0..3 {
+        let delay = fixture.mempool.get_deadline().unwrap() - fixture.now;
+        let acked_ids = fixture.run_iteration(delay).acked;
+        unrepeated_ids.retain(|id| !acked_ids.contains(id));
+    }
+    assert_eq!(unrepeated_ids, []);
+}
+
 #[test]
 fn repeated_acks_of_one_peer_count_once_and_only_for_their_fork() {
     let mut fixture = Fixture::new(MempoolConfig::default());
