@@ -41,7 +41,7 @@ impl ArchiveFile {
     /// Reads the frame headers and the certificates.
     pub fn open(path: PathBuf, bucket: BucketId) -> io::Result<Self> {
         let file = File::open(&path).with_path(&path)?;
-        let FileFrames { frames, has_invalid_bytes: has_invalid_frames } =
+        let FileFrames { frames, has_invalid_bytes: has_invalid_frames, .. } =
             list_file_frames(&file, MARKER).with_path(&path)?;
         let mut opened = Self { bucket, path, file, blocks: BTreeMap::new(), has_invalid_frames };
         opened.group_frames(frames);

@@ -168,7 +168,8 @@ impl PayloadFiles {
         let frames = match self.frames[volume as usize].read_index(path) {
             Ok(index) => {
                 let create_error = || format!("{}: the file has invalid frames", path.display());
-                found.damage = index.has_invalid_bytes().then(create_error).map(report_file);
+                let error = index.has_invalid_bytes().then(create_error).map(report_file);
+                found.damage = error.filter(|_| index.has_damaged_frames);
                 index.list_frames(keys)
             }
             Err(error) => {

@@ -53,6 +53,9 @@ pub(crate) struct FileIndex {
     version: Option<(u64, u64)>,
     /// When bytes were found that belong to no frame.
     damaged_at: Option<Instant>,
+    /// Whether some of those bytes are not an interrupted append.
+    pub has_damaged_frames: bool,
+    pub has_unreadable_sectors: bool,
 }
 
 fn get_version(metadata: Metadata) -> (u64, u64) {
@@ -78,7 +81,12 @@ impl FileIndex {
                 index.add_frame(PayloadFrame { key, offset, crc: header.payload_crc });
             }
         }
-        Ok(Self { damaged_at: listed.has_invalid_bytes.then(Instant::now), ..index })
+        Ok(Self {
+            damaged_at: listed.has_invalid_bytes.then(Instant::now),
+            has_damaged_frames: listed.has_damaged_frames,
+            has_unreadable_sectors: listed.has_unreadable_sectors,
+            ..index
+        })
     }
 
     fn add_frame(&mut self, frame: PayloadFrame) {

@@ -354,3 +354,25 @@ fn archive_from_an_older_backup_voids_the_complete_heights() {
     fs::rename(backup.path(), archive.path()).unwrap();
     assert_eq!(open_store().store.get_complete_heights(), [0; 3]);
 }
+
+#[test]
+fn an_interrupted_append_is_no_damage_but_an_overwritten_header_is() {
+    let (directory, chain) = (tempdir().unwrap(), Chain::create_partial(50));
+    let mut harness = Harness::open(directory.path(), &create_config(65536));
+    append_blocks(&mut harness, &chain, 1..=20);
+    let has_damage = || {
+        let mut reader = HistoryReader::open(directory.path(), None).unwrap();
+        reader.any(|stored| stored.unwrap().payload_damage.is_some())
+    };
+    add_payloads(&harness, &chain, 5);
+    let path = &find_files(directory.path(), "payloads")[0];
+    let bytes = fs::read(path).unwrap();
+    for length in [10, bytes.len() - 1] {
+        fs::write(path, &bytes[..length]).unwrap();
+        assert!(!has_damage(), "{length}");
+        add_payloads(&harness, &chain, 10);
+        assert!(!has_damage(), "{length}");
+    }
+    corrupt_bytes(directory.path(), "payloads", &bytes[..29]);
+    assert!(has_damage());
+}
