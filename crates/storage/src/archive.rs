@@ -324,6 +324,7 @@ impl Archive {
             read_files(files?)
         });
         if result.is_none() {
+            self.history.failed_read_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
             // Another thread does the check, so that no job waits for a bucket to be rewritten.
             let state = &mut *self.state.lock();
             state.archived.as_mut()?.remove(height..=height);

@@ -6,6 +6,7 @@
 use std::fs::File;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use wulan_types::{Batch, BatchId, Block, BlockCertificate, BlockInventory, Height, Record};
@@ -28,11 +29,13 @@ pub(crate) struct History {
     usage: Arc<DiskUsage>,
     /// Held while a fill file is extended.
     fill_lock: Mutex<()>,
+    /// Includes the reads of archived blocks.
+    pub failed_read_count: AtomicU64,
 }
 
 impl History {
     pub fn new(layout: Layout, catalog: Arc<Catalog>, usage: Arc<DiskUsage>) -> Self {
-        Self { layout, catalog, usage, fill_lock: Mutex::default() }
+        Self { layout, catalog, usage, fill_lock: Mutex::default(), failed_read_count: 0.into() }
     }
 
     pub fn get_coverage(&self) -> Coverage {
@@ -48,6 +51,7 @@ impl History {
         // A repair may have replaced the frames since the slot was read.
         let _guard = self.fill_lock.lock();
         read_frames().unwrap_or_else(|error| {
+            self.failed_read_count.fetch_add(1, Relaxed);
             // Exhausted descriptors or memory say nothing about the data, so probe with another open.
             let is_transient = File::open(&self.layout.root).is_err()
                 || error.kind() == io::ErrorKind::OutOfMemory;

@@ -9,6 +9,7 @@ use std::io;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::{Mutex, MutexGuard};
 use rangemap::RangeInclusiveSet;
@@ -105,12 +106,14 @@ pub(crate) struct PayloadFiles {
     /// Held while the file is chosen and extended.
     write_locks: [Mutex<()>; 2],
     findings: Mutex<Findings>,
+    /// Excludes the reads that found invalid bytes, which a repetition would find again.
+    pub failed_read_count: AtomicU64,
 }
 
 impl PayloadFiles {
     pub fn new(layout: Layout, archive: Option<Arc<ArchiveDirectory>>) -> Self {
-        let (frames, write_locks, findings) = Default::default();
-        Self { layout, archive, frames, write_locks, findings }
+        let (frames, write_locks, findings, failed_read_count) = Default::default();
+        Self { layout, archive, frames, write_locks, findings, failed_read_count }
     }
 
     fn get_live_path(&self, bucket: BucketId) -> PathBuf {
@@ -156,6 +159,14 @@ impl PayloadFiles {
         std::mem::take(&mut self.findings.lock().incomplete_heights)
     }
 
+    /// Counts `error` if it is a failed read, and returns its message.
+    fn record_read_error(&self, error: io::Error) -> String {
+        if !matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof) {
+            self.failed_read_count.fetch_add(1, Relaxed);
+        }
+        error.to_string()
+    }
+
     fn read_file(
         &self,
         volume: Volume,
@@ -170,10 +181,14 @@ impl PayloadFiles {
                 let create_error = || format!("{}: the file has invalid frames", path.display());
                 let error = index.has_invalid_bytes().then(create_error).map(report_file);
                 found.damage = error.filter(|_| index.has_damaged_frames);
+                if index.has_unreadable_sectors {
+                    self.failed_read_count.fetch_add(1, Relaxed);
+                }
                 index.list_frames(keys)
             }
             Err(error) => {
-                return FoundPayloads { damage: Some(report_file(error.to_string())), ..found };
+                let error = self.record_read_error(error);
+                return FoundPayloads { damage: Some(report_file(error)), ..found };
             }
         };
         for frame in frames {
@@ -182,7 +197,7 @@ impl PayloadFiles {
                 // Pruning has deleted the file.
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
                 Err(error) => {
-                    let (offset, error) = (Some(frame.offset), error.to_string());
+                    let (offset, error) = (Some(frame.offset), self.record_read_error(error));
                     found.damage = Some(self.report_damage(path, offset, height..=height, error));
                 }
             }
@@ -197,7 +212,7 @@ impl PayloadFiles {
             Ok(paths) => paths
                 .iter()
                 .for_each(|path| found.add_results(self.read_file(volume, path, keys.clone()))),
-            Err(error) => found.damage = Some(error.to_string()),
+            Err(error) => found.damage = Some(self.record_read_error(error)),
         }
         found
     }

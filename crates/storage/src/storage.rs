@@ -302,6 +302,10 @@ impl Store for Storage {
         self.archive.is_some()
     }
 
+    fn get_failed_read_count(&self) -> u64 {
+        self.history.failed_read_count.load(Relaxed) + self.payloads.failed_read_count.load(Relaxed)
+    }
+
     fn is_archive_unavailable(&self) -> bool {
         self.archive.as_ref().is_some_and(|archive| !archive.is_available())
     }

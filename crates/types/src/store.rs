@@ -193,6 +193,11 @@ pub trait Store: Send + Sync {
         false
     }
 
+    /// Counts the reads of blocks and payloads that have failed, and so have returned less than is stored.
+    fn get_failed_read_count(&self) -> u64 {
+        0
+    }
+
     /// Returns whether absent data may only be unreadable for now.
     fn is_archive_unavailable(&self) -> bool {
         false

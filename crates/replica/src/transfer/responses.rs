@@ -105,6 +105,17 @@ fn read_payload(
     (batch.filter(|batch| !batch.is_compact()).map(select_payload), byte_count)
 }
 
+/// Returns whether `peer` would conclude from `payload` that this replica lacks what `key` names,
+/// or its fallback requests. It may then give them up as pruned.
+fn implies_absence(peer: ReplicaId, key: &PayloadKey, payload: Option<&Payload>) -> bool {
+    match payload {
+        None => true,
+        Some(Payload::Requests(_)) => false,
+        Some(Payload::Batch(batch)) if batch.contains_share(peer) => false,
+        Some(_) => !key.fallback_indexes.is_empty(),
+    }
+}
+
 /// Returns the response to `request`, and the bytes read for it.
 pub(crate) fn read_response(
     store: &dyn Store,
@@ -147,10 +158,13 @@ pub(crate) fn read_response(
             (TransferResponse::Batches(batches), byte_count)
         }
         TransferRequest::Payloads(keys) => {
-            // The peer would take an absent payload for a pruned one.
             let read_item = |key| {
-                Some(read_payload(store, recent_blocks, peer, key))
-                    .filter(|(payload, _)| payload.is_some() || !store.is_archive_unavailable())
+                let failed_read_count = store.get_failed_read_count();
+                let (payload, byte_count) = read_payload(store, recent_blocks, peer, key);
+                let has_failed = store.get_failed_read_count() != failed_read_count
+                    || (payload.is_none() && store.is_archive_unavailable());
+                (!has_failed || !implies_absence(peer, key, payload.as_ref()))
+                    .then_some((payload, byte_count))
             };
             let (payloads, byte_count) =
                 read_prefix(keys.iter().take(MAX_PAYLOAD_COUNT), read_item);
@@ -172,6 +186,37 @@ pub(crate) fn read_response(
         }
         TransferRequest::SnapshotLease { .. } | TransferRequest::SnapshotCertificate => {
             (TransferResponse::Unavailable, 0)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wulan_types::testing::TestCluster;
+
+    use super::*;
+    use crate::transfer::payloads_tests::create_coded_batch;
+
+    #[test]
+    fn shards_imply_an_absence_only_in_place_of_fallback_requests() {
+        let batch = create_coded_batch(&TestCluster::new(4), 1);
+        let payloads = [
+            None,
+            Some(Payload::Shards(batch.create_share(2).unwrap().select_shards(&[0]))),
+            batch.create_share(2).map(Payload::Batch),
+            batch.create_share(0).map(Payload::Batch),
+            Some(Payload::Requests(batch.select_requests(&[0]))),
+        ];
+        for (fallback_indexes, has_fallback) in [(vec![], false), (vec![0], true)] {
+            let key = PayloadKey {
+                height: 1,
+                batch: batch.id,
+                request_indexes: vec![],
+                fallback_indexes,
+            };
+            let actual =
+                payloads.each_ref().map(|payload| implies_absence(0, &key, payload.as_ref()));
+            assert_eq!(actual, [true, has_fallback, has_fallback, false, false]);
         }
     }
 }

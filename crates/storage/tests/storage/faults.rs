@@ -163,3 +163,28 @@ fn replay_holds_few_large_blocks_while_the_index_is_slow() {
     assert_eq!(blocks.len(), 50);
     assert!(max_held_count <= 20, "the replay held {max_held_count} blocks of 4 MB");
 }
+
+#[test]
+fn an_unreadable_payload_counts_as_a_failed_read_and_an_absent_one_does_not() {
+    if !preload_fault_library() {
+        return;
+    }
+    let (directory, chain) = (tempdir().unwrap(), Chain::create_partial(50));
+    let mut harness = Harness::open(directory.path(), &create_config(65536));
+    crate::payloads::append_blocks(&mut harness, &chain, 1..=20);
+    crate::payloads::add_payloads(&harness, &chain, 10);
+    let path = &find_files(directory.path(), "payloads")[0];
+    let read_batch = |height| {
+        let previous_count = harness.store.get_failed_read_count();
+        let batch = harness.store.read_batch(height, &chain.create_batch(1, height).id).unwrap();
+        (batch.is_full(), harness.store.get_failed_read_count() > previous_count)
+    };
+    // The first failure is that of the index, and the second that of a frame.
+    for _ in 0..2 {
+        set_unreadable_sector(path, Some(0));
+        assert_eq!(read_batch(10), (false, true));
+        set_unreadable_sector(path, None);
+        wait_until(|| read_batch(10) == (true, false));
+        assert_eq!(read_batch(12), (false, false));
+    }
+}
