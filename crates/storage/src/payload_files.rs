@@ -159,6 +159,11 @@ impl PayloadFiles {
         std::mem::take(&mut self.findings.lock().incomplete_heights)
     }
 
+    /// Returns the lowest height that [`Self::take_incomplete_heights`] would return.
+    pub fn get_first_incomplete_height(&self) -> Option<Height> {
+        self.findings.lock().incomplete_heights.first().map(|heights| *heights.start())
+    }
+
     /// Counts `error` if it is a failed read, and returns its message.
     fn record_read_error(&self, error: io::Error) -> String {
         if !matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof) {

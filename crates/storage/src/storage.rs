@@ -27,7 +27,7 @@ use crate::files::check_file_identity;
 use crate::full_block::FullBlock;
 use crate::history::History;
 use crate::key_index::KeyIndex;
-use crate::layout::Layout;
+use crate::layout::{Layout, get_bucket, get_bucket_heights};
 use crate::log_queue::LogQueue;
 use crate::manifest::ManifestFile;
 use crate::payload_files::{PayloadFiles, get_request_keys};
@@ -90,6 +90,8 @@ pub struct Storage {
     chunks: Arc<ChunkStore>,
     scrub_pass_count: Arc<AtomicU64>,
     taken_scrub_pass_count: AtomicU64,
+    /// Held while the manifest's `complete_heights` are changed.
+    complete_heights_lock: parking_lot::Mutex<()>,
     checkpoints: CheckpointFiles,
     lock_file: File,
 }
@@ -154,6 +156,7 @@ impl Storage {
             pruner: Pruner::new(pruned_parts, config.get_segment_bytes()),
             scrub_pass_count: Arc::default(),
             taken_scrub_pass_count: AtomicU64::new(0),
+            complete_heights_lock: Default::default(),
             owner: Owner(stored.owner),
             config,
             layout,
@@ -219,6 +222,29 @@ impl Storage {
             return Err(io::ErrorKind::NotFound).with_path(&path);
         }
         Ok(())
+    }
+
+    /// Keeps `heights` below those that custody has yet to take for another check.
+    fn store_complete_heights(&self, heights: CompleteHeights) -> io::Result<()> {
+        let first_height = self.payloads.get_first_incomplete_height().unwrap_or(Height::MAX);
+        heights.into_iter().enumerate().try_for_each(|(index, height)| {
+            let height = height.min(first_height.saturating_sub(1));
+            self.manifest.set_height(height, |manifest| &mut manifest.complete_heights[index])
+        })
+    }
+
+    /// Makes custody check the payloads at `height`, also after a crash. A block that no peer had,
+    /// or that was damaged later, lies below the complete heights.
+    fn mark_height_incomplete(&self, height: Height) -> io::Result<()> {
+        let _guard = self.complete_heights_lock.lock();
+        let heights = self.get_complete_heights();
+        if heights.iter().all(|&complete_height| complete_height < height) {
+            return Ok(());
+        }
+        // A fill may descend, so the whole bucket shares one save of the manifest.
+        let first_height = *get_bucket_heights(get_bucket(height)).start();
+        self.payloads.add_incomplete_heights(first_height..=height);
+        self.store_complete_heights(heights)
     }
 
     /// Waits until the queued certificates are visible.
@@ -329,9 +355,8 @@ impl Store for Storage {
                 *max_height = height.max(*max_height);
             }
         });
-        heights.into_iter().enumerate().try_for_each(|(index, height)| {
-            self.manifest.set_height(height, |manifest| &mut manifest.complete_heights[index])
-        })
+        let _guard = self.complete_heights_lock.lock();
+        self.store_complete_heights(heights)
     }
 
     fn set_copy_bounds(&self, first_height: Height, lost_heights: [Height; 2]) {
@@ -408,6 +433,9 @@ impl Store for Storage {
     ) -> io::Result<()> {
         let mut block = FullBlock::new(block, certificate, batches)?;
         self.store_shares(&mut block)?;
+        if block.batches.iter().any(|batch| !batch.is_full()) {
+            self.mark_height_incomplete(block.get_height())?;
+        }
         if block.get_height() >= self.catalog.get_coverage().oldest_height {
             return self.history.fill_block(block);
         }
