@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -64,6 +64,9 @@ pub struct HistoryReader {
     manifest: Manifest,
     archive: Option<BucketOpener>,
     archive_bucket: Option<ArchiveBucket>,
+    last_archived_bucket: Option<BucketId>,
+    /// The heights at which the data directory is ignored.
+    archive_only_heights: Range<Height>,
     payloads: PayloadFiles,
     /// The last bucket that was found to be deleted from the data directory.
     pruned_bucket: Option<BucketId>,
@@ -112,6 +115,8 @@ impl HistoryReader {
             layout,
             archive: directory.map(|directory| BucketOpener::new(directory, Some(&manifest))),
             archive_bucket: None,
+            last_archived_bucket: None,
+            archive_only_heights: 0..0,
             pruned_bucket: None,
             recent_certificates: BTreeMap::new(),
             damaged_segment: None,
@@ -122,15 +127,16 @@ impl HistoryReader {
             last_height: manifest.durable_height,
             manifest,
         };
+        // A block is archived after it is logged, so a listed bucket is not ahead of an intact log.
+        let buckets = reader.archive.as_ref().map(BucketOpener::list_buckets).transpose()?;
         // A slot is written after its block, so the scan of the log comes second.
         reader.indexed_height = Slot::find_last_height(&reader.layout, reader.last_height)?;
         reader.scan_recent_segments()?;
         let live_heights = reader.manifest.oldest_height..=reader.last_height;
         reader.candidate_heights.extend(Some(live_heights).filter(|heights| !heights.is_empty()));
-        let buckets = reader.archive.as_ref().map(BucketOpener::list_buckets).transpose()?;
-        reader
-            .candidate_heights
-            .extend(buckets.unwrap_or_default().into_keys().map(get_bucket_heights));
+        let buckets = buckets.unwrap_or_default();
+        reader.last_archived_bucket = buckets.keys().max().copied();
+        reader.candidate_heights.extend(buckets.into_keys().map(get_bucket_heights));
         Ok(reader)
     }
 
@@ -194,6 +200,14 @@ impl HistoryReader {
     /// Returns the latest height that the data directory should hold.
     pub fn get_last_height(&self) -> Height {
         self.last_height.max(self.indexed_height)
+    }
+
+    /// Ignores the data directory from `start_height` to the end of the archive, so that it hides
+    /// nothing that the archive lacks. An empty archive is to hold all complete buckets.
+    pub fn isolate_archive(&mut self, start_height: Height) {
+        let next_bucket = (self.last_archived_bucket)
+            .map_or(get_bucket(self.last_height + 1), |bucket| bucket + 1);
+        self.archive_only_heights = start_height..*get_bucket_heights(next_bucket).start();
     }
 
     /// Makes iteration continue with the first stored block at or above `height`.
@@ -295,7 +309,9 @@ impl HistoryReader {
         height: Height,
         read: impl FnOnce(&Self) -> io::Result<T>,
     ) -> Result<Option<T>, StorageError> {
-        if !(self.manifest.oldest_height..=self.last_height).contains(&height) {
+        if !(self.manifest.oldest_height..=self.last_height).contains(&height)
+            || self.archive_only_heights.contains(&height)
+        {
             return Ok(None);
         }
         let result = read(self);
@@ -340,7 +356,10 @@ impl HistoryReader {
 
     fn read_payloads(&mut self, height: Height) -> FoundPayloads {
         let (keys, bucket) = (get_height_keys(height), get_bucket(height));
-        let mut found = self.payloads.read_payloads(Volume::Data, keys.clone());
+        let mut found = match self.archive_only_heights.contains(&height) {
+            true => FoundPayloads::default(),
+            false => self.payloads.read_payloads(Volume::Data, keys.clone()),
+        };
         let Some(archive) = &self.archive else { return found };
         // The replica may have archived and pruned the bucket since the archive was listed.
         // Pruning deletes the slots first.

@@ -243,7 +243,11 @@ pub fn run_audit(arguments: AuditArguments, printer: Printer) -> Result<Exit> {
         #[serde(flatten)]
         totals: &'a AuditTotals,
     }
-    let (genesis, history, reader) = arguments.open_history()?;
+    let (genesis, history, mut reader) = arguments.open_history()?;
+    if arguments.archive_directory.is_some() {
+        let (config, _) = Home::read_public_files(&arguments.home.home_directory)?;
+        reader.isolate_archive(config.storage.archive_start_height);
+    }
     let mut audit = Audit {
         decisions: DecisionAudit::new(&genesis),
         last_digest: history.get_committee().cluster_id,

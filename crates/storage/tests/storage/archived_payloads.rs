@@ -171,3 +171,22 @@ fn a_current_marker_without_its_payload_files_resets_the_complete_heights() {
     fs::remove_file(&find_files(archive.path(), "payloads")[0]).unwrap();
     assert_eq!(read_complete_heights(), [0; 3]);
 }
+
+#[test]
+fn the_data_directory_hides_nothing_that_an_isolated_archive_lacks() {
+    let [directory, archive] = [(); 2].map(|()| tempdir().unwrap());
+    let (chain, config) = (Chain::create_partial(400), create_copying_config(archive.path()));
+    drop(archive_first_bucket(directory.path(), &config, &chain));
+    let read_first_block = || {
+        let mut reader = HistoryReader::open(directory.path(), Some(archive.path())).unwrap();
+        reader.isolate_archive(1);
+        reader.seek_height(10);
+        let stored = reader.next().unwrap().unwrap();
+        (stored.block.header.height, stored.batches.iter().all(|batch| batch.is_full()))
+    };
+    assert_eq!(read_first_block(), (10, true));
+    for (extension, expected) in [("payloads", (10, false)), ("archive", (256, false))] {
+        fs::remove_file(&find_files(archive.path(), extension)[0]).unwrap();
+        assert_eq!(read_first_block(), expected);
+    }
+}
