@@ -38,7 +38,7 @@ impl HistoryReader {
             };
             let height = block.header.height;
             if block.header.ledger_time > *interval.end() {
-                (end_height, has_lost_end) = (height, false);
+                (end_height, has_lost_end) = (height.max(expected_height), false);
                 break;
             }
             if height < expected_height || block.header.ledger_time < *interval.start() {
@@ -56,6 +56,8 @@ impl HistoryReader {
                 search.receipts.extend(block.create_receipt(index as u32));
             }
         }
+        // After a restore, the archive is ahead of the data directory, and later blocks may exist.
+        has_lost_end |= expected_height > end_height;
         search
             .add_gap(expected_height, end_height.max(expected_height + Height::from(has_lost_end)));
         Ok(search)

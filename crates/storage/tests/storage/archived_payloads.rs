@@ -173,6 +173,22 @@ fn a_current_marker_without_its_payload_files_resets_the_complete_heights() {
 }
 
 #[test]
+fn a_reference_search_reports_that_the_archive_is_ahead_of_the_data_directory() {
+    let [lost_directory, directory, archive] = [(); 3].map(|()| tempdir().unwrap());
+    let (chain, config) = (Chain::create_partial(400), create_copying_config(archive.path()));
+    drop(archive_first_bucket(lost_directory.path(), &config, &chain));
+    drop(Harness::open(directory.path(), &config));
+    let list_gaps = |directory: &Path, end_time| {
+        let mut reader = HistoryReader::open(directory, Some(archive.path())).unwrap();
+        let reference = wulan_types::Reference::parse_for_lookup("INV-1").unwrap();
+        reader.search_reference(0, &reference, 0..=end_time, |_| true).unwrap().missing_heights
+    };
+    assert_eq!(list_gaps(lost_directory.path(), u64::MAX), []);
+    assert_eq!(list_gaps(directory.path(), u64::MAX), [256..=256]);
+    assert_eq!(list_gaps(directory.path(), chain.create_block(9).block.header.ledger_time), []);
+}
+
+#[test]
 fn the_data_directory_hides_nothing_that_an_isolated_archive_lacks() {
     let [directory, archive] = [(); 2].map(|()| tempdir().unwrap());
     let (chain, config) = (Chain::create_partial(400), create_copying_config(archive.path()));
