@@ -15,6 +15,7 @@ entry moved money, belongs to a page, or still holds its reference. This is the 
 | No currency | Change the meaning of amounts | f + 1 replicas |
 | No key changes | Hide new keys, or stall a confirmation | f + 1 replicas; any one can supply a change |
 | A table's rows and `next` | Hide a key, or exhaust memory | f + 1 equal pages |
+| Open net positions | State any position, or an old one | f + 1 equal answers, at a height between those of two correct replicas ([B173](bug-b173-net-positions.md)) |
 | A statement's signatures | Form a certificate across a key change | Verified as a whole, and collected again after a change |
 | A statement's rows | Abort the export | Errors count only once the rows verify |
 
@@ -26,7 +27,7 @@ It asks the rest after a refusal, a disagreement or 250 ms, and repeats each que
 | Answer | Why |
 |---|---|
 | Completeness of a page whose blocks f + 1 replicas have pruned | The bank's own archive may be the only copy. Only the home replica is trusted so, each row is still checked and proven, and the page must end in a pruned block. |
-| Open net positions, and balances in a table | They differ between heights, and no client acts on them. `balance` and closed days give proofs. |
+| Balances and net positions in a table | They differ between heights, a table has no height to ask for, and no client acts on them. `balance` and closed days give proofs. |
 | The background refresh of keys in a process's first minute | It would open f + 1 connections for every command. An unknown signature, a statement and `members` each cause a further refresh. |
 | Anything over HTTP | The API speaks for one replica. The manual says what the caller must compare. |
 

@@ -9,7 +9,7 @@ use wulan_client::{Client, ClientError, ClientOptions, Lookup, Settlement};
 use wulan_payment_file::{ClusterLedger, RerunOptions, RunError};
 use wulan_types::{
     BankAction, EntryPosition, Operation, PageScope, Period, PermissionUpdate, Permissions,
-    Posting, QueryKind, Reference, Rejection, ReplicaId, ReturnOrder, TableRow,
+    Posting, Reference, Rejection, ReplicaId, ReturnOrder, TableRow,
 };
 
 use crate::messages::{RawReport, pay_message};
@@ -398,8 +398,7 @@ impl Terminal {
     }
 
     fn read_net_positions(&self, python: Python<'_>, height: Option<u64>) -> PyResult<String> {
-        let answer =
-            self.run_read(python, self.client.send_query(QueryKind::NetPositions { height }))?;
+        let answer = self.run_read(python, self.client.read_net_positions(height))?;
         serde_json::to_string(&answer).map_err(create_value_error)
     }
 }

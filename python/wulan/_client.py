@@ -192,7 +192,7 @@ class Client:
         self._terminal.confirm_replacement(json.dumps(action["replace_keys"]), timeout_s)
 
     def read_net_positions(self, height: int | None = None) -> NetPositions:
-        """Read the net positions after block `height` or the latest, unverified."""
+        """Read the net positions after block `height` or the latest; f + 1 replicas agree."""
         return parse_net_positions(self._terminal.read_net_positions(height))
 
     def pay_message(

@@ -16,7 +16,7 @@ use crate::terminal::TerminalArguments;
 
 #[derive(Args)]
 pub struct NetPositionsArguments {
-    /// The block after which to read, unverified [default: the latest]
+    /// The block after which to read, without a proof [default: the latest]
     #[arg(long)]
     height: Option<Height>,
     /// Read the certified positions of this closed business day; it needs an admin key
@@ -78,8 +78,11 @@ fn print_closed_day(closed: &ClosedDay, genesis: &Genesis, printer: Printer) -> 
 pub async fn run_net_positions(arguments: NetPositionsArguments, printer: Printer) -> Result<Exit> {
     let NetPositionsArguments { height, day, output, terminal } = arguments;
     let terminal = terminal.create_terminal(None)?;
-    let query = day.map_or(QueryKind::NetPositions { height }, |day| QueryKind::ClosedDay { day });
-    match terminal.client.repeat_query(query).await {
+    let result = match day {
+        Some(day) => terminal.client.repeat_query(QueryKind::ClosedDay { day }).await,
+        None => terminal.client.read_net_positions(height).await,
+    };
+    match result {
         Ok(QueryAnswer::NetPositions { height, positions }) => {
             let title = format!("Net positions after height {height}");
             let result = PositionsResult { day: None, height, positions };

@@ -11,6 +11,7 @@ mod connection;
 mod currency;
 mod pages;
 mod payments;
+mod positions;
 mod proof_json;
 mod reference_lookup;
 mod reference_statuses;

@@ -215,6 +215,46 @@ async fn one_replica_cannot_deny_the_currency_or_extend_a_table() {
 }
 
 #[tokio::test]
+async fn net_positions_are_agreed_although_no_replicas_have_the_same_latest_height() {
+    for false_height in [1, 11, Height::MAX] {
+        let keys = start_refusing_servers(move |keyring, kind| {
+            let QueryKind::NetPositions { height } = kind else { return Err(Refusal::Malformed) };
+            let height = height.unwrap_or([false_height, 11, 12, 13][usize::from(keyring.own_id)]);
+            let position = if keyring.own_id == 0 { -1 } else { height.into() };
+            Ok(QueryAnswer::NetPositions { height, positions: vec![Some(position)] })
+        })
+        .await;
+        let answer = create_client(&keys, TIMEOUT).read_net_positions(None).await;
+        let Ok(QueryAnswer::NetPositions { height, positions }) = answer else {
+            panic!("{answer:?}")
+        };
+        assert!((11..=13).contains(&height), "{height}");
+        assert_eq!(positions, [Some(height.into())]);
+    }
+}
+
+/// The other replicas lag by one block in their first answers.
+#[tokio::test]
+async fn net_positions_include_the_latest_block_of_the_home_replica() {
+    let has_answered = std::sync::Arc::new(std::sync::Mutex::new([true, false, false, false]));
+    let keys = servers::start_servers(move |keyring, kind| {
+        let index = usize::from(keyring.own_id);
+        let is_current = std::mem::replace(&mut has_answered.lock().unwrap()[index], true);
+        let height = match kind {
+            QueryKind::NetPositions { height: Some(height) } => height,
+            _ => 10 + Height::from(is_current),
+        };
+        QueryAnswer::NetPositions { height, positions: Vec::new() }
+    })
+    .await;
+    let started_at = std::time::Instant::now();
+    let answer = create_client(&keys, TIMEOUT).read_net_positions(None).await.unwrap();
+    // A faulty home replica can state any height, so the client waits for it for only 1 s.
+    let has_timed_out = started_at.elapsed() > Duration::from_secs(1);
+    assert!(has_timed_out || matches!(answer, QueryAnswer::NetPositions { height: 11, .. }));
+}
+
+#[tokio::test]
 async fn one_replica_cannot_invent_a_currency() {
     let keys = servers::start_servers(|keyring, kind| {
         let currency = "EUR:2".parse().ok().filter(|_| keyring.own_id == 0);

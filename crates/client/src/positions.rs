@@ -1,0 +1,59 @@
+//! The net positions of an open business day, which have no proof.
+
+use tokio::time::Instant;
+use wulan_types::{Height, QueryAnswer, QueryKind, Refusal, Threshold};
+
+use crate::agreement::{ReplicaPoll, STRAGGLER_TIMEOUT};
+use crate::{Client, ClientError};
+
+impl Client {
+    /// Reads the net positions after the block at `height`, or after a current block. f + 1
+    /// replicas agree on the answer, which is a [`QueryAnswer::NetPositions`].
+    pub async fn read_net_positions(
+        &self,
+        height: Option<Height>,
+    ) -> Result<QueryAnswer, ClientError> {
+        if height.is_some() {
+            return self.read_agreed_answer(QueryKind::NetPositions { height }, Clone::clone).await;
+        }
+        let mut poll = ReplicaPoll::new(self, QueryKind::NetPositions { height });
+        let deadline = Instant::now() + STRAGGLER_TIMEOUT.min(self.get_query_timeout() / 4);
+        let mut home_height = None;
+        loop {
+            poll.receive_result().await?;
+            // The home replica's first height covers the receipts that it has given to this terminal.
+            home_height = home_height.or((poll.get_home_result())
+                .map(|result| result.as_ref().ok().and_then(get_height).unwrap_or(0)));
+            let is_recent = |height: &Height| {
+                home_height.is_some_and(|home| *height >= home) || Instant::now() > deadline
+            };
+            if let Some(answer) = poll.find_agreed_answer(Clone::clone)
+                && get_height(answer).as_ref().is_some_and(is_recent)
+            {
+                return Ok(answer.clone());
+            }
+            let Some(height) = find_current_height(&poll).filter(is_recent) else { continue };
+            let query = QueryKind::NetPositions { height: Some(height) };
+            match self.read_agreed_answer(query, Clone::clone).await {
+                // Only one correct replica is known to have that block.
+                Err(ClientError::Refused(Refusal::TooEarly)) => {}
+                result => return result,
+            }
+        }
+    }
+}
+
+fn get_height(answer: &QueryAnswer) -> Option<Height> {
+    match answer {
+        QueryAnswer::NetPositions { height, .. } => Some(*height),
+        _ => None,
+    }
+}
+
+/// Returns a height between those of two correct replicas. Under load, no f + 1 have the same one.
+fn find_current_height(poll: &ReplicaPoll) -> Option<Height> {
+    let mut heights = Vec::from_iter(poll.list_answers().into_iter().filter_map(get_height));
+    heights.sort_unstable();
+    (heights.len() >= poll.get_threshold(Threshold::Liveness))
+        .then(|| heights[poll.get_threshold(Threshold::ExecutionResult) - 1])
+}
