@@ -24,8 +24,9 @@ rejected: a leader with some left would propose what its voters refuse, and lose
 | Blocks that wait for the index during a replay | About 64 MiB. With a slow index it was 49 of 50 blocks of 4 MB. |
 | The verifier's queue, the log queue, custody, transfer quotas, `receipts` queries | Bytes, by the first fix |
 | A listed table | f + 1 replicas agree on each page ([B110](bug-b110-endless-pages.md)). |
-| A payment file's receipts | Still a count: 4,000 at a time, so 512 MiB in the client at worst |
-| Certified blocks on their way to the recorder and the indexer of a running replica | Still not in bytes. They accumulate only while that thread's writes hang. |
+| A payment file's receipts | 64 MiB: 512 at a time, since sizes are unknown before they arrive. It was 4,000 in four concurrent queries, so a large rerun now makes eight times as many round trips; that was not measured. |
+| Certified blocks on their way to the recorder | 256 MiB, plus one block: a block takes one of 1,024 slots for each 256 KiB. |
+| Those on their way to the indexer of a running replica | They count towards the log queue's 768 MiB, above which the core waits. An indexer that fails for good now stalls the replica, also its shutdown, instead of exhausting its memory. |
 
 **Left open.** In an upgraded cluster, a faulty member that never advertises any version again is exempt. `wulan status` shows its version, and the byte bounds cover its lane.
 
@@ -33,4 +34,6 @@ rejected: a leader with some left would propose what its voters refuse, and lose
 
 **Tests.** `recent_blocks_with_large_entries_are_bounded_in_bytes` (1,025 MB before the fix), `an_oversized_operation_is_refused_before_verification`,
 `batch_with_an_oversized_operation_gets_no_record_ack_or_vote`, `operations_are_limited_for_good_once_the_rules_and_the_owner_have_version_4`,
-`uncertified_blocks_are_bounded_in_count_and_in_bytes`, `replay_holds_few_large_blocks_while_the_index_is_slow`.
+`uncertified_blocks_are_bounded_in_count_and_in_bytes`, `replay_holds_few_large_blocks_while_the_index_is_slow`,
+`a_rerun_holds_at_most_64_mib_of_receipts`, `large_block_takes_several_slots_of_the_recorders_queue`, `blocks_that_wait_for_a_slow_indexer_are_counted_in_bytes`
+(the count, not the core's wait).

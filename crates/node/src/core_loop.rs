@@ -194,10 +194,14 @@ impl CoreLoop {
         }
     }
 
-    /// Bounds the log's queue when the disk is slower than the cluster. Meanwhile the peers'
-    /// queues overflow, and the replica catches up later.
+    /// Bounds the queues of the log and the indexer when the disk is slower than the cluster.
+    /// Meanwhile the peers' queues overflow, and the replica catches up later.
     fn wait_for_log(&self) {
-        while self.status.storage.get_statistics().queued_bytes > MAX_LOG_QUEUE_BYTES {
+        let count_bytes = || {
+            let statistics = self.status.storage.get_statistics();
+            statistics.queued_bytes + statistics.unindexed_bytes
+        };
+        while count_bytes() > MAX_LOG_QUEUE_BYTES {
             std::thread::sleep(LOG_POLL_INTERVAL);
         }
     }

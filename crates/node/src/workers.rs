@@ -25,6 +25,8 @@ const BACKGROUND_NICENESS: i32 = 5;
 /// A bulk message has a few megabytes at most.
 const ENCODER_QUEUE_LENGTH: usize = 64;
 const RECORDER_QUEUE_LENGTH: usize = 1_024;
+/// A block takes one more slot of that queue for each multiple of this size.
+const RECORDER_SLOT_BYTES: usize = 256 << 10;
 const RECLAIM_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Runs the core's jobs. The core bounds how many it has outstanding.
@@ -125,7 +127,7 @@ pub(crate) fn start_reclaimer() -> io::Result<Sender<SharedValue>> {
 
 /// Feeds certified blocks and finished traces to the metrics and their files.
 pub(crate) struct Recorder {
-    blocks: Sender<(Arc<Block>, Micros)>,
+    blocks: Sender<Option<(Arc<Block>, Micros)>>,
     thread: JoinHandle<()>,
 }
 
@@ -135,9 +137,9 @@ impl Recorder {
         mut history: Option<HistoryWriter>,
         mut trace_file: Option<File>,
     ) -> io::Result<Self> {
-        let (blocks, receiver) = bounded::<(Arc<Block>, Micros)>(RECORDER_QUEUE_LENGTH);
+        let (blocks, receiver) = bounded::<Option<(Arc<Block>, Micros)>>(RECORDER_QUEUE_LENGTH);
         let thread = spawn_thread("recorder", move || {
-            for (block, certified_at) in receiver {
+            for (block, certified_at) in receiver.into_iter().flatten() {
                 activity.record_block(&block, certified_at);
                 if let Some(history) = &mut history
                     && let Err(error) = history.append_block(&block, certified_at)
@@ -159,12 +161,41 @@ impl Recorder {
 
     /// Blocks while the queue is full, because a gap would invalidate the history file.
     pub fn record_block(&self, block: Arc<Block>, certified_at: Micros) {
-        self.blocks.send((block, certified_at)).expect("the recorder outlives its queue");
+        let padding = std::iter::repeat_n(None, block.estimate_entry_bytes() / RECORDER_SLOT_BYTES);
+        for slot in [Some((block, certified_at))].into_iter().chain(padding) {
+            self.blocks.send(slot).expect("the recorder outlives its queue");
+        }
     }
 
     /// Returns once every queued block is written.
     pub fn shut_down(self) {
         drop(self.blocks);
         self.thread.join().expect("a panic ends the process");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wulan_types::testing::create_header;
+    use wulan_types::{Addresses, BankAction, Entry, Operation, Outcome, PublicKey, RequestId};
+
+    use super::*;
+
+    #[test]
+    fn large_block_takes_several_slots_of_the_recorders_queue() {
+        let addresses = Addresses { peer_address: "a".repeat(128_000), client_address: "".into() };
+        let entry = Entry {
+            id: RequestId::new(PublicKey::default(), 1),
+            request_digest: Default::default(),
+            operation: Operation::Bank(BankAction::SetAddresses(addresses).into()),
+            outcome: Outcome::Settled,
+        };
+        let (cut, batches, decision, net_positions) = Default::default();
+        let (header, entries) = (create_header(1, &[]), vec![entry; 32]);
+        let block = Block { header, cut, batches, entries, decision, net_positions };
+        let (blocks, receiver) = bounded(RECORDER_QUEUE_LENGTH);
+        Recorder { blocks, thread: std::thread::spawn(|| {}) }.record_block(block.into(), 0);
+        assert!(receiver.len() * RECORDER_SLOT_BYTES >= 32 * 128_000);
+        assert_eq!(receiver.try_iter().flatten().count(), 1);
     }
 }

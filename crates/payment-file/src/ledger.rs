@@ -15,8 +15,11 @@ use wulan_types::{
 
 use crate::list::{Payment, Row};
 
-/// The receipts in memory at a time. Each can have a remittance of 128 KiB.
-pub(crate) const RECEIPT_CHUNK_LENGTH: usize = 4_000;
+const MAX_RECEIPT_CHUNK_BYTES: usize = 64 << 20;
+/// The receipts in memory at a time. Their sizes are unknown before they arrive, and a request
+/// includes its remittance.
+pub(crate) const RECEIPT_CHUNK_LENGTH: usize =
+    MAX_RECEIPT_CHUNK_BYTES / wulan_types::MAX_REQUEST_BYTES;
 
 /// A transfer that a verified receipt proves settled.
 #[derive(Debug, Clone)]

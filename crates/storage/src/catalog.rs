@@ -158,12 +158,28 @@ impl Coverage {
 struct State {
     coverage: Coverage,
     unwritten: BTreeMap<Height, (Slot, Arc<Block>)>,
+    /// The size of the entries in `unwritten`.
+    unwritten_bytes: usize,
     /// The highest certificate in the queue of a running log.
     appended_height: Height,
     /// The highest of those that is published. After damage, it replaces a slot from the replay.
     logged_height: Height,
     is_log_stopped: bool,
     max_batch_distance: u64,
+}
+
+impl State {
+    fn insert_unwritten(&mut self, height: Height, stored: (Slot, Arc<Block>)) {
+        self.remove_unwritten(height);
+        self.unwritten_bytes += stored.1.estimate_entry_bytes();
+        self.unwritten.insert(height, stored);
+    }
+
+    fn remove_unwritten(&mut self, height: Height) {
+        if let Some((_, block)) = self.unwritten.remove(&height) {
+            self.unwritten_bytes -= block.estimate_entry_bytes();
+        }
+    }
 }
 
 pub(crate) struct Catalog {
@@ -187,6 +203,7 @@ impl Catalog {
         let state = State {
             coverage,
             unwritten: BTreeMap::new(),
+            unwritten_bytes: 0,
             appended_height: 0,
             logged_height: 0,
             is_log_stopped: false,
@@ -222,6 +239,12 @@ impl Catalog {
         self.state.lock().is_log_stopped
     }
 
+    /// Returns the size of the blocks that wait for the indexer. It is 0 once the log has stopped.
+    pub fn get_unwritten_bytes(&self) -> u64 {
+        let state = self.state.lock();
+        if state.is_log_stopped { 0 } else { state.unwritten_bytes as u64 }
+    }
+
     /// Waits until the log has written the certificates up to `height` that are in its queue now.
     pub fn wait_for_height(&self, height: Height) {
         let mut state = self.state.lock();
@@ -243,7 +266,7 @@ impl Catalog {
                 {
                     state.max_batch_distance = state.max_batch_distance.max(last - first);
                 }
-                state.unwritten.insert(height, stored);
+                state.insert_unwritten(height, stored);
             }
         }
         self.height_published.notify_all();
@@ -255,7 +278,7 @@ impl Catalog {
         if state.coverage.missing.contains(&height) {
             state.coverage.remove_missing(height..=height);
             state.coverage.unsynced.insert(height..=height);
-            state.unwritten.insert(height, (slot, block));
+            state.insert_unwritten(height, (slot, block));
         }
     }
 
@@ -315,7 +338,7 @@ impl Catalog {
         let mut state = self.state.lock();
         for (height, (slot, _)) in &unwritten {
             if state.unwritten.get(height).is_some_and(|(current, _)| current == slot) {
-                state.unwritten.remove(height);
+                state.remove_unwritten(*height);
             }
         }
         Ok(unwritten.into_iter().map(|(_, (_, block))| block).collect())

@@ -49,6 +49,8 @@ pub struct StorageStatistics {
     pub stored_bytes: u64,
     /// The size of the records that the log thread has not taken yet. A stopped log has none.
     pub queued_bytes: u64,
+    /// The size of the certified blocks that wait in memory for the indexer. A stopped log has none.
+    pub unindexed_bytes: u64,
     /// The lowest height that is not pruned.
     pub oldest_height: Height,
     /// The highest height that queries see.
@@ -188,6 +190,7 @@ impl Storage {
             } else {
                 self.log_queue.get_queued_bytes()
             },
+            unindexed_bytes: self.catalog.get_unwritten_bytes(),
             oldest_height: coverage.oldest_height,
             indexed_height: coverage.latest_height,
             history: HistoryHealth {

@@ -244,6 +244,8 @@ impl Ledger for ModelLedger {
         &self,
         positions: Vec<EntryPosition>,
     ) -> Result<HashMap<EntryPosition, SettledTransfer>, ClientError> {
+        let max_bytes = positions.len() * wulan_types::MAX_REQUEST_BYTES;
+        assert!(max_bytes <= 64 << 20, "the receipts may take {max_bytes} bytes");
         let mut state = self.0.lock();
         if state.draw_fault(0.2) {
             return Err(ClientError::Timeout);

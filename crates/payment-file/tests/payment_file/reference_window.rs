@@ -184,3 +184,14 @@ async fn a_conflict_outlasts_the_unknown_result_of_an_interrupted_run() {
         advance(WINDOW * 2 / 3).await;
     }
 }
+
+/// The model ledger asserts the limit.
+#[tokio::test(start_paused = true)]
+async fn a_rerun_holds_at_most_64_mib_of_receipts() {
+    let rows = Vec::from_iter((0..1_500).map(|index| format!("1,r{index}")));
+    let (harness, text) = (Harness::new(None), create_referenced(&rows.join(" ")));
+    harness.pay_text(&text).await;
+    harness.remove_results();
+    harness.pay_text(&text).await;
+    assert_eq!(harness.compute_paid_total(), 1_500);
+}

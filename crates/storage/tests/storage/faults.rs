@@ -188,3 +188,22 @@ fn an_unreadable_payload_counts_as_a_failed_read_and_an_absent_one_does_not() {
         assert_eq!(read_batch(12), (false, false));
     }
 }
+
+#[test]
+fn blocks_that_wait_for_a_slow_indexer_are_counted_in_bytes() {
+    if !preload_fault_library() {
+        return;
+    }
+    let (directory, chain) = (tempdir().unwrap(), Chain::new(0));
+    let mut harness = Harness::open(directory.path(), &StorageConfig::default());
+    let store = harness.store.clone();
+    let get_unindexed_bytes = || store.get_statistics().unindexed_bytes as usize;
+    harness.append_blocks(&chain, 1..=1);
+    wait_until(|| !find_files(directory.path(), "heights").is_empty());
+    let slow_path = find_files(directory.path(), "heights")[0].with_added_extension("slow");
+    fs::write(&slow_path, "").unwrap();
+    harness.append_blocks(&chain, 2..=250);
+    assert!(get_unindexed_bytes() >= chain.create_block(2).block.estimate_entry_bytes().max(1));
+    fs::remove_file(slow_path).unwrap();
+    wait_until(|| get_unindexed_bytes() == 0);
+}
