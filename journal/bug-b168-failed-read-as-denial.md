@@ -2,7 +2,7 @@
 
 **Found by** a model that tested the operator's tools and had not written them, by reading.
 
-**Symptom.** A source whose disk failed one read told a rebuilding member that it lacked the payload. Once all peers have denied a pruned height,
+**Symptom.** A source whose disk failed one read would tell a rebuilding member that it lacked the payload. Once all peers have denied a pruned height,
 that member gives it up until its next scrub. The storage test shows the failed read; the loss was not reproduced on a cluster.
 
 **Cause.** The store's reads return what they could read, and `read_response` knew only of an unavailable archive.
@@ -13,5 +13,7 @@ an answer that implies an absence: none, or shards in place of the fallback requ
 **Cost.** A source with a sector that stays unreadable never denies those payloads, and withholds its shards of them from a retry. The count is shared,
 so a failure on another thread can also delay an answer.
 
+**Limit.** A block of the log whose read fails twice is marked as damaged. Until it is read again or repaired, later requests get a denial.
+
 **Tests.** `an_unreadable_payload_counts_as_a_failed_read_and_an_absent_one_does_not`, `shards_imply_an_absence_only_in_place_of_fallback_requests`.
-No test joins the two.
+The first fails without the count. No test runs `read_response` on a failing store.

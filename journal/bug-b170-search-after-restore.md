@@ -2,7 +2,8 @@
 
 **Found by** a model that tested the operator's tools and had not written them, by reading.
 
-**Symptom.** With a restored archive and an empty data directory, `find-payment` exited with 3 for a payment after the archive's last block.
+**Symptom.** With a restored archive and an empty data directory, `find-payment` would exit with 3 for a payment after the archive's last block.
+The storage test shows what the reader returned; the command was not run on that state.
 
 **Cause.** The search took the data directory's last height for the end of the history.
 

@@ -2,7 +2,8 @@
 
 **Found by** a model that tested the operator's tools and had not written them, by reading.
 
-**Symptom.** `audit --archive-directory COPY` exited with 0 for a copy without its `.payloads` files, and for an empty directory.
+**Symptom.** `audit --archive-directory COPY` would exit with 0 for a copy without its `.payloads` files, and for an empty directory.
+The storage test shows what the reader returned; the command was not run on that state.
 
 **Cause.** The reader merged `data/` with the copy, so only pruned buckets were checked.
 

@@ -2,7 +2,8 @@
 
 **Found by** a model that tested the operator's tools and had not written them, by reading.
 
-**Symptom.** After a kill and a torn last frame of a `.payloads` file, `audit` exited with 6 for a request that the replica had yet to copy.
+**Symptom.** After a kill and a torn last frame of a `.payloads` file, `audit` would exit with 6 for a request that the replica had yet to copy.
+The storage test shows what the reader returned; the command was not run on that state.
 
 **Cause.** Any invalid bytes counted as damage at all heights of their bucket, also an append in progress, or one that a crash had interrupted long before.
 

@@ -26,7 +26,7 @@ rejected: a leader with some left would propose what its voters refuse, and lose
 | A listed table | f + 1 replicas agree on each page ([B110](bug-b110-endless-pages.md)). |
 | A payment file's receipts | 64 MiB: 512 at a time, since sizes are unknown before they arrive. It was 4,000 in four concurrent queries, so a large rerun now makes eight times as many round trips; that was not measured. |
 | Certified blocks on their way to the recorder | 256 MiB, plus one block: a block takes one of 1,024 slots for each 256 KiB. |
-| Those on their way to the indexer of a running replica | They count towards the log queue's 768 MiB, above which the core waits. An indexer that fails for good now stalls the replica, also its shutdown, instead of exhausting its memory. |
+| Those on their way to the indexer of a running replica | They count towards the log queue's 768 MiB, above which the core waits. An indexer whose write hangs now stalls the replica, also its shutdown, instead of exhausting its memory. |
 
 **Left open.** In an upgraded cluster, a faulty member that never advertises any version again is exempt. `wulan status` shows its version, and the byte bounds cover its lane.
 
