@@ -15,9 +15,22 @@ until that member or a terminal appears. A liar can impose that too.
 
 | Other design | Why not |
 |---|---|
-| Always wait for a terminal | It would also cover a start with all clocks ahead, but every new cluster would pay the cost above. |
 | Let ledger time decrease until the first request | Headers promise that it never does, the store searches blocks by it, and absences are not recorded, so no replicated rule knows that none was signed. |
 | A time in the genesis, from which the first time is a jump | Every bank builds the genesis itself and must get the same digest, so the time would have to be an option. |
+
+**Always waiting for a terminal** also covers a start with all clocks ahead, unless a terminal or a liar agrees with them. It was built in two variants, and
+not kept. These are single runs of four processes without a terminal, from 45 to 105 s after the first start:
+
+| Variant | Log growth in that minute | Epoch | Snapshot |
+|---|---|---|---|
+| Today | 5.7 KB | 36 | Yes |
+| Always wait | 1.6 MB, which is 2.3 GB a day | 3 | No |
+| Always wait, and allow idleness at ledger time 0 | 5.3 KB | 1 | No |
+
+The second fixes the case with all clocks ahead, and its first payment took 23 ms. But 8 of 262 simulator tests failed. In one, an idle replica was not ready, and
+reported a skewed clock instead of a path that drops large messages. In another, a jump of all clocks was not reported. The other six were not diagnosed.
+So a fix is possible, once health checks and timers work without ledger time. That changes every first start, whereas the bug
+needs every bank's clock to be wrong, and costs the initialisation of a cluster that has executed nothing.
 
 ## A confirmed jump
 
@@ -28,7 +41,8 @@ A model that had written none of this code checked each proposed fix by argument
 | Detect the wrong jump | Up to the correction, the replicas get the same inputs as after a real suspension of an hour with one stale clock. There the jump must be followed. The monotonic clock does not separate the cases: a suspension stops it, and a restart resets it. |
 | A quorum approves large jumps | Payments would no longer resume by themselves after a long outage, which is promised too, and takes no wrong clock. |
 | Lower ledger time afterwards | A request dated inside the skipped hour may have a proof of absence, so its payment may have been signed again. Absences are not recorded. The request would become valid, and pay twice. |
-| Terminals date requests by ledger time | It is safe, but changes every client. Ledger time would also stand still for that hour, so nothing would expire and receipts would be misdated. |
+| Terminals date requests by ledger time | It is safe, but changes every client. Ledger time would also stand still for that hour, so receipts would be misdated and nothing would expire: at 60,000 requests/s, the duplicate table would gain 216 million entries. |
+| A longer hold | Clocks can be wrong for longer than any hold, and every real outage lasts that much longer. |
 
 So a confirmed jump has no fix that keeps both the finality of absences and the automatic end of an outage.
 
