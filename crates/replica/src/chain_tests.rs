@@ -374,3 +374,18 @@ fn operations_are_limited_for_good_once_the_rules_and_the_owner_have_version_4()
     chain.run_block(&[(0, Control::SupportedRules(3)), (3, Control::SupportedRules(4))], false);
     assert_eq!(list_limits(&chain), [true; 4]);
 }
+
+#[test]
+#[should_panic(expected = "lane 3 is exempt")] // journal/bug-b42-large-entries.md
+fn operations_are_limited_for_an_owner_that_never_advertises_version_4() {
+    let mut chain = Chain::new();
+    Arc::make_mut(&mut chain.executor.state.configuration).rules_version = 3;
+    chain.run_block(&[(3, Control::SupportedRules(3))], false);
+    for _ in 0..1_000 {
+        Arc::make_mut(&mut chain.executor.state.configuration).rules_version = 4;
+        chain.run_block(&[(0, Control::SupportedRules(4)), (3, Control::TerminalTime(0))], false);
+    }
+    let lanes = chain.executor.state.get_lane_progress();
+    assert!(lanes[0].limits_operations);
+    assert!(lanes[3].limits_operations, "lane 3 is exempt after 1,000 batches under version 4");
+}
