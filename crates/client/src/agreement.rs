@@ -125,6 +125,9 @@ impl<'a> ReplicaPoll<'a> {
             match timeout(remaining_time, self.queries.next()).await {
                 Ok(Some(completion)) => break completion,
                 _ if has_asked_all => {
+                    let silent = self.list_asked().filter(|&id| !self.has_reply(id));
+                    let times = silent.map(|id| (id, Instant::now()));
+                    self.client.0.state.lock().silent_replicas.extend(times);
                     return Err(self
                         .find_refusal()
                         .map_or(ClientError::Timeout, ClientError::Refused));
@@ -140,6 +143,12 @@ impl<'a> ReplicaPoll<'a> {
         }
         self.start_query(replica, if result.is_ok() { backoff.max(POLL_DELAY) } else { backoff });
         let is_first_result = self.results.insert(replica, result).is_none();
+        if self.has_reply(replica) {
+            self.client.0.state.lock().silent_replicas.remove(&replica);
+        } else if is_first_result && self.started_at.elapsed() > STRAGGLER_TIMEOUT {
+            // Its connection has timed out before the poll.
+            self.client.0.state.lock().silent_replicas.insert(replica, Instant::now());
+        }
         if is_first_result && self.started_at.elapsed() < POLL_DELAY {
             self.client.0.state.lock().late_replicas.remove(replica);
         } else if self.started_at.elapsed() > STRAGGLER_TIMEOUT {
@@ -200,12 +209,29 @@ impl<'a> ReplicaPoll<'a> {
             .min_by_key(|reason| reason.is_transient())
     }
 
+    fn has_reply(&self, replica: ReplicaId) -> bool {
+        self.results
+            .get(&replica)
+            .is_some_and(|result| !matches!(result, Err(ClientError::Timeout)))
+    }
+
+    /// Returns whether `replica` is late, and has timed out without a reply within the last query
+    /// timeout. A search would otherwise wait that long for it at each step.
+    fn is_known_silent(&self, replica: ReplicaId) -> bool {
+        let timed_out_at = self.client.0.state.lock().silent_replicas.get(&replica).copied();
+        self.started_at.elapsed() > POLL_DELAY
+            && timed_out_at.is_some_and(|time| time.elapsed() < self.client.get_query_timeout())
+    }
+
     /// Returns whether no further result can outweigh `reason`.
     fn is_conclusive(&self, reason: Refusal) -> bool {
         match reason {
             // Any one replica may still hold the history.
             Refusal::TooOld => {
-                self.results.len() == self.replica_count
+                self.asked_count == self.replica_count
+                    && self
+                        .list_asked()
+                        .all(|id| self.results.contains_key(&id) || self.is_known_silent(id))
                     && !self.list_refusals().any(Refusal::is_transient)
             }
             _ => !reason.is_transient(),

@@ -355,3 +355,35 @@ async fn check_omission_of_pruned_rows(liar: ReplicaId) {
         create_client(&keys, TIMEOUT).read_page(PageScope::Bank(0), create_position(1), 1).await;
     assert!(result.is_err(), "pruned rows are skipped");
 }
+
+#[tokio::test]
+async fn a_search_of_pruned_blocks_waits_once_for_a_silent_replica() {
+    // These are below and above the timeout of a connection.
+    tokio::join!(
+        check_search_with_silent_replica(TIMEOUT / 6),
+        check_search_with_silent_replica(TIMEOUT)
+    );
+}
+
+/// A poll repeats its queries while it waits. The eighth query of the second poll gets a page.
+async fn check_search_with_silent_replica(query_timeout: Duration) {
+    let query_count = std::sync::Arc::new(std::sync::atomic::AtomicU32::new(0));
+    let keys = servers::start_message_servers(move |keyring, message| {
+        let digest = message.compute_digest(&keyring.committee.cluster_id);
+        let ClientMessage::Query(signed) = message else { return None };
+        let QueryKind::Feed { start, .. } = signed.query.kind else { return None };
+        Some(encode(&match (keyring.own_id, start.height) {
+            (3, _) => return None,
+            (0, 2) if query_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed) >= 7 => {
+                ServerMessage::Answer { digest, answer: QueryAnswer::Page(create_page(start)) }
+            }
+            _ => ServerMessage::Refusal { digest, reason: Refusal::TooOld },
+        }))
+    })
+    .await;
+    let client = create_client(&keys, query_timeout);
+    for height in [1, 2] {
+        let result = client.search_page(PageScope::Bank(0), create_position(height), 2).await;
+        assert!(matches!(result, Err(ClientError::Refused(Refusal::TooOld))), "{query_timeout:?}");
+    }
+}
