@@ -318,17 +318,23 @@ async fn a_poll_asks_a_substitute_for_a_replica_that_was_late() {
 
 #[tokio::test]
 async fn an_empty_page_of_one_archive_must_finish_a_block() {
-    let keys = start_refusing_servers(|keyring, kind| match kind {
-        QueryKind::Feed { start, .. } if keyring.own_id == 2 && start.index < 100 => {
-            let next = EntryPosition { index: start.index + 1, ..start };
-            Ok(QueryAnswer::Page(Page { next, ..Page::default() }))
+    for liar in [0, 2] {
+        let keys = start_refusing_servers(move |keyring, kind| match kind {
+            QueryKind::Feed { start, .. } if keyring.own_id == liar && start.index < 100 => {
+                let next = EntryPosition { index: start.index + 1, ..start };
+                Ok(QueryAnswer::Page(Page { next, ..Page::default() }))
+            }
+            _ => Err(Refusal::TooOld),
+        })
+        .await;
+        let client = create_client(&keys, TIMEOUT);
+        let (scope, start) = (PageScope::Bank(0), create_position(1));
+        for result in
+            [client.read_page(scope, start, 1).await, client.search_page(scope, start, 1).await]
+        {
+            assert!(matches!(result, Err(ClientError::Refused(Refusal::TooOld))), "{result:?}");
         }
-        _ => Err(Refusal::TooOld),
-    })
-    .await;
-    let result =
-        create_client(&keys, TIMEOUT).search_page(PageScope::Bank(0), create_position(1), 1).await;
-    assert!(matches!(result, Err(ClientError::Refused(Refusal::TooOld))), "{result:?}");
+    }
 }
 
 #[tokio::test]
