@@ -25,8 +25,24 @@ still takes any archive, since it proves what it finds and pays nothing on an ab
 
 **Cost.** A bank reads blocks that at most f other members hold only by naming one of them with `--replica`.
 
-**What remains.** The home replica itself can omit rows there. A client that gets one page and n - 1 times `too_old` cannot tell a correct
+**What remains.** The home replica itself can omit rows that no other replica lists before its timeout. A client that gets one page and n - 1 times `too_old` cannot tell a correct
 sole archive from a lying one: no header commits to a bank's rows, and a terminal may not see the other entries of a block. Refusing both
 would make the bank's own archive unreadable, which is the loss that B4 fixed. `rebuild-statement` checks that archive's whole blocks.
 
 **Test.** `one_archive_cannot_omit_rows_of_pruned_blocks`. `the_home_archive_cannot_omit_rows_of_pruned_blocks` is expected to fail.
+
+## Other archives
+
+**Found by** a model that reviewed that fix. The home replica's page counted as soon as f + 1 replicas had answered `too_old`, even if
+another archive had listed further rows, or had yet to answer.
+
+**Fix.** That page now counts only where the poll would end with `too_old`: once every replica has given a page or a lasting refusal, or has
+timed out. It is cut to the shortest other page. The receipt of a row that only another archive lists decides: a proven row is added, and a
+disproved one voids that archive's page. Without a receipt the read fails, since either replica may be the liar.
+
+**Cost.** Each page of such blocks waits for all n replicas. A silent one adds up to 10 s, and then 250 ms for each page
+([B174](bug-b174-silent-replica-in-a-search.md)). One that stays `busy` adds a query timeout. A liar can shorten the pages to one block, or stop
+the read with an invented row, which leaves `rebuild-statement`. Ignoring unproven rows was rejected: the home replica may hold the only
+remittance, and so could withhold the proof.
+
+**Test.** `the_home_archive_cannot_omit_a_row_that_another_archive_holds`, against scripted servers.

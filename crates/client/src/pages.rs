@@ -73,11 +73,15 @@ fn is_pruned(poll: &ReplicaPoll) -> bool {
     poll.count_refusals(Refusal::TooOld) >= poll.get_threshold(Threshold::Refusal)
 }
 
+fn has_progress(page: &Page, start: EntryPosition) -> bool {
+    !page.rows.is_empty() || page.next.height > start.height.max(1)
+}
+
 /// Whose page suffices alone for blocks that f + 1 replicas have pruned.
 #[derive(Clone, Copy)]
 pub(crate) enum AcceptedArchive {
     None,
-    /// The bank's own, or the one that the user has chosen.
+    /// The bank's own, or the one that the user has chosen, unless another archive contradicts it.
     Home,
     /// Only for a caller that concludes nothing from the absence of a row.
     Any,
@@ -115,17 +119,10 @@ fn select_page(
         return prefix.map(SelectedPage::Agreed);
     }
     // Once a correct replica has pruned these blocks, one archive may hold the only copy.
-    let has_progress =
-        |page: &Page| !page.rows.is_empty() || page.next.height > start.height.max(1);
     let has_home_page = poll.get_home_result().is_some_and(Result::is_ok);
-    let accepted_count = match accepted_archive {
-        AcceptedArchive::None => 0,
-        AcceptedArchive::Home => has_home_page.into(),
-        AcceptedArchive::Any => pages.len(),
-    };
-    let archived_page =
-        (pages.iter().take(accepted_count).find(|page| is_pruned(poll) && has_progress(page)))
-            .map(|&page| SelectedPage::Archived(Page { is_complete: false, ..page.clone() }));
+    let is_accepted = matches!(accepted_archive, AcceptedArchive::Any) && is_pruned(poll);
+    let archived_page = (pages.iter().find(|page| is_accepted && has_progress(page, start)))
+        .map(|&page| SelectedPage::Archived(page.clone()));
     if archived_page.is_some() && has_home_page {
         return archived_page;
     }
@@ -146,7 +143,8 @@ fn select_oldest_page(poll: &ReplicaPoll) -> Option<Page> {
 
 impl Client {
     /// Reads up to `row_limit` rows. f + 1 replicas agree on them and on `next`. For blocks that
-    /// f + 1 have pruned, the home replica's page suffices, but no other single replica's.
+    /// f + 1 have pruned, the home replica's page suffices, but no other single replica's. It gets
+    /// the rows that any other archive proves, and the call fails at one that stays disputed.
     pub async fn read_page(
         &self,
         scope: PageScope,
@@ -219,7 +217,15 @@ impl Client {
     ) -> Result<Page, ClientError> {
         let mut poll = ReplicaPoll::new(self, scope.create_query(start, row_limit));
         loop {
-            poll.receive_result().await?;
+            match (poll.receive_result().await, accepted_archive) {
+                // Every replica has now replied or timed out.
+                (Err(ClientError::Refused(Refusal::TooOld)), AcceptedArchive::Home)
+                    if start != EntryPosition::OLDEST_RETAINED =>
+                {
+                    return self.compare_archives(scope, start, poll).await;
+                }
+                (result, _) => result?,
+            }
             let page = match start {
                 EntryPosition::OLDEST_RETAINED => {
                     select_oldest_page(&poll).map(SelectedPage::Agreed)
@@ -242,6 +248,41 @@ impl Client {
         }
     }
 
+    /// Returns a prefix of the home replica's page of pruned blocks that lacks no row of another
+    /// archive in `poll`, or else the first row that it lacks.
+    async fn compare_archives(
+        &self,
+        scope: PageScope,
+        start: EntryPosition,
+        poll: ReplicaPoll<'_>,
+    ) -> Result<Page, ClientError> {
+        let home_page = match poll.get_home_result() {
+            Some(Ok(QueryAnswer::Page(page))) if has_progress(page, start) => page.clone(),
+            _ => return Err(ClientError::Refused(Refusal::TooOld)),
+        };
+        let mut other_pages = Vec::from_iter(list_pages(&poll).into_iter().skip(1).cloned());
+        other_pages.retain(|other| has_progress(other, start));
+        drop(poll);
+        let mut page = self.limit_to_pruned_blocks(scope, start, home_page).await;
+        for other in other_pages {
+            let is_omitted = |row: &&StatementRow| !page.rows.contains(row);
+            if let Some(row) = get_rows_before(&other, page.next).iter().find(is_omitted) {
+                match self.prove_rows(std::slice::from_ref(row)).await {
+                    Err(ClientError::FalseRow(_)) => continue,
+                    result => result?,
+                };
+                page.next = row.position;
+                if get_rows_before(&page, row.position).is_empty() {
+                    page.rows = vec![row.clone()];
+                    page.next.index += 1;
+                }
+            }
+            page.next = page.next.min(other.next);
+            page.rows.truncate(get_rows_before(&page, page.next).len());
+        }
+        Ok(page)
+    }
+
     /// Halves one archive's `page` until it ends in a pruned block, as it starts in one. Otherwise
     /// its `next` could skip retained and future blocks.
     async fn limit_to_pruned_blocks(
@@ -257,7 +298,7 @@ impl Client {
             page.next = EntryPosition { height: last_height + 1, index: 0 };
         }
         page.rows.truncate(get_rows_before(&page, page.next).len());
-        page
+        Page { is_complete: false, ..page }
     }
 
     async fn is_block_pruned(&self, scope: PageScope, height: Height) -> bool {

@@ -342,6 +342,69 @@ async fn one_archive_cannot_omit_rows_of_pruned_blocks() {
     check_omission_of_pruned_rows(2).await;
 }
 
+/// Reads blocks that only replicas 0 and 3 hold. Replica 3 refuses its first two queries as busy,
+/// and ends each page after one block.
+async fn read_from_two_archives(
+    liar: ReplicaId,
+    alter_page: AlterPage,
+    has_receipts: bool,
+) -> Vec<StatementRow> {
+    let query_count = std::sync::Arc::new(std::sync::atomic::AtomicU32::new(0));
+    let keys = start_refusing_servers(move |keyring, kind| match (keyring.own_id, kind) {
+        (3, _) if query_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed) < 2 => {
+            Err(Refusal::Busy)
+        }
+        (id @ (0 | 3), QueryKind::Feed { start, .. }) if start.height < 10 => {
+            let next = create_position(if id == 3 { start.height + 1 } else { 10 });
+            let rows = [3, 5].map(|height| create_provable_row(&keyring.committee, height));
+            let rows = rows.into_iter().filter(|row| (start..next).contains(&row.position));
+            let mut page = Page { rows: rows.collect(), next, is_complete: false };
+            if id == liar {
+                alter_page(&mut page, start);
+            }
+            Ok(QueryAnswer::Page(page))
+        }
+        (id @ (0 | 3), QueryKind::Receipts { positions }) if has_receipts && id != liar => {
+            let row = create_provable_row(&keyring.committee, positions[0].height);
+            let Receipt { certificate, proof, .. } = certify_row(keyring, row);
+            let proofs = vec![(proof, Remittance(Vec::new()))];
+            Ok(QueryAnswer::Receipts(vec![BlockReceipts { certificate, proofs }]))
+        }
+        _ => Err(Refusal::TooOld),
+    })
+    .await;
+    let client = create_client(&keys, TIMEOUT);
+    let page = client.read_page(PageScope::Bank(0), create_position(1), 100).await.unwrap();
+    let expected = [3, 5].map(|height| create_provable_row(&keys.committee, height));
+    let expected = Vec::from_iter(expected.into_iter().filter(|row| row.position < page.next));
+    assert_eq!(page.rows, expected);
+    page.rows
+}
+
+fn create_provable_row(committee: &Committee, height: Height) -> StatementRow {
+    let (mut row, signer) = (create_row(height), Ed25519.create_signer(&[1; 32]));
+    let operation = row.entry.operation.clone();
+    let request = Request::sign(&*signer, &committee.cluster_id, height, operation, b"").unwrap();
+    (row.entry.id, row.entry.request_digest) = (request.id, request.digest);
+    row
+}
+
+#[tokio::test]
+async fn the_home_archive_cannot_omit_a_row_that_another_archive_holds() {
+    let alterations: [AlterPage; 4] = [
+        |page, _| page.rows.clear(),
+        |page, _| page.rows.retain(|row| row.position.height != 3),
+        |page, _| page.rows.retain(|row| row.position.height != 5),
+        |page, _| page.rows.iter_mut().for_each(|row| row.ledger_time += 1),
+    ];
+    for alter_page in alterations {
+        for liar in [0, 3] {
+            assert_eq!(read_from_two_archives(liar, alter_page, true).await.len(), 2);
+        }
+        read_from_two_archives(0, alter_page, false).await;
+    }
+}
+
 /// Known issue: `journal/bug-b20-false-credits.md`.
 #[tokio::test]
 #[should_panic(expected = "pruned rows are skipped")]
