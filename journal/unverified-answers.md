@@ -26,7 +26,7 @@ It asks the rest after a refusal, a disagreement or 250 ms, and repeats each que
 
 | Answer | Why |
 |---|---|
-| Completeness of a page whose blocks f + 1 replicas have pruned | The bank's own archive may be the only copy. Only the home replica is trusted so, each row is still checked and proven, and the page must end in a pruned block. |
+| Completeness of a page whose blocks f + 1 replicas have pruned | The bank's own archive may be the only copy. Only the home replica is trusted so, and only where no other archive contradicts it. Each row is still checked and proven, and the page must end in a pruned block. |
 | Balances and net positions in a table | They differ between heights, a table has no height to ask for, and no client acts on them. `balance` and closed days give proofs. |
 | The background refresh of keys in a process's first minute | It would open f + 1 connections for every command. An unknown signature, a statement and `members` each cause a further refresh. |
 | Anything over HTTP | The API speaks for one replica. The manual says what the caller must compare. |
@@ -42,9 +42,11 @@ It asks the rest after a refusal, a disagreement or 250 ms, and repeats each que
 
 ## The test
 
-`crates/cli/tests/commands/lying_replica` puts a proxy with replica 0's keys before a real cluster. For fourteen calls, a payment file among them, it alters each field of each
-answer to a seeded value, replays true old answers, and gives every refusal. Each call must give the true result. No call gets open net
-positions, the progress of a long statement, or the proof of an invalid remittance.
+`crates/cli/tests/commands/lying_replica` puts a proxy with replica 0's keys before a real cluster. For sixteen calls, a payment file among them, it alters each field of each
+answer to a seeded value, replays true old answers, and gives every refusal. Each call must give the true result. In place of a statement's summary
+and of receipts, the liar also sends a statement's progress, and a valid proof that another request's remittance is invalid, each with every field altered.
+The cluster has no long statement and no inconsistent request, so these two answers are never true in this test. The liar sends net positions
+in their old form too, and the test asserts that it has covered all 15 kinds of answer. Notices and short receipts are not altered.
 
 Its first run gave no wrong result, but showed that a signer that answers `busy` held a statement for a whole query timeout.
 A signer now gets 1 s at first, and longer only after the others have been tried.

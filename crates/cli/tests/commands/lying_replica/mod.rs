@@ -5,6 +5,7 @@
 mod proxy;
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,10 +15,12 @@ use wulan_node::{Home, get_unix_time, read_genesis_file};
 use wulan_payment_file::{ClusterLedger, ListOptions, RowResult, Run, read_csv};
 use wulan_types::*;
 
-use self::proxy::{Fault, list_fields, start_proxy};
+use self::proxy::{Fault, alter_field, list_fields, sign_again, start_proxy};
 use crate::harness::{Testnet, run_wulan, submit_proposal, wait_until};
 use crate::history::edit_config;
 
+/// The variants of [`QueryAnswer`].
+const ANSWER_KIND_COUNT: u8 = 15;
 const TIMEOUT: Duration = Duration::from_secs(60);
 const ACCOUNT: PageScope = PageScope::Account(AccountId { bank: 0, number: 1 });
 
@@ -32,6 +35,7 @@ enum Call {
     ReadRows,
     ExportStatement,
     ReadClosedDay,
+    ReadNetPositions(Option<Height>),
     ListTerminals,
     ReadCurrency,
     RefreshKeys,
@@ -134,10 +138,57 @@ async fn run_call(path: &Path, call: Call, payment_count: &Cell<u64>) -> anyhow:
             format!("{:?} {:?} {currency:?}", statement.certificate.summary, statement.rows)
         }
         Call::ReadClosedDay => format!("{:?}", client.read_closed_day(1).await?.positions),
+        // The latest height may rise between calls, so the result omits it.
+        Call::ReadNetPositions(expected_height) => {
+            match client.read_net_positions(expected_height).await? {
+                QueryAnswer::NetPositions { height, positions } => {
+                    anyhow::ensure!(height < u32::MAX.into(), "{height}");
+                    format!("{:?} {positions:?}", expected_height.map(|_| height))
+                }
+                answer => anyhow::bail!("{answer:?}"),
+            }
+        }
         Call::ListTerminals => format!("{:?}", client.list_table(LedgerTable::Terminals).await?),
         Call::ReadCurrency => format!("{:?}", client.read_currency().await?),
         Call::RefreshKeys => client.refresh_key_history().await?.get_change_count().to_string(),
     })
+}
+
+/// Returns the rare answer that may replace `answer`: the progress of a long statement, net
+/// positions in their old form, or a receipt with a proof that another request's remittance is invalid.
+fn create_rare_answer(home: &Home, answer: &QueryAnswer) -> Option<QueryAnswer> {
+    let keyring = home.create_keyring();
+    match answer {
+        QueryAnswer::StatementSummary(signed) => {
+            let (summary, next) = (signed.value.clone(), signed.value.get_start());
+            let progress =
+                StatementProgress { summary, next, anchor_height: 1, remaining_balance: 1 };
+            Some(QueryAnswer::StatementProgress(keyring.sign_value(progress).into()))
+        }
+        QueryAnswer::NetPositions { height, positions } => {
+            let positions = positions.iter().flatten().copied().collect();
+            Some(QueryAnswer::LegacyNetPositions { height: *height, positions })
+        }
+        QueryAnswer::Receipts(blocks) => {
+            let receipt = blocks[0].clone().into_receipts().next()?;
+            let signer = Ed25519.create_signer(&[1; 32]);
+            let read = Operation::Balance { account: AccountId { bank: 0, number: 1 } };
+            let request =
+                Request::sign_for_committee(&*signer, &keyring.committee, 1, 1, read, &[7; 900]);
+            let forms = testing::sign_inconsistent_batch(
+                &keyring,
+                Tip::default(),
+                0,
+                &*signer,
+                &request.unwrap(),
+            );
+            let records = Vec::from_iter(forms.iter().flat_map(|form| form.select_shards(&[0])));
+            let proof = decode_request(&records).unwrap().unwrap_err();
+            let receipt = Receipt { remittance: None, ..receipt };
+            Some(QueryAnswer::InvalidRemittance(InvalidRemittance { receipt, proof }.into()))
+        }
+        _ => None,
+    }
 }
 
 /// Changes the true result of every call. Returns the id of a settled transfer.
@@ -203,11 +254,14 @@ fn no_altered_or_replayed_answer_of_one_replica_changes_a_result() {
         LookUp(absent_id),
         LookUpReference("D"),
         ReadClosedDay,
+        ReadNetPositions(None),
+        ReadNetPositions(Some(1)),
         Pay,
         PayFile,
         SettleExpiredRepeat,
         ExportStatement,
     ];
+    let mut tested_kinds = BTreeSet::new();
     for call in early_calls.into_iter().chain(late_calls) {
         take_answers();
         let (expected, mut answers) = (get_result(call).unwrap(), take_answers());
@@ -229,6 +283,21 @@ fn no_altered_or_replayed_answer_of_one_replica_changes_a_result() {
             // A true receipt of another request is no reply, so each costs the wait for a hedge.
             let replays = replays.take(if kind.is_some() { usize::MAX } else { 1 });
             let refusals = (0..).map_while(|code: u8| decode(&[code]).ok()).map(Fault::Refuse);
+            let rare_answer = create_rare_answer(&home, answer);
+            tested_kinds.extend(rare_answer.iter().chain([answer]).map(|own| encode(own)[0]));
+            let rare_answers = rare_answer.into_iter().flat_map(|rare| {
+                let pointers = list_fields(&serde_json::json!(rare), "");
+                let alter_rare = |pointer: &String| {
+                    let seed = hash_value("liar", &(&seed, pointer)).0[0].into();
+                    let mut altered = alter_field(&rare, pointer, seed)?;
+                    if pointer.contains("/value/") {
+                        sign_again(&home.create_keyring(), &mut altered);
+                    }
+                    Some(altered)
+                };
+                Vec::from_iter(pointers.iter().filter_map(alter_rare).chain([rare.clone()]))
+            });
+            let replays = replays.chain(rare_answers.map(Fault::Replay));
             for fault in alterations.chain(replays).chain(refusals) {
                 proxy.lock().unwrap().fault = Some((*kind, fault.clone()));
                 assert_eq!(get_result(call).as_ref(), Ok(&expected), "{call:?} with {fault:?}");
@@ -239,5 +308,6 @@ fn no_altered_or_replayed_answer_of_one_replica_changes_a_result() {
         }
         old_answers.extend(answers);
     }
+    assert_eq!(tested_kinds, (0..ANSWER_KIND_COUNT).collect());
     assert_eq!(initial_balance - read_balance(), payment_count.get());
 }

@@ -70,7 +70,7 @@ fn list_other_values(value: &Value) -> Vec<Value> {
     }
 }
 
-fn alter_field(answer: &QueryAnswer, pointer: &str, seed: usize) -> Option<QueryAnswer> {
+pub fn alter_field(answer: &QueryAnswer, pointer: &str, seed: usize) -> Option<QueryAnswer> {
     let mut json = json!(answer);
     let values = list_other_values(json.pointer(pointer)?);
     let set_field = |value| {
@@ -82,11 +82,14 @@ fn alter_field(answer: &QueryAnswer, pointer: &str, seed: usize) -> Option<Query
 }
 
 /// Gives altered contents a valid signature.
-fn sign_again(keyring: &Keyring, answer: &mut QueryAnswer) {
+pub fn sign_again(keyring: &Keyring, answer: &mut QueryAnswer) {
     match answer {
         QueryAnswer::Absence(signed) => *signed = keyring.sign_value(signed.value.clone()),
         QueryAnswer::Currency(Some(signed)) => *signed = keyring.sign_value(signed.value),
         QueryAnswer::StatementSummary(signed) => {
+            **signed = keyring.sign_value(signed.value.clone())
+        }
+        QueryAnswer::StatementProgress(signed) => {
             **signed = keyring.sign_value(signed.value.clone())
         }
         _ => {}
