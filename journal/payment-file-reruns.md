@@ -42,7 +42,9 @@ killed ones and 127,346 stops. Each part was then removed by itself:
 | The final line terminator under `--expected-total` | 65 | Paid wrongly: a total does not cover a truncated payee, reference or remittance |
 
 A second set of seeds adds earlier releases' files, a lying replica, pruned receipts, and windows that change and end during runs. 6,000 pass.
-With the library of 0.3.0 and one replica's answer, 125 of 400 paid a row twice.
+It fails on 0.3.0 (399ce94), first at seed 1: of 400 seeds, 127 paid a row twice and 12 left an accepted file unsettled. Without the liar, those were 115 and 2.
+The first set passes there. For that run the library was unchanged, and the model had that release's interface: one replica's statuses, the
+current window, and one call that signs and submits. The test writes the earlier releases' files itself; `earlier_releases.rs` reads stored samples.
 
 Two inputs and three results files were saved in 61 to 67 ways each. Every variant was read exactly or refused.
 
