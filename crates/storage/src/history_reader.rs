@@ -207,7 +207,16 @@ impl HistoryReader {
     pub fn isolate_archive(&mut self, start_height: Height) {
         let next_bucket = (self.last_archived_bucket)
             .map_or(get_bucket(self.last_height + 1), |bucket| bucket + 1);
-        self.archive_only_heights = start_height..*get_bucket_heights(next_bucket).start();
+        let end_height = (self.find_last_archived_height())
+            .map_or(*get_bucket_heights(next_bucket).start(), |height| height + 1);
+        self.archive_only_heights = start_height..end_height;
+    }
+
+    /// Pruning also archives a part of a bucket. Returns `None` if the last bucket is damaged.
+    fn find_last_archived_height(&self) -> Option<Height> {
+        let files = self.archive.as_ref()?.open_bucket(self.last_archived_bucket?).ok()?;
+        files.verify_structure().ok()?;
+        get_bucket_heights(files.bucket).rfind(|&height| files.has_height(height))
     }
 
     /// Makes iteration continue with the first stored block at or above `height`.

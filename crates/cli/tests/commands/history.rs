@@ -144,6 +144,7 @@ fn audit_detects_altered_bytes_with_valid_checksums_and_statements_report_prunin
 
     let copy_archive = ["-r", "bank-0/archive", "bank-1/archive"];
     assert!(Command::new("cp").args(copy_archive).current_dir(path).status().unwrap().success());
+    run_wulan(path, "audit --home bank-0 --archive-directory bank-1/archive", 0);
     set_storage_key(path, 1, "archive_directory", "archive".into());
     let testnet = Testnet::start_cluster(path);
     wait_until("two archives certify the day", || {
