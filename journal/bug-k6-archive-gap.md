@@ -5,8 +5,8 @@ with 5 for good, and its feed with `too_old`.
 
 **Cause.** Peers kept nothing for a silent member, because one faulty member could then have filled every disk.
 
-**Fix.** The hold is bounded in space instead. A member claims in `Holdings` that it has an archive. Each peer stores the lowest height that
-such a member needs in its manifest, so a restart keeps it. The pruner keeps those blocks while the excess over the retention is less than
+**Fix.** The hold is bounded in space instead. Each peer stores the lowest height that a member needs (at first only
+[one with an archive](bug-b175-hold-for-a-stopped-payee.md)) in its manifest, so a restart keeps it. The pruner keeps those blocks while the excess over the retention is less than
 the free space beyond the reserve, and then prunes one segment at a time.
 
 **Cost.** A dead or lying member can take half of the space that the retention and the reserve leave on each disk. It cannot make a disk full.
@@ -16,5 +16,5 @@ without bound, and the other disks are finite. So some outage outlasts any hold.
 possible one. A second archive covers longer outages, and the gap is counted and logged.
 
 **Tests.** `test_archive_has_the_blocks_of_an_outage`, `held_blocks_outlast_a_restart_and_take_at_most_half_of_the_spare_space`,
-`retention_tests::spare_space_keeps_the_blocks_after_the_snapshot_of_a_silent_member_with_an_archive`. The first used to wait until the peers had pruned the blocks
+`retention_tests::spare_space_keeps_the_blocks_after_the_snapshot_of_a_silent_member`. The first used to wait until the peers had pruned the blocks
 of the outage, which no fix can pass. It now writes ten times the retention instead. `blocks_of_an_outage_beyond_the_spare_space_are_kept` is expected to fail.

@@ -1,5 +1,7 @@
 """Pruning and restores on four replicas, of which one may fail."""
 
+import shutil
+
 from .cluster import Cluster
 
 RETENTION_BYTES = 500_000
@@ -81,9 +83,16 @@ def test_restored_member_fetches_the_blocks_just_below_a_gap(tmp_path):
             cluster.write_config(member, retention_bytes=RETENTION_BYTES)
         cluster.start_replicas(cluster.members)
         cluster.pay_until("block 40", lambda: cluster.get_status(0)["certified_height"] > 40)
+        # Peers keep the blocks of an outage, so the gap comes from a restore.
         cluster.stop_replicas([0])
+        data_directory = cluster.get_home(0) / "data"
+        shutil.copytree(data_directory, tmp_path / "backup")
+        cluster.start_replicas([0])
         cluster.pay_transfers(2, 3, 20, 50_000)
         wait_for_pruning(cluster, [1, 2, 3])
+        cluster.stop_replicas([0])
+        shutil.rmtree(data_directory)
+        (tmp_path / "backup").rename(data_directory)
         cluster.start_replicas([0])
         cluster.wait_for_full_margin()
         cluster.write_config(1)

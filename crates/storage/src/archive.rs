@@ -299,6 +299,19 @@ impl Archive {
         Some(height.max(*run.start()))
     }
 
+    /// Returns the lowest height of which only the data directory may hold the block or a payload.
+    pub fn find_unarchived_height(&self, coverage: &Coverage) -> Height {
+        let archived = self.list_archived_heights().unwrap_or_default();
+        let block_height = archived.gaps(&(1..=Height::MAX)).find_map(|gap| {
+            coverage.find_next_stored(*gap.start()).filter(|height| gap.contains(height))
+        });
+        let failed_bucket = self.state.lock().failed_buckets.first().copied();
+        let buckets = failed_bucket.into_iter().chain(self.payloads.get_first_uncopied_bucket());
+        let heights = buckets.map(|bucket| *get_bucket_heights(bucket).start()).chain(block_height);
+        // The result must also cover the blocks that are stored before the next call.
+        heights.fold(coverage.latest_height + 1, Height::min)
+    }
+
     /// Returns whether a read of `height` may find anything, without touching the volume.
     pub fn has_height(&self, height: Height) -> bool {
         let state = self.state.lock();

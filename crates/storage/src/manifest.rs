@@ -73,7 +73,7 @@ pub(crate) struct Manifest {
     pub emergency_pruning_limit: Height,
     /// The archive has had at least this many writes of payloads.
     pub archive_write_count: u64,
-    /// See [`wulan_types::Store::set_held_height`].
+    /// See [`wulan_types::Store::update_held_heights`].
     pub held_heights: BTreeMap<ReplicaId, Height>,
     /// Where the copies of `complete_heights` begin.
     pub first_copied_height: Height,
@@ -226,6 +226,24 @@ impl ManifestFile {
         let mut manifest = self.manifest.lock();
         let previous_height = std::mem::replace(get_field(&mut manifest), height);
         if height < previous_height { manifest.save_file(&self.root) } else { Ok(()) }
+    }
+
+    /// Like [`Self::set_height`] for each of `heights`, with at most one write.
+    pub fn update_held_heights(
+        &self,
+        heights: &[(ReplicaId, Option<Height>)],
+    ) -> io::Result<Vec<(ReplicaId, Height)>> {
+        let (mut manifest, mut has_decreased) = (self.manifest.lock(), false);
+        for &(member, height) in heights {
+            let previous_height = manifest.held_heights.get(&member).copied();
+            let height = height.or(previous_height).unwrap_or(1);
+            has_decreased |= previous_height.is_none_or(|previous| height < previous);
+            manifest.held_heights.insert(member, height);
+        }
+        if has_decreased {
+            manifest.save_file(&self.root)?;
+        }
+        Ok(manifest.held_heights.clone().into_iter().collect())
     }
 
     /// Durably makes a change, or none if it fails. No other change runs until `on_saved` returns.

@@ -284,6 +284,10 @@ impl PayloadFiles {
         }
     }
 
+    pub fn get_first_uncopied_bucket(&self) -> Option<BucketId> {
+        self.findings.lock().uncopied_buckets.keys().next().copied()
+    }
+
     pub fn take_uncopied_bucket(&self) -> Option<(BucketId, bool)> {
         self.findings.lock().uncopied_buckets.pop_first()
     }

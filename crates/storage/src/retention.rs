@@ -38,6 +38,14 @@ struct PruningPlan {
     oldest_height: Height,
 }
 
+/// The steps that wait for peers.
+struct DeferredSteps {
+    last: PruningPlan,
+    segment_bytes: u64,
+    /// A lower bound of what they will free, with the buckets' files.
+    released_bytes: u64,
+}
+
 /// What pruning reads and changes.
 pub(crate) struct PrunedParts {
     pub layout: Layout,
@@ -55,8 +63,7 @@ pub(crate) struct Pruner {
     parts: PrunedParts,
     segment_bytes: u64,
     dependents: Mutex<SegmentDependents>,
-    /// The last of the steps that wait for peers, and the bytes that they will free.
-    deferred_steps: Mutex<Option<(PruningPlan, u64)>>,
+    deferred_steps: Mutex<Option<DeferredSteps>>,
     released_height: AtomicU64,
     is_blocked: AtomicBool,
 }
@@ -158,17 +165,26 @@ impl Pruner {
     ) -> io::Result<()> {
         let PrunedParts { layout, usage, .. } = &self.parts;
         let mut deferred_steps = self.deferred_steps.lock();
-        let (last, byte_count) = deferred_steps.get_or_insert((start, 0));
-        while *byte_count < usage.count_excess_bytes()
+        let DeferredSteps { last, segment_bytes, released_bytes } = deferred_steps
+            .get_or_insert(DeferredSteps { last: start, segment_bytes: 0, released_bytes: 0 });
+        let excess_bytes = usage.count_excess_bytes();
+        // Released buckets grow while their gaps are filled, so each further step measures them again.
+        let (mut next_bucket, mut bucket_bytes) = (get_bucket(start.oldest_height), 0);
+        while *released_bytes < excess_bytes
             && let Some(plan) = self.plan_pruning(manifest, coverage, *last)
         {
-            let mut step_bytes = usage.sum_segment_bytes(last.first_segment..plan.first_segment)?;
-            for bucket in get_bucket(last.oldest_height)..get_bucket(plan.oldest_height) {
+            for bucket in next_bucket..get_bucket(last.oldest_height) {
                 for extension in [payload_files::EXTENSION, "keys", "fill"] {
-                    step_bytes += get_file_length(&layout.get_bucket_path(bucket, extension))?;
+                    bucket_bytes += get_file_length(&layout.get_bucket_path(bucket, extension))?;
                 }
             }
-            (*last, *byte_count) = (plan, *byte_count + step_bytes);
+            next_bucket = get_bucket(last.oldest_height);
+            *released_bytes = *segment_bytes + bucket_bytes;
+            if *released_bytes >= excess_bytes {
+                break;
+            }
+            *segment_bytes += usage.sum_segment_bytes(last.first_segment..plan.first_segment)?;
+            *last = plan;
             self.released_height.fetch_max(plan.oldest_height, Relaxed);
         }
         Ok(())

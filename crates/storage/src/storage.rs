@@ -317,18 +317,16 @@ impl Store for Storage {
         self.manifest.set_height(height, |manifest| &mut manifest.emergency_pruning_limit)
     }
 
-    fn set_held_height(&self, member: ReplicaId, height: Option<Height>) -> io::Result<()> {
-        let Some(height) = height else {
-            self.manifest.stage_change(|manifest| _ = manifest.held_heights.remove(&member));
-            return Ok(());
-        };
-        self.manifest.set_height(height, |manifest| {
-            manifest.held_heights.entry(member).or_insert(Height::MAX)
-        })
+    fn update_held_heights(
+        &self,
+        heights: &[(ReplicaId, Option<Height>)],
+    ) -> io::Result<Vec<(ReplicaId, Height)>> {
+        self.manifest.update_held_heights(heights)
     }
 
-    fn has_archive(&self) -> bool {
-        self.archive.is_some()
+    fn find_unarchived_height(&self) -> Option<Height> {
+        let archive = self.archive.as_ref().filter(|_| self.usage.has_retention())?;
+        Some(archive.find_unarchived_height(&self.catalog.get_coverage()))
     }
 
     fn get_failed_read_count(&self) -> u64 {

@@ -183,14 +183,19 @@ pub trait Store: Send + Sync {
         Ok(())
     }
 
-    /// Keeps the blocks from `height` on for `member` while they take at most half of the space
-    /// that the retention and the reserve leave. It outlasts a restart, and `None` ends it.
-    fn set_held_height(&self, _member: ReplicaId, _height: Option<Height>) -> io::Result<()> {
-        Ok(())
+    /// Keeps the blocks from each member's height on while they take at most half of the space that
+    /// the retention and the reserve leave, also after a restart. `None` keeps the stored height, which
+    /// is 1 at first. Returns the stored heights.
+    fn update_held_heights(
+        &self,
+        _heights: &[(ReplicaId, Option<Height>)],
+    ) -> io::Result<Vec<(ReplicaId, Height)>> {
+        Ok(Vec::new())
     }
 
-    fn has_archive(&self) -> bool {
-        false
+    /// Returns the lowest height whose block or payloads have yet to be copied to the archive.
+    fn find_unarchived_height(&self) -> Option<Height> {
+        None
     }
 
     /// Counts the reads of blocks and payloads that have failed, and so have returned less than is stored.

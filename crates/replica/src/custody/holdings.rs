@@ -19,8 +19,10 @@ pub struct Holdings {
     pub released_height: Height,
     /// The lowest retained height of which it still fetches the block or a payload.
     pub needed_height: Height,
-    /// Whether it has an archive, which is to receive the blocks of an outage too.
-    pub has_archive: bool,
+    /// The lowest retained height that it may yet fetch, or that its archive lacks.
+    pub held_height: Height,
+    /// Below this height it needs no share to copy the requests of absent banks.
+    pub held_copy_height: Height,
     /// Up to these heights it needs no other member's share of the partial batches that it retains,
     /// and of the coded ones.
     pub copied_heights: [Height; 2],

@@ -55,6 +55,8 @@ pub(crate) struct Scan {
     pub max_missing_bytes: usize,
     pub max_read_bytes: usize,
     pub is_full_pinned: bool,
+    /// For each peer, the height from which [`Duty::AbsentParty`] covers its bank.
+    pub held_heights: Vec<(ReplicaId, Height)>,
     pub pinned_epochs: PinnedEpochs,
     pub replacements: Replacements,
     pub recent_blocks: RecentBlocks,
@@ -118,7 +120,8 @@ impl Scan {
             }
             let (mut digests, mut batches) =
                 (HashSet::default(), inventory.compact_batches.clone());
-            let checks_requests = [Duty::Party, Duty::Scrub].contains(&self.duty)
+            let checks_requests = [Duty::Party, Duty::AbsentParty, Duty::Scrub]
+                .contains(&self.duty)
                 || Duty::COPIES.contains(&self.duty);
             let checks_requests =
                 checks_requests && (!batches.is_empty() || inventory.has_shard_forms);
@@ -141,7 +144,11 @@ impl Scan {
                 let entries = inventory.block.entries.iter();
                 digests.extend(
                     entries
-                        .filter(|entry| is_pinned || entry.has_party(keyring.own_id))
+                        .filter(|entry| match self.duty {
+                            Duty::AbsentParty => (self.held_heights.iter())
+                                .any(|&(bank, first)| first <= height && entry.has_party(bank)),
+                            _ => is_pinned || entry.has_party(keyring.own_id),
+                        })
                         .map(|entry| entry.request_digest)
                         .filter(|digest| !stored.contains_key(digest)),
                 );
@@ -211,7 +218,8 @@ impl Scan {
                 // A retried request is in several batches, of which only one may be available.
                 let requests =
                     MissingPayload::for_requests(height, batch, |digest| digests.contains(digest));
-                missing.extend(requests.map(|payload| (Duty::Party, payload)));
+                let duty = if self.duty == Duty::AbsentParty { self.duty } else { Duty::Party };
+                missing.extend(requests.map(|payload| (duty, payload)));
                 if let Some(duty) = self.find_copy_duty(height, batch.is_coded()) {
                     let is_missing = |digest: &Digest| !stored.contains_key(digest);
                     let requests = MissingPayload::for_requests(height, batch, is_missing);
@@ -291,6 +299,7 @@ mod tests {
             max_missing_bytes: 0,
             max_read_bytes: 0,
             is_full_pinned: false,
+            held_heights: Vec::new(),
             pinned_epochs: PinnedEpochs::default(),
             replacements,
             recent_blocks,

@@ -4,6 +4,7 @@
 //! other holders. Execution waits for none of this. See `docs/payload-custody.md`.
 
 pub(crate) mod holdings;
+mod holds;
 pub(crate) mod jobs;
 mod pin;
 mod queue;
@@ -28,6 +29,7 @@ use wulan_types::{
     ReplicaId, Request, SECOND, hash_value,
 };
 
+use self::holds::Holds;
 use self::jobs::{CustodyResult, CustodyTask, Scan, ScanResult};
 use self::pin::PinnedEpochs;
 use self::queue::{Duty, RepairQueue};
@@ -39,6 +41,7 @@ pub(crate) use self::state::CustodyState;
 use self::state::{REVIEW_INTERVAL, Replacements};
 use crate::chain::ChainState;
 use crate::context::Context;
+use crate::health::is_unresponsive;
 use crate::job::Task;
 use crate::queries::{IncompleteReceipts, has_query_share};
 use crate::transfer::{FetchKind, FetchPolicy, FinishedFetch, PayloadFetcher};
@@ -69,6 +72,9 @@ pub(crate) struct Custody {
     oldest_height: Option<Height>,
     /// What the retention would have pruned, if the other members did not need it.
     released_height: Height,
+    /// Only spare disk space keeps lower blocks, so lacking a part of them is no fault.
+    first_owed_height: Height,
+    holds: Holds,
     /// The replacements whose heights have been queued.
     replacements: Replacements,
     /// Up to these heights, only the own acks from before this start show that a duty is met.
@@ -103,7 +109,7 @@ pub(crate) struct Custody {
     is_survey_stale: bool,
     /// Whether blocks have become absent since the history fill last took this flag.
     pub has_new_gap: bool,
-    has_archive: bool,
+    unarchived_height: Option<Height>,
     is_archive_unavailable: bool,
     epoch_search_limit: IntervalLimit,
     ack_at: Micros,
@@ -130,6 +136,8 @@ impl Custody {
             absent_heights: RangeInclusiveSet::new(),
             oldest_height: None,
             released_height: 0,
+            first_owed_height: 1,
+            holds: Holds::default(),
             replacements: chain.custody.get_replacements().clone(),
             queued_copy_heights: [0; 2],
             first_copied_height: 1,
@@ -153,7 +161,7 @@ impl Custody {
             survey_at: Some(0),
             is_survey_stale: false,
             has_new_gap: false,
-            has_archive: false,
+            unarchived_height: None,
             is_archive_unavailable: false,
             epoch_search_limit: IntervalLimit::default(),
             ack_at: 0,
@@ -245,6 +253,8 @@ impl Custody {
     /// Queues blocks that have been stored without being executed.
     pub fn add_filled_heights(&mut self, state: &CustodyState, heights: RangeInclusive<Height>) {
         self.absent_heights.remove(heights.clone());
+        self.holds.reset_heights(&heights);
+        self.unarchived_height = self.unarchived_height.map(|height| height.min(*heights.start()));
         for duty in [Duty::LostShare, Duty::Substitute, Duty::Party] {
             self.queue_partial_heights(state, duty, heights.clone());
         }
@@ -433,6 +443,7 @@ impl Custody {
                     max_missing_bytes,
                     max_read_bytes,
                     is_full_pinned: self.is_full_pinned,
+                    held_heights: self.holds.list_heights(),
                     pinned_epochs: self.pinned_epochs.clone(),
                     replacements,
                     recent_blocks,
@@ -521,12 +532,21 @@ impl Custody {
                         }
                         continue;
                     }
+                    let is_denied = is_conclusive && undecided_peers.get_count() <= fault_bound;
+                    if duty == Duty::AbsentParty
+                        && is_denied
+                        && undecided_peers
+                            .list_members()
+                            .all(|id| is_unresponsive(context, now, id))
+                    {
+                        continue;
+                    }
                     queue.record_failure(now, height);
                     // The next scan may find the rest, or assemble a share.
                     if fetch.payloads.iter().any(|payload| payload.height == height) {
                         queue.add_heights(height..=height);
                     }
-                    if is_conclusive && undecided_peers.get_count() <= fault_bound {
+                    if is_denied && duty != Duty::AbsentParty {
                         queue.record_denial(height, awaited_peers);
                     }
                 }

@@ -30,12 +30,14 @@ pub(crate) enum Duty {
     PartialCopy,
     /// Likewise for a coded batch.
     CodedCopy,
-    /// Any of the others. A scrub only moves heights to their queues.
+    /// Any of the above. A scrub only moves heights to their queues.
     Scrub,
+    /// Spare disk space keeps the block for an absent payer or payee. Lacking its requests is no fault.
+    AbsentParty,
 }
 
 impl Duty {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::NewShare,
         Self::LostShare,
         Self::Substitute,
@@ -43,6 +45,7 @@ impl Duty {
         Self::PartialCopy,
         Self::CodedCopy,
         Self::Scrub,
+        Self::AbsentParty,
     ];
     pub const REPAIRS: &[Self] = Self::ALL.split_at(Self::Scrub as usize).0;
     /// In the order of [`super::holdings::Holdings::copied_heights`].

@@ -169,22 +169,22 @@ impl Claims<'_> {
             .is_some_and(|side| side.contains(&self.context.keyring.own_id))
     }
 
-    /// Returns, for each peer that has been heard, the height from which spare disk space keeps
-    /// blocks for it. Such a claim needs no time limit, since it can fill no disk.
+    /// Returns for each peer the height from which spare disk space keeps blocks for it, or `None` if
+    /// it has not been heard. Such a claim needs no time limit, since it can fill no disk.
     pub fn list_held_heights(&self) -> Vec<(ReplicaId, Option<Height>)> {
         let find_held_height = |id| {
             let peer = self.context.peers.get_peer(id);
-            let Holdings { needed_height, has_archive, .. } = *peer.holdings.as_ref()?;
-            let height = if has_archive {
-                // A crash can lose the blocks after its snapshot.
-                Some(needed_height.min(peer.progress.snapshot_height.saturating_add(1)))
-            } else {
-                (is_fetching(self.context, id) && needed_height < self.own.released_height)
-                    .then_some(needed_height)
-            };
-            Some((id, height))
+            // A crash can lose the blocks after its snapshot.
+            let first_volatile = peer.progress.snapshot_height.saturating_add(1);
+            Some(peer.holdings.as_ref()?.held_height.min(first_volatile))
         };
-        self.context.keyring.get_peers().filter_map(find_held_height).collect()
+        self.context.keyring.get_peers().map(|id| (id, find_held_height(id))).collect()
+    }
+
+    /// Returns the height below which more members have released the blocks than shares can be spared.
+    pub fn get_critical_released_height(&self) -> Height {
+        let select_height = |mode| self.select_critical_height(mode, |claim| claim.released_height);
+        MODES.into_iter().map(select_height).fold(0, Height::max)
     }
 
     /// Returns the lowest height that the member with `holdings` must copy before others prune it.
@@ -330,6 +330,14 @@ impl ReleaseLog {
                 });
                 kept_heights
                     .extend(uncopied_heights.min().map(|height| height.max(expired_height)));
+            }
+            // Under load these copies fall behind, and a mere outage must not fill a disk.
+            let copy_heights = peer_holdings.iter().map(|holdings| holdings.held_copy_height);
+            if let Some(height) = copy_heights.min().max(Some(*partial_heights.start()))
+                && partial_heights.contains(&height)
+                && height < claims.get_critical_released_height()
+            {
+                kept_heights.push(height.max(self.find_height(context.now, MAX_FULL_DISK_DELAY)));
             }
         }
         kept_heights.into_iter().min().map(|height| height.saturating_sub(1))

@@ -29,6 +29,8 @@ impl Fixture {
             oldest_height: 1,
             released_height: 1,
             needed_height: LATEST_HEIGHT + 1,
+            held_height: LATEST_HEIGHT + 1,
+            held_copy_height: LATEST_HEIGHT + 1,
             ..Holdings::default()
         };
         let mut fixture = Self { context: create_context(), state, holdings: vec![holdings; 10] };
@@ -217,17 +219,29 @@ fn find_held_height(fixture: &mut Fixture, member: ReplicaId, silence: Micros) -
 #[test]
 fn spare_space_keeps_the_blocks_of_a_payee_that_trails_all_retentions_by_hours() {
     let mut fixture = Fixture::new(9);
-    fixture.update_claims(9..10, |claim| claim.needed_height = 300);
-    assert_eq!([8, 9].map(|id| find_held_height(&mut fixture, id, 0)), [None, Some(300)]);
-    assert_eq!(find_held_height(&mut fixture, 9, MAX_PRUNING_DELAY), None);
+    fixture.update_claims(9..10, |claim| claim.held_height = 300);
+    for id in [8, 9] {
+        fixture.context.peers.get_peer_mut(id).progress.snapshot_height = 949;
+    }
+    assert_eq!([8, 9].map(|id| find_held_height(&mut fixture, id, 0)), [Some(950), Some(300)]);
+    assert_eq!(find_held_height(&mut fixture, 9, MAX_PRUNING_DELAY), Some(300));
 }
 
 #[test]
-fn spare_space_keeps_the_blocks_after_the_snapshot_of_a_silent_member_with_an_archive() {
+fn spare_space_keeps_the_blocks_after_the_snapshot_of_a_silent_member() {
     let mut fixture = Fixture::new(9);
-    fixture.update_claims(9..10, |claim| claim.has_archive = true);
     fixture.context.peers.get_peer_mut(9).progress.snapshot_height = 499;
     assert_eq!(find_held_height(&mut fixture, 9, MAX_PRUNING_DELAY), Some(500));
+}
+
+#[test]
+fn shares_wait_for_the_copies_of_an_absent_payee_for_a_limited_time() {
+    for (release_count, expected) in [(1, RELEASED_HEIGHT), (9, 300)] {
+        let mut fixture = Fixture::new(release_count);
+        fixture.update_claims(8..9, |claim| claim.held_copy_height = 300);
+        assert_eq!(fixture.get_kept_height(MAX_FULL_DISK_DELAY - 1), expected);
+        assert_eq!(fixture.get_kept_height(MAX_FULL_DISK_DELAY), RELEASED_HEIGHT);
+    }
 }
 
 #[test]

@@ -24,6 +24,8 @@ pub(crate) struct Shortfall {
     pub(super) complete_heights: CompleteHeights,
     /// The highest absent block that no member stores, or 0.
     pub(super) lost_height: Height,
+    /// The lowest absent block that a peer may store, even if it does not deliver it now.
+    first_claimed_height: Option<Height>,
 }
 
 impl Shortfall {
@@ -47,6 +49,9 @@ impl Shortfall {
                 }
                 if sources.is_empty() {
                     self.lost_height = self.lost_height.max(last);
+                } else {
+                    let lowest = self.first_claimed_height.get_or_insert(last);
+                    *lowest = first.max(*run.start()).min(*lowest);
                 }
                 last = first - 1;
             }
@@ -118,11 +123,22 @@ impl Custody {
         let is_suspended = state.is_substitute_duty_suspended(context.keyring.own_id);
         let mut active_duties = Duty::REPAIRS.to_vec();
         active_duties.retain(|&duty| duty != Duty::Substitute || !is_suspended);
+        let needed_height = find_owed_height(&active_duties, self.released_height);
+        // A denied payload needs the remaining shards once the awaited peers return.
+        let queued_heights = own_duties
+            .into_iter()
+            .filter_map(|duty| self.queues[duty as usize].find_first_height(self.released_height));
+        let held_heights =
+            queued_heights.chain(shortfall.first_claimed_height).chain(self.unarchived_height);
+        let held_copy_heights = (self.holds.find_first_unqueued_height().into_iter())
+            .chain(self.queues[Duty::AbsentParty as usize].find_first_height(1))
+            .filter(|_| !context.environment.is_disk_full);
         shortfall.holdings = Holdings {
             oldest_height,
             released_height: self.released_height,
-            needed_height: find_owed_height(&active_duties, self.released_height),
-            has_archive: self.has_archive,
+            needed_height,
+            held_height: held_heights.fold(needed_height, Height::min).max(self.released_height),
+            held_copy_height: held_copy_heights.fold(Height::MAX, Height::min),
             copied_heights,
             gaps: self.absent_heights.iter().take(MAX_CLAIMED_GAPS).cloned().collect(),
             unprobed_peers: list_unprobed_peers(context),
@@ -142,8 +158,9 @@ impl Custody {
                 })
         });
         shortfall.lacks_history = self.is_archive_unavailable
-            || !owed_blocks.is_empty()
-            || first_incomplete <= self.due_height.min(certified_height)
+            || owed_blocks.overlaps(&(self.first_owed_height..=Height::MAX))
+            || find_owed_height(&own_duties, self.first_owed_height)
+                <= self.due_height.min(certified_height)
             || exposes_payloads;
         shortfall.awaited_peers = (self.queues.iter())
             .fold(shortfall.awaited_peers, |peers, queue| peers.unite(queue.list_awaited_peers()));

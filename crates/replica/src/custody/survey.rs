@@ -12,6 +12,7 @@ use super::retention::{Claims, MODES};
 use super::{Custody, CustodyState, run_task};
 use crate::chain::ChainState;
 use crate::context::Context;
+use crate::health::is_unresponsive;
 
 const SURVEY_INTERVAL: Micros = SECOND;
 const EPOCH_SEARCH_INTERVAL: Micros = 5 * SECOND;
@@ -34,7 +35,8 @@ pub(crate) struct SurveyResult {
     absent_heights: RangeInclusiveSet<Height>,
     incomplete_heights: Vec<RangeInclusive<Height>>,
     is_scrub_due: bool,
-    has_archive: bool,
+    held_heights: Vec<(ReplicaId, Height)>,
+    unarchived_height: Option<Height>,
     is_archive_unavailable: bool,
     oldest_height: Height,
     released_height: Height,
@@ -61,9 +63,7 @@ fn find_epoch(store: &dyn Store, certified_height: Height, time: Micros) -> Epoc
 impl Survey {
     /// Returns `None` if the store does not know yet what it holds.
     pub fn run_survey(self, store: &dyn Store) -> io::Result<Option<SurveyResult>> {
-        for &(member, height) in &self.held_heights {
-            store.set_held_height(member, height)?;
-        }
+        let held_heights = store.update_held_heights(&self.held_heights)?;
         self.pruning_limit.map_or(Ok(()), |height| store.set_pruning_limit(height))?;
         self.emergency_limit.map_or(Ok(()), |height| store.set_emergency_pruning_limit(height))?;
         if let Some(heights) = self.complete_heights {
@@ -75,7 +75,8 @@ impl Survey {
             absent_heights: absent_heights.into_iter().collect(),
             incomplete_heights: store.take_incomplete_heights(),
             is_scrub_due: store.take_finished_scrub(),
-            has_archive: store.has_archive(),
+            held_heights,
+            unarchived_height: store.find_unarchived_height(),
             is_archive_unavailable: was_unavailable || store.is_archive_unavailable(),
             oldest_height: store.get_oldest_height(),
             released_height: store.get_released_height(),
@@ -126,6 +127,10 @@ impl Custody {
             lost_copy_heights: shortfall
                 .map_or([0; 2], |_| std::mem::take(&mut self.lost_copy_heights)),
         };
+        if let Some(limit) = survey.pruning_limit {
+            self.first_owed_height =
+                self.first_owed_height.max(self.released_height.min(limit + 1));
+        }
         self.is_survey_stale = false;
         run_task(context, CustodyTask::Survey(survey));
     }
@@ -157,7 +162,8 @@ impl Custody {
             self.due_height = self.due_height.max(*heights.start());
             self.add_filled_heights(state, heights);
         }
-        self.has_archive = result.has_archive;
+        self.holds.set_heights(result.held_heights, oldest_height);
+        self.unarchived_height = result.unarchived_height;
         self.is_archive_unavailable = result.is_archive_unavailable;
         self.released_height = released_height;
         self.releases.record_height(context.now, released_height);
@@ -195,6 +201,11 @@ impl Custody {
         let claims = Claims { context, own: &shortfall.holdings };
         let copy_heights = MODES.map(|mode| claims.get_copy_heights(mode, certified_height));
         let first = claims.update_first_copied_height(self.first_copied_height);
+        let end_height = claims.get_critical_released_height().min(certified_height + 1);
+        let is_absent = |id| is_unresponsive(context, context.now, id);
+        for heights in self.holds.take_unqueued_heights(end_height, is_absent) {
+            self.queue_partial_heights(state, Duty::AbsentParty, heights);
+        }
         let previous_first = std::mem::replace(&mut self.first_copied_height, first);
         for (mode, heights) in copy_heights.into_iter().enumerate() {
             let (duty, queued_height) = (Duty::COPIES[mode], self.queued_copy_heights[mode]);

@@ -135,7 +135,7 @@ fn held_blocks_outlast_a_restart_and_take_at_most_half_of_the_spare_space() {
     let Some(directory) = enter_small_disk() else { return };
     let config = StorageConfig { retention_bytes: Some(4 << 20), ..create_config(1 << 20) };
     let (chain, harness) = (Chain::new(10_000), Harness::open(&directory, &config));
-    harness.store.set_held_height(3, Some(1)).unwrap();
+    harness.store.update_held_heights(&[(3, Some(1))]).unwrap();
     drop(harness);
 
     let mut harness = Harness::open(&directory, &config);
@@ -152,6 +152,6 @@ fn held_blocks_outlast_a_restart_and_take_at_most_half_of_the_spare_space() {
     assert!(!harness.store.get_statistics().is_disk_full);
     assert!(harness.store.get_oldest_height() < 1_300);
 
-    harness.store.set_held_height(3, None).unwrap();
+    harness.store.update_held_heights(&[(3, Some(1_501))]).unwrap();
     wait_until(|| harness.store.get_oldest_height() > 1_400);
 }

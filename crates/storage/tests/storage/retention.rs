@@ -122,6 +122,35 @@ fn larger_segments_do_not_separate_a_retained_block_from_its_batches() {
 }
 
 #[test]
+fn blocks_filled_below_a_hold_release_no_retained_block() {
+    let (directory, chain) = (tempdir().unwrap(), Chain::new(200));
+    let config = StorageConfig { retention_bytes: Some(4 << 20), ..create_config(64 * 1024) };
+    let mut harness = Harness::open(directory.path(), &config);
+    harness.store.update_held_heights(&[(3, Some(1))]).unwrap();
+    harness.commit_snapshot(5_000);
+    append_with_snapshots(&mut harness, &chain, 5_001..=5_100);
+    harness.fill_blocks(&chain, (2_501..=5_000).rev());
+    wait_until(|| harness.store.get_released_height() > 1);
+    harness.fill_blocks(&chain, (1..=2_500).rev());
+    // The pruner's step that ends this wait follows those that saw the filled blocks.
+    harness.store.update_held_heights(&[(3, Some(256))]).unwrap();
+    wait_until(|| harness.store.get_oldest_height() == 256);
+    let released_height = harness.store.get_released_height();
+    assert!(released_height <= 5_001, "released_height is {released_height}");
+}
+
+#[test]
+fn unheard_member_keeps_its_stored_hold_or_else_holds_all_blocks() {
+    let directory = tempdir().unwrap();
+    let update_heights = |heights: &[_]| {
+        let harness = Harness::open(directory.path(), &create_pruning_config());
+        harness.store.update_held_heights(heights).unwrap()
+    };
+    update_heights(&[(2, Some(70))]);
+    assert_eq!(update_heights(&[(2, None), (3, None)]), [(2, 70), (3, 1)]);
+}
+
+#[test]
 #[should_panic(expected = "the held blocks are pruned")] // journal/bug-k6-archive-gap.md
 fn blocks_of_an_outage_beyond_the_spare_space_are_kept() {
     let config = wulan_storage::StorageConfig {
@@ -131,7 +160,7 @@ fn blocks_of_an_outage_beyond_the_spare_space_are_kept() {
     };
     let directory = tempdir().unwrap();
     let mut harness = Harness::open(directory.path(), &config);
-    harness.store.set_held_height(3, Some(1)).unwrap();
+    harness.store.update_held_heights(&[(3, Some(1))]).unwrap();
     harness.append_blocks(&Chain::new(1_000), 1..=200);
     harness.commit_snapshot(200);
     wait_until(|| harness.store.get_released_height() > 1);
