@@ -10,3 +10,5 @@ A first version claimed nothing while every stored block was archived, and its t
 **Cost.** Beside an archive, peers keep up to one more bucket in spare space.
 
 **Test.** `test_archive_gets_its_open_bucket_after_the_loss_of_the_data_directory`.
+`test_unavailable_archive_is_a_fault_although_no_peer_has_its_blocks` let time pass by waiting for the peers to prune blocks that the unmounted
+archive lacked. They now hold those, so it waits for eight snapshots, and has the same assertions.

@@ -3,7 +3,7 @@
 import pytest
 
 from .cluster import Cluster
-from .test_retention import RETENTION_BYTES, wait_for_pruning
+from .test_retention import RETENTION_BYTES, wait_for_pruning, wait_for_snapshot
 
 
 def start_members(cluster, members):
@@ -11,13 +11,6 @@ def start_members(cluster, members):
     for member in (1, 2, 3):
         cluster.write_config(member, retention_bytes=RETENTION_BYTES)
     cluster.start_replicas(members)
-
-
-def wait_for_snapshot(cluster, member):
-    height = cluster.get_status(member)["certified_height"]
-    cluster.pay_until(
-        "the next snapshot", lambda: cluster.get_status(member)["snapshot_height"] > height
-    )
 
 
 def exceed_retentions(cluster):

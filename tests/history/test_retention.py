@@ -17,6 +17,13 @@ def wait_for_pruning(cluster, members):
     return height
 
 
+def wait_for_snapshot(cluster, member):
+    height = cluster.get_status(member)["certified_height"]
+    cluster.pay_until(
+        "the next snapshot", lambda: cluster.get_status(member)["snapshot_height"] > height
+    )
+
+
 def test_pruning_waits_for_a_slow_payee(tmp_path):
     with Cluster(tmp_path, 4, "fixed:pbft:coded") as cluster:
         for member in (0, 2, 3):
@@ -112,10 +119,10 @@ def test_unavailable_archive_is_a_fault_although_no_peer_has_its_blocks(tmp_path
         wait_for_pruning(cluster, [1, 2, 3])
         cluster.wait_for_full_margin()
         (cluster.get_home(0) / "archive").rename(tmp_path / "unmounted")
-        # Each round outlasts an exchange of claims.
-        for _ in range(3):
+        # These rounds outlast several exchanges of claims. The peers hold their unarchived blocks.
+        for _ in range(8):
             cluster.pay_transfers(2, 3, 20, 50_000)
-            wait_for_pruning(cluster, [1, 2, 3])
+            wait_for_snapshot(cluster, 1)
         assert cluster.get_status(1)["member_health"][0] != "healthy"
         (tmp_path / "unmounted").rename(cluster.get_home(0) / "archive")
         cluster.wait_for_full_margin()
