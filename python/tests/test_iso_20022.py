@@ -35,6 +35,8 @@ def pay_text(network, tmp_path):
 
 
 FOREIGN_AGENT = format_agent("InstdAgt", 2).replace(BICS[2], "ZZZZUS33")
+LEI = "<LEI>529900T8BM49AURSDO55</LEI>"
+MEMBER_ID = "<ClrSysMmbId><MmbId>021000021</MmbId></ClrSysMmbId>"
 INVALID_EDITS = [
     ("<NbOfTxs>2", "<NbOfTxs>3", "it has 2 transactions, but NbOfTxs is 3"),
     ("<NbOfTxs>2", "<NbOfTxs>1", "line 12, transaction 2: NbOfTxs is only 1"),
@@ -60,6 +62,13 @@ INVALID_EDITS = [
     ("</GrpHdr>", format_agent("InstdAgt", 2) + "</GrpHdr>", "maps to bank 2"),
     ("<Dbtr>", format_agent("IntrmyAgt1", 2) + "<Dbtr>", "it has IntrmyAgt"),
     ("</GrpHdr>", FOREIGN_AGENT + "</GrpHdr>", "InstdAgt/FinInstnId/BICFI is ZZZZUS33"),
+    *[
+        (tag, f"<{name}><FinInstnId>{identifier}</FinInstnId></{name}>{tag}", expected)
+        for tag, name, identifier, expected in [
+            ("</GrpHdr>", "InstdAgt", MEMBER_ID, "differs from CdtrAgt"),
+            ("<Dbtr>", "InstgAgt", LEI, "differs from DbtrAgt"),
+        ]
+    ],
     ("<Dbtr>", "<SttlmTmReq><TillTm>00:00:01</TillTm></SttlmTmReq><Dbtr>", "TillTm"),
     ("CLRG", "COVE", 'SttlmMtd is "COVE"'),
     ("Dt>2025", "Dt>2999", "expected a date up to today"),
@@ -125,6 +134,19 @@ def test_the_creditor_agent_may_be_instructed_without_a_map_entry(pay_text, tmp_
     agent = format_agent("InstdAgt", 1).replace("XXX", "")
     text = format_pacs_008((9, "1", "invoice", IBAN)).replace("</GrpHdr>", agent + "</GrpHdr>")
     assert pay_text(text).transactions[0].status == "settled"
+
+
+def test_the_creditor_agent_may_be_instructed_without_a_bic(pay_text):
+    text = format_pacs_008((91, "1", "invoice", IBAN))
+    text = text.replace("</GrpHdr>", format_agent("InstdAgt", 1) + "</GrpHdr>")
+    text = text.replace(f"<BICFI>{BICS[1]}</BICFI>", MEMBER_ID)
+    assert pay_text(text).transactions[0].status == "settled"
+
+
+def test_the_header_does_not_replace_a_return_agent_without_a_bic(pay_text):
+    text = format_pacs_004("R92", 92, "1").replace(f"<BICFI>{BICS[0]}</BICFI>", LEI)
+    with pytest.raises(ValueError, match="InstdAgt/FinInstnId/BICFI is missing"):
+        pay_text(text.replace("</GrpHdr>", format_agent("InstdAgt", 0) + "</GrpHdr>"), bank=1)
 
 
 def test_the_rerun_rule_covers_messages(pay_text):

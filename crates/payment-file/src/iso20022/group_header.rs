@@ -13,6 +13,7 @@ use crate::amount::parse_decimal;
 /// Bounds the memory of the list.
 const MAX_TRANSACTION_COUNT: usize = 5_000_000;
 pub const AGENT_PATHS: [&str; 2] = ["InstgAgt/FinInstnId/BICFI", "InstdAgt/FinInstnId/BICFI"];
+const AGENT_PREFIXES: [&str; 2] = ["InstgAgt/", "InstdAgt/"];
 /// These change who settles, or when.
 const UNSUPPORTED_PATHS: [&str; 7] = [
     "IntrmyAgt",
@@ -39,11 +40,13 @@ pub struct Transaction<'a> {
 }
 
 #[derive(Clone)]
-pub struct Agent {
+pub enum Agent {
+    /// The map has its BIC.
+    Bank(ReplicaId),
     /// With its branch code.
-    pub bic: String,
-    /// Present if the map has `bic`.
-    pub bank: Option<ReplicaId>,
+    UnmappedBic(String),
+    /// The [`Record::list_fields`] of an agent that has another identifier, such as an LEI.
+    WithoutBic(Vec<(String, String)>),
 }
 
 struct GroupHeader {
@@ -60,11 +63,13 @@ fn find_agents(
     account_map: &AccountMap,
     mut agents: [Option<Agent>; 2],
 ) -> Result<[Option<Agent>; 2]> {
-    for (agent, path) in agents.iter_mut().zip(AGENT_PATHS) {
+    for ((agent, path), prefix) in agents.iter_mut().zip(AGENT_PATHS).zip(AGENT_PREFIXES) {
         if let Some(bic) = record.find_text(path)? {
             let bic = normalize_identifier(bic).context(path)?;
             let bank = account_map.find_account(&bic)?.map(|account| account.bank);
-            *agent = Some(Agent { bic, bank });
+            *agent = Some(bank.map_or(Agent::UnmappedBic(bic), Agent::Bank));
+        } else if record.has_path_prefix(prefix) {
+            *agent = Some(Agent::WithoutBic(record.list_fields(prefix)));
         }
     }
     Ok(agents)

@@ -11,7 +11,7 @@ use wulan_types::{
 };
 
 use super::feed_scan::scan_feed;
-use super::group_header::{AGENT_PATHS, ElementNames, Transaction, read_transactions};
+use super::group_header::{AGENT_PATHS, Agent, ElementNames, Transaction, read_transactions};
 use super::xml_reader::MessageReader;
 use super::{AccountMap, MessageIdentity, fill_cells, parse_uetr};
 use crate::ledger::RECEIPT_CHUNK_LENGTH;
@@ -61,10 +61,9 @@ struct Instruction {
 impl Instruction {
     fn parse_transaction(transaction: Transaction, currency: Currency) -> Result<Self> {
         let Transaction { record, amount, agents } = transaction;
-        let [payee_bank, payer_bank] = [0, 1].map(|index| {
-            agents[index].as_ref().and_then(|agent| agent.bank).with_context(|| {
-                format!("{} is missing, or not in the account map", AGENT_PATHS[index])
-            })
+        let [payee_bank, payer_bank] = [0, 1].map(|index| match agents[index] {
+            Some(Agent::Bank(bank)) => Ok(bank),
+            _ => Err(anyhow!("{} is missing, or not in the account map", AGENT_PATHS[index])),
         });
         let uetr = record.find_text("OrgnlUETR")?.map(parse_uetr).transpose()?;
         let position = record

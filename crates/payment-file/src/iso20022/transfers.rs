@@ -18,18 +18,24 @@ const NAMES: ElementNames = ElementNames {
 /// By side: the debtor's, then the creditor's.
 const IBAN_PATHS: [&str; 2] = ["DbtrAcct/Id/IBAN", "CdtrAcct/Id/IBAN"];
 const BIC_PATHS: [&str; 2] = ["DbtrAgt/FinInstnId/BICFI", "CdtrAgt/FinInstnId/BICFI"];
+const OWN_AGENT_PREFIXES: [&str; 2] = ["DbtrAgt/", "CdtrAgt/"];
 
 /// An instructing or instructed agent that is not the bank of its side's `account` is an intermediary.
 fn check_agent(record: &Record, side: usize, agent: Agent, account: AccountId) -> Result<()> {
-    let (path, own_path, Agent { bic, bank }) = (AGENT_PATHS[side], BIC_PATHS[side], agent);
-    match bank {
-        Some(bank) => {
+    let (path, own_path) = (AGENT_PATHS[side], BIC_PATHS[side]);
+    match agent {
+        Agent::Bank(bank) => {
             ensure!(
                 bank == account.bank,
                 "{path} maps to bank {bank}, but the account is {account}"
             )
         }
-        None => ensure!(
+        Agent::WithoutBic(fields) => ensure!(
+            fields == record.list_fields(OWN_AGENT_PREFIXES[side]),
+            "{path} is missing, and that agent differs from {}; the ledger settles between two banks",
+            OWN_AGENT_PREFIXES[side].trim_end_matches('/')
+        ),
+        Agent::UnmappedBic(bic) => ensure!(
             record.find_text(own_path)?.map(normalize_identifier).transpose()?.as_ref()
                 == Some(&bic),
             "{path} is {bic}, which is neither {own_path} nor in the account map; the ledger settles between two banks"

@@ -50,6 +50,15 @@ impl Record {
             .map(|(_, range)| &self.arena[range.clone()])
     }
 
+    /// Lists the rest of each path that starts with `prefix`, with its trimmed text.
+    pub fn list_fields(&self, prefix: &str) -> Vec<(String, String)> {
+        let fields = self.fields.iter().filter_map(|(path, text)| {
+            let path = self.arena[path.clone()].strip_prefix(prefix)?;
+            Some((path.into(), self.arena[text.clone()].trim_ascii().into()))
+        });
+        fields.collect()
+    }
+
     pub fn has_path_prefix(&self, prefix: &str) -> bool {
         self.fields.iter().any(|(range, _)| self.arena[range.clone()].starts_with(prefix))
     }
