@@ -1,5 +1,6 @@
 //! Has the ledger record the rejections that the plan of a message finds without a request: a
-//! conflict with a settlement, or with an earlier rejection.
+//! conflict with a settlement, or an earlier rejection. The ledger may lack the latter: it may have
+//! expired, or precede rules version 4.
 
 use futures_util::{StreamExt, stream};
 
@@ -30,7 +31,9 @@ pub async fn record_conflicts(
     let mut answers = stream::iter(indexes).map(send_row).buffer_unordered(MAX_REQUESTS_IN_FLIGHT);
     while let Some(answer) = answers.next().await {
         match answer? {
-            (index, id, Answer::Rejected { reason, position, .. }) if reason.is_recordable() => {
+            (index, id, Answer::Rejected { reason, position, .. })
+                if reason.is_recordable() && results[index].position.is_none() =>
+            {
                 (results[index].request_id, results[index].position) = (Some(id), Some(position));
             }
             (.., Answer::Refused(reason)) => return Err(StopReason::Refused(reason)),

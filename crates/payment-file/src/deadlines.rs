@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use wulan_types::{DEFAULT_REFERENCE_WINDOW, Micros, Parameters};
+use wulan_types::{DEFAULT_REFERENCE_WINDOW, Micros, Parameters, REJECTION_RENEWALS_PER_WINDOW};
 
 use crate::row_result::{PendingRequests, UNKNOWN_TAG, UNKNOWN_TIME};
 
@@ -16,6 +16,8 @@ pub(crate) struct Deadlines {
     pub queried_at: Micros,
     /// Whether the user has declared that no unpaid row was paid before the window.
     is_old_file_allowed: bool,
+    /// The time from which a message's age counts. A CSV has none.
+    message_written_at: Option<Micros>,
 }
 
 impl Deadlines {
@@ -32,6 +34,7 @@ impl Deadlines {
             margin_us: parameters.validity_before_us.saturating_add(parameters.validity_after_us),
             queried_at,
             is_old_file_allowed,
+            message_written_at: None,
         }
     }
 
@@ -58,6 +61,21 @@ impl Deadlines {
             None => (self.queried_at)
                 .saturating_add(self.window_us.saturating_sub(self.margin_us).max(self.margin_us)),
         }
+    }
+
+    /// Returns whether a request that was signed at `created_at` must not be sent. The query shows no
+    /// rejections, so only the age of a message proves that the ledger still holds them.
+    pub fn is_request_late(&self, pending: Option<PendingRequests>, created_at: Micros) -> bool {
+        created_at >= self.compute_deadline(pending)
+            || (self.message_written_at)
+                .is_some_and(|time| self.is_file_too_old(created_at.saturating_sub(time)))
+    }
+
+    /// Sets and returns the time from which a message's age counts. The record of a rejection may be
+    /// older than `delivered_at`, if an earlier message had the same reference.
+    pub fn date_message(&mut self, delivered_at: Micros) -> Micros {
+        let renewal_interval_us = self.window_us / REJECTION_RENEWALS_PER_WINDOW;
+        *self.message_written_at.insert(delivered_at.saturating_sub(renewal_interval_us))
     }
 
     /// Returns how far a `CreDtTm` may be ahead. Under the default window it is a day, which covers

@@ -165,7 +165,7 @@ impl<'a, L: Ledger> Payer<'a, L> {
         let (row, result) = (self.list.rows[row_index].clone(), &mut self.results[row_index]);
         let (tag, earlier_requests) = (self.list.select_tag(&row, result), result.pending);
         *result = result.add_request(tag, self.deadlines.queried_at);
-        let deadline = self.deadlines.compute_deadline(earlier_requests);
+        let deadlines = self.deadlines;
         let (ledger, permits) = (self.ledger.clone(), self.signing_permits.clone());
         let payment = async move {
             let permit = permits.acquire().await.or(Err(StopReason::Interrupted))?;
@@ -173,7 +173,7 @@ impl<'a, L: Ledger> Payer<'a, L> {
             drop(permit);
             if permits.is_closed() {
                 Err(StopReason::Interrupted)
-            } else if id.created_at >= deadline {
+            } else if deadlines.is_request_late(earlier_requests, id.created_at) {
                 Err(StopReason::WindowEnded)
             } else {
                 Ok((id, ledger.submit_request(request).await))

@@ -159,11 +159,12 @@ impl Plan {
         .with_context(describe_failure)?;
         let queried_at = ledger.get_time();
         let ReferenceStatuses { window, statuses } = ledger.read_statuses(&list.rows).await?;
-        let deadlines =
+        let mut deadlines =
             Deadlines::new(window, ledger.get_parameters(), queried_at, options.allow_old_file);
         let delivered_at = (list.message.as_ref())
             .map(|message| deadlines.compute_earliest_delivery(message.created_at));
-        let written_at = modified_at.min(delivered_at.unwrap_or(Micros::MAX));
+        let written_at =
+            modified_at.min(delivered_at.map_or(Micros::MAX, |time| deadlines.date_message(time)));
         reconciliation
             .verify_settlements(ledger, &list, journal.as_ref(), &statuses, &deadlines, written_at)
             .await?;

@@ -166,6 +166,10 @@ impl<'a> ResultsReader<'a> {
                 .with_context(|| format!("height {height:?} or index {index:?} is not a number"))?;
             Ok(RowResult::from_earlier_settlement(None, position, None))
         };
+        let request_id = (!id.is_empty()).then(|| id.parse()).transpose()?;
+        let is_final = flag != 0
+            || (self.list.message.is_some()
+                && RowResult { request_id, ..RowResult::default() }.has_idempotent_request());
         let mut result = match status {
             "settled" => parse_settlement()?,
             "rejected" if code == Code::BatchConflict.to_string() && !height.is_empty() => {
@@ -174,7 +178,7 @@ impl<'a> ResultsReader<'a> {
                 result
             }
             "rejected" => match serde_json::from_value(code.into()) {
-                Ok(reason) if flag != 0 || self.list.is_final_rejection(reason) => {
+                Ok(reason) if is_final || self.list.is_final_rejection(reason) => {
                     RowResult { position, ..RowResult::from_rejection(reason) }
                 }
                 _ => RowResult::default(),
@@ -186,7 +190,7 @@ impl<'a> ResultsReader<'a> {
             }
             _ => bail!("status {status:?} is not the status of a row"),
         };
-        result.request_id = (!id.is_empty()).then(|| id.parse()).transpose()?;
+        result.request_id = request_id;
         let occurrence = parse_occurrence(reference).filter(|_| {
             self.list.batch_id.is_some() && hash_reference(reference) == reference_hash
         });

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use serde::Serialize;
+use wulan_client::tag_idempotent_nonce;
 use wulan_types::{EntryPosition, Micros, Refusal, Rejection, RequestId};
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
@@ -134,8 +135,14 @@ impl RowResult {
 
     /// Returns whether an entry has rejected the row so that no delivery of its message pays it.
     pub fn is_recorded_rejection(&self) -> bool {
-        matches!(self.code, Some(Code::Rejection(reason)) if reason.is_recordable())
+        matches!(self.code, Some(Code::Rejection(reason))
+            if reason.is_recordable() || self.has_idempotent_request())
             && self.position.is_some()
+    }
+
+    /// Only release 0.3.0 sent a transaction with that tag, and it reported every rejection as RJCT.
+    pub(crate) fn has_idempotent_request(&self) -> bool {
+        self.request_id.is_some_and(|id| id.nonce == tag_idempotent_nonce(id.nonce))
     }
 
     /// A request under a reference that is known to have settled could only pay again.

@@ -193,10 +193,10 @@ impl<L: Ledger> Run<L> {
         let (mut stop_reason, mut write_error) = (None, None);
         let indexes: Vec<_> = self.plan.list_unpaid_indexes().collect();
         let Plan { list, results, deadlines, .. } = &mut self.plan;
-        let conflict_indexes = Vec::from_iter((0..results.len()).filter(|&index| {
-            let result = &results[index];
-            list.message.is_some() && result.is_ledger_rejection() && result.position.is_none()
-        }));
+        let conflict_indexes = Vec::from_iter(
+            (0..results.len())
+                .filter(|&index| list.message.is_some() && results[index].is_ledger_rejection()),
+        );
         if !indexes.is_empty() || !conflict_indexes.is_empty() {
             let mut interrupt = std::pin::pin!(interrupt);
             let signal = Box::pin(interrupt.as_mut());

@@ -16,6 +16,10 @@ pub const NONCE_BYTES: usize = 8;
 /// reference: for a reference window, every request with this tag gets the same rejection.
 pub const FINAL_NONCE_TAG: u32 = u32::from_le_bytes(*b"last");
 
+/// A repeat of a final rejection is recorded again at most this often in a reference window, because
+/// a lookup visits every record of its key. So it may last for that fraction less than a window.
+pub const REJECTION_RENEWALS_PER_WINDOW: u64 = 32;
+
 /// The top byte of the encoded `created_at` if a nonce follows it.
 const NONCE_FLAG: u64 = 0x80 << 56;
 /// Exceeds every time whose top byte is free for the flag.

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 use wulan_types::{ChunkRange, CompactRequest, Micros};
 
+use super::rejections::RejectionKey;
 use super::stored::StoredPages;
 use super::{PaymentDigests, ReferenceExtents, ReferenceReads, ReferenceTable, StoredReferences};
 use crate::Ledger;
@@ -74,6 +75,11 @@ impl ReferencePrefetch {
                 if payment.may_be_stored {
                     reads.0.extend(pages.list_candidates(&payment.key, self.ledger_time));
                 }
+            }
+        }
+        for RejectionKey(rejection) in requests.iter().filter_map(RejectionKey::from_request) {
+            if let Some(pages) = self.stored.0.get(usize::from(rejection.bank)) {
+                reads.0.extend(pages.list_candidates(&rejection.key, self.ledger_time));
             }
         }
         PrefetchedBatch { stored: self.stored.0.iter().map(Arc::downgrade).collect(), payments }

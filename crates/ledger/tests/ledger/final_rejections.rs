@@ -13,7 +13,7 @@ fn create_payment(amount: u64, reference: &str) -> Operation {
     add_reference(create_transfer((0, 0), (1, 0), amount), reference, b"")
 }
 
-fn sign_final(fixture: &mut Fixture, key: KeyName, amount: u64, reference: &str) -> Request {
+pub fn sign_final(fixture: &mut Fixture, key: KeyName, amount: u64, reference: &str) -> Request {
     fixture.time += 1;
     let (created_at, nonce) = (fixture.time, FINAL_NONCE_TAG.into());
     let id = RequestId { terminal: fixture.get_key(key), created_at, nonce };
@@ -58,10 +58,25 @@ fn a_final_rejection_neither_takes_the_reference_nor_hides_a_settlement() {
 #[test]
 fn a_rejection_is_recorded_only_with_authority_capacity_and_a_commit() {
     let mut fixture = Fixture::with_reference_limits(WINDOW, 2);
+    fixture.ledger.set_rules_version(4);
     assert_eq!(run_final(&mut fixture, ("terminal", 1, 0), 0, "A"), Rejected(NotAuthorized));
     let request = sign_final(&mut fixture, TERMINAL, 0, "A");
     fixture.ledger.execute_block(fixture.height + 1, fixture.time, [request].iter()).unwrap();
     fixture.ledger.roll_back();
     assert_eq!(run_final(&mut fixture, TERMINAL, 1, "A"), Settled);
     assert_eq!(run_final(&mut fixture, TERMINAL, 0, "B"), Rejected(ReferenceTableFull));
+}
+
+/// Every lookup of a key visits all of its records.
+#[test]
+fn repeats_of_a_rejection_add_a_bounded_number_of_records() {
+    let mut fixture = Fixture::with_reference_limits(WINDOW, 10_000);
+    fixture.ledger.set_rules_version(4);
+    for _ in 0..2_000 {
+        fixture.time += WINDOW / 1_000;
+        assert_eq!(run_final(&mut fixture, TERMINAL, 0, "A"), Rejected(InvalidAmount));
+        assert!(fixture.ledger.get_reference_usage(0).held_count <= 32);
+    }
+    fixture.time += WINDOW - WINDOW / 32 - 1;
+    assert_eq!(run_final(&mut fixture, TERMINAL, 1, "A"), Rejected(InvalidAmount));
 }

@@ -10,6 +10,7 @@ use wulan_ledger::{
 };
 use wulan_types::*;
 
+use crate::final_rejections::sign_final;
 use crate::fixture::*;
 use crate::references::create_fixture_without_shares;
 
@@ -227,4 +228,21 @@ fn a_prefetch_that_precedes_an_eviction_or_an_installation_hides_no_reference() 
         let execution = fixture.ledger.execute_batches(6, fixture.time, batches).unwrap();
         assert_eq!(execution.entries[0].outcome, Outcome::AlreadySettled { height: 3, index: 0 });
     }
+}
+
+#[test]
+fn a_stored_rejection_is_prefetched() {
+    let (mut fixture, mut disk) = (Fixture::new(), Disk::default());
+    fixture.ledger.set_rules_version(4);
+    let mut requests = create_payments(&fixture, (1..PAGE_LENGTH).map(|number| (number, 1)));
+    requests.push(sign_final(&mut fixture, ("terminal", 0, 0), 0, "A"));
+    fixture.commit_requests(&requests);
+    disk.write_snapshot(&mut fixture.ledger);
+    fixture.commit_requests(&[]);
+    let requests = [(*sign_final(&mut fixture, ("terminal", 0, 0), 1, "A")).clone()];
+    let prefetched = disk.prefetch_requests(&mut fixture.ledger, &requests);
+    let batches = [(&requests[..], Some(&prefetched))].into_iter();
+    let entries = fixture.ledger.execute_batches(3, fixture.time, batches).unwrap().entries;
+    assert_eq!(entries[0].outcome, Outcome::Rejected(Rejection::InvalidAmount));
+    assert_eq!(fixture.ledger.get_reference_usage(0).held_count, PAGE_LENGTH);
 }

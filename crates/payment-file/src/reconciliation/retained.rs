@@ -119,8 +119,11 @@ impl Reconciliation {
                     record.result.is_ledger_rejection() && record.result.code != conflict_code
                 }) =>
             {
-                self.results[index] =
-                    RowResult { request_id: None, position: None, ..rejection.result }
+                self.results[index] = match rejection.result {
+                    // Only its request shows that it is final.
+                    result if result.has_idempotent_request() => result,
+                    result => RowResult { request_id: None, position: None, ..result },
+                }
             }
             Some(_) => bail!(
                 "line {}: reference {} has both a rejected transaction and one that may be paid, and this transaction may be either; check it with `wulan find-payment`, and remove it or give it a new reference",

@@ -12,7 +12,9 @@ use rand_chacha::ChaCha8Rng;
 use tokio::time::advance;
 use wulan_client::{Client, ClientOptions, Cluster};
 use wulan_payment_file::iso20022::{AccountMap, read_message};
-use wulan_payment_file::{ClusterLedger, Report, RerunOptions, RowStatus, Run, RunError};
+use wulan_payment_file::{
+    ClusterLedger, Report, RerunOptions, RowStatus, Run, RunError, StopReason,
+};
 use wulan_types::testing::TestCluster;
 
 use crate::harness::Harness;
@@ -70,9 +72,21 @@ impl Scenario<'_> {
         name: &str,
         transactions: &[Transaction],
     ) -> Option<Report> {
+        self.deliver_dated_message(name, transactions, self.get_time()).await
+    }
+
+    fn get_time(&self) -> jiff::Timestamp {
+        self.harness.ledger.0.lock().get_system_time().try_into().unwrap()
+    }
+
+    async fn deliver_dated_message(
+        &mut self,
+        name: &str,
+        transactions: &[Transaction],
+        created_at: jiff::Timestamp,
+    ) -> Option<Report> {
         let Self { harness, offline_ledger, event_counts } = self;
-        let now = harness.ledger.0.lock().get_system_time().try_into().unwrap();
-        harness.write_file(name, format_message(transactions, now));
+        harness.write_file(name, format_message(transactions, created_at));
         harness.write_file("map.csv", "identifier,account\nAAAADEFF,0-1\nBBBBFRPP,1-1\n");
         let account_map = AccountMap::read_file(&harness.get_path("map.csv")).unwrap();
         let (path, mut options) = (harness.get_path(name), RerunOptions::default());
@@ -92,6 +106,12 @@ impl Scenario<'_> {
                 return None;
             }
         }
+    }
+
+    async fn assert_rejection(&mut self, name: &str, amount: u64) {
+        let report = self.deliver_message(name, &[(0, amount)]).await.unwrap();
+        let text = std::fs::read_to_string(report.status_report_path.unwrap()).unwrap();
+        assert!(text.contains("<TxSts>RJCT<"), "{name} is not rejected: {text}");
     }
 
     fn count_settlements(&self, (number, amount): Transaction) -> usize {
@@ -184,4 +204,52 @@ async fn a_conflict_is_not_paid_at_another_path_once_its_reference_is_free() {
         advance(WINDOW * 2 / 3).await;
     }
     assert_eq!(scenario.harness.compute_paid_total(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_paused_delivery_sends_nothing_after_the_rejection_has_expired() {
+    let (offline_ledger, event_counts) = (&create_offline_ledger(), &mut BTreeMap::new());
+    let mut scenario = Scenario { harness: Harness::new(None), offline_ledger, event_counts };
+    let created_at = scenario.get_time();
+    scenario.assert_rejection("a.xml", 9_000).await;
+    scenario.harness.ledger.0.lock().max_amount = u64::MAX;
+    advance(WINDOW * 2 / 3).await;
+    scenario.harness.ledger.0.lock().signing_delay = WINDOW / 2;
+    let report = scenario.deliver_dated_message("b.xml", &[(0, 9_000)], created_at).await.unwrap();
+    assert_eq!(scenario.harness.compute_paid_total(), 0);
+    assert!(matches!(report.stop_reason, Some(StopReason::WindowEnded)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_rejection_that_release_0_3_0_reported_is_final() {
+    let (offline_ledger, event_counts) = (&create_offline_ledger(), &mut BTreeMap::new());
+    let mut scenario = Scenario { harness: Harness::new(None), offline_ledger, event_counts };
+    let results = include_str!("../samples/version-3/suspended.xml.results.csv");
+    scenario.harness.write_file("a.xml.results.csv", results);
+    for (name, amount) in [("a.xml", 1), ("a.xml", 1), ("a.xml", 2), ("a.xml", 2), ("b.xml", 1)] {
+        scenario.assert_rejection(name, amount).await;
+    }
+}
+
+/// Delivers to `names` a transaction that was rejected at `a.xml` without a record in the ledger.
+async fn repeat_rejection_of_rules_version_3(names: &[&str]) {
+    let (offline_ledger, event_counts) = (&create_offline_ledger(), &mut BTreeMap::new());
+    let mut scenario = Scenario { harness: Harness::new(None), offline_ledger, event_counts };
+    scenario.assert_rejection("a.xml", 9_000).await;
+    scenario.harness.ledger = ModelLedger::new(0);
+    scenario.harness.ledger.0.lock().max_amount = u64::MAX;
+    for name in names {
+        scenario.assert_rejection(name, 9_000).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rerun_records_a_rejection_of_rules_version_3() {
+    repeat_rejection_of_rules_version_3(&["a.xml", "b.xml"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "b.xml is not rejected")]
+async fn a_rejection_of_rules_version_3_is_final_without_a_rerun() {
+    repeat_rejection_of_rules_version_3(&["b.xml"]).await;
 }

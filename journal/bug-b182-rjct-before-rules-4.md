@@ -1,0 +1,9 @@
+# B182: An RJCT from before rules version 4 is paid at another path (partly fixed)
+
+- **Found by** a model that tested the fix of K8 and had not written it.
+- **Symptom:** After the activation, a second delivery without the results paid a transaction that had got RJCT before it.
+- **Cause:** Rules version 3 records no rejection, and a rerun assumed that any rejection with a position was recorded.
+- **Fix:** Every rerun records all of its message's earlier rejections, by requests for an amount of zero.
+- **Open:** A delivery to another path still pays before the activation, or before that rerun. Version 3 blocks must execute unchanged, so the ledger's state is the same as for a first delivery, which must be paid. Refusing messages from before the activation was not implemented: no header or query gives a terminal its certified time, and a sound limit would refuse every new message for a day, because `CreDtTm` may be that far ahead. The exposure ends one window after the activation.
+- **Cost:** A rerun sends one request for each rejected transaction. Another path reports a rejection that was recorded so as `invalid_amount`.
+- **Test:** `deliveries::a_rerun_records_a_rejection_of_rules_version_3`. `a_rejection_of_rules_version_3_is_final_without_a_rerun` is expected to fail.
