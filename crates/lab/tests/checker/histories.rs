@@ -45,7 +45,8 @@ fn reports_a_request_ordered_before_one_that_was_already_answered() {
     let mut order = fixture.order.clone();
     let late_request = order[30].remove(0);
     let late_created_at = late_request.1.id.created_at;
-    order[5].push(late_request);
+    // The ledger executes no request over 2 s before its creation.
+    order[15].push(late_request);
     let mut history = fixture.execute_order(&order, |_, _| {});
     for record in history.requests.iter_mut().filter(|record| record.created_at == late_created_at)
     {
