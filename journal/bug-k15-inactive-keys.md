@@ -10,3 +10,5 @@
   nobody could certify. A change now counts until its epoch has ended.
 - **Cost.** After such a replacement, the ledger stalls until the member starts with its new keys.
 - **Tests.** `suspended_member_that_never_starts_blocks_no_other_replacement`.
+- **The simulator's check** still excluded a suspended bank at once, so seed 1204010972 at n = 4 failed on a correct rejection. It now counts keys
+  until their adoption, and also fails if a replacement is applied beside f such keys. The plan is `replacement-beside-unadopted-keys.json`.

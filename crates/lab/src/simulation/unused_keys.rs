@@ -23,8 +23,10 @@ impl UnusedKeys {
         bank: ReplicaId,
         rules_version: RulesVersion,
     ) -> Vec<ReplicaId> {
-        let is_exempt =
-            |id| id == bank || (rules_version >= 4 && self.is_suspended.get(&id) == Some(&true));
+        // The keys of a suspended bank count until an epoch has adopted them.
+        let is_excluded =
+            |id| self.is_suspended.get(&id) == Some(&true) && self.lane_positions[&id] != u64::MAX;
+        let is_exempt = |id| id == bank || (rules_version >= 4 && is_excluded(id));
         self.lane_positions.keys().copied().filter(|&id| !is_exempt(id)).collect()
     }
 
@@ -46,6 +48,14 @@ impl UnusedKeys {
                 (ConsortiumAction::ReplaceKeys(keys), Outcome::Applied)
                     if keys.replica.is_some() =>
                 {
+                    // An adopted key may have signed a rejoin, which a block does not show.
+                    let mut members = self.list_blocking_members(keys.bank, rules_version);
+                    members.retain(|id| self.lane_positions[id] == u64::MAX);
+                    require!(
+                        members.len() < fault_bound,
+                        "applied new keys of {} before the adoption of those of {members:?}",
+                        keys.bank
+                    );
                     self.lane_positions.insert(keys.bank, u64::MAX);
                 }
                 (
@@ -53,6 +63,10 @@ impl UnusedKeys {
                     Outcome::Rejected(Rejection::TooManyKeyChanges),
                 ) => {
                     let members = self.list_blocking_members(keys.bank, rules_version);
+                    wulan_types::mark_coverage(
+                        "unadopted_keys_of_suspended_bank_block_replacement",
+                        members.iter().any(|id| self.is_suspended.get(id) == Some(&true)),
+                    );
                     require!(
                         members.len() >= fault_bound,
                         "rejected new keys of {} as too_many_key_changes, but only the keys of {members:?} are unused",
