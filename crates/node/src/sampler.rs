@@ -45,6 +45,7 @@ impl Sampler {
             sync_us: statistics.sync_us,
             clock_offset_us: get_unix_time() as i64 - self.clock.get_time() as i64,
             is_disk_full: statistics.is_disk_full,
+            awaits_pruning: self.storage.awaits_pruning(),
         })]);
     }
 

@@ -100,11 +100,10 @@ impl Workers {
             Ok(STEP_INTERVAL)
         })?);
         if storage.config.retention_bytes.is_some() {
-            let run_step = |storage: &Storage| storage.pruner.prune_oldest();
             others.push(start_worker(
                 "wulan-prune",
                 "cannot prune; the history is kept",
-                run_step,
+                Storage::run_pruner_step,
             )?);
         }
         if storage.archive.is_some() {
@@ -131,7 +130,8 @@ fn run_allocator_step(storage: &Storage) -> io::Result<bool> {
         storage.allocator.delete_recycled_segments()?;
     }
     // The log thread retries a spare that it cannot do without, and reports that failure.
-    storage.allocator.prepare_spare().map(|()| false)
+    storage.allocator.prepare_spare()?;
+    storage.reserve_start_space().map(|()| false)
 }
 
 fn run_indexer_step(storage: &Storage) -> io::Result<bool> {

@@ -45,6 +45,7 @@ mod segment_scan;
 mod segment_writer;
 mod shares;
 mod snapshots;
+mod start_space;
 mod storage;
 mod stored_payloads;
 mod tracker;

@@ -92,7 +92,7 @@ impl Recovery {
         let last_segment = storage.layout.find_last_segment(replay_segment)?;
         storage.usage.set_active_segment(last_segment.unwrap_or(replay_segment));
         storage.usage.measure_live_bytes(replay_segment)?;
-        if let Err(error) = storage.pruner.free_disk_space() {
+        if let Err(error) = storage.free_start_space() {
             tracing::error!(%error, "cannot prune; the history is kept");
         }
         Ok(Self {

@@ -17,6 +17,8 @@ pub(crate) struct DiskUsage {
     live_bytes: AtomicU64,
     active_segment: AtomicU64,
     is_disk_full: AtomicBool,
+    /// The disk counts as full meanwhile, whatever the reserve.
+    awaits_pruning: AtomicBool,
 }
 
 impl DiskUsage {
@@ -28,6 +30,7 @@ impl DiskUsage {
             live_bytes: AtomicU64::new(0),
             active_segment: AtomicU64::new(0),
             is_disk_full: AtomicBool::new(false),
+            awaits_pruning: AtomicBool::new(false),
         }
     }
 
@@ -78,13 +81,27 @@ impl DiskUsage {
         Ok(())
     }
 
+    pub fn awaits_pruning(&self) -> bool {
+        self.awaits_pruning.load(Relaxed)
+    }
+
+    pub fn set_awaits_pruning(&self, awaits_pruning: bool) -> io::Result<()> {
+        self.awaits_pruning.store(awaits_pruning, Relaxed);
+        self.measure_free_space().map(drop)
+    }
+
+    /// Returns the free bytes and the size of the reserve.
+    pub fn measure_disk(&self) -> io::Result<(u64, u64)> {
+        let status = rustix::fs::statvfs(&self.layout.root).with_path(&self.layout.root)?;
+        let [free_bytes, disk_bytes] =
+            [status.f_bavail, status.f_blocks].map(|count| count.saturating_mul(status.f_frsize));
+        Ok((free_bytes, self.config.get_reserve_bytes(disk_bytes)))
+    }
+
     /// Updates [`Self::is_disk_full`], and returns the free bytes beyond the reserve.
     pub fn measure_free_space(&self) -> io::Result<u64> {
-        let status = rustix::fs::statvfs(&self.layout.root).with_path(&self.layout.root)?;
-        let free_bytes = status.f_bavail.saturating_mul(status.f_frsize);
-        let reserve_bytes =
-            self.config.get_reserve_bytes(status.f_blocks.saturating_mul(status.f_frsize));
-        let is_disk_full = free_bytes < reserve_bytes;
+        let (free_bytes, reserve_bytes) = self.measure_disk()?;
+        let is_disk_full = free_bytes < reserve_bytes || self.awaits_pruning();
         if self.is_disk_full.swap(is_disk_full, Relaxed) != is_disk_full {
             tracing::warn!(
                 is_disk_full,
@@ -93,6 +110,6 @@ impl DiskUsage {
                 "free disk space crossed the reserve"
             );
         }
-        Ok(free_bytes.saturating_sub(reserve_bytes))
+        Ok(if is_disk_full { 0 } else { free_bytes - reserve_bytes })
     }
 }

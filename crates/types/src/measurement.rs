@@ -143,6 +143,9 @@ pub struct Environment {
     /// Unix time minus the driver's monotonic time.
     pub clock_offset_us: i64,
     pub is_disk_full: bool,
+    /// Whether the process has started on a full disk, and may store nothing until it has pruned.
+    #[serde(default)]
+    pub awaits_pruning: bool,
 }
 
 impl Environment {

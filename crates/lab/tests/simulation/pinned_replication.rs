@@ -87,8 +87,9 @@ fn rebuild_of_a_long_epoch_searches_for_its_pin_once() {
     let policy = Policy::FixedWith(ProtocolKind::Pbft, Replication::Coded);
     let mut plan = create_plan(4, policy, 40 * SECOND);
     plan.scenario.phases[0].rate = Rate::Constant(100.0);
+    plan.scenario.request_bytes = 1_024;
     plan.parameters.epoch_duration_us = 20 * SECOND;
-    plan.config.history_fill_bytes_per_s = plan.config.min_history_fill_bytes_per_s;
+    plan.config.history_fill_bytes_per_s = 4_000_000;
     add_disruption(&mut plan, 25 * SECOND..26 * SECOND, create_fault(FaultKind::Wipe, &[2]));
     let statuses = record_statuses(&plan, 2, |_| {});
     let backlogs: Vec<_> = statuses.iter().map(|status| status.payload_backlog_blocks).collect();

@@ -200,8 +200,11 @@ impl Replica {
             PeerMessage::Probe(_) => context.peers.get_peer_mut(from).probed_at = now,
             // The handshake may need peers whose keys are new.
             PeerMessage::KeyChanges(changes) => self.handle_key_changes(from, &changes),
-            // Nothing may reach the disk before the handshake has judged it.
-            _ if self.membership.is_starting() => {}
+            // Nothing may reach the disk before the handshake has judged it. Peers copy from a replica
+            // that waits to prune.
+            _ if self.membership.is_starting()
+                && !(context.environment.awaits_pruning
+                    && matches!(message, PeerMessage::TransferRequest { .. })) => {}
             PeerMessage::Upgrade(message) => self.handle_upgrade_message(author, message),
             PeerMessage::HeaderSignature(signature) => match &mut self.upgrade {
                 Some(upgrade) => upgrade.add_signature(from, signature),
