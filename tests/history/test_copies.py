@@ -100,3 +100,27 @@ def test_audit_reports_lost_copies(tmp_path):
         audit = cluster.run_command(0, "audit")
     assert audit.returncode == 5
     assert json.loads(audit.stdout)["missing_copy_count"] > 0
+
+
+def test_margin_counts_unannounced_pruning_between_similar_retentions(tmp_path):
+    """Three of seven shards remain, and a payload needs all three."""
+    with Cluster(tmp_path, 7, "fixed:pbft:coded") as cluster:
+        for member in cluster.members:
+            rate = 1_000 if member in (0, 1, 6) else 0
+            cluster.write_config(member, fill_bytes_per_s=rate, archive_start_height=2, **ARCHIVE)
+        cluster.start_replicas(cluster.members)
+        archive_first_payments(cluster, [2, 3, 4, 5])
+        height = cluster.get_status(0)["certified_height"]
+        cluster.pay_until(
+            "the later blocks are the majority",
+            lambda: cluster.get_status(0)["certified_height"] > 2 * height,
+        )
+        for member in (2, 3, 4, 5):
+            restart_member(cluster, member, archive_start_height=height, **ARCHIVE)
+        cluster.wait_until("the margin is 0", lambda: cluster.get_status(0)["fault_margin"] >= 0)
+        for _ in range(100):
+            assert cluster.get_status(0)["fault_margin"] <= 0
+            time.sleep(0.1)
+        for member in (0, 1, 6):
+            restart_member(cluster, member, archive_start_height=2, **ARCHIVE)
+        cluster.wait_for_full_margin()
