@@ -12,7 +12,12 @@ This replaced a marker in the manifest, which covered only [a start without spac
 
 **Cost and limits.** A healthy member that pruned may be the one that shows `missing_payloads`. Beside exactly f long retentions, a member that claims to be one more makes up to
 f + 1 count until they have tried to copy, and a liar can repeat that. Between similar retentions the f longest are exempt, since any liar could otherwise do so in any cluster that prunes.
-With f above 1, the margin can then be too high for the oldest blocks of those members.
 
-**Tests.** `test_margin_waits_for_the_copies_of_what_was_pruned_early`, `retention_tests::pruning_before_the_copies_counts_as_faults_until_they_are_made`,
+**Seven members.** A testing model showed that this exemption overstated the margin: 1 instead of 0 after four members had pruned. The manifest now records what was pruned
+regardless of the limit: by an earlier release, or into an archive. The claims carry that height, and the side that lacks the copies counts at least once for each such member.
+After an upgrade, a liar can thus make more than one count until the others have tried to copy, and repeat that until they have pruned those blocks.
+The exemption remains for blocks that all but f members had released before one of them extended its retention.
+
+**Tests.** `test_margin_counts_unannounced_pruning_between_similar_retentions`, `retention_tests::unannounced_pruning_counts_in_full_between_similar_retentions`,
+`test_margin_waits_for_the_copies_of_what_was_pruned_early`, `retention_tests::pruning_before_the_copies_counts_as_faults_until_they_are_made`,
 `retention_tests::false_retention_beside_similar_ones_counts_once_and_an_empty_disk_not_at_all`.

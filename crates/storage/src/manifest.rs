@@ -69,7 +69,8 @@ pub(crate) struct Manifest {
     pub max_batch_distance: u64,
     /// The `durable_height` of disk format 3 or earlier, which did not measure that distance.
     pub unmeasured_height: Height,
-    /// Replaces a lower `pruning_limit` at a start that has no space to write.
+    /// The limit of an earlier release, which reserved no space for a start. Until the replica has set
+    /// its own, it replaces a lower `pruning_limit` at a start that has no space to write.
     pub emergency_pruning_limit: Height,
     /// The archive has had at least this many writes of payloads.
     pub archive_write_count: u64,
@@ -81,6 +82,8 @@ pub(crate) struct Manifest {
     /// complete height. The copies between them were stored once, so an audit expects them.
     pub lost_copy_heights: [Height; 2],
     pub max_copied_heights: [Height; 2],
+    /// Lower heights were pruned regardless of `pruning_limit`, for example into an archive.
+    pub unannounced_height: Height,
 }
 
 fn get_manifest_path(root: &Path) -> PathBuf {
@@ -122,6 +125,7 @@ impl Manifest {
     /// Fills in what disk formats 1 to 3 did not record.
     fn migrate_to_version_4(&mut self, config: &StorageConfig) {
         self.unmeasured_height = self.durable_height;
+        self.unannounced_height = self.oldest_height;
         // Their limit ignored the copies that peers have yet to make. A start without space has no other.
         self.emergency_pruning_limit = self.pruning_limit.replace(0).unwrap_or(Height::MAX);
         // They wrote to an archive only under a retention.

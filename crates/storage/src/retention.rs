@@ -142,6 +142,9 @@ impl Pruner {
             |manifest| {
                 manifest.first_segment = plan.first_segment;
                 manifest.oldest_height = plan.oldest_height;
+                if archive.is_some() || (is_emergency && previous.emergency_pruning_limit > 0) {
+                    manifest.unannounced_height = plan.oldest_height;
+                }
                 manifest.settled_bytes = usage.get_settled_bytes().saturating_sub(pruned_bytes);
                 Ok(())
             },

@@ -309,12 +309,13 @@ impl Store for Storage {
     }
 
     fn set_pruning_limit(&self, height: Height) -> io::Result<()> {
+        self.manifest.stage_change(|manifest| manifest.emergency_pruning_limit = 0);
         self.manifest
             .set_height(height, |manifest| manifest.pruning_limit.get_or_insert(Height::MAX))
     }
 
-    fn set_emergency_pruning_limit(&self, height: Height) -> io::Result<()> {
-        self.manifest.set_height(height, |manifest| &mut manifest.emergency_pruning_limit)
+    fn get_unannounced_height(&self) -> Height {
+        self.manifest.get_manifest().unannounced_height.min(self.get_oldest_height())
     }
 
     fn update_held_heights(

@@ -178,9 +178,9 @@ pub trait Store: Send + Sync {
     /// Keeps the blocks above `height`, here or in the archive, also on a full disk.
     fn set_pruning_limit(&self, height: Height) -> io::Result<()>;
 
-    /// Sets the limit for a start that must prune before it can run and announce a release.
-    fn set_emergency_pruning_limit(&self, _height: Height) -> io::Result<()> {
-        Ok(())
+    /// Returns the height below which blocks are gone whose release the peers have not permitted.
+    fn get_unannounced_height(&self) -> Height {
+        0
     }
 
     /// Keeps the blocks from each member's height on while they take at most half of the space that

@@ -15,6 +15,8 @@ pub(crate) const MAX_CLAIMED_GAPS: usize = 64;
 pub struct Holdings {
     /// It has pruned the blocks below this height.
     pub oldest_height: Height,
+    /// Below this height it has done so without waiting for the other members.
+    pub unannounced_height: Height,
     /// Its retention would prune the blocks below this height.
     pub released_height: Height,
     /// The lowest retained height of which it still fetches the block or a payload.

@@ -72,6 +72,7 @@ pub(crate) struct Custody {
     oldest_height: Option<Height>,
     /// What the retention would have pruned, if the other members did not need it.
     released_height: Height,
+    unannounced_height: Height,
     /// Only spare disk space keeps lower blocks, so lacking a part of them is no fault.
     first_owed_height: Height,
     holds: Holds,
@@ -136,6 +137,7 @@ impl Custody {
             absent_heights: RangeInclusiveSet::new(),
             oldest_height: None,
             released_height: 0,
+            unannounced_height: 0,
             first_owed_height: 1,
             holds: Holds::default(),
             replacements: chain.custody.get_replacements().clone(),

@@ -128,7 +128,7 @@ impl Claims<'_> {
     }
 
     /// Returns whether this member counts as a fault for blocks that too many members have pruned
-    /// before the others had copied them, as an earlier release or a start without space does. Either
+    /// before the others had copied them, as an earlier release or a dropped archive does. Either
     /// side may lie, so the smaller one counts: those that pruned beyond the spare shares, or those
     /// that lack the copies.
     pub fn is_faulty_for_early_pruning(
@@ -150,18 +150,22 @@ impl Claims<'_> {
             let claims = self.list_known_claims().filter(|(_, claim)| is_member(claim));
             Vec::from_iter(claims.map(|(id, _)| id).skip(skipped_count))
         };
+        let lacks_copies = |claim: &Holdings| get_first(claim) < heights.end;
         // Between similar retentions, the f longest always lack such copies. One liar must not make
-        // them all count.
+        // them all count. Yet each member that has pruned without waiting can have cost a share.
+        let unannounced_count =
+            list_members(&|claim| claim.unannounced_height > heights.start, 0).len();
         let exempt_count = match are_retentions_unequal(heights.clone(), latest_height) {
             true => 0,
-            false => self.context.get_committee().get_fault_bound(),
+            false => (self.context.get_committee().get_fault_bound())
+                .min(list_members(&lacks_copies, unannounced_count).len()),
         };
         let sides = [
             list_members(
                 &|claim| claim.oldest_height > heights.start,
                 self.count_spare_shares(mode),
             ),
-            list_members(&|claim| get_first(claim) < heights.end, exempt_count),
+            list_members(&lacks_copies, exempt_count),
         ];
         sides
             .iter()
@@ -266,28 +270,7 @@ impl ReleaseLog {
         let index = claim_times.len() - context.get_committee().get_threshold(Threshold::Handshake);
         let announced_height =
             self.find_height(*claim_times.select_nth_unstable(index).1, CLAIM_DELAY);
-        self.compute_limit(claims, state, certified_height, announced_height)
-    }
-
-    /// Returns what the limit would be if this replica had announced the release of all its blocks.
-    pub fn compute_emergency_limit(
-        &self,
-        claims: &Claims,
-        state: &CustodyState,
-        certified_height: Height,
-    ) -> Option<Height> {
-        let own = &Holdings { released_height: certified_height + 1, ..claims.own.clone() };
-        self.compute_limit(&Claims { own, ..*claims }, state, certified_height, own.released_height)
-    }
-
-    fn compute_limit(
-        &self,
-        claims: &Claims,
-        state: &CustodyState,
-        certified_height: Height,
-        announced_height: Height,
-    ) -> Option<Height> {
-        let (context, committee) = (claims.context, claims.context.get_committee());
+        let committee = context.get_committee();
         let list_peers = || context.keyring.get_peers().map(|id| (id, context.peers.get_peer(id)));
         if self.awaits_claims(context) {
             return self.initial_limit;

@@ -99,21 +99,6 @@ fn new_data_directory_prunes_nothing_before_it_knows_the_claims() {
     assert_eq!([get_limit(0), get_limit(500)], [Some(0), None]);
 }
 
-#[test]
-fn start_without_disk_space_may_prune_only_spare_shares() {
-    for (other_release_count, expected) in [(1, LATEST_HEIGHT), (2, 0)] {
-        let (mut fixture, mut releases) =
-            (Fixture::new(1 + other_release_count), ReleaseLog::new(0));
-        fixture.holdings[0].released_height = 1;
-        releases.record_height(0, 1);
-        let (state, claims) = (fixture.state.clone(), fixture.receive_claims(5 * SECOND));
-        assert_eq!(
-            releases.compute_emergency_limit(&claims, &state, LATEST_HEIGHT),
-            Some(expected)
-        );
-    }
-}
-
 /// The last `pruned_count` members have pruned without waiting, and the others retain from `first_height`.
 fn create_early_pruning(pruned_count: usize, first_height: Height) -> Fixture {
     let mut fixture = Fixture::new(0);
@@ -165,24 +150,20 @@ fn false_retention_beside_similar_ones_counts_once_and_an_empty_disk_not_at_all(
     assert_eq!(count_early_pruning_faults(&mut fixture), 0);
 }
 
-/// Each holder of a batch stores its emergency limit while no member has released a block.
 #[test]
-#[should_panic(expected = "the remaining shares do not survive f lost disks")]
-fn concurrent_starts_without_disk_space_prune_only_spare_shares() {
-    let keeps_share = |&own_id: &ReplicaId| {
-        let (mut fixture, mut releases) = (Fixture::new(0), ReleaseLog::new(0));
-        fixture.context.keyring.own_id = own_id;
-        releases.record_height(0, 1);
-        let (state, claims) = (fixture.state.clone(), fixture.receive_claims(5 * SECOND));
-        releases.compute_emergency_limit(&claims, &state, LATEST_HEIGHT).unwrap() == 0
-    };
-    let context = create_context();
-    let committee = context.get_committee();
-    let share_count = (0..committee.get_holder_count() as ReplicaId).filter(keeps_share).count();
-    assert!(
-        share_count > committee.get_fault_bound(),
-        "the remaining shares do not survive f lost disks: share_count is {share_count}"
-    );
+fn unannounced_pruning_counts_in_full_between_similar_retentions() {
+    for (pruned_count, expected) in [(2, 0), (3, 1), (5, 3), (6, 4), (7, 0)] {
+        // The members with the two spare shares have announced their release.
+        let mut fixture = create_early_pruning(pruned_count, 850);
+        fixture.update_claims(10 - pruned_count..8, |claim| {
+            claim.unannounced_height = RELEASED_HEIGHT
+        });
+        assert_eq!(
+            count_early_pruning_faults(&mut fixture),
+            expected,
+            "{pruned_count} have pruned"
+        );
+    }
 }
 
 #[test]

@@ -135,6 +135,7 @@ impl Custody {
             .filter(|_| !context.environment.is_disk_full);
         shortfall.holdings = Holdings {
             oldest_height,
+            unannounced_height: self.unannounced_height,
             released_height: self.released_height,
             needed_height,
             held_height: held_heights.fold(needed_height, Height::min).max(self.released_height),

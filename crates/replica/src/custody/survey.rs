@@ -18,9 +18,8 @@ const SURVEY_INTERVAL: Micros = SECOND;
 const EPOCH_SEARCH_INTERVAL: Micros = 5 * SECOND;
 
 pub(crate) struct Survey {
-    /// These three are `None` while they are unknown, so that the stored values stay.
+    /// These two are `None` while they are unknown, so that the stored values stay.
     pruning_limit: Option<Height>,
-    emergency_limit: Option<Height>,
     complete_heights: Option<CompleteHeights>,
     /// See [`Store::set_copy_bounds`] for these two.
     first_copied_height: Height,
@@ -40,6 +39,7 @@ pub(crate) struct SurveyResult {
     is_archive_unavailable: bool,
     oldest_height: Height,
     released_height: Height,
+    unannounced_height: Height,
     complete_heights: CompleteHeights,
     first_copied_height: Height,
     last_batch_epochs: Vec<(ReplicaId, Epoch)>,
@@ -65,7 +65,6 @@ impl Survey {
     pub fn run_survey(self, store: &dyn Store) -> io::Result<Option<SurveyResult>> {
         let held_heights = store.update_held_heights(&self.held_heights)?;
         self.pruning_limit.map_or(Ok(()), |height| store.set_pruning_limit(height))?;
-        self.emergency_limit.map_or(Ok(()), |height| store.set_emergency_pruning_limit(height))?;
         if let Some(heights) = self.complete_heights {
             store.set_copy_bounds(self.first_copied_height, self.lost_copy_heights);
             store.set_complete_heights(heights)?;
@@ -80,6 +79,7 @@ impl Survey {
             is_archive_unavailable: was_unavailable || store.is_archive_unavailable(),
             oldest_height: store.get_oldest_height(),
             released_height: store.get_released_height(),
+            unannounced_height: store.get_unannounced_height(),
             complete_heights: store.get_complete_heights(),
             first_copied_height: store.get_first_copied_height(),
             last_batch_epochs: (self.unheard_peers.iter())
@@ -117,10 +117,6 @@ impl Custody {
             pruning_limit: shortfall.map_or(self.releases.initial_limit, |shortfall| {
                 let claims = Claims { context, own: &shortfall.holdings };
                 self.releases.compute_pruning_limit(&claims, &chain.custody, certified_height)
-            }),
-            emergency_limit: shortfall.and_then(|shortfall| {
-                let claims = Claims { context, own: &shortfall.holdings };
-                self.releases.compute_emergency_limit(&claims, &chain.custody, certified_height)
             }),
             complete_heights: shortfall.map(|shortfall| shortfall.complete_heights),
             first_copied_height: self.first_copied_height,
@@ -166,6 +162,7 @@ impl Custody {
         self.unarchived_height = result.unarchived_height;
         self.is_archive_unavailable = result.is_archive_unavailable;
         self.released_height = released_height;
+        self.unannounced_height = result.unannounced_height;
         self.releases.record_height(context.now, released_height);
         for run in std::mem::take(&mut self.absent_heights) {
             absent_heights.gaps(&run).for_each(|filled| self.add_filled_heights(state, filled));

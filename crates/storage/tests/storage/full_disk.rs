@@ -69,19 +69,44 @@ fn a_new_retention_frees_a_disk_without_one_free_byte() {
 }
 
 #[test]
-fn start_without_space_prunes_up_to_the_emergency_limit() {
+fn start_without_space_waits_for_the_pruning_limit() {
     let Some(directory) = enter_small_disk() else { return };
     let mut harness = Harness::open(&directory, &create_config(1 << 20));
     harness.append_blocks(&Chain::new(10_000), 1..=400);
     harness.store.set_pruning_limit(0).unwrap();
-    harness.store.set_emergency_pruning_limit(200).unwrap();
     harness.commit_snapshot(390);
     drop(harness);
     let config = StorageConfig { retention_bytes: Some(4 << 20), ..create_config(1 << 20) };
-    assert_eq!(Harness::open(&directory, &config).store.get_oldest_height(), 1);
+    assert!(!Harness::open(&directory, &config).store.awaits_pruning());
 
     fill_disk(&directory);
-    assert!((2..=201).contains(&Harness::open(&directory, &config).store.get_oldest_height()));
+    assert!(Harness::open(&directory, &config).store.awaits_pruning());
+    let harness = Harness::open(&directory, &config);
+    assert!(harness.store.awaits_pruning() && harness.store.get_statistics().is_disk_full);
+    assert!(harness.store.get_released_height() > 200);
+    assert_eq!(harness.store.get_oldest_height(), 1);
+
+    harness.store.set_pruning_limit(200).unwrap();
+    wait_until(|| !harness.store.awaits_pruning() && directory.join("start-space").exists());
+    assert!((2..=201).contains(&harness.store.get_oldest_height()));
+}
+
+/// An earlier release has reserved no space, so this start cannot ask its peers.
+#[test]
+#[should_panic(expected = "pruned without the peers' permission")]
+fn upgrade_without_space_prunes_nothing_before_it_has_the_claims() {
+    let Some(directory) = enter_small_disk() else { return };
+    crate::harness::copy_directory(&crate::format::get_sample_path(1), &directory);
+    fill_disk(&directory);
+    let config = StorageConfig { retention_bytes: Some(1), ..create_config(1 << 20) };
+    let recovery =
+        wulan_storage::Recovery::open_directory(&directory, crate::chain::CLUSTER_ID, 0, config)
+            .unwrap();
+    assert_eq!(
+        recovery.get_store().get_oldest_height(),
+        256,
+        "pruned without the peers' permission"
+    );
 }
 
 #[test]
