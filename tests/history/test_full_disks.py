@@ -42,6 +42,8 @@ def test_start_on_a_full_disk_prunes_only_what_the_others_can_spare(tmp_path):
         start_on_full_disk(cluster, 2)
         cluster.wait_until("member 2 is ready", lambda: cluster.get_status(2).get("is_ready"))
         assert cluster.get_oldest_height(2) > height
+        # It must keep the next payments for member 3, and a second full disk would exceed f.
+        os.remove(f"/proc/{cluster.processes[2].pid}/cwd/data/filler")
 
         start_on_full_disk(cluster, 3)
         for _ in range(50):

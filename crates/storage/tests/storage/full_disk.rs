@@ -95,7 +95,8 @@ fn start_without_space_waits_for_the_pruning_limit() {
 #[test]
 #[should_panic(expected = "pruned without the peers' permission")]
 fn upgrade_without_space_prunes_nothing_before_it_has_the_claims() {
-    let Some(directory) = enter_small_disk() else { return };
+    // The parent gets `None` only after the child has panicked as expected.
+    let directory = enter_small_disk().expect("the child has pruned without the peers' permission");
     crate::harness::copy_directory(&crate::format::get_sample_path(1), &directory);
     fill_disk(&directory);
     let config = StorageConfig { retention_bytes: Some(1), ..create_config(1 << 20) };
