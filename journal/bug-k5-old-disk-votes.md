@@ -13,7 +13,7 @@
 - **A late vote** is compared with the log as it was at the start, and with the first 16,384 votes of the process. The first fix asked the running
   instance, which accepted any vote of an epoch that it had entered or passed. Votes are recorded where they are signed: a collector's
   own vote leaves only in a certificate, from which a liar could otherwise quote it as lost.
-- **While a peer is silent**, the replica votes only in epochs that are decided after a batch of this process has executed. No earlier process can
+- **While a peer is silent**, the replica votes only in epochs that are decided after a batch or a [start marker](bug-b184-restart-without-own-batch.md) of this process has executed. No earlier process can
   know such an epoch. It votes in older ones only when it is needed: fewer than a quorum of peers claim to vote, or no block has executed for 2 s.
 - **A proof is retained.** A peer kept only each member's latest vote and batch, so new ones that preceded the handshake request replaced the proof.
   A model that reviewed the open bugs judged that fixable. A peer now retains both when the member has been silent for 1 s, and at each new link.
@@ -41,6 +41,8 @@ An incarnation that keeps the acks would be a further choice. It needs a new con
 
 **A sole witness that restarts** before it answers forgets the retained statements. It logs the batches that it acks and quotes the latest, but not the votes that it
 receives. Logging those would close this, at a write for every vote of every member, and was not built.
+Logging only the retained statements is cheaper and incomplete: a witness that loses power together with the old disk has retained nothing yet. So a vote would have to be
+synced before it is counted, in a new record that outlives pruning. The gap needs a disk of which no peer can prove a lost batch or header signature.
 
 A rejoin at every start was rejected, because nobody could order it after a common power loss.
 
@@ -60,4 +62,4 @@ workload seeds). The test's bound had been raised to 1 s with this fix. The orig
 `replica_that_the_quorum_does_not_need_votes_only_in_new_epochs` fail with the first fix alone.
 `new_votes_of_an_old_disk_do_not_replace_the_proof` and `new_batches_of_an_old_disk_do_not_replace_the_proof` fail without retention.
 On four real processes, a truncated disk whose witness first got its new batches from the others did not rejoin within 15 s. Now it does, and an intact one does not.
-`old_disk_signs_nothing_while_the_only_peer_with_a_proof_is_unreachable` is expected to fail.
+`old_disk_signs_nothing_while_the_only_peer_with_a_proof_is_unreachable` and `lost_vote_causes_a_rejoin_after_its_only_witness_has_restarted` are expected to fail.

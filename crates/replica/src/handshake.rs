@@ -86,8 +86,13 @@ impl Handshake {
         self.first_voting_epoch
     }
 
-    /// Notes that a batch of this process has executed. No earlier process has seen its block, so
-    /// none has voted in an epoch after `latest_epoch`.
+    /// Returns whether the votes wait for [`Self::record_own_block`].
+    pub fn needs_own_block(&self) -> bool {
+        self.is_complete && self.first_voting_epoch == Epoch::MAX
+    }
+
+    /// Notes that a batch or a start marker of this process has executed. No earlier process has
+    /// seen its block, so none has voted in an epoch after `latest_epoch`.
     pub fn record_own_block(&mut self, latest_epoch: Epoch) {
         self.first_voting_epoch = self.first_voting_epoch.min(latest_epoch + 1);
     }

@@ -6,10 +6,11 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use wulan_types::{
-    Author, BatchHeader, BlockCertificate, Digest, Epoch, Height, MILLISECOND, Micros, Recipients,
-    Record, Rejoin, Signed, Threshold, get_incarnation, hash_value,
+    Author, Batch, BatchHeader, BlockCertificate, Control, Digest, Epoch, Height, MILLISECOND,
+    Micros, Recipients, Record, Rejoin, Signed, Threshold, get_incarnation, hash_value,
 };
 
 use crate::chain::{ChainState, is_incarnation_start};
@@ -43,6 +44,8 @@ pub(crate) struct Membership {
     /// `signed_position` before the first of them.
     restored_position: u64,
     send_at: Micros,
+    /// When to request a start marker, unless an own batch executes first.
+    marker_due_at: Option<Micros>,
     attempt_count: usize,
 }
 
@@ -61,6 +64,7 @@ impl Membership {
             first_headers: BTreeMap::new(),
             restored_position: 0,
             send_at: 0,
+            marker_due_at: None,
             attempt_count: 0,
         }
     }
@@ -229,20 +233,45 @@ impl Membership {
         }
     }
 
-    /// Repeats the handshake request or the `Rejoin` record.
+    /// Looks for the start marker of this process in `batches`, whose execution led to `state`.
+    pub fn observe_batches(&mut self, state: &ChainState, batches: &[Arc<Batch>]) {
+        let mut controls = batches.iter().flat_map(|batch| &batch.controls);
+        if self.handshake.needs_own_block()
+            && controls.any(|control| matches!(control, Control::Rejoin(marker) if marker.value.nonce == self.nonce))
+        {
+            self.handshake.record_own_block(state.get_latest_epoch());
+        }
+    }
+
+    /// Repeats the requests of the handshake, or the `Rejoin` record.
     pub fn send_requests(&mut self, context: &mut Context, state: &ChainState) {
+        let retry_at =
+            context.now + 300 * MILLISECOND + 2 * context.environment.get_quorum_round_trip();
         if self.is_starting() || !self.is_rejoining {
+            // The own lane may never advance: the disk may be full, or the lane closed or censored.
+            if self.handshake.needs_own_block()
+                && context.now >= *self.marker_due_at.get_or_insert(retry_at)
+            {
+                self.marker_due_at = Some(retry_at);
+                self.send_to_carriers(
+                    context,
+                    PeerMessage::StartMarkerRequest { nonce: self.nonce },
+                );
+            }
             return self.handshake.send_requests(context);
         }
         if context.now < self.send_at {
             return;
         }
-        self.send_at =
-            context.now + 300 * MILLISECOND + 2 * context.environment.get_quorum_round_trip();
+        self.send_at = retry_at;
         let incarnation =
             get_incarnation(state.get_member(context.keyring.own_id).executed.position);
         let rejoin = context.keyring.sign_value(Rejoin { incarnation, nonce: self.nonce });
-        // f + 1 carriers include a correct one.
+        self.send_to_carriers(context, PeerMessage::Rejoin(rejoin));
+    }
+
+    /// Sends `message` to the next f + 1 peers, which include a correct one.
+    fn send_to_carriers(&mut self, context: &mut Context, message: PeerMessage) {
         let peers: Vec<_> = context.keyring.get_peers().collect();
         let carrier_count = context.get_committee().get_threshold(Threshold::CorrectRecipient);
         let carriers = peers
@@ -253,6 +282,6 @@ impl Membership {
             .copied()
             .collect();
         self.attempt_count += 1;
-        context.send_message(Recipients::Many(carriers), PeerMessage::Rejoin(rejoin));
+        context.send_message(Recipients::Many(carriers), message);
     }
 }

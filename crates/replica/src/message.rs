@@ -61,6 +61,10 @@ pub enum PeerMessage {
     Holdings(Holdings),
     /// Padding that an idle replica sends to test the path.
     Probe(Vec<u8>),
+    /// Asks the receiver to order a [start marker](Rejoin::create_start_marker) in its lane.
+    StartMarkerRequest {
+        nonce: Digest,
+    },
 }
 
 impl PeerMessage {

@@ -62,6 +62,19 @@ pub struct Rejoin {
     pub nonce: Digest,
 }
 
+impl Rejoin {
+    /// Returns a record that changes no state, since no lane reaches its incarnation. It only shows
+    /// that its block is newer than `nonce`.
+    pub fn create_start_marker(nonce: Digest) -> Self {
+        Self { incarnation: u64::MAX, nonce }
+    }
+
+    /// Returns whether this is a result of [`Self::create_start_marker`].
+    pub fn is_start_marker(&self) -> bool {
+        self.incarnation == u64::MAX
+    }
+}
+
 impl Signable for Rejoin {
     const DOMAIN: &'static str = "rejoin";
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use wulan_lab::scenario::{Fault, FaultKind, FaultTargets};
 use wulan_lab::simulation::{DisruptionKind, NEVER, Plan, Traffic, Transit, run_scripted_plan};
-use wulan_replica::PeerMessage;
+use wulan_replica::{PeerMessage, Problem, ReplicaState};
 use wulan_types::*;
 
 use crate::support::*;
@@ -258,6 +258,78 @@ fn replica_that_the_quorum_does_not_need_votes_only_in_new_epochs() {
 fn member_that_only_claims_to_vote_cannot_keep_a_restarted_replica_from_voting() {
     let (lost_epoch, epochs) = run_with_unproven_vote(9 * SECOND / 2);
     assert_eq!(epochs.first(), Some(&lost_epoch));
+}
+
+/// Restarts replica 3 of 7 while replica 6 is down and `obstacle` stops its lane.
+fn check_restart_with_stopped_lane(obstacle: DisruptionKind, expected_problem: Problem) {
+    let mut plan = create_plan(7, POLICY, 10 * SECOND);
+    add_disruption(&mut plan, SECOND / 2..10 * SECOND, create_fault(FaultKind::Crash, &[6]));
+    add_disruption(&mut plan, SECOND..2 * SECOND, create_fault(FaultKind::Crash, &[3]));
+    add_disruption(&mut plan, 3 * SECOND..10 * SECOND, obstacle);
+    let (mut status, mut has_voted) = (None, false);
+    run_scripted(&plan, |transit| {
+        if transit.from == 3 && (3 * SECOND..9 * SECOND).contains(&transit.time) {
+            has_voted |= get_vote(&transit.message).is_some();
+        } else if transit.time >= 9 * SECOND && status.is_none() {
+            status = (transit.get_status)(3);
+        }
+    });
+    let status = status.unwrap();
+    assert_eq!((status.standing, status.problem), (ReplicaState::Voting, Some(expected_problem)));
+    assert!(has_voted);
+}
+
+#[test]
+fn restarted_replica_with_a_full_disk_votes_while_a_peer_is_down() {
+    check_restart_with_stopped_lane(DisruptionKind::FullDisk { replica: 3 }, Problem::DiskFull);
+}
+
+#[test]
+fn restarted_replica_whose_batches_are_lost_votes_while_a_peer_is_down() {
+    let partition = create_partition(&[3], &[0, 1, 2, 4, 5], Traffic::Batches);
+    check_restart_with_stopped_lane(partition, Problem::BatchesLost);
+}
+
+#[test]
+fn start_marker_releases_only_new_epochs_and_only_for_its_own_process() {
+    for has_own_nonce in [true, false] {
+        let mut plan = create_lost_vote_plan(7 * SECOND);
+        plan.scenario.phases[0].duration_s = 20.0;
+        add_disruption(&mut plan, 3 * SECOND..18 * SECOND, DisruptionKind::FullDisk { replica: 3 });
+        let (mut lost_vote, mut first_epoch) = (None, None);
+        run_scripted(&plan, |transit| {
+            hide_lost_vote(transit, &mut lost_vote, NEVER);
+            if let PeerMessage::StartMarkerRequest { nonce } = &mut transit.message
+                && !has_own_nonce
+            {
+                *nonce = hash_value("nonce", nonce);
+            }
+            if transit.from == 3 && (2 * SECOND..18 * SECOND).contains(&transit.time) {
+                first_epoch =
+                    first_epoch.or(get_vote(&transit.message).map(|(vote, _)| vote.epoch));
+            }
+        });
+        assert_eq!(first_epoch, has_own_nonce.then_some(lost_vote.unwrap().epoch + 1));
+    }
+}
+
+/// Returns whether replica 3 rejoins if `peer` restarts before replica 2 has delivered its proof.
+fn is_lost_vote_detected_after_restart(peer: ReplicaId) -> bool {
+    let mut plan = create_lost_vote_plan(100 * MILLISECOND);
+    add_disruption(&mut plan, 3 * SECOND..3 * SECOND + 1, create_fault(FaultKind::Crash, &[peer]));
+    run_with_late_request(&plan, true).is_some()
+}
+
+#[test]
+fn lost_vote_causes_a_rejoin_after_a_peer_without_the_proof_has_restarted() {
+    assert!(is_lost_vote_detected_after_restart(1));
+}
+
+/// Known issue. A replica does not log the votes that it receives.
+#[test]
+#[should_panic(expected = "replica 3 requested no rejoin")]
+fn lost_vote_causes_a_rejoin_after_its_only_witness_has_restarted() {
+    assert!(is_lost_vote_detected_after_restart(2), "replica 3 requested no rejoin");
 }
 
 /// Known issue. Until the answer, this run equals one with an intact disk and replica 2 down, in

@@ -4,7 +4,7 @@ use wulan_ledger::Admission;
 use wulan_mempool::Message as MempoolMessage;
 use wulan_types::{
     Author, Control, Digest, MAX_STATUS_TRANSFERS, MILLISECOND, Micros, Observation, Period, Query,
-    QueryKind, Recipients, ReplicaId, Replication, Request,
+    QueryKind, Recipients, Rejoin, ReplicaId, Replication, Request,
 };
 
 use crate::certifier::Certifier;
@@ -248,6 +248,13 @@ impl Replica {
                 if context.peers.get_peer_mut(from).resume_limit.try_pass(now, PEER_DEMAND_INTERVAL)
                 {
                     self.handle_connected(from);
+                }
+            }
+            PeerMessage::StartMarkerRequest { nonce } => {
+                let limit = &mut context.peers.get_peer_mut(from).rejoin_limit;
+                if self.membership.is_admitted() && limit.try_pass(now, PEER_DEMAND_INTERVAL) {
+                    let marker = context.keyring.sign_value(Rejoin::create_start_marker(nonce));
+                    self.mempool.submit_control(now, Control::Rejoin(marker));
                 }
             }
             PeerMessage::Rejoin(rejoin) => {

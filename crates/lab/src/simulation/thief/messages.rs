@@ -164,6 +164,7 @@ impl Forger<'_> {
                 is_upgrading: true,
                 key_change_count,
             })),
+            Variant::StartMarkerRequest => PeerMessage::StartMarkerRequest { nonce },
             Variant::Resume => PeerMessage::Resume,
             Variant::Rejoin => {
                 let incarnation = self.get_claimed_incarnation();
