@@ -168,6 +168,20 @@ impl<'a> ReplicaPoll<'a> {
         self.results.get(&self.client.0.home_replica)
     }
 
+    pub(crate) fn has_final_home_reply(&self) -> bool {
+        (self.get_home_result())
+            .is_some_and(|result| !result.as_ref().is_err_and(ClientError::is_transient))
+    }
+
+    /// Returns whether no further replica is expected to answer.
+    pub(crate) fn has_all_final_results(&self) -> bool {
+        self.asked_count == self.replica_count
+            && self
+                .list_asked()
+                .all(|id| self.results.contains_key(&id) || self.is_known_silent(id))
+            && !self.list_refusals().any(Refusal::is_transient)
+    }
+
     /// Returns whether every replica has a result, or has had ample time for one.
     pub(crate) fn has_all_prompt_results(&self) -> bool {
         let has_all =
@@ -202,8 +216,7 @@ impl<'a> ReplicaPoll<'a> {
     /// Returns a reason that f + 1 replicas give. `TooOld` also needs a reply of the home replica,
     /// whose archive may hold the only copy of its bank's history.
     fn find_refusal(&self) -> Option<Refusal> {
-        let has_home_reply = (self.get_home_result())
-            .is_some_and(|result| !result.as_ref().is_err_and(ClientError::is_transient));
+        let has_home_reply = self.has_final_home_reply();
         (self.list_refusals().filter(|&reason| reason != Refusal::TooOld || has_home_reply))
             .filter(|&reason| self.count_refusals(reason) >= self.get_threshold(Threshold::Refusal))
             .min_by_key(|reason| reason.is_transient())
@@ -227,13 +240,7 @@ impl<'a> ReplicaPoll<'a> {
     fn is_conclusive(&self, reason: Refusal) -> bool {
         match reason {
             // Any one replica may still hold the history.
-            Refusal::TooOld => {
-                self.asked_count == self.replica_count
-                    && self
-                        .list_asked()
-                        .all(|id| self.results.contains_key(&id) || self.is_known_silent(id))
-                    && !self.list_refusals().any(Refusal::is_transient)
-            }
+            Refusal::TooOld => self.has_all_final_results(),
             _ => !reason.is_transient(),
         }
     }

@@ -131,13 +131,26 @@ fn select_page(
 
 /// Returns the empty page that names the home replica's oldest block, or an older one if no
 /// correct replica has pruned as far.
-fn select_oldest_page(poll: &ReplicaPoll) -> Option<Page> {
+fn select_oldest_page(
+    poll: &ReplicaPoll,
+    accepted_archive: AcceptedArchive,
+    has_timed_out: bool,
+) -> Option<Page> {
     let mut starts: Vec<_> = list_pages(poll).iter().map(|page| page.next).collect();
     let home_start = poll.get_home_result().is_some_and(Result::is_ok).then(|| starts[0]);
     starts.sort_unstable();
     let bound = *starts.iter().nth_back(poll.get_threshold(Threshold::PeerProgress) - 1)?;
+    let is_final = has_timed_out || poll.has_all_final_results();
+    // The home replica may hold the only copy of the blocks before `bound`.
+    let may_skip_blocks = bound.height <= 1
+        || poll.has_final_home_reply()
+        || (matches!(accepted_archive, AcceptedArchive::Any) && is_final);
+    // Only a quorum's claims show that f + 1 correct replicas can serve `bound`.
+    let holder_count = starts.partition_point(|&start| start <= bound);
+    let is_bound_final = holder_count >= poll.get_threshold(Threshold::Liveness)
+        || (is_final && has_quorum_of_answers(poll));
     let next = (home_start.filter(|&start| start <= bound))
-        .or(has_quorum_of_answers(poll).then_some(bound))?;
+        .or((may_skip_blocks && is_bound_final).then_some(bound))?;
     Some(Page { next, ..Page::default() })
 }
 
@@ -224,11 +237,16 @@ impl Client {
                 {
                     return self.compare_archives(scope, start, poll).await;
                 }
+                (Err(error), _)
+                    if start == EntryPosition::OLDEST_RETAINED && error.is_transient() =>
+                {
+                    return select_oldest_page(&poll, accepted_archive, true).ok_or(error);
+                }
                 (result, _) => result?,
             }
             let page = match start {
                 EntryPosition::OLDEST_RETAINED => {
-                    select_oldest_page(&poll).map(SelectedPage::Agreed)
+                    select_oldest_page(&poll, accepted_archive, false).map(SelectedPage::Agreed)
                 }
                 _ => select_page(&poll, start, accepted_archive, *latest_position),
             };

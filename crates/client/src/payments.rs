@@ -4,12 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use wulan_types::{
     BlockReceipts, EntryPosition, MAX_PAGE_ROWS, Outcome, QueryAnswer, QueryKind, Receipt, Refusal,
     ReplicaId, StatementRow,
 };
 
+use crate::agreement::STRAGGLER_TIMEOUT;
 use crate::client::DEFAULT_QUERY_TIMEOUT;
 use crate::settlement::{FIRST_BACKOFF, MAX_BACKOFF};
 use crate::{Client, ClientError};
@@ -24,6 +26,34 @@ pub struct FetchedReceipts {
     pub receipts: BTreeMap<EntryPosition, Receipt>,
     /// Why some are missing.
     pub error: Option<ClientError>,
+}
+
+/// The receipts that concurrent queries have obtained for `positions`.
+struct ReceiptChunk {
+    positions: Vec<EntryPosition>,
+    receipts: Mutex<BTreeMap<EntryPosition, Receipt>>,
+}
+
+impl ReceiptChunk {
+    /// Returns the query for the missing receipts, if there are any.
+    fn create_query(&self) -> Option<QueryKind> {
+        let (mut positions, receipts) = (self.positions.clone(), self.receipts.lock());
+        positions.retain(|position| !receipts.contains_key(position));
+        (!positions.is_empty()).then_some(QueryKind::Receipts { positions })
+    }
+
+    fn add_result(&self, result: Result<QueryAnswer, ClientError>) -> Result<(), ClientError> {
+        let receipts = match result? {
+            QueryAnswer::Receipts(answer) => {
+                answer.into_iter().flat_map(BlockReceipts::into_receipts).collect()
+            }
+            QueryAnswer::InvalidRemittance(invalid) => vec![invalid.receipt],
+            _ => return Err(ClientError::Timeout),
+        };
+        let entries = receipts.into_iter().map(|receipt| (receipt.get_position(), receipt));
+        self.receipts.lock().extend(entries);
+        Ok(())
+    }
 }
 
 impl Client {
@@ -133,26 +163,40 @@ impl Client {
         Ok(receipts)
     }
 
-    /// Every valid answer holds a receipt that was missing, so the loop ends.
-    async fn fetch_chunk(&self, mut positions: Vec<EntryPosition>) -> FetchedReceipts {
-        let mut receipts = BTreeMap::new();
-        while !positions.is_empty() {
-            match self.repeat_query(QueryKind::Receipts { positions: positions.clone() }).await {
-                Ok(QueryAnswer::Receipts(answer)) => {
-                    let answer = answer.into_iter().flat_map(BlockReceipts::into_receipts);
-                    receipts.extend(answer.map(|receipt| (receipt.get_position(), receipt)));
-                }
-                Ok(QueryAnswer::InvalidRemittance(invalid)) => {
-                    receipts.insert(invalid.receipt.get_position(), invalid.receipt);
-                }
-                result => {
-                    let error = Some(result.err().unwrap_or(ClientError::Timeout));
-                    return FetchedReceipts { receipts, error };
+    async fn fetch_chunk(&self, positions: Vec<EntryPosition>) -> FetchedReceipts {
+        let chunk = ReceiptChunk { positions, receipts: Mutex::default() };
+        // Every valid answer holds a receipt that was missing, so the loop ends.
+        let fetch_with_failover = async {
+            while let Some(query) = chunk.create_query() {
+                chunk.add_result(self.repeat_query(query).await)?;
+            }
+            Ok(())
+        };
+        let error = tokio::select! {
+            biased;
+            result = fetch_with_failover => result.err().filter(|_| chunk.create_query().is_some()),
+            () = self.hedge_chunk(&chunk) => None,
+        };
+        FetchedReceipts { receipts: chunk.receipts.into_inner(), error }
+    }
+
+    /// Asks each replica in turn until `chunk` is complete. A faulty replica that sends one receipt
+    /// per answer never causes a failover.
+    async fn hedge_chunk(&self, chunk: &ReceiptChunk) {
+        let mut replicas = Vec::from_iter(self.0.cluster.get_committee().get_ids());
+        replicas.rotate_left(usize::from(self.0.home_replica) + 1);
+        loop {
+            sleep(STRAGGLER_TIMEOUT).await;
+            for &replica in &replicas {
+                let started_at = Instant::now();
+                while started_at.elapsed() < STRAGGLER_TIMEOUT {
+                    let Some(query) = chunk.create_query() else { return };
+                    if chunk.add_result(self.send_query_to(query, Some(replica)).await).is_err() {
+                        break;
+                    }
                 }
             }
-            positions.retain(|position| !receipts.contains_key(position));
         }
-        FetchedReceipts { receipts, error: None }
     }
 
     /// Replaces a repeat's receipt with that of the first settlement, and adds a settled transfer's

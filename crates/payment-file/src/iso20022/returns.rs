@@ -155,7 +155,7 @@ async fn locate_credits(
             result => result.map(Some),
         }
     };
-    let oldest = client.read_page(scope, EntryPosition::OLDEST_RETAINED, 1).await?.next;
+    let oldest = client.search_page(scope, EntryPosition::OLDEST_RETAINED, 1).await?.next;
     let visit_page = |page: &Page| {
         for row in &page.rows {
             let key = CreditKey::from_operation(&row.entry.operation);

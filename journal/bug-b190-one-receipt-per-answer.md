@@ -1,0 +1,16 @@
+# B190: a replica that sends one receipt per answer stalls a feed
+
+**Found by** a model that tested the clients and had not written them.
+
+**Symptom.** A faulty home replica answered each query with one valid receipt after 0.8 s. `feed --timeout 5` had 74 of 1,000 receipts after 60 s.
+
+**Cause.** Each answer was valid and came before the failover, so `fetch_chunk` never asked another replica.
+
+**Fix.** If a chunk of up to 1,000 receipts is incomplete after 1 s, `hedge_chunk` also asks each replica in turn for the missing ones, for 1 s each.
+A total deadline would instead fail correct reads of large remittances.
+
+**Cost.** A chunk that takes over 1 s has two queries in flight instead of one, and may transfer receipts twice.
+
+**Limit.** A silent replica holds its turn for up to one query timeout. Receipts that only the faulty replica stores still come at its rate.
+
+**Test.** `other_replicas_supply_receipts_if_the_home_replica_sends_one_per_answer`.
