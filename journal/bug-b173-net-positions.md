@@ -10,6 +10,23 @@
 between those of two correct replicas, and asks again for that height. The first draft could return a block before the terminal's own last receipt,
 so for 1 s the client accepts no height below the home replica's.
 
-**Cost.** f + 1 queries, and under load a second round. A silent or lying home replica adds 1 s. A height that at most f members retain is refused.
+**Cost.** f + 1 queries, and under load a second round. A silent or lying home replica adds 1 s.
 
 **Tests.** `net_positions_include_the_latest_block_of_the_home_replica`, `net_positions_are_agreed_although_no_replicas_have_the_same_latest_height`.
+
+## Two regressions at a given height
+
+**Found by** a model that tested that fix and had not written it.
+
+**Symptom.** With links of 5 and 40 ms, 6 and 10 of 40 reads at a fresh receipt's height failed with `too_early`. A height that only the home
+replica's archive held was refused.
+
+**Cause.** f + 1 refusals were final, although f + 1 correct replicas can lag behind the home replica, or prune earlier.
+
+**Fix.** The client polls again on `too_early` until the home replica refuses too, or the query timeout passes. Where f + 1 replicas have
+pruned the block, the home replica's answer suffices, as for a [feed](bug-b20-false-credits.md#pruned-blocks).
+
+**Cost.** That answer is unverified, so a faulty home replica can falsify the positions of a pruned block. With an unreachable or lying home
+replica, `too_early` takes a query timeout.
+
+**Tests.** `net_positions_wait_for_replicas_that_lag_behind_the_home_replica`, `only_the_home_archive_suffices_for_net_positions_of_a_pruned_block`.

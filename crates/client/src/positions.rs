@@ -1,20 +1,22 @@
 //! The net positions of an open business day, which have no proof.
 
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use wulan_types::{Height, QueryAnswer, QueryKind, Refusal, Threshold};
 
 use crate::agreement::{ReplicaPoll, STRAGGLER_TIMEOUT};
+use crate::settlement::{FIRST_BACKOFF, MAX_BACKOFF};
 use crate::{Client, ClientError};
 
 impl Client {
     /// Reads the net positions after the block at `height`, or after a current block. f + 1
-    /// replicas agree on the answer, which is a [`QueryAnswer::NetPositions`].
+    /// replicas agree on the answer, which is a [`QueryAnswer::NetPositions`]. For a `height` that
+    /// f + 1 have pruned, the home replica's answer suffices.
     pub async fn read_net_positions(
         &self,
         height: Option<Height>,
     ) -> Result<QueryAnswer, ClientError> {
-        if height.is_some() {
-            return self.read_agreed_answer(QueryKind::NetPositions { height }, Clone::clone).await;
+        if let Some(height) = height {
+            return self.read_positions_at(height).await;
         }
         let mut poll = ReplicaPoll::new(self, QueryKind::NetPositions { height });
         let deadline = Instant::now() + STRAGGLER_TIMEOUT.min(self.get_query_timeout() / 4);
@@ -39,6 +41,35 @@ impl Client {
                 Err(ClientError::Refused(Refusal::TooEarly)) => {}
                 result => return result,
             }
+        }
+    }
+
+    async fn read_positions_at(&self, height: Height) -> Result<QueryAnswer, ClientError> {
+        let (deadline, mut backoff) = (Instant::now() + self.get_query_timeout(), FIRST_BACKOFF);
+        loop {
+            let mut poll = ReplicaPoll::new(self, QueryKind::NetPositions { height: Some(height) });
+            let error = loop {
+                if let Err(error) = poll.receive_result().await {
+                    break error;
+                }
+                if let Some(answer) = poll.find_agreed_answer(Clone::clone) {
+                    return Ok(answer.clone());
+                }
+            };
+            match (&error, poll.get_home_result()) {
+                (ClientError::Refused(Refusal::TooOld), Some(Ok(answer)))
+                    if get_height(answer) == Some(height) =>
+                {
+                    return Ok(answer.clone());
+                }
+                (_, Some(Err(home_error))) if !home_error.is_transient() => return Err(error),
+                // f + 1 correct replicas can lag behind a receipt of the home replica.
+                (ClientError::Refused(Refusal::TooEarly), _) if Instant::now() < deadline => {}
+                _ => return Err(error),
+            }
+            drop(poll);
+            sleep(backoff).await;
+            backoff = (2 * backoff).min(MAX_BACKOFF);
         }
     }
 }

@@ -233,6 +233,39 @@ async fn net_positions_are_agreed_although_no_replicas_have_the_same_latest_heig
     }
 }
 
+/// Reads the positions at height 7. Each replica but `holder` refuses its first `refusal_count` queries.
+async fn read_refused_positions(
+    holder: ReplicaId,
+    reason: Refusal,
+    refusal_count: u32,
+) -> Result<QueryAnswer, ClientError> {
+    let query_counts = std::sync::Arc::new(std::sync::Mutex::new([0; 4]));
+    let keys = start_refusing_servers(move |keyring, _| {
+        let query_count = &mut query_counts.lock().unwrap()[usize::from(keyring.own_id)];
+        *query_count += 1;
+        if keyring.own_id != holder && *query_count <= refusal_count {
+            return Err(reason);
+        }
+        Ok(QueryAnswer::NetPositions { height: 7, positions: Vec::new() })
+    })
+    .await;
+    create_client(&keys, TIMEOUT).read_net_positions(Some(7)).await
+}
+
+#[tokio::test]
+async fn net_positions_wait_for_replicas_that_lag_behind_the_home_replica() {
+    read_refused_positions(0, Refusal::TooEarly, 3).await.unwrap();
+    let result = read_refused_positions(3, Refusal::TooEarly, u32::MAX).await;
+    assert!(matches!(result, Err(ClientError::Refused(Refusal::TooEarly))), "{result:?}");
+}
+
+#[tokio::test]
+async fn only_the_home_archive_suffices_for_net_positions_of_a_pruned_block() {
+    read_refused_positions(0, Refusal::TooOld, u32::MAX).await.unwrap();
+    let result = read_refused_positions(3, Refusal::TooOld, u32::MAX).await;
+    assert!(matches!(result, Err(ClientError::Refused(Refusal::TooOld))), "{result:?}");
+}
+
 /// The other replicas lag by one block in their first answers.
 #[tokio::test]
 async fn net_positions_include_the_latest_block_of_the_home_replica() {
