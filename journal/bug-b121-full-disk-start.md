@@ -16,3 +16,6 @@ upgrade without space still prunes by the old limit, which the margin [counts](b
 
 **Tests.** `test_start_on_a_full_disk_prunes_only_what_the_others_can_spare`, `start_without_space_waits_for_the_pruning_limit`. They replace three tests of the emergency limit.
 `upgrade_without_space_prunes_nothing_before_it_has_the_claims` is expected to fail.
+
+**Open.** In the first test, a member that had started on a full disk exited twice: once for lack of space under the load, and once, untraced, after the others
+began to copy. The fix stays, since the earlier limit could lose remittances. The test has its original workload, and is expected to fail.
