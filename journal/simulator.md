@@ -82,3 +82,14 @@ view changes. At n = 31 a flooding seed takes minutes, because every flood messa
 
 None reports a fork. In 19 a replica never regains a payload, in 6 submissions stay open, in 11 one bank stays slow, in 7 a correct leader is
 barred, and in one a repaired replica is charged with a batch that its thief signed.
+
+## The sweep at 580feac
+
+100,000 seeds each ran from 1204000000 at n = 4 and from 1207000000 at n = 7, and 1,000 from 1231000000 at n = 31 with `--all-byzantine`.
+The last fifth of each ran at 4cb8127. Further fixes followed. Three seeds failed at 580feac:
+
+| Seed | Failure | State |
+|---|---|---|
+| 1204010972 | A correct rejection of a key replacement | [The check is corrected](bug-k15-inactive-keys.md). |
+| 1204070926 | A correct member was barred as slow | [B193](bug-b193-correct-leader-barred.md), open |
+| 1207076642 | An ack of a batch that no replica had verified, after a repair | Open and untraced. It has the message of [K25](bug-k25-ack-in-advance.md). |
