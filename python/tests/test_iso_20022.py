@@ -1,7 +1,9 @@
 """pacs.008, pacs.004, pacs.002 and camt.053, through the command line and the package."""
 
 import datetime
+import os
 import re
+import subprocess
 import time
 from xml.etree import ElementTree
 
@@ -191,6 +193,33 @@ def test_a_rejection_that_the_ledger_cannot_record_is_pending(network, pay_text,
         ("PDNG", "PDNG", "AG01")
     ]
     assert pay_text(text).transactions[0].status == "settled"
+
+
+def test_the_advice_for_a_pending_rejection_is_a_rerun(network, pay_text, tmp_path):
+    text, path = format_pacs_008((185, "1")).replace(BICS[1], BICS[2]), tmp_path / "message.xml"
+    path.write_text(text)
+    command = [os.environ["WULAN_BINARY"], "transfer", "--file", path]
+    command += ["--account-map", tmp_path / "map.csv"]
+    command += ["--genesis", network.genesis_path, "--key", network.key_path]
+    network.submit_proposal(tmp_path, "suspend", "--bank", 2)
+    process = subprocess.run(command, capture_output=True, text=True, check=False)
+    (tmp_path / "later").mkdir()
+    network.submit_proposal(tmp_path / "later", "reinstate", "--bank", 2)
+    assert "keep its UETR" in process.stdout
+    assert process.returncode == 5
+    assert pay_text(text).transactions[0].status == "settled"
+
+
+@pytest.mark.xfail(strict=True, reason="a dry run cannot query recorded rejections")
+def test_a_dry_run_of_another_delivery_reports_a_recorded_rejection(network, pay_text, tmp_path):
+    text, path = format_pacs_008((187, "1", "invoice", IBAN)), tmp_path / "copy.xml"
+    (tmp_path / "map.csv").write_text(ACCOUNT_MAP.replace("1-2", "1-999999"))
+    pay_text(text)
+    (tmp_path / "map.csv").write_text(ACCOUNT_MAP)
+    path.write_text(text)
+    arguments = ["--file", path, "--account-map", tmp_path / "map.csv", "--dry-run"]
+    plan = network.run_command("transfer", *arguments, exit_code=3)
+    assert plan["payments"][0]["action"] == "reject"
 
 
 def test_a_rejection_outlasts_other_messages_at_its_path(pay_text, tmp_path):

@@ -132,7 +132,10 @@ def create_page(
 
 @dataclass(frozen=True, slots=True)
 class TransactionResult:
-    """The result of one transaction of a message. A refused or unknown one may be paid."""
+    """The result of one transaction of a message. A refused or unknown one may be paid.
+
+    A rerun may also pay a rejected one, unless the pacs.002 reports it as RJCT.
+    """
 
     reference: str
     status: Literal["settled", "rejected", "refused", "unknown", "not_sent"]

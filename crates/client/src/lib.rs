@@ -26,7 +26,7 @@ pub use change_file::{ChangeFile, ChangeFileError};
 pub use client::{Client, ClientOptions, DelayFunction, create_nonce, tag_idempotent_nonce};
 pub use cluster::Cluster;
 pub use payments::FetchedReceipts;
-pub use proof_json::{ProofJsonError, parse_proof_json};
+pub use proof_json::{ProofJsonError, ProofPart, parse_proof_json};
 pub use reference_statuses::ReferenceStatuses;
 pub use settlement::{SETTLEMENT_WINDOW, Settlement};
 pub use terminal::{Completion, ConnectionFailure, Output, Terminal, Ticket};

@@ -51,6 +51,15 @@ pub struct Report {
     pub write_error: Option<Error>,
 }
 
+impl Report {
+    /// Returns whether a rejected transaction of a message is PDNG, so that a rerun may pay it.
+    pub fn has_pending_rejection(&self) -> bool {
+        let mut rejected =
+            self.results.iter().filter(|result| result.status == crate::RowStatus::Rejected);
+        self.list.message.is_some() && rejected.any(|result| !result.is_recorded_rejection())
+    }
+}
+
 /// A plan whose results are synced. No other run of the file starts while it exists.
 pub struct Run<L> {
     ledger: L,

@@ -6,6 +6,7 @@ use std::io::{BufReader, Read, Seek, Write};
 
 use anyhow::Result;
 use serde::de::{DeserializeSeed, Deserializer, Error, IgnoredAny, MapAccess, SeqAccess, Visitor};
+use wulan_client::ProofPart;
 use wulan_types::{CertifiedCurrency, Genesis, Posting, StatementCertificate};
 
 use super::check::StatementCheck;
@@ -58,11 +59,12 @@ impl<'de> Visitor<'de> for StatementVisitor<'_> {
         let mut currency = None;
         while let Some(name) = fields.next_key::<String>()? {
             if name == "currency" && currency.is_none() {
-                currency = Some(fields.next_value()?);
+                currency = Some(fields.next_value::<ProofPart<_>>()?.0);
             } else if !missing_names.remove(name.as_str()) {
                 return Err(Error::custom(format!("unexpected field {name:?} in a statement")));
             } else if name == "certificate" {
-                self.check.get_or_insert(StatementCheck::new(self.genesis, fields.next_value()?));
+                let ProofPart(certificate) = fields.next_value()?;
+                self.check.get_or_insert(StatementCheck::new(self.genesis, certificate));
             } else if let Some(check) = self.check {
                 fields.next_value_seed(check)?;
                 is_checked = true;
@@ -93,7 +95,7 @@ impl<'de> Visitor<'de> for &mut StatementCheck {
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut rows: A) -> Result<(), A::Error> {
-        while let Some(posting) = rows.next_element()? {
+        while let Some(ProofPart(posting)) = rows.next_element()? {
             self.add_posting(&posting).map_err(Error::custom)?;
         }
         Ok(())

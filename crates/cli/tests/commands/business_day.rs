@@ -178,6 +178,9 @@ fn a_statement_verifies_offline_and_every_alteration_is_detected() {
     let reordered = format!(r#"{{"rows":{},"certificate":{}}}"#, file["rows"], file["certificate"]);
     fs::write(path.join("reordered.json"), &reordered).unwrap();
     assert_eq!(run_wulan(path, "verify-statement reordered.json", 0), report);
+    let mut extended = read_json(&path.join("reordered.json"));
+    extended["rows"][0]["position"]["amount"] = "5000000".into();
+    assert_invalid(path, "extended.json", &extended.to_string(), "position.amount");
     assert_invalid(path, "altered.json", &reordered.replace("=B1", "=B2"), "the remittance");
 }
 

@@ -49,6 +49,7 @@ fn a_final_rejection_lasts_for_a_window_from_rules_version_4_on() {
 #[test]
 fn a_final_rejection_neither_takes_the_reference_nor_hides_a_settlement() {
     let mut fixture = Fixture::with_reference_limits(WINDOW, 100);
+    fixture.ledger.set_rules_version(4);
     assert_eq!(run_final(&mut fixture, TERMINAL, 0, "A"), Rejected(InvalidAmount));
     assert_eq!(fixture.run_operation(TERMINAL, create_payment(1, "A")), Settled);
     let expected = AlreadySettled { height: fixture.height, index: 0 };
