@@ -151,6 +151,28 @@ def test_the_header_does_not_replace_a_return_agent_without_a_bic(pay_text):
         pay_text(text.replace("</GrpHdr>", format_agent("InstdAgt", 0) + "</GrpHdr>"), bank=1)
 
 
+def test_a_transaction_does_not_replace_the_agent_of_the_header(pay_text):
+    text = format_pacs_008((93, "1")).replace("<Dbtr>", format_agent("InstdAgt", 1) + "<Dbtr>")
+    agent = f"<InstdAgt><FinInstnId>{LEI}</FinInstnId></InstdAgt>"
+    with pytest.raises(ValueError, match="InstdAgt differs from that of GrpHdr"):
+        pay_text(text.replace("</GrpHdr>", agent + "</GrpHdr>"))
+    text = text.replace("</GrpHdr>", format_agent("InstdAgt", 1) + "</GrpHdr>")
+    assert pay_text(text).transactions[0].status == "settled"
+
+
+def test_white_space_in_a_remittance_does_not_reject_a_settled_transaction(pay_text):
+    transfer = format_pacs_008((94, "5", "invoice 7", IBAN))
+    credit_return = format_pacs_004("R94", 94, "1").replace("closed", "invoice 7")
+    for bank, text in enumerate([transfer, credit_return]):
+        position = pay_text(text, bank, f"{bank}.xml").transactions[0].position
+        for index, remittance in enumerate(["invoice  7", "invoice\n    7", " invoice7"]):
+            report = pay_text(text.replace("invoice 7", remittance), bank, f"{bank}-{index}.xml")
+            row = report.transactions[0]
+            assert (row.status, row.position, row.is_repeat) == ("settled", position, True)
+        report = pay_text(text.replace("invoice 7", "invoice 8"), bank, f"{bank}-other.xml")
+        assert report.transactions[0].code == "reference_conflict"
+
+
 def test_the_rerun_rule_covers_messages(pay_text):
     pay_text(format_pacs_008((10, "1")))
     with pytest.raises(ValueError, match="may or may not be the same payment") as error:

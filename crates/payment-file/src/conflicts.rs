@@ -7,11 +7,12 @@ use futures_util::{StreamExt, stream};
 use crate::ledger::{Answer, Ledger};
 use crate::list::PaymentList;
 use crate::payer::StopReason;
-use crate::row_result::RowResult;
+use crate::row_result::{Code, RowResult};
 
 const MAX_REQUESTS_IN_FLIGHT: usize = 64;
 
-/// Sends the rows at `indexes` with an amount of zero, which cannot settle.
+/// Sends the rows at `indexes` with an amount of zero, which cannot settle. It succeeds only if no
+/// delivery can pay any of them afterwards, provided that the ledger records rejections.
 pub async fn record_conflicts(
     ledger: &impl Ledger,
     list: &PaymentList,
@@ -29,17 +30,24 @@ pub async fn record_conflicts(
         Ok((index, id, ledger.submit_request(request).await))
     };
     let mut answers = stream::iter(indexes).map(send_row).buffer_unordered(MAX_REQUESTS_IN_FLIGHT);
+    let mut outcome = Ok(());
     while let Some(answer) = answers.next().await {
-        match answer? {
-            (index, id, Answer::Rejected { reason, position, .. })
-                if reason.is_recordable() && results[index].position.is_none() =>
-            {
-                (results[index].request_id, results[index].position) = (Some(id), Some(position));
+        let (index, id, answer) = answer?;
+        let result = &mut results[index];
+        match answer {
+            // The cause may concern only this row's account, so the others are still recorded.
+            Answer::Rejected { reason, .. } if !reason.is_recordable() => {
+                outcome = Err(StopReason::NotRecorded(Code::Rejection(reason)));
             }
-            (.., Answer::Refused(reason)) => return Err(StopReason::Refused(reason)),
-            (.., Answer::Unknown) => return Err(StopReason::Timeout),
-            _ => {}
+            Answer::Rejected { position, .. } if result.position.is_none() => {
+                (result.request_id, result.position) = (Some(id), Some(position));
+            }
+            // No later request can settle a return that is late.
+            Answer::Rejected { .. } | Answer::LateReturn => {}
+            Answer::Refused(reason) => return Err(StopReason::Refused(reason)),
+            Answer::Unknown | Answer::NeverExecuted => return Err(StopReason::Timeout),
+            Answer::Settled { .. } => return Err(StopReason::ReferenceTaken),
         }
     }
-    Ok(())
+    outcome
 }

@@ -169,16 +169,21 @@ impl PaymentList {
         reason == Rejection::ReferenceConflict || (self.message.is_some() && reason.is_recordable())
     }
 
-    /// A batch numbers remittances that differ only in their Unicode form as equal.
     pub(crate) fn is_same_payment(&self, left: &Payment, right: &Payment) -> bool {
+        (left.from, left.to) == (right.from, right.to) && self.has_same_content(left, right)
+    }
+
+    /// Compares the amounts and the remittances. A batch numbers remittances that differ only in
+    /// their Unicode form as equal. A system that relays a message may also indent or wrap its text.
+    pub(crate) fn has_same_content(&self, left: &Payment, right: &Payment) -> bool {
         let [left, right] = [left, right].map(|payment| {
-            let (from, to, amount, text) = payment.get_identity();
-            (
-                from,
-                to,
-                amount,
-                if self.batch_id.is_some() { normalize_text(text) } else { text.into() },
-            )
+            let (.., amount, text) = payment.get_identity();
+            let text = match (&self.message, &self.batch_id) {
+                (Some(_), _) => String::from_iter(normalize_text(text).split_whitespace()).into(),
+                (_, Some(_)) => normalize_text(text),
+                _ => text.into(),
+            };
+            (amount, text)
         });
         left == right
     }

@@ -51,6 +51,8 @@ pub enum StopReason {
         "the window of a return has ended, and an equal return may have settled in pruned blocks; check it with `wulan find-payment`"
     )]
     LateReturn,
+    #[error("the ledger did not record a rejection, because of {0}")]
+    NotRecorded(Code),
     #[error(transparent)]
     Failed(ClientError),
 }

@@ -46,6 +46,9 @@ pub struct Report {
     /// The pacs.002 of an ISO 20022 message, if it was written.
     pub status_report_path: Option<PathBuf>,
     pub stop_reason: Option<StopReason>,
+    /// Whether the run stopped before the ledger had recorded each earlier rejection of a message.
+    /// Until a rerun succeeds, a delivery to another path may pay such a transaction.
+    pub is_recording_incomplete: bool,
     /// Why the results file still lists the rows that this run was to send as `unknown`, or why
     /// the status report is missing.
     pub write_error: Option<Error>,
@@ -206,6 +209,7 @@ impl<L: Ledger> Run<L> {
             (0..results.len())
                 .filter(|&index| list.message.is_some() && results[index].is_ledger_rejection()),
         );
+        let mut is_recording_incomplete = !conflict_indexes.is_empty();
         if !indexes.is_empty() || !conflict_indexes.is_empty() {
             let mut interrupt = std::pin::pin!(interrupt);
             let signal = Box::pin(interrupt.as_mut());
@@ -217,6 +221,7 @@ impl<L: Ledger> Run<L> {
                 tokio::select! {
                     () = interrupt => stop_reason = Some(StopReason::Interrupted),
                     result = record_conflicts(&self.ledger, list, results, conflict_indexes) => {
+                        is_recording_incomplete = result.is_err();
                         stop_reason = result.err().or(stop_reason);
                     }
                 }
@@ -247,6 +252,7 @@ impl<L: Ledger> Run<L> {
             results_path: paths.results,
             status_report_path,
             stop_reason,
+            is_recording_incomplete,
             write_error,
         }
     }

@@ -39,10 +39,10 @@ pub fn print_failure(error: RunError, context: String, printer: Printer) -> Resu
 }
 
 /// Returns the status and the exit code of the least certain row.
-fn get_status(counts: &RowCounts, has_pending_rejection: bool) -> (&'static str, Exit) {
+fn get_status(counts: &RowCounts, needs_rerun: bool) -> (&'static str, Exit) {
     if counts.refused > 0 && counts.unknown == 0 {
         ("refused", Exit::Refused)
-    } else if counts.unknown + counts.not_sent > 0 || has_pending_rejection {
+    } else if counts.unknown + counts.not_sent > 0 || needs_rerun {
         ("unknown", Exit::Unknown)
     } else if counts.rejected > 0 {
         ("rejected", Exit::Rejected)
@@ -54,7 +54,8 @@ fn get_status(counts: &RowCounts, has_pending_rejection: bool) -> (&'static str,
 pub fn print_summary(report: &Report, printer: Printer) -> Exit {
     let counts = RowCounts::from_results(&report.results);
     let has_pending_rejection = report.has_pending_rejection();
-    let (status, exit) = get_status(&counts, has_pending_rejection);
+    let (status, exit) =
+        get_status(&counts, has_pending_rejection || report.is_recording_incomplete);
     let RowCounts { settled, settled_earlier, rejected, refused, unknown, not_sent } = counts;
     let results_path = report.results_path.display().to_string();
     let mut text = format!(
@@ -78,6 +79,9 @@ pub fn print_summary(report: &Report, printer: Printer) -> Exit {
         Exit::Success => "",
         _ if has_pending_rejection => {
             "A transaction with status PDNG may be paid, even if this run rejected it, so keep its UETR or RtrId. Remove the cause, and run the same command again."
+        }
+        _ if report.is_recording_incomplete => {
+            "The ledger may lack the record of an earlier RJCT, so a delivery to another path may pay that transaction. Remove the cause, and run the same command again first."
         }
         Exit::Rejected if report.status_report_path.is_some() => {
             "Rejected transactions had no effect, and a rerun does not send them. To pay one, give it a new UETR or RtrId."

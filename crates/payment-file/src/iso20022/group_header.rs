@@ -39,7 +39,7 @@ pub struct Transaction<'a> {
     pub agents: [Option<Agent>; 2],
 }
 
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub enum Agent {
     /// The map has its BIC.
     Bank(ReplicaId),
@@ -176,7 +176,13 @@ pub fn read_transactions(
                 .with_context(|| format!("{} is missing", names.amount))?;
             total += i128::from(amount);
             let agents = find_agents(record, account_map, header.agents.clone())?;
-            add_transaction(Transaction { record, amount, agents })
+            let replaced_side = (0..agents.len())
+                .find(|&side| header.agents[side].is_some() && header.agents[side] != agents[side]);
+            add_transaction(Transaction { record, amount, agents })?;
+            match replaced_side.map(|side| AGENT_PREFIXES[side].trim_end_matches('/')) {
+                Some(name) => bail!("{name} differs from that of GrpHdr"),
+                None => Ok(()),
+            }
         };
         parse_transaction()
             .with_context(|| format!("line {}, transaction {count}", record.line))?;

@@ -20,31 +20,30 @@ fn find_expected_tag(list: &PaymentList, row: &Row, result: &RowResult) -> Optio
     (has_tag && list.batch_id.is_some()).then(|| list.select_tag(row, result))
 }
 
-/// The accounts of a pacs.008 come from the account map. So a conflicting settlement may be the
-/// same transaction under an earlier map, unless its `transfer` differs in more than the accounts.
+/// A conflicting settlement may be the same transaction, unless its `transfer` shows otherwise: the
+/// ledger compares white space, and the accounts of a pacs.008 come from the account map.
 fn check_conflict(
     list: &PaymentList,
     row: &Row,
     position: EntryPosition,
     transfer: Option<&SettledTransfer>,
 ) -> Result<()> {
-    if list.message.is_none() || row.credit_return.is_some() {
-        return Ok(());
-    }
-    let (from, to, amount, remittance) = row.payment.get_identity();
-    let description = match transfer.map(|transfer| transfer.payment.get_identity()) {
+    let Row { line, reference, payment, credit_return, .. } = row;
+    let description = match transfer.map(|transfer| &transfer.payment) {
+        _ if list.message.is_none() => return Ok(()),
+        None if credit_return.is_some() => bail!(
+            "line {line}: RtrId {reference} settled at {position}, but no replica supplies the receipt that shows whether it is the same return; check it with `wulan find-payment`, and remove the transaction or give it a new RtrId"
+        ),
         None => "with other accounts, amount or remittance".into(),
-        Some((paid_from, paid_to, paid_amount, paid_remittance))
-            if (paid_amount, paid_remittance) == (amount, remittance) =>
-        {
-            format!("from {paid_from} to {paid_to}")
+        Some(paid) if credit_return.is_none() && list.has_same_content(paid, payment) => {
+            format!("from {} to {}", paid.from, paid.to)
         }
         Some(_) => return Ok(()),
     };
     bail!(
-        "line {}: UETR {} settled at {position} {description}, and the account map now gives {from} and {to}, so it may or may not be the same transaction; use the map of that time, or remove the transaction",
-        row.line,
-        row.reference
+        "line {line}: UETR {reference} settled at {position} {description}, and the account map now gives {} and {}, so it may or may not be the same transaction; use the map of that time, or remove the transaction",
+        payment.from,
+        payment.to
     )
 }
 
@@ -134,7 +133,8 @@ impl Reconciliation {
         let has_same_reference = transfer.reference.as_ref() == Some(&row.reference);
         let is_same_transfer = (has_same_reference || transfer.reference.is_none())
             && list.is_same_payment(&transfer.payment, &row.payment)
-            && transfer.return_link == row.credit_return.as_ref().map(|own| own.create_link());
+            && transfer.return_link.as_ref().map(|link| (link.original_position, link.reason))
+                == row.credit_return.as_ref().map(|own| (own.get_original_position(), own.reason));
         if result.is_final() {
             if !is_same_transfer {
                 self.detach_record(row_index);

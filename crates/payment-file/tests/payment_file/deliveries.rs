@@ -253,3 +253,19 @@ async fn a_rerun_records_a_rejection_of_rules_version_3() {
 async fn a_rejection_of_rules_version_3_is_final_without_a_rerun() {
     repeat_rejection_of_rules_version_3(&["b.xml"]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_rerun_reports_a_rejection_that_it_could_not_record() {
+    let (offline_ledger, event_counts) = (&create_offline_ledger(), &mut BTreeMap::new());
+    let mut scenario = Scenario { harness: Harness::new(None), offline_ledger, event_counts };
+    scenario.assert_rejection("a.xml", 9_000).await;
+    scenario.harness.ledger = ModelLedger::new(0);
+    scenario.harness.ledger.0.lock().max_amount = u64::MAX;
+    for is_suspended in [true, false] {
+        scenario.harness.ledger.0.lock().is_suspended = is_suspended;
+        let report = scenario.deliver_message("a.xml", &[(0, 9_000)]).await.unwrap();
+        assert_eq!(report.stop_reason.is_some(), is_suspended);
+        assert_eq!(report.is_recording_incomplete, is_suspended);
+    }
+    scenario.assert_rejection("b.xml", 9_000).await;
+}

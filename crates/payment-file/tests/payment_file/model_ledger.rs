@@ -32,6 +32,7 @@ pub struct State {
     /// Larger amounts are rejected.
     pub max_amount: u64,
     pub has_receipts: bool,
+    pub is_suspended: bool,
     pub currency: Option<Currency>,
     /// Whether the first replica to answer states a false window and false statuses.
     pub has_liar: bool,
@@ -134,6 +135,9 @@ impl State {
             _ if ledger_time > request_id.created_at + VALIDITY => Answer::NeverExecuted,
             ReferenceStatus::Settled(position) => Answer::Settled { position, request_id: None },
             _ if recorded.is_some() => create_rejection(recorded.unwrap().0),
+            _ if self.is_suspended => {
+                Answer::Rejected { reason: Rejection::BankSuspended, position, ledger_time }
+            }
             ReferenceStatus::Conflict(_) => create_rejection(Rejection::ReferenceConflict),
             _ if row.payment.amount == 0 => create_rejection(Rejection::InvalidAmount),
             _ if row.payment.amount > self.max_amount => {
@@ -176,6 +180,7 @@ impl ModelLedger {
             fault_probability: 0.0,
             max_amount: 5_000,
             has_receipts: true,
+            is_suspended: false,
             currency: None,
             has_liar: false,
             signing_delay: Duration::ZERO,
