@@ -19,6 +19,9 @@ from iso_messages import (
     format_pacs_008,
     read_fields,
 )
+from local_cluster import create_cluster, run_cluster
+
+import wulan
 
 GENESIS_PARAMETERS = {"currency": {"code": "EUR", "exponent": 2}}
 MESSAGE = format_pacs_008((1, "12.50", "invoice", IBAN), (2, "1"))
@@ -306,6 +309,31 @@ def test_a_wrong_position_is_blamed_on_its_own_return(pay_text):
     wrong = valid.replace("R36", "R37").replace("<Rtrd", position + "<Rtrd")
     with pytest.raises(ValueError, match=f"the credit at {height}:{index + 77}"):
         pay_text(message.replace(valid, valid + wrong), bank=1)
+
+
+def test_a_return_proves_a_credit_that_a_new_replica_key_signed(tmp_path):
+    directory, new_key_path = tmp_path / "cluster", tmp_path / "new.key"
+    create_cluster(directory, **GENESIS_PARAMETERS)
+    with run_cluster(directory) as network:
+        options = ["--bank", 1, "--new-replica-key", new_key_path]
+        network.submit_proposal(tmp_path, "replace-keys", *options)
+        admin_path = directory / "bank-0/admin.key"
+        network.run_command("admin", "confirm", tmp_path / "0.json", key_path=admin_path)
+    new_key_path.replace(directory / "bank-1/replica.key")
+    (tmp_path / "map.csv").write_text(ACCOUNT_MAP)
+    with run_cluster(directory) as network:
+        payer, key = network.create_client(), wulan.read_key(directory / "bank-1/terminal.key")
+        for number in range(5):
+            credit_path, path = tmp_path / f"credit-{number}.xml", tmp_path / f"{number}.xml"
+            credit_path.write_text(format_pacs_008((number, "5")))
+            report = payer.pay_message(credit_path, account_map=tmp_path / "map.csv")
+            height, index = report.transactions[0].position
+            position = f"<OrgnlClrSysRef>{height}:{index}</OrgnlClrSysRef>"
+            text = format_pacs_004(f"R{number}", number, "1")
+            path.write_text(text.replace("<Rtrd", position + "<Rtrd"))
+            client = wulan.Client(wulan.Cluster(network.genesis_path.read_text()), key)
+            report = client.pay_message(path, account_map=tmp_path / "map.csv")
+            assert report.transactions[0].status == "settled", report.error
 
 
 def test_nothing_is_sent_while_an_earlier_status_report_remains(network, pay_text, tmp_path):

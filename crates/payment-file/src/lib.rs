@@ -13,6 +13,7 @@ mod deadlines;
 mod file_lock;
 pub mod iso20022;
 mod journal;
+mod leading_zeros;
 mod ledger;
 mod list;
 mod payer;

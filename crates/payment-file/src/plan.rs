@@ -14,6 +14,7 @@ use wulan_types::{DAY, Micros, ReferenceStatus, SECOND};
 use crate::RunError;
 use crate::deadlines::Deadlines;
 use crate::journal::Journal;
+use crate::leading_zeros::find_padded_settlement;
 use crate::ledger::{Ledger, convert_time};
 use crate::list::{ListId, Payment, PaymentList, Row};
 use crate::reconciliation::{Reconciliation, Source};
@@ -187,6 +188,9 @@ impl Plan {
         } else {
             plan.check_rerun_rule()?;
         }
+        if options.new_list != Some(plan.list.id) {
+            plan.check_leading_zeros(ledger).await?;
+        }
         if let Some(delivered_at) = delivered_at {
             plan.check_earliest_delivery(delivered_at)?;
         }
@@ -240,12 +244,28 @@ impl Plan {
                 _ => return Ok(()),
             };
         let description = format!(
-            "{} may or may not be the same payment as {}; earlier payments without a row: {}",
-            describe_row(&self.list.rows[row_index]),
+            "{}; earlier payments without a row: {}",
             self.describe_record(source)?,
             self.unmatched.len()
         );
-        Err(RunError::ListChanged { description, list_id: self.list.id })
+        Err(self.create_rerun_error(row_index, &description))
+    }
+
+    /// Extends the rerun rule to a CSV without its results. A pending row has passed this check.
+    async fn check_leading_zeros(&self, ledger: &impl Ledger) -> Result<(), RunError> {
+        let is_unchecked =
+            |&index: &usize| self.list.message.is_none() && self.results[index].pending.is_none();
+        let indexes = self.list_unpaid_indexes().filter(is_unchecked).collect();
+        match find_padded_settlement(ledger, &self.list, indexes).await? {
+            Some((row_index, description)) => Err(self.create_rerun_error(row_index, &description)),
+            None => Ok(()),
+        }
+    }
+
+    fn create_rerun_error(&self, row_index: usize, earlier_payment: &str) -> RunError {
+        let row = describe_row(&self.list.rows[row_index]);
+        let description = format!("{row} may or may not be the same payment as {earlier_payment}");
+        RunError::ListChanged { description, list_id: self.list.id }
     }
 
     fn describe_record(&self, source: Source) -> Result<String> {

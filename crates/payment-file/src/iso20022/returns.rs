@@ -191,7 +191,6 @@ pub async fn read_returns(
     locate_credits(client, &mut instructions).await?;
     let positions =
         instructions.iter().map(Instruction::get_position).collect::<Result<Vec<_>>>()?;
-    let committee = cluster.get_committee();
     for (instructions, positions) in
         instructions.chunks(RECEIPT_CHUNK_LENGTH).zip(positions.chunks(RECEIPT_CHUNK_LENGTH))
     {
@@ -202,7 +201,8 @@ pub async fn read_returns(
                 receipts.extend(fetch_credits(client, vec![*position]).await?);
             }
             let result = match receipts.get(position) {
-                Some(credit) => instruction.add_row(credit, &committee, builder),
+                // The fetch may have brought the key change whose new key signed the credit.
+                Some(credit) => instruction.add_row(credit, &cluster.get_committee(), builder),
                 None => Err(anyhow!(
                     "no replica supplies its receipt to this key; `wulan return --original-receipt` takes a stored one"
                 )),

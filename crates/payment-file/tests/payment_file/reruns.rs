@@ -293,3 +293,29 @@ async fn results_stay_readable_when_escaping_lengthens_a_cell() {
     assert_eq!(harness.pay_text(&text).await, "settled");
     assert_eq!(harness.pay_text(&text).await, "earlier");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_without_results_stops_at_a_reference_with_other_leading_zeros() {
+    let format_file = |number: &str, amount| {
+        format!("from,to,amount,reference,remittance\n0-1,1-1,{amount},{number},{number}\n")
+    };
+    let longest = format!("{:036}", 555);
+    for (paid, copied) in [("000555", "555"), ("555", "0555"), (&longest, "555"), ("00", "0")] {
+        let mut harness = Harness::new(None);
+        assert_eq!(harness.pay_text(&format_file(paid, 7)).await, "settled");
+        harness.remove_results();
+        let list_id = harness.expect_stop(&format_file(copied, 7), &[&format!("{paid:?}")]).await;
+        harness.rerun_options.new_list = Some(list_id);
+        assert_eq!(harness.pay_file().await, "settled");
+        harness.remove_results();
+        assert_eq!(harness.pay_text(&format_file(&format!("000000{copied}"), 8)).await, "settled");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_list_may_have_references_that_differ_in_leading_zeros() {
+    let harness = Harness::new(None);
+    let text = "from,to,amount,reference\n0-1,1-1,7,007\n";
+    assert_eq!(harness.pay_text(text).await, "settled");
+    assert_eq!(harness.pay_text(&format!("{text}0-1,1-1,7,7\n")).await, "earlier settled");
+}
