@@ -23,10 +23,9 @@ replica's archive held was refused.
 
 **Cause.** f + 1 refusals were final, although f + 1 correct replicas can lag behind the home replica, or prune earlier.
 
-**Fix.** The client polls again on `too_early` until the home replica refuses too, or the query timeout passes. Where f + 1 replicas have
-pruned the block, the home replica's answer suffices, as for a [feed](bug-b20-false-credits.md#pruned-blocks).
+**Fix.** The client polls again on `too_early` until the home replica refuses too, or the query timeout passes. Accepting the home
+replica's answer for a pruned block caused [B194](bug-b194-positions-of-a-pruned-block.md), and was undone.
 
-**Cost.** That answer is unverified, so a faulty home replica can falsify the positions of a pruned block. With an unreachable or lying home
-replica, `too_early` takes a query timeout.
+**Cost.** With an unreachable or lying home replica, `too_early` takes a query timeout.
 
-**Tests.** `net_positions_wait_for_replicas_that_lag_behind_the_home_replica`, `only_the_home_archive_suffices_for_net_positions_of_a_pruned_block`.
+**Test.** `net_positions_wait_for_replicas_that_lag_behind_the_home_replica`.

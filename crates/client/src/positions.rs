@@ -9,8 +9,8 @@ use crate::{Client, ClientError};
 
 impl Client {
     /// Reads the net positions after the block at `height`, or after a current block. f + 1
-    /// replicas agree on the answer, which is a [`QueryAnswer::NetPositions`]. For a `height` that
-    /// f + 1 have pruned, the home replica's answer suffices.
+    /// replicas agree on the answer, which is a [`QueryAnswer::NetPositions`]. So a `height` that
+    /// at most f replicas hold is refused as [`Refusal::TooOld`].
     pub async fn read_net_positions(
         &self,
         height: Option<Height>,
@@ -57,11 +57,6 @@ impl Client {
                 }
             };
             match (&error, poll.get_home_result()) {
-                (ClientError::Refused(Refusal::TooOld), Some(Ok(answer)))
-                    if get_height(answer) == Some(height) =>
-                {
-                    return Ok(answer.clone());
-                }
                 (_, Some(Err(home_error))) if !home_error.is_transient() => return Err(error),
                 // f + 1 correct replicas can lag behind a receipt of the home replica.
                 (ClientError::Refused(Refusal::TooEarly), _) if Instant::now() < deadline => {}

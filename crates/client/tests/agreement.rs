@@ -260,10 +260,21 @@ async fn net_positions_wait_for_replicas_that_lag_behind_the_home_replica() {
 }
 
 #[tokio::test]
-async fn only_the_home_archive_suffices_for_net_positions_of_a_pruned_block() {
-    read_refused_positions(0, Refusal::TooOld, u32::MAX).await.unwrap();
-    let result = read_refused_positions(3, Refusal::TooOld, u32::MAX).await;
-    assert!(matches!(result, Err(ClientError::Refused(Refusal::TooOld))), "{result:?}");
+async fn net_positions_of_a_pruned_block_need_two_archives() {
+    for holder in [0, 3] {
+        let result = read_refused_positions(holder, Refusal::TooOld, u32::MAX).await;
+        assert!(matches!(result, Err(ClientError::Refused(Refusal::TooOld))), "{result:?}");
+    }
+    for home_position in [5, 6] {
+        let keys = start_refusing_servers(move |keyring, _| {
+            let position = [Some(home_position), None, None, Some(5)][usize::from(keyring.own_id)];
+            let positions = vec![Some(position.ok_or(Refusal::TooOld)?)];
+            Ok(QueryAnswer::NetPositions { height: 7, positions })
+        })
+        .await;
+        let result = create_client(&keys, TIMEOUT).read_net_positions(Some(7)).await;
+        assert_eq!(result.is_ok(), home_position == 5, "{result:?}");
+    }
 }
 
 /// The other replicas lag by one block in their first answers.
