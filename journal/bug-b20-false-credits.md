@@ -46,3 +46,24 @@ the read with an invented row, which leaves `rebuild-statement`. Ignoring unprov
 remittance, and so could withhold the proof.
 
 **Test.** `the_home_archive_cannot_omit_a_row_that_another_archive_holds`, against scripted servers.
+
+## An invented row stops the read
+
+**Found by** a model that tested that fix and had not written it.
+
+**Symptom.** One invented row from another bank's replica stopped 6 of 6 reads of a correct home archive.
+
+**Cause.** The only receipt of an archived row came with its remittance, which a correct archive may lack. So a missing receipt said nothing
+about who had lied.
+
+**Fix.** The new query `row_receipt` needs only the block, so a correct replica can prove every row that it lists. The client asks the replica that
+listed the row, for up to a query timeout while it is busy or unreachable, and ignores its page if it does not prove the row. Disputes with several archives
+are resolved concurrently.
+
+**Rejected.** Ignoring every row without a `receipts` answer. The home replica could again omit a row by withholding its remittance.
+
+**Cost.** One more kind of query. A replica of 0.3.0 cannot answer it, so its archive does not contradict the home replica's.
+
+**Tests.** `an_invented_row_of_another_archive_does_not_stop_the_read`. In `the_home_archive_cannot_omit_a_row_that_another_archive_holds`, no replica
+now supplies a remittance, and every case must return both rows. `audit_detects_altered_bytes_with_valid_checksums_and_statements_report_pruning` sends
+the query to real replicas.

@@ -164,6 +164,12 @@ impl<'a> ReplicaPoll<'a> {
         results.filter_map(|(_, result)| result.as_ref().ok()).collect()
     }
 
+    /// Lists the answers of all but the home replica.
+    pub(crate) fn list_peer_answers(&self) -> impl Iterator<Item = (ReplicaId, &QueryAnswer)> {
+        (self.results.iter().filter(|&(&id, _)| id != self.client.0.home_replica))
+            .filter_map(|(&id, result)| Some((id, result.as_ref().ok()?)))
+    }
+
     pub(crate) fn get_home_result(&self) -> Option<&QueryResult> {
         self.results.get(&self.client.0.home_replica)
     }

@@ -1,13 +1,16 @@
 //! Pages of a feed or a statement. A receipt proves its entry, but neither that the entry belongs
 //! to the page nor that no row is missing before `next`.
 
-use tokio::time::Instant;
+use futures_util::future::try_join_all;
+use tokio::time::{Instant, sleep};
 use wulan_types::{
-    EntryPosition, Height, MAX_PAGE_ROWS, Page, PageScope, QueryAnswer, Refusal, StatementRow,
-    Threshold,
+    EntryPosition, Height, MAX_PAGE_ROWS, Page, PageScope, QueryAnswer, QueryKind, Refusal,
+    ReplicaId, StatementRow, Threshold,
 };
 
 use crate::agreement::ReplicaPoll;
+use crate::payments::is_receipt_of_row;
+use crate::settlement::{FIRST_BACKOFF, MAX_BACKOFF};
 use crate::{Client, ClientError};
 
 /// Returns whether each row moved money in `scope`, and the positions increase from `start` to `next`.
@@ -157,7 +160,7 @@ fn select_oldest_page(
 impl Client {
     /// Reads up to `row_limit` rows. f + 1 replicas agree on them and on `next`. For blocks that
     /// f + 1 have pruned, the home replica's page suffices, but no other single replica's. It gets
-    /// the rows that any other archive proves, and the call fails at one that stays disputed.
+    /// the rows that any other archive proves.
     pub async fn read_page(
         &self,
         scope: PageScope,
@@ -278,27 +281,55 @@ impl Client {
             Some(Ok(QueryAnswer::Page(page))) if has_progress(page, start) => page.clone(),
             _ => return Err(ClientError::Refused(Refusal::TooOld)),
         };
-        let mut other_pages = Vec::from_iter(list_pages(&poll).into_iter().skip(1).cloned());
-        other_pages.retain(|other| has_progress(other, start));
+        let get_page = |(replica, answer): (ReplicaId, &QueryAnswer)| match answer {
+            QueryAnswer::Page(page) if has_progress(page, start) => Some((replica, page.clone())),
+            _ => None,
+        };
+        let other_pages = Vec::from_iter(poll.list_peer_answers().filter_map(get_page));
         drop(poll);
         let mut page = self.limit_to_pruned_blocks(scope, start, home_page).await;
-        for other in other_pages {
-            let is_omitted = |row: &&StatementRow| !page.rows.contains(row);
-            if let Some(row) = get_rows_before(&other, page.next).iter().find(is_omitted) {
-                match self.prove_rows(std::slice::from_ref(row)).await {
-                    Err(ClientError::FalseRow(_)) => continue,
-                    result => result?,
-                };
-                page.next = row.position;
-                if get_rows_before(&page, row.position).is_empty() {
-                    page.rows = vec![row.clone()];
-                    page.next.index += 1;
-                }
-            }
-            page.next = page.next.min(other.next);
+        let comparisons =
+            other_pages.iter().map(|(replica, other)| self.compare_pages(&page, *replica, other));
+        let first_difference = (try_join_all(comparisons).await?.into_iter().flatten())
+            .min_by_key(|&(end, omitted_row)| (end, omitted_row.is_none()));
+        if let Some((end, omitted_row)) = first_difference {
+            page.next = page.next.min(end);
             page.rows.truncate(get_rows_before(&page, page.next).len());
+            if let Some(row) = omitted_row.filter(|_| page.rows.is_empty()) {
+                page.rows.push(row.clone());
+                page.next.index += 1;
+            }
         }
         Ok(page)
+    }
+
+    /// Returns the position before which `page` has every row of `other`, and the row that it lacks
+    /// there, if any. Returns `None` if `replica` does not prove that row, and so has invented it.
+    async fn compare_pages<'a>(
+        &self,
+        page: &Page,
+        replica: ReplicaId,
+        other: &'a Page,
+    ) -> Result<Option<(EntryPosition, Option<&'a StatementRow>)>, ClientError> {
+        let is_omitted = |row: &&StatementRow| !page.rows.contains(row);
+        let Some(row) = get_rows_before(other, page.next).iter().find(is_omitted) else {
+            return Ok(Some((other.next, None)));
+        };
+        let query = QueryKind::RowReceipt { position: row.position };
+        let (deadline, mut backoff) = (Instant::now() + self.get_query_timeout(), FIRST_BACKOFF);
+        loop {
+            match self.send_query_to(query.clone(), Some(replica)).await {
+                Ok(QueryAnswer::Receipt(receipt)) if is_receipt_of_row(&receipt, row) => {
+                    return Ok(Some((row.position, Some(row))));
+                }
+                Err(error @ ClientError::Signer(_)) => return Err(error),
+                // A correct replica may be busy or restarting.
+                Err(error) if error.is_transient() && Instant::now() < deadline => {}
+                _ => return Ok(None),
+            }
+            sleep(backoff).await;
+            backoff = (2 * backoff).min(MAX_BACKOFF);
+        }
     }
 
     /// Halves one archive's `page` until it ends in a pruned block, as it starts in one. Otherwise

@@ -56,6 +56,13 @@ impl ReceiptChunk {
     }
 }
 
+/// Returns whether `receipt`, which is verified and at the position of `row`, proves `row`.
+pub(crate) fn is_receipt_of_row(receipt: &Receipt, row: &StatementRow) -> bool {
+    receipt.proof.entry == row.entry
+        && row.entry.get_movement().is_some()
+        && receipt.certificate.header.ledger_time == row.ledger_time
+}
+
 impl Client {
     pub(crate) fn get_query_timeout(&self) -> Duration {
         self.0.options.timeout.unwrap_or(Duration::from_micros(DEFAULT_QUERY_TIMEOUT))
@@ -95,10 +102,7 @@ impl Client {
         }
         let take_receipt = |row: &StatementRow| {
             (fetched.receipts.remove(&row.position))
-                .filter(|receipt| {
-                    receipt.proof.entry == row.entry && row.entry.get_movement().is_some()
-                })
-                .filter(|receipt| receipt.certificate.header.ledger_time == row.ledger_time)
+                .filter(|receipt| is_receipt_of_row(receipt, row))
                 .ok_or(ClientError::FalseRow(row.position))
         };
         rows.iter().map(take_receipt).collect()

@@ -125,6 +125,9 @@ impl Verifier {
                     && invalid.proof.digest == invalid.receipt.proof.entry.request_digest
                     && self.verify_receipt(&invalid.receipt)
             }
+            (QueryKind::RowReceipt { position }, QueryAnswer::Receipt(receipt)) => {
+                receipt.get_position() == *position && self.verify_receipt(receipt)
+            }
             (QueryKind::Currency, QueryAnswer::Currency(signed)) => signed
                 .as_ref()
                 .is_none_or(|signed| signed.signer == replica && self.verify_signed(signed)),

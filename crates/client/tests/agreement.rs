@@ -387,11 +387,11 @@ async fn one_archive_cannot_omit_rows_of_pruned_blocks() {
 }
 
 /// Reads blocks that only replicas 0 and 3 hold. Replica 3 refuses its first two queries as busy,
-/// and ends each page after one block.
+/// and ends each page after one block. No replica supplies a remittance.
 async fn read_from_two_archives(
     liar: ReplicaId,
     alter_page: AlterPage,
-    has_receipts: bool,
+    liar_sends_receipts: bool,
 ) -> Vec<StatementRow> {
     let query_count = std::sync::Arc::new(std::sync::atomic::AtomicU32::new(0));
     let keys = start_refusing_servers(move |keyring, kind| match (keyring.own_id, kind) {
@@ -408,11 +408,10 @@ async fn read_from_two_archives(
             }
             Ok(QueryAnswer::Page(page))
         }
-        (id @ (0 | 3), QueryKind::Receipts { positions }) if has_receipts && id != liar => {
-            let row = create_provable_row(&keyring.committee, positions[0].height);
-            let Receipt { certificate, proof, .. } = certify_row(keyring, row);
-            let proofs = vec![(proof, Remittance(Vec::new()))];
-            Ok(QueryAnswer::Receipts(vec![BlockReceipts { certificate, proofs }]))
+        (id @ (0 | 3), QueryKind::RowReceipt { position }) if liar_sends_receipts || id != liar => {
+            let row = [3, 5].contains(&position.height).then_some(position.height);
+            let row = create_provable_row(&keyring.committee, row.ok_or(Refusal::NotAuthorized)?);
+            Ok(QueryAnswer::Receipt(certify_row(keyring, row).into()))
         }
         _ => Err(Refusal::TooOld),
     })
@@ -445,7 +444,15 @@ async fn the_home_archive_cannot_omit_a_row_that_another_archive_holds() {
         for liar in [0, 3] {
             assert_eq!(read_from_two_archives(liar, alter_page, true).await.len(), 2);
         }
-        read_from_two_archives(0, alter_page, false).await;
+        assert_eq!(read_from_two_archives(0, alter_page, false).await.len(), 2);
+    }
+}
+
+#[tokio::test]
+async fn an_invented_row_of_another_archive_does_not_stop_the_read() {
+    let invent_row: AlterPage = |page, start| page.rows = vec![create_row(start.height)];
+    for liar_sends_receipts in [false, true] {
+        assert_eq!(read_from_two_archives(3, invent_row, liar_sends_receipts).await.len(), 2);
     }
 }
 

@@ -62,6 +62,10 @@ pub(crate) enum ReadKind {
         access: Access,
         positions: Vec<EntryPosition>,
     },
+    RowReceipt {
+        access: Access,
+        position: EntryPosition,
+    },
     /// A lookup whose receipt is disclosed only if it moved money in an account of `access`.
     Filtered {
         access: Access,
@@ -191,6 +195,17 @@ impl Read {
                     Err(reason) => ServerMessage::Refusal { digest, reason },
                     Ok(()) if receipts.is_complete() => receipts.create_reply(false),
                     Ok(()) => return Err(receipts.into()),
+                })
+            }
+            ReadKind::RowReceipt { access, position } => {
+                store.read_block(position.height).map(|(block, certificate)| {
+                    // An absent index gets the same refusal, which hides the number of entries.
+                    let refusal = ServerMessage::Refusal { digest, reason: Refusal::NotAuthorized };
+                    (block.entries.get(position.index as usize))
+                        .filter(|entry| access.can_read_entry(entry))
+                        .map(|_| CertifiedBlock::new(block.clone(), certificate))
+                        .and_then(|block| create_receipt_answer(&block, position.index))
+                        .map_or(refusal, create_answer)
                 })
             }
             ReadKind::Filtered { access, lookup } => {

@@ -74,6 +74,9 @@ pub enum QueryKind {
     NetPositions { height: Option<Height> },
     /// The ledger's currency. Any key may ask.
     Currency,
+    /// The receipt of one of the bank's debits and credits, without its remittance. So any replica
+    /// that lists a row can prove it.
+    RowReceipt { position: EntryPosition },
 }
 
 /// The signed part of a query.

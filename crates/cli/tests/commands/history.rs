@@ -6,10 +6,13 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use serde_json::Value;
+use wulan_client::ClientError;
+use wulan_types::{EntryPosition, QueryAnswer, QueryKind, Receipt, Refusal, ReplicaId};
 
 use crate::harness::{
     Testnet, create_command, expect_error, run_wulan, submit_proposal, wait_until,
 };
+use crate::references::Payer;
 
 const FRAME_HEADER_BYTES: usize = 29;
 
@@ -101,16 +104,31 @@ fn find_remittance(bytes: &[u8]) -> Option<usize> {
     bytes.windows(10).position(|window| window == b"Invoice-77")
 }
 
+fn read_row_receipt(
+    path: &Path,
+    bank: ReplicaId,
+    position: EntryPosition,
+) -> Result<QueryAnswer, ClientError> {
+    Payer::new(path, bank, "terminal.key").send_query(QueryKind::RowReceipt { position })
+}
+
 #[test]
 fn audit_detects_altered_bytes_with_valid_checksums_and_statements_report_pruning() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path();
     create_testnet(path);
     let testnet = Testnet::start_cluster(path);
-    run_wulan(path, "transfer --from 0-1 --to 1-1 --amount 7 --remittance Invoice-77", 0);
+    let payment =
+        run_wulan(path, "transfer --from 0-1 --to 1-1 --amount 7 --remittance Invoice-77", 0);
+    let receipt: Receipt = serde_json::from_value(payment["receipt"].clone()).unwrap();
+    let position = receipt.get_position();
     submit_proposal(path, "close-day --day 1", 0..3, 0);
     let report = run_wulan(path, "statement 0-1 --day 1 --output day.csv", 0);
     wait_until("two snapshots exist", || run_wulan(path, "audit", 0)["snapshot_count"] == 2);
+    for (bank, index) in [(2, position.index), (0, u32::MAX)] {
+        let result = read_row_receipt(path, bank, EntryPosition { index, ..position });
+        assert!(matches!(result, Err(ClientError::Refused(Refusal::NotAuthorized))), "{result:?}");
+    }
     testnet.stop_cluster();
     assert_audit_detects(path, "log", find_remittance, "does not match payload_digest");
     let find_last_byte = |bytes: &[u8]| Some(bytes.len() - 1);
@@ -128,6 +146,8 @@ fn audit_detects_altered_bytes_with_valid_checksums_and_statements_report_prunin
                 .all(|path| fs::read(path).is_ok_and(|bytes| find_remittance(&bytes).is_none()))
         })
     });
+    let answer = read_row_receipt(path, 1, position).unwrap();
+    assert!(matches!(answer, QueryAnswer::Receipt(archived) if archived.proof == receipt.proof));
     // One archive serves pages, but a certificate needs two replicas.
     assert_eq!(run_wulan(path, "statement 0-1 --day 1", 4)["code"], "too_old");
     let verify = "verify-statement day.csv --archive-directory bank-0/archive";

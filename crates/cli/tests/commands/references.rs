@@ -15,13 +15,13 @@ use crate::history::{create_testnet, create_testnet_with_references, set_storage
 use crate::recovery::start_last_replica;
 
 /// A blocking client of one key.
-struct Payer {
+pub struct Payer {
     runtime: tokio::runtime::Runtime,
     client: Client,
 }
 
 impl Payer {
-    fn new(path: &Path, bank: ReplicaId, key_name: &str) -> Self {
+    pub fn new(path: &Path, bank: ReplicaId, key_name: &str) -> Self {
         let genesis = fs::read_to_string(path.join("genesis.json")).unwrap();
         let cluster = Cluster::new(Arc::new(Genesis::parse_json(&genesis).unwrap())).unwrap();
         let key = fs::read_to_string(path.join(format!("bank-{bank}/{key_name}"))).unwrap();
@@ -39,7 +39,7 @@ impl Payer {
         }
     }
 
-    fn send_query(&self, kind: QueryKind) -> Result<QueryAnswer, ClientError> {
+    pub fn send_query(&self, kind: QueryKind) -> Result<QueryAnswer, ClientError> {
         self.runtime.block_on(self.client.send_query(kind))
     }
 

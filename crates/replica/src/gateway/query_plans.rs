@@ -80,6 +80,7 @@ impl Gateway {
             ReadKind::Search { .. }
             | ReadKind::Page { .. }
             | ReadKind::Receipts { .. }
+            | ReadKind::RowReceipt { .. }
             | ReadKind::ClosedDay(_)
             | ReadKind::Summary(_)
             | ReadKind::References(_)
@@ -143,6 +144,10 @@ impl Gateway {
                 return Ok(Plan::Answer(QueryAnswer::Currency(signed)));
             }
             QueryKind::Receipts { ref positions } => plan_receipts(inputs, access, positions),
+            QueryKind::RowReceipt { position } if position.height > inputs.certified_height => {
+                Err(Refusal::Undecided)
+            }
+            QueryKind::RowReceipt { position } => Ok(ReadKind::RowReceipt { access, position }),
             QueryKind::Statement { account, start, row_limit }
                 if access.can_read_account(account) =>
             {
