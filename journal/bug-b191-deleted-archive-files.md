@@ -1,9 +1,26 @@
-# B191: a member without its archive files stays healthy (open)
+# B191: a member without its archive files stayed healthy
 
 **Found by** a model that tested the operator's procedures and had not written them.
 
 **Symptom.** After `rm -r ARCHIVE/*` at a running member, the margin stayed 1. Replacing the other archive's disks lost over 4,000 of about 10,000 payments, in three of three runs.
+Deleted or truncated segments and `.payloads` files went unnoticed too.
 
-**Cause, by reading.** The archive is listed only at the start and after an outage, and its hidden marker survives the deletion.
+**Cause.** The archive was listed only at the start and after an outage, and its hidden marker survives the deletion. Otherwise only a read or a scrub found a loss,
+and a missing `.payloads` file reads as an empty one.
 
-It has no fix and no test yet.
+**Fix.** Two threads check 32 buckets in each step, whatever the scrub's settings.
+
+| Files | Check | After a loss |
+|---|---|---|
+| Segments, `.fill`, `.heights` | Each slot is valid, and the last frame that the bucket needs of each file is whole | The blocks are read, and so marked as damaged |
+| `.payloads` of the data directory | The length is at least the one recorded in `.heights`. An append adds to the record, so it cannot hide a loss | Custody checks the bucket |
+| `.archive` | At first, and whenever the group's total length changes, each file ends with its last height | The heights count as unreadable |
+| `.payloads` of the archive | The group's total length has not fallen. The marker covers a stopped replica | The volume counts as replaced |
+
+A first draft kept all lengths in memory, and so missed what was lost while the replica was stopped. One total in the manifest was rejected: after a crash,
+the appends since its last save would hide a loss of the same size.
+
+**Cost and limits.** Each thread is busy for at most a tenth of the time until it finds a loss. A single lost file is found within one pass, which takes 31 s for each million heights,
+and the member is healthy until then. Damage that keeps a file's end is left to the scrub.
+
+**Tests.** `file_check::*` in the storage tests.

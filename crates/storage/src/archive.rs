@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::RangeInclusive;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -15,11 +16,12 @@ use wulan_types::{Batch, BatchId, Block, BlockCertificate, Height};
 
 use crate::archive_access::{ArchiveAccess, CALL_TIMEOUT, UPDATE_TIMEOUT};
 use crate::archive_bucket::{ArchiveBucket, BucketOpener};
-use crate::archive_directory::ArchiveDirectory;
+use crate::archive_directory::{ArchiveDirectory, is_partial_file};
 use crate::archive_file;
 use crate::archive_update::BucketUpdate;
 use crate::catalog::{Coverage, count_heights};
 use crate::error::create_data_error;
+use crate::file_check::BucketGroup;
 use crate::full_block::FullBlock;
 use crate::history::History;
 use crate::layout::{BucketId, get_bucket, get_bucket_heights};
@@ -51,6 +53,8 @@ struct State {
     retries: Retries,
     /// For the unarchived buckets with a gap: the count of their stored heights, and since when.
     partial_buckets: BTreeMap<BucketId, (usize, Instant)>,
+    /// The total lengths of the block files whose ends have been checked since the listing.
+    checked_lengths: BTreeMap<BucketGroup, u64>,
     /// `None` while the archive has no gap.
     warned_at: Option<Instant>,
 }
@@ -66,6 +70,16 @@ impl State {
             self.suspect_buckets.extend(archived.gaps(run).flat_map(|gap| list_buckets(&gap)));
         }
         (self.archived, self.outage_count) = (Some(archived), outage_count);
+        self.checked_lengths.clear();
+    }
+
+    /// Another thread checks the files, so that no job waits for a bucket to be rewritten.
+    fn mark_unreadable(&mut self, height: Height) {
+        let bucket = get_bucket(height);
+        self.archived.iter_mut().for_each(|archived| archived.remove(height..=height));
+        self.unreadable_heights.insert(height..=height);
+        self.suspect_buckets.insert(bucket);
+        self.retries.retain_keys(|key| key != bucket);
     }
 
     /// A bucket that keeps failing must not hold back the others.
@@ -231,6 +245,53 @@ impl Archive {
         Vec::from_iter(results).into_iter().collect()
     }
 
+    /// Waits for a running listing, and returns whether there has been one.
+    pub fn is_listed(&self) -> bool {
+        *self.is_listed.lock()
+    }
+
+    /// Finds the deleted and truncated files of `group`, and returns whether there were any. The
+    /// files must have been listed.
+    pub fn check_files(&self, group: BucketGroup) -> io::Result<bool> {
+        let (_guard, directory) = (self.update_lock.lock(), &self.opener.directory);
+        let _call = self.access.watch_call(UPDATE_TIMEOUT);
+        let mut has_loss = {
+            let _guard = self.payloads.lock_archive_writes();
+            directory.check_payload_lengths(group)?
+        };
+        let length = directory.measure_group_bytes(group, archive_file::EXTENSION)?;
+        if self.state.lock().checked_lengths.get(&group) != Some(&length) {
+            for bucket in group.list_buckets() {
+                has_loss |= self.check_block_files(bucket)?;
+            }
+            self.state.lock().checked_lengths.insert(group, length);
+        }
+        Ok(has_loss)
+    }
+
+    /// Returns whether the files of `bucket` have lost an archived height.
+    fn check_block_files(&self, bucket: BucketId) -> io::Result<bool> {
+        let mut heights = Vec::from_iter(get_bucket_heights(bucket));
+        let state = self.state.lock();
+        heights.retain(|&height| state.is_archived(height));
+        drop(state);
+        let paths = self.opener.directory.list_paths(bucket, archive_file::EXTENSION)?;
+        let is_complete = |path: &PathBuf| {
+            !is_partial_file(path)
+                && archive_file::read_last_height(path) == heights.last().copied()
+        };
+        if heights.is_empty() || matches!(&paths[..], [path] if is_complete(path)) {
+            return Ok(false);
+        }
+        let files = self.opener.open_bucket(bucket)?;
+        heights.retain(|&height| !files.has_height(height));
+        if !heights.is_empty() {
+            tracing::error!(bucket, block_count = heights.len(), "archived blocks are lost");
+        }
+        heights.iter().for_each(|&height| self.state.lock().mark_unreadable(height));
+        Ok(!heights.is_empty())
+    }
+
     /// Returns the runs of pruned heights that the archive lacks, in order.
     fn list_gaps(&self, state: &State, coverage: &Coverage) -> Vec<RangeInclusive<Height>> {
         let pruned_heights = self.start_height..=coverage.oldest_height - 1;
@@ -338,12 +399,7 @@ impl Archive {
         });
         if result.is_none() {
             self.history.failed_read_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
-            // Another thread does the check, so that no job waits for a bucket to be rewritten.
-            let state = &mut *self.state.lock();
-            state.archived.as_mut()?.remove(height..=height);
-            state.unreadable_heights.insert(height..=height);
-            state.suspect_buckets.insert(bucket);
-            state.retries.retain_keys(|key| key != bucket);
+            self.state.lock().mark_unreadable(height);
         }
         result?
     }
@@ -564,6 +620,8 @@ impl Archive {
                 heights.contains(height) && !unreadable_heights.contains(height)
             });
             state.fetched.retain(|height, _| !heights.contains(height));
+            // The deletion of a new file would restore the checked length.
+            state.checked_lengths.remove(&BucketGroup::from_bucket(bucket));
         }
         self.manifest.stage_change(|manifest| {
             let mut gaps = manifest.archive_gaps.drain(..).collect();

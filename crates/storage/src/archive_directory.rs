@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use rangemap::RangeInclusiveSet;
 
 use crate::error::PathContext;
+use crate::file_check::BucketGroup;
 use crate::files::{allow_missing, create_directory, get_file_length, list_entries, replace_file};
 use crate::layout::{BucketId, SHARD_SIZE};
 use crate::payload_files;
@@ -76,6 +77,8 @@ pub(crate) struct ArchiveDirectory {
     /// The directory's device and inode at the latest check.
     identity: Mutex<Option<(u64, u64)>>,
     write_count: AtomicU64,
+    /// Lower bounds of the total lengths of the payload files.
+    payload_lengths: Mutex<BTreeMap<BucketGroup, u64>>,
     outage_count: AtomicU64,
 }
 
@@ -89,6 +92,7 @@ impl ArchiveDirectory {
             has_marker_contents: AtomicBool::new(false),
             identity: Mutex::default(),
             write_count: AtomicU64::new(0),
+            payload_lengths: Mutex::default(),
             outage_count: AtomicU64::new(0),
         })
     }
@@ -210,22 +214,49 @@ impl ArchiveDirectory {
         self.read_marker().map(|(_, payload_bytes)| payload_bytes)
     }
 
-    /// Returns the total length of the payload files. An unreadable one counts as empty, which
-    /// causes a check of all payloads.
+    /// Returns the total length of the payload files, and expects their lengths from now on. An
+    /// unreadable one counts as empty, which causes a check of all payloads.
     pub fn measure_payload_bytes(&self) -> io::Result<u64> {
-        let mut byte_count = 0;
+        let mut lengths = BTreeMap::new();
         for shard in self.list_shards(|_| true)? {
-            for (_, path) in Self::list_shard_files(&shard)? {
+            for (bucket, path) in Self::list_shard_files(&shard)? {
                 if has_extension(&path, payload_files::EXTENSION) {
-                    byte_count += get_file_length(&path).unwrap_or(0);
+                    *lengths.entry(BucketGroup::from_bucket(bucket)).or_default() +=
+                        get_file_length(&path).unwrap_or(0);
                 }
             }
         }
+        let byte_count = lengths.values().sum();
+        *self.payload_lengths.lock() = lengths;
         Ok(byte_count)
     }
 
-    /// Follows a durable write of `added_bytes` to a payload file. Calls must not overlap.
-    pub fn count_write(&self, added_bytes: u64) -> io::Result<()> {
+    /// Returns the total length of the files of `group` with `extension`. An unreadable one counts as empty.
+    pub fn measure_group_bytes(&self, group: BucketGroup, extension: &str) -> io::Result<u64> {
+        let measure_bucket = |bucket| -> io::Result<u64> {
+            let paths = self.list_paths(bucket, extension)?;
+            Ok(paths.iter().map(|path| get_file_length(path).unwrap_or(0)).sum())
+        };
+        group.list_buckets().map(measure_bucket).sum()
+    }
+
+    /// Treats the volume as replaced if the payload files of `group` have lost bytes, and returns
+    /// whether they have. It must not overlap a write.
+    pub fn check_payload_lengths(&self, group: BucketGroup) -> io::Result<bool> {
+        let length = self.measure_group_bytes(group, payload_files::EXTENSION)?;
+        let expected_length = self.payload_lengths.lock().insert(group, length).unwrap_or(0);
+        if length < expected_length {
+            let buckets = group.list_buckets();
+            tracing::error!(?buckets, length, expected_length, "archived payloads are lost");
+            self.outage_count.fetch_add(1, Relaxed);
+        }
+        Ok(length < expected_length)
+    }
+
+    /// Follows a durable write of `added_bytes` to a payload file of `bucket`. Calls must not overlap.
+    pub fn count_write(&self, bucket: BucketId, added_bytes: u64) -> io::Result<()> {
+        *self.payload_lengths.lock().entry(BucketGroup::from_bucket(bucket)).or_default() +=
+            added_bytes;
         self.write_marker(
             self.read_expected_payload_bytes().unwrap_or(0).saturating_add(added_bytes),
         )

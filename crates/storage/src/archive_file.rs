@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -21,6 +22,20 @@ use crate::segment_scan::{FileFrames, list_file_frames};
 /// Ends with the version of the archive format.
 const MARKER: Marker = *b"WULANAR1";
 pub(crate) const EXTENSION: &str = "archive";
+/// Exceeds the size of a certificate frame of 128 members.
+const TAIL_BYTES: u64 = 16 * 1024;
+
+/// Returns the height of the last frame of the file `path`, if that is a valid certificate.
+pub(crate) fn read_last_height(path: &Path) -> Option<Height> {
+    let file = File::open(path).ok()?;
+    let length = file.metadata().ok()?.len();
+    let start_offset = length.saturating_sub(TAIL_BYTES);
+    let mut tail = vec![0; (length - start_offset) as usize];
+    file.read_exact_at(&mut tail, start_offset).ok()?;
+    let offset = start_offset + memchr::memmem::rfind(&tail, &MARKER)? as u64;
+    let bytes = read_frame(&file, MARKER, offset, FrameKind::Certificate).ok()?;
+    Some(borsh::from_slice::<BlockCertificate>(&bytes).ok()?.header.height)
+}
 
 /// The offsets of one block's frames.
 struct BlockOffsets {

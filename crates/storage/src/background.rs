@@ -7,8 +7,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{self, JoinHandle, Thread};
 use std::time::{Duration, Instant};
 
+use wulan_types::Store;
+
 use crate::Storage;
 use crate::archive::Archive;
+use crate::file_check::GroupCursor;
 use crate::log_queue::Command;
 use crate::manifest::Manifest;
 use crate::retries::Retries;
@@ -113,6 +116,10 @@ impl Workers {
                 run_archiver_step,
             )?);
         }
+        others.push(start_live_file_check(storage.clone())?);
+        if let Some(archive) = &storage.archive {
+            others.push(start_archive_file_check(storage.clone(), archive.clone())?);
+        }
         if storage.config.scrub_bytes_per_s > 0 {
             let mut scrubber = storage.create_scrubber();
             others.push(Worker::start_thread("wulan-scrub", "cannot scrub", move || {
@@ -122,6 +129,28 @@ impl Workers {
         others.iter_mut().for_each(|worker| worker.archive.clone_from(&storage.archive));
         Ok(Self { allocator, _others: others })
     }
+}
+
+fn start_live_file_check(storage: Arc<Storage>) -> io::Result<Worker> {
+    let mut cursor = GroupCursor::default();
+    Worker::start_thread("wulan-files", "cannot check the files of the history", move || {
+        let coverage = storage.catalog.get_coverage();
+        let heights = coverage.oldest_height..=coverage.latest_height;
+        cursor.run_step(heights, |group| storage.check_live_files(group))
+    })
+}
+
+/// Has its own thread, so that a hung archive does not stop the check of the data directory.
+fn start_archive_file_check(storage: Arc<Storage>, archive: Arc<Archive>) -> io::Result<Worker> {
+    let mut cursor = GroupCursor::default();
+    Worker::start_thread("wulan-archive-files", "cannot check the archive's files", move || {
+        // The archiver reports a failed volume.
+        if !archive.is_available() || !archive.is_listed() {
+            return Ok(STEP_INTERVAL);
+        }
+        let heights = storage.get_oldest_height()..=storage.catalog.get_coverage().latest_height;
+        cursor.run_step(heights, |group| archive.check_files(group))
+    })
 }
 
 fn run_allocator_step(storage: &Storage) -> io::Result<bool> {

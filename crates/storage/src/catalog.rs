@@ -2,7 +2,8 @@
 //!
 //! Each bucket has a `.heights` file with one checksummed 64-byte slot for each height. Slots wait
 //! in memory until the index thread writes them. They are synced with the next snapshot; until then
-//! recovery rewrites them from the log.
+//! recovery rewrites them from the log. The slots are followed by a checksummed lower bound of the
+//! length of the bucket's `.payloads` file.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -30,6 +31,7 @@ use crate::records::read_certificate;
 
 const SLOT_BYTES: usize = 64;
 const SLOT_BODY_BYTES: usize = SLOT_BYTES - 4;
+const PAYLOAD_LENGTH_OFFSET: u64 = BUCKET_HEIGHTS * SLOT_BYTES as u64;
 
 /// The entry of one height.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -49,6 +51,26 @@ fn compute_slot_crc(height: Height, body: &[u8]) -> [u8; 4] {
     crc32fast::hash(&encode(&(height, body))).to_le_bytes()
 }
 
+/// Returns the recorded length of the `.payloads` file of `bucket`, or 0 without a valid record.
+pub(crate) fn read_payload_length(layout: &Layout, bucket: BucketId) -> io::Result<u64> {
+    let (path, mut bytes) = (layout.get_bucket_path(bucket, "heights"), [0; 12]);
+    let Some(file) = allow_missing(File::open(&path)).with_path(&path)? else { return Ok(0) };
+    file.read_at(&mut bytes, PAYLOAD_LENGTH_OFFSET).with_path(&path)?;
+    let (length, crc): (u64, [u8; 4]) = borsh::from_slice(&bytes)?;
+    Ok(if crc == compute_slot_crc(bucket, &length.to_le_bytes()) { length } else { 0 })
+}
+
+/// Needs no sync: an earlier record is a lower bound too, or causes a needless check.
+pub(crate) fn write_payload_length(
+    layout: &Layout,
+    bucket: BucketId,
+    length: u64,
+) -> io::Result<()> {
+    let path = layout.get_bucket_path(bucket, "heights");
+    let bytes = encode(&(length, compute_slot_crc(bucket, &length.to_le_bytes())));
+    open_for_writing(&path)?.write_all_at(&bytes, PAYLOAD_LENGTH_OFFSET).with_path(&path)
+}
+
 impl Slot {
     pub fn read_file(layout: &Layout, height: Height) -> io::Result<Self> {
         let path = layout.get_bucket_path(get_bucket(height), "heights");
@@ -56,10 +78,19 @@ impl Slot {
         File::open(&path)
             .and_then(|file| file.read_exact_at(&mut bytes, get_slot_offset(height)))
             .with_path(&path)?;
+        Self::decode_bytes(&bytes, height).with_path(&path)
+    }
+
+    /// Returns the valid slot of `height` from the `contents` of its bucket's file.
+    pub fn find_slot(contents: &[u8], height: Height) -> Option<Self> {
+        let bytes = contents.get(get_slot_offset(height) as usize..)?.first_chunk()?;
+        Self::decode_bytes(bytes, height).ok()
+    }
+
+    fn decode_bytes(bytes: &[u8; SLOT_BYTES], height: Height) -> io::Result<Self> {
         let (mut body, crc) = bytes.split_at(SLOT_BODY_BYTES);
         if crc != compute_slot_crc(height, body) {
-            return Err(create_data_error(format!("invalid slot of height {height}")))
-                .with_path(&path);
+            return Err(create_data_error(format!("invalid slot of height {height}")));
         }
         Self::deserialize(&mut body)
     }

@@ -3,7 +3,8 @@
 //! A replacement goes to its bucket's `.fill` file, so it neither delays the log nor takes part in
 //! replay.
 
-use std::fs::File;
+use std::collections::BTreeMap;
+use std::fs::{self, File};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -14,9 +15,9 @@ use wulan_types::{Batch, BatchId, Block, BlockCertificate, BlockInventory, Heigh
 use crate::catalog::{Catalog, Coverage, Slot};
 use crate::error::PathContext;
 use crate::files::{SYNC_INTERVAL_BYTES, open_for_writing};
-use crate::frame::FrameGroup;
+use crate::frame::{FrameGroup, read_header};
 use crate::full_block::FullBlock;
-use crate::layout::{FileId, Layout, Location, get_bucket};
+use crate::layout::{BucketId, FileId, Layout, Location, get_bucket, get_bucket_heights};
 use crate::packed_block::read_block;
 use crate::records::{BlockLocations, encode_record, read_certificate};
 use crate::usage::DiskUsage;
@@ -95,6 +96,50 @@ impl History {
 
     pub fn read_full_block(&self, height: Height) -> Option<FullBlock> {
         self.read_stored(height, |slot| slot.read_full_block(&self.layout, height))
+    }
+
+    /// Returns the frames of the block of `slot` that may be its last one in their file.
+    fn list_last_frames(&self, slot: Slot) -> Vec<Location> {
+        let mut locations = vec![slot.block, slot.certificate];
+        if slot.first_segment != slot.certificate.get_segment()
+            && let Ok(stored) = read_certificate(&self.layout, slot.certificate)
+        {
+            let batches = stored.locations.into_iter().flat_map(|stored| stored.batches);
+            locations.extend(batches.map(|(_, location)| location));
+        }
+        locations
+    }
+
+    fn has_whole_frame(&self, Location { file: file_id, offset }: Location) -> io::Result<bool> {
+        let file = File::open(self.layout.get_file_path(file_id))?;
+        let header = read_header(&file, self.layout.get_marker(file_id), offset)?;
+        Ok(offset + header.get_frame_length() as u64 <= file.metadata()?.len())
+    }
+
+    /// Reads the blocks of `bucket` that lie in a deleted or truncated file. Returns whether one was lost.
+    pub fn check_files(&self, bucket: BucketId) -> bool {
+        let coverage = self.get_coverage();
+        let slots = fs::read(self.layout.get_bucket_path(bucket, "heights")).unwrap_or_default();
+        // For each file, the offset of its last frame and the heights that need it.
+        let (mut files, mut has_loss) = (BTreeMap::<_, (u64, Vec<Height>)>::new(), false);
+        for height in get_bucket_heights(bucket).filter(|&height| coverage.contains_height(height))
+        {
+            let slot = Slot::find_slot(&slots, height).or_else(|| self.read_slot(height));
+            has_loss |= slot.is_none();
+            for location in slot.into_iter().flat_map(|slot| self.list_last_frames(slot)) {
+                let (offset, heights) = files.entry(location.file).or_default();
+                *offset = location.offset.max(*offset);
+                heights.extend((heights.last() != Some(&height)).then_some(height));
+            }
+        }
+        for (file, (offset, heights)) in files {
+            if !self.has_whole_frame(Location { file, offset }).unwrap_or(false) {
+                for height in heights {
+                    has_loss |= self.read_full_block(height).is_none();
+                }
+            }
+        }
+        has_loss
     }
 
     /// Makes the missing `height` stored if its slot and frames are valid. Returns whether it did.

@@ -34,7 +34,7 @@ pub(crate) fn get_bucket_heights(bucket: BucketId) -> RangeInclusive<Height> {
 }
 
 /// A file of frames.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) enum FileId {
     Segment(SegmentId),
     /// Blocks of this bucket that peers supplied.

@@ -18,6 +18,7 @@ mod checkpoints;
 mod chunks;
 mod config;
 mod error;
+mod file_check;
 mod files;
 mod frame;
 mod full_block;

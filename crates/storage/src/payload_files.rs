@@ -16,6 +16,7 @@ use rangemap::RangeInclusiveSet;
 use wulan_types::{Batch, BatchId, Digest, Height, Payload, Request, decode_request};
 
 use crate::archive_directory::ArchiveDirectory;
+use crate::catalog::{read_payload_length, write_payload_length};
 use crate::error::PathContext;
 use crate::files::{
     SYNC_INTERVAL_BYTES, allow_missing, get_file_length, open_for_writing, read_intact_sectors,
@@ -245,9 +246,43 @@ impl PayloadFiles {
         if bucket < get_bucket(get_oldest_height()) {
             return Ok(None);
         }
-        let byte_count = self.append_live_frames(&self.get_live_path(bucket), payloads)?;
+        let path = self.get_live_path(bucket);
+        let previous_length = get_file_length(&path)?;
+        let byte_count = self.append_live_frames(&path, payloads)?;
+        // The record keeps its lead over a file that has lost bytes. After a failure, the next check raises it.
+        let record_append = |recorded_length: u64| {
+            let length = recorded_length.max(previous_length) + byte_count;
+            write_payload_length(&self.layout, bucket, length)
+        };
+        read_payload_length(&self.layout, bucket).and_then(record_append).ok();
         self.add_uncopied_bucket(bucket, false);
         Ok(Some(byte_count))
+    }
+
+    /// Calls `record_loss` if the data directory's file of `bucket` is shorter than it once was, and
+    /// then accepts its length. Returns whether it was.
+    pub fn check_live_file(
+        &self,
+        bucket: BucketId,
+        get_oldest_height: impl Fn() -> Height,
+        record_loss: impl FnOnce() -> io::Result<()>,
+    ) -> io::Result<bool> {
+        let _guard = self.write_locks[Volume::Data as usize].lock();
+        if bucket < get_bucket(get_oldest_height()) {
+            return Ok(false);
+        }
+        let path = self.get_live_path(bucket);
+        let expected_length = read_payload_length(&self.layout, bucket)?;
+        let length = get_file_length(&path)?;
+        if length < expected_length {
+            tracing::error!(path = %path.display(), length, expected_length, "stored payloads are lost");
+            record_loss()?;
+            write_payload_length(&self.layout, bucket, length)?;
+        } else if length > expected_length {
+            // A full disk may have no space for the first record.
+            write_payload_length(&self.layout, bucket, length).ok();
+        }
+        Ok(length < expected_length)
     }
 
     fn append_live_frames(&self, path: &Path, payloads: &[(Height, Payload)]) -> io::Result<u64> {
@@ -275,7 +310,7 @@ impl PayloadFiles {
         let path = existing.map_or_else(|| create_archived_file(archive, bucket, &[]), Ok)?;
         let previous_length = get_file_length(&path)?;
         self.frames[Volume::Archive as usize].append_frames(&path, payloads)?;
-        archive.count_write(get_file_length(&path)?.saturating_sub(previous_length))
+        archive.count_write(bucket, get_file_length(&path)?.saturating_sub(previous_length))
     }
 
     pub fn add_uncopied_bucket(&self, bucket: BucketId, needs_verification: bool) {
@@ -364,7 +399,7 @@ impl PayloadFiles {
                 .with_path(&path)?;
             let _guard = self.lock_archive_writes();
             create_archived_file(archive, bucket, &bytes)?;
-            archive.count_write(bytes.len() as u64)?;
+            archive.count_write(bucket, bytes.len() as u64)?;
         }
         delete_file(&path)
     }

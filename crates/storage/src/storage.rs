@@ -23,6 +23,7 @@ use crate::catalog::{Catalog, clip_ranges, count_heights};
 use crate::checkpoints::CheckpointFiles;
 use crate::chunks::{ChunkStore, read_in_parallel};
 use crate::error::PathContext;
+use crate::file_check::BucketGroup;
 use crate::files::check_file_identity;
 use crate::full_block::FullBlock;
 use crate::history::History;
@@ -248,6 +249,27 @@ impl Storage {
         let first_height = *get_bucket_heights(get_bucket(height)).start();
         self.payloads.add_incomplete_heights(first_height..=height);
         self.store_complete_heights(heights)
+    }
+
+    /// Finds the deleted and truncated files of `group` in the data directory, and returns whether
+    /// there were any.
+    pub(crate) fn check_live_files(&self, group: BucketGroup) -> io::Result<bool> {
+        let get_oldest_height = || self.catalog.get_coverage().oldest_height;
+        let check_bucket = |bucket| -> io::Result<bool> {
+            let record_loss = || {
+                let (_guard, heights) =
+                    (self.complete_heights_lock.lock(), get_bucket_heights(bucket));
+                // Custody may take the heights at once, so this does not rely on their presence.
+                let complete_heights =
+                    self.get_complete_heights().map(|height| height.min(heights.start() - 1));
+                self.payloads.add_incomplete_heights(heights);
+                self.store_complete_heights(complete_heights)
+            };
+            Ok(self.history.check_files(bucket)
+                | self.payloads.check_live_file(bucket, get_oldest_height, record_loss)?)
+        };
+        let results = Vec::from_iter(group.list_buckets().map(check_bucket));
+        results.into_iter().try_fold(false, |has_loss, result| Ok(has_loss | result?))
     }
 
     /// Waits until the queued certificates are visible.

@@ -8,6 +8,7 @@ mod chain;
 mod crashes;
 mod damage;
 mod faults;
+mod file_check;
 mod format;
 mod full_disk;
 mod harness;

@@ -1,0 +1,147 @@
+//! Files that are deleted or truncated, and that nothing reads. The scrub is off.
+
+use std::fs;
+use std::path::Path;
+
+use tempfile::tempdir;
+use wulan_storage::StorageConfig;
+use wulan_types::{Height, Store};
+
+use crate::archive::{create_archiving_config, get_health};
+use crate::chain::Chain;
+use crate::harness::{Harness, create_config, find_bucket_files, find_files, wait_until};
+use crate::payloads::{add_payloads, append_blocks};
+use crate::retention::{append_with_snapshots, wait_for_pruning};
+
+#[derive(Clone, Copy)]
+struct Fault {
+    /// Maps the length of the file to its new length. `None` deletes it.
+    get_length: fn(u64) -> Option<u64>,
+    is_stopped: bool,
+}
+
+fn list_faults() -> impl Iterator<Item = Fault> {
+    let functions: [fn(u64) -> Option<u64>; 3] =
+        [|_| None, |length| Some(length / 4), |length| Some(length - 100)];
+    functions
+        .into_iter()
+        .flat_map(|get_length| [false, true].map(|is_stopped| Fault { get_length, is_stopped }))
+}
+
+impl Fault {
+    fn damage_file(
+        self,
+        harness: Harness,
+        path: &Path,
+        directory: &Path,
+        config: &StorageConfig,
+    ) -> Harness {
+        let running = Some(harness).filter(|_| !self.is_stopped);
+        let file = fs::File::options().write(true).open(path).unwrap();
+        match (self.get_length)(file.metadata().unwrap().len()) {
+            Some(length) => file.set_len(length).unwrap(),
+            None => fs::remove_file(path).unwrap(),
+        }
+        running.unwrap_or_else(|| Harness::open(directory, config))
+    }
+}
+
+fn wait_for_incomplete_height(harness: &Harness, height: Height) {
+    wait_until(|| harness.store.take_incomplete_heights().iter().any(|run| run.contains(&height)));
+}
+
+#[test]
+fn a_lost_archive_file_makes_its_heights_absent_until_it_is_restored() {
+    let [directory, archive] = [(); 2].map(|()| tempdir().unwrap());
+    let config = create_archiving_config(archive.path());
+    let mut harness = Harness::open(directory.path(), &config);
+    append_with_snapshots(&mut harness, &Chain::new(200), 1..=1_050);
+    assert!(wait_for_pruning(&harness) > 768);
+    // The listing reads the first and the last bucket.
+    let path = &find_bucket_files(archive.path(), "000000000001.archive")[0];
+    let contents = fs::read(path).unwrap();
+    for fault in list_faults() {
+        harness = fault.damage_file(harness, path, directory.path(), &config);
+        let list_absent_heights = || harness.store.list_absent_heights().unwrap_or_default();
+        wait_until(|| list_absent_heights().iter().any(|run| run.contains(&511)));
+        let restored_path = archive.path().join("restored");
+        fs::write(&restored_path, &contents).unwrap();
+        fs::rename(restored_path, path).unwrap();
+        // Only a start looks for a file that was absent at the previous one.
+        if fault.is_stopped {
+            drop(harness);
+            harness = Harness::open(directory.path(), &config);
+        }
+        wait_until(|| harness.store.list_absent_heights() == Some(Vec::new()));
+    }
+}
+
+#[test]
+fn a_lost_payload_file_of_the_archive_makes_its_heights_incomplete() {
+    for fault in list_faults() {
+        let [directory, archive] = [(); 2].map(|()| tempdir().unwrap());
+        let (config, chain) = (create_archiving_config(archive.path()), Chain::create_partial(400));
+        let mut harness = Harness::open(directory.path(), &config);
+        append_blocks(&mut harness, &chain, 1..=800);
+        assert!(wait_for_pruning(&harness) > 256);
+        add_payloads(&harness, &chain, 100);
+        assert_eq!(harness.store.take_incomplete_heights(), []);
+        let path = &find_files(archive.path(), "payloads")[0];
+        let harness = fault.damage_file(harness, path, directory.path(), &config);
+        wait_for_incomplete_height(&harness, 100);
+    }
+}
+
+#[test]
+fn a_lost_payload_file_lowers_the_complete_heights_once_despite_later_appends() {
+    for fault in list_faults() {
+        let (directory, chain) = (tempdir().unwrap(), Chain::create_partial(400));
+        let config = create_config(65536);
+        let mut harness = Harness::open(directory.path(), &config);
+        harness.store.set_complete_heights([100; 3]).unwrap();
+        append_blocks(&mut harness, &chain, 1..=100);
+        add_payloads(&harness, &chain, 10);
+        let path = &find_files(directory.path(), "payloads")[0];
+        let mut harness = fault.damage_file(harness, path, directory.path(), &config);
+        [20, 30].into_iter().for_each(|height| add_payloads(&harness, &chain, height));
+        wait_until(|| harness.store.get_complete_heights() == [0; 3]);
+        wait_for_incomplete_height(&harness, 10);
+
+        // The loss of another file shows that the check has run again.
+        append_blocks(&mut harness, &chain, 101..=300);
+        add_payloads(&harness, &chain, 290);
+        harness.store.take_incomplete_heights();
+        harness.store.set_complete_heights([300; 3]).unwrap();
+        fs::remove_file(&find_files(directory.path(), "payloads")[1]).unwrap();
+        wait_until(|| harness.store.get_complete_heights() == [255; 3]);
+    }
+}
+
+#[test]
+fn a_lost_segment_slot_file_or_fill_file_makes_its_blocks_damaged() {
+    for extension in ["log", "heights", "fill"] {
+        // The last bytes of a segment may be padding.
+        for fault in list_faults().take(if extension == "log" { 4 } else { 6 }) {
+            let (directory, chain) = (tempdir().unwrap(), Chain::new(200));
+            let config = create_config(65536);
+            let mut harness = Harness::open(directory.path(), &config);
+            harness.append_blocks(&chain, 1..=300);
+            harness.commit_snapshot(400);
+            harness.fill_blocks(&chain, 301..=400);
+            append_with_snapshots(&mut harness, &chain, 401..=500);
+            assert_eq!(get_health(&harness).damaged_height_count, 0);
+            let path = &find_files(directory.path(), extension)[0];
+            let harness = fault.damage_file(harness, path, directory.path(), &config);
+            wait_until(|| get_health(&harness).damaged_height_count > 0);
+        }
+    }
+}
+
+#[test]
+fn a_deleted_segment_after_the_latest_snapshot_makes_its_blocks_damaged() {
+    let directory = tempdir().unwrap();
+    let mut harness = Harness::open(directory.path(), &create_config(8192));
+    (1..=100).for_each(|height| harness.append_blocks(&Chain::new(200), height..=height));
+    fs::remove_file(&find_files(directory.path(), "log")[1]).unwrap();
+    wait_until(|| get_health(&harness).damaged_height_count > 0);
+}
