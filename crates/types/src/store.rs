@@ -276,7 +276,8 @@ pub trait Store: Send + Sync {
         batches: Vec<Arc<Batch>>,
     ) -> io::Result<()>;
 
-    /// Makes the blocks of all finished calls of [`Self::fill_history`] durable.
+    /// Makes the blocks of all finished calls of [`Self::fill_history`] durable, except those that
+    /// wait for the archive, which stay in [`Self::list_absent_heights`].
     fn sync_history(&self) -> io::Result<()>;
 
     /// Stores one chunk of the snapshot at `height`. It writes no bytes if [`Self::link_chunk`] succeeds.

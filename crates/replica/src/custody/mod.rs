@@ -252,6 +252,11 @@ impl Custody {
         self.add_filled_heights(state, acked_height + 1..=Height::MAX);
     }
 
+    /// Counts a fetched block as absent until a survey finds it stored, and queues it.
+    pub fn add_undurable_height(&mut self, height: Height) {
+        self.absent_heights.insert(height..=height);
+    }
+
     /// Queues blocks that have been stored without being executed.
     pub fn add_filled_heights(&mut self, state: &CustodyState, heights: RangeInclusive<Height>) {
         self.absent_heights.remove(heights.clone());

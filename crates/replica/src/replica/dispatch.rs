@@ -381,7 +381,12 @@ impl Replica {
             TaskResult::HistoryFilled(result) => {
                 for &height in &result.stored_heights {
                     self.membership.filled_height = height.max(self.membership.filled_height);
-                    self.custody.add_filled_heights(&self.executor.state.custody, height..=height);
+                    if result.undurable_heights.contains(&height) {
+                        self.custody.add_undurable_height(height);
+                    } else {
+                        self.custody
+                            .add_filled_heights(&self.executor.state.custody, height..=height);
+                    }
                 }
                 self.history_fill.handle_filled(context, &result)
             }

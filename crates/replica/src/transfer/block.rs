@@ -64,21 +64,29 @@ pub(crate) fn find_missing_heights(
 
 #[derive(Default)]
 pub(crate) struct FillResult {
+    /// The heights that were passed to the store.
     pub stored_heights: Vec<Height>,
+    /// Those of them that it does not hold durably yet, such as the blocks queued for the archive.
+    pub undurable_heights: Vec<Height>,
     /// The peer whose results did not match the next block's header.
     pub invalid_source: Option<ReplicaId>,
     /// The next block, if it cannot be verified until its child is stored.
     pub unproven_height: Option<Height>,
 }
 
-/// Durably stores `blocks`, up to the first invalid one.
+/// Stores and syncs `blocks`, up to the first invalid one.
 pub(crate) fn store_blocks(
     store: &dyn Store,
     committee: &Committee,
     blocks: Vec<DownloadedBlock>,
 ) -> io::Result<FillResult> {
     let result = fill_blocks(store, committee, blocks)?;
-    store.sync_history().map(|()| result)
+    store.sync_history()?;
+    let mut undurable_heights = result.stored_heights.clone();
+    if let Some(absent_runs) = store.list_absent_heights() {
+        undurable_heights.retain(|height| absent_runs.iter().any(|run| run.contains(height)));
+    }
+    Ok(FillResult { undurable_heights, ..result })
 }
 
 fn fill_blocks(
