@@ -85,6 +85,8 @@ fn take_step(
     adversary.finish_step(step.action, target);
     if let Some(target) = target {
         world.trace_event(target.into(), format_args!("suffers {:?}", step.action));
+        // A new process keeps the faults that it starts with until its first poll.
+        disruptions.set_controlled(world, adversary.get_controlled());
         match step.action {
             StepAction::Compromise(_) => world.mark_byzantine(target),
             StepAction::ReplaceKeys => operator.report_theft(target),
@@ -95,7 +97,6 @@ fn take_step(
                 })
             }
         }
-        disruptions.set_controlled(world, adversary.get_controlled());
     }
     Some(())
 }

@@ -6,8 +6,11 @@ use std::sync::Arc;
 
 use wulan_consensus::{Message, Proposal};
 use wulan_lab::byzantine::create_false_acks;
-use wulan_lab::scenario::FaultKind;
-use wulan_lab::simulation::{ChangeKind, Plan, PlannedChange, Transit, run_scripted_plan};
+use wulan_lab::scenario::{Fault, FaultKind, FaultTargets};
+use wulan_lab::simulation::adversary::{Step, StepAction, Strategy, Target};
+use wulan_lab::simulation::{
+    ChangeKind, Plan, PlannedChange, Transit, run_plan, run_scripted_plan,
+};
 use wulan_replica::PeerMessage;
 use wulan_types::*;
 
@@ -261,6 +264,28 @@ fn ack_that_a_liar_made_in_advance_ends_with_its_rejoin() {
         }
     });
     assert_no_violation(&outcome);
+}
+
+/// A busy CPU delays the first poll after the repair, so a colluder's compact batch precedes it.
+#[test]
+fn repaired_process_does_not_ack_a_former_colluder_blindly() {
+    let mut plan = create_repair_plan(7, RepairKind::Rejoin, &[], SECOND);
+    let create_step = |action, delay_us| Step { action, delay_us, is_late: false };
+    let compromise = create_step(StepAction::Compromise(Target::Random), 0);
+    let all_members = FaultTargets::List((0..7).collect());
+    let slow_host =
+        Fault { cpu_percent: Some(1.0), ..Fault::new(FaultKind::SlowHost, all_members) };
+    add_disruption(&mut plan, 90 * MILLISECOND..200 * MILLISECOND, slow_host.into());
+    plan.adversary = Some(Strategy {
+        steps: vec![compromise, compromise, create_step(StepAction::Repair, 100 * MILLISECOND)],
+        faults: vec![Fault::new(FaultKind::WithholdData, FaultTargets::Leader)],
+        ..Strategy::default()
+    });
+    plan.thief.holds_all_faulty_keys = true;
+    (plan.thief.kind_fraction, plan.thief.full_form_count) = (0.0, Some(0));
+    let outcome = run_plan(&plan, false);
+    assert_no_violation(&outcome);
+    assert_eq!(outcome.coverage.counts["recovered_members"], 1);
 }
 
 /// After the repair, lane 0 orders two headers that the old key of member 1 has signed for `position`.
