@@ -7,7 +7,7 @@
 **Cause.** `too_old` needs a result of every replica, since any one may hold an archive. The search for the end of a gap polls once for each probe, and each poll
 waited for the query timeout, or for the connection's 10 s.
 
-**Fix.** A replica that has run into either timeout gets 250 ms in the polls of the next query timeout. Any reply ends that. The home replica's reply is still required.
+**Fix.** A replica that has run into either timeout gets 250 ms in the polls of the next query timeout. A final reply ends that. The home replica's reply is still required.
 
 The first draft noticed only the query timeout, and its test passed without it, because both timeouts were 10 s there.
 

@@ -11,5 +11,7 @@
 **Cost.** If the replicas retain different blocks and one is silent, the start can take one query timeout.
 
 **Limit.** A home replica that names an early block and then refuses it still causes `too_old`. Its claim cannot be told from that of the only archive.
+Probing that block first would not help: the replica could serve it and refuse the next one, which is what a correct archive with a gap does, and there
+the feed must stop instead of skipping rows.
 
-**Test.** `one_replica_cannot_lower_or_raise_the_oldest_block`.
+**Tests.** `one_replica_cannot_lower_or_raise_the_oldest_block`. `the_home_replica_cannot_name_an_oldest_block_that_it_refuses` is expected to fail.

@@ -9,8 +9,11 @@
 **Fix.** If a chunk of up to 1,000 receipts is incomplete after 1 s, `hedge_chunk` also asks each replica in turn for the missing ones, for 1 s each.
 A total deadline would instead fail correct reads of large remittances.
 
-**Cost.** A chunk that takes over 1 s has two queries in flight instead of one, and may transfer receipts twice.
+A silent replica at first held its turn for a whole query timeout. Now the next turn starts after 1 s, and the unanswered query stays in flight.
 
-**Limit.** A silent replica holds its turn for up to one query timeout. Receipts that only the faulty replica stores still come at its rate.
+**Cost.** A chunk that takes over 1 s has a second query in flight, and one more for each silent replica. It may transfer receipts twice.
 
-**Test.** `other_replicas_supply_receipts_if_the_home_replica_sends_one_per_answer`.
+**Limit.** Receipts that only the faulty replica stores still come at its rate. No other source exists, so a deadline could only turn the delay into an error.
+
+**Tests.** `other_replicas_supply_receipts_if_the_home_replica_sends_one_per_answer`, `a_silent_replica_does_not_keep_the_others_from_supplying_receipts`.
+`the_only_holder_cannot_slow_receipts` is expected to fail.

@@ -41,7 +41,7 @@ timed out. It is cut to the shortest other page. The receipt of a row that only 
 disproved one voids that archive's page. Without a receipt the read fails, since either replica may be the liar.
 
 **Cost.** Each page of such blocks waits for all n replicas. A silent one adds up to 10 s, and then 250 ms for each page
-([B174](bug-b174-silent-replica-in-a-search.md)). One that stays `busy` adds a query timeout. A liar can shorten the pages to one block, or stop
+([B174](bug-b174-silent-replica-in-a-search.md)). One that stays `busy` added a query timeout ([B203](bug-b203-busy-replica-delays-each-page.md)). A liar can shorten the pages to one block, or stop
 the read with an invented row, which leaves `rebuild-statement`. Ignoring unproven rows was rejected: the home replica may hold the only
 remittance, and so could withhold the proof.
 
@@ -67,3 +67,20 @@ are resolved concurrently.
 **Tests.** `an_invented_row_of_another_archive_does_not_stop_the_read`. In `the_home_archive_cannot_omit_a_row_that_another_archive_holds`, no replica
 now supplies a remittance, and every case must return both rows. `audit_detects_altered_bytes_with_valid_checksums_and_statements_report_pruning` sends
 the query to real replicas.
+
+## The wait for a silent replica
+
+A paused member still adds one query timeout to a read of the home archive: 10.6 s, or 3.0 s with `--timeout 2`. A draft cut that wait to 1 s, and was rejected. The client
+sees the same replies if the home replica lies and the only other archive is slow, so every shorter wait turns this delay into an omission in more cases. For the
+same reason a liar can slow the read with late, short pages. `a_silent_replica_does_not_delay_the_home_archive` is expected to fail.
+
+## Why nothing certified proves a page complete
+
+| Certified value | Why it does not suffice |
+|---|---|
+| A header's `entries_root` | Only all of a block's entries show that none is missing, and a key may not read those of other banks. |
+| A header's `summary_digest` | It is one hash of all banks' positions. An omitted debit and credit can cancel, and internal transfers and issues do not move a position. |
+| A statement's summary | f + 1 signers need the blocks. Where they have them, f + 1 pages agree too. |
+| Balances before and after the pruned blocks | Omissions can cancel, and a feed has printed its pages before it reaches the end. |
+
+A proof needs each bank's row count in the header. That changes the ledger's state, the stored blocks and `ClosedDay`, and would not cover existing blocks. It was not tried.

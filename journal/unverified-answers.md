@@ -10,7 +10,7 @@ entry moved money, belongs to a page, or still holds its reference. This is the 
 | A page's outcomes, scope and order | Show false, repeated or foreign credits | `is_valid_page`, and a failover |
 | A page's rows, `next` and `is_complete` | Omit credits, skip all future ones, or never end | The prefix that f + 1 pages share |
 | The oldest retained block | Skip history | No later than that of a correct replica |
-| `too_old` | End `feed --follow` | f + 1 replicas, a reply of the home replica, and none busy |
+| `too_old` | End `feed --follow` | f + 1 replicas, a reply of the home replica, and too few others that hold the block or may return |
 | Another lasting refusal of a query | Choose the reason during an outage | f + 1 equal ones |
 | No currency | Change the meaning of amounts | f + 1 replicas |
 | No key changes | Hide new keys, or stall a confirmation | f + 1 replicas; any one can supply a change |

@@ -173,14 +173,18 @@ impl Terminal {
         let cluster = cluster.get_state();
         let genesis = cluster.get_genesis();
         let bank = cluster.find_bank(&key.signer.get_verifying_key());
+        let is_home_arbitrary = replica.or(bank).is_none();
         let replica = replica.or(bank).unwrap_or(0);
         let replica_count = genesis.members.len();
         if usize::from(replica) >= replica_count {
             return Err(create_value_error(ClientError::UnknownReplica { replica, replica_count }));
         }
         let timeout = timeout_s.map(Duration::try_from_secs_f64).transpose();
-        let options =
-            ClientOptions { timeout: timeout.map_err(create_value_error)?, ..Default::default() };
+        let options = ClientOptions {
+            timeout: timeout.map_err(create_value_error)?,
+            is_home_arbitrary,
+            ..Default::default()
+        };
         let client = Client::new(cluster.clone(), key.signer.clone(), replica, options);
         Ok(Self {
             client: ProcessOwned::new(client),

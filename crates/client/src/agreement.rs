@@ -25,6 +25,7 @@ type QueryResult = Result<QueryAnswer, ClientError>;
 pub(crate) struct ReplicaPoll<'a> {
     client: &'a Client,
     kind: QueryKind,
+    home_replica: ReplicaId,
     /// What each replica gets first.
     first_query: SharedQuery,
     started_at: Instant,
@@ -39,11 +40,16 @@ pub(crate) struct ReplicaPoll<'a> {
 
 impl<'a> ReplicaPoll<'a> {
     pub(crate) fn new(client: &'a Client, kind: QueryKind) -> Self {
+        Self::with_home(client, kind, client.0.home_replica)
+    }
+
+    pub(crate) fn with_home(client: &'a Client, kind: QueryKind, home_replica: ReplicaId) -> Self {
         let late_replicas = client.0.state.lock().late_replicas;
         let mut poll = Self {
             client,
             first_query: client.sign_shared_query(kind.clone()),
             kind,
+            home_replica,
             started_at: Instant::now(),
             replica_count: client.0.cluster.get_committee().get_size(),
             asked_count: 0,
@@ -62,7 +68,7 @@ impl<'a> ReplicaPoll<'a> {
     /// Lists the replicas that have been asked, from the home replica on.
     fn list_asked(&self) -> impl Iterator<Item = ReplicaId> + use<> {
         let ids = 0..self.replica_count as ReplicaId;
-        ids.cycle().skip(self.client.0.home_replica.into()).take(self.asked_count)
+        ids.cycle().skip(self.home_replica.into()).take(self.asked_count)
     }
 
     fn list_awaited(&self) -> ReplicaSet {
@@ -125,7 +131,7 @@ impl<'a> ReplicaPoll<'a> {
             match timeout(remaining_time, self.queries.next()).await {
                 Ok(Some(completion)) => break completion,
                 _ if has_asked_all => {
-                    let silent = self.list_asked().filter(|&id| !self.has_reply(id));
+                    let silent = self.list_asked().filter(|&id| !self.has_final_reply(id));
                     let times = silent.map(|id| (id, Instant::now()));
                     self.client.0.state.lock().silent_replicas.extend(times);
                     return Err(self
@@ -142,10 +148,12 @@ impl<'a> ReplicaPoll<'a> {
             return Err(error);
         }
         self.start_query(replica, if result.is_ok() { backoff.max(POLL_DELAY) } else { backoff });
+        let has_timed_out = matches!(result, Err(ClientError::Timeout));
         let is_first_result = self.results.insert(replica, result).is_none();
-        if self.has_reply(replica) {
+        if self.has_final_reply(replica) {
             self.client.0.state.lock().silent_replicas.remove(&replica);
-        } else if is_first_result && self.started_at.elapsed() > STRAGGLER_TIMEOUT {
+        } else if has_timed_out && is_first_result && self.started_at.elapsed() > STRAGGLER_TIMEOUT
+        {
             // Its connection has timed out before the poll.
             self.client.0.state.lock().silent_replicas.insert(replica, Instant::now());
         }
@@ -159,33 +167,40 @@ impl<'a> ReplicaPoll<'a> {
 
     /// Lists the answers, first that of the home replica.
     pub(crate) fn list_answers(&self) -> Vec<&QueryAnswer> {
-        let home = self.client.0.home_replica;
+        let home = self.home_replica;
         let results = self.results.range(home..).chain(self.results.range(..home));
         results.filter_map(|(_, result)| result.as_ref().ok()).collect()
     }
 
     /// Lists the answers of all but the home replica.
     pub(crate) fn list_peer_answers(&self) -> impl Iterator<Item = (ReplicaId, &QueryAnswer)> {
-        (self.results.iter().filter(|&(&id, _)| id != self.client.0.home_replica))
+        (self.results.iter().filter(|&(&id, _)| id != self.home_replica))
             .filter_map(|(&id, result)| Some((id, result.as_ref().ok()?)))
     }
 
     pub(crate) fn get_home_result(&self) -> Option<&QueryResult> {
-        self.results.get(&self.client.0.home_replica)
+        self.results.get(&self.home_replica)
     }
 
     pub(crate) fn has_final_home_reply(&self) -> bool {
-        (self.get_home_result())
-            .is_some_and(|result| !result.as_ref().is_err_and(ClientError::is_transient))
+        self.has_final_reply(self.home_replica)
     }
 
     /// Returns whether no further replica is expected to answer.
     pub(crate) fn has_all_final_results(&self) -> bool {
+        let is_final = |id| match self.results.get(&id) {
+            Some(Err(ClientError::Refused(reason))) if reason.is_transient() => false,
+            result => result.is_some(),
+        };
         self.asked_count == self.replica_count
-            && self
-                .list_asked()
-                .all(|id| self.results.contains_key(&id) || self.is_known_silent(id))
-            && !self.list_refusals().any(Refusal::is_transient)
+            && self.list_asked().all(|id| is_final(id) || self.is_known_silent(id))
+    }
+
+    /// Returns whether f + 1 replicas may answer once those without a final reply are back.
+    pub(crate) fn may_agree_later(&self) -> bool {
+        let absent_count = self.list_asked().filter(|&id| !self.has_final_reply(id)).count();
+        let threshold = self.get_threshold(Threshold::ExecutionResult);
+        absent_count > 0 && absent_count + self.list_answers().len() >= threshold
     }
 
     /// Returns whether every replica has a result, or has had ample time for one.
@@ -228,14 +243,13 @@ impl<'a> ReplicaPoll<'a> {
             .min_by_key(|reason| reason.is_transient())
     }
 
-    fn has_reply(&self, replica: ReplicaId) -> bool {
-        self.results
-            .get(&replica)
-            .is_some_and(|result| !matches!(result, Err(ClientError::Timeout)))
+    fn has_final_reply(&self, replica: ReplicaId) -> bool {
+        (self.results.get(&replica))
+            .is_some_and(|result| !result.as_ref().is_err_and(ClientError::is_transient))
     }
 
-    /// Returns whether `replica` is late, and has timed out without a reply within the last query
-    /// timeout. A search would otherwise wait that long for it at each step.
+    /// Returns whether `replica` is late, and has timed out without a final reply within the last
+    /// query timeout. A long read would otherwise wait that long for it at each step.
     fn is_known_silent(&self, replica: ReplicaId) -> bool {
         let timed_out_at = self.client.0.state.lock().silent_replicas.get(&replica).copied();
         self.started_at.elapsed() > POLL_DELAY

@@ -221,6 +221,18 @@ impl Client {
         }
     }
 
+    fn start_page_poll(
+        &self,
+        scope: PageScope,
+        start: EntryPosition,
+        row_limit: u32,
+    ) -> ReplicaPoll<'_> {
+        let is_member = |bank: &ReplicaId| self.0.cluster.get_committee().get_ids().contains(bank);
+        let bank = self.0.options.is_home_arbitrary.then(|| scope.get_bank()).filter(is_member);
+        let home_replica = bank.unwrap_or(self.0.home_replica);
+        ReplicaPoll::with_home(self, scope.create_query(start, row_limit), home_replica)
+    }
+
     /// While rows keep arriving, no f + 1 pages end together. So a page is also complete once it
     /// reaches `latest_position`, which carries [`find_latest_position`] between the calls of one read.
     pub(crate) async fn read_agreed_page(
@@ -231,7 +243,7 @@ impl Client {
         accepted_archive: AcceptedArchive,
         latest_position: &mut Option<EntryPosition>,
     ) -> Result<Page, ClientError> {
-        let mut poll = ReplicaPoll::new(self, scope.create_query(start, row_limit));
+        let mut poll = self.start_page_poll(scope, start, row_limit);
         loop {
             match (poll.receive_result().await, accepted_archive) {
                 // Every replica has now replied or timed out.
@@ -279,6 +291,7 @@ impl Client {
     ) -> Result<Page, ClientError> {
         let home_page = match poll.get_home_result() {
             Some(Ok(QueryAnswer::Page(page))) if has_progress(page, start) => page.clone(),
+            _ if poll.may_agree_later() => return Err(ClientError::Refused(Refusal::NotReady)),
             _ => return Err(ClientError::Refused(Refusal::TooOld)),
         };
         let get_page = |(replica, answer): (ReplicaId, &QueryAnswer)| match answer {
@@ -351,8 +364,7 @@ impl Client {
     }
 
     async fn is_block_pruned(&self, scope: PageScope, height: Height) -> bool {
-        let mut poll =
-            ReplicaPoll::new(self, scope.create_query(EntryPosition { height, index: 0 }, 1));
+        let mut poll = self.start_page_poll(scope, EntryPosition { height, index: 0 }, 1);
         while !(is_pruned(&poll) || has_quorum_of_answers(&poll) || poll.has_all_prompt_results())
             && poll.receive_result().await.is_ok()
         {}

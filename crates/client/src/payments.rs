@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use wulan_types::{
     BlockReceipts, EntryPosition, MAX_PAGE_ROWS, Outcome, QueryAnswer, QueryKind, Receipt, Refusal,
     ReplicaId, StatementRow,
@@ -187,20 +188,37 @@ impl Client {
     /// Asks each replica in turn until `chunk` is complete. A faulty replica that sends one receipt
     /// per answer never causes a failover.
     async fn hedge_chunk(&self, chunk: &ReceiptChunk) {
-        let mut replicas = Vec::from_iter(self.0.cluster.get_committee().get_ids());
+        let mut replicas = Vec::from_iter(self.0.cluster.get_committee().get_ids().map(Some));
         replicas.rotate_left(usize::from(self.0.home_replica) + 1);
-        loop {
-            sleep(STRAGGLER_TIMEOUT).await;
-            for &replica in &replicas {
-                let started_at = Instant::now();
-                while started_at.elapsed() < STRAGGLER_TIMEOUT {
-                    let Some(query) = chunk.create_query() else { return };
-                    if chunk.add_result(self.send_query_to(query, Some(replica)).await).is_err() {
-                        break;
-                    }
+        // `None` is the pause before each round.
+        replicas.insert(0, None);
+        let mut turns = FuturesUnordered::new();
+        for (number, replica) in replicas.into_iter().cycle().enumerate() {
+            turns.push(async move {
+                match replica {
+                    Some(replica) => self.fetch_from_replica(chunk, replica).await,
+                    None => sleep(STRAGGLER_TIMEOUT).await,
                 }
+                number
+            });
+            // An unanswered query stays in flight, since a correct replica may be slow.
+            let wait_for_turn = async {
+                while turns.next().await != Some(number) && chunk.create_query().is_some() {}
+            };
+            _ = timeout(STRAGGLER_TIMEOUT, wait_for_turn).await;
+            if chunk.create_query().is_none() {
+                return;
             }
         }
+    }
+
+    /// Sends queries for the rest of `chunk` for [`STRAGGLER_TIMEOUT`], or until one fails.
+    async fn fetch_from_replica(&self, chunk: &ReceiptChunk, replica: ReplicaId) {
+        let started_at = Instant::now();
+        while started_at.elapsed() < STRAGGLER_TIMEOUT
+            && let Some(query) = chunk.create_query()
+            && chunk.add_result(self.send_query_to(query, Some(replica)).await).is_ok()
+        {}
     }
 
     /// Replaces a repeat's receipt with that of the first settlement, and adds a settled transfer's

@@ -22,10 +22,20 @@ pub async fn start_servers(
 pub async fn start_refusing_servers(
     create_result: impl Fn(&Keyring, QueryKind) -> Result<QueryAnswer, Refusal> + Clone + Send + 'static,
 ) -> TestCluster {
+    start_partly_silent_servers(move |keyring, kind| Some(create_result(keyring, kind))).await
+}
+
+/// `create_result` returns `None` to stay silent.
+pub async fn start_partly_silent_servers(
+    create_result: impl Fn(&Keyring, QueryKind) -> Option<Result<QueryAnswer, Refusal>>
+    + Clone
+    + Send
+    + 'static,
+) -> TestCluster {
     start_message_servers(move |keyring, message| {
         let digest = message.compute_digest(&keyring.committee.cluster_id);
         let ClientMessage::Query(signed) = message else { panic!("no query") };
-        Some(encode(&match create_result(keyring, signed.query.kind) {
+        Some(encode(&match create_result(keyring, signed.query.kind)? {
             Ok(answer) => ServerMessage::Answer { digest, answer },
             Err(reason) => ServerMessage::Refusal { digest, reason },
         }))
