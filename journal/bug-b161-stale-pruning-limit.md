@@ -5,9 +5,9 @@ pruned their shards before the other two had copied the payloads. With one of th
 
 **Cause.** The manifest kept the pruning limit of 0.3.0, which covers only acks, and the pruner used it before the replica had computed its own.
 
-**Fix.** The migration sets the limit to 0, as for a new data directory. The old one becomes the limit of a start without space, which must still prune.
+**Fix.** The migration sets the limit to 0, as for a new data directory.
 
-**Cost and limits.** A member without an archive prunes nothing until the upgrade has ended and it has its peers' claims. An upgrade without space still uses a stale
-limit, also if the members start one at a time: that is the limit of [B121](bug-b121-full-disk-start.md).
+**Cost and limits.** A member without an archive prunes nothing until the upgrade has ended and it has its peers' claims. That includes
+[a start without space](bug-b121-full-disk-start.md).
 
 **Test.** `an_upgraded_directory_is_not_pruned_before_the_replica_has_set_a_limit`.

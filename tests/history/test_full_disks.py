@@ -3,8 +3,6 @@
 import os
 import subprocess
 
-import pytest
-
 from .cluster import Cluster
 from .test_retention import RETENTION_BYTES
 
@@ -26,8 +24,6 @@ def start_on_full_disk(cluster, member):
     cluster.wait_until(f"member {member} answers", lambda: cluster.get_status(member))
 
 
-# Not strict, because the exit depends on a race between pruning and catching up.
-@pytest.mark.xfail(strict=False, reason="B121: the replica can exit after its start")
 def test_start_on_a_full_disk_prunes_only_what_the_others_can_spare(tmp_path):
     with Cluster(tmp_path, 4, "fixed:pbft:coded") as cluster:
         for member in (0, 1):

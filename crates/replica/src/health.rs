@@ -50,7 +50,7 @@ impl HealthInputs<'_> {
     }
 
     /// Returns the members that are heard, and claim to vote and to store batches.
-    fn get_active_members(&self, now: Micros) -> ReplicaSet {
+    pub fn get_active_members(&self, now: Micros) -> ReplicaSet {
         let is_active = |&id: &ReplicaId| {
             let claim = self.get_claim(id);
             !is_unresponsive(self.context, now, id)

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::mpsc::Receiver;
+use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -31,37 +31,60 @@ pub(crate) type SyncCallback = Box<dyn Fn(Result<u64, StorageError>) + Send>;
 /// The running write-ahead log. Dropping it is the same as [`Log::shut_down`].
 pub struct Log {
     storage: Arc<Storage>,
-    thread: Option<JoinHandle<()>>,
-    _workers: Workers,
+    /// It returns the workers, which outlast a failure of the log.
+    thread: Option<JoinHandle<Option<Workers>>>,
+    /// Dropping it ends the wait of a start without space.
+    stop_sender: Option<Sender<()>>,
 }
 
 impl Log {
+    /// If the start awaits pruning, the log thread prunes before it calls `open_segment`.
     pub(crate) fn start_threads(
         storage: Arc<Storage>,
         tracker: Tracker,
-        active: SegmentWriter,
+        open_segment: impl FnOnce() -> io::Result<SegmentWriter> + Send + 'static,
         on_synced: SyncCallback,
     ) -> io::Result<Self> {
-        let receiver = storage.log_queue.open_channel();
-        storage.usage.set_active_segment(active.segment);
-        let workers = Workers::start_threads(&storage)?;
-        let writer = LogWriter {
-            storage: storage.clone(),
-            allocator_thread: workers.allocator.get_thread(),
-            tracker,
-            active,
-            on_synced,
-            certified_heights: Vec::new(),
-            written_count: 0,
-            synced_count: 0,
-            sync_deadline: None,
-            needs_sync_point: false,
-            is_spare_requested: false,
+        let (receiver, (stop_sender, stop_signal)) = (storage.log_queue.open_channel(), channel());
+        let start_parts = |storage: &Arc<Storage>| {
+            let active = open_segment()?;
+            storage.usage.set_active_segment(active.segment);
+            storage.usage.set_awaits_pruning(false)?;
+            io::Result::Ok((active, Workers::start_threads(storage)?))
         };
-        let thread = thread::Builder::new()
-            .name("wulan-log".into())
-            .spawn(move || writer.run_thread(receiver))?;
-        Ok(Self { storage, thread: Some(thread), _workers: workers })
+        let get_parts: Box<dyn FnOnce(&Arc<Storage>) -> _ + Send> = if storage.awaits_pruning() {
+            Box::new(move |storage| {
+                storage.wait_for_start_space(&stop_signal).then(|| start_parts(storage))
+            })
+        } else {
+            let parts = start_parts(&storage)?;
+            Box::new(|_| Some(Ok(parts)))
+        };
+        let shared_storage = storage.clone();
+        let run_thread = move || {
+            let report_error = |error: io::Error| {
+                storage.catalog.record_log_stopped();
+                on_synced(Err(error.into()))
+            };
+            let (active, workers) = get_parts(&storage)?.map_err(report_error).ok()?;
+            let writer = LogWriter {
+                storage,
+                allocator_thread: workers.allocator.get_thread(),
+                tracker,
+                active,
+                on_synced,
+                certified_heights: Vec::new(),
+                written_count: 0,
+                synced_count: 0,
+                sync_deadline: None,
+                needs_sync_point: false,
+                is_spare_requested: false,
+            };
+            writer.run_thread(receiver);
+            Some(workers)
+        };
+        let thread = thread::Builder::new().name("wulan-log".into()).spawn(run_thread)?;
+        Ok(Self { storage: shared_storage, thread: Some(thread), stop_sender: Some(stop_sender) })
     }
 
     /// Queues `records` without blocking. After a failure, which `on_synced` has reported, it drops them.
@@ -80,8 +103,10 @@ impl Log {
 
 impl Drop for Log {
     fn drop(&mut self) {
+        self.stop_sender = None;
         self.storage.log_queue.send_command(Command::Stop).ok();
-        if self.thread.take().is_some_and(|thread| thread.join().is_err()) {
+        let workers = self.thread.take().map(JoinHandle::join);
+        if matches!(workers, Some(Err(_))) {
             tracing::error!("the log thread panicked");
         }
         if let Err(error) = self.storage.catalog.write_slots() {

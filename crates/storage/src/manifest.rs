@@ -17,7 +17,8 @@ use wulan_types::{Digest, Height, ReplicaId, SnapshotCertificate, encode};
 
 use crate::error::PathContext;
 use crate::files::{
-    allow_missing, get_file_length, open_for_writing, read_intact_sectors, replace_file,
+    allow_missing, get_file_length, is_space_error, open_for_writing, read_intact_sectors,
+    replace_file,
 };
 use crate::layout::{BucketId, SegmentId};
 use crate::{FORMAT_VERSION, StorageConfig, StorageError};
@@ -69,8 +70,7 @@ pub(crate) struct Manifest {
     pub max_batch_distance: u64,
     /// The `durable_height` of disk format 3 or earlier, which did not measure that distance.
     pub unmeasured_height: Height,
-    /// The limit of an earlier release, which reserved no space for a start. Until the replica has set
-    /// its own, it replaces a lower `pruning_limit` at a start that has no space to write.
+    /// Not used any more. It keeps the offsets of the later fields.
     pub emergency_pruning_limit: Height,
     /// The archive has had at least this many writes of payloads.
     pub archive_write_count: u64,
@@ -126,8 +126,8 @@ impl Manifest {
     fn migrate_to_version_4(&mut self, config: &StorageConfig) {
         self.unmeasured_height = self.durable_height;
         self.unannounced_height = self.oldest_height;
-        // Their limit ignored the copies that peers have yet to make. A start without space has no other.
-        self.emergency_pruning_limit = self.pruning_limit.replace(0).unwrap_or(Height::MAX);
+        // Their limit ignored the copies that peers have yet to make.
+        self.pruning_limit = Some(0);
         // They wrote to an archive only under a retention.
         let may_have_archived = self.oldest_height > 1 || config.retention_bytes.is_some();
         if let Some(path) = config.archive_directory.as_ref().filter(|_| may_have_archived) {
@@ -150,9 +150,7 @@ impl Manifest {
         // overwritten, one at a time. The first is read first, so it changes last.
         let copy_length = get_file_length(&path)? / 2;
         let copy = self.encode_copy(copy_length as usize);
-        let is_full =
-            matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
-        if !is_full || copy.len() as u64 != copy_length {
+        if !is_space_error(&error) || copy.len() as u64 != copy_length {
             return Err(error);
         }
         let file = open_for_writing(&path)?;

@@ -14,7 +14,8 @@ use wulan_types::{Digest, Record, ReplicaId, SnapshotCertificate};
 
 use crate::error::PathContext;
 use crate::files::{
-    evict_file_pages, open_for_writing, restrict_permissions, sync_parent, sync_path,
+    evict_file_pages, is_space_error, open_for_writing, restrict_permissions, sync_parent,
+    sync_path,
 };
 use crate::frame::{FrameGroup, FrameKind};
 use crate::layout::{FileId, Location, SegmentId, get_bucket, get_bucket_heights};
@@ -22,6 +23,7 @@ use crate::log_damage::LogDamage;
 use crate::log_reader::{LogItem, read_log};
 use crate::manifest::ManifestFile;
 use crate::segment_chain::SegmentChain;
+use crate::segment_writer::SegmentWriter;
 use crate::tracker::{LogPosition, Tracker};
 use crate::{Log, Storage, StorageConfig, StorageError};
 
@@ -125,18 +127,25 @@ impl Recovery {
     }
 
     /// Starts the log in a new segment. `on_synced` receives the count of durable records appended
-    /// since this call, or the error that stopped the log.
+    /// since this call, or the error that stopped the log. While [`Storage::awaits_pruning`], the
+    /// records wait in memory.
     pub fn start_log(
         mut self,
         on_synced: Box<dyn Fn(Result<u64, StorageError>) + Send>,
     ) -> Result<Log, StorageError> {
-        let replay = self.replay.take().map_or_else(|| self.replay_segments(&mut drop), Ok)?;
+        let mut replay = self.replay.take().map_or_else(|| self.replay_segments(&mut drop), Ok)?;
         // A failed sync leaves its pages cached and clean, so no later sync would write them.
         if let Some((segment, end_offset, bytes)) = &replay.last_group {
             let path = self.storage.layout.get_segment_path(*segment);
             let (file, offset) = (open_for_writing(&path)?, end_offset - bytes.len() as u64);
             file.write_all_at(bytes, offset).and_then(|()| file.sync_data()).with_path(&path)?;
         }
+        let (storage, tracker) = (self.storage.clone(), std::mem::take(&mut replay.tracker));
+        Ok(Log::start_threads(storage, tracker, move || self.open_next_segment(replay), on_synced)?)
+    }
+
+    /// Ends the replayed segments, and creates their successor.
+    fn open_next_segment(&self, replay: Replay) -> io::Result<SegmentWriter> {
         self.adopt_missing_blocks()?;
         if replay.summary.is_damaged {
             let mut damage = replay.damage;
@@ -151,7 +160,7 @@ impl Recovery {
         for (segment, length) in replay.chain.open_segments {
             self.seal_segment(segment, length)?;
         }
-        Ok(Log::start_threads(self.storage, replay.tracker, active, on_synced)?)
+        Ok(active)
     }
 
     fn replay_segments(&self, visit: &mut dyn FnMut(Record)) -> io::Result<Replay> {
@@ -229,7 +238,13 @@ impl Recovery {
     }
 
     fn index_blocks(&self) -> io::Result<()> {
-        self.storage.key_index.index_new_blocks()?;
+        let result = self.storage.key_index.index_new_blocks();
+        // What has no space stays in memory, and the index thread writes it after the pruning.
+        if self.storage.awaits_pruning() {
+            return result
+                .or_else(|error| if is_space_error(&error) { Ok(()) } else { Err(error) });
+        }
+        result?;
         while self.storage.key_index.build_next_key_file()? {}
         Ok(())
     }

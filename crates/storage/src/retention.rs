@@ -90,14 +90,11 @@ impl Pruner {
         self.released_height.load(Relaxed)
     }
 
-    /// Prunes until the log has space for a segment and its successor. A start writes before its threads run,
-    /// so on a full disk it would fail before a new `retention_bytes` took effect.
-    pub fn free_disk_space(&self) -> io::Result<()> {
-        let root = &self.parts.layout.root;
-        let status = rustix::fs::statvfs(root).with_path(root)?;
-        let is_emergency = status.f_bavail.saturating_mul(status.f_frsize) < 2 * self.segment_bytes;
-        while self.parts.usage.measure_free_space()? < 2 * self.segment_bytes
-            && self.try_prune_oldest(is_emergency)?
+    /// Prunes until the log has space for a segment and its successor, and at least `min_bytes`. A start writes
+    /// before its threads run, so on a full disk it would fail before a new `retention_bytes` took effect.
+    pub fn free_disk_space(&self, min_bytes: u64) -> io::Result<()> {
+        while self.parts.usage.measure_free_space()? < min_bytes.max(2 * self.segment_bytes)
+            && self.try_prune_oldest()?
         {
             self.parts.allocator.delete_recycled_segments()?;
         }
@@ -106,12 +103,12 @@ impl Pruner {
 
     /// Prunes one segment or one filled bucket if the retention is exceeded. Returns whether it did.
     pub fn prune_oldest(&self) -> io::Result<bool> {
-        let result = self.try_prune_oldest(false);
+        let result = self.try_prune_oldest();
         self.is_blocked.store(result.is_err(), Relaxed);
         result
     }
 
-    fn try_prune_oldest(&self, is_emergency: bool) -> io::Result<bool> {
+    fn try_prune_oldest(&self) -> io::Result<bool> {
         let PrunedParts { manifest, archive, snapshots, usage, .. } = &self.parts;
         // While recovery depends on the previous snapshot, its segments must stay.
         if usage.count_excess_bytes() == 0 || snapshots.has_damaged_snapshot() {
@@ -124,7 +121,6 @@ impl Pruner {
         };
         let Some(plan) = self.plan_pruning(&previous, &coverage, start) else { return Ok(false) };
         let is_needed_by_peers = previous.pruning_limit.is_some_and(|limit| {
-            let limit = limit.max(if is_emergency { previous.emergency_pruning_limit } else { 0 });
             plan.oldest_height > previous.oldest_height.max(limit.saturating_add(1))
         });
         let is_held = (previous.held_heights.values())
@@ -142,7 +138,7 @@ impl Pruner {
             |manifest| {
                 manifest.first_segment = plan.first_segment;
                 manifest.oldest_height = plan.oldest_height;
-                if archive.is_some() || (is_emergency && previous.emergency_pruning_limit > 0) {
+                if archive.is_some() {
                     manifest.unannounced_height = plan.oldest_height;
                 }
                 manifest.settled_bytes = usage.get_settled_bytes().saturating_sub(pruned_bytes);

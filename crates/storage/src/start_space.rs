@@ -1,17 +1,21 @@
 //! Lets a replica start on a full disk and announce its release before it prunes.
 //!
-//! A file reserves the space for that start. The replica then stores nothing until it has pruned, so
-//! the space does not depend on the load.
+//! The log opens only after the pruning, so such a start needs no free byte. It only overwrites the
+//! manifest. A file reserves the space that this takes on a copy-on-write file system.
 
 use std::fs;
 use std::io;
 use std::path::PathBuf;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::Duration;
 
 use crate::Storage;
 use crate::error::PathContext;
 use crate::files::{allow_missing, get_file_length, replace_file, sync_parent};
 
 const START_SPACE_BYTES: u64 = 2 << 20;
+const MIN_FREE_BYTES: u64 = 2 * START_SPACE_BYTES;
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Storage {
     /// Returns whether the start had no space, and the peers do not permit enough pruning yet.
@@ -23,47 +27,69 @@ impl Storage {
         self.layout.root.join("start-space")
     }
 
-    fn lacks_space(&self) -> io::Result<bool> {
+    /// Returns the free bytes that the start lacks, or 0 if it has pruned all released blocks.
+    fn count_missing_bytes(&self) -> io::Result<u64> {
         let (free_bytes, reserve_bytes) = self.usage.measure_disk()?;
-        let log_bytes = reserve_bytes.min(2 * self.config.get_segment_bytes());
-        Ok(free_bytes < log_bytes.max(2 * START_SPACE_BYTES))
-    }
-
-    fn needs_deferred_pruning(&self) -> io::Result<bool> {
-        Ok(self.usage.count_excess_bytes() > 0
-            && self.pruner.get_released_height() > self.catalog.get_coverage().oldest_height
-            && self.lacks_space()?)
+        let log_bytes = 2 * self.config.get_segment_bytes();
+        let required_bytes = if self.awaits_pruning() {
+            // Below the reserve, catching up would exhaust the space before peers permit more pruning.
+            reserve_bytes.saturating_add(log_bytes)
+        } else {
+            reserve_bytes.min(log_bytes)
+        };
+        let has_released_blocks = self.usage.count_excess_bytes() > 0
+            && self.pruner.get_released_height() > self.catalog.get_coverage().oldest_height;
+        let missing_bytes = required_bytes.max(MIN_FREE_BYTES).saturating_sub(free_bytes);
+        Ok(if has_released_blocks { missing_bytes } else { 0 })
     }
 
     /// Prunes as far as the stored limit permits, and frees the reserved space if that is too little.
     pub(crate) fn free_start_space(&self) -> io::Result<()> {
-        self.pruner.free_disk_space()?;
-        if !self.needs_deferred_pruning()? {
+        self.pruner.free_disk_space(MIN_FREE_BYTES)?;
+        if self.count_missing_bytes()? == 0 {
             return self.reserve_start_space();
         }
-        tracing::warn!("the disk is full; the start waits until the peers permit pruning");
         self.usage.set_awaits_pruning(true)?;
+        tracing::warn!(
+            missing_bytes = self.count_missing_bytes()?,
+            "the disk is full; the start waits until the peers permit pruning or space is freed"
+        );
         let path = self.get_start_space_path();
         allow_missing(fs::remove_file(&path)).with_path(&path)?;
         sync_parent(&path)
     }
 
-    /// Prunes one step, and returns whether it did. After the last one, a waiting start goes on.
+    /// Prunes one step, and returns whether it did.
     pub(crate) fn run_pruner_step(&self) -> io::Result<bool> {
         let has_pruned = self.pruner.prune_oldest()?;
-        if self.awaits_pruning() && !has_pruned {
+        if self.awaits_pruning() {
             self.allocator.delete_recycled_segments()?;
-            self.usage.set_awaits_pruning(self.needs_deferred_pruning()?)?;
         }
         Ok(has_pruned)
     }
 
+    /// Prunes until the log has space and no further, since a full disk overrides the holds. Returns
+    /// `false` if `stop_signal` is closed first.
+    pub(crate) fn wait_for_start_space(&self, stop_signal: &Receiver<()>) -> bool {
+        while !matches!(self.count_missing_bytes(), Ok(0)) {
+            let has_pruned = (self.run_pruner_step())
+                .inspect_err(|error| tracing::error!(%error, "cannot prune; the history is kept"));
+            let delay = if matches!(has_pruned, Ok(true)) { Duration::ZERO } else { POLL_INTERVAL };
+            if stop_signal.recv_timeout(delay) != Err(RecvTimeoutError::Timeout) {
+                return false;
+            }
+        }
+        true
+    }
+
     pub(crate) fn reserve_start_space(&self) -> io::Result<()> {
         let path = self.get_start_space_path();
-        if get_file_length(&path)? >= START_SPACE_BYTES
-            || self.awaits_pruning()
-            || self.usage.measure_disk()?.0 < 2 * START_SPACE_BYTES
-        {
+        if get_file_length(&path)? >= START_SPACE_BYTES {
+            return Ok(());
+        }
+        // A replica that has just pruned needs its space to catch up.
+        let (free_bytes, reserve_bytes) = self.usage.measure_disk()?;
+        if free_bytes < reserve_bytes.saturating_mul(2).max(MIN_FREE_BYTES) {
             return Ok(());
         }
         // A file system may compress zeros.

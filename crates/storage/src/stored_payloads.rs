@@ -93,11 +93,27 @@ impl Storage {
         Some(inventory)
     }
 
-    /// Returns the heights that are not stored.
+    /// Returns the heights that are not stored. Repair must not use up the reserve, even in a round
+    /// that began above it.
     pub(crate) fn store_payloads(
         &self,
-        payloads: Vec<(Height, Payload)>,
+        mut payloads: Vec<(Height, Payload)>,
     ) -> io::Result<Vec<Height>> {
+        let (mut spare_bytes, mut fitting_count) = (self.usage.measure_free_space()?, 0);
+        while spare_bytes > 0
+            && let Some((_, payload)) = payloads.get(fitting_count)
+        {
+            spare_bytes = spare_bytes.saturating_sub(borsh::object_length(payload)? as u64);
+            fitting_count += 1;
+        }
+        let deferred = payloads.split_off(fitting_count);
+        let mut unstored_heights = self.write_payloads(payloads)?;
+        unstored_heights.extend(deferred.into_iter().map(|(height, _)| height));
+        Ok(unstored_heights)
+    }
+
+    /// Returns the heights that the archive could not take.
+    fn write_payloads(&self, payloads: Vec<(Height, Payload)>) -> io::Result<Vec<Height>> {
         let (mut buckets, mut unstored_heights) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         // Each scrub of custody derives the proofs of inconsistent requests again.
         let is_new = |(height, payload): &(Height, Payload)| {
@@ -159,7 +175,7 @@ impl Storage {
             common_forms.push(common_form);
         }
         // Shares that the archive could not take stay in the block.
-        if self.store_payloads(payloads)?.is_empty() {
+        if self.write_payloads(payloads)?.is_empty() {
             block.batches = common_forms;
         }
         Ok(())

@@ -140,6 +140,14 @@ fn substitutes_acknowledge_the_share_of_members_that_stay_down() {
     assert_eq!(statuses[15].replaced_holders, (1..=3).collect());
 }
 
+/// Its own pruning, and that of all others, waits for these acks.
+#[test]
+fn member_with_a_full_disk_acknowledges_its_share() {
+    let mut plan = create_partial_plan(8 * SECOND);
+    add_disruption(&mut plan, SECOND..8 * SECOND, DisruptionKind::FullDisk { replica: 3 });
+    assert_replicated_within(&record_statuses(&plan, 9, |_| {}), 3);
+}
+
 #[test]
 fn spot_checks_expose_a_holder_that_discards_and_its_scrub_rebuilds_the_share() {
     let mut plan = create_partial_plan(40 * SECOND);

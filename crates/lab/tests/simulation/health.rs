@@ -151,6 +151,26 @@ fn member_with_a_full_disk_counts_as_faulty() {
 }
 
 #[test]
+fn full_disk_beside_a_crash_does_not_stop_ledger_time() {
+    let crash = create_fault(FaultKind::Crash, &[2]);
+    let mut plan = create_plan(4, Policy::Fixed(ProtocolKind::Pbft), 15 * SECOND);
+    for kind in [crash, DisruptionKind::FullDisk { replica: 3 }] {
+        add_disruption(&mut plan, SECOND..15 * SECOND, kind);
+    }
+    let statuses = collect_statuses(&plan, |_| {});
+    check_status(&statuses[0], None, -1, [Healthy, Healthy, Silent, DiskFull]);
+}
+
+#[test]
+fn no_batch_is_sealed_while_all_disks_are_full() {
+    let plan = create_faulty_plan((0..4).map(|replica| DisruptionKind::FullDisk { replica }));
+    let statuses = collect_statuses(&plan, |transit| {
+        assert!(transit.time < 3 * SECOND || !matches!(transit.message, PeerMessage::Batch(_)));
+    });
+    assert!(statuses.iter().all(|status| status.member_health == [DiskFull; 4]));
+}
+
+#[test]
 fn stall_names_the_unresponsive_members() {
     let plan = create_faulty_plan([create_fault(FaultKind::Crash, &[2, 3])]);
     let health = [Healthy, Healthy, Silent, Silent];

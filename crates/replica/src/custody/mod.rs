@@ -469,7 +469,7 @@ impl Custody {
         certified_height: Height,
     ) -> Option<CustodyAck> {
         let last_height = *self.oldest_height.and(state.get_partial_heights())?.end();
-        if context.environment.is_disk_full || context.now < self.ack_at {
+        if context.now < self.ack_at {
             return None;
         }
         // Repeating the retained height keeps it when the members that released it replace their disks.

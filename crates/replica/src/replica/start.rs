@@ -74,13 +74,13 @@ impl Replica {
     }
 
     pub(super) fn advance_handshake(&mut self) {
-        // Nothing reaches the disk before the handshake, so a start without space prunes first. An
-        // upgrade must end before custody can run.
-        if self.context.environment.awaits_pruning
-            && self.membership.is_starting()
-            && self.upgrade.is_none()
-        {
-            return self.advance_custody();
+        // Nothing reaches the disk before the handshake, so a start without space prunes first.
+        if self.context.environment.awaits_pruning && self.membership.is_starting() {
+            // Peers can copy nothing before an upgrade has ended, so that waits for the operator.
+            if self.upgrade.is_none() {
+                self.advance_custody();
+            }
+            return;
         }
         self.retain_statements_of_silent_peers();
         let (context, state) = (&mut self.context, &self.executor.state);

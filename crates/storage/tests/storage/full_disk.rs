@@ -8,7 +8,7 @@ use std::process::Command;
 
 use tempfile::tempdir;
 use wulan_storage::StorageConfig;
-use wulan_types::{Record, Store};
+use wulan_types::{Payload, Record, Store};
 
 use crate::chain::Chain;
 use crate::harness::{Harness, create_config, find_files, read_heights, wait_until};
@@ -41,7 +41,8 @@ fn enter_small_disk() -> Option<PathBuf> {
 }
 
 fn fill_disk(directory: &Path) {
-    let mut filler = File::create(directory.join("filler")).unwrap();
+    let mut filler =
+        File::options().create(true).append(true).open(directory.join("filler")).unwrap();
     let error = io::copy(&mut io::repeat(1).take(200 << 20), &mut filler).unwrap_err();
     assert_eq!(error.kind(), ErrorKind::StorageFull);
 }
@@ -68,15 +69,29 @@ fn a_new_retention_frees_a_disk_without_one_free_byte() {
     assert_eq!(read_heights(&directory, Some(archive.path())), Vec::from_iter(1..=410));
 }
 
-#[test]
-fn start_without_space_waits_for_the_pruning_limit() {
-    let Some(directory) = enter_small_disk() else { return };
-    let mut harness = Harness::open(&directory, &create_config(1 << 20));
+/// Stores 400 blocks of 40 KB that the peers need, and returns a configuration that releases most.
+fn store_needed_blocks(directory: &Path) -> StorageConfig {
+    fs::create_dir_all(directory).unwrap();
+    let mut harness = Harness::open(directory, &create_config(1 << 20));
+    harness.append_and_sync(vec![Record::RejoinState { is_rejoining: false }]);
     harness.append_blocks(&Chain::new(10_000), 1..=400);
     harness.store.set_pruning_limit(0).unwrap();
     harness.commit_snapshot(390);
-    drop(harness);
-    let config = StorageConfig { retention_bytes: Some(4 << 20), ..create_config(1 << 20) };
+    StorageConfig { retention_bytes: Some(4 << 20), ..create_config(1 << 20) }
+}
+
+fn assert_log_runs(harness: &mut Harness) {
+    let chain = Chain::new(10_000);
+    harness.append_blocks(&chain, 401..=410);
+    harness.commit_snapshot(410);
+    assert!(!harness.recovered.is_damaged && !harness.store.awaits_pruning());
+    harness.assert_stored(&chain, 380..=410);
+}
+
+#[test]
+fn start_without_space_waits_for_the_pruning_limit() {
+    let Some(directory) = enter_small_disk() else { return };
+    let config = store_needed_blocks(&directory);
     assert!(!Harness::open(&directory, &config).store.awaits_pruning());
 
     fill_disk(&directory);
@@ -91,23 +106,88 @@ fn start_without_space_waits_for_the_pruning_limit() {
     assert!((2..=201).contains(&harness.store.get_oldest_height()));
 }
 
-/// An earlier release has reserved no space, so this start cannot ask its peers.
 #[test]
-#[should_panic(expected = "pruned without the peers' permission")]
+fn start_needs_no_space_after_another_program_has_taken_the_reserved_space() {
+    let Some(directory) = enter_small_disk() else { return };
+    let config = store_needed_blocks(&directory);
+    // The replay must write the slots after the snapshot again, as after a power loss.
+    let slots_path = find_files(&directory, "heights").pop().unwrap();
+    File::options().write(true).open(slots_path).unwrap().set_len(135 * 64).unwrap();
+    for _ in 0..3 {
+        fill_disk(&directory);
+        let harness = Harness::open(&directory, &config);
+        fill_disk(&directory);
+        harness.store.update_held_heights(&[(3, Some(401))]).unwrap();
+        assert!(harness.store.awaits_pruning() && harness.store.get_oldest_height() == 1);
+    }
+    let mut harness = Harness::open(&directory, &config);
+    harness.store.set_pruning_limit(400).unwrap();
+    assert_log_runs(&mut harness);
+}
+
+/// The reserved space of one start must not end the wait of another.
+#[test]
+fn concurrent_starts_on_one_full_disk_wait_until_the_reserve_is_free() {
+    let Some(directory) = enter_small_disk() else { return };
+    let members = ["first", "second"].map(|name| {
+        let path = directory.join(name);
+        (StorageConfig { reserve_bytes: Some(16 << 20), ..store_needed_blocks(&path) }, path)
+    });
+    fill_disk(&directory);
+    let mut harnesses = std::thread::scope(|scope| {
+        (members.each_ref())
+            .map(|(config, path)| scope.spawn(|| Harness::open(path, config)))
+            .map(|thread| thread.join().unwrap())
+    });
+    // Each then runs a pruning step after both have freed their space.
+    harnesses.iter().for_each(|harness| harness.store.set_pruning_limit(100).unwrap());
+    wait_until(|| harnesses.iter().all(|harness| harness.store.get_oldest_height() > 1));
+    assert!(harnesses.iter().all(|harness| harness.store.awaits_pruning()));
+
+    harnesses.iter().for_each(|harness| harness.store.set_pruning_limit(400).unwrap());
+    harnesses.iter_mut().for_each(assert_log_runs);
+}
+
+#[test]
+fn start_without_space_keeps_the_held_blocks_for_which_it_has_made_space() {
+    let Some(directory) = enter_small_disk() else { return };
+    let config = store_needed_blocks(&directory);
+    fill_disk(&directory);
+    let mut harness = Harness::open(&directory, &config);
+    harness.store.update_held_heights(&[(3, Some(1))]).unwrap();
+    harness.store.set_pruning_limit(400).unwrap();
+    assert_log_runs(&mut harness);
+    assert!(harness.store.get_oldest_height() < 250, "all released blocks are pruned");
+}
+
+/// An earlier release has reserved no space, and its limit ignores the peers' copies.
+#[test]
 fn upgrade_without_space_prunes_nothing_before_it_has_the_claims() {
-    // The parent gets `None` only after the child has panicked as expected.
-    let directory = enter_small_disk().expect("the child has pruned without the peers' permission");
+    let Some(directory) = enter_small_disk() else { return };
     crate::harness::copy_directory(&crate::format::get_sample_path(1), &directory);
     fill_disk(&directory);
     let config = StorageConfig { retention_bytes: Some(1), ..create_config(1 << 20) };
-    let recovery =
-        wulan_storage::Recovery::open_directory(&directory, crate::chain::CLUSTER_ID, 0, config)
-            .unwrap();
-    assert_eq!(
-        recovery.get_store().get_oldest_height(),
-        256,
-        "pruned without the peers' permission"
-    );
+    let mut harness = Harness::open(&directory, &config);
+    assert!(harness.store.awaits_pruning());
+    assert_eq!(harness.store.get_oldest_height(), 256, "pruned without the peers' permission");
+
+    fs::remove_file(directory.join("filler")).unwrap();
+    harness.append_blocks(&Chain::new(0), 524..=530);
+    assert_eq!(harness.store.get_oldest_height(), 256);
+}
+
+#[test]
+fn added_payloads_do_not_use_up_the_reserve() {
+    let Some(directory) = enter_small_disk() else { return };
+    let config = StorageConfig { reserve_bytes: Some(90 << 20), ..create_config(1 << 20) };
+    let (chain, mut harness) = (Chain::create_partial(50_000), Harness::open(&directory, &config));
+    harness.append_blocks(&Chain::create_partial(0), 1..=200);
+    let payloads =
+        (1..=200).map(|height| (height, Payload::Batch(chain.create_batch(0, height)))).collect();
+    let unstored_heights = harness.store.add_payloads(payloads).unwrap();
+    assert!((50..150).contains(&unstored_heights.len()), "{unstored_heights:?}");
+    assert_eq!(unstored_heights.last(), Some(&200));
+    assert!(rustix::fs::statvfs(&directory).unwrap().f_bavail * 4096 > 88 << 20);
 }
 
 #[test]
