@@ -6,7 +6,7 @@ import pytest
 
 from .cluster import Cluster
 from .test_archive_gap import exceed_retentions
-from .test_retention import RETENTION_BYTES, wait_for_pruning
+from .test_retention import RETENTION_BYTES, wait_for_pruning, wait_for_snapshot
 
 POLICIES = [f"fixed:pbft:{replication}" for replication in ("full", "partial", "coded")]
 
@@ -28,6 +28,23 @@ def pay_stopped_member(cluster):
     exceed_retentions(cluster)
 
 
+def prune_without_spare_space(cluster):
+    """Make the members from 2 on prune the credits of bank 0."""
+    height = max(height for height, _ in cluster.payments[0].values())
+    others = cluster.members[2:]
+    for settings in ({"reserve_bytes": 1 << 62}, {}):
+        cluster.stop_replicas(others)
+        for member in others:
+            cluster.write_config(member, retention_bytes=RETENTION_BYTES, **settings)
+        cluster.spawn_replicas(others)
+        cluster.wait_until(
+            "the members without spare space have pruned the credits",
+            lambda: all(
+                cluster.get_status(member).get("oldest_height", 0) > height for member in others
+            ),
+        )
+
+
 @pytest.mark.parametrize("policy", POLICIES)
 def test_stopped_payee_without_an_archive_gets_its_remittances(tmp_path, policy):
     with create_cluster(tmp_path, policy) as cluster:
@@ -42,22 +59,26 @@ def test_stopped_payee_without_an_archive_gets_its_remittances(tmp_path, policy)
 def test_spare_space_of_one_peer_suffices_for_the_remittances(tmp_path, policy):
     with create_cluster(tmp_path, policy) as cluster:
         pay_stopped_member(cluster)
-        height = max(height for height, _ in cluster.payments[0].values())
-        others = cluster.members[2:]
-        for settings in ({"reserve_bytes": 1 << 62}, {}):
-            cluster.stop_replicas(others)
-            for member in others:
-                cluster.write_config(member, retention_bytes=RETENTION_BYTES, **settings)
-            cluster.spawn_replicas(others)
-            cluster.wait_until(
-                "the members without spare space have pruned the credits",
-                lambda: all(
-                    cluster.get_status(member).get("oldest_height", 0) > height for member in others
-                ),
-            )
+        prune_without_spare_space(cluster)
         cluster.start_replicas([0])
         cluster.wait_for_full_margin()
         wait_for_pruning(cluster, [1])
+        assert cluster.assert_payments(0) == 20
+
+
+def test_requests_of_a_stopped_payee_are_copied_beyond_the_background_rate(tmp_path):
+    """At that rate the copies would take a quarter of an hour, and pruning waits a minute."""
+    with create_cluster(tmp_path, "fixed:pbft:coded") as cluster:
+        cluster.write_config(1, fill_bytes_per_s=1_000, retention_bytes=RETENTION_BYTES)
+        cluster.start_replicas(cluster.members[1:])
+        for _ in range(20):
+            cluster.pay_transfers(2, 0, 1, 50_000)
+        for _ in range(3):
+            cluster.pay_transfers(2, 3, 30, 50_000)
+            wait_for_snapshot(cluster, 1)
+        prune_without_spare_space(cluster)
+        cluster.start_replicas([0])
+        cluster.wait_for_full_margin()
         assert cluster.assert_payments(0) == 20
 
 

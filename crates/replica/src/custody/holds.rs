@@ -1,5 +1,6 @@
 //! Copies an absent bank's requests into the blocks that spare disk space keeps for it. Peers with
-//! less space prune their shares, and the remaining ones would not yield its remittances.
+//! less space prune their shares, and the remaining ones would not yield its remittances. A bank
+//! counts as absent while its replica is down, has a full disk or lacks history.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;

@@ -415,14 +415,18 @@ impl Custody {
         let round_bytes = MAX_ROUND_BYTES.min(bytes_per_s.div_ceil(2));
         for duty in Duty::ALL {
             // Peers wait only for a limited time for a payee, so it must not wait for its own rate limit.
-            let urgent_end = (self.get_queue(duty).find_lowest_round_end(retained_height))
-                .filter(|_| duty == Duty::Party);
+            let urgent_end = match duty {
+                Duty::Party => self.get_queue(duty).find_lowest_round_end(retained_height),
+                Duty::AbsentParty => self.get_queue(duty).find_lowest_round_end(Height::MAX),
+                _ => None,
+            };
             // The other rounds keep a long check of old blocks from delaying the new ones.
-            let max_height = (urgent_end.filter(|_| self.urgent_round_count.is_multiple_of(2)))
+            let max_height = urgent_end
+                .filter(|_| duty != Duty::Party || self.urgent_round_count.is_multiple_of(2))
                 .map_or(certified_height, |end| end.min(certified_height));
             let (max_missing_bytes, max_read_bytes) = match duty {
                 Duty::Party if urgent_end.is_some() => (MAX_ROUND_BYTES / 4, MIN_SCAN_BYTES),
-                Duty::NewShare => (MAX_ROUND_BYTES / 4, MIN_SCAN_BYTES),
+                Duty::NewShare | Duty::AbsentParty => (MAX_ROUND_BYTES / 4, MIN_SCAN_BYTES),
                 // The current rate fixes the pause after a round, which must not outlast the load.
                 Duty::Scrub => (MAX_ROUND_BYTES / 4, MIN_SCAN_BYTES.min(bytes_per_s)),
                 // Members that return together would copy each other's shares just before that ends.
@@ -642,9 +646,10 @@ impl Custody {
             }
             return self.get_queue(duty).finish_round();
         }
-        // A new share is what its owner should have sent, so it adds no load.
-        let is_immediate =
-            duty == Duty::NewShare || (duty == Duty::Party && self.urgent_round_count > 0);
+        // A new share is what its owner should have sent, so it adds no load. Pruning waits only
+        // a minute for the copies of an absent bank.
+        let is_immediate = matches!(duty, Duty::NewShare | Duty::AbsentParty)
+            || (duty == Duty::Party && self.urgent_round_count > 0);
         let policy = if is_immediate { FetchPolicy::Immediate } else { FetchPolicy::Background };
         let missing = result.missing_payloads.into_iter().map(|(_, payload)| payload).collect();
         self.fetcher.start_fetch(now, Purpose::Repair(duty), policy, missing);

@@ -185,6 +185,14 @@ impl Claims<'_> {
         self.context.keyring.get_peers().map(|id| (id, find_held_height(id))).collect()
     }
 
+    /// Returns whether peer `id` may not fetch its bank's requests before their shares are pruned.
+    pub fn may_miss_requests(&self, id: ReplicaId) -> bool {
+        let progress = self.context.peers.get_peer(id).progress;
+        progress.is_disk_full
+            || progress.lacks_history
+            || is_unresponsive(self.context, self.context.now, id)
+    }
+
     /// Returns the height below which more members have released the blocks than shares can be spared.
     pub fn get_critical_released_height(&self) -> Height {
         let select_height = |mode| self.select_critical_height(mode, |claim| claim.released_height);
@@ -314,7 +322,7 @@ impl ReleaseLog {
                 kept_heights
                     .extend(uncopied_heights.min().map(|height| height.max(expired_height)));
             }
-            // Under load these copies fall behind, and a mere outage must not fill a disk.
+            // On saturated links these copies fall behind, and a mere outage must not fill a disk.
             let copy_heights = peer_holdings.iter().map(|holdings| holdings.held_copy_height);
             if let Some(height) = copy_heights.min().max(Some(*partial_heights.start()))
                 && partial_heights.contains(&height)

@@ -225,6 +225,25 @@ fn shares_wait_for_the_copies_of_an_absent_payee_for_a_limited_time() {
     }
 }
 
+/// This limit applies without spare space, if the links cannot carry the copies.
+#[test]
+#[should_panic(expected = "the uncopied shares are pruned")]
+fn shares_wait_for_copies_that_take_longer_than_a_minute() {
+    let mut fixture = Fixture::new(9);
+    fixture.update_claims(8..9, |claim| claim.held_copy_height = 300);
+    assert_eq!(fixture.get_kept_height(MAX_FULL_DISK_DELAY), 300, "the uncopied shares are pruned");
+}
+
+#[test]
+fn requests_are_copied_for_a_payee_that_is_down_or_full_or_lacks_history() {
+    let mut fixture = Fixture::new(9);
+    fixture.context.environment.links[7].is_connected = false;
+    fixture.context.peers.get_peer_mut(8).progress.is_disk_full = true;
+    fixture.context.peers.get_peer_mut(9).progress.lacks_history = true;
+    let claims = fixture.receive_claims(SECOND);
+    assert_eq!(Vec::from_iter((1..10).filter(|&id| claims.may_miss_requests(id))), [7, 8, 9]);
+}
+
 #[test]
 fn f_members_that_die_while_they_lack_history_delay_pruning_only_for_a_limited_time() {
     let mut fixture = Fixture::new(7);

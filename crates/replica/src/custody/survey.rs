@@ -12,7 +12,6 @@ use super::retention::{Claims, MODES};
 use super::{Custody, CustodyState, run_task};
 use crate::chain::ChainState;
 use crate::context::Context;
-use crate::health::is_unresponsive;
 
 const SURVEY_INTERVAL: Micros = SECOND;
 const EPOCH_SEARCH_INTERVAL: Micros = 5 * SECOND;
@@ -199,7 +198,7 @@ impl Custody {
         let copy_heights = MODES.map(|mode| claims.get_copy_heights(mode, certified_height));
         let first = claims.update_first_copied_height(self.first_copied_height);
         let end_height = claims.get_critical_released_height().min(certified_height + 1);
-        let is_absent = |id| is_unresponsive(context, context.now, id);
+        let is_absent = |id| claims.may_miss_requests(id);
         for heights in self.holds.take_unqueued_heights(end_height, is_absent) {
             self.queue_partial_heights(state, Duty::AbsentParty, heights);
         }
