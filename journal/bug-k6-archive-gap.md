@@ -13,7 +13,8 @@ the free space beyond the reserve, and then prunes one segment at a time.
 
 **What cannot be fixed.** The ledger must go on while one member is down, for any length of time. The blocks of that time are incompressible and grow
 without bound, and the other disks are finite. So some outage outlasts any hold. Half of the spare space is within a factor of two of the best
-possible one. A second archive covers longer outages, and the gap is counted and logged.
+possible one, and more would let one liar take every disk to its reserve. A second archive covers longer outages, and the gap is counted and logged. We also tried counting recycled segments
+as spare space. That lengthens the hold by at most 2 GiB, and exceeded the bound in the test of the half, so it was dropped.
 
 **Tests.** `test_archive_has_the_blocks_of_an_outage`, `held_blocks_outlast_a_restart_and_take_at_most_half_of_the_spare_space`,
 `retention_tests::spare_space_keeps_the_blocks_after_the_snapshot_of_a_silent_member`. The first used to wait until the peers had pruned the blocks

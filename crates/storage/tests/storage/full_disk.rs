@@ -40,6 +40,11 @@ fn enter_small_disk() -> Option<PathBuf> {
     None
 }
 
+fn measure_free_bytes(directory: &Path) -> u64 {
+    let status = rustix::fs::statvfs(directory).unwrap();
+    status.f_bavail * status.f_frsize
+}
+
 fn fill_disk(directory: &Path) {
     let mut filler =
         File::options().create(true).append(true).open(directory.join("filler")).unwrap();
@@ -72,7 +77,8 @@ fn a_new_retention_frees_a_disk_without_one_free_byte() {
 /// Stores 400 blocks of 40 KB that the peers need, and returns a configuration that releases most.
 fn store_needed_blocks(directory: &Path) -> StorageConfig {
     fs::create_dir_all(directory).unwrap();
-    let mut harness = Harness::open(directory, &create_config(1 << 20));
+    // Shorter segments are not recycled, so pruning frees their space at once.
+    let mut harness = Harness::open(directory, &create_config(1 << 18));
     harness.append_and_sync(vec![Record::RejoinState { is_rejoining: false }]);
     harness.append_blocks(&Chain::new(10_000), 1..=400);
     harness.store.set_pruning_limit(0).unwrap();
@@ -187,7 +193,7 @@ fn added_payloads_do_not_use_up_the_reserve() {
     let unstored_heights = harness.store.add_payloads(payloads).unwrap();
     assert!((50..150).contains(&unstored_heights.len()), "{unstored_heights:?}");
     assert_eq!(unstored_heights.last(), Some(&200));
-    assert!(rustix::fs::statvfs(&directory).unwrap().f_bavail * 4096 > 88 << 20);
+    assert!(measure_free_bytes(&directory) > 88 << 20);
 }
 
 #[test]
