@@ -235,7 +235,22 @@ def test_the_advice_for_a_pending_rejection_is_a_rerun(network, pay_text, tmp_pa
     assert pay_text(text).transactions[0].status == "settled"
 
 
-@pytest.mark.xfail(strict=True, reason="a dry run cannot query recorded rejections")
+def test_a_rerun_fails_until_it_has_recorded_an_earlier_rejection(network, pay_text, tmp_path):
+    text, path = format_pacs_008((182, "1", "invoice", IBAN)), tmp_path / "message.xml"
+    path.write_text(text)
+    (tmp_path / "wrong.csv").write_text(ACCOUNT_MAP.replace("1-2", "1-999999"))
+    arguments = ["transfer", "--file", path, "--account-map", tmp_path / "wrong.csv"]
+    # Another cluster rejects it, so this one lacks the record, as after rules version 3.
+    create_cluster(tmp_path / "other", **GENESIS_PARAMETERS)
+    with run_cluster(tmp_path / "other") as other_network:
+        other_network.run_command(*arguments, exit_code=3)
+    for action, exit_code in [("suspend", 5), ("reinstate", 3)]:
+        (tmp_path / action).mkdir()
+        network.submit_proposal(tmp_path / action, action, "--bank", 0)
+        network.run_command(*arguments, exit_code=exit_code)
+    assert pay_text(text, name="copy.xml").transactions[0].status == "rejected"
+
+
 def test_a_dry_run_of_another_delivery_reports_a_recorded_rejection(network, pay_text, tmp_path):
     text, path = format_pacs_008((187, "1", "invoice", IBAN)), tmp_path / "copy.xml"
     (tmp_path / "map.csv").write_text(ACCOUNT_MAP.replace("1-2", "1-999999"))

@@ -6,7 +6,7 @@ use futures_util::future::try_join_all;
 use tokio::time::Instant;
 use wulan_types::{
     MAX_STATUS_TRANSFERS, Micros, QueryAnswer, QueryKind, ReferenceStatus, ReferencedTransfer,
-    Threshold,
+    Threshold, TransactionStatus,
 };
 
 use crate::agreement::ReplicaPoll;
@@ -15,21 +15,25 @@ use crate::{Client, ClientError};
 /// The most polls of one call that are in flight.
 const MAX_POLL_COUNT: usize = 64;
 
-/// What [`Client::read_reference_statuses`] obtained.
+type CreateQuery = fn(Vec<ReferencedTransfer>) -> QueryKind;
+/// Returns the window and the statuses of an answer to that query.
+type GetStatuses<Status> = fn(&QueryAnswer) -> Option<(Micros, &[Status])>;
+
+/// What [`Client::read_reference_statuses`] or [`Client::read_transaction_statuses`] obtained.
 #[derive(Debug, PartialEq, Eq)]
-pub struct ReferenceStatuses {
+pub struct ReferenceStatuses<Status = ReferenceStatus> {
     /// The time after its settlement for which the bank surely holds a reference.
     pub window: Duration,
     /// One for each transfer.
-    pub statuses: Vec<ReferenceStatus>,
+    pub statuses: Vec<Status>,
 }
 
-impl ReferenceStatuses {
+impl<Status: Copy + PartialEq> ReferenceStatuses<Status> {
     /// Combines the windows and statuses of distinct replicas, so that `threshold` of them state
     /// each status, and at least the window. Returns `None` if that needs more `answers`, or if
     /// `can_wait` and faulty replicas may have shortened the window.
     pub fn combine_answers(
-        answers: &[(Micros, &[ReferenceStatus])],
+        answers: &[(Micros, &[Status])],
         threshold: usize,
         can_wait: bool,
     ) -> Option<Self> {
@@ -53,8 +57,39 @@ impl Client {
     /// Reads how each of `transfers` relates to the reference table, according to f + 1 replicas.
     pub async fn read_reference_statuses(
         &self,
-        mut transfers: impl Iterator<Item = ReferencedTransfer>,
+        transfers: impl Iterator<Item = ReferencedTransfer>,
     ) -> Result<ReferenceStatuses, ClientError> {
+        let create_query = |transfers| QueryKind::ReferenceStatuses { transfers };
+        let get_statuses: GetStatuses<_> = |answer| match answer {
+            QueryAnswer::ReferenceStatuses { window_us, statuses, .. } => {
+                Some((*window_us, statuses))
+            }
+            _ => None,
+        };
+        self.read_statuses(transfers, create_query, get_statuses).await
+    }
+
+    /// Like [`Self::read_reference_statuses`], with the recorded rejection of each reference.
+    pub async fn read_transaction_statuses(
+        &self,
+        transfers: impl Iterator<Item = ReferencedTransfer>,
+    ) -> Result<ReferenceStatuses<TransactionStatus>, ClientError> {
+        let create_query = |transfers| QueryKind::TransactionStatuses { transfers };
+        let get_statuses: GetStatuses<_> = |answer| match answer {
+            QueryAnswer::TransactionStatuses { window_us, statuses, .. } => {
+                Some((*window_us, statuses))
+            }
+            _ => None,
+        };
+        self.read_statuses(transfers, create_query, get_statuses).await
+    }
+
+    async fn read_statuses<Status: Copy + PartialEq>(
+        &self,
+        mut transfers: impl Iterator<Item = ReferencedTransfer>,
+        create_query: CreateQuery,
+        get_statuses: GetStatuses<Status>,
+    ) -> Result<ReferenceStatuses<Status>, ClientError> {
         let mut result = ReferenceStatuses { window: Duration::MAX, statuses: Vec::new() };
         let mut poll_count = 1;
         loop {
@@ -65,7 +100,7 @@ impl Client {
             let started_at = Instant::now();
             let polls: Vec<_> = group
                 .chunks(MAX_STATUS_TRANSFERS)
-                .map(|chunk| self.poll_statuses(chunk.to_vec()))
+                .map(|chunk| self.poll_statuses(create_query(chunk.to_vec()), get_statuses))
                 .collect();
             for chunk in try_join_all(polls).await? {
                 result.window = result.window.min(chunk.window);
@@ -78,20 +113,16 @@ impl Client {
         }
     }
 
-    async fn poll_statuses(
+    async fn poll_statuses<Status: Copy + PartialEq>(
         &self,
-        transfers: Vec<ReferencedTransfer>,
-    ) -> Result<ReferenceStatuses, ClientError> {
-        let mut poll = ReplicaPoll::new(self, QueryKind::ReferenceStatuses { transfers });
+        kind: QueryKind,
+        get_statuses: GetStatuses<Status>,
+    ) -> Result<ReferenceStatuses<Status>, ClientError> {
+        let mut poll = ReplicaPoll::new(self, kind);
         let threshold = poll.get_threshold(Threshold::ExecutionResult);
         loop {
             let result = poll.receive_result().await;
-            let answers = poll.list_answers().into_iter().filter_map(|answer| match answer {
-                QueryAnswer::ReferenceStatuses { window_us, statuses, .. } => {
-                    Some((*window_us, &statuses[..]))
-                }
-                _ => None,
-            });
+            let answers = poll.list_answers().into_iter().filter_map(get_statuses);
             let (answers, can_wait) = (Vec::from_iter(answers), result.is_ok());
             if let Some(statuses) =
                 ReferenceStatuses::combine_answers(&answers, threshold, can_wait)

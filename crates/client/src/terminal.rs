@@ -535,6 +535,13 @@ impl Terminal {
                     statuses,
                 }))
             }
+            (
+                QueryKind::TransactionStatuses { transfers },
+                QueryAnswer::TransactionStatuses { height, window_us, statuses },
+            ) if statuses.len() == transfers.len() => {
+                let answer = QueryAnswer::TransactionStatuses { height, window_us, statuses };
+                Completion::Answer(Box::new(answer))
+            }
             (QueryKind::Receipts { positions }, QueryAnswer::Receipts(answer))
                 if cluster.verifier.verify_answer(&answer, positions) =>
             {

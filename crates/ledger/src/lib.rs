@@ -30,7 +30,8 @@ pub use members::{MAX_ADDRESS_CHANGES, MemberRecord};
 pub use operations::{MAX_ENROLLED_KEYS, MAX_OPENED_ACCOUNTS};
 pub use references::{
     PrefetchedBatch, REFERENCE_PAGE_BYTES, REFERENCE_PAGE_LENGTH, ReferenceEviction,
-    ReferenceExtents, ReferenceLookup, ReferencePrefetch, ReferenceReads, StoredReferences,
+    ReferenceExtents, ReferenceLookup, ReferencePrefetch, ReferenceReads, RejectionLookup,
+    StoredReferences,
 };
 pub use returns::MAX_RETURNED_CREDITS;
 pub use snapshot::{LedgerSnapshot, SnapshotChunk};

@@ -1,8 +1,9 @@
 //! Has the ledger record the rejections that the plan of a message finds without a request: a
-//! conflict with a settlement, or an earlier rejection. The ledger may lack the latter: it may have
-//! expired, or precede rules version 4.
+//! conflict with a settlement, or an earlier rejection. The ledger may lack the latter: it may
+//! expire too soon, or precede rules version 4.
 
 use futures_util::{StreamExt, stream};
+use wulan_types::Rejection;
 
 use crate::ledger::{Answer, Ledger};
 use crate::list::PaymentList;
@@ -38,6 +39,12 @@ pub async fn record_conflicts(
             // The cause may concern only this row's account, so the others are still recorded.
             Answer::Rejected { reason, .. } if !reason.is_recordable() => {
                 outcome = Err(StopReason::NotRecorded(Code::Rejection(reason)));
+            }
+            // The record expired after the plan, and another delivery may have paid the row since.
+            Answer::Rejected { reason: reason @ Rejection::ReferenceConflict, .. }
+                if result.position.is_none() && result.code != Some(Code::Rejection(reason)) =>
+            {
+                return Err(StopReason::ReferenceTaken);
             }
             Answer::Rejected { position, .. } if result.position.is_none() => {
                 (result.request_id, result.position) = (Some(id), Some(position));

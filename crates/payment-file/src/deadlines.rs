@@ -63,8 +63,9 @@ impl Deadlines {
         }
     }
 
-    /// Returns whether a request that was signed at `created_at` must not be sent. The query shows no
-    /// rejections, so only the age of a message proves that the ledger still holds them.
+    /// Returns whether a request that was signed at `created_at` must not be sent. Another delivery
+    /// may have been rejected since the query, and only the age of a message proves that the ledger
+    /// still holds that record.
     pub fn is_request_late(&self, pending: Option<PendingRequests>, created_at: Micros) -> bool {
         created_at >= self.compute_deadline(pending)
             || (self.message_written_at)
@@ -76,6 +77,12 @@ impl Deadlines {
     pub fn date_message(&mut self, delivered_at: Micros) -> Micros {
         let renewal_interval_us = self.window_us / REJECTION_RENEWALS_PER_WINDOW;
         *self.message_written_at.insert(delivered_at.saturating_sub(renewal_interval_us))
+    }
+
+    /// Returns whether a record that is held until `expires_at` outlasts every delivery of the message.
+    pub fn is_message_covered(&self, expires_at: Micros) -> bool {
+        (self.message_written_at)
+            .is_some_and(|time| expires_at >= time.saturating_add(self.window_us))
     }
 
     /// Returns how far a `CreDtTm` may be ahead. Under the default window it is a day, which covers

@@ -11,6 +11,7 @@ use wulan_client::{
 use wulan_types::{
     CreditReturn, Currency, Digest, EntryPosition, FINAL_NONCE_TAG, Micros, Outcome, Parameters,
     QueryAnswer, QueryKind, Receipt, Reference, Refusal, Rejection, Request, RequestId, ReturnLink,
+    TransactionStatus,
 };
 
 use crate::list::{Payment, Row};
@@ -101,6 +102,12 @@ pub trait Ledger: Clone + Send + Sync + 'static {
         rows: &[Row],
     ) -> impl Future<Output = Result<ReferenceStatuses, ClientError>> + Send;
 
+    /// Like [`Self::read_statuses`], with the recorded rejection of each row.
+    fn read_transaction_statuses(
+        &self,
+        rows: &[Row],
+    ) -> impl Future<Output = Result<ReferenceStatuses<TransactionStatus>, ClientError>> + Send;
+
     /// Omits the `positions` that are pruned, that the key may not read, or that hold no settled transfer.
     fn fetch_transfers(
         &self,
@@ -158,6 +165,14 @@ impl Ledger for ClusterLedger {
         rows: &[Row],
     ) -> impl Future<Output = Result<ReferenceStatuses, ClientError>> + Send {
         self.client.read_reference_statuses(rows.iter().map(Row::create_transfer))
+    }
+
+    fn read_transaction_statuses(
+        &self,
+        rows: &[Row],
+    ) -> impl Future<Output = Result<ReferenceStatuses<TransactionStatus>, ClientError>> + Send
+    {
+        self.client.read_transaction_statuses(rows.iter().map(Row::create_transfer))
     }
 
     async fn fetch_transfers(

@@ -41,7 +41,9 @@ pub enum StopReason {
     RoundLimit,
     #[error("the reference window of a row that may be paid is about to end")]
     WindowEnded,
-    #[error("another payment took the reference of a row that an earlier run had sent")]
+    #[error(
+        "a payment took the reference of a row during this run, and a rerun shows whether it is the same"
+    )]
     ReferenceTaken,
     #[error(
         "a payment has settled under the reference of each unknown row, but no replica supplies the receipt that shows whether it is that row's; check them with `wulan find-payment`"
@@ -264,10 +266,8 @@ impl<'a, L: Ledger> Payer<'a, L> {
             Answer::Settled { position, request_id } => {
                 self.record_settlement(row_index, position, request_id);
             }
-            // The other payment may be an earlier request's, with other white space.
-            Answer::Rejected { reason: Rejection::ReferenceConflict, .. }
-                if earlier_requests.is_some() =>
-            {
+            // The other payment is newer than the plan, and may be this one with other white space.
+            Answer::Rejected { reason: Rejection::ReferenceConflict, .. } => {
                 *result = RowResult::from_pending(earlier_requests);
                 self.stop_run(StopReason::ReferenceTaken);
             }

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::Serialize;
 use wulan_client::ReferenceStatuses;
-use wulan_types::{DAY, Micros, ReferenceStatus, SECOND};
+use wulan_types::{DAY, Micros, RecordedRejection, ReferenceStatus, SECOND};
 
 use crate::RunError;
 use crate::deadlines::Deadlines;
@@ -104,6 +104,23 @@ async fn select_paid_list(
     }
 }
 
+/// Returns the status of each row, and for a message the recorded rejections, by row index.
+async fn read_table(
+    ledger: &impl Ledger,
+    list: &PaymentList,
+) -> Result<(ReferenceStatuses, Vec<(usize, RecordedRejection)>), RunError> {
+    if list.message.is_none() {
+        return Ok((ledger.read_statuses(&list.rows).await?, Vec::new()));
+    }
+    let ReferenceStatuses { window, statuses } =
+        ledger.read_transaction_statuses(&list.rows).await?;
+    let rejections = (statuses.iter().enumerate())
+        .filter_map(|(index, status)| Some((index, status.rejection?)))
+        .collect();
+    let statuses = statuses.iter().map(|status| status.settlement).collect();
+    Ok((ReferenceStatuses { window, statuses }, rejections))
+}
+
 /// A list that has passed the rerun rule, with what is known about each row. It is a dry run.
 pub struct Plan {
     pub(crate) list: PaymentList,
@@ -118,6 +135,8 @@ pub struct Plan {
     pub(crate) earlier_results: Option<File>,
     pub(crate) journal: Option<Journal>,
     pub(crate) deadlines: Deadlines,
+    /// The rows whose rejection the ledger holds for as long as their message can be delivered.
+    covered_indexes: HashSet<usize>,
 }
 
 impl Plan {
@@ -159,7 +178,8 @@ impl Plan {
         )
         .with_context(describe_failure)?;
         let queried_at = ledger.get_time();
-        let ReferenceStatuses { window, statuses } = ledger.read_statuses(&list.rows).await?;
+        let (ReferenceStatuses { window, statuses }, rejections) =
+            read_table(ledger, &list).await?;
         let mut deadlines =
             Deadlines::new(window, ledger.get_parameters(), queried_at, options.allow_old_file);
         let delivered_at = (list.message.as_ref())
@@ -172,7 +192,7 @@ impl Plan {
         let unassigned_lines = reconciliation.list_unassigned_lines();
         let Reconciliation { results, unmatched, unreported_payments, .. } = reconciliation;
         let is_new_list = options.new_list == Some(list.id) && !unmatched.is_empty();
-        let plan = Self {
+        let mut plan = Self {
             list,
             paths,
             results,
@@ -182,6 +202,7 @@ impl Plan {
             earlier_results,
             journal,
             deadlines,
+            covered_indexes: HashSet::new(),
         };
         if is_new_list {
             plan.check_unreported_payments(&unreported_payments)?;
@@ -195,7 +216,45 @@ impl Plan {
             plan.check_earliest_delivery(delivered_at)?;
         }
         plan.check_age(written_at, ledger.get_time())?;
+        // Only now is it certain that no such row was paid before the window.
+        for (index, rejection) in rejections {
+            plan.apply_rejection(ledger, index, statuses[index], rejection);
+        }
         Ok(plan)
+    }
+
+    /// Gives a row the result that its request would get from the `record`.
+    fn apply_rejection(
+        &mut self,
+        ledger: &impl Ledger,
+        index: usize,
+        status: ReferenceStatus,
+        record: RecordedRejection,
+    ) {
+        let (result, now) = (&mut self.results[index], ledger.get_time());
+        // An earlier request of the row could settle if it outlasted the record.
+        let last_request_expiry = result.pending.map_or(now, |pending| {
+            *ledger.get_parameters().get_validity_window(pending.last_created_at.min(now)).end()
+        });
+        if record.expires_at <= now.max(last_request_expiry) {
+            return;
+        }
+        if result.needs_request() && status == ReferenceStatus::Unused {
+            *result = RowResult::from_rejection(record.reason);
+        }
+        if result.is_ledger_rejection() && self.deadlines.is_message_covered(record.expires_at) {
+            result.position.get_or_insert(record.position);
+            self.covered_indexes.insert(index);
+        }
+    }
+
+    /// Lists the rejected transactions of a message that lack a sufficient record in the ledger.
+    pub(crate) fn list_unrecorded_indexes(&self) -> impl Iterator<Item = usize> {
+        (0..self.results.len()).filter(|index| {
+            self.list.message.is_some()
+                && self.results[*index].is_ledger_rejection()
+                && !self.covered_indexes.contains(index)
+        })
     }
 
     pub fn get_list(&self) -> &PaymentList {

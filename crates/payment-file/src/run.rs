@@ -204,11 +204,8 @@ impl<L: Ledger> Run<L> {
     ) -> Report {
         let (mut stop_reason, mut write_error) = (None, None);
         let indexes: Vec<_> = self.plan.list_unpaid_indexes().collect();
+        let conflict_indexes: Vec<_> = self.plan.list_unrecorded_indexes().collect();
         let Plan { list, results, deadlines, .. } = &mut self.plan;
-        let conflict_indexes = Vec::from_iter(
-            (0..results.len())
-                .filter(|&index| list.message.is_some() && results[index].is_ledger_rejection()),
-        );
         let mut is_recording_incomplete = !conflict_indexes.is_empty();
         if !indexes.is_empty() || !conflict_indexes.is_empty() {
             let mut interrupt = std::pin::pin!(interrupt);

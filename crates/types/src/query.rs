@@ -14,7 +14,7 @@ use crate::{
 pub const MAX_PAGE_ROWS: u32 = 1_000;
 /// Stands for `None` in [`QueryAnswer::LegacyNetPositions`]. No real position reaches it.
 pub const LEGACY_UNDISCLOSED_POSITION: i128 = i128::MIN;
-/// The most transfers in one [`QueryKind::ReferenceStatuses`].
+/// The most transfers in one [`QueryKind::ReferenceStatuses`] or [`QueryKind::TransactionStatuses`].
 pub const MAX_STATUS_TRANSFERS: usize = 100;
 
 /// The position of an entry in the ledger.
@@ -77,6 +77,8 @@ pub enum QueryKind {
     /// The receipt of one of the bank's debits and credits, without its remittance. So any replica
     /// that lists a row can prove it.
     RowReceipt { position: EntryPosition },
+    /// Like `ReferenceStatuses`, with the recorded rejection of each transfer's reference.
+    TransactionStatuses { transfers: Vec<ReferencedTransfer> },
 }
 
 /// The signed part of a query.
@@ -193,4 +195,10 @@ pub enum QueryAnswer {
     Currency(Option<Signed<crate::Currency>>),
     /// Answers one position of a `Receipts` query. Ask again for the others.
     InvalidRemittance(Box<crate::InvalidRemittance>),
+    /// Its fields mean the same as those of `ReferenceStatuses`.
+    TransactionStatuses {
+        height: Height,
+        window_us: Micros,
+        statuses: Vec<crate::TransactionStatus>,
+    },
 }

@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
 
-use crate::{AccountId, DecodeError, Digest, EntryPosition, Micros, SECOND, hash_bytes};
+use crate::{AccountId, DecodeError, Digest, EntryPosition, Micros, Rejection, SECOND, hash_bytes};
 
 pub(crate) const REMITTANCE_DOMAIN: &str = "remittance";
 
@@ -172,6 +172,27 @@ pub enum ReferenceStatus {
     Settled(EntryPosition),
     /// Another payment with this reference settled at this position.
     Conflict(EntryPosition),
+}
+
+/// The latest record of a rejection that a request with [`crate::FINAL_NONCE_TAG`] got.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct RecordedRejection {
+    pub reason: Rejection,
+    /// That of the rejected entry.
+    pub position: EntryPosition,
+    /// The last ledger time at which the record is held.
+    pub expires_at: Micros,
+}
+
+/// All that a request with [`crate::FINAL_NONCE_TAG`] finds in the reference table, in one state.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct TransactionStatus {
+    pub settlement: ReferenceStatus,
+    pub rejection: Option<RecordedRejection>,
 }
 
 /// The reference window of a genesis that names none.

@@ -25,6 +25,7 @@ use self::log::{Record, ReferenceKey, ReferenceLog};
 pub use self::prefetch::{PrefetchedBatch, ReferencePrefetch};
 use self::reads::EXTENT_LENGTH;
 pub use self::reads::{ReferenceExtents, ReferenceLookup, ReferenceReads};
+pub use self::rejections::RejectionLookup;
 pub use self::snapshot::ReferenceEviction;
 pub(crate) use self::snapshot::TableSnapshot;
 use self::stored::StoredPages;

@@ -3,12 +3,60 @@
 
 use wulan_types::{
     CompactRequest, EntryPosition, FINAL_NONCE_TAG, Micros, REJECTION_RENEWALS_PER_WINDOW,
-    Rejection, decode, encode, hash_value,
+    RecordedRejection, Reference, Rejection, ReplicaId, decode, encode, hash_value,
 };
 
-use super::PaymentDigests;
-use super::log::Record;
+use super::log::{Record, ReferenceKey};
+use super::{PaymentDigests, ReferenceExtents, ReferenceLookup, ReferenceReads};
+use crate::Ledger;
 use crate::state::{Authority, State};
+
+fn compute_rejection_key(reference: &Reference) -> ReferenceKey {
+    let digest = hash_value("rejected-reference", reference);
+    std::array::from_fn(|index| digest.0[index])
+}
+
+fn decode_reason(record: Record) -> Rejection {
+    decode(&record.content[..1]).unwrap_or(Rejection::ReferenceConflict)
+}
+
+/// The recorded rejection of one reference as of one ledger state. It completes without the ledger.
+pub struct RejectionLookup(ReferenceLookup);
+
+impl RejectionLookup {
+    /// Returns the latest record, so that replicas agree whichever of them are on disk.
+    pub fn find_rejection(
+        &self,
+        extents: &ReferenceExtents,
+    ) -> Result<Option<RecordedRejection>, ReferenceReads> {
+        let ReferenceLookup { key, ledger_time, record, ref candidates } = self.0;
+        let record = match record {
+            None => (extents.iterate_records(candidates)?)
+                .filter(|record| record.holds_key(key, ledger_time))
+                .max_by_key(|record| record.expires_at),
+            record => record,
+        };
+        Ok(record.map(|record| RecordedRejection {
+            reason: decode_reason(record),
+            position: record.position,
+            expires_at: record.expires_at,
+        }))
+    }
+}
+
+impl Ledger {
+    /// Looks up the recorded rejection of `reference` in the member `bank`, in the latest state.
+    pub fn look_up_rejection(&self, bank: ReplicaId, reference: &Reference) -> RejectionLookup {
+        let (table, key) =
+            (&self.state.references[usize::from(bank)], compute_rejection_key(reference));
+        let mut lookup = table.look_up_key(key, true, self.state.totals.ledger_time);
+        let find_later = |record: &Record| {
+            table.look_up_key(key, false, record.expires_at.checked_add(1)?).record
+        };
+        lookup.record = std::iter::successors(lookup.record, find_later).last();
+        RejectionLookup(lookup)
+    }
+}
 
 /// Where the rejection of one reference is, or would be.
 #[derive(Clone, Copy)]
@@ -23,10 +71,9 @@ impl RejectionKey {
             return None;
         }
         let transfer = operation.get_referenced_transfer()?;
-        let digest = hash_value("rejected-reference", &transfer.reference);
         Some(Self(PaymentDigests {
             bank: transfer.from.bank,
-            key: std::array::from_fn(|index| digest.0[index]),
+            key: compute_rejection_key(&transfer.reference),
             content: Default::default(),
             may_be_stored: true,
         }))
@@ -63,9 +110,8 @@ impl State {
         &mut self,
         RejectionKey(key): RejectionKey,
     ) -> Result<(), Rejection> {
-        self.find_rejection(key, self.totals.ledger_time)?.map_or(Ok(()), |record| {
-            Err(decode(&record.content[..1]).unwrap_or(Rejection::ReferenceConflict))
-        })
+        self.find_rejection(key, self.totals.ledger_time)?
+            .map_or(Ok(()), |record| Err(decode_reason(record)))
     }
 
     /// Returns `reason`, or `ReferenceTableFull` if it could not be recorded. A repeat renews the

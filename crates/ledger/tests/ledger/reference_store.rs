@@ -246,3 +246,28 @@ fn a_stored_rejection_is_prefetched() {
     assert_eq!(entries[0].outcome, Outcome::Rejected(Rejection::InvalidAmount));
     assert_eq!(fixture.ledger.get_reference_usage(0).held_count, PAGE_LENGTH);
 }
+
+#[test]
+fn a_lookup_finds_the_latest_record_of_a_rejection_in_memory_and_on_disk() {
+    let (mut fixture, mut disk) = (Fixture::new(), Disk::default());
+    fixture.ledger.set_rules_version(4);
+    for _ in 0..8 {
+        fixture.time += DEFAULT_REFERENCE_WINDOW / 16;
+        let request = sign_final(&mut fixture, ("terminal", 0, 0), 0, "A");
+        fixture.commit_requests(&[request]);
+    }
+    let expected = Some(RecordedRejection {
+        reason: Rejection::InvalidAmount,
+        position: EntryPosition { height: fixture.height, index: 0 },
+        expires_at: fixture.ledger.get_ledger_time() + DEFAULT_REFERENCE_WINDOW,
+    });
+    let reference = "A".parse().unwrap();
+    let lookup = fixture.ledger.look_up_rejection(0, &reference);
+    assert_eq!(lookup.find_rejection(&ReferenceExtents::default()), Ok(expected));
+    fixture.commit_requests(&create_payments(&fixture, (1..PAGE_LENGTH).map(|number| (number, 1))));
+    disk.write_snapshot(&mut fixture.ledger);
+    fixture.commit_requests(&[]);
+    let lookup = fixture.ledger.look_up_rejection(0, &reference);
+    let reads = lookup.find_rejection(&ReferenceExtents::default()).unwrap_err();
+    assert_eq!(lookup.find_rejection(&disk.load_extents(reads).unwrap()), Ok(expected));
+}

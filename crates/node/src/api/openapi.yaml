@@ -159,6 +159,7 @@ components:
         - $ref: "#/components/schemas/Receipts"
         - $ref: "#/components/schemas/UnusedReference"
         - $ref: "#/components/schemas/ReferenceStatuses"
+        - $ref: "#/components/schemas/TransactionStatuses"
         - $ref: "#/components/schemas/NetPositions"
         - $ref: "#/components/schemas/InvalidRemittance"
         - $ref: "#/components/schemas/ClosedDay"
@@ -260,13 +261,34 @@ components:
         status: {const: reference_statuses}
         height: {$ref: "#/components/schemas/Integer"}
         window_us: {$ref: "#/components/schemas/Integer"}
+        statuses: {type: array, items: {$ref: "#/components/schemas/ReferenceStatus"}}
+    ReferenceStatus:
+      oneOf:
+        - const: unused
+        - {type: object, required: [settled], properties: {settled: {$ref: "#/components/schemas/Position"}}}
+        - {type: object, required: [conflict], properties: {conflict: {$ref: "#/components/schemas/Position"}}}
+    TransactionStatuses:
+      description: Like `ReferenceStatuses`, with the latest recorded rejection of each reference.
+      type: object
+      required: [status, height, window_us, statuses]
+      properties:
+        status: {const: transaction_statuses}
+        height: {$ref: "#/components/schemas/Integer"}
+        window_us: {$ref: "#/components/schemas/Integer"}
         statuses:
           type: array
           items:
-            oneOf:
-              - const: unused
-              - {type: object, required: [settled], properties: {settled: {$ref: "#/components/schemas/Position"}}}
-              - {type: object, required: [conflict], properties: {conflict: {$ref: "#/components/schemas/Position"}}}
+            type: object
+            required: [settlement, rejection]
+            properties:
+              settlement: {$ref: "#/components/schemas/ReferenceStatus"}
+              rejection:
+                type: [object, "null"]
+                required: [reason, position, expires_at]
+                properties:
+                  reason: {$ref: "#/components/schemas/Rejection"}
+                  position: {$ref: "#/components/schemas/Position"}
+                  expires_at: {$ref: "#/components/schemas/Integer"}
     NetPositions:
       type: object
       required: [status, height, positions]

@@ -50,6 +50,11 @@ pub(super) enum ApiResult {
         window_us: Micros,
         statuses: Vec<ReferenceStatus>,
     },
+    TransactionStatuses {
+        height: Height,
+        window_us: Micros,
+        statuses: Vec<wulan_types::TransactionStatus>,
+    },
     Receipts {
         receipts: Vec<Receipt>,
     },
@@ -117,6 +122,9 @@ impl ApiResult {
             QueryAnswer::UnusedReference { height } => Self::UnusedReference { height },
             QueryAnswer::ReferenceStatuses { height, window_us, statuses } => {
                 Self::ReferenceStatuses { height, window_us, statuses }
+            }
+            QueryAnswer::TransactionStatuses { height, window_us, statuses } => {
+                Self::TransactionStatuses { height, window_us, statuses }
             }
             QueryAnswer::Receipts(blocks) => Self::Receipts {
                 receipts: blocks.into_iter().flat_map(BlockReceipts::into_receipts).collect(),

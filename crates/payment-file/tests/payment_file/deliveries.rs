@@ -215,6 +215,7 @@ async fn a_paused_delivery_sends_nothing_after_the_rejection_has_expired() {
     scenario.harness.ledger.0.lock().max_amount = u64::MAX;
     advance(WINDOW * 2 / 3).await;
     scenario.harness.ledger.0.lock().signing_delay = WINDOW / 2;
+    scenario.harness.ledger.0.lock().hides_rejections = true;
     let report = scenario.deliver_dated_message("b.xml", &[(0, 9_000)], created_at).await.unwrap();
     assert_eq!(scenario.harness.compute_paid_total(), 0);
     assert!(matches!(report.stop_reason, Some(StopReason::WindowEnded)));
@@ -268,4 +269,53 @@ async fn a_rerun_reports_a_rejection_that_it_could_not_record() {
         assert_eq!(report.is_recording_incomplete, is_suspended);
     }
     scenario.assert_rejection("b.xml", 9_000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_later_message_renews_the_record_of_a_rejection() {
+    let (offline_ledger, event_counts) = (&create_offline_ledger(), &mut BTreeMap::new());
+    let mut scenario = Scenario { harness: Harness::new(None), offline_ledger, event_counts };
+    let created_at = scenario.get_time();
+    scenario.assert_rejection("a.xml", 9_000).await;
+    scenario.harness.ledger.0.lock().max_amount = u64::MAX;
+    for name in ["a.xml", "b.xml", "a.xml", "c.xml"] {
+        advance(WINDOW / 6).await;
+        let report = scenario.deliver_dated_message(name, &[(0, 9_000)], created_at).await.unwrap();
+        assert!(report.results[0].is_recorded_rejection());
+        assert_eq!(scenario.harness.ledger.0.lock().requests.len(), 1);
+    }
+    let created_at = scenario.get_time();
+    scenario.assert_rejection("d.xml", 9_000).await;
+    advance(WINDOW * 2 / 3).await;
+    let report = scenario.deliver_dated_message("e.xml", &[(0, 9_000)], created_at).await.unwrap();
+    assert!(report.results[0].is_recorded_rejection());
+    assert_eq!(scenario.harness.ledger.0.lock().requests.len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recorded_conflict_rejects_an_unknown_transaction() {
+    let (offline_ledger, event_counts) = (&create_offline_ledger(), &mut BTreeMap::new());
+    let mut scenario = Scenario { harness: Harness::new(None), offline_ledger, event_counts };
+    scenario.deliver_message("a.xml", &[(0, 1)]).await.unwrap();
+    advance(WINDOW * 2 / 3).await;
+    scenario.assert_rejection("b.xml", 2).await;
+    advance(WINDOW / 2).await;
+    scenario.harness.ledger.0.lock().admission_interval = Duration::MAX;
+    let report = scenario.deliver_message("c.xml", &[(0, 2)]).await.unwrap();
+    assert!(matches!(report.stop_reason, Some(StopReason::Timeout)));
+    scenario.harness.ledger.0.lock().admission_interval = Duration::ZERO;
+    scenario.assert_rejection("c.xml", 2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_payment_that_is_newer_than_the_plan_rejects_no_equal_row() {
+    let harness = Harness::new(None);
+    let format_file = |text| format!("from,to,amount,reference,remittance\n0-1,1-1,7,A,{text}\n");
+    harness.write_file("payments.csv", format_file("rent"));
+    let run = harness.prepare_run().await.unwrap();
+    let mut other_harness = Harness::new(None);
+    other_harness.ledger = harness.ledger.clone();
+    assert_eq!(other_harness.pay_text(&format_file("\" rent\"")).await, "settled");
+    assert!(!run.pay_rows(pending(), &|_| {}).await.results[0].is_final());
+    assert_eq!(harness.pay_file().await, "earlier");
 }

@@ -11,8 +11,9 @@ use tokio::time::{Instant, sleep};
 use wulan_client::{ClientError, ReferenceStatuses};
 use wulan_payment_file::{Answer, Ledger, Row, SettledTransfer};
 use wulan_types::{
-    Currency, Digest, EntryPosition, Micros, Parameters, PublicKey, Reference, ReferenceLimits,
-    ReferenceStatus, Refusal, Rejection, Request, RequestId, SECOND,
+    Currency, Digest, EntryPosition, Micros, Parameters, PublicKey, RecordedRejection, Reference,
+    ReferenceLimits, ReferenceStatus, Refusal, Rejection, Request, RequestId, SECOND,
+    TransactionStatus,
 };
 
 pub const WINDOW: Duration = Duration::from_secs(7 * 86_400);
@@ -33,6 +34,8 @@ pub struct State {
     pub max_amount: u64,
     pub has_receipts: bool,
     pub is_suspended: bool,
+    /// Whether a query precedes every recorded rejection, as if those deliveries were concurrent.
+    pub hides_rejections: bool,
     pub currency: Option<Currency>,
     /// Whether the first replica to answer states a false window and false statuses.
     pub has_liar: bool,
@@ -46,8 +49,8 @@ pub struct State {
     replaced_windows: Vec<(Micros, Micros)>,
     /// A settlement that a test has inserted expires one [`WINDOW`] after the start.
     expiries: HashMap<RequestId, Micros>,
-    /// The recorded rejections of transactions, with their expiries.
-    rejections: HashMap<Reference, (Rejection, Micros)>,
+    /// The recorded rejections of transactions.
+    rejections: HashMap<Reference, RecordedRejection>,
     random: ChaCha8Rng,
     /// Separate, so that the lag does not change a seed's faults.
     lag_random: ChaCha8Rng,
@@ -121,20 +124,23 @@ impl State {
     fn execute_request(&mut self, request_id: RequestId, row: Row) -> Answer {
         let position = EntryPosition { height: 1_000 + self.settlements.len() as u64, index: 0 };
         let ledger_time = self.get_time();
-        let (status, expiry) = (self.get_status(&row), ledger_time + self.limits.window_us);
-        self.rejections.retain(|_, (_, expiry)| *expiry >= ledger_time);
+        let (status, expires_at) = (self.get_status(&row), ledger_time + self.limits.window_us);
+        self.rejections.retain(|_, record| record.expires_at >= ledger_time);
         let recorded =
             self.rejections.get(&row.reference).filter(|_| row.has_status_report).copied();
         let mut create_rejection = |reason| {
             if row.has_status_report {
-                self.rejections.insert(row.reference.clone(), (reason, expiry));
+                self.rejections.insert(
+                    row.reference.clone(),
+                    RecordedRejection { reason, position, expires_at },
+                );
             }
             Answer::Rejected { reason, position, ledger_time }
         };
         match status {
             _ if ledger_time > request_id.created_at + VALIDITY => Answer::NeverExecuted,
             ReferenceStatus::Settled(position) => Answer::Settled { position, request_id: None },
-            _ if recorded.is_some() => create_rejection(recorded.unwrap().0),
+            _ if recorded.is_some() => create_rejection(recorded.unwrap().reason),
             _ if self.is_suspended => {
                 Answer::Rejected { reason: Rejection::BankSuspended, position, ledger_time }
             }
@@ -181,6 +187,7 @@ impl ModelLedger {
             max_amount: 5_000,
             has_receipts: true,
             is_suspended: false,
+            hides_rejections: false,
             currency: None,
             has_liar: false,
             signing_delay: Duration::ZERO,
@@ -243,6 +250,25 @@ impl Ledger for ModelLedger {
             answers.iter().map(|(window_us, statuses)| (*window_us, &statuses[..])).collect();
         let combine_first = |count| ReferenceStatuses::combine_answers(&answers[..count], 2, true);
         Ok((1..=4).find_map(combine_first).unwrap())
+    }
+
+    async fn read_transaction_statuses(
+        &self,
+        rows: &[Row],
+    ) -> Result<ReferenceStatuses<TransactionStatus>, ClientError> {
+        let ReferenceStatuses { window, statuses } = self.read_statuses(rows).await?;
+        let state = self.0.lock();
+        let add_rejection = |(row, settlement): (&Row, ReferenceStatus)| {
+            // The state of replicas that lag behind a settlement has no later record either.
+            let is_current = settlement == state.get_status(row) && !state.hides_rejections;
+            let rejection = (state.rejections.get(&row.reference).copied())
+                .filter(|record| is_current && record.expires_at >= state.get_time());
+            TransactionStatus { settlement, rejection }
+        };
+        Ok(ReferenceStatuses {
+            window,
+            statuses: rows.iter().zip(statuses).map(add_rejection).collect(),
+        })
     }
 
     async fn fetch_transfers(

@@ -203,6 +203,7 @@ impl Gateway {
                 .create_plan();
             }
             QueryKind::ReferenceStatuses { ref transfers }
+            | QueryKind::TransactionStatuses { ref transfers }
                 if transfers.iter().all(|transfer| access.can_read_account(transfer.from)) =>
             {
                 inputs.require_current_state()?;
@@ -212,6 +213,7 @@ impl Gateway {
                     unix_time,
                     bank,
                     transfers,
+                    matches!(query.kind, QueryKind::TransactionStatuses { .. }),
                 )?
                 .create_plan();
             }
@@ -221,7 +223,8 @@ impl Gateway {
             | QueryKind::ClosedDay { .. }
             | QueryKind::Table { .. }
             | QueryKind::Reference { .. }
-            | QueryKind::ReferenceStatuses { .. } => Err(Refusal::NotAuthorized),
+            | QueryKind::ReferenceStatuses { .. }
+            | QueryKind::TransactionStatuses { .. } => Err(Refusal::NotAuthorized),
         }?;
         Ok(self.answer_from_memory(&kind).map_or(Plan::Read(kind), Plan::Answer))
     }

@@ -1,9 +1,9 @@
 //! Queries about references, as of the state in which they arrived.
 
-use wulan_ledger::{Ledger, ReferenceExtents, ReferenceLookup, ReferenceReads};
+use wulan_ledger::{Ledger, ReferenceExtents, ReferenceLookup, ReferenceReads, RejectionLookup};
 use wulan_types::{
     Access, Height, MAX_STATUS_TRANSFERS, Micros, QueryAnswer, ReferenceStatus, ReferencedTransfer,
-    Refusal, ReplicaId, Store,
+    Refusal, ReplicaId, Store, TransactionStatus,
 };
 
 use super::{Plan, ReadKind};
@@ -25,6 +25,8 @@ pub(crate) enum ReferenceQuery {
         unix_time: Micros,
         window_us: Micros,
         lookups: Vec<(ReferencedTransfer, ReferenceLookup)>,
+        /// One for each of `lookups`, if the query asks for them.
+        rejections: Option<Vec<RejectionLookup>>,
     },
 }
 
@@ -35,6 +37,7 @@ impl ReferenceQuery {
         unix_time: Micros,
         bank: ReplicaId,
         transfers: &[ReferencedTransfer],
+        has_rejections: bool,
     ) -> Result<Self, Refusal> {
         if transfers.len() > MAX_STATUS_TRANSFERS {
             return Err(Refusal::Malformed);
@@ -42,11 +45,14 @@ impl ReferenceQuery {
         let lookups = (transfers.iter())
             .map(|transfer| (transfer.clone(), ledger.look_up_reference(bank, &transfer.reference)))
             .collect();
+        let look_up_rejection =
+            |transfer: &ReferencedTransfer| ledger.look_up_rejection(bank, &transfer.reference);
         Ok(Self::Statuses {
             height,
             unix_time,
             window_us: ledger.compute_assured_window(bank),
             lookups,
+            rejections: has_rejections.then(|| transfers.iter().map(look_up_rejection).collect()),
         })
     }
 
@@ -78,7 +84,7 @@ impl ReferenceQuery {
                     }
                 })
             }
-            Self::Statuses { height, unix_time, window_us, ref lookups } => {
+            Self::Statuses { height, unix_time, window_us, ref lookups, ref rejections } => {
                 let (mut statuses, mut missing_reads) = (Vec::new(), ReferenceReads::default());
                 for (transfer, lookup) in lookups {
                     match lookup.get_status(transfer, extents) {
@@ -93,12 +99,27 @@ impl ReferenceQuery {
                         Err(reads) => missing_reads.add_reads(reads),
                     }
                 }
-                let answer = QueryAnswer::ReferenceStatuses { height, window_us, statuses };
-                if missing_reads.is_empty() {
-                    Ok(Ok(Plan::Answer(answer)))
-                } else {
-                    Err(missing_reads)
+                let mut records = Vec::new();
+                for lookup in rejections.iter().flatten() {
+                    match lookup.find_rejection(extents) {
+                        Ok(Some(record)) if record.position.height > height => {
+                            return Ok(Err(Refusal::Undecided));
+                        }
+                        Ok(record) => records.push(record),
+                        Err(reads) => missing_reads.add_reads(reads),
+                    }
                 }
+                if !missing_reads.is_empty() {
+                    return Err(missing_reads);
+                }
+                Ok(Ok(Plan::Answer(if rejections.is_some() {
+                    let statuses = (statuses.into_iter().zip(records))
+                        .map(|(settlement, rejection)| TransactionStatus { settlement, rejection })
+                        .collect();
+                    QueryAnswer::TransactionStatuses { height, window_us, statuses }
+                } else {
+                    QueryAnswer::ReferenceStatuses { height, window_us, statuses }
+                })))
             }
         }
     }

@@ -131,6 +131,7 @@ impl Replica {
             // Any held reference may have expired since the latest block.
             QueryKind::Reference { .. } if is_enrolled => min_reference_time,
             QueryKind::ReferenceStatuses { ref transfers }
+            | QueryKind::TransactionStatuses { ref transfers }
                 if is_enrolled && transfers.len() <= MAX_STATUS_TRANSFERS =>
             {
                 min_reference_time
