@@ -277,3 +277,13 @@ def test_unresolved_requests_of_an_old_journal_are_paid_once(network, path):
         os.remove(removed_path)
         assert pay_file(network, path, 0, "--batch-id", "upgrade")["rows"]["settled_earlier"] == 2
     assert network.read_credit("1-9") == 11
+
+
+def test_a_dry_run_does_not_count_an_unknown_row_as_settled(network, path):
+    path.write_text(REFERENCE_HEADER + "0-12,1-12,5,PRUNED-1\n")
+    columns = ",line,status,code,height,index,wulan_request_id,wulan_reference\n"
+    row = "0-12,1-12,5,PRUNED-1,2,unknown,,1,99,,PRUNED-1\n"
+    path.with_name(f"{path.name}.results.csv").write_text(REFERENCE_HEADER.strip() + columns + row)
+    plan = pay_file(network, path, 5, "--dry-run")
+    assert (plan["payments"][0]["action"], plan["unknown_count"]) == ("skip", 1)
+    assert pay_file(network, path, 5)["rows"]["unknown"] == 1

@@ -18,7 +18,7 @@ pub async fn record_conflicts(
     ledger: &impl Ledger,
     list: &PaymentList,
     results: &mut [RowResult],
-    indexes: Vec<usize>,
+    indexes: &[usize],
 ) -> Result<(), StopReason> {
     let send_row = |index: usize| async move {
         let mut row = list.rows[index].clone();
@@ -30,7 +30,9 @@ pub async fn record_conflicts(
         let (id, request) = ledger.sign_row(row, tag).await.map_err(StopReason::Failed)?;
         Ok((index, id, ledger.submit_request(request).await))
     };
-    let mut answers = stream::iter(indexes).map(send_row).buffer_unordered(MAX_REQUESTS_IN_FLIGHT);
+    let mut answers = stream::iter(indexes.iter().copied())
+        .map(send_row)
+        .buffer_unordered(MAX_REQUESTS_IN_FLIGHT);
     let mut outcome = Ok(());
     while let Some(answer) = answers.next().await {
         let (index, id, answer) = answer?;

@@ -85,6 +85,11 @@ impl Deadlines {
             .is_some_and(|time| expires_at >= time.saturating_add(self.window_us))
     }
 
+    /// Returns whether `time` is before every delivery of the message.
+    pub fn precedes_message(&self, time: Micros) -> bool {
+        self.message_written_at.is_some_and(|written_at| time < written_at)
+    }
+
     /// Returns how far a `CreDtTm` may be ahead. Under the default window it is a day, which covers
     /// a wrong time zone offset.
     pub fn get_clock_tolerance(&self) -> Micros {

@@ -270,6 +270,11 @@ impl Plan {
         })
     }
 
+    /// Counts the skipped rows that are not known to have settled.
+    pub fn count_unknown_rows(&self) -> usize {
+        self.results.iter().filter(|result| !result.is_final() && !result.needs_request()).count()
+    }
+
     pub(crate) fn list_unpaid_indexes(&self) -> impl Iterator<Item = usize> {
         (0..self.results.len()).filter(|&index| self.results[index].needs_request())
     }

@@ -217,7 +217,7 @@ impl<L: Ledger> Run<L> {
             if can_continue && !conflict_indexes.is_empty() {
                 tokio::select! {
                     () = interrupt => stop_reason = Some(StopReason::Interrupted),
-                    result = record_conflicts(&self.ledger, list, results, conflict_indexes) => {
+                    result = record_conflicts(&self.ledger, list, results, &conflict_indexes) => {
                         is_recording_incomplete = result.is_err();
                         stop_reason = result.err().or(stop_reason);
                     }
@@ -225,7 +225,14 @@ impl<L: Ledger> Run<L> {
             }
             write_error = self.write_results(|index| self.plan.results[index]).err();
         }
-        let Plan { list, results, paths, .. } = self.plan;
+        let Plan { list, mut results, paths, deadlines, .. } = self.plan;
+        // The results keep the rejection of an earlier message, but this one gets no RJCT without a record.
+        for index in conflict_indexes.into_iter().filter(|_| is_recording_incomplete) {
+            let result = &mut results[index];
+            if result.request_id.is_none_or(|id| deadlines.precedes_message(id.created_at)) {
+                result.position = None;
+            }
+        }
         if !results.iter().all(RowResult::is_final) {
             stop_reason.get_or_insert(StopReason::MissingReceipt);
         }

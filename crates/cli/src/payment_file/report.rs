@@ -164,6 +164,8 @@ struct PlanSummary<'a> {
     pay: Subtotal,
     skip: Subtotal,
     reject: Subtotal,
+    /// The part of `skip` that is not known to have settled.
+    unknown_count: usize,
 }
 
 /// Prints what a real run would do with each row.
@@ -175,19 +177,28 @@ pub fn print_plan(plan: &Plan, printer: Printer) -> Exit {
     });
     let list = plan.get_list();
     let (list_id, total) = (list.get_id().to_string(), list.compute_total().to_string());
+    let unknown_count = plan.count_unknown_rows();
+    let unknown_text = match unknown_count {
+        0 => String::new(),
+        _ => format!(" and {unknown_count} that are unknown"),
+    };
     let text = format!(
-        "{} payments of {total} minor units in total. A real run would pay {} of {} if the accounts allow it, skip {} that have settled, and reject {}. Nothing was sent.\n{}",
+        "{} payments of {total} minor units in total. A real run would pay {} of {} if the accounts allow it, skip {} that have settled{unknown_text}, and reject {}. Nothing was sent.\n{}",
         list.get_rows().len(),
         pay.count,
         pay.total,
-        skip.count,
+        skip.count - unknown_count,
         reject.count,
         get_conflict_advice(list_payments(plan).map(|payment| payment.code))
     );
-    let exit = if reject.count > 0 { Exit::Rejected } else { Exit::Success };
+    let exit = match (unknown_count, reject.count) {
+        (1.., _) => Exit::Unknown,
+        (_, 1..) => Exit::Rejected,
+        _ => Exit::Success,
+    };
     if printer.is_json || printer.check_write(write_payments(plan)) {
         printer.print_result(
-            &PlanSummary { payments: plan, list_id, total, pay, skip, reject },
+            &PlanSummary { payments: plan, list_id, total, pay, skip, reject, unknown_count },
             &text,
         );
     }

@@ -319,3 +319,20 @@ async fn a_payment_that_is_newer_than_the_plan_rejects_no_equal_row() {
     assert!(!run.pay_rows(pending(), &|_| {}).await.results[0].is_final());
     assert_eq!(harness.pay_file().await, "earlier");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_later_message_is_pending_until_its_earlier_rejection_is_recorded_again() {
+    let (offline_ledger, event_counts) = (&create_offline_ledger(), &mut BTreeMap::new());
+    let mut scenario = Scenario { harness: Harness::new(None), offline_ledger, event_counts };
+    scenario.assert_rejection("a.xml", 9_000).await;
+    advance(2 * WINDOW).await;
+    scenario.harness.ledger.0.lock().max_amount = u64::MAX;
+    scenario.harness.ledger.0.lock().is_suspended = true;
+    let report = scenario.deliver_message("a.xml", &[(0, 9_000)]).await.unwrap();
+    let text = std::fs::read_to_string(report.status_report_path.unwrap()).unwrap();
+    assert!(text.contains("<TxSts>PDNG<"), "{text}");
+    scenario.harness.ledger.0.lock().is_suspended = false;
+    for name in ["a.xml", "b.xml"] {
+        scenario.assert_rejection(name, 9_000).await;
+    }
+}
