@@ -13,7 +13,8 @@ an answer that implies an absence: none, or shards in place of the fallback requ
 **Cost.** A source with a sector that stays unreadable never denies those payloads, and withholds its shards of them from a retry. The count is shared,
 so a failure on another thread can also delay an answer.
 
-**Limit.** A block of the log whose read fails twice is marked as damaged. Until it is read again or repaired, later requests get a denial.
+**Damaged blocks.** After a block was marked as damaged, reads no longer reached the disk, so later requests got a denial. The response now also ends before an absence at a height
+that waits for repair, in the log or in the archive. The requester has that block, so the source can fetch it and then answers.
 
-**Tests.** `an_unreadable_payload_counts_as_a_failed_read_and_an_absent_one_does_not`, `shards_imply_an_absence_only_in_place_of_fallback_requests`.
-The first fails without the count. No test runs `read_response` on a failing store.
+**Tests.** `an_unreadable_payload_counts_as_a_failed_read_and_an_absent_one_does_not`, `shards_imply_an_absence_only_in_place_of_fallback_requests`,
+`payload_of_a_damaged_block_is_not_denied`.

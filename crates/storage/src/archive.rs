@@ -379,6 +379,14 @@ impl Archive {
         state.is_archived(height) || state.fetched.contains_key(&height)
     }
 
+    /// Returns whether `height` is expected, and lacks in a bucket whose files have failed.
+    pub fn is_block_damaged(&self, height: Height) -> bool {
+        let state = self.state.lock();
+        height >= self.start_height
+            && state.suspect_buckets.contains(&get_bucket(height))
+            && !state.is_archived(height)
+    }
+
     /// Reads from the files of an archived `height`. After a failure they are checked.
     fn read_archived<T>(
         &self,

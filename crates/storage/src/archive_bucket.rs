@@ -167,6 +167,18 @@ impl ArchiveBucket {
             }
             Some(merged)
         };
-        self.read_copies(|file| file.read_full_block(height), merge_copies)
+        let mut block = self.read_copies(|file| file.read_full_block(height), merge_copies)?;
+        block.iter_mut().for_each(|block| self.add_remaining_shares(block));
+        Ok(block)
+    }
+
+    /// Completes `block` with the valid batches of its damaged copies, which [`Self::read_batch`] finds too.
+    pub fn add_remaining_shares(&self, block: &mut FullBlock) {
+        let (height, failed_files) = (block.get_height(), self.failed_files.lock().clone());
+        for batch in &mut block.batches {
+            let id = batch.id;
+            let read_form = |&index: &usize| self.files[index].read_batch(height, &id).ok()?;
+            self.owner.complete_batch(batch, |_| failed_files.iter().filter_map(read_form));
+        }
     }
 }

@@ -113,7 +113,8 @@ impl<'a> BucketUpdate<'a> {
             let mut restores_everything = true;
             let blocks = get_bucket_heights(bucket).filter_map(|height| {
                 self.read_archived(height).or_else(|| {
-                    let added = read_addition(height);
+                    let mut added = read_addition(height);
+                    added.iter_mut().for_each(|block| self.files.add_remaining_shares(block));
                     let is_full =
                         |block: &FullBlock| block.batches.iter().all(|batch| batch.is_full());
                     restores_everything &= added.as_ref().is_some_and(is_full);

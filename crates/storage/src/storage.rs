@@ -356,6 +356,14 @@ impl Store for Storage {
         self.history.failed_read_count.load(Relaxed) + self.payloads.failed_read_count.load(Relaxed)
     }
 
+    fn is_block_damaged(&self, height: Height) -> bool {
+        let coverage = self.catalog.get_coverage();
+        if height >= coverage.oldest_height {
+            return coverage.damaged.contains(&height);
+        }
+        self.archive.as_ref().is_some_and(|archive| archive.is_block_damaged(height))
+    }
+
     fn is_archive_unavailable(&self) -> bool {
         self.archive.as_ref().is_some_and(|archive| !archive.is_available())
     }

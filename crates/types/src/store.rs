@@ -203,6 +203,11 @@ pub trait Store: Send + Sync {
         0
     }
 
+    /// Returns whether block `height` waits for repair. Until then, reads miss its stored payloads.
+    fn is_block_damaged(&self, _height: Height) -> bool {
+        false
+    }
+
     /// Returns whether absent data may only be unreadable for now.
     fn is_archive_unavailable(&self) -> bool {
         false

@@ -158,10 +158,12 @@ pub(crate) fn read_response(
             (TransferResponse::Batches(batches), byte_count)
         }
         TransferRequest::Payloads(keys) => {
-            let read_item = |key| {
+            let read_item = |key: &PayloadKey| {
                 let failed_read_count = store.get_failed_read_count();
+                let is_damaged = store.is_block_damaged(key.height);
                 let (payload, byte_count) = read_payload(store, recent_blocks, peer, key);
-                let has_failed = store.get_failed_read_count() != failed_read_count
+                let has_failed = is_damaged
+                    || store.get_failed_read_count() != failed_read_count
                     || (payload.is_none() && store.is_archive_unavailable());
                 (!has_failed || !implies_absence(peer, key, payload.as_ref()))
                     .then_some((payload, byte_count))
@@ -192,7 +194,9 @@ pub(crate) fn read_response(
 
 #[cfg(test)]
 mod tests {
-    use wulan_types::testing::TestCluster;
+    use wulan_storage::{Recovery, StorageConfig};
+    use wulan_types::testing::{TestCluster, create_header};
+    use wulan_types::{BlockDecision, Cut, Digest, Record};
 
     use super::*;
     use crate::transfer::payloads_tests::create_coded_batch;
@@ -218,5 +222,46 @@ mod tests {
                 payloads.each_ref().map(|payload| implies_absence(0, &key, payload.as_ref()));
             assert_eq!(actual, [true, has_fallback, has_fallback, false, false]);
         }
+    }
+
+    #[test]
+    fn payload_of_a_damaged_block_is_not_denied() {
+        let (directory, header) = (tempfile::tempdir().unwrap(), create_header(1, &[]));
+        let batch = create_coded_batch(&TestCluster::new(4), 1);
+        let config = StorageConfig { segment_bytes: 1 << 20, ..StorageConfig::default() };
+        let recovery =
+            Recovery::open_directory(directory.path(), Digest::default(), 1, config).unwrap();
+        let store = recovery.get_store();
+        let log = recovery.start_log(Box::new(drop)).unwrap();
+        let block = Block {
+            header: header.clone(),
+            cut: Cut::default(),
+            batches: vec![batch.id],
+            entries: Vec::new(),
+            net_positions: vec![0; 4],
+            decision: BlockDecision::Version1Absent,
+        };
+        let certificate = Record::Certificate(BlockCertificate { header, signatures: Vec::new() });
+        log.append(vec![Record::Batch(batch.clone()), Record::Block(block.into()), certificate]);
+        let read_answers = |height| {
+            let key = PayloadKey {
+                height,
+                batch: batch.id,
+                request_indexes: vec![],
+                fallback_indexes: vec![],
+            };
+            let request = TransferRequest::Payloads(vec![key]);
+            let (TransferResponse::Payloads(payloads), _) =
+                read_response(&*store, &RecentBlocks::default(), 0, request)
+            else {
+                panic!("the response has another kind")
+            };
+            Vec::from_iter(payloads.iter().map(Option::is_some))
+        };
+        assert_eq!([1, 2].map(read_answers), [[true], [false]]);
+        let path = directory.path().join("log/00000000/000000000000.log");
+        std::fs::File::create(path).unwrap();
+        // The first read marks the block, and the second one does not reach the disk.
+        assert_eq!([1, 1].map(read_answers), [[false; 0]; 2]);
     }
 }
