@@ -31,7 +31,7 @@ pub struct FindPaymentArguments {
     /// The last day to search, in UTC [default: that of the latest block]
     #[arg(long, value_name = "YYYY-MM-DD")]
     until: Option<Date>,
-    /// Write the receipt of the latest match to this new file
+    /// Write the receipt of the latest match to this new file, preferring the given Unicode form
     #[arg(long, value_name = "FILE")]
     receipt: Option<PathBuf>,
     #[command(flatten)]
@@ -58,15 +58,10 @@ pub fn run_find_payment(arguments: FindPaymentArguments, printer: Printer) -> Re
     ensure!(start <= end, "--since is later than --until");
     let (genesis, history, mut reader) = source.open_history()?;
     check_bank(&genesis, bank)?;
-    let (mut receipts, mut missing_heights) = (Vec::new(), Vec::new());
-    for form in reference.list_unicode_forms() {
-        if receipts.is_empty() {
-            ReferenceSearch { receipts, missing_heights } =
-                reader.search_reference(bank, &form, start..=end, |stored| {
-                    verify_block(history.get_committee(), stored).is_ok()
-                })?;
-        }
-    }
+    let ReferenceSearch { receipts, missing_heights } =
+        reader.search_reference(bank, &reference.list_unicode_forms(), start..=end, |stored| {
+            verify_block(history.get_committee(), stored).is_ok()
+        })?;
     if let Some(invalid) =
         receipts.iter().find(|receipt| !receipt.verify_proof(history.get_committee()))
     {
@@ -91,7 +86,10 @@ pub fn run_find_payment(arguments: FindPaymentArguments, printer: Printer) -> Re
         let (start, end, count) = (first.start(), first.end(), missing_heights.len());
         message += &format!("; blocks {start} to {end} are not readable (gap 1 of {count})");
     }
-    if let (Some(path), Some(latest)) = (receipt, receipts.last()) {
+    // Another Unicode form is another reference to the ledger.
+    let exact =
+        receipts.iter().rfind(|receipt| receipt.proof.entry.is_settlement_of(bank, &reference));
+    if let (Some(path), Some(latest)) = (receipt, exact.or(receipts.last())) {
         write_json_file(&path, latest)?;
     }
     if !printer.is_json {

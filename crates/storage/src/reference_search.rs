@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use wulan_types::{CertifiedBlock, Height, Micros, Receipt, Reference, ReplicaId};
+use wulan_types::{CertifiedBlock, Entry, Height, Micros, Receipt, Reference, ReplicaId};
 
 use crate::{HistoryReader, StorageError, StoredBlock};
 
@@ -17,11 +17,11 @@ pub struct ReferenceSearch {
 
 impl HistoryReader {
     /// Reads every block whose ledger time is in `interval`, and collects the transfers of `bank`
-    /// that settled with `reference`. A block that fails `is_valid` counts as missing.
+    /// that settled with one of `references`. A block that fails `is_valid` counts as missing.
     pub fn search_reference(
         &mut self,
         bank: ReplicaId,
-        reference: &Reference,
+        references: &[Reference],
         interval: RangeInclusive<Micros>,
         is_valid: impl Fn(&StoredBlock) -> bool,
     ) -> Result<ReferenceSearch, StorageError> {
@@ -48,12 +48,16 @@ impl HistoryReader {
             }
             search.add_gap(expected_height, height);
             expected_height = height + 1;
-            // A window is longer than a block, so a block has at most one.
-            if let Some(index) =
-                block.entries.iter().position(|entry| entry.is_settlement_of(bank, reference))
-            {
+            let is_match = |entry: &Entry| {
+                references.iter().any(|reference| entry.is_settlement_of(bank, reference))
+            };
+            let matches = (0..).zip(&block.entries).filter(|(_, entry)| is_match(entry));
+            let indexes = Vec::from_iter(matches.map(|(index, _)| index));
+            if !indexes.is_empty() {
                 let block = CertifiedBlock::new(block, certificate);
-                search.receipts.extend(block.create_receipt(index as u32));
+                search
+                    .receipts
+                    .extend(indexes.into_iter().flat_map(|index| block.create_receipt(index)));
             }
         }
         // After a restore, the archive is ahead of the data directory, and later blocks may exist.

@@ -50,7 +50,13 @@ impl Payer {
 
 fn create_transfer(reference: &str, amount: u64) -> ReferencedTransfer {
     let (from, to) = ("0-1".parse().unwrap(), "1-1".parse().unwrap());
-    ReferencedTransfer::new(from, to, amount, reference.parse().unwrap(), b"rent")
+    ReferencedTransfer::new(
+        from,
+        to,
+        amount,
+        Reference::parse_for_lookup(reference).unwrap(),
+        b"rent",
+    )
 }
 
 #[test]
@@ -70,6 +76,18 @@ fn a_payment_is_found_by_its_reference_after_a_restart_and_in_the_archive() {
         run_wulan(path, "find-payment --bank 1 --reference INV-1", 3)["status"],
         "not_found"
     );
+    let forms = ["Caf\u{e9}", "Cafe\u{301}"];
+    let proofs = forms.map(|form| payer.submit_transfer(&create_transfer(form, 1)).proof);
+    wait_until("replica 0 has stored both forms", || {
+        let reader = HistoryReader::open(&path.join("bank-0/data"), None).unwrap();
+        reader.flatten().any(|stored| stored.block.entries.contains(&proofs[1].entry))
+    });
+    for (index, form) in forms.into_iter().enumerate() {
+        let command = format!("find-payment --bank 0 --reference {form} --receipt {index}.json");
+        assert_eq!(run_wulan(path, &command, 0)["receipts"].as_array().unwrap().len(), 2);
+        let receipt = &run_wulan(path, &format!("verify-receipt {index}.json"), 0)["receipt"];
+        assert_eq!(receipt["proof"], serde_json::to_value(&proofs[index]).unwrap());
+    }
     testnet.stop_cluster();
 
     fs::create_dir(path.join("bank-0/archive")).unwrap();

@@ -8,10 +8,10 @@ use wulan_storage::{HistoryReader, Recovery, StorageConfig};
 use wulan_types::{Payload, Store};
 
 use crate::archive::{create_archiving_config, create_copying_config};
-use crate::chain::{CLUSTER_ID, Chain, create_test_block};
+use crate::chain::{CLUSTER_ID, Chain, TestBlock, create_test_block};
 use crate::harness::{Harness, corrupt_bytes, create_config, find_files, find_offset, wait_until};
 use crate::payloads::{add_payloads, append_blocks, assert_payloads, create_coded_batch};
-use crate::retention::wait_for_pruning;
+use crate::retention::{append_with_snapshots, wait_for_pruning};
 use crate::scrub::enable_scrub;
 
 fn contains_bytes(directory: &Path, needle: &[u8]) -> bool {
@@ -181,7 +181,7 @@ fn a_reference_search_reports_that_the_archive_is_ahead_of_the_data_directory() 
     let list_gaps = |directory: &Path, end_time| {
         let mut reader = HistoryReader::open(directory, Some(archive.path())).unwrap();
         let reference = wulan_types::Reference::parse_for_lookup("INV-1").unwrap();
-        reader.search_reference(0, &reference, 0..=end_time, |_| true).unwrap().missing_heights
+        reader.search_reference(0, &[reference], 0..=end_time, |_| true).unwrap().missing_heights
     };
     assert_eq!(list_gaps(lost_directory.path(), u64::MAX), []);
     assert_eq!(list_gaps(directory.path(), u64::MAX), [256..=256]);
@@ -205,4 +205,34 @@ fn the_data_directory_hides_nothing_that_an_isolated_archive_lacks() {
         fs::remove_file(&find_files(archive.path(), extension)[0]).unwrap();
         assert_eq!(read_first_block(), expected);
     }
+}
+
+#[test]
+fn the_repair_of_an_archived_block_keeps_its_intact_shares() {
+    let [directory, archive] = [(); 2].map(|()| tempdir().unwrap());
+    let (chain, config) = (Chain::create_partial(400), create_archiving_config(archive.path()));
+    let mut harness = Harness::open(directory.path(), &config);
+    append_with_snapshots(&mut harness, &chain, 1..=800);
+    assert!(wait_for_pruning(&harness) > 256);
+    let (store, damaged_path) = (&harness.store, find_files(archive.path(), "archive").remove(0));
+    let TestBlock { block, certificate, mut batches } = chain.create_block(10);
+    corrupt_bytes(archive.path(), "archive", batches[0].get_bytes());
+    assert!(!store.is_block_damaged(10));
+    assert!(store.read_inventory(10).is_none());
+    wait_until(|| store.is_block_damaged(10));
+
+    let share = batches[1].clone();
+    batches[1] = share.create_compact_form().unwrap().into();
+    store.fill_history(block, certificate, batches).unwrap();
+    wait_until(|| store.list_absent_heights() == Some(Vec::new()));
+    assert!(!store.is_block_damaged(10));
+    drop(harness);
+    let read_share = || {
+        let mut reader = HistoryReader::open(directory.path(), Some(archive.path())).unwrap();
+        reader.seek_height(10);
+        reader.next().unwrap().unwrap().batches.remove(1)
+    };
+    assert_eq!(read_share(), share);
+    fs::remove_file(damaged_path).unwrap();
+    assert_eq!(read_share(), share);
 }
