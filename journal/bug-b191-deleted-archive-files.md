@@ -23,4 +23,4 @@ the appends since its last save would hide a loss of the same size.
 **Cost and limits.** Each thread is busy for at most a tenth of the time until it finds a loss. A single lost file is found within one pass, which takes 31 s for each million heights,
 and the member is healthy until then. Damage that keeps a file's end is left to the scrub.
 
-**Tests.** `file_check::*` in the storage tests.
+**Tests.** `file_check::*` in the storage tests. On four processes, the deletion of an old bucket's files lowered the margin after 1 s, and a replacement of the other archive's disks then lost nothing.

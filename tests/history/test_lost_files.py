@@ -1,6 +1,7 @@
 """Files that are deleted at a running member, and that no scrub reads."""
 
 from .cluster import Cluster
+from .test_audit import prune_segments
 from .test_retention import RETENTION_BYTES
 
 
@@ -11,6 +12,7 @@ def test_margin_is_lower_until_deleted_archive_files_are_written_again(tmp_path)
         cluster.write_config(0, fill_bytes_per_s=300_000, scrub_bytes_per_s=0, **archive)
         cluster.start_replicas(cluster.members)
         cluster.pay_transfers(2, 0, 20, 50_000)
+        prune_segments(cluster)
 
         def is_pruning_finished():
             cluster.pay_transfers(2, 3, 1, 100)

@@ -8,10 +8,11 @@ use wulan_ledger::{
     ExecutionPages, Ledger, LedgerSnapshot, REFERENCE_PAGE_BYTES, SnapshotChunk, StoredReferences,
 };
 use wulan_types::{
-    Chunk, Digest, Genesis, Height, RulesVersion, SnapshotCertificate, SnapshotManifest, Store,
-    decode, encode,
+    Chunk, Digest, Genesis, Height, ReplicaId, RulesVersion, SnapshotCertificate, SnapshotManifest,
+    Store, decode, encode,
 };
 
+use crate::SubstituteCopies;
 use crate::chain::ChainState;
 use crate::executor::Executor;
 
@@ -95,6 +96,17 @@ pub fn decode_snapshot_learner(
     let state =
         decode_state(genesis, certificate, chunk, wulan_types::LATEST_RULES_VERSION).ok()?;
     (!state.is_legacy()).then_some(state.learner)
+}
+
+/// Returns what `member` has acknowledged in `chunk`, the first of a snapshot, if this program has its rules.
+pub fn decode_substitute_copies(
+    genesis: &Genesis,
+    certificate: &SnapshotCertificate,
+    chunk: &[u8],
+    member: ReplicaId,
+) -> SubstituteCopies {
+    let state = decode_state(genesis, certificate, chunk, wulan_types::LATEST_RULES_VERSION);
+    SubstituteCopies(state.ok().map(|state| (state.custody, member)))
 }
 
 /// Restores the state that `certificate` describes, unless it is newer than `supported_version`

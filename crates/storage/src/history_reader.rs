@@ -212,6 +212,12 @@ impl HistoryReader {
         self.archive_only_heights = start_height..end_height;
     }
 
+    /// Returns the pruned heights after the last block of the isolated archive, or none if it is empty.
+    pub fn get_heights_pruned_after_archive(&self) -> Range<Height> {
+        self.last_archived_bucket
+            .map_or(0..0, |_| self.archive_only_heights.end..self.manifest.oldest_height)
+    }
+
     /// Pruning also archives a part of a bucket. Returns `None` if the last bucket is damaged.
     fn find_last_archived_height(&self) -> Option<Height> {
         let files = self.archive.as_ref()?.open_bucket(self.last_archived_bucket?).ok()?;

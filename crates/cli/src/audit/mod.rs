@@ -13,7 +13,7 @@ use clap::Args;
 use serde::Serialize;
 use wulan_learner::Learner;
 use wulan_node::Home;
-use wulan_replica::decode_snapshot_learner;
+use wulan_replica::{SubstituteCopies, decode_snapshot_learner, decode_substitute_copies};
 use wulan_storage::{HistoryReader, StoredBlock};
 use wulan_types::{
     CertifiedChange, Committee, Digest, Genesis, Height, KeyHistory, Signable, SnapshotCertificate,
@@ -101,20 +101,13 @@ struct AuditTotals {
     last_height: Height,
     first_missing_height: Option<Height>,
     missing_heights: Vec<RangeInclusive<Height>>,
+    /// The first block that the replica has archived and pruned since the audited copy was made.
+    first_uncopied_height: Option<Height>,
     #[serde(flatten)]
     payloads: PayloadTotals,
 }
 
 impl AuditTotals {
-    /// Records the heights between the last verified block and `next_height` as missing.
-    fn skip_to(&mut self, next_height: Height) {
-        let gap = self.last_height + 1..=next_height - 1;
-        if !gap.is_empty() {
-            self.first_missing_height.get_or_insert(*gap.start());
-            self.missing_heights.push(gap);
-        }
-    }
-
     fn format_counts(&self) -> String {
         let mut text = format!(
             "  verified  {} blocks with {} entries and {} batches, up to height {}, and {} snapshots\n  replayed  {} decisions",
@@ -149,14 +142,34 @@ struct Audit {
     decisions: DecisionAudit,
     /// The digest of the header at `totals.last_height`.
     last_digest: Digest,
+    /// Whether the archive is a copy, which the replica's own archive continues.
+    is_archive_copy: bool,
+    /// From the latest snapshot.
+    substitute_copies: SubstituteCopies,
     totals: AuditTotals,
 }
 
 impl Audit {
-    fn check_history(&mut self, mut reader: HistoryReader) -> Result<()> {
+    /// Records the heights between the last verified block and `next_height` as missing.
+    fn skip_to(&mut self, reader: &HistoryReader, next_height: Height) {
+        let (mut first_height, totals) = (self.totals.last_height + 1, &mut self.totals);
+        if self.is_archive_copy && first_height < next_height {
+            let uncopied_heights = reader.get_heights_pruned_after_archive();
+            if uncopied_heights.contains(&first_height) {
+                totals.first_uncopied_height.get_or_insert(first_height);
+                first_height = uncopied_heights.end;
+            }
+        }
+        if first_height < next_height {
+            totals.first_missing_height.get_or_insert(first_height);
+            totals.missing_heights.push(first_height..=next_height - 1);
+        }
+    }
+
+    fn check_history(&mut self, genesis: &Genesis, mut reader: HistoryReader) -> Result<()> {
         // A running replica soon deletes its snapshots, so they come first.
         let snapshots = reader.list_snapshots()?;
-        self.check_chunks(&reader, &snapshots)?;
+        self.check_chunks(genesis, &reader, &snapshots)?;
         while let Some(stored) = reader.next() {
             self.check_block(&reader, &stored?)?;
         }
@@ -168,12 +181,13 @@ impl Audit {
                 snapshot.manifest.height
             );
         }
-        self.totals.skip_to(reader.get_last_height().max(1) + 1);
+        self.skip_to(&reader, reader.get_last_height().max(1) + 1);
         Ok(reader.verify_recent_log()?)
     }
 
     fn check_chunks(
         &mut self,
+        genesis: &Genesis,
         reader: &HistoryReader,
         snapshots: &[SnapshotCertificate],
     ) -> Result<()> {
@@ -188,6 +202,10 @@ impl Audit {
                     hash_chunk(&chunk) == *digest,
                     "chunk {index} of the snapshot at height {height} does not match its certificate"
                 );
+                if let (0, Some(owner)) = (index, reader.get_owner()) {
+                    self.substitute_copies =
+                        decode_substitute_copies(genesis, snapshot, &chunk, owner);
+                }
             }
             self.totals.snapshot_count += 1;
         }
@@ -200,7 +218,7 @@ impl Audit {
             self.history.add_change(&change)?;
         }
         self.totals.key_change_count = self.history.get_change_count();
-        let (header, totals) = (&stored.block.header, &mut self.totals);
+        let (header, totals) = (&stored.block.header, &self.totals);
         let (height, digest) =
             (header.height, header.compute_digest(&self.history.get_committee().cluster_id));
         if height == totals.last_height {
@@ -214,8 +232,8 @@ impl Audit {
             height > totals.last_height + 1 || header.parent == self.last_digest,
             "block {height} does not follow its parent"
         );
-        totals.skip_to(height);
-        let committee = self.history.get_committee();
+        self.skip_to(reader, height);
+        let (committee, totals) = (self.history.get_committee(), &mut self.totals);
         self.decisions.check_block(committee, &stored.block, |genesis| {
             read_learner(genesis, committee, reader, height)
         })?;
@@ -223,6 +241,7 @@ impl Audit {
             committee,
             reader.get_owner(),
             reader.get_copied_heights(),
+            &self.substitute_copies,
             stored,
         )?;
         self.last_digest = digest;
@@ -244,17 +263,22 @@ pub fn run_audit(arguments: AuditArguments, printer: Printer) -> Result<Exit> {
         totals: &'a AuditTotals,
     }
     let (genesis, history, mut reader) = arguments.open_history()?;
-    if arguments.archive_directory.is_some() {
+    let mut is_archive_copy = false;
+    if let Some(directory) = &arguments.archive_directory {
         let (config, _) = Home::read_public_files(&arguments.home.home_directory)?;
         reader.isolate_archive(config.storage.archive_start_height);
+        is_archive_copy = (config.storage.archive_directory)
+            .is_some_and(|own| own.canonicalize().ok() != directory.canonicalize().ok());
     }
     let mut audit = Audit {
         decisions: DecisionAudit::new(&genesis),
         last_digest: history.get_committee().cluster_id,
+        is_archive_copy,
+        substitute_copies: SubstituteCopies::default(),
         totals: AuditTotals::default(),
         history,
     };
-    let result = audit.check_history(reader);
+    let result = audit.check_history(&genesis, reader);
     let totals = &audit.totals;
     let legacy_count =
         totals.decisions.version_1_decision_count + totals.decisions.version_2_decision_count;
@@ -284,6 +308,11 @@ pub fn run_audit(arguments: AuditArguments, printer: Printer) -> Result<Exit> {
             "incomplete",
             Exit::Unknown,
             format!("this replica's copies of {} requests that other members prune are lost", totals.payloads.missing_copy_count),
+        ),
+        (Ok(()), None) if let Some(height) = totals.first_uncopied_height => (
+            "passed",
+            Exit::Success,
+            format!("the stored data matches its certificates; the copy of the archive is older than block {height}, so the replay of decisions resumed only at the next stored chain state"),
         ),
         (Ok(()), None) if legacy_count > 0 => (
             "passed",

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use anyhow::{Result, bail};
 use rayon::prelude::*;
 use serde::Serialize;
+use wulan_replica::SubstituteCopies;
 use wulan_storage::StoredBlock;
 use wulan_types::{
     Batch, Committee, CompactRequest, Height, Micros, ReplicaId, Request, RequestId, SECOND,
@@ -49,7 +50,7 @@ pub struct PayloadTotals {
     unchecked_request_count: u64,
     /// Requests that are stored only as a shard. Each shard matches the digest that its terminal signed.
     sharded_request_count: u64,
-    /// The batches of which this replica lacks its share.
+    /// The batches of which this replica lacks its share, or its acknowledged copy as a substitute.
     pub missing_batch_count: u64,
     /// The requests that it has copied because other members prune their shares, and lacks now.
     pub missing_copy_count: u64,
@@ -66,6 +67,7 @@ impl PayloadTotals {
         committee: &Committee,
         owner: Option<ReplicaId>,
         copied_heights: [RangeInclusive<Height>; 2],
+        substitute_copies: &SubstituteCopies,
         stored: &StoredBlock,
     ) -> Result<()> {
         let StoredBlock { block, batches, added_requests, path, .. } = stored;
@@ -102,7 +104,11 @@ impl PayloadTotals {
         self.sharded_request_count += sharded_digests.len() as u64;
         let Some(owner) = owner else { return Ok(()) };
         digests.extend(sharded_digests);
-        let batch_count = list_batches().filter(|batch| !batch.contains_share(owner)).count();
+        let lacks_share = |batch: &&Arc<Batch>| {
+            !batch.contains_share(owner)
+                || substitute_copies.contains_batch(committee, height, batch)
+        };
+        let batch_count = list_batches().filter(lacks_share).count();
         let own_entries = block.entries.iter().filter(|entry| entry.has_party(owner));
         let own_count = own_entries.filter(|entry| digests.contains(&entry.request_digest)).count();
         let copy_count = list_batches()
