@@ -4,8 +4,9 @@ use std::collections::HashMap;
 
 use rayon::prelude::*;
 use wulan_types::{
-    AccountId, BankAction, ConsortiumAction, Entry, EntryPosition, Genesis, Height, Micros,
-    Operation, Outcome, Permissions, PublicKey, Rejection, ReplicaId, RequestId,
+    AccountId, BankAction, ConsortiumAction, Entry, EntryPosition, FINAL_NONCE_TAG, Genesis,
+    Height, Micros, Operation, Outcome, Permissions, PublicKey, Rejection, ReplicaId, RequestId,
+    SECOND,
 };
 
 use super::authority::AuthorityModel;
@@ -15,6 +16,8 @@ use super::{ViolationKind, Violations};
 
 /// The most outcomes that can be right for one request.
 const OUTCOME_COUNT: usize = 9;
+/// How long before its creation a request may execute, from rules version 4 on.
+const MAX_BACKDATING: Micros = 2 * SECOND;
 
 pub(super) struct LedgerModel<'a> {
     genesis: &'a Genesis,
@@ -89,6 +92,10 @@ impl<'a> LedgerModel<'a> {
         }
     }
 
+    pub fn start_block(&mut self, ledger_time: Micros) {
+        self.returns.remove_ended_credits(ledger_time, &self.references);
+    }
+
     /// Executes `entry`, and compares the outcomes.
     pub fn replay_entry(
         &mut self,
@@ -107,23 +114,32 @@ impl<'a> LedgerModel<'a> {
             outcome => {
                 let RequestId { terminal, created_at, nonce } = entry.id;
                 self.executions.entry((terminal, nonce)).or_default().push(created_at);
+                let signer = (bank, self.authority.get_permissions(&terminal));
+                let has_version_4 = self.authority.rules_version >= 4;
+                let final_reference = (entry.operation.get_referenced_transfer())
+                    .filter(|_| has_version_4 && nonce as u32 == FINAL_NONCE_TAG)
+                    .filter(|transfer| is_permitted(signer, transfer.from, true))
+                    .map(|transfer| &transfer.reference);
+                let recorded_rejection = final_reference.and_then(|reference| {
+                    self.references[usize::from(bank)].find_rejection(ledger_time, reference)
+                });
                 let mut expected_outcomes = match &entry.operation {
+                    _ if recorded_rejection.is_some() => {
+                        [recorded_rejection.map(Outcome::Rejected); OUTCOME_COUNT]
+                    }
                     operation if self.authority.is_forbidden(bank, operation) => {
                         [Some(Outcome::Rejected(Rejection::BankSuspended)); OUTCOME_COUNT]
                     }
                     Operation::Bank(_) | Operation::Consortium(_) => {
                         self.execute_administration(ledger_time, position, entry)
                     }
-                    operation => {
-                        let signer = (bank, self.authority.get_permissions(&terminal));
-                        self.execute_referenced_operation(
-                            terminal,
-                            signer,
-                            ledger_time,
-                            position,
-                            operation,
-                        )
-                    }
+                    operation => self.execute_referenced_operation(
+                        terminal,
+                        signer,
+                        ledger_time,
+                        position,
+                        operation,
+                    ),
                 };
                 let is_rejected = |outcome: &Outcome| matches!(outcome, Outcome::Rejected(_));
                 if expected_outcomes.iter().flatten().any(is_rejected)
@@ -138,6 +154,19 @@ impl<'a> LedgerModel<'a> {
                         .filter(|write| !self.authority.is_superseded(write));
                         self.authority.setting_times.extend(write);
                     }
+                } else if let Some(reference) = final_reference {
+                    self.references[usize::from(bank)].record_rejection(
+                        ledger_time,
+                        terminal,
+                        reference,
+                        &mut expected_outcomes,
+                        outcome,
+                    );
+                }
+                if has_version_4 && created_at.saturating_sub(ledger_time) > MAX_BACKDATING {
+                    return Err(format!(
+                        "it executed at {ledger_time}, but was created at {created_at}"
+                    ));
                 }
                 if !window.contains(&ledger_time) {
                     return Err(format!("it executed at {ledger_time}, outside {window:?}"));
@@ -321,16 +350,21 @@ impl<'a> LedgerModel<'a> {
         {
             return [Some(Outcome::Rejected(rejection)); OUTCOME_COUNT];
         }
-        if let Some(outcome) =
-            self.references[usize::from(bank)].find_outcome(ledger_time, key, transfer)
+        let share_key = (self.authority.rules_version >= 4).then_some(key);
+        let references = &mut self.references[usize::from(bank)];
+        if (operation.get_return())
+            .is_some_and(|own| self.returns.is_limit_reached(share_key, references, own))
         {
+            return [Some(Outcome::Rejected(Rejection::LimitReached)); OUTCOME_COUNT];
+        }
+        if let Some(outcome) = references.find_outcome(ledger_time, key, transfer) {
             return [Some(outcome); OUTCOME_COUNT];
         }
         let outcomes = self.execute_operation(signer, operation);
         if outcomes[0] == Some(Outcome::Settled) {
             self.references[usize::from(bank)].add_settlement(ledger_time, key, transfer, position);
             if let Some(credit_return) = operation.get_return() {
-                self.returns.add_settlement(credit_return);
+                self.returns.add_settlement(share_key, credit_return);
             }
         }
         outcomes

@@ -13,8 +13,10 @@ pub(super) struct ReferenceModel {
     /// Each key's counts of references, with the last time at which they count towards its share.
     key_buckets: HashMap<PublicKey, Vec<(Micros, usize)>>,
     settlements: HashMap<Reference, (ReferencedTransfer, EntryPosition)>,
-    /// In order of settlement, each with the end of its window. They leave in that order.
-    queue: VecDeque<(Micros, Reference)>,
+    /// The final rejections, each with the end of its latest record.
+    rejections: HashMap<Reference, (Rejection, Micros)>,
+    /// The end of each record, and the reference of a settlement. They leave in that order.
+    queue: VecDeque<(Micros, Option<Reference>)>,
 }
 
 impl ReferenceModel {
@@ -24,8 +26,27 @@ impl ReferenceModel {
             share_percent: DEFAULT_REFERENCE_SHARE_PERCENT,
             key_buckets: HashMap::new(),
             settlements: HashMap::new(),
+            rejections: HashMap::new(),
             queue: VecDeque::new(),
         }
+    }
+
+    /// Removes the expired records, and returns whether `key` may add none.
+    fn is_share_full(&mut self, ledger_time: Micros, key: PublicKey) -> bool {
+        while let Some((_, reference)) = self.queue.pop_front_if(|(end, _)| *end < ledger_time) {
+            if let Some(reference) = reference {
+                self.settlements.remove(&reference);
+            }
+        }
+        let buckets = self.key_buckets.entry(key).or_default();
+        buckets.retain(|(end, _)| *end >= ledger_time);
+        let key_count: usize = buckets.iter().map(|(_, count)| count).sum();
+        let free_count = (self.limits.capacity as usize).saturating_sub(self.queue.len());
+        self.has_reached_share(key_count, free_count)
+    }
+
+    pub fn has_reached_share(&self, key_count: usize, free_count: usize) -> bool {
+        100 * key_count >= usize::from(self.share_percent) * (key_count + free_count)
     }
 
     /// Returns the outcome if the references decide it, and `None` if the accounts do.
@@ -35,20 +56,48 @@ impl ReferenceModel {
         key: PublicKey,
         transfer: &ReferencedTransfer,
     ) -> Option<Outcome> {
-        while let Some((_, reference)) = self.queue.pop_front_if(|(end, _)| *end < ledger_time) {
-            self.settlements.remove(&reference);
-        }
-        let buckets = self.key_buckets.entry(key).or_default();
-        buckets.retain(|(end, _)| *end >= ledger_time);
-        let key_count: usize = buckets.iter().map(|(_, count)| count).sum();
-        let free_count = (self.limits.capacity as usize).saturating_sub(self.queue.len());
+        let is_full = self.is_share_full(ledger_time, key);
         match self.settlements.get(&transfer.reference) {
             Some(&(ref first, EntryPosition { height, index })) if first == transfer => {
                 Some(Outcome::AlreadySettled { height, index })
             }
             Some(_) => Some(Outcome::Rejected(Rejection::ReferenceConflict)),
-            None => (100 * key_count >= usize::from(self.share_percent) * (key_count + free_count))
-                .then_some(Outcome::Rejected(Rejection::ReferenceTableFull)),
+            None => is_full.then_some(Outcome::Rejected(Rejection::ReferenceTableFull)),
+        }
+    }
+
+    /// Returns the final rejection of `reference` that is still recorded at `time`.
+    pub fn find_rejection(&self, time: Micros, reference: &Reference) -> Option<Rejection> {
+        self.rejections.get(reference).filter(|(_, end)| *end >= time).map(|(reason, _)| *reason)
+    }
+
+    /// Makes one of `outcomes` final: `actual`, if it is among them. Without the capacity for its
+    /// record, a rejection becomes `ReferenceTableFull`.
+    pub fn record_rejection(
+        &mut self,
+        ledger_time: Micros,
+        key: PublicKey,
+        reference: &Reference,
+        outcomes: &mut [Option<Outcome>],
+        actual: Outcome,
+    ) {
+        use Rejection::{BankSuspended, NotAuthorized, ReferenceTableFull};
+        let window_us = self.limits.window_us;
+        if self.find_rejection(ledger_time + window_us - window_us / 32, reference).is_some() {
+            return;
+        }
+        let is_full = self.is_share_full(ledger_time, key);
+        for outcome in outcomes.iter_mut().flatten() {
+            match *outcome {
+                Outcome::Rejected(BankSuspended | NotAuthorized | ReferenceTableFull) => {}
+                Outcome::Rejected(_) if is_full => *outcome = Outcome::Rejected(ReferenceTableFull),
+                Outcome::Rejected(reason) if *outcome == actual => {
+                    let end = self.add_record(ledger_time, key, None);
+                    self.rejections.insert(reference.clone(), (reason, end));
+                    return;
+                }
+                _ => {}
+            }
         }
     }
 
@@ -59,6 +108,17 @@ impl ReferenceModel {
         transfer: &ReferencedTransfer,
         position: EntryPosition,
     ) {
+        self.add_record(ledger_time, key, Some(transfer.reference.clone()));
+        self.settlements.insert(transfer.reference.clone(), (transfer.clone(), position));
+    }
+
+    /// Returns the end of the record's window.
+    fn add_record(
+        &mut self,
+        ledger_time: Micros,
+        key: PublicKey,
+        settled_reference: Option<Reference>,
+    ) -> Micros {
         let window_us = self.limits.window_us;
         let end = (ledger_time + window_us).max(self.queue.back().map_or(0, |(end, _)| *end));
         let buckets = self.key_buckets.entry(key).or_default();
@@ -67,7 +127,7 @@ impl ReferenceModel {
             [_, _, _, last] => *last = (end + window_us / 3, last.1 + 1),
             _ => buckets.push((end + window_us / 3, 1)),
         }
-        self.queue.push_back((end, transfer.reference.clone()));
-        self.settlements.insert(transfer.reference.clone(), (transfer.clone(), position));
+        self.queue.push_back((end, settled_reference));
+        end
     }
 }

@@ -131,6 +131,7 @@ impl<'a> Replay<'a> {
 
 fn execute_block(model: &mut LedgerModel, block: &BlockRecord, violations: &mut Violations) {
     let height = block.header.height;
+    model.start_block(block.header.ledger_time);
     for (index, entry) in get_entries(block).iter().enumerate() {
         let position = EntryPosition { height, index: index as u32 };
         if let Err(problem) = model.replay_entry(block.header.ledger_time, position, entry) {

@@ -1,12 +1,25 @@
 //! The model of returns.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
-use wulan_types::{CreditReturn, EntryPosition, Micros, Outcome, Rejection, ReplicaId};
+use wulan_types::{CreditReturn, EntryPosition, Micros, Outcome, PublicKey, Rejection, ReplicaId};
+
+use super::references::ReferenceModel;
+
+/// The most credits of one bank that have a return and an open window.
+const MAX_CREDIT_COUNT: usize = 1_000_000;
+/// The most credits of one bank that stop counting in one block.
+const MAX_REMOVALS_PER_BLOCK: usize = 1_024;
+
+/// The ledger time and the position of a credit.
+type Credit = (Micros, EntryPosition);
 
 #[derive(Default)]
 pub(super) struct ReturnModel {
     returned_amounts: HashMap<EntryPosition, u128>,
+    /// Each bank's returned credits that count towards its limit, with the key whose share each uses.
+    counted_credits: HashMap<ReplicaId, BTreeMap<Credit, Option<PublicKey>>>,
+    key_counts: HashMap<PublicKey, usize>,
     /// The bank, the ledger time of the change, its position from rules version 4 on, and the
     /// reference window before it.
     pub window_changes: Vec<(ReplicaId, Micros, Option<EntryPosition>, Micros)>,
@@ -26,14 +39,12 @@ impl ReturnModel {
                 && original.verify_inclusion(header)
         });
         let Some((.., credited_amount)) = credit else { return Some(Rejection::InvalidOriginal) };
-        let mut windows = (self.window_changes.iter())
-            .filter(|&&(bank, time, ..)| bank == transfer.from.bank && time >= header.ledger_time)
-            .filter(|(_, _, position, _)| {
-                position.is_none_or(|position| position > credit_return.get_original_position())
-            })
-            .map(|&(.., window_us)| window_us)
-            .chain([window_us]);
-        if windows.any(|window_us| ledger_time.saturating_sub(header.ledger_time) > window_us) {
+        if self.has_window_ended(
+            ledger_time,
+            window_us,
+            transfer.from.bank,
+            get_credit(credit_return),
+        ) {
             return Some(Rejection::ReturnWindowEnded);
         }
         let returned_amount = self.returned_amounts.get(&credit_return.get_original_position());
@@ -41,8 +52,69 @@ impl ReturnModel {
             .then_some(Rejection::ReturnExceedsOriginal)
     }
 
-    pub fn add_settlement(&mut self, credit_return: &CreditReturn) {
+    fn has_window_ended(
+        &self,
+        ledger_time: Micros,
+        window_us: Micros,
+        bank: ReplicaId,
+        (credited_at, credit_position): Credit,
+    ) -> bool {
+        (self.window_changes.iter())
+            .filter(|&&(other_bank, time, ..)| other_bank == bank && time >= credited_at)
+            .filter(|(_, _, position, _)| {
+                position.is_none_or(|position| position > credit_position)
+            })
+            .map(|&(.., window_us)| window_us)
+            .chain([window_us])
+            .any(|window_us| ledger_time.saturating_sub(credited_at) > window_us)
+    }
+
+    /// Returns whether the bank's limit, or the share of `key`, excludes a credit's first return.
+    /// `key` is `None` before rules version 4.
+    pub fn is_limit_reached(
+        &self,
+        key: Option<PublicKey>,
+        references: &ReferenceModel,
+        credit_return: &CreditReturn,
+    ) -> bool {
+        let Some(credits) = self.counted_credits.get(&credit_return.transfer.from.bank) else {
+            return false;
+        };
+        let free_count = MAX_CREDIT_COUNT.saturating_sub(credits.len());
+        let key_count = key.and_then(|key| self.key_counts.get(&key)).copied().unwrap_or(0);
+        !credits.contains_key(&get_credit(credit_return))
+            && references.has_reached_share(key_count, free_count)
+    }
+
+    /// Stops counting the oldest credits whose windows have ended. `references` is by bank.
+    pub fn remove_ended_credits(&mut self, ledger_time: Micros, references: &[ReferenceModel]) {
+        let mut counted_credits = std::mem::take(&mut self.counted_credits);
+        for (&bank, credits) in &mut counted_credits {
+            let window_us = references[usize::from(bank)].limits.window_us;
+            for _ in 0..MAX_REMOVALS_PER_BLOCK {
+                let Some(oldest) = (credits.first_entry()).filter(|entry| {
+                    self.has_window_ended(ledger_time, window_us, bank, *entry.key())
+                }) else {
+                    break;
+                };
+                if let Some(count) = oldest.remove().and_then(|key| self.key_counts.get_mut(&key)) {
+                    *count -= 1;
+                }
+            }
+        }
+        self.counted_credits = counted_credits;
+    }
+
+    pub fn add_settlement(&mut self, key: Option<PublicKey>, credit_return: &CreditReturn) {
         *self.returned_amounts.entry(credit_return.get_original_position()).or_default() +=
             u128::from(credit_return.transfer.amount);
+        let credits = self.counted_credits.entry(credit_return.transfer.from.bank).or_default();
+        credits
+            .entry(get_credit(credit_return))
+            .or_insert_with(|| key.inspect(|&key| *self.key_counts.entry(key).or_default() += 1));
     }
+}
+
+fn get_credit(credit_return: &CreditReturn) -> Credit {
+    (credit_return.header.ledger_time, credit_return.get_original_position())
 }
