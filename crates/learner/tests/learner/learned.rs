@@ -285,6 +285,45 @@ fn members_that_load_only_leaderless_epochs_cannot_make_the_protocol_thrash() {
     }
 }
 
+/// One member has an inactive lane, with `lane_request_count` requests in each `leaderless` epoch.
+/// From the first such epoch after 140 on, `leaderless` adds 300 ms for all banks. Returns how many
+/// epochs pass until the first switch.
+fn count_slow_leaderless_epochs(lane_request_count: u32) -> usize {
+    let mut fixture = Fixture::new(Policy::Learned, Network::Uniform { round_trip_ms: 60 });
+    fixture.requests_per_s = 2_000;
+    let (lane, mut slow_epoch_count) = (COLLUDERS[0], 0);
+    for epoch in 0..1_000 {
+        let is_leaderless = fixture.get_configuration().protocol == ProtocolKind::Leaderless;
+        if is_leaderless && epoch >= 140 {
+            slow_epoch_count += 1;
+            fixture.get_overhead_us = |_| 300_000;
+        } else if slow_epoch_count > 0 {
+            break;
+        }
+        let mut input = fixture.create_input(|_, report| {
+            (report.round_lag_us[lane], report.vote_lag_us[lane]) = (140_000, 140_000);
+        });
+        input.lane_request_counts[lane] = lane_request_count * u32::from(is_leaderless);
+        input.request_count += u64::from(input.lane_request_counts[lane]);
+        fixture.learner.decide(&input);
+    }
+    slow_epoch_count
+}
+
+#[test]
+fn slow_leaderless_is_left_within_five_epochs() {
+    let epoch_count = count_slow_leaderless_epochs(0);
+    assert!((1..=5).contains(&epoch_count), "epoch_count is {epoch_count}");
+}
+
+/// An open bug: see `journal/bug-b218-dwell-keeps-a-slow-protocol.md`.
+#[test]
+#[should_panic(expected = "the dwell time keeps a slow protocol")]
+fn slow_leaderless_is_left_within_five_epochs_after_one_member_has_caused_reversals() {
+    let epoch_count = count_slow_leaderless_epochs(3_000);
+    assert!(epoch_count <= 5, "the dwell time keeps a slow protocol for {epoch_count} epochs");
+}
+
 /// `leaderless` is the best protocol unless the colluders' inactive lanes carry requests. The load of
 /// those requests also calls for coded replication.
 #[test]
