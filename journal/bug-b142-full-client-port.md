@@ -5,4 +5,4 @@
 - **Cause:** A new connection evicted an established one only if no other was new, so a full port had room for one handshake at a time.
 - **Fix:** New connections may take an eighth of a full port. Below that share, the longest idle one is evicted, and reconnects when it next sends.
 - **Cost:** A flood of connections can evict the longest idle terminals until they hold seven eighths of the limit. It was not measured with 40,000 terminals.
-- **Test:** `concurrent_new_terminals_enter_a_port_that_is_full_of_established_ones`.
+- **Test:** `concurrent_new_terminals_enter_a_port_that_is_full_of_established_ones`. `a_flood_of_new_connections_evicts_only_one_established_terminal` shows the cost, and is expected to fail.

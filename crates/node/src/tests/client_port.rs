@@ -207,6 +207,23 @@ async fn concurrent_new_terminals_enter_a_port_that_is_full_of_established_ones(
     assert!(first.read_message().await.is_some(), "the second new connection evicted the first");
 }
 
+/// An open bug: see `journal/bug-b142-full-client-port.md`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "connections without a key evicted 2 established ones")]
+async fn a_flood_of_new_connections_evicts_only_one_established_terminal() {
+    let port =
+        Port::start_port(ClientPortConfig { max_connections: 16, ..ClientPortConfig::default() });
+    let mut reads = tokio::task::JoinSet::new();
+    for _ in 0..16 {
+        let (mut connection, _) = port.open_authenticated_connection().await;
+        reads.spawn(async move { connection.0.read_u8().await });
+    }
+    let _flood = (port.open_connection().await, port.open_connection().await);
+    reads.join_next().await;
+    let is_second_evicted = timeout(TEST_TIMEOUT, reads.join_next()).await.is_ok();
+    assert!(!is_second_evicted, "connections without a key evicted 2 established ones");
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_terminal_that_does_not_read_is_disconnected() {
     let config = ClientPortConfig { io_timeout_ms: 3_600_000, ..ClientPortConfig::default() };
