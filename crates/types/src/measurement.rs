@@ -225,7 +225,7 @@ pub enum Observation {
         is_fast: bool,
     },
     /// This replica left the view of `replaced_leader`. If it saw no failure itself, and only
-    /// followed the others, `is_leader_at_fault` is false.
+    /// followed the others, or if a certificate came too late for the leader, `is_leader_at_fault` is false.
     ViewChange {
         epoch: Epoch,
         replaced_leader: ReplicaId,

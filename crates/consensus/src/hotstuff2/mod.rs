@@ -70,6 +70,8 @@ pub struct HotStuff2 {
     /// When this leader's wait for its turn to propose ends.
     proposal_deadline: Option<Micros>,
     reputation: Reputation,
+    /// By requested view, the view of the certificate that the first own request carried.
+    reported_views: BTreeMap<View, Option<View>>,
 }
 
 impl HotStuff2 {
@@ -91,6 +93,7 @@ impl HotStuff2 {
             fetched_view: None,
             proposal_deadline: None,
             reputation: Reputation::default(),
+            reported_views: BTreeMap::new(),
         };
         // Each record is a block that this replica has proposed or voted for.
         for bytes in &setup.records {

@@ -86,6 +86,13 @@ impl HotStuff2 {
         }
     }
 
+    /// Returns whether the highest certificate arrived after the own request for the current view.
+    /// A skipped leader can lock voters on such a one, after its successor has had to propose.
+    fn has_late_certificate(&self) -> bool {
+        let report = self.reported_views.range(self.get_view()..).next();
+        report.is_some_and(|(_, &reported_view)| reported_view < self.chain.get_certified_view())
+    }
+
     /// Enters a view that a quorum has requested. Skipping a suspected leader costs no back-off.
     fn enter_requested_view(&mut self, host: &mut dyn Host, view: View) {
         let (now, leader) = (host.get_time(), self.get_leader());
@@ -96,7 +103,9 @@ impl HotStuff2 {
             || (!self.context.has_failed_view && proposal.as_ref().is_some_and(is_withheld))
         {
             self.context.timeouts.raise_level();
-            if report_failed_view(&mut self.context, host, leader, proposal, true) {
+            let is_at_fault = !self.has_late_certificate();
+            wulan_types::mark_coverage("late_certificate_excuses_leader", !is_at_fault);
+            if report_failed_view(&mut self.context, host, leader, proposal, is_at_fault) {
                 self.reputation.record_timeout(&self.context, leader);
             }
         }
@@ -130,6 +139,11 @@ impl HotStuff2 {
         }
         let has_requested = self.check_leader(host);
         let has_joined = self.pacemaker.join_requests(&self.context);
+        if has_requested || has_joined {
+            let request = self.pacemaker.get_request(&self.context, self.context.get_own_id());
+            self.reported_views = self.reported_views.split_off(&self.get_view());
+            self.reported_views.insert(request, self.chain.get_certified_view());
+        }
         if let Some(view) = self.pacemaker.take_agreed_view(&self.context) {
             self.enter_requested_view(host, view);
         }

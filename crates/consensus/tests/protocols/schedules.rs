@@ -367,3 +367,31 @@ fn hotstuff2_keeps_its_lock_across_a_restart() {
         assert_eq!(cluster.sent_votes.contains_key(&(3, VoteKind::Prepare, 2, 0)), extends_lock);
     }
 }
+
+/// Member 1 is skipped, and proposes all the same. Its block locks node 3 above the certificate on
+/// which the leader of view 2 has proposed.
+#[test]
+fn hotstuff2_does_not_blame_a_leader_for_a_certificate_that_follows_the_reports() {
+    for is_reported in [false, true] {
+        let mut cluster = Cluster::with_defaults(HotStuff2, 4);
+        (0..3).for_each(|index| cluster.make_scripted(index));
+        let first = cluster.create_block(0, None, create_cut(4, 0, 1));
+        let lock = cluster.create_certificate(VoteKind::Prepare, first.get_ballot(), &[0, 1, 2]);
+        let locking_block = cluster.create_block(1, Some(&lock), create_cut(4, 1, 1));
+        for is_request in [!is_reported, is_reported] {
+            match is_request {
+                true => cluster.request_chain_view(3, 2),
+                false => cluster.inject_message(1, 3, Message::Block(locking_block.clone())),
+            }
+            cluster.run_for(MILLISECOND);
+        }
+        let proposal = cluster.create_block(2, None, create_cut(4, 2, 1));
+        cluster.inject_message(2, 3, Message::Block(proposal));
+        cluster.run_for(SECOND);
+        assert!(!cluster.sent_votes.contains_key(&(3, VoteKind::Prepare, 2, 0)));
+        cluster.request_chain_view(3, 3);
+        cluster.run_for(MILLISECOND);
+        assert_eq!(cluster.get_instance(3).get_view(), 3);
+        assert_eq!(cluster.replaced_leaders.contains(&2), is_reported);
+    }
+}
