@@ -39,6 +39,10 @@ pub(crate) fn is_behind_idle_peer(context: &Context, ledger_time: Micros) -> boo
         && context.keyring.get_peers().any(is_idle)
 }
 
+fn find_lag_target(state: &ChainState) -> Option<Micros> {
+    state.clocks.find_lag_target(state.configuration.rules_version, state.ledger_time)
+}
+
 /// A query about a request or a period that has expired by the clock, but not yet by ledger time.
 pub(crate) struct DeferredLookup {
     pub connection: ConnectionId,
@@ -121,13 +125,13 @@ impl IdleDetector {
         }
         self.is_idle = now > self.active_until && (self.is_idle || !activity.has_pending_work);
         mempool.set_idle(self.is_idle);
-        if !self.is_idle {
-            return;
-        }
-        if !activity.has_pending_work {
+        if self.is_idle && !activity.has_pending_work {
             self.unoccupied_at = now;
         }
-        if self.send_limit.try_pass(now, READING_INTERVAL) {
+        // The heartbeats of a lane that holds ledger time back may queue behind its requests.
+        let is_lagging =
+            state.clocks.is_lane_lagging(context.keyring.own_id, find_lag_target(state));
+        if (self.is_idle || is_lagging) && self.send_limit.try_pass(now, READING_INTERVAL) {
             let reading =
                 state.clocks.create_reading(context.keyring.own_id, context.get_unix_time());
             let message = PeerMessage::ClockReading(context.keyring.sign_value(reading));
@@ -168,8 +172,9 @@ impl IdleDetector {
             && self.submit_limit.try_pass(context.now, READING_INTERVAL)
         {
             let readings = self.readings.iter_mut().filter_map(|(latest, _)| latest.take());
+            let lag_target = find_lag_target(state);
             let readings: Vec<_> =
-                readings.filter(|reading| state.clocks.is_new(reading)).collect();
+                readings.filter(|reading| state.clocks.is_new(reading, lag_target)).collect();
             if !readings.is_empty() {
                 mempool.submit_control(context.now, Control::ClockReadings(readings));
             }

@@ -11,8 +11,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use wulan_types::{
-    Batch, ClockReading, Committee, Control, MILLISECOND, Micros, ReplicaId, RulesVersion, SECOND,
-    Signed, Threshold, get_fault_bound,
+    Batch, ClockReading, Committee, Control, MILLISECOND, Micros, ReplicaId, ReplicaSet,
+    RulesVersion, SECOND, Signed, Threshold, get_fault_bound,
 };
 
 /// The largest step that needs no confirmation. It bounds the outage that a wrong one causes.
@@ -26,6 +26,9 @@ const MAX_HEARTBEAT_GAP: Micros = 3 * SECOND;
 const MAX_WITNESS_LEAD: Micros = 10 * SECOND;
 /// What one step of an idle cluster counts towards the next epoch and snapshot.
 const IDLE_STEP_DURATION: Micros = 10 * MILLISECOND;
+
+/// A lane or ledger time *lags* if f + 1 lanes are further ahead than this.
+const MAX_LANE_LAG: Micros = 500 * MILLISECOND;
 
 /// A jump of most members' clocks that ledger time has not followed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -123,42 +126,104 @@ impl LaneClocks {
         ClockReading { batch_timestamp: self.0[usize::from(lane)].batch_timestamp, timestamp }
     }
 
-    /// Returns whether `reading`, if its signature is valid, advances its signer's clock.
-    pub fn is_new(&self, reading: &Signed<ClockReading>) -> bool {
+    /// Returns the time that f + 1 lanes have reached, if `ledger_time` lags behind it.
+    pub fn find_lag_target(
+        &self,
+        rules_version: RulesVersion,
+        ledger_time: Micros,
+    ) -> Option<Micros> {
+        let time = select_weakly_certified(self.0.iter().map(|lane| lane.timestamp).collect());
+        let lag = time.saturating_sub(ledger_time);
+        (rules_version >= 4 && ledger_time > 0 && lag > MAX_LANE_LAG).then_some(time)
+    }
+
+    /// Returns whether `lane` lags behind `lag_target`, as it does while its batches queue.
+    pub fn is_lane_lagging(&self, lane: ReplicaId, lag_target: Option<Micros>) -> bool {
+        lag_target.is_some_and(|time| time.saturating_sub(self.get_timestamp(lane)) > MAX_LANE_LAG)
+    }
+
+    /// Returns whether `reading`, if its signature is valid, advances its signer's clock. Batches
+    /// that were sealed before the reading void it only if the lane does not lag behind `lag_target`.
+    pub fn is_new(&self, reading: &Signed<ClockReading>, lag_target: Option<Micros>) -> bool {
         let ClockReading { batch_timestamp, timestamp } = reading.value;
         self.0.get(usize::from(reading.signer)).is_some_and(|lane| {
-            batch_timestamp == lane.batch_timestamp
+            (batch_timestamp == lane.batch_timestamp
+                || (batch_timestamp < lane.batch_timestamp
+                    && self.is_lane_lagging(reading.signer, lag_target)))
                 && timestamp > lane.timestamp
                 && timestamp - batch_timestamp <= MAX_CLOCK_STEP
         })
     }
 
-    /// Applies the readings that `carrier` has ordered, and returns whether it did. It takes f + 1
-    /// new ones, so faulty members alone can cause neither verifications nor an idle step.
+    /// Raises the lanes of `readings`, which `carrier` has ordered, to at most `max_time`. Returns
+    /// whether the readings are valid.
     fn apply_readings(
         &mut self,
         committee: &Committee,
         ledger_time: Micros,
         carrier: usize,
-        readings: &[Signed<ClockReading>],
+        readings: &[&Signed<ClockReading>],
+        max_time: Micros,
     ) -> bool {
-        let new_readings: Vec<_> = readings.iter().filter(|reading| self.is_new(reading)).collect();
         if self.0[carrier].ignored_until > ledger_time
-            || new_readings.len() < committee.get_threshold(Threshold::Idleness)
-            || !new_readings.is_sorted_by(|left, right| left.signer < right.signer)
+            || !readings.is_sorted_by(|left, right| left.signer < right.signer)
         {
             return false;
         }
-        let checks = new_readings.iter().map(|reading| committee.create_signed_check(reading));
+        let checks = readings.iter().map(|reading| committee.create_signed_check(reading));
         let checks: Option<Vec<_>> = checks.collect();
         if !checks.is_some_and(|checks| committee.scheme.verify_all(&checks)) {
             self.0[carrier].ignored_until = ledger_time.saturating_add(MAX_CLOCK_STEP);
             return false;
         }
-        for reading in new_readings {
-            self.0[usize::from(reading.signer)].timestamp = reading.value.timestamp;
+        for reading in readings {
+            self.0[usize::from(reading.signer)].timestamp = reading.value.timestamp.min(max_time);
         }
         true
+    }
+
+    /// Applies the readings in `batches`, and returns whether they end an idle period. That takes
+    /// f + 1 new ones, and fewer count only once for each lagging lane. So faulty members alone can
+    /// cause neither verifications nor an idle step.
+    fn record_readings(
+        &mut self,
+        committee: &Committee,
+        rules_version: RulesVersion,
+        ledger_time: Micros,
+        batches: &[Arc<Batch>],
+    ) -> bool {
+        let lag_target = self.find_lag_target(rules_version, ledger_time);
+        let (mut is_idle, mut raised_lanes) = (false, ReplicaSet::default());
+        for batch in batches {
+            for control in &batch.controls {
+                let Control::ClockReadings(readings) = control else { continue };
+                let carrier = batch.id.lane.into();
+                let mut selected: Vec<_> =
+                    readings.iter().filter(|reading| self.is_new(reading, None)).collect();
+                if selected.len() >= committee.get_threshold(Threshold::Idleness) {
+                    is_idle |= self.apply_readings(
+                        committee,
+                        ledger_time,
+                        carrier,
+                        &selected,
+                        Micros::MAX,
+                    );
+                } else if let Some(max_time) = lag_target {
+                    let is_needed = |reading: &&Signed<ClockReading>| {
+                        self.is_new(reading, lag_target)
+                            && self.is_lane_lagging(reading.signer, lag_target)
+                            && !raised_lanes.contains(reading.signer)
+                    };
+                    selected = readings.iter().filter(is_needed).collect();
+                    if !selected.is_empty()
+                        && self.apply_readings(committee, ledger_time, carrier, &selected, max_time)
+                    {
+                        selected.iter().for_each(|reading| _ = raised_lanes.insert(reading.signer));
+                    }
+                }
+            }
+        }
+        is_idle
     }
 
     /// Records the batches of a block, and returns its time. `previous` is its parent's ledger time.
@@ -183,15 +248,7 @@ impl LaneClocks {
                 || self.has_terminal_near(first_time);
             return if is_confirmed { first_time } else { 0 }.into();
         }
-        let mut has_readings = false;
-        for batch in batches {
-            for control in &batch.controls {
-                if let Control::ClockReadings(readings) = control {
-                    has_readings |=
-                        self.apply_readings(committee, previous, batch.id.lane.into(), readings);
-                }
-            }
-        }
+        let has_readings = self.record_readings(committee, rules_version, previous, batches);
         let trusted: Vec<_> = (self.0.iter())
             .map(|lane| if self.is_trusted(lane, previous) { lane.timestamp } else { 0 })
             .collect();

@@ -136,6 +136,26 @@ fn only_valid_readings_of_the_latest_batches_advance_ledger_time() {
     assert_eq!(lanes.carry_readings(1, &later_readings), 0);
 }
 
+/// Lanes 0 to 9 are down, and lanes 10 to 15 execute batches that have queued for 8 s.
+#[test]
+fn readings_of_queued_lanes_advance_ledger_time_to_that_of_the_other_lanes() {
+    for (reading_lead_us, expected_step) in [(9 * SECOND, 8 * SECOND), (50 * SECOND, 9 * SECOND)] {
+        let mut lanes = Lanes::new();
+        let readings = &lanes.sign_readings(START_TIME + reading_lead_us)[..6];
+        assert_eq!(lanes.carry_readings(0, readings), 0, "no lane lags yet");
+        let get_timestamp = |lane| match lane {
+            ..BYZANTINE_COUNT => START_TIME,
+            BYZANTINE_COUNT..16 => START_TIME + SECOND,
+            _ => START_TIME + 10 * SECOND,
+        };
+        lanes.run_block(get_timestamp, None);
+        let mut forged = readings.to_vec();
+        forged[5].value.timestamp += 1;
+        assert_eq!(lanes.carry_readings(1, &forged), 0);
+        assert_eq!(lanes.carry_readings(0, readings), expected_step);
+    }
+}
+
 /// A leader chooses the first cut. With 16 of 31 lanes in it, the median is their lowest timestamp.
 #[test]
 fn one_early_timestamp_in_the_first_block_does_not_stop_a_new_cluster() {

@@ -42,10 +42,10 @@ pub enum Control {
     Report(Signed<Report>),
 }
 
-/// An idle member's clock. It counts like the timestamp of a batch of its lane.
+/// The clock of a member that is idle or whose lane lags. It counts like the timestamp of a batch of its lane.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct ClockReading {
-    /// Of the lane's latest executed batch. The next batch ends the reading's validity.
+    /// Of the lane's latest executed batch. The next batch ends the reading's validity, unless the lane lags.
     pub batch_timestamp: Micros,
     pub timestamp: Micros,
 }

@@ -3,7 +3,10 @@
 use std::ops::Range;
 
 use wulan_lab::scenario::{FaultKind, Rate};
-use wulan_lab::simulation::{DisruptionKind, NEVER, Plan, RunOutcome, Traffic, run_plan};
+use wulan_lab::simulation::{
+    DisruptionKind, NEVER, Plan, RunOutcome, Traffic, run_plan, run_scripted_plan,
+};
+use wulan_replica::PeerMessage;
 use wulan_types::{Micros, Policy, ProtocolKind, SECOND};
 
 use crate::support::{add_disruption, create_fault, create_partition, create_plan, run_scripted};
@@ -190,4 +193,23 @@ fn create_wrong_start_plan(replica_count: usize, wrong_count: u16, offset: Micro
     plan.parameters.rules_version = Some(4);
     shift_clocks(&mut plan, wrong_count, 0..3 * SECOND, offset);
     plan
+}
+
+/// The stopped lane and the queued one are half of the lanes, and votes overtake the queue.
+#[test]
+fn queued_lane_beside_a_stopped_member_does_not_hold_ledger_time_back() {
+    let mut plan = create_phased_plan(4, &[(10 * SECOND, 50.0)]);
+    add_disruption(&mut plan, 0..NEVER, create_fault(FaultKind::Crash, &[3]));
+    let mut max_lag = 0;
+    let outcome = run_scripted_plan(&plan, |transit| {
+        if matches!(&transit.message, PeerMessage::Batch(batch) if batch.id.lane == 2) {
+            transit.delay = Some(transit.time.min((12 * SECOND).saturating_sub(transit.time)));
+        }
+        if (transit.from, transit.to) == (0, 1) && transit.time < 10 * SECOND {
+            let ledger_time = (transit.get_status)(0).unwrap().ledger_time;
+            max_lag = max_lag.max(transit.unix_time - ledger_time);
+        }
+    });
+    assert!(outcome.summary.check.passed, "{:?}", outcome.summary.check.violations);
+    assert!(max_lag < 3 * SECOND / 2, "max_lag: {max_lag}");
 }

@@ -1,0 +1,24 @@
+# B209: queued lanes hold ledger time back, and other banks' requests are refused
+
+**Found by** a model that tested the core and had not written it.
+
+**Symptom.** One of four members was stopped, and another sent a burst over a narrow uplink. Ledger time fell 4 to 11 s behind, and up to 87% of the other
+banks' transfers and freezes were refused as `busy` or `too_early`. Two such bursts had the same effect without any fault.
+
+**Cause.** Ledger time is the median of the lanes' executed timestamps, and a lane's heartbeats queue behind its requests while votes overtake them.
+Rules version 3 back-dates the receipts instead. Version 4 refuses a request that is over 2 s ahead of ledger time ([B115](bug-b115-idle-backdating.md)).
+
+**Fix.** In rules version 4, a replica whose lane holds ledger time back sends clock readings, which overtake its batches as votes do. They needed a rule of their own:
+
+| Rule for idle readings | Why it does not suffice | Rule for a lagging lane |
+|---|---|---|
+| f + 1 must be new | Ten stopped and six queued lanes hold the median of 31 | One counts, while f + 1 lanes are over 0.5 s ahead of it and of ledger time. It is verified at most once in a block. |
+| The lane's next batch voids it | The queued batches keep executing | It outlasts them, but raises the lane only to the time of f + 1 lanes |
+
+Raising ledger time to that of f + 1 lanes without readings would let 11 fast clocks move it. Dropping the limit of 2 s would keep the back-dating.
+
+**Cost.** A liar can keep a reading of a clock that was ahead, and use it for up to 60 s after the correction, if f + 1 lanes are ahead then.
+Only batches with requests carry readings, so ledger time can still lag while no request arrives. A cluster under rules version 3 keeps the bug.
+
+**Tests.** `queued_lane_beside_a_stopped_member_does_not_hold_ledger_time_back` measured a lag of 5.2 s without the new rule.
+`readings_of_queued_lanes_advance_ledger_time_to_that_of_the_other_lanes` covers the rule with 31 lanes.
