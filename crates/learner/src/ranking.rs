@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
     Alarm, DecisionInput, Epoch, EpochConfiguration, LeaderDelay, LeaderFailure, Reason, ReplicaId,
-    get_fault_bound, get_quorum,
+    RulesVersion, get_fault_bound, get_quorum,
 };
 
 use crate::arm::Arm;
@@ -375,6 +375,7 @@ impl Ranking<'_> {
     /// first quorum is shuffled, so that neither colluders nor one site follow each other as leaders.
     pub fn sample_leader_order(
         &self,
+        rules_version: RulesVersion,
         leader: ReplicaId,
         random: &mut Random,
     ) -> (Vec<ReplicaId>, u16) {
@@ -387,6 +388,9 @@ impl Ranking<'_> {
                 order.swap(index, 1 + random.sample_index(index));
             }
         }
-        (order, good_count.max(quorum) as u16)
+        // A chained commit needs two consecutive leaders among any quorum, and half of a quorum of
+        // 3f + 3 members can be down.
+        let min_count = if rules_version >= 4 { 2 * (order.len() - quorum) + 1 } else { 0 };
+        (order, good_count.max(quorum).max(min_count) as u16)
     }
 }

@@ -123,3 +123,25 @@ fn batches_stay_servable_until_their_block_is_certified() {
     add_disruption(&mut plan, SECOND..NEVER, create_fault(FaultKind::Crash, &[0]));
     run_checked(&plan);
 }
+
+/// The two members that return are not trusted, and two of the others stop instead. A rotation of
+/// four would have no consecutive leaders that run, for one of the pairs.
+#[test]
+fn hotstuff2_commits_with_any_quorum_of_six_members() {
+    for second_member in 1..4 {
+        let mut plan = create_plan(6, Policy::Fixed(ProtocolKind::HotStuff2), 9 * SECOND);
+        plan.scenario.phases[0].rate = Rate::Constant(20.0);
+        add_disruption(&mut plan, 0..3 * SECOND, create_fault(FaultKind::Crash, &[4, 5]));
+        let crash = create_fault(FaultKind::Crash, &[0, second_member]);
+        add_disruption(&mut plan, 3 * SECOND..9 * SECOND, crash);
+        let mut has_resumed = false;
+        let outcome = run_scripted_plan(&plan, |transit| {
+            has_resumed |= (7 * SECOND..9 * SECOND).contains(&transit.time)
+                && matches!(transit.message, PeerMessage::HeaderSignature(_))
+                && (transit.get_status)(transit.from)
+                    .is_some_and(|status| status.ledger_time + SECOND > transit.unix_time);
+        });
+        assert!(outcome.summary.check.passed, "{:?}", outcome.summary.check.violations);
+        assert!(has_resumed, "stalled without members 0 and {second_member}");
+    }
+}
