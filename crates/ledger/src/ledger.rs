@@ -20,7 +20,7 @@ use crate::{BalanceCheckpoint, CommittedView};
 /// Few enough requests that their state stays in the first-level cache.
 const PREFETCH_LENGTH: usize = 64;
 /// How long before its creation a request may execute: 1 s for its clock, and 1 s for ledger time's lag.
-const MAX_BACKDATING: Micros = 2 * wulan_types::SECOND;
+pub const MAX_BACKDATING: Micros = 2 * wulan_types::SECOND;
 
 /// The result of one block.
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -25,7 +25,7 @@ mod state;
 pub use checkpoint::{BalanceCheckpoint, CheckpointKey};
 pub use committed::CommittedView;
 pub use execution_pages::ExecutionPages;
-pub use ledger::{Admission, BlockExecution, Ledger};
+pub use ledger::{Admission, BlockExecution, Ledger, MAX_BACKDATING};
 pub use members::{MAX_ADDRESS_CHANGES, MemberRecord};
 pub use operations::{MAX_ENROLLED_KEYS, MAX_OPENED_ACCOUNTS};
 pub use references::{

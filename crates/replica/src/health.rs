@@ -21,6 +21,10 @@ const MAX_SILENCE: Micros = 2 * SECOND;
 /// Two seconds at the shortest block interval.
 const MAX_LAG_BLOCKS: Height = 1_000;
 
+/// A median clock that is `MAX_BACKDATING` slow gets requests refused. This limit still exceeds the
+/// permitted error of 1 s by the link's delay, which a measured offset includes.
+const MAX_SKEW: Micros = wulan_ledger::MAX_BACKDATING * 3 / 4;
+
 /// What the monitor reads of the other parts of a replica.
 pub(crate) struct HealthInputs<'a> {
     pub context: &'a Context,
@@ -212,7 +216,10 @@ impl HealthMonitor {
         let is_lagging = lag_blocks > MAX_LAG_BLOCKS
             || (lag_blocks > 0 && certified_at > member.height_raised_at + STALL_TIMEOUT);
         // Half of the error at which its clock, once it is the median, makes requests too early.
-        let max_skew = inputs.context.genesis.parameters.validity_before_us / 2;
+        let mut max_skew = inputs.context.genesis.parameters.validity_before_us / 2;
+        if inputs.state.configuration.rules_version >= 4 {
+            max_skew = max_skew.min(MAX_SKEW);
+        }
         let is_skewed = clock_offset_us.is_some_and(|offset| offset.unsigned_abs() > max_skew);
         let custody = &inputs.state.custody;
         let lacks_payloads = claim.lacks_history

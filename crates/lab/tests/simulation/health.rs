@@ -53,8 +53,16 @@ fn check_status(
 
 #[test]
 fn cluster_without_faults_is_ready_with_its_whole_margin() {
-    for status in collect_statuses(&create_faulty_plan([create_skew(3, -2)]), |_| {}) {
+    for status in collect_statuses(&create_faulty_plan([create_skew(3, -1)]), |_| {}) {
         check_status(&status, None, 1, [Healthy; 4]);
+    }
+}
+
+/// With another member stopped, it would be the median, and new requests would be refused.
+#[test]
+fn clock_that_is_two_seconds_slow_uses_up_the_margin() {
+    for status in collect_statuses(&create_faulty_plan([create_skew(3, -2)]), |_| {}) {
+        check_status(&status, None, 0, [Healthy, Healthy, Healthy, ClockSkewed]);
     }
 }
 

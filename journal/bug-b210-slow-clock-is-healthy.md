@@ -1,0 +1,16 @@
+# B210: a clock that can stop payments counts as healthy
+
+**Found by** a model that tested the core and had not written it.
+
+**Symptom.** One of four clocks was 4.5 s slow, and the fault margin was 1. When another member stopped for maintenance, every new transfer was refused as `busy`.
+
+**Cause.** The stopped lane and the slow one are half of the lanes, so the slow clock is the median. Rules version 4 refuses a request that is over 2 s ahead
+of ledger time ([B115](bug-b115-idle-backdating.md)), but the limit of 5 s for a member's clock still came from the earlier 10 s.
+
+**Fix.** Under rules version 4, a member is `clock_skewed` from 1.5 s, so the margin forbids that maintenance. An operator who stops a member anyway
+sees a margin of −1 and the skewed member. The replicas stay ready then, since they still answer queries and retries.
+
+**Cost.** A clock that is 1.5 to 5 s off lowers the margin, also if it is fast. The manual requires 1 s.
+
+**Tests.** `clock_that_is_two_seconds_slow_uses_up_the_margin` has the plan with which `cluster_without_faults_is_ready_with_its_whole_margin` used to expect
+the whole margin. That one now has a clock that is 1 s slow.
