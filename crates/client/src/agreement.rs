@@ -172,10 +172,10 @@ impl<'a> ReplicaPoll<'a> {
         results.filter_map(|(_, result)| result.as_ref().ok()).collect()
     }
 
-    /// Lists the answers of all but the home replica.
-    pub(crate) fn list_peer_answers(&self) -> impl Iterator<Item = (ReplicaId, &QueryAnswer)> {
-        (self.results.iter().filter(|&(&id, _)| id != self.home_replica))
-            .filter_map(|(&id, result)| Some((id, result.as_ref().ok()?)))
+    /// Lists the results of all but the home replica.
+    pub(crate) fn list_peer_results(&self) -> impl Iterator<Item = (ReplicaId, &QueryResult)> {
+        let results = self.results.iter().map(|(&id, result)| (id, result));
+        results.filter(|&(id, _)| id != self.home_replica)
     }
 
     pub(crate) fn get_home_result(&self) -> Option<&QueryResult> {

@@ -33,6 +33,11 @@ fn get_rows_before(page: &Page, end: EntryPosition) -> &[StatementRow] {
     &page.rows[..page.rows.partition_point(|row| row.position < end)]
 }
 
+fn truncate_page(page: &mut Page, end: EntryPosition) {
+    page.next = page.next.min(end);
+    page.rows.truncate(get_rows_before(page, page.next).len());
+}
+
 /// Returns the longest prefix that `threshold` of `pages` share. Correct replicas end their pages
 /// at different positions.
 fn find_common_prefix(pages: &[&Page], threshold: usize) -> Option<Page> {
@@ -282,7 +287,7 @@ impl Client {
     }
 
     /// Returns a prefix of the home replica's page of pruned blocks that lacks no row of another
-    /// archive in `poll`, or else the first row that it lacks.
+    /// replica in `poll`, or else the first row that it lacks.
     async fn compare_archives(
         &self,
         scope: PageScope,
@@ -294,20 +299,25 @@ impl Client {
             _ if poll.may_agree_later() => return Err(ClientError::Refused(Refusal::NotReady)),
             _ => return Err(ClientError::Refused(Refusal::TooOld)),
         };
-        let get_page = |(replica, answer): (ReplicaId, &QueryAnswer)| match answer {
-            QueryAnswer::Page(page) if has_progress(page, start) => Some((replica, page.clone())),
-            _ => None,
-        };
-        let other_pages = Vec::from_iter(poll.list_peer_answers().filter_map(get_page));
+        let (mut other_pages, mut pruned_replicas) = (Vec::new(), Vec::new());
+        for (replica, result) in poll.list_peer_results() {
+            match result {
+                Ok(QueryAnswer::Page(page)) if has_progress(page, start) => {
+                    other_pages.push((replica, page.clone()))
+                }
+                Err(ClientError::Refused(Refusal::TooOld)) => pruned_replicas.push(replica),
+                _ => {}
+            }
+        }
         drop(poll);
-        let mut page = self.limit_to_pruned_blocks(scope, start, home_page).await;
+        let page = self.limit_to_absent_blocks(&pruned_replicas, start, home_page).await?;
+        let mut page = self.limit_to_pruned_blocks(scope, start, page).await;
         let comparisons =
             other_pages.iter().map(|(replica, other)| self.compare_pages(&page, *replica, other));
         let first_difference = (try_join_all(comparisons).await?.into_iter().flatten())
             .min_by_key(|&(end, omitted_row)| (end, omitted_row.is_none()));
         if let Some((end, omitted_row)) = first_difference {
-            page.next = page.next.min(end);
-            page.rows.truncate(get_rows_before(&page, page.next).len());
+            truncate_page(&mut page, end);
             if let Some(row) = omitted_row.filter(|_| page.rows.is_empty()) {
                 page.rows.push(row.clone());
                 page.next.index += 1;
@@ -329,16 +339,43 @@ impl Client {
             return Ok(Some((other.next, None)));
         };
         let query = QueryKind::RowReceipt { position: row.position };
+        let is_proven = matches!(
+            self.query_peer(replica, query).await?,
+            Some(QueryAnswer::Receipt(receipt)) if is_receipt_of_row(&receipt, row)
+        );
+        Ok(is_proven.then_some((row.position, Some(row))))
+    }
+
+    /// Ends the home replica's `page` before the first block that one of `replicas` stores. They
+    /// lack the block at `start`, and so have no page that could contradict it.
+    async fn limit_to_absent_blocks(
+        &self,
+        replicas: &[ReplicaId],
+        start: EntryPosition,
+        mut page: Page,
+    ) -> Result<Page, ClientError> {
+        let query = QueryKind::NextStoredBlock { height: start.height.max(1) };
+        let answers = replicas.iter().map(|&replica| self.query_peer(replica, query.clone()));
+        for answer in try_join_all(answers).await? {
+            if let Some(QueryAnswer::Page(stored)) = answer {
+                truncate_page(&mut page, stored.next);
+            }
+        }
+        Ok(page)
+    }
+
+    /// Returns `None` if `replica` refuses for good, or is busy or unreachable for a query timeout.
+    async fn query_peer(
+        &self,
+        replica: ReplicaId,
+        query: QueryKind,
+    ) -> Result<Option<QueryAnswer>, ClientError> {
         let (deadline, mut backoff) = (Instant::now() + self.get_query_timeout(), FIRST_BACKOFF);
         loop {
             match self.send_query_to(query.clone(), Some(replica)).await {
-                Ok(QueryAnswer::Receipt(receipt)) if is_receipt_of_row(&receipt, row) => {
-                    return Ok(Some((row.position, Some(row))));
-                }
                 Err(error @ ClientError::Signer(_)) => return Err(error),
-                // A correct replica may be busy or restarting.
                 Err(error) if error.is_transient() && Instant::now() < deadline => {}
-                _ => return Ok(None),
+                result => return Ok(result.ok()),
             }
             sleep(backoff).await;
             backoff = (2 * backoff).min(MAX_BACKOFF);
@@ -357,9 +394,8 @@ impl Client {
         let mut last_height = page.next.height - Height::from(page.next.index == 0);
         while last_height > first_height && !self.is_block_pruned(scope, last_height).await {
             last_height = first_height.midpoint(last_height);
-            page.next = EntryPosition { height: last_height + 1, index: 0 };
+            truncate_page(&mut page, EntryPosition { height: last_height + 1, index: 0 });
         }
-        page.rows.truncate(get_rows_before(&page, page.next).len());
         Page { is_complete: false, ..page }
     }
 

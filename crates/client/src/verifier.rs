@@ -128,6 +128,9 @@ impl Verifier {
             (QueryKind::RowReceipt { position }, QueryAnswer::Receipt(receipt)) => {
                 receipt.get_position() == *position && self.verify_receipt(receipt)
             }
+            (QueryKind::NextStoredBlock { height }, QueryAnswer::Page(page)) => {
+                page.rows.is_empty() && page.next.index == 0 && page.next.height > *height
+            }
             (QueryKind::Currency, QueryAnswer::Currency(signed)) => signed
                 .as_ref()
                 .is_none_or(|signed| signed.signer == replica && self.verify_signed(signed)),

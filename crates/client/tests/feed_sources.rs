@@ -124,6 +124,34 @@ async fn a_client_of_an_unknown_bank_trusts_only_the_archive_of_the_feeds_bank()
     }
 }
 
+/// The home replica denies every row before block 200, which all replicas retain.
+#[tokio::test]
+async fn the_home_archive_cannot_skip_blocks_that_follow_another_replicas_oldest_one() {
+    for (holders, stored_heights) in [(&[2, 3][..], 80..200), (&[3], 80..200), (&[2, 3], 80..90)] {
+        let keys = start_refusing_servers(move |keyring, kind| {
+            let is_stored = |height: &Height| {
+                *height >= 200
+                    || (holders.contains(&keyring.own_id) && stored_heights.contains(height))
+            };
+            match kind {
+                QueryKind::NextStoredBlock { height } => {
+                    Ok(create_empty_page((height + 1..).find(is_stored).unwrap()))
+                }
+                QueryKind::Feed { start, .. } if is_stored(&start.height) => Ok(create_page(start)),
+                QueryKind::Feed { start, .. } if (keyring.own_id, start.height) == (0, 1) => {
+                    Ok(create_empty_page(200))
+                }
+                _ => Err(Refusal::TooOld),
+            }
+        })
+        .await;
+        let client = create_client(&keys, TIMEOUT);
+        let page = client.read_page(PageScope::Bank(0), create_position(1), 1).await.unwrap();
+        let first_position = page.rows.first().map_or(page.next, |row| row.position);
+        assert_eq!(first_position, create_position(80), "{holders:?}");
+    }
+}
+
 #[tokio::test]
 async fn a_block_is_not_too_old_while_enough_holders_may_return() {
     let [pruned, held, restarting] = [Err(Refusal::TooOld), Ok(()), Err(Refusal::NotReady)];

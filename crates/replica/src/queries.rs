@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 
 use wulan_types::{
     Absence, Access, Block, CertifiedBlock, ClosedDay, Digest, EntryPosition, Height, Keyring,
-    LEGACY_UNDISCLOSED_POSITION, Micros, PageScope, QueryAnswer, Receipt, Refusal, ReplicaId,
+    LEGACY_UNDISCLOSED_POSITION, Micros, Page, PageScope, QueryAnswer, Receipt, Refusal, ReplicaId,
     RequestId, RequestSearch, ServerMessage, Store,
 };
 
@@ -66,6 +66,7 @@ pub(crate) enum ReadKind {
         access: Access,
         position: EntryPosition,
     },
+    NextStoredBlock(Height),
     /// A lookup whose receipt is disclosed only if it moved money in an account of `access`.
     Filtered {
         access: Access,
@@ -112,6 +113,14 @@ pub(crate) fn find_execution_index(block: &Block, id: &RequestId) -> Option<u32>
 
 pub(crate) fn find_receipt(block: &CertifiedBlock, id: &RequestId) -> Option<Box<Receipt>> {
     block.create_receipt(find_execution_index(&block.block, id)?).map(Box::new)
+}
+
+/// Returns the first height above `height` that is neither pruned nor missing, or `None` while the
+/// archive is being listed.
+fn find_next_stored(store: &dyn Store, height: Height) -> Option<Height> {
+    let height = height.saturating_add(1).max(store.get_oldest_height());
+    let gap = store.list_absent_heights()?.into_iter().find(|gap| gap.contains(&height));
+    Some(gap.map_or(height, |gap| gap.end() + 1))
 }
 
 impl Read {
@@ -208,6 +217,13 @@ impl Read {
                         .map_or(refusal, create_answer)
                 })
             }
+            ReadKind::NextStoredBlock(height) => Some(match find_next_stored(store, height) {
+                Some(height) => {
+                    let next = EntryPosition { height, index: 0 };
+                    create_answer(QueryAnswer::Page(Page { next, ..Page::default() }))
+                }
+                None => ServerMessage::Refusal { digest, reason: Refusal::Busy },
+            }),
             ReadKind::Filtered { access, lookup } => {
                 Some(match (Self { kind: *lookup, ..self }).run_read(store, keyring) {
                     Ok(ServerMessage::Answer { answer: QueryAnswer::Receipt(receipt), .. })

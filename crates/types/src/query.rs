@@ -79,6 +79,9 @@ pub enum QueryKind {
     RowReceipt { position: EntryPosition },
     /// Like `ReferenceStatuses`, with the recorded rejection of each transfer's reference.
     TransactionStatuses { transfers: Vec<ReferencedTransfer> },
+    /// An empty page whose `next` is the first block above `height` that the replica has neither
+    /// pruned nor missed. Any key may ask.
+    NextStoredBlock { height: Height },
 }
 
 /// The signed part of a query.

@@ -148,6 +148,14 @@ fn audit_detects_altered_bytes_with_valid_checksums_and_statements_report_prunin
     });
     let answer = read_row_receipt(path, 1, position).unwrap();
     assert!(matches!(answer, QueryAnswer::Receipt(archived) if archived.proof == receipt.proof));
+    for bank in [0, 1] {
+        // After a failover, the answer is another replica's.
+        wait_until("only the replica with an archive stores block 2", || {
+            let query = QueryKind::NextStoredBlock { height: 1 };
+            let result = Payer::new(path, bank, "terminal.key").send_query(query);
+            matches!(result, Ok(QueryAnswer::Page(page)) if (page.next.height == 2) == (bank == 0))
+        });
+    }
     // One archive serves pages, but a certificate needs two replicas.
     assert_eq!(run_wulan(path, "statement 0-1 --day 1", 4)["code"], "too_old");
     let verify = "verify-statement day.csv --archive-directory bank-0/archive";

@@ -81,6 +81,7 @@ impl Gateway {
             | ReadKind::Page { .. }
             | ReadKind::Receipts { .. }
             | ReadKind::RowReceipt { .. }
+            | ReadKind::NextStoredBlock(_)
             | ReadKind::ClosedDay(_)
             | ReadKind::Summary(_)
             | ReadKind::References(_)
@@ -148,6 +149,7 @@ impl Gateway {
                 Err(Refusal::Undecided)
             }
             QueryKind::RowReceipt { position } => Ok(ReadKind::RowReceipt { access, position }),
+            QueryKind::NextStoredBlock { height } => Ok(ReadKind::NextStoredBlock(height)),
             QueryKind::Statement { account, start, row_limit }
                 if access.can_read_account(account) =>
             {
