@@ -1,6 +1,7 @@
 # B194: the home replica falsifies the net positions of a pruned block
 
-**Found by** the model that wrote the second fix of [B173](bug-b173-net-positions.md), which recorded it as a cost.
+**Found by** the model that wrote the second fix of [B173](bug-b173-net-positions.md), which recorded it as a cost. A model that tested the clients
+showed it too, with another bank's replica as the default home of a key that the genesis lacks.
 
 **Symptom.** Once f + 1 replicas had pruned a block, `net-positions --height` printed whatever the home replica said, with exit code 0. It did so even
 if another archive gave different positions.
