@@ -170,10 +170,10 @@ impl Archive {
     /// Makes custody check all payloads, and then records `payload_bytes` in the marker.
     fn invalidate_payloads(&self, payload_bytes: u64) {
         tracing::warn!("the archive may lack some of its writes, so all payloads are checked");
-        self.manifest.stage_change(|manifest| manifest.complete_heights = Default::default());
-        self.payloads.add_incomplete_heights(1..=self.history.get_coverage().latest_height.max(1));
+        let heights = 1..=self.history.get_coverage().latest_height.max(1);
+        self.payloads.add_incomplete_heights(heights.clone());
         // With a full disk or a read-only archive the marker stays, so the next start checks again.
-        if self.manifest.save_change(|_| Ok(()), |_| Ok(())).is_ok() {
+        if self.manifest.record_payload_loss(heights).is_ok() {
             self.opener.directory.write_marker(payload_bytes).ok();
         }
     }

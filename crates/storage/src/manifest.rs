@@ -84,6 +84,9 @@ pub(crate) struct Manifest {
     pub max_copied_heights: [Height; 2],
     /// Lower heights were pruned regardless of `pruning_limit`, for example into an archive.
     pub unannounced_height: Height,
+    /// Spans the heights that may have lost payloads, until custody has checked them. The own acks
+    /// may still cover them.
+    pub unchecked_heights: Option<RangeInclusive<Height>>,
 }
 
 fn get_manifest_path(root: &Path) -> PathBuf {
@@ -228,6 +231,15 @@ impl ManifestFile {
         let mut manifest = self.manifest.lock();
         let previous_height = std::mem::replace(get_field(&mut manifest), height);
         if height < previous_height { manifest.save_file(&self.root) } else { Ok(()) }
+    }
+
+    /// Makes custody check the payloads at `heights` after each start, until they are complete again.
+    pub fn record_payload_loss(&self, heights: RangeInclusive<Height>) -> io::Result<()> {
+        let (mut manifest, (first, last)) = (self.manifest.lock(), heights.into_inner());
+        manifest.complete_heights = manifest.complete_heights.map(|height| height.min(first - 1));
+        let known = manifest.unchecked_heights.take().unwrap_or(first..=last);
+        manifest.unchecked_heights = Some(first.min(*known.start())..=last.max(*known.end()));
+        manifest.save_file(&self.root)
     }
 
     /// Like [`Self::set_height`] for each of `heights`, with at most one write.

@@ -123,6 +123,9 @@ impl Storage {
         let checkpoints = CheckpointFiles::new(&layout.root);
         let archive_directory = config.archive_directory.as_deref().map(ArchiveDirectory::new);
         let payloads = Arc::new(PayloadFiles::new(layout.clone(), archive_directory.clone()));
+        if let Some(heights) = &stored.unchecked_heights {
+            payloads.add_incomplete_heights(heights.clone());
+        }
         let archive = archive_directory.map(|directory| {
             let start_height = config.archive_start_height;
             Archive::new(
@@ -259,11 +262,8 @@ impl Storage {
             let record_loss = || {
                 let (_guard, heights) =
                     (self.complete_heights_lock.lock(), get_bucket_heights(bucket));
-                // Custody may take the heights at once, so this does not rely on their presence.
-                let complete_heights =
-                    self.get_complete_heights().map(|height| height.min(heights.start() - 1));
-                self.payloads.add_incomplete_heights(heights);
-                self.store_complete_heights(complete_heights)
+                self.payloads.add_incomplete_heights(heights.clone());
+                self.manifest.record_payload_loss(heights)
             };
             Ok(self.history.check_files(bucket)
                 | self.payloads.check_live_file(bucket, get_oldest_height, record_loss)?)
@@ -388,6 +388,10 @@ impl Store for Storage {
             }
         });
         let _guard = self.complete_heights_lock.lock();
+        self.manifest.stage_change(|manifest| {
+            let has_taken_all = self.payloads.get_first_incomplete_height().is_none();
+            manifest.unchecked_heights.take_if(|run| has_taken_all && *run.end() <= heights[0]);
+        });
         self.store_complete_heights(heights)
     }
 

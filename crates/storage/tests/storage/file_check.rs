@@ -145,3 +145,31 @@ fn a_deleted_segment_after_the_latest_snapshot_makes_its_blocks_damaged() {
     fs::remove_file(&find_files(directory.path(), "log")[1]).unwrap();
     wait_until(|| get_health(&harness).damaged_height_count > 0);
 }
+
+#[test]
+fn each_start_reports_lost_payloads_until_their_heights_are_complete() {
+    for is_archived in [false, true] {
+        let [directory, archive] = [(); 2].map(|()| tempdir().unwrap());
+        let chain = Chain::create_partial(400);
+        let config = if is_archived {
+            create_archiving_config(archive.path())
+        } else {
+            create_config(65536)
+        };
+        let mut harness = Harness::open(directory.path(), &config);
+        append_blocks(&mut harness, &chain, 1..=800);
+        assert!(!is_archived || wait_for_pruning(&harness) > 256);
+        add_payloads(&harness, &chain, 100);
+        let root = if is_archived { archive.path() } else { directory.path() };
+        fs::remove_file(&find_files(root, "payloads")[0]).unwrap();
+        for complete_height in [99, 800] {
+            wait_for_incomplete_height(&harness, 100);
+            harness.store.set_complete_heights([complete_height; 3]).unwrap();
+            // This saves the manifest.
+            harness.commit_snapshot(1_000 + complete_height);
+            drop(harness);
+            harness = Harness::open(directory.path(), &config);
+        }
+        assert_eq!(harness.store.take_incomplete_heights(), []);
+    }
+}
