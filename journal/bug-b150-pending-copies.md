@@ -17,6 +17,8 @@ f + 1 count until they have tried to copy, and a liar can repeat that. Between s
 regardless of the limit: by an earlier release, or into an archive. The claims carry that height, and the side that lacks the copies counts at least once for each such member.
 After an upgrade, a liar can thus make more than one count until the others have tried to copy, and repeat that until they have pruned those blocks.
 The exemption remains for blocks that all but f members had released before one of them extended its retention.
+Letting that member announce the extension was considered. Its claim would equal that of a liar, who could then make f + 1 members count in any cluster that prunes, for as long as it repeats the claim.
+`retention_tests::blocks_that_an_extended_retention_regains_count_in_full` is expected to fail.
 
 **Tests.** `test_margin_counts_unannounced_pruning_between_similar_retentions`, `retention_tests::unannounced_pruning_counts_in_full_between_similar_retentions`,
 `test_margin_waits_for_the_copies_of_what_was_pruned_early`, `retention_tests::pruning_before_the_copies_counts_as_faults_until_they_are_made`,

@@ -166,6 +166,18 @@ fn unannounced_pruning_counts_in_full_between_similar_retentions() {
     }
 }
 
+/// Member 3 had released the blocks too, and has extended its retention. A liar can make the same claim.
+#[test]
+#[should_panic(expected = "the margin ignores the missing copies")]
+fn blocks_that_an_extended_retention_regains_count_in_full() {
+    let mut fixture = create_early_pruning(6, 850);
+    assert_eq!(
+        count_early_pruning_faults(&mut fixture),
+        4,
+        "the margin ignores the missing copies"
+    );
+}
+
 #[test]
 fn claims_from_before_the_own_release_do_not_permit_pruning() {
     assert_eq!(Fixture::new(1).find_kept_height(0, 5 * SECOND), 1);
