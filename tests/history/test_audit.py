@@ -47,6 +47,26 @@ def test_older_copy_of_an_archive_passes_unless_it_replaces_the_archive(tmp_path
         assert [audit_directory(path).returncode for path in (archive, copy)] == [5, 5]
 
 
+def test_copy_of_an_archive_needs_no_block_below_its_start_height(tmp_path):
+    with Cluster(tmp_path, 4, "fixed:pbft:full") as cluster:
+        cluster.write_config(0, retention_bytes=RETENTION_BYTES)
+        cluster.start_replicas(cluster.members)
+        prune_segments(cluster)
+        cluster.stop_replicas([0])
+        audit = cluster.run_command(0, "audit")
+        start_height = json.loads(audit.stdout)["missing_heights"][0]["end"] + 1
+        cluster.write_config(0, archive_start_height=start_height, **ARCHIVE)
+        cluster.start_replicas([0])
+        prune_segments(cluster)
+        cluster.wait_for_full_margin()
+        cluster.stop_replicas(cluster.members, signal.SIGTERM)
+        copy = shutil.copytree(cluster.get_home(0) / "archive", tmp_path / "copy")
+        for height, expected in [(start_height, 0), (start_height - 1, 5)]:
+            cluster.write_config(0, archive_start_height=height, **ARCHIVE)
+            audit = cluster.run_command(0, "audit", "--archive-directory", copy)
+            assert audit.returncode == expected, audit.stdout
+
+
 def test_audit_reports_the_lost_copies_of_a_substitute(tmp_path):
     with Cluster(tmp_path, 7, "fixed:pbft:partial") as cluster:
         cluster.start_replicas(cluster.members)

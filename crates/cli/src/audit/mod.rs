@@ -101,7 +101,7 @@ struct AuditTotals {
     last_height: Height,
     first_missing_height: Option<Height>,
     missing_heights: Vec<RangeInclusive<Height>>,
-    /// The first block that the replica has archived and pruned since the audited copy was made.
+    /// The first pruned block that precedes the start of the audited copy, or follows its end.
     first_uncopied_height: Option<Height>,
     #[serde(flatten)]
     payloads: PayloadTotals,
@@ -142,8 +142,8 @@ struct Audit {
     decisions: DecisionAudit,
     /// The digest of the header at `totals.last_height`.
     last_digest: Digest,
-    /// Whether the archive is a copy, which the replica's own archive continues.
-    is_archive_copy: bool,
+    /// The `archive_start_height`, if the archive is a copy that the replica's own archive continues.
+    copy_start_height: Option<Height>,
     /// From the latest snapshot.
     substitute_copies: SubstituteCopies,
     totals: AuditTotals,
@@ -153,11 +153,13 @@ impl Audit {
     /// Records the heights between the last verified block and `next_height` as missing.
     fn skip_to(&mut self, reader: &HistoryReader, next_height: Height) {
         let (mut first_height, totals) = (self.totals.last_height + 1, &mut self.totals);
-        if self.is_archive_copy && first_height < next_height {
-            let uncopied_heights = reader.get_heights_pruned_after_archive();
-            if uncopied_heights.contains(&first_height) {
-                totals.first_uncopied_height.get_or_insert(first_height);
-                first_height = uncopied_heights.end;
+        if let Some(start_height) = self.copy_start_height {
+            let later_heights = reader.get_heights_pruned_after_archive();
+            for uncopied_heights in [1..start_height.min(later_heights.end), later_heights] {
+                if first_height < next_height && uncopied_heights.contains(&first_height) {
+                    totals.first_uncopied_height.get_or_insert(first_height);
+                    first_height = uncopied_heights.end;
+                }
             }
         }
         if first_height < next_height {
@@ -263,17 +265,18 @@ pub fn run_audit(arguments: AuditArguments, printer: Printer) -> Result<Exit> {
         totals: &'a AuditTotals,
     }
     let (genesis, history, mut reader) = arguments.open_history()?;
-    let mut is_archive_copy = false;
+    let mut copy_start_height = None;
     if let Some(directory) = &arguments.archive_directory {
         let (config, _) = Home::read_public_files(&arguments.home.home_directory)?;
         reader.isolate_archive(config.storage.archive_start_height);
-        is_archive_copy = (config.storage.archive_directory)
-            .is_some_and(|own| own.canonicalize().ok() != directory.canonicalize().ok());
+        copy_start_height = (config.storage.archive_directory)
+            .is_some_and(|own| own.canonicalize().ok() != directory.canonicalize().ok())
+            .then_some(config.storage.archive_start_height);
     }
     let mut audit = Audit {
         decisions: DecisionAudit::new(&genesis),
         last_digest: history.get_committee().cluster_id,
-        is_archive_copy,
+        copy_start_height,
         substitute_copies: SubstituteCopies::default(),
         totals: AuditTotals::default(),
         history,
@@ -312,7 +315,7 @@ pub fn run_audit(arguments: AuditArguments, printer: Printer) -> Result<Exit> {
         (Ok(()), None) if let Some(height) = totals.first_uncopied_height => (
             "passed",
             Exit::Success,
-            format!("the stored data matches its certificates; the copy of the archive is older than block {height}, so the replay of decisions resumed only at the next stored chain state"),
+            format!("the stored data matches its certificates; pruned blocks from {height} on precede archive_start_height or follow the end of this copy, so the replay of decisions resumed only at the next stored chain state"),
         ),
         (Ok(()), None) if legacy_count > 0 => (
             "passed",
