@@ -112,6 +112,8 @@ pub(crate) struct State {
     pub applied_proposals: Registry<Digest, ()>,
     /// The time of the latest write of each [`wulan_types::Setting`], by its digest.
     pub setting_times: Registry<Digest, WriteTime>,
+    /// Whether the genesis permits a history of rules versions 1 and 2, which recorded no such times.
+    pub may_have_unrecorded_writes: bool,
     /// An input of each block, and so in no snapshot. See [`crate::Ledger::set_active_keys`].
     pub active_keys: Vec<PublicKey>,
     /// Also an input. See [`crate::Ledger::set_committee`].
@@ -162,6 +164,7 @@ impl State {
             enrolment_times: Registry::default(),
             applied_proposals: Registry::default(),
             setting_times: Registry::default(),
+            may_have_unrecorded_writes: genesis.parameters.rules_version.is_none(),
             active_keys: genesis.members.iter().map(|member| member.signing_key).collect(),
             committee: genesis.create_committee(Arc::new(wulan_types::Ed25519)),
             closed_days: Registry::default(),

@@ -151,7 +151,7 @@ impl Fixture {
 
     pub fn run_consortium_action(&mut self, action: ConsortiumAction) -> Outcome {
         let proposal = ConsortiumProposal {
-            created_at: None,
+            created_at: Some(self.time),
             action,
             nonce: self.time,
             expires_at: Micros::MAX,

@@ -144,6 +144,34 @@ fn proposal_without_a_creation_time_undoes_none_that_has_one() {
     }
 }
 
+fn hold_proposal_across_an_upgrade(rules_version: RulesVersion) {
+    let mut fixture = Fixture::new();
+    let [reinstatement, suspension] = [false, true].map(|is_suspended| {
+        let action = ConsortiumAction::SetSuspended { bank: 0, is_suspended };
+        let proposal =
+            ConsortiumProposal { created_at: None, action, nonce: 0, expires_at: Micros::MAX };
+        fixture.approve_proposal(proposal, &[0, 1, 2].map(|bank| ("admin", bank, 0)))
+    });
+    fixture.ledger.set_rules_version(2);
+    assert_eq!(fixture.run_operation(ADMIN, suspension), Applied);
+    fixture.ledger =
+        restore_ledger(&fixture.cluster.genesis, encode_ledger(&fixture.ledger)).unwrap();
+    fixture.ledger.set_rules_version(rules_version);
+    assert_eq!(fixture.run_operation(ADMIN, reinstatement), Rejected(Superseded));
+}
+
+#[test]
+fn held_proposal_undoes_no_decision_of_an_earlier_release() {
+    hold_proposal_across_an_upgrade(4);
+}
+
+/// Known issue. The blocks of version 3 must replay unchanged.
+#[test]
+#[should_panic(expected = "left: Applied")]
+fn held_proposal_undoes_no_decision_before_rules_version_4() {
+    hold_proposal_across_an_upgrade(3);
+}
+
 #[test]
 fn proposal_with_a_future_creation_time_undoes_no_suspension() {
     let mut fixture = Fixture::new();
