@@ -193,6 +193,8 @@ pub enum UpgradeStatus {
         log_end: Tip,
         /// False if the log may lack blocks that the sender has signed.
         is_log_intact: bool,
+        /// True unless the sender cannot have voted for a successor of `log_end`.
+        has_open_votes: bool,
         ballot: Option<Ballot>,
     },
     Accepted(Tip),
@@ -204,6 +206,8 @@ pub struct Ballot {
     pub round: u32,
     pub vote: Tip,
     pub previous_vote: Tip,
+    /// The vote of round 0, if a quorum of logs had shown that no later block was committed.
+    pub final_vote: Option<Tip>,
 }
 
 /// A request for stored data. It gets exactly one response.

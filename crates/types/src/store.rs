@@ -44,6 +44,8 @@ pub enum UpgradeStep {
     },
     /// All blocks but the candidate and its ancestors are void.
     Accept,
+    /// The vote of round 0, after a quorum has reported no vote for a successor of the candidate.
+    VoteAsFinal,
 }
 
 impl Record {

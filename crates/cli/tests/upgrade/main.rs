@@ -75,6 +75,8 @@ test_each_sample!(
     a_member_that_returns_after_a_new_snapshot_catches_up,
     different_proposals_converge_in_a_later_round,
     a_long_run_of_blocks_in_a_single_log_is_verified_and_kept,
+    logs_without_open_votes_end_the_upgrade_while_a_member_is_silent,
+    the_upgrade_waits_for_a_silent_member_if_the_others_have_not_voted_since_a_rejoin,
     empty_disk_fetches_the_legacy_state_and_history,
     the_upgrade_waits_while_more_than_f_logs_are_lost,
     an_empty_disk_still_counts_as_a_lost_log_after_a_restart,
@@ -206,6 +208,14 @@ fn different_proposals_converge_in_a_later_round(sample: Sample) {
     check_history(&mut cluster, &old_blocks);
 }
 
+/// Returns the beginning of the record that a stable-leader protocol logged before its vote for `header`.
+fn create_vote_record(header: &BlockHeader) -> Record {
+    let (epoch, slot, digest) = (header.epoch, header.slot, Digest::default());
+    let kind = VoteKind::Proposal;
+    let vote = Vote { epoch, configuration_digest: digest, kind, view: 0, slot, digest };
+    Record::Consensus { epoch, payload: encode(&(0_u8, vote)) }
+}
+
 /// Rewrites the logs of all banks but 3, without a snapshot. Above `common_height`, only bank 0 keeps blocks
 /// and certificates, and only bank 1 keeps the full form of partial batches.
 fn rewrite_logs(
@@ -228,6 +238,7 @@ fn rewrite_logs(
             let holders = if is_certified { &mut logs[1..] } else { &mut logs[1..2] };
             holders.iter_mut().for_each(|log| log.push(Record::Batch(batch.clone())));
         }
+        logs.iter_mut().for_each(|log| log.push(create_vote_record(&block.header)));
         let (_, certificate) = disks[0].get_store().read_block(height).unwrap();
         let records = [Record::Block(block.clone()), Record::Certificate(certificate)];
         if is_certified {
@@ -241,6 +252,31 @@ fn rewrite_logs(
         cluster.wipe_disk(bank);
         cluster.append_records(bank, records);
     }
+}
+
+fn logs_without_open_votes_end_the_upgrade_while_a_member_is_silent(sample: Sample) {
+    let mut cluster = Cluster::extract_sample(sample);
+    let (old_history, banks) = (cluster.read_history(0), sample.list_banks_except(3));
+    let height = sample.certified_height;
+    rewrite_logs(&mut cluster, height, height, height);
+    cluster.start_replicas(&banks);
+    cluster.run_until_ready(&banks);
+    cluster.start_all();
+    check_history(&mut cluster, &old_history);
+}
+
+/// Each bank may have voted for the next block on the disk that it lost.
+fn the_upgrade_waits_for_a_silent_member_if_the_others_have_not_voted_since_a_rejoin(
+    sample: Sample,
+) {
+    let mut cluster = Cluster::extract_sample(sample);
+    let (height, banks) = (sample.certified_height, sample.list_banks_except(3));
+    rewrite_logs(&mut cluster, height, height, height);
+    for &bank in &banks {
+        cluster.append_records(bank, vec![Record::RejoinState { is_rejoining: false }]);
+    }
+    cluster.start_replicas(&banks);
+    cluster.assert_stalled(&banks, "set upgrade_absent_members = [3]");
 }
 
 /// The last 30 blocks include decisions and the version 2 sample's second key change.
@@ -452,7 +488,8 @@ fn copy_of_another_members_version_1_directory_stops_the_replica() {
     cluster.start_all();
 }
 
-/// Known issue. The silent member may hold the only copy of a block with a receipt.
+/// Known issue. The others have voted above their last block, so the silent member may hold
+/// the only copy of a block with a receipt.
 #[test]
 #[should_panic(expected = "members [0] have not reported their logs")]
 fn the_upgrade_ends_without_an_operator_while_one_member_is_silent() {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use wulan_ledger::StoredReferences;
 use wulan_types::{Batch, Block, Micros, Record, SnapshotCertificate, Store};
 
+use super::upgrade::LoggedVotes;
 use crate::executor::Executor;
 use crate::snapshot_chunks::{LoadError, load_snapshot};
 use crate::{Action, Event, Replica, Setup};
@@ -18,6 +19,7 @@ pub struct Recovery<'a> {
     is_damaged: bool,
     /// The batches before block 1, which may turn out to be a legacy block.
     first_batches: Vec<Arc<Batch>>,
+    logged_votes: LoggedVotes,
 }
 
 impl<'a> Recovery<'a> {
@@ -59,6 +61,7 @@ impl<'a> Recovery<'a> {
             is_snapshot_damaged: is_damaged,
             is_damaged: false,
             first_batches: Vec::new(),
+            logged_votes: LoggedVotes::default(),
         }
     }
 
@@ -69,6 +72,7 @@ impl<'a> Recovery<'a> {
     /// If execution yields another header than the log holds, which means that it is not deterministic.
     pub fn replay_record(&mut self, record: Record) {
         self.is_damaged |= self.is_snapshot_damaged;
+        self.logged_votes.track_record(&record);
         let replica = &mut self.replica;
         if matches!(&record, Record::Block(block) if block.decision.is_legacy())
             || matches!(record, Record::Upgrade(..))
@@ -156,8 +160,9 @@ impl<'a> Recovery<'a> {
         replica.context.now = now;
         replica.certifier.certified_at = now;
         // No protocol restores the records of a legacy log.
-        if replica.upgrade.is_none() {
-            replica.epochs.check_records(&mut replica.context);
+        match &mut replica.upgrade {
+            Some(upgrade) => upgrade.logged_votes = Some(self.logged_votes),
+            None => replica.epochs.check_records(&mut replica.context),
         }
         replica.epochs.finish_replay(&replica.context);
         replica.membership.signed_position = replica.mempool.get_own_tip().position;

@@ -2,12 +2,13 @@
 //!
 //! While its state is of a legacy version, a replica orders nothing and serves no terminal. It agrees
 //! with its peers on the boundary, certifies or fetches the blocks up to it, and executes their
-//! entries. All old votes and pending batches are void.
+//! entries. Old votes only bound the boundary, and pending batches are void.
 
 mod agreement;
 mod state;
 mod tail;
 mod validation;
+mod votes;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,6 +23,7 @@ use self::agreement::{Agreement, Obstacle, Step};
 pub(crate) use self::state::FIRST_POSITION;
 use self::tail::{Tail, append_block, compute_tip, mark_as_legacy};
 use self::validation::validate_chain;
+pub(crate) use self::votes::LoggedVotes;
 use crate::certifier::Certifier;
 use crate::chain::ChainState;
 use crate::context::Context;
@@ -46,6 +48,8 @@ pub(crate) struct Upgrade {
     tail: Tail,
     /// Whether the disk held no legacy state at the start.
     pub(super) was_disk_empty: bool,
+    /// `None` unless the upgrade began with the own log.
+    pub(super) logged_votes: Option<LoggedVotes>,
     /// Whether the replay has passed the records of the earlier release.
     has_logged_step: bool,
     agreement: Agreement,
@@ -88,6 +92,7 @@ impl Upgrade {
         match step {
             UpgradeStep::Copy => {}
             UpgradeStep::Vote { round } => self.agreement.set_vote(round, tip),
+            UpgradeStep::VoteAsFinal => self.agreement.set_final_vote(tip),
             UpgradeStep::Accept => self.boundary = Some(tip),
         }
     }
@@ -101,19 +106,25 @@ impl Upgrade {
         let (member_count, base) = (context.get_committee().get_size(), executor.state.get_tip());
         let absent_members = &context.config.upgrade_absent_members;
         let vote = UpgradeStep::Vote { round: self.agreement.get_next_round() };
-        let (step, tip) =
-            match self.agreement.select_step(&context.generations, member_count, absent_members)? {
-                Step::Accept(boundary) => {
-                    tracing::info!(height = boundary.position, "agreed on the last legacy block");
-                    (UpgradeStep::Accept, boundary)
-                }
-                Step::Vote(tip) => (vote, tip),
-                Step::Propose(log_ends) => {
-                    let proposal = self.compute_proposal(context, executor, &log_ends)?;
-                    self.tail.append_chain(context, base, proposal);
-                    (vote, proposal)
-                }
-            };
+        let log_end = self.tail.find_last_committed().unwrap_or(base);
+        let (step, tip) = match self.agreement.select_step(
+            &context.generations,
+            member_count,
+            absent_members,
+            log_end,
+        )? {
+            Step::Accept(boundary) => {
+                tracing::info!(height = boundary.position, "agreed on the last legacy block");
+                (UpgradeStep::Accept, boundary)
+            }
+            Step::Vote(tip) => (vote, tip),
+            Step::VoteAsFinal => (UpgradeStep::VoteAsFinal, log_end),
+            Step::Propose(log_ends) => {
+                let proposal = self.compute_proposal(context, executor, &log_ends)?;
+                self.tail.append_chain(context, base, proposal);
+                (vote, proposal)
+            }
+        };
         self.record_count = context.append_record(Record::Upgrade(step, tip));
         self.apply_step(step, tip);
         Ok(())
@@ -198,8 +209,11 @@ impl Upgrade {
         let base = executor.state.get_tip();
         let log_end = self.tail.find_last_committed().unwrap_or(base);
         let is_log_intact = !is_rejoining && !self.was_disk_empty;
-        let mut status =
-            UpgradeStatus::Voting { log_end, is_log_intact, ballot: self.agreement.ballot };
+        let header = self.tail.get_header(&log_end).or(self.header.as_ref());
+        let has_open_votes = (self.logged_votes.zip(header))
+            .is_none_or(|(votes, header)| !votes.excludes_successor(header));
+        let ballot = self.agreement.ballot;
+        let mut status = UpgradeStatus::Voting { log_end, is_log_intact, has_open_votes, ballot };
         if let Some(boundary) = self.boundary {
             self.tail.send_requests(context, base, boundary);
             status = UpgradeStatus::Accepted(boundary);

@@ -87,6 +87,10 @@ impl Tail {
         self.blocks.contains_key(tip)
     }
 
+    pub fn get_header(&self, tip: &Tip) -> Option<&BlockHeader> {
+        self.blocks.get(tip).map(|own| &own.block.header)
+    }
+
     pub fn list_headers(&self, height: u64) -> impl Iterator<Item = &BlockHeader> {
         self.blocks.values().map(|own| &own.block.header).filter(move |own| own.height == height)
     }
