@@ -102,13 +102,12 @@ impl Workers {
             }
             Ok(STEP_INTERVAL)
         })?);
-        if storage.config.retention_bytes.is_some() {
-            others.push(start_worker(
-                "wulan-prune",
-                "cannot prune; the history is kept",
-                Storage::run_pruner_step,
-            )?);
-        }
+        // Without a retention it only measures the history.
+        others.push(start_worker(
+            "wulan-prune",
+            "cannot prune; the history is kept",
+            Storage::run_pruner_step,
+        )?);
         if storage.archive.is_some() {
             others.push(start_worker(
                 "wulan-archive",

@@ -51,6 +51,7 @@ mod storage;
 mod stored_payloads;
 mod tracker;
 mod usage;
+mod usage_measurement;
 
 pub use block_reader::BlockReader;
 pub use config::StorageConfig;

@@ -22,6 +22,10 @@ use crate::manifest::{Manifest, ManifestFile};
 use crate::payload_files::{self, PayloadFiles};
 use crate::snapshots::Snapshots;
 use crate::usage::DiskUsage;
+use crate::usage_measurement::UsageMeasurement;
+
+/// The files of a bucket that count towards the retention.
+pub(crate) const COUNTED_EXTENSIONS: [&str; 3] = [payload_files::EXTENSION, "keys", "fill"];
 
 /// Which blocks need which segments. It grows ahead of pruning, so that each slot is read once.
 #[derive(Default)]
@@ -64,6 +68,7 @@ pub(crate) struct Pruner {
     segment_bytes: u64,
     dependents: Mutex<SegmentDependents>,
     deferred_steps: Mutex<Option<DeferredSteps>>,
+    measurement: Mutex<UsageMeasurement>,
     released_height: AtomicU64,
     is_blocked: AtomicBool,
 }
@@ -75,6 +80,7 @@ impl Pruner {
             segment_bytes,
             dependents: Mutex::default(),
             deferred_steps: Mutex::default(),
+            measurement: Mutex::default(),
             released_height: AtomicU64::new(0),
             is_blocked: AtomicBool::new(false),
         }
@@ -94,18 +100,26 @@ impl Pruner {
     /// before its threads run, so on a full disk it would fail before a new `retention_bytes` took effect.
     pub fn free_disk_space(&self, min_bytes: u64) -> io::Result<()> {
         while self.parts.usage.measure_free_space()? < min_bytes.max(2 * self.segment_bytes)
-            && self.try_prune_oldest()?
+            && (self.measure_next_shard() || self.try_prune_oldest()?)
         {
             self.parts.allocator.delete_recycled_segments()?;
         }
         Ok(())
     }
 
-    /// Prunes one segment or one filled bucket if the retention is exceeded. Returns whether it did.
+    /// Measures one shard if that is due, or else prunes one segment or one filled bucket if the
+    /// retention is exceeded. Returns whether it did either.
     pub fn prune_oldest(&self) -> io::Result<bool> {
+        if self.measure_next_shard() {
+            return Ok(true);
+        }
         let result = self.try_prune_oldest();
         self.is_blocked.store(result.is_err(), Relaxed);
         result
+    }
+
+    fn measure_next_shard(&self) -> bool {
+        self.measurement.lock().run_step(&self.parts)
     }
 
     fn try_prune_oldest(&self) -> io::Result<bool> {
@@ -173,7 +187,7 @@ impl Pruner {
             && let Some(plan) = self.plan_pruning(manifest, coverage, *last)
         {
             for bucket in next_bucket..get_bucket(last.oldest_height) {
-                for extension in [payload_files::EXTENSION, "keys", "fill"] {
+                for extension in COUNTED_EXTENSIONS {
                     bucket_bytes += get_file_length(&layout.get_bucket_path(bucket, extension))?;
                 }
             }

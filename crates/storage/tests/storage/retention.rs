@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::ops::RangeInclusive;
+use std::path::Path;
 
 use tempfile::tempdir;
 use wulan_storage::StorageConfig;
@@ -9,6 +10,7 @@ use wulan_types::{EntryPosition, Height, PageScope, Record, RequestSearch, Store
 
 use crate::chain::Chain;
 use crate::harness::{Harness, create_config, find_files, wait_until};
+use crate::payloads::{add_payloads, append_blocks};
 
 const RETENTION_BYTES: u64 = 512 * 1024;
 
@@ -74,6 +76,54 @@ fn prunes_to_the_retention_and_keeps_an_unexecuted_batch() {
         .sum();
     assert!(log_bytes <= 2 * RETENTION_BYTES, "log_bytes {log_bytes}");
     assert!(find_files(directory.path(), "heights").len() <= 2);
+}
+
+/// Waits until `stored_bytes` is the length of the history files and of the log up to its active segment.
+fn wait_for_exact_count(directory: &Path, harness: &Harness) {
+    wait_until(|| {
+        let extensions = ["log", "payloads", "keys", "fill"];
+        let paths = extensions.into_iter().flat_map(|extension| find_files(directory, extension));
+        let file_bytes: u64 = paths.filter_map(|path| Some(fs::metadata(path).ok()?.len())).sum();
+        harness.store.get_statistics().stored_bytes == file_bytes
+    });
+}
+
+#[test]
+fn payloads_that_were_added_or_lost_since_the_snapshot_count_after_a_restart() {
+    let (directory, chain, config) =
+        (tempdir().unwrap(), Chain::create_partial(50), create_config(65536));
+    let mut harness = Harness::open(directory.path(), &config);
+    append_blocks(&mut harness, &chain, 1..=50);
+    harness.commit_snapshot(50);
+    [10, 20, 30].into_iter().for_each(|height| add_payloads(&harness, &chain, height));
+    drop(harness);
+    let mut harness = Harness::open(directory.path(), &config);
+    wait_for_exact_count(directory.path(), &harness);
+
+    append_blocks(&mut harness, &chain, 51..=60);
+    harness.commit_snapshot(60);
+    drop(harness);
+    fs::remove_file(&find_files(directory.path(), "payloads")[0]).unwrap();
+    wait_for_exact_count(directory.path(), &Harness::open(directory.path(), &config));
+}
+
+#[test]
+fn restart_after_the_deletion_of_a_bucket_does_not_count_it_again() {
+    let (directory, chain) = (tempdir().unwrap(), Chain::new(200));
+    let harness = Harness::open(directory.path(), &create_config(65536));
+    harness.commit_snapshot(600);
+    harness.fill_blocks(&chain, 1..=600);
+    wait_until(|| harness.store.get_statistics().history.missing_height_count == 0);
+    let retention_bytes = Some(harness.store.get_statistics().stored_bytes * 9 / 10);
+    drop(harness);
+    let config = StorageConfig { retention_bytes, ..create_config(65536) };
+    let harness = Harness::open(directory.path(), &config);
+    wait_until(|| find_files(directory.path(), "fill").len() == 2);
+    drop(harness);
+
+    let harness = Harness::open(directory.path(), &config);
+    wait_for_exact_count(directory.path(), &harness);
+    harness.assert_stored(&chain, 256..=600);
 }
 
 #[test]
