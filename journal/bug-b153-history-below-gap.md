@@ -14,3 +14,4 @@ prove the blocks, but needs a second download path.
 
 **Tests.** `health::blocks_below_a_gap_are_fetched_if_their_signers_have_kept_their_keys`,
 `health::blocks_below_a_gap_that_a_retired_key_signs_are_not_stored_and_count_as_one_fault`.
+`health::blocks_below_a_gap_are_fetched_if_more_than_f_members_store_them` is expected to fail.

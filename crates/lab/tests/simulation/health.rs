@@ -9,7 +9,8 @@ use wulan_lab::simulation::{
 use wulan_replica::MemberHealth::{self, *};
 use wulan_replica::{PeerMessage, Problem, ReplicaStatus, TransferRequest, TransferResponse};
 use wulan_types::{
-    Height, MILLISECOND, Micros, Policy, ProtocolKind, Replication, SECOND, Signable, encode,
+    Height, MILLISECOND, Micros, Policy, ProtocolKind, ReplicaId, Replication, SECOND, Signable,
+    encode,
 };
 
 use crate::support::{add_disruption, create_fault, create_partition, create_plan, run_scripted};
@@ -341,19 +342,20 @@ fn restored_member_counts_as_faulty_until_it_has_the_fully_replicated_history() 
     check_status(&collect_statuses(&plan, |_| {})[0], None, 1, [Healthy; 4]);
 }
 
-/// Member 3 is wiped after a `kind` change of member 1. No peer has the blocks 20 to 24, and only member 0
-/// the lower ones, of which member 1's first key has signed those from `first_signed_height` on.
+/// Member 3 is wiped after a `kind` change of member 1. No peer has the blocks 20 to 24, and only the first
+/// `source_count` members the lower ones, of which member 1's first key has signed those from `first_signed_height` on.
 /// Returns the blocks that member 3 lacks, and the fault margin.
 fn restore_below_gap(
     kind: ChangeKind,
     first_signed_height: Height,
+    source_count: ReplicaId,
 ) -> (Vec<RangeInclusive<Height>>, i64) {
     let mut plan = create_history_plan(4, 60 * SECOND, &[(3, 10)]);
     plan.changes.push(PlannedChange { start: 6 * SECOND, bank: 1, kind });
     let mut gaps = Vec::new();
     let statuses = collect_statuses(&plan, |transit| match &mut transit.message {
         PeerMessage::Holdings(holdings) => match transit.from {
-            0 => holdings.gaps = vec![20..=24],
+            id if id < source_count => holdings.gaps = vec![20..=24],
             3 => gaps.clone_from(&holdings.gaps),
             _ => holdings.oldest_height = 25,
         },
@@ -374,15 +376,23 @@ fn restore_below_gap(
 
 #[test]
 fn blocks_below_a_gap_are_fetched_if_their_signers_have_kept_their_keys() {
-    assert_eq!(restore_below_gap(ChangeKind::Addresses, 1), (vec![20..=24], 1));
-    assert_eq!(restore_below_gap(ChangeKind::Rotation, 20), (vec![20..=24], 1));
+    assert_eq!(restore_below_gap(ChangeKind::Addresses, 1, 1), (vec![20..=24], 1));
+    assert_eq!(restore_below_gap(ChangeKind::Rotation, 20, 1), (vec![20..=24], 1));
 }
 
 /// Member 0 may have forged them with the retired key.
 #[test]
 fn blocks_below_a_gap_that_a_retired_key_signs_are_not_stored_and_count_as_one_fault() {
-    assert_eq!(restore_below_gap(ChangeKind::Rotation, 1), (vec![1..=24], 0));
-    assert_eq!(restore_below_gap(ChangeKind::Rotation, 17), (vec![17..=24], 0));
+    assert_eq!(restore_below_gap(ChangeKind::Rotation, 1, 1), (vec![1..=24], 0));
+    assert_eq!(restore_below_gap(ChangeKind::Rotation, 17, 1), (vec![17..=24], 0));
+}
+
+/// One of two sources is correct, so their equal answers would prove the blocks.
+#[test]
+#[should_panic(expected = "blocks that f + 1 members store are not fetched")]
+fn blocks_below_a_gap_are_fetched_if_more_than_f_members_store_them() {
+    let (gaps, _) = restore_below_gap(ChangeKind::Rotation, 1, 2);
+    assert_eq!(gaps, [20..=24], "blocks that f + 1 members store are not fetched");
 }
 
 /// All members claim to have pruned the first blocks, except that a lying member 6 claims to store
