@@ -226,9 +226,11 @@ impl HealthMonitor {
             || custody.is_overdue(id)
             || custody.is_replaced_substitute(id)
             || custody.has_failed_spot_checks(inputs.context.get_committee(), id);
+        let has_claim = id == inputs.context.keyring.own_id
+            || inputs.context.peers.get_peer(id).is_progress_current;
         let conditions = [
             (inputs.state.get_member(id).violation_count > 0, MemberHealth::Equivocated),
-            (is_unresponsive(inputs.context, now, id), MemberHealth::Silent),
+            (is_unresponsive(inputs.context, now, id) || !has_claim, MemberHealth::Silent),
             (claim.state == ReplicaState::Starting, MemberHealth::Starting),
             (claim.state == ReplicaState::Rejoining, MemberHealth::Rejoining),
             (claim.state == ReplicaState::CatchingUp, MemberHealth::CatchingUp),

@@ -16,6 +16,8 @@ pub(crate) const IDLE_PROGRESS_INTERVAL: Micros = 600 * MILLISECOND;
 pub(crate) struct Peer {
     pub heard_at: Micros,
     pub progress: Progress,
+    /// Whether `progress` came after the latest silence and new link. Otherwise its process may have ended.
+    pub is_progress_current: bool,
     /// The latest claim about its history, and when that arrived.
     pub holdings: Option<Holdings>,
     pub holdings_at: Micros,
@@ -94,7 +96,7 @@ impl Peers {
         delay: Micros,
     ) {
         let peer = self.get_peer_mut(id);
-        peer.progress = progress;
+        (peer.progress, peer.is_progress_current) = (progress, true);
         peer.highest_epoch = peer.highest_epoch.max(Some(progress.repair_epoch));
         let unix_time = i64::try_from(progress.unix_time).unwrap_or(i64::MAX);
         peer.clock_offset_us = Some(unix_time.saturating_sub_unsigned(now));

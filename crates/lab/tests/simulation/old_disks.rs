@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use wulan_lab::scenario::{Fault, FaultKind, FaultTargets};
 use wulan_lab::simulation::{DisruptionKind, NEVER, Plan, Traffic, Transit, run_scripted_plan};
-use wulan_replica::{PeerMessage, Problem, ReplicaState};
+use wulan_replica::{MemberHealth, PeerMessage, Problem, ReplicaState};
 use wulan_types::*;
 
 use crate::support::*;
@@ -391,4 +391,21 @@ fn completed_rejoins_after_log_damage_are_not_repeated() {
         add_disruption(&mut plan, 9 * SECOND / 2..9 * SECOND / 2 + 1, power_loss);
         run_checked(&plan);
     }
+}
+
+#[test]
+fn wiped_member_is_not_healthy_by_the_claim_of_its_previous_process() {
+    let mut plan = create_plan(4, POLICY, 8 * SECOND);
+    add_disruption(&mut plan, 2 * SECOND..9 * SECOND / 2, create_fault(FaultKind::Wipe, &[3]));
+    let mut states = Vec::new();
+    run_scripted(&plan, |transit| {
+        if (9 * SECOND / 2..5 * SECOND).contains(&transit.time) {
+            transit
+                .drop_if(transit.from == 3 && matches!(transit.message, PeerMessage::Progress(_)));
+            let status = (transit.get_status)(0).unwrap();
+            states.push((status.member_health[3], status.fault_margin));
+        }
+    });
+    states.dedup();
+    assert_eq!(states, [(MemberHealth::Silent, 0)]);
 }

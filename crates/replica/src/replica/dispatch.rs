@@ -12,6 +12,7 @@ use crate::early_messages::ReceivedMessage;
 use crate::executor::Executor;
 use crate::gateway::{GatewayInputs, ServiceLevel};
 use crate::handover::{handle_signature_request, serve_handover_blocks};
+use crate::health::is_unresponsive;
 use crate::idle::DeferredLookup;
 use crate::job::TaskResult;
 use crate::ledger_time::MAX_CLOCK_STEP;
@@ -61,6 +62,7 @@ impl Replica {
                 self.handle_peer_message(author, message)
             }
             Event::Connected(peer) if is_peer(peer) => {
+                self.context.peers.get_peer_mut(peer).is_progress_current = false;
                 self.retain_statements(peer);
                 self.handle_connected(peer)
             }
@@ -81,6 +83,12 @@ impl Replica {
                     .push(crate::Action::SetPacing(self.mempool.get_pacing_interval()));
                 self.monitor.set_environment(&environment);
                 self.context.set_environment(environment);
+                // A later sample may show the next link before its `Connected` event is handled.
+                for peer in self.context.keyring.get_peers() {
+                    if is_unresponsive(&self.context, now, peer) {
+                        self.context.peers.get_peer_mut(peer).is_progress_current = false;
+                    }
+                }
             }
             Event::Request { connection, request } => {
                 if self.mempool.get_replication() != Replication::Full {
