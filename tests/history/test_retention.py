@@ -2,6 +2,8 @@
 
 import shutil
 
+import pytest
+
 from .cluster import Cluster
 
 RETENTION_BYTES = 500_000
@@ -82,6 +84,25 @@ def test_history_that_all_have_pruned_is_owed_by_nobody(tmp_path):
             cluster.wait_for_full_margin()
         cluster.pay_transfers(0, 1, 3, 100)
         assert len(cluster.read_remittances(1, "oldest")) == 3
+
+
+# Not strict, because member 1 has the remittances if its lane has carried them.
+@pytest.mark.xfail(strict=False, reason="B219: the feed starts at a block without remittances")
+def test_oldest_block_of_a_restored_member_follows_its_lost_remittances(tmp_path):
+    """Member 1 supplies the pruned blocks, but its one shard yields no remittance."""
+    with Cluster(tmp_path, 4, "fixed:pbft:coded") as cluster:
+        for member in (0, 2, 3):
+            cluster.write_config(member, retention_bytes=RETENTION_BYTES)
+        cluster.start_replicas(cluster.members)
+        for _ in range(10):
+            cluster.pay_transfers(0, 0, 1, 10_000)
+        cluster.pay_transfers(2, 3, 20, 50_000)
+        wait_for_pruning(cluster, [0, 2, 3])
+        cluster.write_config(0)
+        cluster.replace_disks([0])
+        cluster.pay_transfers(1, 0, 3, 100)
+        cluster.wait_for_full_margin()
+        assert len(cluster.read_remittances(0, "oldest")) >= 3
 
 
 def test_restored_member_fetches_the_blocks_just_below_a_gap(tmp_path):
