@@ -71,7 +71,7 @@ pub(crate) struct Manifest {
     /// The `durable_height` of disk format 3 or earlier, which did not measure that distance.
     pub unmeasured_height: Height,
     /// Not used any more. It keeps the offsets of the later fields.
-    pub emergency_pruning_limit: Height,
+    pub _emergency_pruning_limit: Height,
     /// The archive has had at least this many writes of payloads.
     pub archive_write_count: u64,
     /// See [`wulan_types::Store::update_held_heights`].

@@ -331,7 +331,6 @@ impl Store for Storage {
     }
 
     fn set_pruning_limit(&self, height: Height) -> io::Result<()> {
-        self.manifest.stage_change(|manifest| manifest.emergency_pruning_limit = 0);
         self.manifest
             .set_height(height, |manifest| manifest.pruning_limit.get_or_insert(Height::MAX))
     }
