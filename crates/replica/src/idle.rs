@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use wulan_mempool::Mempool;
 use wulan_types::{
     Block, ClockReading, Control, Digest, Entry, IntervalLimit, MILLISECOND, Micros, Operation,
-    Query, Recipients, Refusal, ReplicaId, SECOND, Signed,
+    Query, Recipients, Refusal, ReplicaId, SECOND, Signed, Threshold,
 };
 
 use crate::chain::ChainState;
@@ -74,7 +74,8 @@ pub(crate) struct IdleDetector {
     /// The ledger time of the latest certified block, and when that time was current.
     certified_time: Micros,
     advanced_at: Micros,
-    /// When this process last certified a block.
+    checked_at: Micros,
+    /// When this process last certified a block, unless too few lanes have run since.
     certified_at: Option<Micros>,
     /// For how long blocks must still flow until requests no longer wait after an outage.
     remaining_delay_us: Micros,
@@ -114,6 +115,14 @@ impl IdleDetector {
     ) {
         let (now, clock_offset_us) = (context.now, context.environment.clock_offset_us);
         let is_stalled = self.is_idle && now > self.unoccupied_at + STALL_TIMEOUT;
+        // Stopped lanes seal no heartbeats for a stall, and a block refuses requests from a lag of 2 s.
+        let was_paused = now > std::mem::replace(&mut self.checked_at, now) + MAX_TIME_LAG;
+        let live_count = context.keyring.get_peers().filter(|&id| context.is_peer_live(id)).count();
+        let lacks_quorum =
+            1 + live_count < context.get_committee().get_threshold(Threshold::Liveness);
+        if !self.is_idle && (was_paused || lacks_quorum) {
+            self.certified_at = None;
+        }
         if activity.needs_time
             || is_stalled
             || activity.unresponsive_member_count != self.unresponsive_member_count
