@@ -10,6 +10,8 @@ of ledger time ([B115](bug-b115-idle-backdating.md)), but the limit of 5 s for a
 **Fix.** Under rules version 4, a member is `clock_skewed` from 1.5 s, so the margin forbids that maintenance. An operator who stops a member anyway
 sees a margin of −1 and the skewed member. The replicas stay ready then, since they still answer queries and retries.
 
+The alert `WulanMemberClockSkewed` has the same limit, and a case in `deploy/alerts_test.yml` that failed at 2 s.
+
 **Cost.** A clock that is 1.5 to 5 s off lowers the margin, also if it is fast. The manual requires 1 s.
 
 **Tests.** `clock_that_is_two_seconds_slow_uses_up_the_margin` has the plan with which `cluster_without_faults_is_ready_with_its_whole_margin` used to expect
