@@ -36,4 +36,4 @@ tests:
         alertname: WulanMemberClockSkewed
         exp_alerts:
           - exp_labels: {severity: ticket, member: "1"}
-            exp_annotations: {summary: The clock of member 1 is -1.75s from the median.}
+            exp_annotations: {summary: The clock of member 1 is 1.75s from the median.}
