@@ -141,6 +141,11 @@ impl Arm {
         }
     }
 
+    /// Returns whether one slow member other than the leader can slow every block.
+    pub fn is_speculative(self) -> bool {
+        self.is_leaderless() || self.needs_all_votes() || self.has_passive_members()
+    }
+
     pub fn create_score(
         self,
         leader: ReplicaId,

@@ -114,21 +114,15 @@ impl<T: Copy + PartialEq> Dwell<T> {
         self.winner.map(|(candidate, _)| candidate)
     }
 
-    /// Records the gain of one decision's `winner`, and returns whether to switch to it. Returns
-    /// `None` if its gains are noise.
-    pub fn confirm_gain(
-        &mut self,
-        epoch: Epoch,
-        winner: T,
-        gain_us: i64,
-        margin_us: i64,
-    ) -> Option<bool> {
+    /// Records the gain of one decision's `winner`, and returns whether its gains justify a switch.
+    /// Returns `None` if they are noise.
+    pub fn confirm_gain(&mut self, winner: T, gain_us: i64, margin_us: i64) -> Option<bool> {
         let (gain_us, required_us) = (gain_us - margin_us / 3, REQUIRED_MARGIN_COUNT * margin_us);
         let previous = self.winner.filter(|&(candidate, _)| candidate == winner);
         let counted_us = gain_us.max(required_us / MAX_WIN_COUNT + 1);
         let total_us = (previous.map_or(0, |(_, total_us)| total_us) + counted_us).min(required_us);
         self.winner = (gain_us > 0).then_some((winner, total_us));
-        self.winner.map(|_| total_us == required_us && self.has_passed(epoch))
+        self.winner.map(|_| total_us == required_us)
     }
 
     /// Ends the present dwell time, because the conditions have changed. The level stays.

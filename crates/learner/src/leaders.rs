@@ -47,7 +47,8 @@ impl LeaderSelection {
             true => 3 * margin_us,
             false => margin_us * i64::from(is_better),
         };
-        let is_confirmed = self.dwell.confirm_gain(epoch, candidate, counted_us, margin_us)?;
+        let is_confirmed = self.dwell.confirm_gain(candidate, counted_us, margin_us)?
+            && self.dwell.has_passed(epoch);
         // Colluders can take turns, so that no move is a reversal or waits for the dwell time.
         if !(is_new_leader || is_confirmed) || self.dwell.exceeds_switch_rate(epoch) {
             return None;

@@ -109,6 +109,15 @@ impl LearnedPolicy {
 }
 
 impl Selection {
+    /// One member can raise the dwell time, so it must not keep a slow speculative arm. It still
+    /// bounds the switches, since each such departure needs a return, which waits.
+    fn permits_switch(&self, situation: &Situation, from: &Candidate, to: &Candidate) -> bool {
+        self.dwell.has_passed(situation.input.epoch)
+            || (situation.configuration.rules_version >= 4
+                && from.action.arm.is_speculative()
+                && !to.action.arm.is_speculative())
+    }
+
     fn choose_better_arm(
         &mut self,
         situation: &Situation,
@@ -116,7 +125,13 @@ impl Selection {
         current: Candidate,
         margin_us: i64,
     ) -> Option<Choice> {
-        let best = scores.candidates.iter().min_by_key(|candidate| candidate.score_us)?;
+        let is_forced = !scores.is_allowed(current.action);
+        let is_permitted =
+            |other: &Candidate| is_forced || self.permits_switch(situation, &current, other);
+        // If no switch is permitted, the best candidate's gains add up until one is.
+        let best =
+            scores.candidates.iter().min_by_key(|other| (!is_permitted(other), other.score_us))?;
+        let is_best_permitted = is_permitted(best);
         let (epoch, gain_us) = (situation.input.epoch, current.score_us - best.score_us);
         // The load chooses the replication mode, which must not disguise a reversal.
         let [current_arm, best_arm] = [current.action.arm, best.action.arm].map(|arm| {
@@ -126,8 +141,9 @@ impl Selection {
             }
         });
         let mut reason = Reason::BestRemaining(best.export_score());
-        if scores.is_allowed(current.action) {
-            let is_confirmed = self.dwell.confirm_gain(epoch, best_arm, gain_us, margin_us)?;
+        if !is_forced {
+            let is_confirmed =
+                self.dwell.confirm_gain(best_arm, gain_us, margin_us)? && is_best_permitted;
             reason = Reason::CandidateWins {
                 winner: best.export_score(),
                 current: current.export_score(),
@@ -155,12 +171,12 @@ impl Selection {
         error_us: i64,
     ) -> Option<Choice> {
         let (epoch, baseline) = (situation.input.epoch, situation.get_compared_action());
-        if current.action != baseline
-            || !(self.dwell.has_passed(epoch) && self.trial_dwell.has_passed(epoch))
-        {
+        if current.action != baseline || !self.trial_dwell.has_passed(epoch) {
             return None;
         }
-        let candidate = scores.find_trial(current, error_us)?;
+        let candidate = scores.find_trial(current, error_us, |other| {
+            self.permits_switch(situation, &current, other)
+        })?;
         self.trial_dwell.extend_time(epoch);
         self.trial = Some(Trial { baseline, last_epoch: epoch + MAX_TRIAL_EPOCHS });
         let reason = Reason::TrialStarts {

@@ -115,9 +115,14 @@ impl<'a> Scores<'a> {
         self.candidates.iter().any(|candidate| candidate.action == action)
     }
 
-    /// Returns the action that would gain most if it avoided all that it can of `error_us`, the
-    /// running action's stationary error. Returns `None` if none can gain enough.
-    pub fn find_trial(&self, current: Candidate, error_us: i64) -> Option<Candidate> {
+    /// Returns the permitted action that would gain most if it avoided all that it can of `error_us`,
+    /// the running action's stationary error. Returns `None` if none can gain enough.
+    pub fn find_trial(
+        &self,
+        current: Candidate,
+        error_us: i64,
+        is_permitted: impl Fn(&Candidate) -> bool,
+    ) -> Option<Candidate> {
         let (Self { situation, table, .. }, running) = (self, current.action);
         let conditions = self.model.conditions;
         let leader = situation.ranking.create_leader_order(running.leader)[1];
@@ -144,6 +149,7 @@ impl<'a> Scores<'a> {
             && table.find_offset(Factor::Protocol(running.arm.protocol)).is_some();
         (self.candidates.iter().copied().chain(other_leader))
             .filter(|other| !is_exhausted && !table.has_compared(other.action, running))
+            .filter(is_permitted)
             .min_by_key(|other| -compute_gain(other))
             .filter(|other| compute_gain(other) > min_gain_us)
     }

@@ -316,12 +316,46 @@ fn slow_leaderless_is_left_within_five_epochs() {
     assert!((1..=5).contains(&epoch_count), "epoch_count is {epoch_count}");
 }
 
-/// An open bug: see `journal/bug-b218-dwell-keeps-a-slow-protocol.md`.
 #[test]
-#[should_panic(expected = "the dwell time keeps a slow protocol")]
 fn slow_leaderless_is_left_within_five_epochs_after_one_member_has_caused_reversals() {
     let epoch_count = count_slow_leaderless_epochs(3_000);
     assert!(epoch_count <= 5, "the dwell time keeps a slow protocol for {epoch_count} epochs");
+}
+
+/// The member stops its load in epoch 140, so the slowdown can begin at any time of the next stay.
+#[test]
+fn leaderless_that_slows_down_during_a_long_dwell_time_is_left_within_five_epochs() {
+    for fast_epoch_count in [1, 5, 20, 60] {
+        let mut fixture = Fixture::new(Policy::Learned, Network::Uniform { round_trip_ms: 60 });
+        fixture.requests_per_s = 2_000;
+        let (lane, mut stay_epoch_count) = (COLLUDERS[0], 0);
+        let mut protocols = Vec::new();
+        for epoch in 0..600 {
+            let protocol = fixture.get_configuration().protocol;
+            let is_leaderless = protocol == ProtocolKind::Leaderless;
+            stay_epoch_count += usize::from(is_leaderless && epoch >= 140);
+            if stay_epoch_count > fast_epoch_count {
+                fixture.get_overhead_us = |configuration| {
+                    300_000 * u32::from(configuration.protocol == ProtocolKind::Leaderless)
+                };
+                protocols.push(protocol);
+            }
+            let mut input = fixture.create_input(|_, report| {
+                (report.round_lag_us[lane], report.vote_lag_us[lane]) = (140_000, 140_000);
+            });
+            input.lane_request_counts[lane] = 3_000 * u32::from(is_leaderless && epoch < 140);
+            input.request_count += u64::from(input.lane_request_counts[lane]);
+            fixture.learner.decide(&input);
+        }
+        let slow_epoch_count = protocols[..100]
+            .iter()
+            .filter(|&&protocol| protocol == ProtocolKind::Leaderless)
+            .count();
+        assert!(
+            slow_epoch_count <= 5,
+            "slow_epoch_count is {slow_epoch_count} with fast_epoch_count {fast_epoch_count}"
+        );
+    }
 }
 
 /// `leaderless` is the best protocol unless the colluders' inactive lanes carry requests. The load of
