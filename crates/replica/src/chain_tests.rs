@@ -376,6 +376,30 @@ fn operations_are_limited_for_good_once_the_rules_and_the_owner_have_version_4()
 }
 
 #[test]
+fn key_replacement_keeps_the_limit_on_operations_from_rules_version_4() {
+    for (rules_version, expected_version) in [(3, 0), (4, 4)] {
+        let mut chain = Chain::new();
+        let state = &mut chain.executor.state;
+        Arc::make_mut(&mut state.configuration).rules_version = rules_version;
+        let mut members = wulan_ledger::MemberRecord::list_initial(&chain.cluster.genesis);
+        Arc::make_mut(&mut members)[3].identity.signing_key = members[0].identity.admin_key;
+        state.adopt_identities(&wulan_ledger::BlockExecution {
+            entries: Vec::new(),
+            refusals: Vec::new(),
+            net_positions: Vec::new(),
+            protocol_rules: ProtocolRules::default(),
+            approved_rules_version: 0,
+            pinned_replication: None,
+            members,
+            closed_day_count: 0,
+        });
+        assert_eq!(state.key_change_count, 1);
+        assert_eq!(state.get_lane_progress()[3].limits_operations, rules_version == 4);
+        assert_eq!(state.get_member(3).advertised_rules_version, expected_version);
+    }
+}
+
+#[test]
 #[should_panic(expected = "lane 3 is exempt")] // journal/bug-b42-large-entries.md
 fn operations_are_limited_for_an_owner_that_never_advertises_version_4() {
     let mut chain = Chain::new();

@@ -34,10 +34,8 @@ impl ChainState {
                 self.apply_report(committee, report)
             }
             &Control::SupportedRules(version) => {
-                // A lower claim is false, and would lift the limit on the lane's operations.
-                let active_version = self.configuration.rules_version;
-                let min_version = if active_version >= 4 { active_version } else { 0 };
-                self.members[usize::from(lane)].advertised_rules_version = version.max(min_version)
+                self.members[usize::from(lane)].advertised_rules_version =
+                    version.max(self.get_min_advertised_version())
             }
             // A rejoin earlier in this block may have ended the batch's incarnation.
             &Control::CustodyAck(ack) if get_incarnation(batch.position) == incarnation => {
