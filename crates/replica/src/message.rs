@@ -239,6 +239,12 @@ pub enum TransferRequest {
         first_height: Height,
         last_height: Height,
     },
+    /// Answered like `Payloads` for one request, but also beyond the sender's quota.
+    SpotCheck {
+        height: Height,
+        batch: BatchId,
+        request_index: u32,
+    },
 }
 
 /// Names a payload of the block at `height`.

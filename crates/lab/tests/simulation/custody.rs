@@ -1,5 +1,6 @@
 //! Payloads under partial replication: repair, acks, substitutes and spot checks.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use wulan_lab::scenario::{FaultKind, Rate};
@@ -161,6 +162,75 @@ fn spot_checks_expose_a_holder_that_discards_and_its_scrub_rebuilds_the_share() 
     assert_eq!((status.member_health[2], status.fault_margin), (MemberHealth::MissingPayloads, 2));
     assert_eq!(status.replaced_holders, (2..=2).collect());
     assert!(status.replicated_height > statuses[30].certified_height);
+}
+
+/// Member 3 repeats `create_request` to each peer with every message, which uses up its quotas.
+fn run_with_exhausted_quotas(
+    create_request: impl Fn(&Batch) -> TransferRequest,
+    mut script: impl FnMut(&mut Transit),
+) {
+    let mut plan =
+        create_plan(4, Policy::FixedWith(ProtocolKind::Pbft, Replication::Coded), 20 * SECOND);
+    plan.scenario.phases[0].rate = Rate::Constant(20.0);
+    (plan.config.served_bytes_per_s, plan.config.min_served_bytes_per_s) = (100_000, 50_000);
+    let mut latest_request = None;
+    run_scripted(&plan, |transit| {
+        if let PeerMessage::Batch(batch) = &transit.message {
+            latest_request = Some(create_request(batch));
+        }
+        if let (3, Some(request)) = (transit.from, latest_request.clone()) {
+            let message = PeerMessage::TransferRequest { id: 0, request };
+            transit.injections.push((3, transit.to, message));
+        }
+        script(transit);
+    });
+}
+
+#[test]
+fn member_that_has_used_up_its_quotas_accuses_only_a_holder_that_never_serves() {
+    let (mut accused_holders, mut busy_count) = (BTreeSet::new(), 0);
+    let request = TransferRequest::Metadata { first_height: 1, count: 4, with_results: true };
+    run_with_exhausted_quotas(
+        |_| request.clone(),
+        |transit| match &mut transit.message {
+            PeerMessage::TransferResponse { response, .. } if transit.to == 3 => {
+                busy_count += usize::from(matches!(response, TransferResponse::Busy));
+                if transit.from == 2 {
+                    *response = TransferResponse::Busy;
+                }
+            }
+            PeerMessage::Batch(batch) => {
+                for control in batch.controls.iter() {
+                    if let &Control::CustodyAccusation { holder } = control {
+                        accused_holders.insert((batch.id.lane, holder));
+                    }
+                }
+            }
+            _ => {}
+        },
+    );
+    assert!(busy_count > 100, "busy_count is {busy_count}");
+    assert_eq!(accused_holders, [(3, 2)].into());
+}
+
+#[test]
+fn flood_of_spot_checks_is_limited_by_the_quota() {
+    let (mut served_count, mut refused_count) = (0, 0);
+    let create_request =
+        |batch: &Batch| TransferRequest::SpotCheck { height: 1, batch: batch.id, request_index: 0 };
+    run_with_exhausted_quotas(create_request, |transit| {
+        if let PeerMessage::TransferResponse { id: 0, response } = &transit.message
+            && (transit.from, transit.to) == (0, 3)
+        {
+            served_count += usize::from(matches!(response, TransferResponse::Payloads(_)));
+            refused_count += usize::from(matches!(response, TransferResponse::Unavailable));
+        }
+    });
+    // A lookup costs 4 KiB, so the quota allows 25 a second, and 2 more are exempt.
+    assert!(
+        served_count <= 27 * 25 && refused_count > 100,
+        "served_count is {served_count}, refused_count is {refused_count}"
+    );
 }
 
 #[test]

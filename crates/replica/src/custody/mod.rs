@@ -14,7 +14,7 @@ mod retention;
 mod retention_tests;
 mod sample;
 mod shortfall;
-mod spot_check;
+pub(crate) mod spot_check;
 mod state;
 #[cfg(test)]
 mod state_tests;

@@ -9,7 +9,7 @@ use super::state::ACCUSATION_LIFETIME;
 use crate::chain::ChainState;
 use crate::context::Context;
 
-const CHECK_INTERVAL: Micros = SECOND;
+pub(crate) const CHECK_INTERVAL: Micros = SECOND;
 /// One failure may be a lost message, or one damaged block that the holder repairs by itself.
 const MAX_FAILURE_COUNT: u32 = 3;
 

@@ -92,7 +92,11 @@ impl MissingPayload {
         batch: &Arc<Batch>,
         request_digest: Digest,
     ) -> Option<Self> {
-        let missing = Self::for_requests(height, batch, |digest| *digest == request_digest)?;
+        // A faulty owner may repeat a request, and a spot check names only one index.
+        let mut unmatched_digest = Some(request_digest);
+        let missing = Self::for_requests(height, batch, |digest| {
+            unmatched_digest.take_if(|unmatched| unmatched == digest).is_some()
+        })?;
         Some(Self {
             required_shard_count: batch.is_coded().then_some(1),
             own_shard_form: None,

@@ -29,7 +29,7 @@ pub(crate) enum FetchPolicy {
     /// Shares the background rate, ahead of the other fetches, and has a deadline.
     Interactive,
     Background,
-    /// Asks this peer once, and no other.
+    /// A spot check, which asks this peer once, and no other.
     OnlyFrom(ReplicaId),
 }
 
@@ -271,7 +271,13 @@ impl<T> PayloadFetcher<T> {
         }
         fetch.served_at = context.now;
         let tag = FetchTag::Payloads(fetch_id, indexes);
-        send_request(context, peer, TransferRequest::Payloads(keys), tag, byte_count);
+        let request = match (fetch.policy, &keys[..]) {
+            (FetchPolicy::OnlyFrom(_), [key]) if let [request_index] = key.request_indexes[..] => {
+                TransferRequest::SpotCheck { height: key.height, batch: key.batch, request_index }
+            }
+            _ => TransferRequest::Payloads(keys),
+        };
+        send_request(context, peer, request, tag, byte_count);
         Some(())
     }
 

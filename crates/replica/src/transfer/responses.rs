@@ -172,6 +172,11 @@ pub(crate) fn read_response(
                 read_prefix(keys.iter().take(MAX_PAYLOAD_COUNT), read_item);
             (TransferResponse::Payloads(payloads), byte_count)
         }
+        TransferRequest::SpotCheck { height, batch, request_index } => {
+            let request_indexes = vec![request_index];
+            let key = PayloadKey { height, batch, request_indexes, fallback_indexes: Vec::new() };
+            read_response(store, recent_blocks, peer, TransferRequest::Payloads(vec![key]))
+        }
         TransferRequest::Chunk { height, index, offset, max_bytes } => {
             store.lease_snapshot(peer, height);
             store.read_chunk(height, index).map_or((TransferResponse::Unavailable, 0), |chunk| {

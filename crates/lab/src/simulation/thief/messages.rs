@@ -69,7 +69,9 @@ impl Kind {
                 TransferRequest::Metadata { .. } => TransferResponseKind::Metadata,
                 TransferRequest::Headers { .. } => TransferResponseKind::Headers,
                 TransferRequest::Batches(_) => TransferResponseKind::Batches,
-                TransferRequest::Payloads(_) => TransferResponseKind::Payloads,
+                TransferRequest::Payloads(_) | TransferRequest::SpotCheck { .. } => {
+                    TransferResponseKind::Payloads
+                }
                 TransferRequest::SnapshotCertificate => TransferResponseKind::SnapshotCertificate,
                 TransferRequest::Chunk { .. } => TransferResponseKind::Chunk,
                 TransferRequest::SnapshotLease { .. } => TransferResponseKind::SnapshotLease,
@@ -243,6 +245,9 @@ impl Forger<'_> {
                     fallback_indexes: request_indexes.clone(),
                     request_indexes,
                 }])
+            }
+            TransferRequestKind::SpotCheck => {
+                TransferRequest::SpotCheck { height, batch, request_index: u32::MAX }
             }
             TransferRequestKind::SnapshotCertificate => TransferRequest::SnapshotCertificate,
             TransferRequestKind::Chunk => {
