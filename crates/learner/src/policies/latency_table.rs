@@ -37,6 +37,11 @@ fn list_factors(Action { arm, leader }: Action) -> [Factor; 3] {
     ]
 }
 
+/// Returns the factor that distinguishes a speculative `action` from the others.
+fn get_speculative_factor(action: Action) -> Factor {
+    list_factors(action)[usize::from(action.arm.waits_for_fast_path)]
+}
+
 /// Returns the first factor in which the two actions differ, for each of them.
 fn find_difference(first: Action, second: Action) -> Option<(Factor, Factor)> {
     list_factors(first).into_iter().zip(list_factors(second)).find(|(left, right)| left != right)
@@ -150,8 +155,14 @@ impl LatencyTable {
 
     /// Charges a rise of the error to an arm that one faulty voter can slow.
     pub fn record_rise(&mut self, action: Action, rise_us: i64) {
-        let factor = list_factors(action)[usize::from(action.arm.waits_for_fast_path)];
+        let factor = get_speculative_factor(action);
         self.set_offset(factor, self.estimate_offset(factor) + rise_us);
+    }
+
+    /// Returns the part of `error_us` that is new since the speculative `action` was measured, if it was.
+    pub fn find_unexplained_error(&self, action: Action, error_us: i64) -> Option<i64> {
+        self.find_offset(get_speculative_factor(action))?;
+        Some(error_us - self.estimate_own_error(action) - self.estimate_offset(Factor::Common))
     }
 
     /// Takes the median of the estimate and the two differences, so trouble that starts or ends

@@ -71,12 +71,21 @@ impl LearnedPolicy {
             return false;
         }
         let running = situation.get_running_action();
+        let is_significant = |rise_us: i64| 3 * rise_us > model.conditions.wait_us.into();
         if let Some(comparison) = self.rewards.active.take_comparison() {
             self.table.record_comparison(&comparison);
         } else if running.arm.needs_all_votes()
             && let Some(rise_us) = self.rewards.take_rise()
-            && 3 * rise_us > model.conditions.wait_us.into()
+            && is_significant(rise_us)
         {
+            self.table.record_rise(running, rise_us);
+        } else if situation.configuration.rules_version >= 4
+            && running.arm.is_speculative()
+            && let Some(error_us) = self.rewards.active.find_stationary_error()
+            && let Some(rise_us) = self.table.find_unexplained_error(running, error_us)
+            && is_significant(rise_us)
+        {
+            // A measured arm gets no further trial, and a slow member can behave well during one.
             self.table.record_rise(running, rise_us);
         }
         true

@@ -358,6 +358,27 @@ fn leaderless_that_slows_down_during_a_long_dwell_time_is_left_within_five_epoch
     }
 }
 
+/// A first slowdown of 3 or 4 epochs causes a trial, and has ended when `leaderless` runs again.
+#[test]
+fn slowdown_that_ends_during_its_trial_does_not_hide_the_next() {
+    for first_epoch_count in 0..8 {
+        let mut fixture = Fixture::new(Policy::Learned, Network::Uniform { round_trip_ms: 60 });
+        fixture.requests_per_s = 2_000;
+        let mut slow_epoch_count = 0;
+        for epoch in 0..150 {
+            let is_leaderless = fixture.get_configuration().protocol == ProtocolKind::Leaderless;
+            let is_slow = epoch >= 50 || (30..30 + first_epoch_count).contains(&epoch);
+            fixture.get_overhead_us = if is_leaderless && is_slow { |_| 300_000 } else { |_| 0 };
+            slow_epoch_count += usize::from(is_leaderless && epoch >= 50);
+            fixture.decide_with(|_| {});
+        }
+        assert!(
+            slow_epoch_count <= 5 && (slow_epoch_count > 0 || first_epoch_count > 4),
+            "slow_epoch_count is {slow_epoch_count} with first_epoch_count {first_epoch_count}"
+        );
+    }
+}
+
 /// `leaderless` is the best protocol unless the colluders' inactive lanes carry requests. The load of
 /// those requests also calls for coded replication.
 #[test]
