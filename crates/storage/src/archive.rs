@@ -201,7 +201,12 @@ impl Archive {
         call: impl FnOnce(&Self) -> Option<T> + Send + 'static,
     ) -> Option<T> {
         let archive = self.clone();
-        self.access.run_call(move || call(&archive))?
+        let result = self.access.run_call(move || call(&archive));
+        // The volume may answer again before the caller decides whether the data is absent.
+        if result.is_none() {
+            self.history.failed_read_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+        }
+        result?
     }
 
     /// Lists the files, once after the start and after each outage. It takes seconds for years of

@@ -378,7 +378,9 @@ fn a_hung_archive_is_reported_and_blocks_neither_reads_nor_the_shutdown() {
     assert!(wait_for_pruning(&harness) > 256);
     hang_first_file(archive.path());
     let thread = std::thread::spawn(move || {
+        let failed_read_count = harness.store.get_failed_read_count();
         assert_eq!(harness.store.read_block(10), None);
+        assert!(harness.store.get_failed_read_count() > failed_read_count);
         assert!(get_health(&harness).is_pruning_blocked);
         harness.assert_stored(&chain, 540..=550);
     });
