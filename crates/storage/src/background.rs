@@ -135,7 +135,12 @@ fn start_live_file_check(storage: Arc<Storage>) -> io::Result<Worker> {
     Worker::start_thread("wulan-files", "cannot check the files of the history", move || {
         let coverage = storage.catalog.get_coverage();
         let heights = coverage.oldest_height..=coverage.latest_height;
-        cursor.run_step(heights, |group| storage.check_live_files(group))
+        let delay = cursor.run_step(heights, |group| storage.check_live_files(group));
+        // A deleted or replaced directory stops the replica, and must not receive the manifest.
+        if storage.check_directory().is_ok() {
+            storage.manifest.repair_file()?;
+        }
+        delay
     })
 }
 

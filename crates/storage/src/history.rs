@@ -9,7 +9,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use wulan_types::{Batch, BatchId, Block, BlockCertificate, BlockInventory, Height, Record};
 
 use crate::catalog::{Catalog, Coverage, Slot};
@@ -28,8 +28,8 @@ pub(crate) struct History {
     layout: Layout,
     catalog: Arc<Catalog>,
     usage: Arc<DiskUsage>,
-    /// Held while a fill file is extended.
-    fill_lock: Mutex<()>,
+    /// Held while a fill file is extended. Holds the file and its length after the last append.
+    fill_lock: Mutex<Option<(FileId, u64)>>,
     /// Includes the reads of archived blocks.
     pub failed_read_count: AtomicU64,
 }
@@ -156,14 +156,21 @@ impl History {
     pub fn fill_block(&self, full_block: FullBlock) -> io::Result<()> {
         let FullBlock { block, certificate, batches } = full_block;
         let (height, ledger_time) = (block.header.height, block.header.ledger_time);
-        let _guard = self.fill_lock.lock();
-        if !self.get_coverage().missing.contains(&height) {
-            return Ok(());
-        }
         let file_id = FileId::Fill(get_bucket(height));
-        let path = self.layout.get_file_path(file_id);
-        let file = open_for_writing(&path)?;
-        let start_offset = file.metadata().with_path(&path)?.len();
+        let (path, mut known_end) = (self.layout.get_file_path(file_id), self.fill_lock.lock());
+        let (file, start_offset) = loop {
+            if !self.catalog.is_missing(height) {
+                return Ok(());
+            }
+            let file = open_for_writing(&path)?;
+            let length = file.metadata().with_path(&path)?.len();
+            if *known_end == Some((file_id, length)) {
+                break (file, length);
+            }
+            // An append would hide a deletion or truncation from the next check.
+            MutexGuard::unlocked(&mut known_end, || self.check_files(get_bucket(height)));
+            *known_end = Some((file_id, length));
+        };
         let mut group = FrameGroup::new(self.layout.get_marker(file_id), start_offset);
         let mut push_frame = |(kind, payload)| {
             io::Result::Ok(Location { file: file_id, offset: group.push_frame(kind, payload)? })
@@ -180,6 +187,7 @@ impl History {
             push_frame(encode_record(&Record::Certificate(certificate), Some(&locations), &[]))?;
 
         group.write_frames(&file).with_path(&path)?;
+        *known_end = Some((file_id, group.end_offset));
         if start_offset / SYNC_INTERVAL_BYTES != group.end_offset / SYNC_INTERVAL_BYTES {
             file.sync_data().with_path(&path)?;
         }

@@ -212,6 +212,15 @@ impl ManifestFile {
         self.manifest.lock().clone()
     }
 
+    /// Writes the file again if it has no valid copy. An idle replica would not save it otherwise.
+    pub fn repair_file(&self) -> io::Result<()> {
+        if let Err(StorageError::InvalidManifest(path)) = Manifest::load_file(&self.root) {
+            tracing::error!(path = %path.display(), "the manifest is lost, and is written again");
+            self.manifest.lock().save_file(&self.root)?;
+        }
+        Ok(())
+    }
+
     /// Calls `read`, unless the manifest is being replaced.
     pub fn try_read<T>(&self, read: impl FnOnce(&Manifest) -> T) -> Option<T> {
         self.manifest.try_lock().map(|manifest| read(&manifest))

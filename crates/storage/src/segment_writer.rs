@@ -19,6 +19,8 @@ pub(crate) struct SegmentWriter {
     path: PathBuf,
     file: File,
     direct_buffer: Option<DirectBuffer>,
+    /// The preallocated or the written length, whichever is greater.
+    min_length: u64,
 }
 
 impl SegmentWriter {
@@ -28,10 +30,21 @@ impl SegmentWriter {
         let file = OpenOptions::new().write(true).open(&path).with_path(&path)?;
         let direct_buffer = (direct_io && enable_direct_io(&file)).then(DirectBuffer::new);
         let group = FrameGroup::new(layout.get_marker(FileId::Segment(segment)), 0);
-        Ok(Self { segment, group, path, file, direct_buffer })
+        let min_length = file.metadata().with_path(&path)?.len();
+        Ok(Self { segment, group, path, file, direct_buffer, min_length })
     }
 
+    /// Refuses a truncated file: the write would leave a hole, which hides the loss from the file check.
     pub fn write_group(&mut self) -> io::Result<()> {
+        let length = self.file.metadata().with_path(&self.path)?.len();
+        if length < self.min_length {
+            let message = format!(
+                "the file was truncated from {} to {length} bytes while in use",
+                self.min_length
+            );
+            return Err(io::Error::other(message)).with_path(&self.path);
+        }
+        self.min_length = self.min_length.max(self.group.end_offset);
         match &mut self.direct_buffer {
             Some(buffer) => buffer.write_group(&self.file, &mut self.group),
             None => self.group.write_frames(&self.file),

@@ -147,6 +147,51 @@ fn a_deleted_segment_after_the_latest_snapshot_makes_its_blocks_damaged() {
 }
 
 #[test]
+fn a_truncation_of_the_active_segment_stops_the_log_and_the_next_start_finds_the_loss() {
+    let (directory, chain, config) = (tempdir().unwrap(), Chain::new(200), create_config(1 << 20));
+    let mut harness = Harness::open(directory.path(), &config);
+    harness.append_blocks(&chain, 1..=50);
+    harness.commit_snapshot(50);
+    let file = fs::File::options().write(true).open(&find_files(directory.path(), "log")[0]);
+    file.unwrap().set_len(4096).unwrap();
+    let error = harness.try_append_and_sync(chain.create_records(51..=51)).unwrap_err();
+    assert!(error.to_string().contains("truncated"), "{error}");
+    drop(harness);
+    let harness = Harness::open(directory.path(), &config);
+    wait_until(|| harness.store.find_missing_heights(50).is_some_and(|run| run.contains(&50)));
+}
+
+#[test]
+fn appends_to_a_lost_fill_file_do_not_hide_the_loss() {
+    for fault in list_faults() {
+        let (directory, chain) = (tempdir().unwrap(), Chain::new(200));
+        let config = create_config(65536);
+        let harness = Harness::open(directory.path(), &config);
+        harness.commit_snapshot(200);
+        harness.fill_blocks(&chain, 191..=200);
+        let path = &find_files(directory.path(), "fill")[0];
+        let harness = fault.damage_file(harness, path, directory.path(), &config);
+        harness.fill_blocks(&chain, 171..=190);
+        wait_until(|| get_health(&harness).damaged_height_count > 0);
+    }
+}
+
+#[test]
+fn a_lost_manifest_is_written_again_by_an_idle_replica() {
+    let (directory, chain, config) = (tempdir().unwrap(), Chain::new(200), create_config(65536));
+    let (mut harness, path) =
+        (Harness::open(directory.path(), &config), directory.path().join("manifest"));
+    append_with_snapshots(&mut harness, &chain, 1..=100);
+    for fault in list_faults().take(4).filter(|fault| !fault.is_stopped) {
+        harness = fault.damage_file(harness, &path, directory.path(), &config);
+        wait_until(|| fs::metadata(&path).is_ok_and(|metadata| metadata.len() >= 8192));
+        drop(harness);
+        harness = Harness::open(directory.path(), &config);
+        harness.assert_stored(&chain, 1..=100);
+    }
+}
+
+#[test]
 fn each_start_reports_lost_payloads_until_their_heights_are_complete() {
     for is_archived in [false, true] {
         let [directory, archive] = [(); 2].map(|()| tempdir().unwrap());
