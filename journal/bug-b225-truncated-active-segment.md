@@ -9,7 +9,10 @@
 **Fix.** Each writer compares the file's length with the expected one before it appends. The log then stops the replica, as for a deleted segment, and the next start finds the loss.
 A fill checks its bucket first. Testing the first frame too would miss a truncation that keeps it.
 
-**Cost and limits.** One `fstat` for each group of the log, and one check of a bucket when a fill turns to it. The member needs a restart.
-A hole from a truncation between the `fstat` and the end of the write is left to recovery and the scrub.
+That alone failed in one of four runs on real processes, evidently because the truncation fell between the `fstat` and the write. So the check also asks for holes (`SEEK_HOLE`)
+between a bucket's first and last frames.
 
-**Tests.** `a_truncation_of_the_active_segment_stops_the_log_and_the_next_start_finds_the_loss` and `appends_to_a_lost_fill_file_do_not_hide_the_loss`.
+**Cost and limits.** One `fstat` for each group of the log, and one check of a bucket when a fill turns to it. The member needs a restart.
+A bucket that spans a hole is read in each pass, also if the file system made the hole from a payload of zeros. Where it reports no holes, that race is left to recovery and the scrub.
+
+**Tests.** `a_truncation_of_the_active_segment_stops_the_log_and_the_next_start_finds_the_loss`, `a_hole_before_the_last_frame_of_a_segment_makes_its_blocks_damaged` and `appends_to_a_lost_fill_file_do_not_hide_the_loss`.

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::{Mutex, MutexGuard};
+use rustix::fs::SeekFrom;
 use wulan_types::{Batch, BatchId, Block, BlockCertificate, BlockInventory, Height, Record};
 
 use crate::catalog::{Catalog, Coverage, Slot};
@@ -110,30 +111,35 @@ impl History {
         locations
     }
 
-    fn has_whole_frame(&self, Location { file: file_id, offset }: Location) -> io::Result<bool> {
+    /// Tests the frame at offset `last`, and that no hole lies between `first` and it: a write that
+    /// races with a truncation leaves one.
+    fn has_whole_frames(&self, file_id: FileId, [first, last]: [u64; 2]) -> io::Result<bool> {
         let file = File::open(self.layout.get_file_path(file_id))?;
-        let header = read_header(&file, self.layout.get_marker(file_id), offset)?;
-        Ok(offset + header.get_frame_length() as u64 <= file.metadata()?.len())
+        let header = read_header(&file, self.layout.get_marker(file_id), last)?;
+        let hole_offset = rustix::fs::seek(&file, SeekFrom::Hole(first)).unwrap_or(u64::MAX);
+        Ok(last + header.get_frame_length() as u64 <= file.metadata()?.len() && hole_offset > last)
     }
 
     /// Reads the blocks of `bucket` that lie in a deleted or truncated file. Returns whether one was lost.
     pub fn check_files(&self, bucket: BucketId) -> bool {
         let coverage = self.get_coverage();
         let slots = fs::read(self.layout.get_bucket_path(bucket, "heights")).unwrap_or_default();
-        // For each file, the offset of its last frame and the heights that need it.
-        let (mut files, mut has_loss) = (BTreeMap::<_, (u64, Vec<Height>)>::new(), false);
+        // For each file, the offsets of its first and last frames, and the heights that need it.
+        let (mut files, mut has_loss) = (BTreeMap::<_, ([u64; 2], Vec<Height>)>::new(), false);
         for height in get_bucket_heights(bucket).filter(|&height| coverage.contains_height(height))
         {
             let slot = Slot::find_slot(&slots, height).or_else(|| self.read_slot(height));
             has_loss |= slot.is_none();
             for location in slot.into_iter().flat_map(|slot| self.list_last_frames(slot)) {
-                let (offset, heights) = files.entry(location.file).or_default();
-                *offset = location.offset.max(*offset);
+                let Location { file, offset } = location;
+                let ([first, last], heights) =
+                    files.entry(file).or_insert(([offset; 2], Vec::new()));
+                (*first, *last) = (offset.min(*first), offset.max(*last));
                 heights.extend((heights.last() != Some(&height)).then_some(height));
             }
         }
-        for (file, (offset, heights)) in files {
-            if !self.has_whole_frame(Location { file, offset }).unwrap_or(false) {
+        for (file, (offsets, heights)) in files {
+            if !self.has_whole_frames(file, offsets).unwrap_or(false) {
                 for height in heights {
                     has_loss |= self.read_full_block(height).is_none();
                 }

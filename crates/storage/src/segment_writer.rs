@@ -34,7 +34,7 @@ impl SegmentWriter {
         Ok(Self { segment, group, path, file, direct_buffer, min_length })
     }
 
-    /// Refuses a truncated file: the write would leave a hole, which hides the loss from the file check.
+    /// Refuses a truncated file: the file check cannot see the hole that a write would leave on every file system.
     pub fn write_group(&mut self) -> io::Result<()> {
         let length = self.file.metadata().with_path(&self.path)?.len();
         if length < self.min_length {

@@ -162,6 +162,20 @@ fn a_truncation_of_the_active_segment_stops_the_log_and_the_next_start_finds_the
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn a_hole_before_the_last_frame_of_a_segment_makes_its_blocks_damaged() {
+    use rustix::fs::FallocateFlags;
+    let directory = tempdir().unwrap();
+    let mut harness = Harness::open(directory.path(), &create_config(1 << 20));
+    harness.append_blocks(&Chain::new(200), 1..=100);
+    harness.commit_snapshot(100);
+    let file = fs::File::options().write(true).open(&find_files(directory.path(), "log")[0]);
+    let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+    rustix::fs::fallocate(file.unwrap(), flags, 16_384, 65_536).unwrap();
+    wait_until(|| get_health(&harness).damaged_height_count > 0);
+}
+
+#[test]
 fn appends_to_a_lost_fill_file_do_not_hide_the_loss() {
     for fault in list_faults() {
         let (directory, chain) = (tempdir().unwrap(), Chain::new(200));
