@@ -42,7 +42,7 @@ struct State {
     outage_count: u64,
     /// The heights whose read failed during the running update, which may have trusted them.
     unreadable_heights: RangeInclusiveSet<Height>,
-    /// Pruned heights that peers have supplied.
+    /// Blocks that peers have supplied, of pruned heights or on a full disk.
     fetched: BTreeMap<Height, FullBlock>,
     fetched_at: Option<Instant>,
     /// The buckets whose last update failed.
@@ -85,6 +85,15 @@ impl State {
     /// A bucket that keeps failing must not hold back the others.
     fn may_update(&self, bucket: BucketId) -> bool {
         !self.failed_buckets.contains(&bucket) || self.retries.is_due(bucket)
+    }
+
+    /// Returns those of `heights` that are not queued, or none if the queue is full.
+    fn select_requests(&self, mut heights: RangeInclusiveSet<Height>) -> RangeInclusiveSet<Height> {
+        if self.is_fetch_buffer_full() {
+            return RangeInclusiveSet::new();
+        }
+        self.fetched.keys().for_each(|&height| heights.remove(height..=height));
+        heights
     }
 
     fn is_fetch_buffer_full(&self) -> bool {
@@ -332,16 +341,17 @@ impl Archive {
     /// Returns the pruned heights that peers should supply now.
     pub fn list_requested_heights(&self, coverage: &Coverage) -> RangeInclusiveSet<Height> {
         let state = self.state.lock();
-        if state.is_fetch_buffer_full() {
-            return RangeInclusiveSet::new();
-        }
-        let mut heights: RangeInclusiveSet<_> =
-            self.list_gaps(&state, coverage).into_iter().collect();
-        state.fetched.keys().for_each(|&height| heights.remove(height..=height));
-        heights
+        state.select_requests(self.list_gaps(&state, coverage).into_iter().collect())
     }
 
-    /// Queues a block of a pruned height. After a crash it is fetched again.
+    /// Returns the damaged heights that pruning waits for, and that peers should supply now.
+    pub fn list_blocking_heights(&self, coverage: &Coverage) -> RangeInclusiveSet<Height> {
+        let state = self.state.lock();
+        let list_gaps = |run| state.archived.iter().flat_map(move |archived| archived.gaps(run));
+        state.select_requests(coverage.damaged.iter().flat_map(list_gaps).collect())
+    }
+
+    /// Queues a block that the data directory does not take. After a crash it is fetched again.
     pub fn add_fetched_block(&self, block: FullBlock) {
         let state = &mut *self.state.lock();
         if !state.is_archived(block.get_height()) && !state.is_fetch_buffer_full() {

@@ -27,6 +27,9 @@ use crate::usage_measurement::UsageMeasurement;
 /// The files of a bucket that count towards the retention.
 pub(crate) const COUNTED_EXTENSIONS: [&str; 3] = [payload_files::EXTENSION, "keys", "fill"];
 
+/// Records the loss of a bucket's payloads, and returns whether there was one.
+type PayloadCheck<'a> = &'a dyn Fn(BucketId) -> io::Result<bool>;
+
 /// Which blocks need which segments. It grows ahead of pruning, so that each slot is read once.
 #[derive(Default)]
 struct SegmentDependents {
@@ -98,9 +101,9 @@ impl Pruner {
 
     /// Prunes until the log has space for a segment and its successor, and at least `min_bytes`. A start writes
     /// before its threads run, so on a full disk it would fail before a new `retention_bytes` took effect.
-    pub fn free_disk_space(&self, min_bytes: u64) -> io::Result<()> {
+    pub fn free_disk_space(&self, min_bytes: u64, check_payloads: PayloadCheck) -> io::Result<()> {
         while self.parts.usage.measure_free_space()? < min_bytes.max(2 * self.segment_bytes)
-            && (self.measure_next_shard() || self.try_prune_oldest()?)
+            && (self.measure_next_shard() || self.try_prune_oldest(check_payloads)?)
         {
             self.parts.allocator.delete_recycled_segments()?;
         }
@@ -109,11 +112,11 @@ impl Pruner {
 
     /// Measures one shard if that is due, or else prunes one segment or one filled bucket if the
     /// retention is exceeded. Returns whether it did either.
-    pub fn prune_oldest(&self) -> io::Result<bool> {
+    pub fn prune_oldest(&self, check_payloads: PayloadCheck) -> io::Result<bool> {
         if self.measure_next_shard() {
             return Ok(true);
         }
-        let result = self.try_prune_oldest();
+        let result = self.try_prune_oldest(check_payloads);
         self.is_blocked.store(result.is_err(), Relaxed);
         result
     }
@@ -122,7 +125,7 @@ impl Pruner {
         self.measurement.lock().run_step(&self.parts)
     }
 
-    fn try_prune_oldest(&self) -> io::Result<bool> {
+    fn try_prune_oldest(&self, check_payloads: PayloadCheck) -> io::Result<bool> {
         let PrunedParts { manifest, archive, snapshots, usage, .. } = &self.parts;
         // While recovery depends on the previous snapshot, its segments must stay.
         if usage.count_excess_bytes() == 0 || snapshots.has_damaged_snapshot() {
@@ -146,6 +149,10 @@ impl Pruner {
         *self.deferred_steps.lock() = None;
         if let Some(archive) = archive {
             archive.prepare_pruning(previous.oldest_height..plan.oldest_height)?;
+            // The archive must hold these payloads, and pruning deletes the record of their length.
+            for bucket in get_bucket(previous.oldest_height)..get_bucket(plan.oldest_height) {
+                check_payloads(bucket)?;
+            }
         }
         let pruned_bytes = usage.sum_segment_bytes(previous.first_segment..plan.first_segment)?;
         manifest.save_change(

@@ -45,7 +45,7 @@ impl Storage {
 
     /// Prunes as far as the stored limit permits, and frees the reserved space if that is too little.
     pub(crate) fn free_start_space(&self) -> io::Result<()> {
-        self.pruner.free_disk_space(MIN_FREE_BYTES)?;
+        self.pruner.free_disk_space(MIN_FREE_BYTES, &|bucket| self.check_payload_file(bucket))?;
         if self.count_missing_bytes()? == 0 {
             return self.reserve_start_space();
         }
@@ -61,7 +61,7 @@ impl Storage {
 
     /// Prunes one step, and returns whether it did.
     pub(crate) fn run_pruner_step(&self) -> io::Result<bool> {
-        let has_pruned = self.pruner.prune_oldest()?;
+        let has_pruned = self.pruner.prune_oldest(&|bucket| self.check_payload_file(bucket))?;
         if self.awaits_pruning() {
             self.allocator.delete_recycled_segments()?;
         }

@@ -28,7 +28,7 @@ use crate::files::check_file_identity;
 use crate::full_block::FullBlock;
 use crate::history::History;
 use crate::key_index::KeyIndex;
-use crate::layout::{Layout, get_bucket, get_bucket_heights};
+use crate::layout::{BucketId, Layout, get_bucket, get_bucket_heights};
 use crate::log_queue::LogQueue;
 use crate::manifest::ManifestFile;
 use crate::payload_files::{PayloadFiles, get_request_keys};
@@ -257,19 +257,22 @@ impl Storage {
     /// Finds the deleted and truncated files of `group` in the data directory, and returns whether
     /// there were any.
     pub(crate) fn check_live_files(&self, group: BucketGroup) -> io::Result<bool> {
-        let get_oldest_height = || self.catalog.get_coverage().oldest_height;
         let check_bucket = |bucket| -> io::Result<bool> {
-            let record_loss = || {
-                let (_guard, heights) =
-                    (self.complete_heights_lock.lock(), get_bucket_heights(bucket));
-                self.payloads.add_incomplete_heights(heights.clone());
-                self.manifest.record_payload_loss(heights)
-            };
-            Ok(self.history.check_files(bucket)
-                | self.payloads.check_live_file(bucket, get_oldest_height, record_loss)?)
+            Ok(self.history.check_files(bucket) | self.check_payload_file(bucket)?)
         };
         let results = Vec::from_iter(group.list_buckets().map(check_bucket));
         results.into_iter().try_fold(false, |has_loss, result| Ok(has_loss | result?))
+    }
+
+    /// Makes custody check `bucket` if its `.payloads` file has lost bytes, and returns whether it has.
+    pub(crate) fn check_payload_file(&self, bucket: BucketId) -> io::Result<bool> {
+        let record_loss = || {
+            let (_guard, heights) = (self.complete_heights_lock.lock(), get_bucket_heights(bucket));
+            self.payloads.add_incomplete_heights(heights.clone());
+            self.manifest.record_payload_loss(heights)
+        };
+        let get_oldest_height = || self.catalog.get_coverage().oldest_height;
+        self.payloads.check_live_file(bucket, get_oldest_height, record_loss)
     }
 
     /// Waits until the queued certificates are visible.
@@ -450,11 +453,12 @@ impl Store for Storage {
     }
 
     fn find_missing_heights(&self, max_height: Height) -> Option<RangeInclusive<Height>> {
-        // Repair must not use up the reserve.
-        if self.usage.is_disk_full() {
-            return None;
-        }
         let coverage = self.catalog.get_coverage();
+        // Repair must not use up the reserve. Pruning waits for damaged blocks, so the archive takes them.
+        if self.usage.is_disk_full() {
+            let archive = self.archive.as_ref().filter(|_| self.usage.has_retention())?;
+            return clip_ranges(&archive.list_blocking_heights(&coverage), max_height).pop();
+        }
         clip_ranges(&coverage.list_undurable_heights(), max_height).pop().or_else(|| {
             clip_ranges(&self.archive.as_ref()?.list_requested_heights(&coverage), max_height).pop()
         })
@@ -467,14 +471,21 @@ impl Store for Storage {
         batches: Vec<Arc<Batch>>,
     ) -> io::Result<()> {
         let mut block = FullBlock::new(block, certificate, batches)?;
-        self.store_shares(&mut block)?;
-        if block.batches.iter().any(|batch| !batch.is_full()) {
-            self.mark_height_incomplete(block.get_height())?;
+        let (height, is_disk_full) = (block.get_height(), self.usage.is_disk_full());
+        let is_pruned = || height < self.catalog.get_coverage().oldest_height;
+        if !is_disk_full || is_pruned() {
+            self.store_shares(&mut block)?;
         }
-        if block.get_height() >= self.catalog.get_coverage().oldest_height {
+        if block.batches.iter().any(|batch| !batch.is_full()) {
+            self.mark_height_incomplete(height)?;
+        }
+        if !is_disk_full && !is_pruned() {
             return self.history.fill_block(block);
         }
-        if let Some(archive) = &self.archive {
+        // On a full disk any other block is dropped, and fetched again later.
+        if let Some(archive) = &self.archive
+            && (is_pruned() || self.is_block_damaged(height))
+        {
             archive.add_fetched_block(block);
         }
         Ok(())

@@ -260,7 +260,7 @@ pub trait Store: Send + Sync {
     fn read_page(&self, scope: PageScope, start: EntryPosition, row_limit: u32) -> Option<Page>;
 
     /// Returns the latest run of heights up to `max_height` that should be stored or archived, but
-    /// are missing or damaged.
+    /// are missing or damaged. On a full disk, only those that pruning waits for.
     fn find_missing_heights(&self, max_height: Height) -> Option<RangeInclusive<Height>>;
 
     /// Stores the balances after the committed block `height`. A failure only slows statements.
@@ -275,7 +275,7 @@ pub trait Store: Send + Sync {
     -> Option<(Height, u64)>;
 
     /// Stores a verified block of a missing height. It is readable at once, but counts as missing
-    /// until [`Self::sync_history`] returns.
+    /// until [`Self::sync_history`] returns. A full disk may drop it.
     fn fill_history(
         &self,
         block: Arc<Block>,

@@ -81,7 +81,7 @@ impl HistoryFill {
 
     pub fn advance_fill(&mut self, context: &mut Context) {
         self.delivery_deadline.get_or_insert(context.now + MAX_DELIVERY_LAG);
-        if self.is_job_running || context.environment.is_disk_full {
+        if self.is_job_running {
             return;
         }
         if context.now >= self.search_at {

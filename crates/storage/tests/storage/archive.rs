@@ -93,6 +93,27 @@ fn a_damaged_block_stops_pruning_across_restarts_until_it_is_repaired() {
 }
 
 #[test]
+fn a_full_disk_fetches_only_damaged_blocks_and_into_the_archive() {
+    let (directory, archive, chain) = (tempdir().unwrap(), tempdir().unwrap(), Chain::new(200));
+    let mut harness = Harness::open(directory.path(), &create_config(64 * 1024));
+    append_with_snapshots(&mut harness, &chain, 1..=550);
+    harness.commit_snapshot(560);
+    drop(harness);
+    corrupt_bytes(directory.path(), "log", chain.create_batch(1, 5).get_bytes());
+
+    let config =
+        StorageConfig { reserve_bytes: Some(u64::MAX), ..create_archiving_config(archive.path()) };
+    let harness = Harness::open(directory.path(), &config);
+    wait_until(|| get_health(&harness).is_pruning_blocked);
+    assert_eq!(harness.store.find_missing_heights(Height::MAX), Some(5..=5));
+    harness.fill_blocks(&chain, [560, 5].into_iter());
+    assert_eq!(harness.store.find_missing_heights(Height::MAX), None);
+    assert!(find_files(directory.path(), "fill").is_empty());
+    assert!(wait_for_pruning(&harness) > 256);
+    harness.assert_stored(&chain, 1..=550);
+}
+
+#[test]
 fn heights_that_an_outage_skipped_are_reported_and_fetched_into_the_archive() {
     let (directory, archive, chain) = (tempdir().unwrap(), tempdir().unwrap(), Chain::new(200));
     let config = create_archiving_config(archive.path());

@@ -206,6 +206,25 @@ fn a_lost_manifest_is_written_again_by_an_idle_replica() {
 }
 
 #[test]
+fn a_start_that_prunes_into_the_archive_reports_a_lost_payload_file() {
+    let [directory, archive] = [(); 2].map(|()| tempdir().unwrap());
+    let chain = Chain::create_partial(400);
+    let config = StorageConfig { retention_bytes: None, ..create_archiving_config(archive.path()) };
+    let mut harness = Harness::open(directory.path(), &config);
+    append_blocks(&mut harness, &chain, 1..=800);
+    add_payloads(&harness, &chain, 100);
+    drop(harness);
+    fs::remove_file(&find_files(directory.path(), "payloads")[0]).unwrap();
+
+    // Below the reserve, the start prunes before any thread runs.
+    let config =
+        StorageConfig { reserve_bytes: Some(u64::MAX), ..create_archiving_config(archive.path()) };
+    let harness = Harness::open(directory.path(), &config);
+    assert!(harness.store.get_statistics().oldest_height > 256);
+    assert!(harness.store.take_incomplete_heights().iter().any(|run| run.contains(&100)));
+}
+
+#[test]
 fn each_start_reports_lost_payloads_until_their_heights_are_complete() {
     for is_archived in [false, true] {
         let [directory, archive] = [(); 2].map(|()| tempdir().unwrap());
