@@ -27,17 +27,18 @@ const MIN_PARALLEL_READS: usize = 4;
 /// The stored chunks by digest. A chunk that it lacks is only written again.
 #[derive(Default)]
 struct ChunkIndex {
-    snapshots: BTreeMap<Height, HashMap<Digest, u32>>,
+    /// Each chunk's index and the length of its file.
+    snapshots: BTreeMap<Height, HashMap<Digest, (u32, u64)>>,
     /// Selects the chunks that the next snapshot reads back.
     scrub_phase: u8,
 }
 
 impl ChunkIndex {
-    fn insert_chunk(&mut self, height: Height, index: u32, digest: Digest) {
-        self.snapshots.entry(height).or_default().insert(digest, index);
+    fn insert_chunk(&mut self, height: Height, index: u32, digest: Digest, length: u64) {
+        self.snapshots.entry(height).or_default().insert(digest, (index, length));
     }
 
-    fn find_chunk(&self, digest: &Digest) -> Option<(Height, u32)> {
+    fn find_chunk(&self, digest: &Digest) -> Option<(Height, (u32, u64))> {
         let mut snapshots = self.snapshots.iter().rev();
         snapshots.find_map(|(&height, indexes)| Some((height, *indexes.get(digest)?)))
     }
@@ -45,7 +46,7 @@ impl ChunkIndex {
     /// Forgets a damaged chunk in every snapshot, since they may all link to one file.
     fn remove_chunk(&mut self, height: Height, index: u32) {
         let mut chunks = self.snapshots.get(&height).into_iter().flatten();
-        if let Some((&digest, _)) = chunks.find(|&(_, &other)| other == index) {
+        if let Some((&digest, _)) = chunks.find(|&(_, &(other, _))| other == index) {
             self.snapshots.values_mut().for_each(|indexes| _ = indexes.remove(&digest));
         }
     }
@@ -103,8 +104,10 @@ impl ChunkStore {
     /// Lets later snapshots link to a valid chunk, unless its marker is positional.
     fn index_chunk(&self, height: Height, index: u32, digest: Digest) {
         let file = File::open(self.get_chunk_path(height, index));
+        let length =
+            file.iter().flat_map(File::metadata).next().map_or(0, |metadata| metadata.len());
         if !file.is_ok_and(|file| self.find_positional_marker(&file, height, index).is_some()) {
-            self.chunk_index.lock().insert_chunk(height, index, digest);
+            self.chunk_index.lock().insert_chunk(height, index, digest, length);
         }
     }
 
@@ -139,15 +142,17 @@ impl ChunkStore {
         let (source, is_scrub_due) =
             (chunk_index.find_chunk(digest), chunk_index.is_scrub_due(digest));
         drop(chunk_index);
-        let Some((source_height, source_index)) = source else { return false };
+        let Some((source_height, (source_index, length))) = source else { return false };
         let source_path = self.get_chunk_path(source_height, source_index);
         let path = self.get_chunk_path(height, index);
-        let is_linked = source_path.is_file()
-            && (!is_scrub_due || self.verify_chunk(source_height, source_index, digest).is_ok())
+        let Ok(metadata) = fs::metadata(&source_path) else { return false };
+        let is_trusted = metadata.len() == length && !is_scrub_due;
+        let is_linked = (is_trusted
+            || self.verify_chunk(source_height, source_index, digest).is_ok())
             && (source_path == path
                 || create_parents(&path).and_then(|()| fs::hard_link(&source_path, &path)).is_ok());
         if is_linked {
-            self.chunk_index.lock().insert_chunk(height, index, *digest);
+            self.chunk_index.lock().insert_chunk(height, index, *digest, metadata.len());
         }
         is_linked
     }
@@ -174,7 +179,7 @@ impl ChunkStore {
 
     pub fn read_range(&self, (digest, range): &ChunkRange) -> io::Result<Bytes> {
         let location = self.chunk_index.lock().find_chunk(digest);
-        let (height, index) = location
+        let (height, (index, _)) = location
             .ok_or_else(|| io::Error::other(format!("no snapshot has an intact chunk {digest}")))?;
         let (path, mut bytes) = (self.get_chunk_path(height, index), vec![0; range.len()]);
         File::open(&path)

@@ -171,6 +171,19 @@ fn a_damaged_shared_chunk_is_rewritten_within_the_scrub_period() {
 }
 
 #[test]
+fn a_truncated_shared_chunk_is_rewritten_by_the_next_snapshot() {
+    let directory = tempdir().unwrap();
+    let harness = Harness::open(directory.path(), &create_config(8192));
+    commit_with_shared_chunk(&harness, 1, 0);
+    for path in find_files(directory.path(), "chunk") {
+        std::fs::File::options().write(true).open(path).unwrap().set_len(30).unwrap();
+    }
+    commit_with_shared_chunk(&harness, 2, 0);
+    drop(harness);
+    assert_eq!(recover_directory(directory.path()).snapshot_height, Some(2));
+}
+
+#[test]
 fn a_leased_snapshot_is_kept_until_its_renewals_stop() {
     let directory = tempdir().unwrap();
     let harness = Harness::open(directory.path(), &create_config(8192));
