@@ -1,6 +1,7 @@
 """pacs.008, pacs.004, pacs.002 and camt.053, through the command line and the package."""
 
 import datetime
+import itertools
 import os
 import re
 import subprocess
@@ -174,6 +175,33 @@ def test_white_space_in_a_remittance_does_not_reject_a_settled_transaction(pay_t
             assert (row.status, row.position, row.is_repeat) == ("settled", position, True)
         report = pay_text(text.replace("invoice 7", "invoice 8"), bank, f"{bank}-other.xml")
         assert report.transactions[0].code == "reference_conflict"
+
+
+def test_white_space_does_not_reject_a_settled_return_after_its_window(tmp_path):
+    window_s, directory = 3, tmp_path / "cluster"
+    references = {"window_us": window_s * 10**6, "capacity": 1_000}
+    create_cluster(directory, references=references, **GENESIS_PARAMETERS)
+    (tmp_path / "map.csv").write_text(ACCOUNT_MAP)
+    with run_cluster(directory) as network:
+        clients, path_numbers = [network.create_client(bank) for bank in (0, 1)], itertools.count()
+
+        def pay_transaction(bank, text):
+            path = tmp_path / f"{next(path_numbers)}.xml"
+            path.write_text(re.sub("<CreDtTm>[^<]*", "<CreDtTm>2025-01-08T09:00:00Z", text))
+            options = {"account_map": tmp_path / "map.csv", "allow_old_file": True}
+            return clients[bank].pay_message(path, **options).transactions[0]
+
+        # On a slow machine a return can miss its window.
+        for number in range(10):
+            pay_transaction(0, format_pacs_008((number, "5")))
+            text = format_pacs_004(f"R{number}", number, "1").replace("closed", "invoice 7")
+            if (first := pay_transaction(1, text)).status == "settled":
+                break
+        time.sleep(window_s + 1)
+        pay_transaction(0, format_pacs_008((99, "5")))
+        repeat = pay_transaction(1, text.replace("invoice 7", "invoice\n  7"))
+        assert (repeat.status, repeat.position) == ("settled", first.position)
+        assert pay_transaction(1, text.replace("invoice 7", "invoice 8")).status == "rejected"
 
 
 def test_the_rerun_rule_covers_messages(pay_text):

@@ -5,8 +5,8 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use tokio::time::Instant;
 use wulan_types::{
-    MAX_STATUS_TRANSFERS, Micros, QueryAnswer, QueryKind, ReferenceStatus, ReferencedTransfer,
-    Threshold, TransactionStatus,
+    Height, MAX_STATUS_TRANSFERS, Micros, QueryAnswer, QueryKind, ReferenceStatus,
+    ReferencedTransfer, Threshold, TransactionStatus,
 };
 
 use crate::agreement::ReplicaPoll;
@@ -16,8 +16,8 @@ use crate::{Client, ClientError};
 const MAX_POLL_COUNT: usize = 64;
 
 type CreateQuery = fn(Vec<ReferencedTransfer>) -> QueryKind;
-/// Returns the window and the statuses of an answer to that query.
-type GetStatuses<Status> = fn(&QueryAnswer) -> Option<(Micros, &[Status])>;
+/// Returns the window and the statuses of an answer to that query, if it has at least the height.
+type GetStatuses<Status> = fn(&QueryAnswer, Height) -> Option<(Micros, &[Status])>;
 
 /// What [`Client::read_reference_statuses`] or [`Client::read_transaction_statuses`] obtained.
 #[derive(Debug, PartialEq, Eq)]
@@ -60,28 +60,32 @@ impl Client {
         transfers: impl Iterator<Item = ReferencedTransfer>,
     ) -> Result<ReferenceStatuses, ClientError> {
         let create_query = |transfers| QueryKind::ReferenceStatuses { transfers };
-        let get_statuses: GetStatuses<_> = |answer| match answer {
+        let get_statuses: GetStatuses<_> = |answer, _| match answer {
             QueryAnswer::ReferenceStatuses { window_us, statuses, .. } => {
                 Some((*window_us, statuses))
             }
             _ => None,
         };
-        self.read_statuses(transfers, create_query, get_statuses).await
+        self.read_statuses(transfers, create_query, get_statuses, 0).await
     }
 
-    /// Like [`Self::read_reference_statuses`], with the recorded rejection of each reference.
+    /// Like [`Self::read_reference_statuses`], with the recorded rejection of each reference. It
+    /// waits for replicas that have executed the block at `min_height`.
     pub async fn read_transaction_statuses(
         &self,
         transfers: impl Iterator<Item = ReferencedTransfer>,
+        min_height: Height,
     ) -> Result<ReferenceStatuses<TransactionStatus>, ClientError> {
         let create_query = |transfers| QueryKind::TransactionStatuses { transfers };
-        let get_statuses: GetStatuses<_> = |answer| match answer {
-            QueryAnswer::TransactionStatuses { window_us, statuses, .. } => {
+        let get_statuses: GetStatuses<_> = |answer, min_height| match answer {
+            QueryAnswer::TransactionStatuses { height, window_us, statuses }
+                if *height >= min_height =>
+            {
                 Some((*window_us, statuses))
             }
             _ => None,
         };
-        self.read_statuses(transfers, create_query, get_statuses).await
+        self.read_statuses(transfers, create_query, get_statuses, min_height).await
     }
 
     async fn read_statuses<Status: Copy + PartialEq>(
@@ -89,6 +93,7 @@ impl Client {
         mut transfers: impl Iterator<Item = ReferencedTransfer>,
         create_query: CreateQuery,
         get_statuses: GetStatuses<Status>,
+        min_height: Height,
     ) -> Result<ReferenceStatuses<Status>, ClientError> {
         let mut result = ReferenceStatuses { window: Duration::MAX, statuses: Vec::new() };
         let mut poll_count = 1;
@@ -100,7 +105,9 @@ impl Client {
             let started_at = Instant::now();
             let polls: Vec<_> = group
                 .chunks(MAX_STATUS_TRANSFERS)
-                .map(|chunk| self.poll_statuses(create_query(chunk.to_vec()), get_statuses))
+                .map(|chunk| {
+                    self.poll_statuses(create_query(chunk.to_vec()), get_statuses, min_height)
+                })
                 .collect();
             for chunk in try_join_all(polls).await? {
                 result.window = result.window.min(chunk.window);
@@ -117,12 +124,16 @@ impl Client {
         &self,
         kind: QueryKind,
         get_statuses: GetStatuses<Status>,
+        min_height: Height,
     ) -> Result<ReferenceStatuses<Status>, ClientError> {
         let mut poll = ReplicaPoll::new(self, kind);
         let threshold = poll.get_threshold(Threshold::ExecutionResult);
         loop {
             let result = poll.receive_result().await;
-            let answers = poll.list_answers().into_iter().filter_map(get_statuses);
+            let answers = poll
+                .list_answers()
+                .into_iter()
+                .filter_map(|answer| get_statuses(answer, min_height));
             let (answers, can_wait) = (Vec::from_iter(answers), result.is_ok());
             if let Some(statuses) =
                 ReferenceStatuses::combine_answers(&answers, threshold, can_wait)

@@ -43,19 +43,35 @@ impl Client {
         receipt: Box<Receipt>,
     ) -> Result<Box<Receipt>, ClientError> {
         let Some(late_return) = receipt.proof.entry.get_late_return() else { return Ok(receipt) };
-        // Boxed, so that the futures of all other requests stay small.
-        let search = Box::pin(self.find_equal_return(late_return, receipt.get_position()));
-        let first = tokio::time::timeout(self.get_query_timeout(), search).await;
-        Ok(first.or(Err(ClientError::Timeout))??.map_or(receipt, Box::new))
+        let payment = late_return.create_payment();
+        let is_equal = |other: &CreditReturn| other.create_payment() == payment;
+        let first = self.find_earlier_return(late_return, receipt.get_position(), is_equal).await?;
+        Ok(first.map_or(receipt, Box::new))
     }
 
-    async fn find_equal_return(
+    /// Finds the first return that `is_match` accepts among those that settled from the account of
+    /// `late_return`, between its credit and `end`. `None` means that f + 1 replicas show none.
+    pub async fn find_earlier_return(
         &self,
-        expected: &CreditReturn,
+        late_return: &CreditReturn,
         end: EntryPosition,
+        is_match: impl Fn(&CreditReturn) -> bool,
     ) -> Result<Option<Receipt>, ClientError> {
-        let (payment, mut start) = (expected.create_payment(), expected.get_original_position());
-        let (scope, mut pruning_error) = (PageScope::Account(payment.from), None);
+        // Boxed, so that the futures of all other requests stay small.
+        let search = Box::pin(self.search_returns(late_return, end, is_match));
+        tokio::time::timeout(self.get_query_timeout(), search)
+            .await
+            .or(Err(ClientError::Timeout))?
+    }
+
+    async fn search_returns(
+        &self,
+        late_return: &CreditReturn,
+        end: EntryPosition,
+        is_match: impl Fn(&CreditReturn) -> bool,
+    ) -> Result<Option<Receipt>, ClientError> {
+        let mut start = late_return.get_original_position();
+        let (scope, mut pruning_error) = (PageScope::Account(late_return.transfer.from), None);
         while start < end {
             // One archive suffices to find the return, but not to show that there is none.
             let archive =
@@ -70,9 +86,8 @@ impl Client {
                 }
                 result => result?,
             };
-            let is_equal = |row: &StatementRow| {
-                row.entry.operation.get_payment().is_some_and(|other| *other == payment)
-            };
+            let is_equal =
+                |row: &StatementRow| row.entry.operation.get_return().is_some_and(&is_match);
             if let Some(row) = page.rows.into_iter().find(is_equal) {
                 return Ok(self.prove_rows(&[row]).await?.pop());
             }

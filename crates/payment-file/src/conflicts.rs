@@ -1,31 +1,48 @@
-//! Has the ledger record the rejections that the plan of a message finds without a request: a
-//! conflict with a settlement, or an earlier rejection. The ledger may lack the latter: it may
-//! expire too soon, or precede rules version 4.
+//! Makes the final statuses of a message hold for its other deliveries, which have only the ledger.
+//! The journal has the reasons, under B230 and B232.
 
 use futures_util::{StreamExt, stream};
-use wulan_types::Rejection;
+use wulan_types::{EntryPosition, Height, ReferenceStatus, Rejection, RequestId};
 
 use crate::ledger::{Answer, Ledger};
-use crate::list::PaymentList;
+use crate::list::Row;
 use crate::payer::StopReason;
-use crate::row_result::{Code, RowResult};
+use crate::plan::Plan;
+use crate::row_result::{Code, RowResult, RowStatus, implies_settlement};
 
 const MAX_REQUESTS_IN_FLIGHT: usize = 64;
 
-/// Sends the rows at `indexes` with an amount of zero, which cannot settle. It succeeds only if no
-/// delivery can pay any of them afterwards, provided that the ledger records rejections.
-pub async fn record_conflicts(
-    ledger: &impl Ledger,
-    list: &PaymentList,
-    results: &mut [RowResult],
-    indexes: &[usize],
-) -> Result<(), StopReason> {
-    let send_row = |index: usize| async move {
-        let mut row = list.rows[index].clone();
+/// A row that a request of this run has got a rejection for.
+pub(crate) struct RejectedRow {
+    pub index: usize,
+    /// A late return may have none.
+    pub entry: Option<(RequestId, EntryPosition)>,
+}
+
+/// Returns a form of `row` that cannot settle. That of a settled row debits and credits one account,
+/// so that its record has a reason that [`implies_settlement`] even if the reference has expired.
+fn create_unpayable_row(mut row: Row, result: &RowResult) -> Row {
+    if result.status == RowStatus::Settled {
+        (row.payment.to, row.payment.amount) = (row.payment.from, 1);
+    } else {
         row.payment.amount = 0;
         if let Some(credit_return) = &mut row.credit_return {
             credit_return.transfer.amount = 0;
         }
+    }
+    row
+}
+
+/// Has the ledger record a rejection for each row at `indexes`, provided that it records any, and
+/// adds those that it has answered to `rejected_rows`.
+pub(crate) async fn record_conflicts(
+    ledger: &impl Ledger,
+    Plan { list, results, .. }: &Plan,
+    indexes: &[usize],
+    rejected_rows: &mut Vec<RejectedRow>,
+) -> Result<(), StopReason> {
+    let send_row = |index: usize| async move {
+        let row = create_unpayable_row(list.rows[index].clone(), &results[index]);
         let tag = list.select_tag(&row, &RowResult::default());
         let (id, request) = ledger.sign_row(row, tag).await.map_err(StopReason::Failed)?;
         Ok((index, id, ledger.submit_request(request).await))
@@ -36,26 +53,63 @@ pub async fn record_conflicts(
     let mut outcome = Ok(());
     while let Some(answer) = answers.next().await {
         let (index, id, answer) = answer?;
-        let result = &mut results[index];
         match answer {
             // The cause may concern only this row's account, so the others are still recorded.
             Answer::Rejected { reason, .. } if !reason.is_recordable() => {
                 outcome = Err(StopReason::NotRecorded(Code::Rejection(reason)));
             }
-            // The record expired after the plan, and another delivery may have paid the row since.
-            Answer::Rejected { reason: reason @ Rejection::ReferenceConflict, .. }
-                if result.position.is_none() && result.code != Some(Code::Rejection(reason)) =>
-            {
-                return Err(StopReason::ReferenceTaken);
-            }
-            Answer::Rejected { position, .. } if result.position.is_none() => {
-                (result.request_id, result.position) = (Some(id), Some(position));
+            Answer::Rejected { position, .. } => {
+                rejected_rows.push(RejectedRow { index, entry: Some((id, position)) })
             }
             // No later request can settle a return that is late.
-            Answer::Rejected { .. } | Answer::LateReturn => {}
+            Answer::LateReturn => rejected_rows.push(RejectedRow { index, entry: None }),
             Answer::Refused(reason) => return Err(StopReason::Refused(reason)),
             Answer::Unknown | Answer::NeverExecuted => return Err(StopReason::Timeout),
             Answer::Settled { .. } => return Err(StopReason::ReferenceTaken),
+        }
+    }
+    outcome
+}
+
+/// The only step that makes a rejection of this run final. Its code does not show that no other
+/// delivery has paid the row, but the table after it does, because its record bars later payments.
+pub(crate) async fn confirm_rejections(
+    ledger: &impl Ledger,
+    plan: &mut Plan,
+    rejected_rows: &[RejectedRow],
+) -> Result<(), StopReason> {
+    let (settled_rows, rejected_rows): (Vec<_>, Vec<_>) = (rejected_rows.iter())
+        .partition(|row| plan.results[row.index].status == RowStatus::Settled);
+    plan.covered_indexes.extend(settled_rows.iter().map(|row| row.index));
+    if rejected_rows.is_empty() {
+        return Ok(());
+    }
+    let rows = Vec::from_iter(rejected_rows.iter().map(|row| plan.list.rows[row.index].clone()));
+    let heights = rejected_rows.iter().filter_map(|row| Some(row.entry?.1.height));
+    let min_height: Height = heights.max().unwrap_or(0);
+    let table =
+        ledger.read_transaction_statuses(&rows, min_height).await.map_err(StopReason::Failed)?;
+    // A payment that is newer than the plan could have expired.
+    if ledger.get_time() >= plan.deadlines.compute_deadline(None) {
+        return Err(StopReason::WindowEnded);
+    }
+    let mut outcome = Ok(());
+    for (&RejectedRow { index, entry }, status) in rejected_rows.into_iter().zip(table.statuses) {
+        let (result, verified_status) = (&mut plan.results[index], plan.statuses[index]);
+        let is_conflict = result.code == Some(Code::Rejection(Rejection::ReferenceConflict))
+            || matches!(verified_status, ReferenceStatus::Conflict(_));
+        let has_unverified_payment = (status.settlement != ReferenceStatus::Unused
+            && status.settlement != verified_status)
+            || (!is_conflict
+                && status.rejection.is_some_and(|record| implies_settlement(record.reason)));
+        if has_unverified_payment {
+            (result.request_id, result.position, result.covered_message_time) = (None, None, 0);
+            outcome = Err(StopReason::ReferenceTaken);
+        } else {
+            if result.position.is_none() {
+                (result.request_id, result.position) = entry.unzip();
+            }
+            plan.cover_result(index);
         }
     }
     outcome

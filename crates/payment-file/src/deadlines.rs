@@ -17,7 +17,7 @@ pub(crate) struct Deadlines {
     /// Whether the user has declared that no unpaid row was paid before the window.
     is_old_file_allowed: bool,
     /// The time from which a message's age counts. A CSV has none.
-    message_written_at: Option<Micros>,
+    pub message_written_at: Option<Micros>,
 }
 
 impl Deadlines {
@@ -85,8 +85,21 @@ impl Deadlines {
             .is_some_and(|time| expires_at >= time.saturating_add(self.window_us))
     }
 
+    /// Returns whether a delivery of the message can still be sent once the reference of a payment
+    /// has expired whose request was created at `created_at`.
+    pub fn outlasts_reference(&self, created_at: Option<Micros>) -> bool {
+        !self.is_message_covered(self.queried_at)
+            && created_at.is_none_or(|time| self.precedes_message(time))
+    }
+
+    /// Returns whether `time` is neither before the message nor after its reference window, so that
+    /// the table then held every payment of it.
+    pub fn is_in_message_window(&self, time: Micros) -> bool {
+        !self.precedes_message(time) && !self.is_message_covered(time)
+    }
+
     /// Returns whether `time` is before every delivery of the message.
-    pub fn precedes_message(&self, time: Micros) -> bool {
+    fn precedes_message(&self, time: Micros) -> bool {
         self.message_written_at.is_some_and(|written_at| time < written_at)
     }
 

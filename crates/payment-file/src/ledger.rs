@@ -9,12 +9,12 @@ use wulan_client::{
     Client, ClientError, Cluster, ReferenceStatuses, Settlement, tag_idempotent_nonce,
 };
 use wulan_types::{
-    CreditReturn, Currency, Digest, EntryPosition, FINAL_NONCE_TAG, Micros, Outcome, Parameters,
-    QueryAnswer, QueryKind, Receipt, Reference, Refusal, Rejection, Request, RequestId, ReturnLink,
-    TransactionStatus,
+    CreditReturn, Currency, Digest, EntryPosition, FINAL_NONCE_TAG, Height, Micros, Outcome,
+    Parameters, QueryAnswer, QueryKind, Receipt, Reference, ReferencedTransfer, Refusal, Rejection,
+    Request, RequestId, ReturnLink, TransactionStatus,
 };
 
-use crate::list::{Payment, Row};
+use crate::list::{Payment, Row, normalize_message_text};
 
 const MAX_RECEIPT_CHUNK_BYTES: usize = 64 << 20;
 /// The receipts in memory at a time. Their sizes are unknown before they arrive, and a request
@@ -102,10 +102,11 @@ pub trait Ledger: Clone + Send + Sync + 'static {
         rows: &[Row],
     ) -> impl Future<Output = Result<ReferenceStatuses, ClientError>> + Send;
 
-    /// Like [`Self::read_statuses`], with the recorded rejection of each row.
+    /// Like [`Self::read_statuses`], with the recorded rejection of each row, at `min_height` or later.
     fn read_transaction_statuses(
         &self,
         rows: &[Row],
+        min_height: Height,
     ) -> impl Future<Output = Result<ReferenceStatuses<TransactionStatus>, ClientError>> + Send;
 
     /// Omits the `positions` that are pruned, that the key may not read, or that hold no settled transfer.
@@ -141,6 +142,35 @@ pub(crate) fn convert_time(time: SystemTime) -> Micros {
     time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros() as Micros
 }
 
+impl ClusterLedger {
+    /// The client has searched only for a return with the same bytes as a late one, but one with
+    /// other white space is the same transaction. Returns `None` if no replica shows whether it settled.
+    async fn interpret_receipt(&self, request: &Request, receipt: &Receipt) -> Option<Answer> {
+        let answer = Answer::from_receipt(receipt);
+        let late_return = receipt.proof.entry.get_late_return();
+        let Some(late_return) = late_return.filter(|late| late.transfer.amount > 0) else {
+            return Some(answer);
+        };
+        let get_identity = |other: &CreditReturn| {
+            let ReferencedTransfer { amount, reference, .. } = other.transfer.clone();
+            (other.get_original_position(), other.reason, amount, reference)
+        };
+        let is_match = |other: &CreditReturn| get_identity(other) == get_identity(late_return);
+        let search = self.client.find_earlier_return(late_return, receipt.get_position(), is_match);
+        let Some(position) = search.await.ok()?.map(|first| first.get_position()) else {
+            return Some(answer);
+        };
+        let first = self.fetch_transfers(vec![position]).await.ok()?.remove(&position)?;
+        let is_same = normalize_message_text(&first.payment.remittance)
+            == normalize_message_text(&String::from_utf8_lossy(request.get_remittance()));
+        Some(if is_same {
+            Answer::Settled { position, request_id: Some(first.request_id) }
+        } else {
+            answer
+        })
+    }
+}
+
 impl Ledger for ClusterLedger {
     type SignedRequest = Request;
 
@@ -170,9 +200,10 @@ impl Ledger for ClusterLedger {
     fn read_transaction_statuses(
         &self,
         rows: &[Row],
+        min_height: Height,
     ) -> impl Future<Output = Result<ReferenceStatuses<TransactionStatus>, ClientError>> + Send
     {
-        self.client.read_transaction_statuses(rows.iter().map(Row::create_transfer))
+        self.client.read_transaction_statuses(rows.iter().map(Row::create_transfer), min_height)
     }
 
     async fn fetch_transfers(
@@ -210,7 +241,9 @@ impl Ledger for ClusterLedger {
 
     async fn submit_request(&self, request: Request) -> Answer {
         match self.client.resolve_outcome(&request).await {
-            Settlement::Saved(receipt) => Answer::from_receipt(&receipt),
+            Settlement::Saved(receipt) => {
+                self.interpret_receipt(&request, &receipt).await.unwrap_or(Answer::LateReturn)
+            }
             Settlement::Inconclusive(Rejection::ReturnWindowEnded) => Answer::LateReturn,
             Settlement::NeverExecuted | Settlement::Inconclusive(_) => Answer::NeverExecuted,
             Settlement::Refused(reason) => Answer::Refused(reason),

@@ -32,6 +32,11 @@ fn hash_referenced_content(reference: &Reference, identity: PaymentIdentity) -> 
     truncate_digest(hash_value("row-content", &(reference, identity)))
 }
 
+/// Returns what identifies the remittance of a transaction.
+pub(crate) fn normalize_message_text(text: &str) -> String {
+    normalize_text(text).split_whitespace().collect()
+}
+
 type PaymentIdentity<'a> = (AccountId, AccountId, u64, &'a str);
 
 /// What a row pays.
@@ -179,7 +184,7 @@ impl PaymentList {
         let [left, right] = [left, right].map(|payment| {
             let (.., amount, text) = payment.get_identity();
             let text = match (&self.message, &self.batch_id) {
-                (Some(_), _) => String::from_iter(normalize_text(text).split_whitespace()).into(),
+                (Some(_), _) => normalize_message_text(text).into(),
                 (_, Some(_)) => normalize_text(text),
                 _ => text.into(),
             };

@@ -10,13 +10,13 @@ use tokio::sync::Semaphore;
 use tokio::task::{JoinError, JoinSet};
 use tokio::time::{Instant, timeout, timeout_at};
 use wulan_client::ClientError;
-use wulan_types::{EntryPosition, Micros, Refusal, Rejection, RequestId};
+use wulan_types::{EntryPosition, Micros, Refusal, RequestId};
 
 use crate::deadlines::Deadlines;
 use crate::ledger::{Answer, Ledger, RECEIPT_CHUNK_LENGTH};
 use crate::list::PaymentList;
 use crate::request_window::RequestWindow;
-use crate::row_result::{Code, PendingRequests, RowResult, RowStatus, get_tag};
+use crate::row_result::{Code, PendingRequests, RowResult, RowStatus, get_tag, implies_settlement};
 use crate::run::Progress;
 
 /// The signatures in progress at a time. A token may make them one by one.
@@ -267,7 +267,7 @@ impl<'a, L: Ledger> Payer<'a, L> {
                 self.record_settlement(row_index, position, request_id);
             }
             // The other payment is newer than the plan, and may be this one with other white space.
-            Answer::Rejected { reason: Rejection::ReferenceConflict, .. } => {
+            Answer::Rejected { reason, .. } if implies_settlement(reason) => {
                 *result = RowResult::from_pending(earlier_requests);
                 self.stop_run(StopReason::ReferenceTaken);
             }

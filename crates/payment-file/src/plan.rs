@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::Serialize;
 use wulan_client::ReferenceStatuses;
-use wulan_types::{DAY, Micros, RecordedRejection, ReferenceStatus, SECOND};
+use wulan_types::{DAY, Micros, RecordedRejection, ReferenceStatus, Rejection, SECOND};
 
 use crate::RunError;
 use crate::deadlines::Deadlines;
@@ -19,7 +19,7 @@ use crate::ledger::{Ledger, convert_time};
 use crate::list::{ListId, Payment, PaymentList, Row};
 use crate::reconciliation::{Reconciliation, Source};
 use crate::results::ResultsReader;
-use crate::row_result::{Code, RowResult, RowStatus, UNKNOWN_TIME};
+use crate::row_result::{Code, RowResult, RowStatus, UNKNOWN_TIME, implies_settlement};
 
 /// What the user has confirmed about a file.
 #[derive(Debug, Clone, Copy, Default)]
@@ -113,7 +113,7 @@ async fn read_table(
         return Ok((ledger.read_statuses(&list.rows).await?, Vec::new()));
     }
     let ReferenceStatuses { window, statuses } =
-        ledger.read_transaction_statuses(&list.rows).await?;
+        ledger.read_transaction_statuses(&list.rows, 0).await?;
     let rejections = (statuses.iter().enumerate())
         .filter_map(|(index, status)| Some((index, status.rejection?)))
         .collect();
@@ -135,8 +135,11 @@ pub struct Plan {
     pub(crate) earlier_results: Option<File>,
     pub(crate) journal: Option<Journal>,
     pub(crate) deadlines: Deadlines,
-    /// The rows whose rejection the ledger holds for as long as their message can be delivered.
-    covered_indexes: HashSet<usize>,
+    /// The table's status of each row. The plan has compared each settlement with its row.
+    pub(crate) statuses: Vec<ReferenceStatus>,
+    /// The rows whose final status is proven, and has a record in the ledger for as long as their
+    /// message can be delivered.
+    pub(crate) covered_indexes: HashSet<usize>,
 }
 
 impl Plan {
@@ -202,15 +205,20 @@ impl Plan {
             earlier_results,
             journal,
             deadlines,
+            statuses,
             covered_indexes: HashSet::new(),
         };
         if is_new_list {
             plan.check_unreported_payments(&unreported_payments)?;
-        } else {
-            plan.check_rerun_rule()?;
         }
         if options.new_list != Some(plan.list.id) {
-            plan.check_leading_zeros(ledger).await?;
+            // One id overrides both checks, so the message names what each has found.
+            let findings =
+                [plan.find_unmatched_record()?, plan.find_padded_reference(ledger).await?];
+            let description = Vec::from_iter(findings.into_iter().flatten()).join("; and ");
+            if !description.is_empty() {
+                return Err(RunError::ListChanged { description, list_id: plan.list.id });
+            }
         }
         if let Some(delivered_at) = delivered_at {
             plan.check_earliest_delivery(delivered_at)?;
@@ -218,7 +226,7 @@ impl Plan {
         plan.check_age(written_at, ledger.get_time())?;
         // Only now is it certain that no such row was paid before the window.
         for (index, rejection) in rejections {
-            plan.apply_rejection(ledger, index, statuses[index], rejection);
+            plan.apply_rejection(ledger, index, rejection)?;
         }
         Ok(plan)
     }
@@ -228,32 +236,69 @@ impl Plan {
         &mut self,
         ledger: &impl Ledger,
         index: usize,
-        status: ReferenceStatus,
         record: RecordedRejection,
-    ) {
+    ) -> Result<()> {
         let (result, now) = (&mut self.results[index], ledger.get_time());
         // An earlier request of the row could settle if it outlasted the record.
         let last_request_expiry = result.pending.map_or(now, |pending| {
             *ledger.get_parameters().get_validity_window(pending.last_created_at.min(now)).end()
         });
+        let is_unused = self.statuses[index] == ReferenceStatus::Unused;
+        let Row { line, reference, .. } = &self.list.rows[index];
+        ensure!(
+            !(is_unused && implies_settlement(record.reason))
+                || result.get_settlement_position().is_some()
+                || result.code == Some(Code::Rejection(Rejection::ReferenceConflict)),
+            "line {line}: a payment settled under reference {reference} before the reference window, and may or may not be this transaction; check it with `wulan find-payment`, and remove the transaction or give it a new reference"
+        );
         if record.expires_at <= now.max(last_request_expiry) {
-            return;
+            return Ok(());
         }
-        if result.needs_request() && status == ReferenceStatus::Unused {
+        if result.needs_request() && is_unused {
             *result = RowResult::from_rejection(record.reason);
         }
-        if result.is_ledger_rejection() && self.deadlines.is_message_covered(record.expires_at) {
+        if result.is_final() && self.deadlines.is_message_covered(record.expires_at) {
             result.position.get_or_insert(record.position);
-            self.covered_indexes.insert(index);
+            self.cover_result(index);
+        }
+        Ok(())
+    }
+
+    /// Marks the final status of a row as proven for every delivery of its message.
+    pub(crate) fn cover_result(&mut self, index: usize) {
+        self.covered_indexes.insert(index);
+        let result = &mut self.results[index];
+        if result.is_ledger_rejection() {
+            result.covered_message_time = self.deadlines.message_written_at.unwrap_or(0);
         }
     }
 
-    /// Lists the rejected transactions of a message that lack a sufficient record in the ledger.
-    pub(crate) fn list_unrecorded_indexes(&self) -> impl Iterator<Item = usize> {
-        (0..self.results.len()).filter(|index| {
-            self.list.message.is_some()
-                && self.results[*index].is_ledger_rejection()
-                && !self.covered_indexes.contains(index)
+    /// Returns whether the row has a rejection that is not known to be that of this message.
+    pub(crate) fn has_foreign_rejection(&self, index: usize) -> bool {
+        let (result, deadlines) = (&self.results[index], &self.deadlines);
+        result.is_ledger_rejection()
+            && deadlines.message_written_at.is_some_and(|time| time != result.covered_message_time)
+            && !result.request_id.is_some_and(|id| deadlines.is_in_message_window(id.created_at))
+    }
+
+    /// Lists the transactions of a message with a final status that the ledger would not give to
+    /// each later delivery. A return needs no record once settled: its reference outlasts its window.
+    /// The rejections at the sorted `sent_indexes` are omitted, as their own requests record them.
+    pub(crate) fn list_unrecorded_indexes(
+        &self,
+        sent_indexes: &[usize],
+    ) -> impl Iterator<Item = usize> {
+        (0..self.results.len()).filter(|&index| {
+            let result = &self.results[index];
+            let needs_record = match result.status {
+                RowStatus::Settled => {
+                    self.list.rows[index].credit_return.is_none()
+                        && (self.deadlines)
+                            .outlasts_reference(result.request_id.map(|id| id.created_at))
+                }
+                _ => result.is_ledger_rejection() && sent_indexes.binary_search(&index).is_err(),
+            };
+            self.list.message.is_some() && needs_record && !self.covered_indexes.contains(&index)
         })
     }
 
@@ -300,36 +345,36 @@ impl Plan {
 
     /// The rerun rule: an unmatched record and an unpaid row may be the same payment, so together
     /// they stop the run.
-    fn check_rerun_rule(&self) -> Result<(), RunError> {
+    fn find_unmatched_record(&self) -> Result<Option<String>> {
         let (source, row_index) =
             match (self.unmatched.as_slice(), self.list_unpaid_indexes().next()) {
                 (&[.., source @ Source::Ledger { row_index }], _)
                 | (&[source, ..], Some(row_index)) => (source, row_index),
-                _ => return Ok(()),
+                _ => return Ok(None),
             };
         let description = format!(
             "{}; earlier payments without a row: {}",
             self.describe_record(source)?,
             self.unmatched.len()
         );
-        Err(self.create_rerun_error(row_index, &description))
+        Ok(Some(self.describe_ambiguity(row_index, &description)))
     }
 
     /// Extends the rerun rule to a CSV without its results. A pending row has passed this check.
-    async fn check_leading_zeros(&self, ledger: &impl Ledger) -> Result<(), RunError> {
+    async fn find_padded_reference(
+        &self,
+        ledger: &impl Ledger,
+    ) -> Result<Option<String>, RunError> {
         let is_unchecked =
             |&index: &usize| self.list.message.is_none() && self.results[index].pending.is_none();
         let indexes = self.list_unpaid_indexes().filter(is_unchecked).collect();
-        match find_padded_settlement(ledger, &self.list, indexes).await? {
-            Some((row_index, description)) => Err(self.create_rerun_error(row_index, &description)),
-            None => Ok(()),
-        }
+        let settlement = find_padded_settlement(ledger, &self.list, indexes).await?;
+        Ok(settlement.map(|(row_index, payment)| self.describe_ambiguity(row_index, &payment)))
     }
 
-    fn create_rerun_error(&self, row_index: usize, earlier_payment: &str) -> RunError {
+    fn describe_ambiguity(&self, row_index: usize, earlier_payment: &str) -> String {
         let row = describe_row(&self.list.rows[row_index]);
-        let description = format!("{row} may or may not be the same payment as {earlier_payment}");
-        RunError::ListChanged { description, list_id: self.list.id }
+        format!("{row} may or may not be the same payment as {earlier_payment}")
     }
 
     fn describe_record(&self, source: Source) -> Result<String> {
@@ -357,7 +402,7 @@ impl Plan {
     fn check_earliest_delivery(&self, earliest_delivery: Micros) -> Result<()> {
         let delay_us = earliest_delivery.saturating_sub(self.deadlines.queried_at);
         ensure!(
-            delay_us == 0 || self.list_unpaid_indexes().next().is_none(),
+            delay_us == 0,
             "CreDtTm is more than {} s ahead of this machine's clock, so a later delivery could pay again after the reference window; check both clocks, or run the command again in {} s",
             self.deadlines.get_clock_tolerance() / SECOND,
             delay_us.div_ceil(SECOND)
@@ -371,7 +416,11 @@ impl Plan {
         let format_days =
             |duration_us: Micros| format!("{:.1} days", duration_us as f64 / DAY as f64);
         let format_age = |time| format_days(now.saturating_sub(time));
-        for index in self.list_unpaid_indexes() {
+        // Another delivery may have paid such a rejection, and only the table would show that.
+        let is_undecided = |&index: &usize| {
+            self.results[index].needs_request() || self.has_foreign_rejection(index)
+        };
+        for index in (0..self.results.len()).filter(is_undecided) {
             let pending = self.results[index].pending;
             let is_late = now >= self.deadlines.compute_deadline(pending);
             let cause = match pending.filter(|_| is_late).map(|pending| pending.first_created_at) {

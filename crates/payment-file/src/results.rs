@@ -179,7 +179,12 @@ impl<'a> ResultsReader<'a> {
             }
             "rejected" => match serde_json::from_value(code.into()) {
                 Ok(reason) if is_final || self.list.is_final_rejection(reason) => {
-                    RowResult { position, ..RowResult::from_rejection(reason) }
+                    let covered_message_time = first_created_at;
+                    RowResult {
+                        position,
+                        covered_message_time,
+                        ..RowResult::from_rejection(reason)
+                    }
                 }
                 _ => RowResult::default(),
             },
@@ -295,7 +300,10 @@ impl<'a, W: Write> ResultsWriter<'a, W> {
         write_optional(id, result.request_id)?;
         reference.push_str(&escape_cell(reference_text));
         let PendingRequests { tag, first_created_at, last_created_at } =
-            result.pending.unwrap_or_default();
+            result.pending.unwrap_or(PendingRequests {
+                first_created_at: result.covered_message_time,
+                ..PendingRequests::default()
+            });
         write!(
             state,
             "v3_{reference_hash:x}_{content_hash:x}_{tag:x}_{first_created_at:x}_{last_created_at:x}_{:x}",

@@ -68,6 +68,12 @@ impl PendingRequests {
     }
 }
 
+/// Returns whether a record with `reason` was made because a payment had settled under its
+/// reference. It outlasts that reference, and does not show which payment it was.
+pub(crate) fn implies_settlement(reason: Rejection) -> bool {
+    matches!(reason, Rejection::ReferenceConflict | Rejection::SameAccount)
+}
+
 pub(crate) fn get_tag(id: &RequestId) -> u32 {
     (id.nonce >> u32::BITS) as u32
 }
@@ -82,6 +88,8 @@ pub struct RowResult {
     pub is_from_earlier_run: bool,
     /// Present if the status is `Unknown` or `Refused`.
     pub(crate) pending: Option<PendingRequests>,
+    /// For a rejection, the `message_written_at` of the last message that got RJCT, or 0.
+    pub(crate) covered_message_time: Micros,
 }
 
 impl RowResult {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Error, Result};
 
 use crate::RunError;
-use crate::conflicts::record_conflicts;
+use crate::conflicts::{RejectedRow, confirm_rejections, record_conflicts};
 use crate::file_lock::FileLock;
 use crate::iso20022::{
     archive_report_of_replaced_input, archive_stale_report, remove_earlier_report,
@@ -46,7 +46,7 @@ pub struct Report {
     /// The pacs.002 of an ISO 20022 message, if it was written.
     pub status_report_path: Option<PathBuf>,
     pub stop_reason: Option<StopReason>,
-    /// Whether the run stopped before the ledger had recorded each earlier rejection of a message.
+    /// Whether the run stopped before the ledger had recorded each earlier result of a message.
     /// Until a rerun succeeds, a delivery to another path may pay such a transaction.
     pub is_recording_incomplete: bool,
     /// Why the results file still lists the rows that this run was to send as `unknown`, or why
@@ -168,17 +168,23 @@ impl<L: Ledger> Run<L> {
                 Ok(())
             })?;
         }
-        let Plan { list, paths, results, journal, is_new_list, deadlines, .. } = &self.plan;
-        self.write_results(|index| match &results[index] {
-            result if !result.needs_request() => *result,
-            result => {
-                result.add_request(list.select_tag(&list.rows[index], result), deadlines.queried_at)
-            }
-        })?;
+        let Plan { paths, journal, is_new_list, .. } = &self.plan;
+        self.write_results(|index| self.create_pending_result(index))?;
         if *is_new_list && journal.is_some() {
             fs::rename(&paths.journal, find_archive_path(&paths.journal)?)?;
         }
         Ok(())
+    }
+
+    /// Returns the row's result, or if it is to be sent, the one that it has meanwhile.
+    fn create_pending_result(&self, index: usize) -> RowResult {
+        let Plan { list, results, deadlines, .. } = &self.plan;
+        match &results[index] {
+            result if !result.needs_request() => *result,
+            result => {
+                result.add_request(list.select_tag(&list.rows[index], result), deadlines.queried_at)
+            }
+        }
     }
 
     /// Writes the result of each row, and then every earlier record that no row continues.
@@ -196,6 +202,54 @@ impl<L: Ledger> Run<L> {
         })
     }
 
+    /// Pays the rows at `indexes`. For a message it then has the ledger record the final statuses,
+    /// and undoes each rejection of this run that it cannot confirm.
+    async fn send_requests(
+        &mut self,
+        indexes: &[usize],
+        interrupt: impl Future<Output = ()> + Send,
+        report_progress: &(impl Fn(Progress) + Sync),
+    ) -> Option<StopReason> {
+        let mut sent_transactions = Vec::from_iter(
+            (indexes.iter().filter(|_| self.plan.list.message.is_some()))
+                .map(|&index| (index, self.create_pending_result(index))),
+        );
+        let (ledger, plan) = (&self.ledger, &mut self.plan);
+        let mut interrupt = std::pin::pin!(interrupt);
+        let signal = Box::pin(interrupt.as_mut());
+        let Plan { list, results, deadlines, .. } = plan;
+        let payer = Payer::new(ledger, list, results, *deadlines, signal, report_progress);
+        let mut stop_reason = payer.pay_rows(indexes.to_vec()).await;
+        sent_transactions.retain(|&(index, _)| plan.results[index].is_recorded_rejection());
+        let mut rejected_rows = Vec::from_iter(sent_transactions.iter().map(|&(index, _)| {
+            let RowResult { request_id, position, .. } = plan.results[index];
+            RejectedRow { index, entry: request_id.zip(position) }
+        }));
+        let unrecorded_indexes = Vec::from_iter(plan.list_unrecorded_indexes(indexes));
+        let can_continue = matches!(stop_reason, None | Some(StopReason::LateReturn));
+        if !matches!(stop_reason, Some(StopReason::Interrupted)) {
+            let prove_statuses = async {
+                let indexes = if can_continue { &unrecorded_indexes[..] } else { &[] };
+                let outcome = record_conflicts(ledger, plan, indexes, &mut rejected_rows).await;
+                outcome.and(confirm_rejections(ledger, plan, &rejected_rows).await)
+            };
+            tokio::select! {
+                biased;
+                outcome = prove_statuses => match outcome {
+                    Err(reason) if can_continue => stop_reason = Some(reason),
+                    _ => {}
+                },
+                () = interrupt => stop_reason = Some(StopReason::Interrupted),
+            }
+        }
+        for (index, pending_result) in sent_transactions {
+            if !plan.covered_indexes.contains(&index) {
+                plan.results[index] = pending_result;
+            }
+        }
+        stop_reason
+    }
+
     /// Pays the unpaid rows until `interrupt` completes, and writes their results.
     pub async fn pay_rows(
         mut self,
@@ -204,35 +258,19 @@ impl<L: Ledger> Run<L> {
     ) -> Report {
         let (mut stop_reason, mut write_error) = (None, None);
         let indexes: Vec<_> = self.plan.list_unpaid_indexes().collect();
-        let conflict_indexes: Vec<_> = self.plan.list_unrecorded_indexes().collect();
-        let Plan { list, results, deadlines, .. } = &mut self.plan;
-        let mut is_recording_incomplete = !conflict_indexes.is_empty();
-        if !indexes.is_empty() || !conflict_indexes.is_empty() {
-            let mut interrupt = std::pin::pin!(interrupt);
-            let signal = Box::pin(interrupt.as_mut());
-            let payer =
-                Payer::new(&self.ledger, list, results, *deadlines, signal, report_progress);
-            stop_reason = payer.pay_rows(indexes).await;
-            let can_continue = matches!(stop_reason, None | Some(StopReason::LateReturn));
-            if can_continue && !conflict_indexes.is_empty() {
-                tokio::select! {
-                    () = interrupt => stop_reason = Some(StopReason::Interrupted),
-                    result = record_conflicts(&self.ledger, list, results, &conflict_indexes) => {
-                        is_recording_incomplete = result.is_err();
-                        stop_reason = result.err().or(stop_reason);
-                    }
-                }
-            }
+        if !indexes.is_empty() || self.plan.list_unrecorded_indexes(&[]).next().is_some() {
+            stop_reason = self.send_requests(&indexes, interrupt, report_progress).await;
             write_error = self.write_results(|index| self.plan.results[index]).err();
         }
-        let Plan { list, mut results, paths, deadlines, .. } = self.plan;
-        // The results keep the rejection of an earlier message, but this one gets no RJCT without a record.
-        for index in conflict_indexes.into_iter().filter(|_| is_recording_incomplete) {
-            let result = &mut results[index];
-            if result.request_id.is_none_or(|id| deadlines.precedes_message(id.created_at)) {
-                result.position = None;
+        let unrecorded_indexes = Vec::from_iter(self.plan.list_unrecorded_indexes(&indexes));
+        let is_recording_incomplete = !unrecorded_indexes.is_empty();
+        // The results keep the rejection of another message, but this one gets no RJCT without a record.
+        for index in unrecorded_indexes {
+            if self.plan.has_foreign_rejection(index) {
+                self.plan.results[index].position = None;
             }
         }
+        let Plan { list, results, paths, .. } = self.plan;
         if !results.iter().all(RowResult::is_final) {
             stop_reason.get_or_insert(StopReason::MissingReceipt);
         }

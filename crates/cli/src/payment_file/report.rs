@@ -81,7 +81,7 @@ pub fn print_summary(report: &Report, printer: Printer) -> Exit {
             "A transaction with status PDNG may be paid, even if this run rejected it, so keep its UETR or RtrId. Remove the cause, and run the same command again."
         }
         _ if report.is_recording_incomplete => {
-            "The ledger may lack the record of an earlier RJCT, so a delivery to another path may pay that transaction. Remove the cause, and run the same command again first."
+            "The ledger may lack the record of an earlier RJCT or ACSC, so a delivery to another path may pay that transaction. Remove the cause, and run the same command again first."
         }
         Exit::Rejected if report.status_report_path.is_some() => {
             "Rejected transactions had no effect, and a rerun does not send them. To pay one, give it a new UETR or RtrId."

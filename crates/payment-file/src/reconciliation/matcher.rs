@@ -51,6 +51,7 @@ impl Matcher {
             ambiguous_indexes: Vec::new(),
             record_lines: Vec::new(),
             retained: Default::default(),
+            other_payments: HashMap::new(),
             unreported_payments: Vec::new(),
         };
         let (occurrences, assigned_reference_hashes) = (vec![None; rows.len()], HashSet::new());
@@ -77,6 +78,13 @@ impl Matcher {
                 || list.rows[index].compute_untrimmed_hash() == Some(content_hash))
         {
             content_hash = list.rows[index].content_hash;
+        }
+        if list.message.is_some()
+            && !matches!(result.status, RowStatus::NotSent | RowStatus::Rejected)
+            && let Some(&index) = self.row_indexes.get(&reference_hash)
+            && list.rows[index].content_hash != content_hash
+        {
+            self.reconciliation.other_payments.entry(index).or_default().push(result);
         }
         let mut group = self.groups.get_mut(&content_hash);
         if let Some(group) = &mut group

@@ -65,6 +65,9 @@ pub struct Reconciliation {
     /// The line of each record in the results, in ascending order.
     record_lines: Vec<u64>,
     retained: RetainedRecords,
+    /// By row index, the records that are or may be paid under a transaction's reference, but have
+    /// other content.
+    other_payments: HashMap<usize, Vec<RowResult>>,
 }
 
 impl Reconciliation {

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use anyhow::{Result, bail};
-use wulan_types::Rejection;
+use wulan_types::{EntryPosition, Rejection};
 
 use super::{Reconciliation, Source};
 use crate::list::{PaymentList, Row, hash_reference};
@@ -50,8 +50,10 @@ impl RetainedRecords {
             .map(|record| (record.source, record.result))
     }
 
-    pub fn has_rejection(&self, row: &Row) -> bool {
-        self.find_record(row, true).is_some()
+    /// Returns whether the row was rejected after the settlement at `position`, so that a run has
+    /// compared the two.
+    pub fn has_later_rejection(&self, row: &Row, position: EntryPosition) -> bool {
+        self.find_record(row, true).is_some_and(|(_, result)| result.position > Some(position))
     }
 }
 
@@ -122,7 +124,12 @@ impl Reconciliation {
                 self.results[index] = match rejection.result {
                     // Only its request shows that it is final.
                     result if result.has_idempotent_request() => result,
-                    result => RowResult { request_id: None, position: None, ..result },
+                    result => RowResult {
+                        request_id: None,
+                        position: None,
+                        covered_message_time: 0,
+                        ..result
+                    },
                 }
             }
             Some(_) => bail!(

@@ -12,7 +12,7 @@ use crate::deadlines::Deadlines;
 use crate::journal::{Attempt, Journal};
 use crate::ledger::{Ledger, RECEIPT_CHUNK_LENGTH, SettledTransfer};
 use crate::list::{PaymentList, Row};
-use crate::row_result::{Code, RowResult, RowStatus, UNKNOWN_TAG};
+use crate::row_result::{Code, PendingRequests, RowResult, RowStatus, UNKNOWN_TAG};
 
 /// Returns the tag without which a settlement under the row's reference paid for another list.
 fn find_expected_tag(list: &PaymentList, row: &Row, result: &RowResult) -> Option<u32> {
@@ -78,7 +78,12 @@ impl Reconciliation {
                 {
                     continue;
                 }
-                (None, ReferenceStatus::Unused) => continue,
+                (None, ReferenceStatus::Unused) => {
+                    let others = self.other_payments.get(&index).into_iter().flatten();
+                    let positions = others.filter_map(|other| other.position);
+                    claims.extend(positions.map(|position| (position, index, true)));
+                    continue;
+                }
                 (Some(position), _)
                 | (
                     None,
@@ -92,16 +97,19 @@ impl Reconciliation {
                         SettledTransfer { request_id, payment, reference: None, return_link: None };
                     self.apply_settlement(list, index, position, &transfer, false)?;
                 }
-                None => claims.push((position, index)),
+                None => claims.push((position, index, false)),
             }
         }
         claims.sort_unstable();
         for chunk in claims.chunks(RECEIPT_CHUNK_LENGTH) {
-            let positions = chunk.iter().map(|(position, _)| *position).collect();
+            let positions = chunk.iter().map(|(position, ..)| *position).collect();
             let transfers = ledger.fetch_transfers(positions).await?;
-            for &(position, index) in chunk {
-                let is_late = is_late(&self.results[index]);
+            for &(position, index, has_other_content) in chunk {
+                // A record with other content decides a row only if its receipt has the same payment.
+                let is_late = has_other_content || is_late(&self.results[index]);
                 match transfers.get(&position) {
+                    _ if has_other_content && self.results[index].is_final() => {}
+                    None if has_other_content => {}
                     Some(transfer) => {
                         self.apply_settlement(list, index, position, transfer, is_late)?
                     }
@@ -114,10 +122,43 @@ impl Reconciliation {
         }
         self.detach_ambiguous_rows();
         self.restore_rejections(list, is_file_too_old)?;
+        // The age of such a file stops the run at any row to send.
+        if !is_file_too_old {
+            self.check_other_payments(list, statuses, |pending| {
+                now < deadlines.compute_deadline(Some(pending))
+            })?;
+        }
         self.extend_batch_conflicts(list);
         self.unmatched.sort_unstable();
         self.unmatched.dedup();
         Ok(())
+    }
+
+    /// A transaction's reference names it for good, so `--new-list` cannot declare it distinct from
+    /// an earlier one. Only the table shows that an earlier one is unpaid, while it `is_held`.
+    fn check_other_payments(
+        &self,
+        list: &PaymentList,
+        statuses: &[ReferenceStatus],
+        is_held: impl Fn(PendingRequests) -> bool,
+    ) -> Result<()> {
+        let is_undecided = |index: usize| {
+            let result = &self.results[index];
+            let has_own_rejection = result.is_ledger_rejection() && self.sources[index].is_some();
+            statuses[index] == ReferenceStatus::Unused
+                && result.get_settlement_position().is_none()
+                && !has_own_rejection
+        };
+        let may_be_paid =
+            |other: &RowResult| other.position.is_some() || !other.pending.is_some_and(&is_held);
+        let indexes = (self.other_payments.iter())
+            .filter(|&(&index, others)| is_undecided(index) && others.iter().any(may_be_paid));
+        match indexes.map(|(&index, _)| index).min().map(|index| &list.rows[index]) {
+            Some(Row { line, reference, .. }) => bail!(
+                "line {line}: the results have a transaction with reference {reference} and other content that is or may be paid, and may or may not be the same; check it with `wulan find-payment`, and remove this one or give it a new reference"
+            ),
+            None => Ok(()),
+        }
     }
 
     /// `is_late` says that the reference of an earlier payment of the row may have expired.
@@ -182,7 +223,7 @@ impl Reconciliation {
                 position.height,
                 position.index
             );
-            if !self.retained.has_rejection(row) {
+            if !self.retained.has_later_rejection(row, position) {
                 check_conflict(list, row, position, None)?;
             }
             self.record_conflict(row_index);

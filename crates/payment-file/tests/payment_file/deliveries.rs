@@ -17,25 +17,30 @@ use wulan_payment_file::{
 };
 use wulan_types::testing::TestCluster;
 
-use crate::harness::Harness;
-use crate::model_ledger::{ModelLedger, WINDOW};
+use crate::harness::{Harness, format_results};
+use crate::model_ledger::{ModelLedger, WINDOW, is_payable};
 use crate::random_edits::get_seed_count;
 
 const STEP_COUNT: usize = 30;
 
 /// The last digit of a UETR, and an amount.
-type Transaction = (u8, u64);
+pub type Transaction = (u8, u64);
 
 fn format_uetr(number: u8) -> String {
     format!("00000000-0000-4000-8000-00000000000{number}")
 }
 
-fn format_message(transactions: &[Transaction], created_at: jiff::Timestamp) -> String {
+pub fn format_message(
+    transactions: &[Transaction],
+    created_at: jiff::Timestamp,
+    remittance: &str,
+) -> String {
     let format_transaction = |&(number, amount): &Transaction| {
         format!(
             r#"<CdtTrfTxInf><PmtId><UETR>{}</UETR></PmtId><IntrBkSttlmAmt Ccy="JPY">{amount}</IntrBkSttlmAmt>
 <DbtrAgt><FinInstnId><BICFI>AAAADEFF</BICFI></FinInstnId></DbtrAgt>
-<CdtrAgt><FinInstnId><BICFI>BBBBFRPP</BICFI></FinInstnId></CdtrAgt></CdtTrfTxInf>"#,
+<CdtrAgt><FinInstnId><BICFI>BBBBFRPP</BICFI></FinInstnId></CdtrAgt>
+<RmtInf><Ustrd>{remittance}</Ustrd></RmtInf></CdtTrfTxInf>"#,
             format_uetr(number)
         )
     };
@@ -49,7 +54,7 @@ fn format_message(transactions: &[Transaction], created_at: jiff::Timestamp) -> 
 }
 
 /// Returns a client that reads a pacs.008 without a query, because its genesis has the currency.
-fn create_offline_ledger() -> ClusterLedger {
+pub fn create_offline_ledger() -> ClusterLedger {
     let keys = TestCluster::new(4);
     let mut genesis = (*keys.genesis).clone();
     genesis.parameters.currency = Some("JPY:0".parse().unwrap());
@@ -59,10 +64,10 @@ fn create_offline_ledger() -> ClusterLedger {
     ClusterLedger { client, cluster }
 }
 
-struct Scenario<'a> {
-    harness: Harness,
-    offline_ledger: &'a ClusterLedger,
-    event_counts: &'a mut BTreeMap<&'static str, usize>,
+pub struct Scenario<'a> {
+    pub harness: Harness,
+    pub offline_ledger: &'a ClusterLedger,
+    pub event_counts: &'a mut BTreeMap<&'static str, usize>,
 }
 
 impl Scenario<'_> {
@@ -75,7 +80,7 @@ impl Scenario<'_> {
         self.deliver_dated_message(name, transactions, self.get_time()).await
     }
 
-    fn get_time(&self) -> jiff::Timestamp {
+    pub fn get_time(&self) -> jiff::Timestamp {
         self.harness.ledger.0.lock().get_system_time().try_into().unwrap()
     }
 
@@ -85,8 +90,14 @@ impl Scenario<'_> {
         transactions: &[Transaction],
         created_at: jiff::Timestamp,
     ) -> Option<Report> {
+        let run =
+            self.prepare_delivery(name, &format_message(transactions, created_at, "a b")).await?;
+        Some(run.pay_rows(pending(), &|_| {}).await)
+    }
+
+    pub async fn prepare_delivery(&mut self, name: &str, text: &str) -> Option<Run<ModelLedger>> {
         let Self { harness, offline_ledger, event_counts } = self;
-        harness.write_file(name, format_message(transactions, created_at));
+        harness.write_file(name, text);
         harness.write_file("map.csv", "identifier,account\nAAAADEFF,0-1\nBBBBFRPP,1-1\n");
         let account_map = AccountMap::read_file(&harness.get_path("map.csv")).unwrap();
         let (path, mut options) = (harness.get_path(name), RerunOptions::default());
@@ -94,7 +105,7 @@ impl Scenario<'_> {
             let list = read_message(offline_ledger, &path, &account_map).await.unwrap();
             let run = Run::prepare_payments(harness.ledger.clone(), &path, list, options, &|_| {});
             let event = match run.await {
-                Ok(run) => return Some(run.pay_rows(pending(), &|_| {}).await),
+                Ok(run) => return Some(run),
                 Err(RunError::ListChanged { list_id, .. }) => {
                     assert_eq!(options.new_list.replace(list_id), None);
                     "new list"
@@ -114,7 +125,7 @@ impl Scenario<'_> {
         assert!(text.contains("<TxSts>RJCT<"), "{name} is not rejected: {text}");
     }
 
-    fn count_settlements(&self, (number, amount): Transaction) -> usize {
+    pub fn count_settlements(&self, (number, amount): Transaction) -> usize {
         let (state, reference) = (self.harness.ledger.0.lock(), format_uetr(number).parse().ok());
         (state.settlements.iter())
             .filter(|(_, paid)| (&paid.reference, paid.payment.amount) == (&reference, amount))
@@ -146,7 +157,7 @@ impl Scenario<'_> {
             let report = self.deliver_message("message.xml", &transactions).await;
             self.harness.ledger.0.lock().execute_delayed_requests();
             let requests = self.harness.ledger.0.lock().requests[request_count..].to_vec();
-            for (_, row) in requests.iter().filter(|(_, row)| row.payment.amount > 0) {
+            for (_, row) in requests.iter().filter(|(_, row)| is_payable(row)) {
                 let &transaction = (transactions.iter())
                     .find(|(number, _)| format_uetr(*number) == row.reference.as_str())
                     .unwrap();
@@ -195,14 +206,15 @@ async fn no_sequence_of_deliveries_changes_a_final_status() {
 async fn a_conflict_is_not_paid_at_another_path_once_its_reference_is_free() {
     let (offline_ledger, event_counts) = (&create_offline_ledger(), &mut BTreeMap::new());
     let mut scenario = Scenario { harness: Harness::new(None), offline_ledger, event_counts };
-    for (name, amount, expected) in
-        [("a.xml", 1, "ACSC"), ("b.xml", 2, "RJCT"), ("c.xml", 2, "RJCT")]
-    {
-        let report = scenario.deliver_message(name, &[(0, amount)]).await.unwrap();
-        let text = std::fs::read_to_string(report.status_report_path.unwrap()).unwrap();
-        assert!(text.contains(&format!("<TxSts>{expected}<")), "{name}: {text}");
-        advance(WINDOW * 2 / 3).await;
+    scenario.deliver_message("a.xml", &[(0, 1)]).await.unwrap();
+    advance(WINDOW * 2 / 3).await;
+    scenario.assert_rejection("b.xml", 2).await;
+    advance(WINDOW * 2 / 3).await;
+    // The record does not show which of the two has settled.
+    for amount in [1, 2] {
+        assert!(scenario.deliver_message("c.xml", &[(0, amount)]).await.is_none());
     }
+    scenario.assert_rejection("b.xml", 2).await;
     assert_eq!(scenario.harness.compute_paid_total(), 1);
 }
 
@@ -293,18 +305,20 @@ async fn only_a_later_message_renews_the_record_of_a_rejection() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_recorded_conflict_rejects_an_unknown_transaction() {
+async fn a_recorded_conflict_decides_an_unknown_transaction_only_beside_its_payment() {
     let (offline_ledger, event_counts) = (&create_offline_ledger(), &mut BTreeMap::new());
     let mut scenario = Scenario { harness: Harness::new(None), offline_ledger, event_counts };
+    let text = format_message(&[(0, 2)], scenario.get_time(), "a b");
+    for name in ["c.xml", "d.xml"] {
+        drop(scenario.prepare_delivery(name, &text).await.unwrap());
+    }
     scenario.deliver_message("a.xml", &[(0, 1)]).await.unwrap();
     advance(WINDOW * 2 / 3).await;
     scenario.assert_rejection("b.xml", 2).await;
-    advance(WINDOW / 2).await;
-    scenario.harness.ledger.0.lock().admission_interval = Duration::MAX;
-    let report = scenario.deliver_message("c.xml", &[(0, 2)]).await.unwrap();
-    assert!(matches!(report.stop_reason, Some(StopReason::Timeout)));
-    scenario.harness.ledger.0.lock().admission_interval = Duration::ZERO;
     scenario.assert_rejection("c.xml", 2).await;
+    advance(WINDOW / 2).await;
+    assert!(scenario.deliver_message("d.xml", &[(0, 2)]).await.is_none());
+    assert_eq!(scenario.harness.compute_paid_total(), 1);
 }
 
 #[tokio::test(start_paused = true)]
@@ -334,5 +348,31 @@ async fn a_later_message_is_pending_until_its_earlier_rejection_is_recorded_agai
     scenario.harness.ledger.0.lock().is_suspended = false;
     for name in ["a.xml", "b.xml"] {
         scenario.assert_rejection(name, 9_000).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rejection_from_a_record_stands_if_its_renewal_fails() {
+    let (offline_ledger, event_counts) = (&create_offline_ledger(), &mut BTreeMap::new());
+    let mut scenario = Scenario { harness: Harness::new(None), offline_ledger, event_counts };
+    let created_at = scenario.get_time();
+    for (name, delay) in [("a.xml", Duration::ZERO), ("b.xml", 2 * WINDOW), ("b.xml", WINDOW)] {
+        let report = scenario.deliver_dated_message(name, &[(0, 9_000)], created_at).await.unwrap();
+        assert!(report.results[0].is_recorded_rejection());
+        scenario.harness.ledger.0.lock().is_suspended = true;
+        advance(delay).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "c.xml gives invalid_amount")]
+async fn a_renewal_after_the_window_keeps_the_reason() {
+    let (offline_ledger, event_counts) = (&create_offline_ledger(), &mut BTreeMap::new());
+    let mut scenario = Scenario { harness: Harness::new(None), offline_ledger, event_counts };
+    scenario.assert_rejection("a.xml", 9_000).await;
+    advance(2 * WINDOW).await;
+    for name in ["a.xml", "c.xml"] {
+        let code = format_results(&scenario.deliver_message(name, &[(0, 9_000)]).await.unwrap());
+        assert!(code == "insufficient_funds", "{name} gives {code}");
     }
 }

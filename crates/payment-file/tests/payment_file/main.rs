@@ -9,6 +9,7 @@ mod earlier_releases;
 mod harness;
 mod model_ledger;
 mod old_formats;
+mod overlapping_deliveries;
 mod random_edits;
 mod reader;
 mod reference_window;

@@ -11,8 +11,8 @@ use tokio::time::{Instant, sleep};
 use wulan_client::{ClientError, ReferenceStatuses};
 use wulan_payment_file::{Answer, Ledger, Row, SettledTransfer};
 use wulan_types::{
-    Currency, Digest, EntryPosition, Micros, Parameters, PublicKey, RecordedRejection, Reference,
-    ReferenceLimits, ReferenceStatus, Refusal, Rejection, Request, RequestId, SECOND,
+    Currency, Digest, EntryPosition, Height, Micros, Parameters, PublicKey, RecordedRejection,
+    Reference, ReferenceLimits, ReferenceStatus, Refusal, Rejection, Request, RequestId, SECOND,
     TransactionStatus,
 };
 
@@ -20,6 +20,10 @@ pub const WINDOW: Duration = Duration::from_secs(7 * 86_400);
 const VALIDITY: Micros = 30 * SECOND;
 /// How far ledger time can be behind the terminal's clock at a settlement.
 const MAX_LAG: Micros = 5 * SECOND;
+
+pub fn is_payable(Row { payment, .. }: &Row) -> bool {
+    payment.amount > 0 && payment.from != payment.to
+}
 
 pub struct State {
     pub cluster_id: Digest,
@@ -36,6 +40,8 @@ pub struct State {
     pub is_suspended: bool,
     /// Whether a query precedes every recorded rejection, as if those deliveries were concurrent.
     pub hides_rejections: bool,
+    /// Whether a conflict gets another code, as that of a return can.
+    pub masks_conflicts: bool,
     pub currency: Option<Currency>,
     /// Whether the first replica to answer states a false window and false statuses.
     pub has_liar: bool,
@@ -144,8 +150,12 @@ impl State {
             _ if self.is_suspended => {
                 Answer::Rejected { reason: Rejection::BankSuspended, position, ledger_time }
             }
+            ReferenceStatus::Conflict(_) if self.masks_conflicts && is_payable(&row) => {
+                create_rejection(Rejection::ReturnExceedsOriginal)
+            }
             ReferenceStatus::Conflict(_) => create_rejection(Rejection::ReferenceConflict),
             _ if row.payment.amount == 0 => create_rejection(Rejection::InvalidAmount),
+            _ if row.payment.from == row.payment.to => create_rejection(Rejection::SameAccount),
             _ if row.payment.amount > self.max_amount => {
                 create_rejection(Rejection::InsufficientFunds)
             }
@@ -188,6 +198,7 @@ impl ModelLedger {
             has_receipts: true,
             is_suspended: false,
             hides_rejections: false,
+            masks_conflicts: false,
             currency: None,
             has_liar: false,
             signing_delay: Duration::ZERO,
@@ -255,9 +266,13 @@ impl Ledger for ModelLedger {
     async fn read_transaction_statuses(
         &self,
         rows: &[Row],
+        min_height: Height,
     ) -> Result<ReferenceStatuses<TransactionStatus>, ClientError> {
-        let ReferenceStatuses { window, statuses } = self.read_statuses(rows).await?;
+        let ReferenceStatuses { window, mut statuses } = self.read_statuses(rows).await?;
         let state = self.0.lock();
+        if min_height > 0 {
+            statuses = rows.iter().map(|row| state.get_status(row)).collect();
+        }
         let add_rejection = |(row, settlement): (&Row, ReferenceStatus)| {
             // The state of replicas that lag behind a settlement has no later record either.
             let is_current = settlement == state.get_status(row) && !state.hides_rejections;

@@ -319,3 +319,13 @@ async fn one_list_may_have_references_that_differ_in_leading_zeros() {
     assert_eq!(harness.pay_text(text).await, "settled");
     assert_eq!(harness.pay_text(&format!("{text}0-1,1-1,7,7\n")).await, "earlier settled");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_stop_of_the_rerun_rule_also_names_other_leading_zeros() {
+    let harness = Harness::new(None);
+    let format_file = |reference| format!("from,to,amount,reference\n0-1,1-1,7,{reference}\n");
+    assert_eq!(harness.pay_text(&format_file("000555")).await, "settled");
+    harness.remove_results();
+    assert_eq!(harness.pay_text(&format_file("OTHER")).await, "settled");
+    harness.expect_stop(&format_file("555"), &["OTHER", "000555"]).await;
+}
