@@ -290,6 +290,24 @@ def test_a_dry_run_of_another_delivery_reports_a_recorded_rejection(network, pay
     assert plan["payments"][0]["action"] == "reject"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="B243: a record has no account")
+def test_a_key_reads_no_rejection_of_another_account(network, pay_text, tmp_path):
+    text, key_path = format_pacs_008((237, "1", "invoice", IBAN)), tmp_path / "desk.key"
+    (tmp_path / "map.csv").write_text(ACCOUNT_MAP.replace("1-2", "1-999999"))
+    pay_text(text)
+    network.run_command("keygen", "--terminal", key_path)
+    request = network.run_command("admin", "request-enrolment", "--bank", 0, key_path=key_path)
+    options = [request["enrolment"], "--accounts", "0-50", "--read-only"]
+    network.run_command("admin", "enrol", *options, key_path=network.directory / "bank-0/admin.key")
+    (tmp_path / "map.csv").write_text(ACCOUNT_MAP.replace("0-1", "0-50"))
+    (tmp_path / "copy.xml").write_text(text)
+    arguments = ["--file", tmp_path / "copy.xml", "--account-map", tmp_path / "map.csv"]
+    command = network.create_command("transfer", *arguments, "--dry-run", key_path=key_path)
+    assert (
+        b"unknown_account" not in subprocess.run(command, capture_output=True, check=False).stdout
+    )
+
+
 def test_a_rejection_outlasts_other_messages_at_its_path(pay_text, tmp_path):
     messages = [format_pacs_008((number, "1", "invoice", IBAN)) for number in (71, 72, 73)]
     for account_map in (ACCOUNT_MAP.replace("1-2", "1-999999"), ACCOUNT_MAP):

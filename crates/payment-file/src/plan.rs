@@ -360,14 +360,12 @@ impl Plan {
         Ok(Some(self.describe_ambiguity(row_index, &description)))
     }
 
-    /// Extends the rerun rule to a CSV without its results. A pending row has passed this check.
+    /// Extends the rerun rule to a CSV without its results.
     async fn find_padded_reference(
         &self,
         ledger: &impl Ledger,
     ) -> Result<Option<String>, RunError> {
-        let is_unchecked =
-            |&index: &usize| self.list.message.is_none() && self.results[index].pending.is_none();
-        let indexes = self.list_unpaid_indexes().filter(is_unchecked).collect();
+        let indexes = self.list_unpaid_indexes().filter(|_| self.list.message.is_none()).collect();
         let settlement = find_padded_settlement(ledger, &self.list, indexes).await?;
         Ok(settlement.map(|(row_index, payment)| self.describe_ambiguity(row_index, &payment)))
     }

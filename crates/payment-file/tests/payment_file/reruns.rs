@@ -329,3 +329,14 @@ async fn a_stop_of_the_rerun_rule_also_names_other_leading_zeros() {
     assert_eq!(harness.pay_text(&format_file("OTHER")).await, "settled");
     harness.expect_stop(&format_file("555"), &["OTHER", "000555"]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_unknown_row_stops_at_a_later_payment_with_other_leading_zeros() {
+    let (harness, mut other_harness) = (Harness::new(None), Harness::new(None));
+    let format_file = |reference| format!("from,to,amount,reference\n0-1,1-1,7,{reference}\n");
+    harness.write_file("payments.csv", format_file("555"));
+    drop(harness.prepare_run().await.unwrap());
+    other_harness.ledger = harness.ledger.clone();
+    assert_eq!(other_harness.pay_text(&format_file("000555")).await, "settled");
+    harness.expect_stop(&format_file("555"), &["000555"]).await;
+}
