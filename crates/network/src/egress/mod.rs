@@ -54,6 +54,8 @@ pub struct Egress {
     controller: RateController,
     pacer: Pacer,
     bulk_pacer: Pacer,
+    /// The bulk data that does not wait for a backlog of batches.
+    reserved_pacer: Pacer,
     /// This thread's share of the interface.
     share: f64,
     /// Packets a second up to which short packets are sent without delay.
@@ -79,6 +81,7 @@ impl Egress {
             controller: RateController::new(QUEUE_THRESHOLD),
             pacer: Pacer::new(MAX_RATE),
             bulk_pacer: Pacer::new(INITIAL_BULK_RATE),
+            reserved_pacer: Pacer::new(MIN_BULK_SHARE * INITIAL_BULK_RATE),
             share,
             packet_budget: share * options.control_packets_per_s as f64,
             fault_count: peer_count / 3,
@@ -106,6 +109,7 @@ impl Egress {
     ) -> impl Iterator<Item = usize> + use<> {
         self.pacer.refill_tokens(now);
         self.bulk_pacer.refill_tokens(now);
+        self.reserved_pacer.refill_tokens(now);
         self.backlog.drain_bytes(now, CAPACITY_MARGIN * self.max_capacity / self.get_byte_share());
         if self.rotation.1 < self.meters.get_packet_counts().full {
             self.rotation =
@@ -123,7 +127,9 @@ impl Egress {
         self.update_capacity(&links);
         let rate_limit = self.compute_burst_rate(&links).min(CAPACITY_MARGIN * self.max_capacity);
         self.pacer.set_rate(now, self.controller.get_rate(now).min(rate_limit));
-        self.bulk_pacer.set_rate(now, self.compute_bulk_rate());
+        let reserved_rate = self.compute_reserved_rate(&links);
+        self.reserved_pacer.set_rate(now, reserved_rate);
+        self.bulk_pacer.set_rate(now, self.compute_bulk_rate().max(reserved_rate));
         let short_packet_rate = (self.packet_budget - self.meters.get_rates().mandatory_packets)
             .max(MIN_SHORT_PACKET_SHARE * self.packet_budget);
         self.short_packet_interval =
@@ -204,6 +210,21 @@ impl Egress {
             .max(MIN_BULK_SHARE * capacity.min(INITIAL_BULK_RATE))
     }
 
+    /// A peer that downloads blocks instead of taking batches must outrun the peers that take them.
+    /// So its link keeps their mean rate, in addition to the minimum.
+    fn compute_reserved_rate(&self, links: &[&mut Link]) -> f64 {
+        let rates = self.meters.get_rates();
+        let (batch_links, other_links): (Vec<_>, Vec<_>) =
+            links.iter().partition(|link| link.is_sending(Priority::Batch));
+        let bulk_count = other_links.iter().filter(|link| link.is_sending(Priority::Bulk)).count();
+        let batch_rate = match batch_links.len() {
+            0 => 0.0,
+            link_count => (rates.bytes - rates.bulk_bytes) / link_count as f64,
+        };
+        let capacity = self.pacer.get_rate().min(self.controller.get_capacity());
+        MIN_BULK_SHARE * capacity.min(INITIAL_BULK_RATE) + bulk_count as f64 * batch_rate
+    }
+
     /// Returns whether the capacity suffices for the urgent messages and their parity. Preventive
     /// parity also needs spare time of the thread.
     pub fn has_headroom(&self, is_preventive: bool) -> bool {
@@ -214,15 +235,28 @@ impl Egress {
     }
 
     pub fn admits_packet(&self, priority: Priority) -> bool {
-        self.pacer.admits_packet(priority)
-            && (priority != Priority::Bulk || self.bulk_pacer.admits_packet(Priority::Batch))
+        match priority {
+            Priority::Bulk if self.has_reserved_tokens() => self.pacer.admits_reserved_packet(),
+            Priority::Bulk => {
+                self.pacer.admits_packet(priority) && self.bulk_pacer.admits_packet(Priority::Batch)
+            }
+            _ => self.pacer.admits_packet(priority),
+        }
+    }
+
+    fn has_reserved_tokens(&self) -> bool {
+        self.reserved_pacer.admits_packet(Priority::Batch)
     }
 
     /// Returns when a burst of `priority` should start.
     pub fn get_send_time(&self, priority: Priority) -> Micros {
         let send_time = self.pacer.get_send_time(priority);
         match priority {
-            Priority::Bulk => send_time.max(self.bulk_pacer.get_send_time(Priority::Batch)),
+            Priority::Bulk => {
+                let reserved_time = (self.pacer.get_reserved_send_time())
+                    .max(self.reserved_pacer.get_send_time(Priority::Batch));
+                send_time.max(self.bulk_pacer.get_send_time(Priority::Batch)).min(reserved_time)
+            }
             _ => send_time,
         }
     }
@@ -244,6 +278,9 @@ impl Egress {
     pub fn record_packet(&mut self, kind: PacketKind, bytes: usize, bulk_bytes: usize) -> f32 {
         self.pacer.spend_tokens(bytes);
         self.bulk_pacer.spend_tokens(bulk_bytes);
+        if self.has_reserved_tokens() {
+            self.reserved_pacer.spend_tokens(bulk_bytes);
+        }
         self.meters.record_packet(kind, bytes, bulk_bytes);
         self.backlog.add_packet(bytes as u64) as f32
     }

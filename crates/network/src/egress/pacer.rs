@@ -15,6 +15,8 @@ const CONTROL_DEBT_BYTES: f64 = 160_000.0;
 /// An empty bucket admits batches again at this share of a burst. Bulk data gets only the rest.
 const RESUME_SHARE: f64 = 0.7;
 const BULK_RESUME_SHARE: f64 = 0.85;
+/// Bulk data within its reserved rate resumes before the batches, whose backlog would leave it nothing.
+const RESERVED_RESUME_SHARE: f64 = 0.35;
 
 pub struct Pacer {
     /// In bytes, so that a change of `rate` keeps the balance. It is negative during debt.
@@ -71,6 +73,19 @@ impl Pacer {
             Priority::Batch => RESUME_SHARE * self.get_burst_bytes(),
             Priority::Control => -CONTROL_DEBT_BYTES / 2.0,
         };
+        self.get_refill_time(tokens)
+    }
+
+    pub fn admits_reserved_packet(&self) -> bool {
+        self.tokens > 0.0
+    }
+
+    /// Returns when a burst of bulk data within its reserved rate should start.
+    pub fn get_reserved_send_time(&self) -> Micros {
+        self.get_refill_time(RESERVED_RESUME_SHARE * self.get_burst_bytes())
+    }
+
+    fn get_refill_time(&self, tokens: f64) -> Micros {
         let wait = (tokens - self.tokens).max(0.0) / self.rate * SECOND as f64;
         self.refilled_at + wait.ceil() as Micros
     }

@@ -235,6 +235,11 @@ impl Link {
         self.update_parity();
     }
 
+    /// Returns whether a message of `priority` is queued or unacknowledged.
+    pub fn is_sending(&self, priority: Priority) -> bool {
+        self.queues[priority as usize].has_open_message()
+    }
+
     /// Returns the time since the last new packet from the peer.
     pub fn get_silence_duration(&self, now: Micros) -> Micros {
         now - self.received_at

@@ -148,6 +148,38 @@ fn bulk_data_takes_only_the_spare_capacity() {
     assert_eq!(simulation.deliveries.iter().filter(|d| d.bytes == 1 << 20).count(), 30);
 }
 
+/// Returns the bytes of batches on link 1, and of bulk data on link 0, that a full uplink delivers.
+fn measure_overload_bytes(link_count: u64, mbit: u32, declining_count: usize) -> [usize; 2] {
+    const BULK_BYTES: usize = 10_001;
+    let mut simulation = Simulation::new(link_count, 20_000, CONFIG);
+    simulation.declining_count = declining_count;
+    simulation.set_conditions(10, 0, Some(mbit));
+    simulation.run_traffic(2 * SECOND);
+    (0..3_000).for_each(|_| simulation.send_message(0..1, Priority::Bulk, BULK_BYTES));
+    simulation.deliveries.clear();
+    let period = simulation.run_traffic(3 * SECOND);
+    // The overload alone causes up to 47 ms.
+    assert!(simulation.get_delay_quantile(Priority::Control, &period, 0.9) < 60 * MILLISECOND);
+    [(1, simulation.batch_bytes), (0, BULK_BYTES)].map(|key @ (_, bytes)| {
+        bytes * simulation.deliveries.iter().filter(|d| (d.link_index, d.bytes) == key).count()
+    })
+}
+
+#[test]
+fn download_of_a_peer_that_declines_batches_outruns_a_backlog_of_batches() {
+    for (link_count, mbit) in [(3, 10), (30, 100)] {
+        let [batch_bytes, bulk_bytes] = measure_overload_bytes(link_count, mbit, 1);
+        assert!(bulk_bytes > batch_bytes * 5 / 4, "{bulk_bytes} and {batch_bytes} bytes");
+    }
+}
+
+#[test]
+fn bulk_data_gets_only_its_minimum_share_beside_a_backlog_on_its_own_link() {
+    let [batch_bytes, bulk_bytes] = measure_overload_bytes(3, 10, 0);
+    let bulk_percent = 100 * bulk_bytes / (3 * batch_bytes + bulk_bytes);
+    assert!((8..20).contains(&bulk_percent), "bulk_percent: {bulk_percent}");
+}
+
 #[test]
 fn repeated_overflows_limit_the_rate_before_a_bottleneck_is_confirmed() {
     let mut simulation = create_simulation();

@@ -125,6 +125,8 @@ pub struct Simulation {
     pub batch_interval: Micros,
     /// The share of packets that [`Self::set_conditions`] delays by 10 ms more.
     pub reordering_percent: u32,
+    /// How many of the first links get no batches.
+    pub declining_count: usize,
     pub deliveries: Vec<Delivery>,
     sender: Host,
     receivers: Vec<Host>,
@@ -138,6 +140,7 @@ impl Simulation {
             batch_bytes,
             batch_interval: BATCH_INTERVAL,
             reordering_percent: 0,
+            declining_count: 0,
             deliveries: Vec::new(),
             sender: Host::new(0..link_count, config),
             receivers: (link_count..2 * link_count).map(create_receiver).collect(),
@@ -183,8 +186,13 @@ impl Simulation {
     }
 
     pub fn broadcast_message(&mut self, priority: Priority, length: usize) {
+        let first_index = if priority == Priority::Batch { self.declining_count } else { 0 };
+        self.send_message(first_index..self.receivers.len(), priority, length);
+    }
+
+    pub fn send_message(&mut self, link_indexes: Range<usize>, priority: Priority, length: usize) {
         let message = self.now.to_le_bytes().into_iter().cycle().take(length).collect();
-        for end in &mut self.sender.ends {
+        for end in &mut self.sender.ends[link_indexes] {
             end.link.push_message(self.now, priority, &message);
         }
     }

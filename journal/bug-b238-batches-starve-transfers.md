@@ -1,0 +1,17 @@
+# B238: a backlog of batches starves transfers, so a member never catches up
+
+**Found by** a model that tested the core and had not written it.
+
+**Symptom.** Three of four banks overloaded their uplinks of 10 Mbit/s. The fourth member was stopped for 5 s, and then fetched no block in 60 s. Release 0.3.0 does the same.
+
+**Cause.** The minimum share of `Bulk` only raised its own limit. The uplink's pacer admitted it only above the level at which batches resume, so their backlog took every token.
+
+**Fix.** Within a reserved rate, `Bulk` resumes before the batches. The rate is a tenth of the uplink. A tenth cannot outrun the cluster, so each link that has
+bulk data and no batch also keeps the mean rate of the links with batches. A link's own limit stays strict, so a slow peer still gets its batches first.
+
+**Cost.** While a transfer runs on a full uplink, batches lose that rate. A member that declines batches and downloads for ever gets its link's usual share and the tenth.
+In the link simulation at 10 Mbit/s, the median delay of votes rose from 23 to 33 ms, and the 90th percentile from 47 to 51 ms.
+Once the member takes batches again it has only the tenth, so its last seconds of lag go slowly.
+
+**Tests.** `download_of_a_peer_that_declines_batches_outruns_a_backlog_of_batches` delivered 10 KB of bulk data beside 1.4 MB of batches without the fix, and
+`bulk_data_gets_only_its_minimum_share_beside_a_backlog_on_its_own_link` none.
