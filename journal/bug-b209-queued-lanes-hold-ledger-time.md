@@ -22,3 +22,17 @@ Only batches with requests carry readings, so ledger time can still lag while no
 
 **Tests.** `queued_lane_beside_a_stopped_member_does_not_hold_ledger_time_back` measured a lag of 5.2 s without the new rule.
 `readings_of_queued_lanes_advance_ledger_time_to_that_of_the_other_lanes` covers the rule with 31 lanes.
+
+## With only f current lanes
+
+**Found by** a second model that tested the fix. With one member stopped and two banks in a burst, ledger time lagged by 11 to 15 s, and 46 of 71 transfers of the third bank were refused.
+
+**Cause.** A lane lagged only behind the *executed* timestamps of f + 1 lanes, and one of those was a queued lane.
+
+**Fix.** A replica also sends readings while it lags behind the latest lane, bounded by its own clock. The readings count among the f + 1, up to the timestamp of the batch that carries them.
+Each queued batch lowers its lane again, so a carrier repeats all readings together, every 250 ms. Every 500 ms, the simulated lag was 1.56 s, too near the limit of 2 s.
+
+**Cost.** A liar no longer needs f + 1 lanes ahead to use a kept reading. If blocks take over 0.5 s, or in the first 60 s of a stall, one fast or lying clock makes the others send and order readings.
+The batches of a queued lane carry only old readings, so ledger time still lags while no current lane has a request.
+
+**Test.** `two_queued_lanes_beside_a_stopped_member_do_not_hold_ledger_time_back`.

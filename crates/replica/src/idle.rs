@@ -39,8 +39,8 @@ pub(crate) fn is_behind_idle_peer(context: &Context, ledger_time: Micros) -> boo
         && context.keyring.get_peers().any(is_idle)
 }
 
-fn find_lag_target(state: &ChainState) -> Option<Micros> {
-    state.clocks.find_lag_target(state.configuration.rules_version, state.ledger_time)
+fn find_lag_target(state: &ChainState, clock_time: Micros) -> Option<Micros> {
+    state.clocks.find_lag_target(state.configuration.rules_version, state.ledger_time, clock_time)
 }
 
 /// A query about a request or a period that has expired by the clock, but not yet by ledger time.
@@ -79,7 +79,7 @@ pub(crate) struct IdleDetector {
     certified_at: Option<Micros>,
     /// For how long blocks must still flow until requests no longer wait after an outage.
     remaining_delay_us: Micros,
-    /// The latest valid reading of each peer that no own batch has carried.
+    /// The latest valid reading of each peer that an own batch may still have to carry.
     readings: Vec<(Option<Signed<ClockReading>>, IntervalLimit)>,
     send_limit: IntervalLimit,
     submit_limit: IntervalLimit,
@@ -138,8 +138,10 @@ impl IdleDetector {
             self.unoccupied_at = now;
         }
         // The heartbeats of a lane that holds ledger time back may queue behind its requests.
-        let is_lagging =
-            state.clocks.is_lane_lagging(context.keyring.own_id, find_lag_target(state));
+        // In a stall no other lane is ahead, and the own clock bounds one that only claims to be.
+        let latest_time = state.clocks.get_max_timestamp().min(context.get_unix_time());
+        let lag_target = find_lag_target(state, latest_time);
+        let is_lagging = state.clocks.is_lane_lagging(context.keyring.own_id, lag_target);
         if (self.is_idle || is_lagging) && self.send_limit.try_pass(now, READING_INTERVAL) {
             let reading =
                 state.clocks.create_reading(context.keyring.own_id, context.get_unix_time());
@@ -176,12 +178,16 @@ impl IdleDetector {
         state: &ChainState,
     ) {
         mempool.set_requests_paused(self.is_ledger_time_stale(context, state));
+        let lag_target = find_lag_target(state, context.get_unix_time());
+        // Each queued batch lowers its lane again, so one control must raise all such lanes.
+        let is_repeated = !self.is_idle && lag_target.is_some() && !self.is_in_outage(context.now);
+        let interval = if is_repeated { READING_INTERVAL / 2 } else { READING_INTERVAL };
         if (mempool.has_queued_requests() || !self.lookups.is_empty())
             && (!self.is_idle || context.now > self.advanced_at + READING_INTERVAL)
-            && self.submit_limit.try_pass(context.now, READING_INTERVAL)
+            && self.submit_limit.try_pass(context.now, interval)
         {
-            let readings = self.readings.iter_mut().filter_map(|(latest, _)| latest.take());
-            let lag_target = find_lag_target(state);
+            let readings = (self.readings.iter_mut())
+                .filter_map(|(latest, _)| if is_repeated { latest.clone() } else { latest.take() });
             let readings: Vec<_> =
                 readings.filter(|reading| state.clocks.is_new(reading, lag_target)).collect();
             if !readings.is_empty() {

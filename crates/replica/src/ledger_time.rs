@@ -27,7 +27,7 @@ const MAX_WITNESS_LEAD: Micros = 10 * SECOND;
 /// What one step of an idle cluster counts towards the next epoch and snapshot.
 const IDLE_STEP_DURATION: Micros = 10 * MILLISECOND;
 
-/// A lane or ledger time *lags* if f + 1 lanes are further ahead than this.
+/// A lane or ledger time *lags* if it is further behind than this.
 const MAX_LANE_LAG: Micros = 500 * MILLISECOND;
 
 /// A jump of most members' clocks that ledger time has not followed.
@@ -126,15 +126,31 @@ impl LaneClocks {
         ClockReading { batch_timestamp: self.0[usize::from(lane)].batch_timestamp, timestamp }
     }
 
-    /// Returns the time that f + 1 lanes have reached, if `ledger_time` lags behind it.
+    /// Returns the highest timestamp of any lane, which a faulty member can choose.
+    pub fn get_max_timestamp(&self) -> Micros {
+        self.0.iter().map(|lane| lane.timestamp).max().unwrap_or_default()
+    }
+
+    /// Returns the later of `clock_time` and the time that f + 1 lanes have reached, if `ledger_time`
+    /// lags behind it. Up to 2f lanes may be down or queue, so the latter can be old too.
     pub fn find_lag_target(
         &self,
         rules_version: RulesVersion,
         ledger_time: Micros,
+        clock_time: Micros,
     ) -> Option<Micros> {
-        let time = select_weakly_certified(self.0.iter().map(|lane| lane.timestamp).collect());
+        let time = self.find_reached_time(&[]).max(clock_time);
         let lag = time.saturating_sub(ledger_time);
         (rules_version >= 4 && ledger_time > 0 && lag > MAX_LANE_LAG).then_some(time)
+    }
+
+    /// Returns the time that f + 1 lanes have reached if the new `readings` count.
+    fn find_reached_time(&self, readings: &[&Signed<ClockReading>]) -> Micros {
+        let mut times: Vec<_> = self.0.iter().map(|lane| lane.timestamp).collect();
+        for reading in readings {
+            times[usize::from(reading.signer)] = reading.value.timestamp;
+        }
+        select_weakly_certified(times)
     }
 
     /// Returns whether `lane` lags behind `lag_target`, as it does while its batches queue.
@@ -177,7 +193,8 @@ impl LaneClocks {
             return false;
         }
         for reading in readings {
-            self.0[usize::from(reading.signer)].timestamp = reading.value.timestamp.min(max_time);
+            let lane = &mut self.0[usize::from(reading.signer)];
+            lane.timestamp = reading.value.timestamp.min(max_time).max(lane.timestamp);
         }
         true
     }
@@ -192,7 +209,6 @@ impl LaneClocks {
         ledger_time: Micros,
         batches: &[Arc<Batch>],
     ) -> bool {
-        let lag_target = self.find_lag_target(rules_version, ledger_time);
         let (mut is_idle, mut raised_lanes) = (false, ReplicaSet::default());
         for batch in batches {
             for control in &batch.controls {
@@ -208,18 +224,22 @@ impl LaneClocks {
                         &selected,
                         Micros::MAX,
                     );
-                } else if let Some(max_time) = lag_target {
-                    let is_needed = |reading: &&Signed<ClockReading>| {
-                        self.is_new(reading, lag_target)
-                            && self.is_lane_lagging(reading.signer, lag_target)
-                            && !raised_lanes.contains(reading.signer)
-                    };
-                    selected = readings.iter().filter(is_needed).collect();
-                    if !selected.is_empty()
-                        && self.apply_readings(committee, ledger_time, carrier, &selected, max_time)
-                    {
-                        selected.iter().for_each(|reading| _ = raised_lanes.insert(reading.signer));
-                    }
+                }
+                let carrier_time = batch.header.value.timestamp;
+                let lag_target = self.find_lag_target(rules_version, ledger_time, carrier_time);
+                let Some(target_time) = lag_target else { continue };
+                let is_needed = |reading: &&Signed<ClockReading>| {
+                    self.is_new(reading, lag_target)
+                        && self.is_lane_lagging(reading.signer, lag_target)
+                        && !raised_lanes.contains(reading.signer)
+                };
+                selected = readings.iter().filter(is_needed).collect();
+                let max_time = self.find_reached_time(&selected).min(target_time);
+                if !selected.is_empty()
+                    && max_time.saturating_sub(ledger_time) > MAX_LANE_LAG
+                    && self.apply_readings(committee, ledger_time, carrier, &selected, max_time)
+                {
+                    selected.iter().for_each(|reading| _ = raised_lanes.insert(reading.signer));
                 }
             }
         }

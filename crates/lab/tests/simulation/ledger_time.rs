@@ -198,11 +198,22 @@ fn create_wrong_start_plan(replica_count: usize, wrong_count: u16, offset: Micro
 /// The stopped lane and the queued one are half of the lanes, and votes overtake the queue.
 #[test]
 fn queued_lane_beside_a_stopped_member_does_not_hold_ledger_time_back() {
+    check_lag_with_queued_lanes(&[2]);
+}
+
+/// Only f lanes are current.
+#[test]
+fn two_queued_lanes_beside_a_stopped_member_do_not_hold_ledger_time_back() {
+    check_lag_with_queued_lanes(&[1, 2]);
+}
+
+fn check_lag_with_queued_lanes(queued_lanes: &[u16]) {
     let mut plan = create_phased_plan(4, &[(10 * SECOND, 50.0)]);
     add_disruption(&mut plan, 0..NEVER, create_fault(FaultKind::Crash, &[3]));
     let mut max_lag = 0;
     let outcome = run_scripted_plan(&plan, |transit| {
-        if matches!(&transit.message, PeerMessage::Batch(batch) if batch.id.lane == 2) {
+        if matches!(&transit.message, PeerMessage::Batch(batch) if queued_lanes.contains(&batch.id.lane))
+        {
             transit.delay = Some(transit.time.min((12 * SECOND).saturating_sub(transit.time)));
         }
         if (transit.from, transit.to) == (0, 1) && transit.time < 10 * SECOND {
