@@ -77,6 +77,7 @@ test_each_sample!(
     a_long_run_of_blocks_in_a_single_log_is_verified_and_kept,
     logs_without_open_votes_end_the_upgrade_while_a_member_is_silent,
     the_upgrade_waits_for_a_silent_member_if_the_others_have_not_voted_since_a_rejoin,
+    repeated_record_of_an_earlier_rejoin_does_not_make_the_upgrade_wait,
     empty_disk_fetches_the_legacy_state_and_history,
     the_upgrade_waits_while_more_than_f_logs_are_lost,
     an_empty_disk_still_counts_as_a_lost_log_after_a_restart,
@@ -279,6 +280,21 @@ fn the_upgrade_waits_for_a_silent_member_if_the_others_have_not_voted_since_a_re
     cluster.assert_stalled(&banks, "set upgrade_absent_members = [3]");
 }
 
+/// The banks have voted since their rejoin. Each start repeats its record in a new segment.
+fn repeated_record_of_an_earlier_rejoin_does_not_make_the_upgrade_wait(sample: Sample) {
+    let mut cluster = Cluster::extract_sample(sample);
+    let (height, banks) = (sample.certified_height, sample.list_banks_except(3));
+    let last_vote = create_vote_record(&cluster.read_history(0)[height as usize - 1].header);
+    rewrite_logs(&mut cluster, height, height, height);
+    for &bank in &banks {
+        let rejoin = [true, false].map(|is_rejoining| Record::RejoinState { is_rejoining });
+        cluster.append_records(bank, rejoin.to_vec());
+        cluster.append_records(bank, vec![last_vote.clone(), rejoin[1].clone()]);
+    }
+    cluster.start_replicas(&banks);
+    cluster.run_until_ready(&banks);
+}
+
 /// The last 30 blocks include decisions and the version 2 sample's second key change.
 fn a_long_run_of_blocks_in_a_single_log_is_verified_and_kept(sample: Sample) {
     let mut cluster = Cluster::extract_sample(sample);
@@ -477,15 +493,33 @@ fn lagging_members_reach_an_uncertified_key_change() {
     cluster.run_until_ready(&banks);
 }
 
-#[test]
-#[should_panic(expected = "are copies of each other")]
-fn copy_of_another_members_version_1_directory_stops_the_replica() {
+/// Returns a cluster in which bank 3 has a copy of bank 0's directory.
+fn create_cluster_with_copy() -> Cluster {
     let mut cluster = Cluster::extract_sample(VERSION_1);
     cluster.wipe_disk(3);
     let mut copy = std::process::Command::new("cp");
     copy.args(["-aT", "bank-0/data", "bank-3/data"]).current_dir(cluster.get_path());
     assert!(copy.status().unwrap().success());
+    cluster
+}
+
+#[test]
+#[should_panic(expected = "are copies of each other")]
+fn copy_of_another_members_version_1_directory_stops_the_replica() {
+    create_cluster_with_copy().start_all();
+}
+
+/// Known issue B242. The sample has open votes, so only a declaration ends the upgrade without bank 0.
+#[test]
+#[should_panic(expected = "no replica has detected the copy")]
+fn copy_of_a_version_1_directory_is_detected_if_its_owner_starts_after_the_upgrade() {
+    let mut cluster = create_cluster_with_copy();
+    cluster.absent_members = vec![0];
+    cluster.start_replicas(&[1, 2, 3]);
+    cluster.run_until_ready(&[1, 2, 3]);
+    cluster.absent_members.clear();
     cluster.start_all();
+    panic!("no replica has detected the copy");
 }
 
 /// Known issue. The others have voted above their last block, so the silent member may hold

@@ -8,6 +8,8 @@ pub(crate) struct LoggedVotes {
     last_slot: (Epoch, Slot),
     /// A replica that has rejoined has lost votes. They precede the epoch of its next one.
     has_lost_votes: bool,
+    /// The log repeats this state in each segment and checkpoint, which is no further rejoin.
+    has_rejoined: bool,
 }
 
 /// Both releases logged each proposal that they voted for, which begins with the leader's [`Vote`].
@@ -28,7 +30,10 @@ impl LoggedVotes {
                     self.has_lost_votes = false;
                 }
             }
-            Record::RejoinState { .. } => self.has_lost_votes = true,
+            Record::RejoinState { is_rejoining } => {
+                self.has_lost_votes |= *is_rejoining || !self.has_rejoined;
+                self.has_rejoined = !is_rejoining;
+            }
             _ => {}
         }
     }
