@@ -13,7 +13,7 @@ use wulan_types::{Environment, MILLISECOND, Micros};
 
 use crate::Gateway;
 use crate::activity::Activity;
-use crate::clock::{Clock, get_unix_time};
+use crate::clock::Clock;
 use crate::cpu::CpuMeter;
 use crate::inbox::Inbox;
 use crate::peers::Peers;
@@ -43,7 +43,7 @@ impl Sampler {
             egress_permille: 10 * u16::from(egress.utilization_percent),
             egress_queue_us: egress.queue_delay_us,
             sync_us: statistics.sync_us,
-            clock_offset_us: get_unix_time() as i64 - self.clock.get_time() as i64,
+            clock_offset_us: self.clock.measure_unix_offset(),
             is_disk_full: statistics.is_disk_full,
             awaits_pruning: self.storage.awaits_pruning(),
         })]);
