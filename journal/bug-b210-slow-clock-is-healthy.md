@@ -12,7 +12,11 @@ sees a margin of −1 and the skewed member. The replicas stay ready then, since
 
 The alert `WulanMemberClockSkewed` has the same limit, and a case in `deploy/alerts_test.yml` that failed at 2 s.
 
-**Cost.** A clock that is 1.5 to 5 s off lowers the margin, also if it is fast. The manual requires 1 s.
+**Cost.** A clock that is 1.5 to 5 s slow, or [2 s](bug-b241-permitted-clocks-lower-the-margin.md) to 5 s fast, lowers the margin. The manual requires 1 s.
 
 **Tests.** `clock_that_is_two_seconds_slow_uses_up_the_margin` has the plan with which `cluster_without_faults_is_ready_with_its_whole_margin` used to expect
 the whole margin. That one now has a clock that is 1 s slow.
+
+**Still open.** A member that is 1.1 to 1.5 s slow is healthy. While another is stopped, a terminal that is 0.9 s fast gets `busy` (25 of 25 requests on real processes).
+A limit of 1 s would flag permitted clocks, since a measured offset includes the link's delay and the median's own error. Raising the 2 s would permit more back-dating.
+`clock_that_is_slightly_over_a_second_slow_uses_up_the_margin` is expected to fail.

@@ -218,7 +218,9 @@ impl HealthMonitor {
         // Half of the error at which its clock, once it is the median, makes requests too early.
         let mut max_skew = inputs.context.genesis.parameters.validity_before_us / 2;
         if inputs.state.configuration.rules_version >= 4 {
-            max_skew = max_skew.min(MAX_SKEW);
+            // A permitted clock can be 2 s ahead of a permitted median, and holds no time back.
+            let is_ahead = clock_offset_us > Some(0);
+            max_skew = max_skew.min(if is_ahead { wulan_ledger::MAX_BACKDATING } else { MAX_SKEW });
         }
         let is_skewed = clock_offset_us.is_some_and(|offset| offset.unsigned_abs() > max_skew);
         let custody = &inputs.state.custody;

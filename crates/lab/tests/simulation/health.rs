@@ -68,6 +68,25 @@ fn clock_that_is_two_seconds_slow_uses_up_the_margin() {
 }
 
 #[test]
+fn clocks_within_a_second_of_true_time_on_both_sides_keep_the_margin() {
+    let skews = (0..)
+        .zip([800_000, 800_000, -800_000, -800_000])
+        .map(|(replica, offset_us)| DisruptionKind::ClockSkew { replica, offset_us });
+    for status in collect_statuses(&create_faulty_plan(skews), |_| {}) {
+        check_status(&status, None, 1, [Healthy; 4]);
+    }
+}
+
+/// Known issue B210. As the median, it gets the requests of a terminal that is 0.9 s fast refused.
+#[test]
+#[should_panic(expected = "the slow clock counts as healthy")]
+fn clock_that_is_slightly_over_a_second_slow_uses_up_the_margin() {
+    let skew = DisruptionKind::ClockSkew { replica: 3, offset_us: -1_300_000 };
+    let status = &collect_statuses(&create_faulty_plan([skew]), |_| {})[0];
+    assert_ne!(status.member_health[3], Healthy, "the slow clock counts as healthy");
+}
+
+#[test]
 fn skewed_clock_uses_up_the_margin_that_maintenance_would_need() {
     let statuses = collect_statuses(&create_faulty_plan([create_skew(3, -60)]), |_| {});
     let health = [Healthy, Healthy, Healthy, ClockSkewed];
