@@ -11,7 +11,10 @@ bulk data and no batch also keeps the mean rate of the links with batches. A lin
 
 **Cost.** While a transfer runs on a full uplink, batches lose that rate. A member that declines batches and downloads for ever gets its link's usual share and the tenth.
 In the link simulation at 10 Mbit/s, the median delay of votes rose from 23 to 33 ms, and the 90th percentile from 47 to 51 ms.
-Once the member takes batches again it has only the tenth, so its last seconds of lag go slowly.
+
+**Still open.** On real processes the member came within 7 s of the others in 20 to 36 s. It was ready after 46 s and 62 s, and in a third run stayed 5 to 9 s behind until the load ended.
+By the code, it takes batches again when it is near, and then has only the tenth for the blocks whose batches it had declined. A larger reserve would let any download take a third
+of a full uplink among four members. `download_of_a_peer_that_takes_batches_outruns_a_backlog_of_batches` is expected to fail.
 
 **Tests.** `download_of_a_peer_that_declines_batches_outruns_a_backlog_of_batches` delivered 10 KB of bulk data beside 1.4 MB of batches without the fix, and
 `bulk_data_gets_only_its_minimum_share_beside_a_backlog_on_its_own_link` none.

@@ -180,6 +180,14 @@ fn bulk_data_gets_only_its_minimum_share_beside_a_backlog_on_its_own_link() {
     assert!((8..20).contains(&bulk_percent), "bulk_percent: {bulk_percent}");
 }
 
+/// Known issue B238. A replica takes batches again before it has caught up.
+#[test]
+#[should_panic(expected = "the download is slower than the lane")]
+fn download_of_a_peer_that_takes_batches_outruns_a_backlog_of_batches() {
+    let [batch_bytes, bulk_bytes] = measure_overload_bytes(3, 10, 0);
+    assert!(bulk_bytes > batch_bytes, "the download is slower than the lane");
+}
+
 #[test]
 fn repeated_overflows_limit_the_rate_before_a_bottleneck_is_confirmed() {
     let mut simulation = create_simulation();
