@@ -35,4 +35,5 @@ Each queued batch lowers its lane again, so a carrier repeats all readings toget
 **Cost.** A liar no longer needs f + 1 lanes ahead to use a kept reading. If blocks take over 0.5 s, or in the first 60 s of a stall, one fast or lying clock makes the others send and order readings.
 The batches of a queued lane carry only old readings, so ledger time still lags while no current lane has a request.
 
-**Test.** `two_queued_lanes_beside_a_stopped_member_do_not_hold_ledger_time_back`.
+**Test.** `two_queued_lanes_beside_a_stopped_member_do_not_hold_ledger_time_back` measured a lag of 5.3 s without the fix.
+On real processes, two runs had no refusal, and lags of up to 1.2 and 2.2 s.
