@@ -86,7 +86,7 @@ def test_history_that_all_have_pruned_is_owed_by_nobody(tmp_path):
         assert len(cluster.read_remittances(1, "oldest")) == 3
 
 
-# Not strict, because member 1 has the remittances if its lane has carried them.
+# Not strict, because it fails only if member 0 executes some blocks before it has the snapshot.
 @pytest.mark.xfail(strict=False, reason="B219: the feed starts at a block without remittances")
 def test_oldest_block_of_a_restored_member_follows_its_lost_remittances(tmp_path):
     """Member 1 supplies the pruned blocks, but its one shard yields no remittance."""

@@ -176,7 +176,13 @@ async fn print_pages(
     scope: PageScope,
     printer: Printer,
 ) -> Result<Exit> {
-    let mut start = arguments.start.unwrap_or_default();
+    let first_start = match arguments.start.unwrap_or_default() {
+        EntryPosition::OLDEST_RETAINED if !arguments.without_receipts => {
+            EntryPosition::OLDEST_WITH_REMITTANCES
+        }
+        start => start,
+    };
+    let mut start = first_start;
     // Each page makes the replica read its blocks' requests, so small pages read them repeatedly.
     let default_limit =
         if arguments.all || arguments.follow { MAX_PAGE_ROWS } else { DEFAULT_PAGE_ROWS };
@@ -190,7 +196,7 @@ async fn print_pages(
             Err(ClientError::Refused(Refusal::TooOld))
                 if has_oldest_risen && oldest_position == Some(start) =>
             {
-                start = EntryPosition::OLDEST_RETAINED;
+                start = first_start;
                 continue;
             }
             Err(error) if outage.wait_before_retry(&error).await => continue,
@@ -207,7 +213,7 @@ async fn print_pages(
                 );
             }
         };
-        if start == EntryPosition::OLDEST_RETAINED && page.next != start {
+        if start.is_oldest() && page.next != start {
             start = page.next;
             has_oldest_risen = oldest_position < Some(start);
             oldest_position = Some(start);

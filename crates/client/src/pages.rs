@@ -25,6 +25,7 @@ pub(crate) fn is_valid_page(
     };
     page.next >= start.max(EntryPosition { height: 1, index: 0 })
         && page.rows.len() <= row_limit.clamp(1, MAX_PAGE_ROWS) as usize
+        && (page.rows.is_empty() || !start.is_oldest())
         && page.rows.iter().all(is_valid_row)
         && page.rows.is_sorted_by(|left, right| left.position < right.position)
 }
@@ -218,7 +219,7 @@ impl Client {
             (page.next, page.is_complete) = (part.next, part.is_complete);
             if page.is_complete
                 || missing_count == 0
-                || start == EntryPosition::OLDEST_RETAINED
+                || start.is_oldest()
                 || started_at.elapsed() > self.get_query_timeout()
             {
                 return Ok(page);
@@ -253,22 +254,19 @@ impl Client {
             match (poll.receive_result().await, accepted_archive) {
                 // Every replica has now replied or timed out.
                 (Err(ClientError::Refused(Refusal::TooOld)), AcceptedArchive::Home)
-                    if start != EntryPosition::OLDEST_RETAINED =>
+                    if !start.is_oldest() =>
                 {
                     return self.compare_archives(scope, start, poll).await;
                 }
-                (Err(error), _)
-                    if start == EntryPosition::OLDEST_RETAINED && error.is_transient() =>
-                {
+                (Err(error), _) if start.is_oldest() && error.is_transient() => {
                     return select_oldest_page(&poll, accepted_archive, true).ok_or(error);
                 }
                 (result, _) => result?,
             }
-            let page = match start {
-                EntryPosition::OLDEST_RETAINED => {
-                    select_oldest_page(&poll, accepted_archive, false).map(SelectedPage::Agreed)
-                }
-                _ => select_page(&poll, start, accepted_archive, *latest_position),
+            let page = if start.is_oldest() {
+                select_oldest_page(&poll, accepted_archive, false).map(SelectedPage::Agreed)
+            } else {
+                select_page(&poll, start, accepted_archive, *latest_position)
             };
             match page {
                 Some(SelectedPage::Agreed(page)) => {

@@ -168,7 +168,7 @@ impl Read {
             .map(create_answer),
             ReadKind::Page { scope, start, row_limit, is_current, unavailable_heights } => {
                 store.read_page(scope, start, row_limit).map(|mut page| {
-                    if start == EntryPosition::OLDEST_RETAINED
+                    if start.is_oldest()
                         && let Some(gap) = unavailable_heights.get(&page.next.height)
                     {
                         page.next.height = gap.end() + 1;

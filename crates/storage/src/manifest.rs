@@ -87,6 +87,10 @@ pub(crate) struct Manifest {
     /// Spans the heights that may have lost payloads, until custody has checked them. The own acks
     /// may still cover them.
     pub unchecked_heights: Option<RangeInclusive<Height>>,
+    /// The snapshot from which an empty directory began, until the payloads up to it are complete.
+    pub restored_height: Height,
+    /// The highest block up to that snapshot with a request of the own bank that no peer had.
+    pub pruned_request_height: Height,
 }
 
 fn get_manifest_path(root: &Path) -> PathBuf {

@@ -114,7 +114,7 @@ impl Queries<'_> {
         row_limit: u32,
     ) -> Option<Page> {
         let coverage = self.history.get_coverage();
-        if start == EntryPosition::OLDEST_RETAINED {
+        if start.is_oldest() {
             return Some(Page { next: get_block_start(coverage.oldest_height), ..Page::default() });
         }
         let start = start.max(get_block_start(1));

@@ -106,6 +106,9 @@ impl Snapshots {
                 self.advance_replay_segment(&certificate.manifest)?;
             manifest.replay_offset = replay_offset;
             manifest.log_damage.lost_snapshot_height = None;
+            if catalog.get_coverage().latest_height == 0 {
+                manifest.restored_height = height;
+            }
             catalog.publish_heights([CertifiedHeight { height, stored: None }]);
             manifest.durable_height = manifest.durable_height.max(height);
             self.record_coverage(manifest)?;

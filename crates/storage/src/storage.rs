@@ -392,6 +392,9 @@ impl Store for Storage {
         let _guard = self.complete_heights_lock.lock();
         self.manifest.stage_change(|manifest| {
             let has_taken_all = self.payloads.get_first_incomplete_height().is_none();
+            if heights[0] >= manifest.restored_height {
+                manifest.restored_height = 0;
+            }
             manifest.unchecked_heights.take_if(|run| has_taken_all && *run.end() <= heights[0]);
         });
         self.store_complete_heights(heights)
@@ -412,6 +415,15 @@ impl Store for Storage {
         });
     }
 
+    fn record_pruned_request(&self, height: Height) {
+        self.manifest.stage_change(|manifest| {
+            // A feed must stop at a request that this replica once had, as it may have in an archive.
+            if height <= manifest.restored_height && self.archive.is_none() {
+                manifest.pruned_request_height = manifest.pruned_request_height.max(height);
+            }
+        });
+    }
+
     fn get_first_copied_height(&self) -> Height {
         self.manifest.get_manifest().first_copied_height
     }
@@ -425,11 +437,18 @@ impl Store for Storage {
     }
 
     fn read_page(&self, scope: PageScope, start: EntryPosition, row_limit: u32) -> Option<Page> {
-        (self.start_query().collect_page(scope, start, row_limit)).or_else(|| {
-            self.read_archive(start.height.max(1), move |archive| {
-                collect_archived_page(archive, scope, start, row_limit)
-            })
-        })
+        let mut page =
+            (self.start_query().collect_page(scope, start, row_limit)).or_else(|| {
+                self.read_archive(start.height.max(1), move |archive| {
+                    collect_archived_page(archive, scope, start, row_limit)
+                })
+            })?;
+        if start == EntryPosition::OLDEST_WITH_REMITTANCES && self.owner.0 == Some(scope.get_bank())
+        {
+            let pruned_height = self.manifest.get_manifest().pruned_request_height;
+            page.next.height = page.next.height.max(pruned_height + 1);
+        }
+        Some(page)
     }
 
     fn write_checkpoint(

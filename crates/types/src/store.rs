@@ -228,6 +228,10 @@ pub trait Store: Send + Sync {
     /// that no peer has. `lost_heights` holds the highest such height of each kind since the last call.
     fn set_copy_bounds(&self, _first_height: Height, _lost_heights: [Height; 2]) {}
 
+    /// Notes that no peer has a request of the own bank at `height`. During a restore, that raises
+    /// [`EntryPosition::OLDEST_WITH_REMITTANCES`]. It is saved with the complete heights.
+    fn record_pruned_request(&self, _height: Height) {}
+
     /// Returns the `first_height` that belongs to [`Self::get_complete_heights`], or 0.
     fn get_first_copied_height(&self) -> Height {
         0

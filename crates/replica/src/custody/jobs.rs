@@ -30,8 +30,13 @@ pub(super) fn estimate_read_bytes(block: &Block) -> usize {
 pub(crate) enum CustodyTask {
     Survey(Survey),
     Scan(Scan),
-    Store(Duty, Vec<FetchedPayload>),
-    Answer { receipts: Box<IncompleteReceipts>, fetched: Vec<FetchedPayload>, is_busy: bool },
+    /// With the heights at which all peers have pruned a request of the own bank.
+    Store(Duty, Vec<FetchedPayload>, Vec<Height>),
+    Answer {
+        receipts: Box<IncompleteReceipts>,
+        fetched: Vec<FetchedPayload>,
+        is_busy: bool,
+    },
     Sample(Sample),
 }
 
@@ -80,7 +85,8 @@ impl CustodyTask {
             Self::Scan(scan) => {
                 CustodyResult::Scanned(scan.duty, scan.scan_blocks(store, keyring)?)
             }
-            Self::Store(duty, fetched) => {
+            Self::Store(duty, fetched, pruned_heights) => {
+                pruned_heights.into_iter().for_each(|height| store.record_pruned_request(height));
                 CustodyResult::Stored(duty, store_payloads(store, keyring, fetched)?)
             }
             Self::Answer { mut receipts, fetched, is_busy } => {

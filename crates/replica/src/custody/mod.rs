@@ -532,6 +532,7 @@ impl Custody {
                 // A peer that lacks history may have the payload once it is repaired.
                 let incomplete_peers =
                     context.peers.select_peers(|peer| peer.progress.lacks_history);
+                let mut pruned_heights = Vec::new();
                 for (height, undecided_peers) in fetch.failures {
                     let awaited_peers = undecided_peers.unite(incomplete_peers);
                     // Only a retry asks for single requests, and peers may not have a new block yet.
@@ -541,6 +542,7 @@ impl Custody {
                         if let Some(mode) = Duty::COPIES.iter().position(|&copy| copy == duty) {
                             self.lost_copy_heights[mode] = self.lost_copy_heights[mode].max(height);
                         }
+                        pruned_heights.extend((duty == Duty::Party).then_some(height));
                         continue;
                     }
                     let is_denied = is_conclusive && undecided_peers.get_count() <= fault_bound;
@@ -561,7 +563,7 @@ impl Custody {
                         queue.record_denial(height, awaited_peers);
                     }
                 }
-                run_task(context, CustodyTask::Store(duty, fetch.payloads));
+                run_task(context, CustodyTask::Store(duty, fetch.payloads, pruned_heights));
             }
             Purpose::Query(receipts) => {
                 // Of this many peers that have not denied having a payload, a correct one may have it.

@@ -36,6 +36,26 @@ pub fn wait_for_pruning(harness: &Harness) -> Height {
 }
 
 #[test]
+fn only_requests_that_a_restore_finds_pruned_raise_the_oldest_position_with_remittances() {
+    let (directory, config) = (tempdir().unwrap(), create_config(65536));
+    let read_heights = |harness: &Harness, bank| {
+        [EntryPosition::OLDEST_RETAINED, EntryPosition::OLDEST_WITH_REMITTANCES].map(|start| {
+            harness.store.read_page(PageScope::Bank(bank), start, 1).unwrap().next.height
+        })
+    };
+    let harness = Harness::open(directory.path(), &config);
+    harness.commit_snapshot(100);
+    [40, 30, 101].into_iter().for_each(|height| harness.store.record_pruned_request(height));
+    harness.store.set_complete_heights([100; 3]).unwrap();
+    // A snapshot after an outage is no restore.
+    harness.commit_snapshot(200);
+    drop(harness);
+    let harness = Harness::open(directory.path(), &config);
+    [50, 150].into_iter().for_each(|height| harness.store.record_pruned_request(height));
+    assert_eq!([0, 1].map(|bank| read_heights(&harness, bank)), [[1, 41], [1, 1]]);
+}
+
+#[test]
 fn prunes_to_the_retention_and_keeps_an_unexecuted_batch() {
     let (directory, chain, config) = (tempdir().unwrap(), Chain::new(200), create_pruning_config());
     let unexecuted_batch = Record::Batch(chain.create_batch(3, 1));
