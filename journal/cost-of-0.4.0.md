@@ -16,3 +16,12 @@ wulan lab run scenarios/steady.toml --output-directory out --rate-scale 0.5 --da
 
 The machine was nearly saturated, so p99 varies too much to show a difference. Reads, which now go to f + 1 replicas, were not measured
 with 31 members. Each bug's file states its own cost.
+
+## A later commit
+
+bdbc00a ran in the same way. Memory and disk were not recorded, and the change to the pacer for [B238](bug-b238-batches-starve-transfers.md) came after it.
+
+| | 399ce94 | bdbc00a |
+|---|---|---|
+| p99, ms | 1,196; 746; 387 | 549; 569; 533 |
+| CPU time of the whole run, s | 1,103; 1,051; 1,067 | 1,086; 1,076; 1,081 |
