@@ -80,6 +80,10 @@ fn store_needed_blocks(directory: &Path) -> StorageConfig {
     // Shorter segments are not recycled, so pruning frees their space at once.
     let mut harness = Harness::open(directory, &create_config(1 << 18));
     harness.append_and_sync(vec![Record::RejoinState { is_rejoining: false }]);
+    append_needed_blocks(harness)
+}
+
+fn append_needed_blocks(mut harness: Harness) -> StorageConfig {
     harness.append_blocks(&Chain::new(10_000), 1..=400);
     harness.store.set_pruning_limit(0).unwrap();
     harness.commit_snapshot(390);
@@ -97,12 +101,22 @@ fn assert_log_runs(harness: &mut Harness) {
 #[test]
 fn start_without_space_waits_for_the_pruning_limit() {
     let Some(directory) = enter_small_disk() else { return };
-    let config = store_needed_blocks(&directory);
-    assert!(!Harness::open(&directory, &config).store.awaits_pruning());
+    check_start_waits_for_pruning_limit(&directory, &store_needed_blocks(&directory));
+}
 
-    fill_disk(&directory);
-    assert!(Harness::open(&directory, &config).store.awaits_pruning());
-    let harness = Harness::open(&directory, &config);
+#[test]
+fn start_without_space_waits_for_the_pruning_limit_with_recycled_segments() {
+    let Some(directory) = enter_small_disk() else { return };
+    let config = append_needed_blocks(Harness::open(&directory, &create_config(1 << 20)));
+    check_start_waits_for_pruning_limit(&directory, &config);
+}
+
+fn check_start_waits_for_pruning_limit(directory: &Path, config: &StorageConfig) {
+    assert!(!Harness::open(directory, config).store.awaits_pruning());
+
+    fill_disk(directory);
+    assert!(Harness::open(directory, config).store.awaits_pruning());
+    let harness = Harness::open(directory, config);
     assert!(harness.store.awaits_pruning() && harness.store.get_statistics().is_disk_full);
     assert!(harness.store.get_released_height() > 200);
     assert_eq!(harness.store.get_oldest_height(), 1);
