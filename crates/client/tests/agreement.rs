@@ -387,11 +387,11 @@ async fn one_archive_cannot_omit_rows_of_pruned_blocks() {
 }
 
 /// Reads blocks that only replicas 0 and 3 hold. Replica 3 refuses its first two queries as busy,
-/// and ends each page after one block. No replica supplies a remittance.
+/// and ends each page after one block. No replica supplies a remittance, and only `provers` send receipts.
 async fn read_from_two_archives(
     liar: ReplicaId,
     alter_page: AlterPage,
-    liar_sends_receipts: bool,
+    provers: &'static [ReplicaId],
 ) -> Vec<StatementRow> {
     let query_count = std::sync::Arc::new(std::sync::atomic::AtomicU32::new(0));
     let keys = start_refusing_servers(move |keyring, kind| match (keyring.own_id, kind) {
@@ -408,7 +408,7 @@ async fn read_from_two_archives(
             }
             Ok(QueryAnswer::Page(page))
         }
-        (id @ (0 | 3), QueryKind::RowReceipt { position }) if liar_sends_receipts || id != liar => {
+        (id, QueryKind::RowReceipt { position }) if provers.contains(&id) => {
             let row = [3, 5].contains(&position.height).then_some(position.height);
             let row = create_provable_row(&keyring.committee, row.ok_or(Refusal::NotAuthorized)?);
             Ok(QueryAnswer::Receipt(certify_row(keyring, row).into()))
@@ -420,7 +420,7 @@ async fn read_from_two_archives(
     let page = client.read_page(PageScope::Bank(0), create_position(1), 100).await.unwrap();
     let expected = [3, 5].map(|height| create_provable_row(&keys.committee, height));
     let expected = Vec::from_iter(expected.into_iter().filter(|row| row.position < page.next));
-    assert_eq!(page.rows, expected);
+    assert_eq!(page.rows, expected, "the page is not a prefix of the correct rows");
     page.rows
 }
 
@@ -432,27 +432,36 @@ fn create_provable_row(committee: &Committee, height: Height) -> StatementRow {
     row
 }
 
+const ARCHIVE_ALTERATIONS: [AlterPage; 4] = [
+    |page, _| page.rows.clear(),
+    |page, _| page.rows.retain(|row| row.position.height != 3),
+    |page, _| page.rows.retain(|row| row.position.height != 5),
+    |page, _| page.rows.iter_mut().for_each(|row| row.ledger_time += 1),
+];
+
 #[tokio::test]
 async fn the_home_archive_cannot_omit_a_row_that_another_archive_holds() {
-    let alterations: [AlterPage; 4] = [
-        |page, _| page.rows.clear(),
-        |page, _| page.rows.retain(|row| row.position.height != 3),
-        |page, _| page.rows.retain(|row| row.position.height != 5),
-        |page, _| page.rows.iter_mut().for_each(|row| row.ledger_time += 1),
-    ];
-    for alter_page in alterations {
-        for liar in [0, 3] {
-            assert_eq!(read_from_two_archives(liar, alter_page, true).await.len(), 2);
+    for alter_page in ARCHIVE_ALTERATIONS {
+        for (liar, provers) in [(0, &[0, 3][..]), (3, &[0, 3]), (0, &[3]), (3, &[0])] {
+            assert_eq!(read_from_two_archives(liar, alter_page, provers).await.len(), 2);
         }
-        assert_eq!(read_from_two_archives(0, alter_page, false).await.len(), 2);
+    }
+}
+
+/// Known issue: `journal/bug-b248-listed-row-without-a-receipt.md`.
+#[tokio::test]
+#[should_panic(expected = "the page is not a prefix of the correct rows")]
+async fn the_home_archive_cannot_omit_a_row_that_another_archive_lists_without_a_receipt() {
+    for alter_page in ARCHIVE_ALTERATIONS {
+        read_from_two_archives(0, alter_page, &[]).await;
     }
 }
 
 #[tokio::test]
 async fn an_invented_row_of_another_archive_does_not_stop_the_read() {
     let invent_row: AlterPage = |page, start| page.rows = vec![create_row(start.height)];
-    for liar_sends_receipts in [false, true] {
-        assert_eq!(read_from_two_archives(3, invent_row, liar_sends_receipts).await.len(), 2);
+    for provers in [&[0][..], &[0, 3]] {
+        assert_eq!(read_from_two_archives(3, invent_row, provers).await.len(), 2);
     }
 }
 
