@@ -17,3 +17,6 @@ allows only speculative arms has none to leave for, and still waits.
 **Tests.** `slow_leaderless_is_left_within_five_epochs_after_one_member_has_caused_reversals` (121 epochs before the fix) and
 `leaderless_that_slows_down_during_a_long_dwell_time_is_left_within_five_epochs` (100 of 100 epochs before, 3 or 4 after).
 The tests of B51 pass with unchanged bounds.
+
+**What remains.** With only `leaderless`, `sbft` and `cheapbft` allowed, the slow protocol stays for 121 epochs, against 3 without that member's load. No fix was tried.
+`slow_leaderless_is_left_within_five_epochs_for_a_speculative_protocol_after_reversals` is expected to fail. Load during trials has the same symptom: [B245](bug-b245-load-during-trials.md).

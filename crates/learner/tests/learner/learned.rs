@@ -288,8 +288,12 @@ fn members_that_load_only_leaderless_epochs_cannot_make_the_protocol_thrash() {
 /// One member has an inactive lane, with `lane_request_count` requests in each `leaderless` epoch.
 /// From the first such epoch after 140 on, `leaderless` adds 300 ms for all banks. Returns how many
 /// epochs pass until the first switch.
-fn count_slow_leaderless_epochs(lane_request_count: u32) -> usize {
+fn count_slow_leaderless_epochs(
+    lane_request_count: u32,
+    barred_protocols: &[ProtocolKind],
+) -> usize {
     let mut fixture = Fixture::new(Policy::Learned, Network::Uniform { round_trip_ms: 60 });
+    fixture.barred_protocols = barred_protocols.to_vec();
     fixture.requests_per_s = 2_000;
     let (lane, mut slow_epoch_count) = (COLLUDERS[0], 0);
     for epoch in 0..1_000 {
@@ -312,14 +316,69 @@ fn count_slow_leaderless_epochs(lane_request_count: u32) -> usize {
 
 #[test]
 fn slow_leaderless_is_left_within_five_epochs() {
-    let epoch_count = count_slow_leaderless_epochs(0);
+    let epoch_count = count_slow_leaderless_epochs(0, &[]);
     assert!((1..=5).contains(&epoch_count), "epoch_count is {epoch_count}");
 }
 
 #[test]
 fn slow_leaderless_is_left_within_five_epochs_after_one_member_has_caused_reversals() {
-    let epoch_count = count_slow_leaderless_epochs(3_000);
+    let epoch_count = count_slow_leaderless_epochs(3_000, &[]);
     assert!(epoch_count <= 5, "the dwell time keeps a slow protocol for {epoch_count} epochs");
+}
+
+/// Returns the protocols that have an arm that is not speculative.
+fn list_non_speculative_protocols() -> Vec<ProtocolKind> {
+    let speculative = [ProtocolKind::Leaderless, ProtocolKind::Sbft, ProtocolKind::CheapBft];
+    ProtocolKind::ALL.into_iter().filter(|protocol| !speculative.contains(protocol)).collect()
+}
+
+#[test]
+fn slow_leaderless_is_left_within_five_epochs_for_a_speculative_protocol() {
+    let epoch_count = count_slow_leaderless_epochs(0, &list_non_speculative_protocols());
+    assert!((1..=5).contains(&epoch_count), "epoch_count is {epoch_count}");
+}
+
+/// Known issue: `journal/bug-b218-dwell-keeps-a-slow-protocol.md`.
+#[test]
+#[should_panic(expected = "the dwell time keeps a slow protocol")]
+fn slow_leaderless_is_left_within_five_epochs_for_a_speculative_protocol_after_reversals() {
+    let epoch_count = count_slow_leaderless_epochs(3_000, &list_non_speculative_protocols());
+    assert!(epoch_count <= 5, "the dwell time keeps a slow protocol for {epoch_count} epochs");
+}
+
+/// From epoch 50 on, `leaderless` adds 300 ms for all banks, and one member adds `request_count`
+/// requests to each epoch of another protocol. Returns how many of the next 350 epochs are slow.
+fn count_slow_epochs_with_trial_load(request_count: u32) -> usize {
+    let mut fixture = Fixture::new(Policy::Learned, Network::Uniform { round_trip_ms: 60 });
+    fixture.requests_per_s = 2_000;
+    fixture.run_epochs(50);
+    fixture.get_overhead_us =
+        |configuration| 300_000 * u32::from(configuration.protocol == ProtocolKind::Leaderless);
+    let mut slow_epoch_count = 0;
+    for _ in 0..350 {
+        let is_leaderless = fixture.get_configuration().protocol == ProtocolKind::Leaderless;
+        slow_epoch_count += usize::from(is_leaderless);
+        let added_count = request_count * u32::from(!is_leaderless);
+        fixture.decide_with(|input| {
+            input.lane_request_counts[COLLUDERS[0]] += added_count;
+            input.request_count += u64::from(added_count);
+        });
+    }
+    slow_epoch_count
+}
+
+#[test]
+fn trial_at_a_constant_load_ends_a_slow_leaderless() {
+    let epoch_count = count_slow_epochs_with_trial_load(0);
+    assert!((1..=5).contains(&epoch_count), "epoch_count is {epoch_count}");
+}
+
+/// Known issue: `journal/bug-b245-load-during-trials.md`.
+#[test]
+#[should_panic(expected = "load during trials keeps a slow protocol")]
+fn member_that_loads_only_trials_cannot_hide_a_slow_protocol() {
+    let epoch_count = count_slow_epochs_with_trial_load(3_000);
+    assert!(epoch_count <= 10, "load during trials keeps a slow protocol for {epoch_count} epochs");
 }
 
 /// The member stops its load in epoch 140, so the slowdown can begin at any time of the next stay.
