@@ -167,7 +167,16 @@ impl Read {
             }
             .map(create_answer),
             ReadKind::Page { scope, start, row_limit, is_current, unavailable_heights } => {
-                store.read_page(scope, start, row_limit).map(|mut page| {
+                // This precedes the read, because the block may arrive between the two.
+                let height = start.height.max(1);
+                let is_being_fetched = !unavailable_heights.contains(&height)
+                    && (store.list_absent_heights().iter().flatten())
+                        .any(|gap| gap.contains(&height));
+                let page = store.read_page(scope, start, row_limit);
+                if page.is_none() && is_being_fetched {
+                    return Ok(ServerMessage::Refusal { digest, reason: Refusal::NotReady });
+                }
+                page.map(|mut page| {
                     if start.is_oldest()
                         && let Some(gap) = unavailable_heights.get(&page.next.height)
                     {

@@ -25,6 +25,26 @@ fn retry_of_a_request_that_a_snapshot_skipped_is_not_too_old() {
     assert_eq!(cluster.refusals, Some(vec![Refusal::NotReady]));
 }
 
+#[test]
+fn page_of_blocks_that_are_being_fetched_is_not_too_old() {
+    let mut cluster = Cluster::extract_sample(VERSION_1);
+    cluster.wipe_disk(3);
+    cluster.withheld_height = VERSION_1.snapshot_height;
+    cluster.start_all();
+    let kind = QueryKind::Feed { bank: 0, start: EntryPosition::default(), row_limit: 1 };
+    let terminal = cluster.open_home(0).genesis.members[0].admin_key;
+    let query = Query { terminal, created_at: cluster.get_unix_time(), kind: kind.clone() };
+    cluster.refusals = Some(Vec::new());
+    cluster.pass_event(3, Event::Query { connection: 0, digest: Digest::default(), query });
+    cluster.run_until(|cluster| cluster.refusals != Some(Vec::new()));
+    assert_eq!(cluster.refusals, Some(vec![Refusal::NotReady]));
+
+    cluster.withheld_height = 0;
+    let answer = cluster.send_query(3, kind);
+    assert!(matches!(&answer, QueryAnswer::Page(page) if page.rows.len() == 1), "{answer:?}");
+    assert!(!cluster.refusals.unwrap().contains(&Refusal::TooOld));
+}
+
 /// Such a member orders no rejoin, so only its own claim shows the fault.
 #[test]
 fn member_that_began_the_upgrade_without_data_is_faulty_until_it_has_the_history() {
