@@ -2,7 +2,7 @@
 //! The journal has the reasons, under B230 and B232.
 
 use futures_util::{StreamExt, stream};
-use wulan_types::{EntryPosition, Height, ReferenceStatus, Rejection, RequestId};
+use wulan_types::{EntryPosition, Height, ReferenceStatus, RequestId};
 
 use crate::ledger::{Answer, Ledger};
 use crate::list::Row;
@@ -19,10 +19,13 @@ pub(crate) struct RejectedRow {
     pub entry: Option<(RequestId, EntryPosition)>,
 }
 
-/// Returns a form of `row` that cannot settle. That of a settled row debits and credits one account,
-/// so that its record has a reason that [`implies_settlement`] even if the reference has expired.
+/// Returns a form of `row` that cannot settle. That of a settled row or of a payment's conflict
+/// debits and credits one account, so that its record has a reason that [`implies_settlement`] even
+/// if the reference has expired.
 fn create_unpayable_row(mut row: Row, result: &RowResult) -> Row {
-    if result.status == RowStatus::Settled {
+    if result.status == RowStatus::Settled
+        || (result.is_reference_conflict() && row.credit_return.is_none())
+    {
         (row.payment.to, row.payment.amount) = (row.payment.from, 1);
     } else {
         row.payment.amount = 0;
@@ -73,14 +76,12 @@ pub(crate) async fn record_conflicts(
 
 /// The only step that makes a rejection of this run final. Its code does not show that no other
 /// delivery has paid the row, but the table after it does, because its record bars later payments.
+/// A settled row is covered only if the table shows its record, which rules version 3 never makes.
 pub(crate) async fn confirm_rejections(
     ledger: &impl Ledger,
     plan: &mut Plan,
     rejected_rows: &[RejectedRow],
 ) -> Result<(), StopReason> {
-    let (settled_rows, rejected_rows): (Vec<_>, Vec<_>) = (rejected_rows.iter())
-        .partition(|row| plan.results[row.index].status == RowStatus::Settled);
-    plan.covered_indexes.extend(settled_rows.iter().map(|row| row.index));
     if rejected_rows.is_empty() {
         return Ok(());
     }
@@ -94,9 +95,17 @@ pub(crate) async fn confirm_rejections(
         return Err(StopReason::WindowEnded);
     }
     let mut outcome = Ok(());
-    for (&RejectedRow { index, entry }, status) in rejected_rows.into_iter().zip(table.statuses) {
+    for (&RejectedRow { index, entry }, status) in rejected_rows.iter().zip(table.statuses) {
         let (result, verified_status) = (&mut plan.results[index], plan.statuses[index]);
-        let is_conflict = result.code == Some(Code::Rejection(Rejection::ReferenceConflict))
+        if result.status == RowStatus::Settled {
+            if status.rejection.is_some_and(|record| result.is_protected_by(record.reason)) {
+                plan.cover_result(index);
+            } else {
+                outcome = outcome.and(Err(StopReason::SettlementNotRecorded));
+            }
+            continue;
+        }
+        let is_conflict = result.is_reference_conflict()
             || matches!(verified_status, ReferenceStatus::Conflict(_));
         let has_unverified_payment = (status.settlement != ReferenceStatus::Unused
             && status.settlement != verified_status)

@@ -55,6 +55,10 @@ pub enum StopReason {
     LateReturn,
     #[error("the ledger did not record a rejection, because of {0}")]
     NotRecorded(Code),
+    #[error(
+        "the ledger did not record that an earlier message settled a transaction, because rules version 4 is not active or its UETR has a record of an unrelated rejection; do not deliver this message to another path"
+    )]
+    SettlementNotRecorded,
     #[error(transparent)]
     Failed(ClientError),
 }

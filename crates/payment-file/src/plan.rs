@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::Serialize;
 use wulan_client::ReferenceStatuses;
-use wulan_types::{DAY, Micros, RecordedRejection, ReferenceStatus, Rejection, SECOND};
+use wulan_types::{DAY, Micros, RecordedRejection, ReferenceStatus, SECOND};
 
 use crate::RunError;
 use crate::deadlines::Deadlines;
@@ -248,7 +248,7 @@ impl Plan {
         ensure!(
             !(is_unused && implies_settlement(record.reason))
                 || result.get_settlement_position().is_some()
-                || result.code == Some(Code::Rejection(Rejection::ReferenceConflict)),
+                || result.is_reference_conflict(),
             "line {line}: a payment settled under reference {reference} before the reference window, and may or may not be this transaction; check it with `wulan find-payment`, and remove the transaction or give it a new reference"
         );
         if record.expires_at <= now.max(last_request_expiry) {
@@ -257,7 +257,9 @@ impl Plan {
         if result.needs_request() && is_unused {
             *result = RowResult::from_rejection(record.reason);
         }
-        if result.is_final() && self.deadlines.is_message_covered(record.expires_at) {
+        if result.is_protected_by(record.reason)
+            && self.deadlines.is_message_covered(record.expires_at)
+        {
             result.position.get_or_insert(record.position);
             self.cover_result(index);
         }

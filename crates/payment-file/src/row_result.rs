@@ -141,6 +141,16 @@ impl RowResult {
         matches!(self.code, Some(Code::Rejection(_)))
     }
 
+    pub(crate) fn is_reference_conflict(&self) -> bool {
+        self.code == Some(Code::Rejection(Rejection::ReferenceConflict))
+    }
+
+    /// Returns whether a record with `reason` keeps other deliveries from contradicting this status.
+    /// They would report a settled row as RJCT unless the record [`implies_settlement`].
+    pub(crate) fn is_protected_by(&self, reason: Rejection) -> bool {
+        self.is_final() && (self.status != RowStatus::Settled || implies_settlement(reason))
+    }
+
     /// Returns whether an entry has rejected the row so that no delivery of its message pays it.
     pub fn is_recorded_rejection(&self) -> bool {
         matches!(self.code, Some(Code::Rejection(reason))

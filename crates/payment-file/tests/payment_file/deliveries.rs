@@ -376,3 +376,79 @@ async fn a_renewal_after_the_window_keeps_the_reason() {
         assert!(code == "insufficient_funds", "{name} gives {code}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_conflict_that_is_renewed_after_the_window_does_not_reject_the_settled_transaction() {
+    let (offline_ledger, event_counts) = (&create_offline_ledger(), &mut BTreeMap::new());
+    let mut scenario = Scenario { harness: Harness::new(None), offline_ledger, event_counts };
+    scenario.deliver_message("a.xml", &[(0, 1)]).await.unwrap();
+    scenario.assert_rejection("b.xml", 2).await;
+    advance(2 * WINDOW).await;
+    scenario.assert_rejection("b.xml", 2).await;
+    let report = scenario.deliver_message("a.xml", &[(0, 1)]).await.unwrap();
+    assert!(scenario.deliver_message("c.xml", &[(0, 1)]).await.is_none());
+    assert!(report.results[0].status == RowStatus::Settled && report.stop_reason.is_none());
+}
+
+/// Settles a transaction at `a.xml`, and rejects other content under its UETR after the window.
+async fn reject_expired_uetr(scenario: &mut Scenario<'_>) {
+    scenario.deliver_message("a.xml", &[(0, 1)]).await.unwrap();
+    advance(2 * WINDOW).await;
+    scenario.assert_rejection("b.xml", 9_000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_record_with_an_unrelated_reason_does_not_cover_a_settlement() {
+    let (offline_ledger, event_counts) = (&create_offline_ledger(), &mut BTreeMap::new());
+    let mut scenario = Scenario { harness: Harness::new(None), offline_ledger, event_counts };
+    reject_expired_uetr(&mut scenario).await;
+    let report = scenario.deliver_message("a.xml", &[(0, 1)]).await.unwrap();
+    assert_eq!(report.results[0].status, RowStatus::Settled);
+    assert!(report.is_recording_incomplete && report.stop_reason.is_some());
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "c.xml rejects a settled transaction")]
+async fn a_record_with_an_unrelated_reason_does_not_reject_a_settled_transaction() {
+    let (offline_ledger, event_counts) = (&create_offline_ledger(), &mut BTreeMap::new());
+    let mut scenario = Scenario { harness: Harness::new(None), offline_ledger, event_counts };
+    reject_expired_uetr(&mut scenario).await;
+    for name in ["a.xml", "c.xml"] {
+        let report = scenario.deliver_message(name, &[(0, 1)]).await;
+        let is_rejected = report.is_some_and(|report| report.results[0].is_recorded_rejection());
+        assert!(!is_rejected, "{name} rejects a settled transaction");
+    }
+}
+
+/// Repeats a settled transaction before rules version 4, and delivers that message to another path
+/// after the activation and the end of the payment's window.
+async fn repeat_settlement_of_rules_version_3(is_rerun_after_activation: bool) {
+    let (offline_ledger, event_counts) = (&create_offline_ledger(), &mut BTreeMap::new());
+    let mut scenario = Scenario { harness: Harness::new(None), offline_ledger, event_counts };
+    scenario.harness.ledger.0.lock().records_rejections = false;
+    scenario.deliver_message("a.xml", &[(0, 1)]).await.unwrap();
+    advance(WINDOW * 2 / 3).await;
+    let created_at = scenario.get_time();
+    let report = scenario.deliver_dated_message("b.xml", &[(0, 1)], created_at).await.unwrap();
+    assert_eq!(report.results[0].status, RowStatus::Settled);
+    assert!(report.is_recording_incomplete && report.stop_reason.is_some());
+    scenario.harness.ledger.0.lock().records_rejections = true;
+    if is_rerun_after_activation {
+        let report = scenario.deliver_dated_message("b.xml", &[(0, 1)], created_at).await.unwrap();
+        assert!(!report.is_recording_incomplete && report.stop_reason.is_none());
+    }
+    advance(WINDOW / 2).await;
+    scenario.deliver_dated_message("c.xml", &[(0, 1)], created_at).await;
+    assert_eq!(scenario.harness.compute_paid_total(), 1, "c.xml pays again");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_settlement_is_incomplete_until_rules_version_4_records_it() {
+    repeat_settlement_of_rules_version_3(true).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "c.xml pays again")]
+async fn a_repeated_settlement_of_rules_version_3_is_final_without_a_rerun() {
+    repeat_settlement_of_rules_version_3(false).await;
+}

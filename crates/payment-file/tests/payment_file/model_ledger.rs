@@ -38,6 +38,8 @@ pub struct State {
     pub max_amount: u64,
     pub has_receipts: bool,
     pub is_suspended: bool,
+    /// False before rules version 4.
+    pub records_rejections: bool,
     /// Whether a query precedes every recorded rejection, as if those deliveries were concurrent.
     pub hides_rejections: bool,
     /// Whether a conflict gets another code, as that of a return can.
@@ -135,7 +137,7 @@ impl State {
         let recorded =
             self.rejections.get(&row.reference).filter(|_| row.has_status_report).copied();
         let mut create_rejection = |reason| {
-            if row.has_status_report {
+            if row.has_status_report && self.records_rejections {
                 self.rejections.insert(
                     row.reference.clone(),
                     RecordedRejection { reason, position, expires_at },
@@ -197,6 +199,7 @@ impl ModelLedger {
             max_amount: 5_000,
             has_receipts: true,
             is_suspended: false,
+            records_rejections: true,
             hides_rejections: false,
             masks_conflicts: false,
             currency: None,
