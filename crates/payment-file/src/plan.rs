@@ -418,7 +418,13 @@ impl Plan {
         let format_age = |time| format_days(now.saturating_sub(time));
         // Another delivery may have paid such a rejection, and only the table would show that.
         let is_undecided = |&index: &usize| {
-            self.results[index].needs_request() || self.has_foreign_rejection(index)
+            let result = &self.results[index];
+            // Release 0.3.0 neither recorded nor confirmed its rejections. A message without a
+            // `CreDtTm` has no time that would mark a confirmed one.
+            let is_unconfirmed = result.is_ledger_rejection()
+                && result.covered_message_time == 0
+                && self.deadlines.message_written_at.is_some_and(|time| time != UNKNOWN_TIME);
+            result.needs_request() || self.has_foreign_rejection(index) || is_unconfirmed
         };
         for index in (0..self.results.len()).filter(is_undecided) {
             let pending = self.results[index].pending;

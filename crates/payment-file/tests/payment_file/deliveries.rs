@@ -96,6 +96,14 @@ impl Scenario<'_> {
     }
 
     pub async fn prepare_delivery(&mut self, name: &str, text: &str) -> Option<Run<ModelLedger>> {
+        self.try_prepare_delivery(name, text).await.ok()
+    }
+
+    async fn try_prepare_delivery(
+        &mut self,
+        name: &str,
+        text: &str,
+    ) -> Result<Run<ModelLedger>, RunError> {
         let Self { harness, offline_ledger, event_counts } = self;
         harness.write_file(name, text);
         harness.write_file("map.csv", "identifier,account\nAAAADEFF,0-1\nBBBBFRPP,1-1\n");
@@ -104,19 +112,24 @@ impl Scenario<'_> {
         loop {
             let list = read_message(offline_ledger, &path, &account_map).await.unwrap();
             let run = Run::prepare_payments(harness.ledger.clone(), &path, list, options, &|_| {});
-            let event = match run.await {
-                Ok(run) => return Some(run),
+            match run.await {
+                Ok(run) => return Ok(run),
                 Err(RunError::ListChanged { list_id, .. }) => {
                     assert_eq!(options.new_list.replace(list_id), None);
-                    "new list"
+                    *event_counts.entry("new list").or_default() += 1;
                 }
-                Err(_) => "refused",
-            };
-            *event_counts.entry(event).or_default() += 1;
-            if event == "refused" {
-                return None;
+                Err(error) => {
+                    *event_counts.entry("refused").or_default() += 1;
+                    return Err(error);
+                }
             }
         }
+    }
+
+    async fn assert_expired_settlement_stop(&mut self, name: &str, amount: u64) {
+        let text = format_message(&[(0, amount)], self.get_time(), "a b");
+        let error = self.try_prepare_delivery(name, &text).await.err().unwrap();
+        assert!(format!("{error:?}").contains("a payment settled under reference"), "{error:?}");
     }
 
     async fn assert_rejection(&mut self, name: &str, amount: u64) {
@@ -212,7 +225,7 @@ async fn a_conflict_is_not_paid_at_another_path_once_its_reference_is_free() {
     advance(WINDOW * 2 / 3).await;
     // The record does not show which of the two has settled.
     for amount in [1, 2] {
-        assert!(scenario.deliver_message("c.xml", &[(0, amount)]).await.is_none());
+        scenario.assert_expired_settlement_stop("c.xml", amount).await;
     }
     scenario.assert_rejection("b.xml", 2).await;
     assert_eq!(scenario.harness.compute_paid_total(), 1);
@@ -317,7 +330,9 @@ async fn a_recorded_conflict_decides_an_unknown_transaction_only_beside_its_paym
     scenario.assert_rejection("b.xml", 2).await;
     scenario.assert_rejection("c.xml", 2).await;
     advance(WINDOW / 2).await;
-    assert!(scenario.deliver_message("d.xml", &[(0, 2)]).await.is_none());
+    // The unknown request precedes the payment, so it is older than the window too.
+    let error = scenario.try_prepare_delivery("d.xml", &text).await.err().unwrap();
+    assert!(format!("{error:?}").contains("was first sent"), "{error:?}");
     assert_eq!(scenario.harness.compute_paid_total(), 1);
 }
 
@@ -386,7 +401,7 @@ async fn a_conflict_that_is_renewed_after_the_window_does_not_reject_the_settled
     advance(2 * WINDOW).await;
     scenario.assert_rejection("b.xml", 2).await;
     let report = scenario.deliver_message("a.xml", &[(0, 1)]).await.unwrap();
-    assert!(scenario.deliver_message("c.xml", &[(0, 1)]).await.is_none());
+    scenario.assert_expired_settlement_stop("c.xml", 1).await;
     assert!(report.results[0].status == RowStatus::Settled && report.stop_reason.is_none());
 }
 
@@ -451,4 +466,18 @@ async fn a_repeated_settlement_is_incomplete_until_rules_version_4_records_it() 
 #[should_panic(expected = "c.xml pays again")]
 async fn a_repeated_settlement_of_rules_version_3_is_final_without_a_rerun() {
     repeat_settlement_of_rules_version_3(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unconfirmed_rejection_stops_a_message_that_is_too_old() {
+    let (offline_ledger, event_counts) = (&create_offline_ledger(), &mut BTreeMap::new());
+    let mut scenario = Scenario { harness: Harness::new(None), offline_ledger, event_counts };
+    let results = include_str!("../samples/version-3/suspended.xml.results.csv");
+    scenario.harness.write_file("a.xml.results.csv", results);
+    // The creation time of the request in the sample.
+    let created_at = jiff::Timestamp::from_microsecond(1_799_452_370_442_221).unwrap();
+    let text =
+        format_message(&[(0, 1)], created_at, "").replace("<RmtInf><Ustrd></Ustrd></RmtInf>", "");
+    advance(2 * WINDOW).await;
+    assert!(scenario.prepare_delivery("a.xml", &text).await.is_none());
 }
