@@ -69,7 +69,7 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Some payloads above height {{ $value }} have fewer than f + 3 acknowledged copies. The status names the late_substitutes."}
       - alert: WulanMemberClockSkewed
-        expr: abs(wulan_member_clock_offset_seconds) > 1.5
+        expr: wulan_member_clock_offset_seconds < -1.5 or wulan_member_clock_offset_seconds > 2
         for: 2m
         labels: {severity: ticket}
         annotations: {summary: "The clock of member {{ $labels.member }} is {{ $value | humanizeDuration }} from the median."}

@@ -30,10 +30,10 @@ tests:
     interval: 5s
     input_series:
       - {series: 'wulan_member_clock_offset_seconds{member="1"}', values: -1.75x37}
-      - {series: 'wulan_member_clock_offset_seconds{member="2"}', values: 1x37}
+      - {series: 'wulan_member_clock_offset_seconds{member="2"}', values: 1.75x37}
     alert_rule_test:
       - eval_time: 3m
         alertname: WulanMemberClockSkewed
         exp_alerts:
           - exp_labels: {severity: ticket, member: "1"}
-            exp_annotations: {summary: The clock of member 1 is 1.75s from the median.}
+            exp_annotations: {summary: The clock of member 1 is -1.75s from the median.}
