@@ -5,9 +5,11 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
+use bytes::Bytes;
+
 use crate::error::PathContext;
 use crate::files::check_file_identity;
-use crate::frame::FrameGroup;
+use crate::frame::{FrameGroup, FrameKind};
 use crate::layout::{FileId, Layout, SegmentId};
 
 const PAGE_BYTES: usize = 4096;
@@ -19,7 +21,7 @@ pub(crate) struct SegmentWriter {
     path: PathBuf,
     file: File,
     direct_buffer: Option<DirectBuffer>,
-    /// The preallocated or the written length, whichever is greater.
+    /// The file's length after the last write, or 0 for a spare segment, which has nothing to lose.
     min_length: u64,
 }
 
@@ -30,21 +32,29 @@ impl SegmentWriter {
         let file = OpenOptions::new().write(true).open(&path).with_path(&path)?;
         let direct_buffer = (direct_io && enable_direct_io(&file)).then(DirectBuffer::new);
         let group = FrameGroup::new(layout.get_marker(FileId::Segment(segment)), 0);
-        let min_length = file.metadata().with_path(&path)?.len();
-        Ok(Self { segment, group, path, file, direct_buffer, min_length })
+        Ok(Self { segment, group, path, file, direct_buffer, min_length: 0 })
     }
 
-    /// Refuses a truncated file: the file check cannot see the hole that a write would leave on every file system.
+    /// Fails after a truncation: the file check cannot see the resulting hole on every file system.
     pub fn write_group(&mut self) -> io::Result<()> {
         let length = self.file.metadata().with_path(&self.path)?.len();
-        if length < self.min_length {
-            let message = format!(
-                "the file was truncated from {} to {length} bytes while in use",
-                self.min_length
-            );
-            return Err(io::Error::other(message)).with_path(&self.path);
+        if length >= self.min_length {
+            self.min_length = length.max(self.group.end_offset);
+            return self.write_frames();
         }
-        self.min_length = self.min_length.max(self.group.end_offset);
+        // Without a frame that reports `synced_offset`, the next start would see only a torn tail.
+        self.group.push_frame(FrameKind::SyncPoint, Bytes::new())?;
+        if let Err(error) = self.write_frames().and_then(|()| self.sync_data()) {
+            tracing::error!(%error, "cannot record the truncation; empty the data directory");
+        }
+        let message = format!(
+            "the file was truncated from {} to {length} bytes while in use",
+            self.min_length
+        );
+        Err(io::Error::other(message)).with_path(&self.path)
+    }
+
+    fn write_frames(&mut self) -> io::Result<()> {
         match &mut self.direct_buffer {
             Some(buffer) => buffer.write_group(&self.file, &mut self.group),
             None => self.group.write_frames(&self.file),

@@ -211,6 +211,40 @@ fn a_deleted_log_reports_no_record_as_synced() {
 }
 
 #[test]
+fn a_truncation_that_stops_the_log_is_damage_at_the_next_start() {
+    let chain = Chain::new(100);
+    for (length, is_idle, direct_io) in [(0, false, false), (5_000, false, true), (0, true, true)] {
+        let directory = tempdir().unwrap();
+        let config = StorageConfig { direct_io, ..create_config(1 << 20) };
+        let mut harness = Harness::open(directory.path(), &config);
+        harness.append_blocks(&chain, 1..=20);
+        let file = fs::File::options().write(true).open(&find_files(directory.path(), "log")[0]);
+        file.unwrap().set_len(length).unwrap();
+        if !is_idle {
+            harness.log.append(chain.create_records(21..=21));
+        }
+        drop(harness);
+        assert!(recover_directory(directory.path()).is_damaged, "{length}, is_idle {is_idle}");
+    }
+}
+
+#[test]
+fn a_truncation_of_the_spare_segment_loses_nothing() {
+    let (directory, chain) = (tempdir().unwrap(), Chain::new(10_000));
+    let mut harness = Harness::open(directory.path(), &create_config(1 << 20));
+    harness.append_blocks(&chain, 1..=15);
+    let find_spare = || find_files(directory.path(), "log").into_iter().nth(1);
+    wait_until(|| find_spare().is_some_and(|path| fs::metadata(path).unwrap().len() > 0));
+    // The allocator opens the spare during these syncs.
+    (16..=22).for_each(|height| harness.append_blocks(&chain, height..=height));
+    fs::write(find_spare().unwrap(), []).unwrap();
+    (23..=40).for_each(|height| harness.append_blocks(&chain, height..=height));
+    drop(harness);
+    let recovered = recover_directory(directory.path());
+    assert!(!recovered.is_damaged && recovered.records == chain.create_records(1..=40));
+}
+
+#[test]
 fn an_idle_log_stops_when_its_directory_is_replaced() {
     let (directory, destination) = (tempdir().unwrap(), tempdir().unwrap());
     let mut harness = Harness::open(directory.path(), &StorageConfig::default());
