@@ -24,6 +24,7 @@ use crate::log_reader::{LogItem, read_log};
 use crate::manifest::ManifestFile;
 use crate::segment_chain::SegmentChain;
 use crate::segment_writer::SegmentWriter;
+use crate::start_space::log_pruning_error;
 use crate::tracker::{LogPosition, Tracker};
 use crate::{Log, Storage, StorageConfig, StorageError};
 
@@ -94,9 +95,7 @@ impl Recovery {
         let last_segment = storage.layout.find_last_segment(replay_segment)?;
         storage.usage.set_active_segment(last_segment.unwrap_or(replay_segment));
         storage.usage.measure_live_bytes(replay_segment)?;
-        if let Err(error) = storage.free_start_space() {
-            tracing::error!(%error, "cannot prune; the history is kept");
-        }
+        storage.free_start_space().unwrap_or_else(log_pruning_error);
         Ok(Self {
             replay_segment: snapshot
                 .as_ref()

@@ -45,6 +45,12 @@ struct PruningPlan {
     oldest_height: Height,
 }
 
+impl PruningPlan {
+    fn from_manifest(manifest: &Manifest) -> Self {
+        Self { first_segment: manifest.first_segment, oldest_height: manifest.oldest_height }
+    }
+}
+
 /// The steps that wait for peers.
 struct DeferredSteps {
     last: PruningPlan,
@@ -125,18 +131,33 @@ impl Pruner {
         self.measurement.lock().run_step(&self.parts)
     }
 
-    fn try_prune_oldest(&self, check_payloads: PayloadCheck) -> io::Result<bool> {
-        let PrunedParts { manifest, archive, snapshots, usage, .. } = &self.parts;
+    /// Returns whether the retention requires a step that waits for the peers or for the archive.
+    pub fn has_pending_step(&self) -> bool {
+        let PrunedParts { archive, catalog, usage, .. } = &self.parts;
+        if archive.is_some() {
+            return self.plan_next_step().is_some();
+        }
+        usage.count_excess_bytes() > 0
+            && self.get_released_height() > catalog.get_coverage().oldest_height
+    }
+
+    /// Returns the step that the retention requires, with the state that it starts from.
+    fn plan_next_step(&self) -> Option<(PruningPlan, Manifest, Coverage)> {
+        let PrunedParts { manifest, catalog, snapshots, usage, .. } = &self.parts;
         // While recovery depends on the previous snapshot, its segments must stay.
         if usage.count_excess_bytes() == 0 || snapshots.has_damaged_snapshot() {
-            return Ok(false);
+            return None;
         }
-        let (previous, coverage) = (manifest.get_manifest(), self.parts.catalog.get_coverage());
-        let start = PruningPlan {
-            first_segment: previous.first_segment,
-            oldest_height: previous.oldest_height,
-        };
-        let Some(plan) = self.plan_pruning(&previous, &coverage, start) else { return Ok(false) };
+        let (manifest, coverage) = (manifest.get_manifest(), catalog.get_coverage());
+        let plan =
+            self.plan_pruning(&manifest, &coverage, PruningPlan::from_manifest(&manifest))?;
+        Some((plan, manifest, coverage))
+    }
+
+    fn try_prune_oldest(&self, check_payloads: PayloadCheck) -> io::Result<bool> {
+        let PrunedParts { manifest, archive, usage, .. } = &self.parts;
+        let Some((plan, previous, coverage)) = self.plan_next_step() else { return Ok(false) };
+        let start = PruningPlan::from_manifest(&previous);
         let is_needed_by_peers = previous.pruning_limit.is_some_and(|limit| {
             plan.oldest_height > previous.oldest_height.max(limit.saturating_add(1))
         });

@@ -17,8 +17,12 @@ const START_SPACE_BYTES: u64 = 2 << 20;
 const MIN_FREE_BYTES: u64 = 2 * START_SPACE_BYTES;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
+pub(crate) fn log_pruning_error(error: io::Error) {
+    tracing::error!(%error, "cannot prune; the history is kept");
+}
+
 impl Storage {
-    /// Returns whether the start had no space, and the peers do not permit enough pruning yet.
+    /// Returns whether the start had no space, and cannot prune enough yet.
     pub fn awaits_pruning(&self) -> bool {
         self.usage.awaits_pruning()
     }
@@ -27,7 +31,7 @@ impl Storage {
         self.layout.root.join("start-space")
     }
 
-    /// Returns the free bytes that the start lacks, or 0 if it has pruned all released blocks.
+    /// Returns the free bytes that the start lacks, or 0 if it has nothing left to prune.
     fn count_missing_bytes(&self) -> io::Result<u64> {
         let (free_bytes, reserve_bytes) = self.usage.measure_disk()?;
         let log_bytes = 2 * self.config.get_segment_bytes();
@@ -37,22 +41,21 @@ impl Storage {
         } else {
             reserve_bytes.min(log_bytes)
         };
-        let has_released_blocks = self.usage.count_excess_bytes() > 0
-            && self.pruner.get_released_height() > self.catalog.get_coverage().oldest_height;
         let missing_bytes = required_bytes.max(MIN_FREE_BYTES).saturating_sub(free_bytes);
-        Ok(if has_released_blocks { missing_bytes } else { 0 })
+        Ok(if missing_bytes > 0 && self.pruner.has_pending_step() { missing_bytes } else { 0 })
     }
 
     /// Prunes as far as the stored limit permits, and frees the reserved space if that is too little.
     pub(crate) fn free_start_space(&self) -> io::Result<()> {
-        self.pruner.free_disk_space(MIN_FREE_BYTES, &|bucket| self.check_payload_file(bucket))?;
+        (self.pruner.free_disk_space(MIN_FREE_BYTES, &|bucket| self.check_payload_file(bucket)))
+            .unwrap_or_else(log_pruning_error);
         if self.count_missing_bytes()? == 0 {
             return self.reserve_start_space();
         }
         self.usage.set_awaits_pruning(true)?;
         tracing::warn!(
             missing_bytes = self.count_missing_bytes()?,
-            "the disk is full; the start waits until the peers permit pruning or space is freed"
+            "the disk is full; the start waits until it can prune or space is freed"
         );
         let path = self.get_start_space_path();
         allow_missing(fs::remove_file(&path)).with_path(&path)?;
@@ -72,8 +75,11 @@ impl Storage {
     /// `false` if `stop_signal` is closed first.
     pub(crate) fn wait_for_start_space(&self, stop_signal: &Receiver<()>) -> bool {
         while !matches!(self.count_missing_bytes(), Ok(0)) {
-            let has_pruned = (self.run_pruner_step())
-                .inspect_err(|error| tracing::error!(%error, "cannot prune; the history is kept"));
+            // Pruning waits until the blocks that were fetched for damaged ones are archived.
+            if let Some(archive) = &self.archive {
+                archive.run_step(false).map_err(log_pruning_error).ok();
+            }
+            let has_pruned = self.run_pruner_step().map_err(log_pruning_error);
             let delay = if matches!(has_pruned, Ok(true)) { Duration::ZERO } else { POLL_INTERVAL };
             if stop_signal.recv_timeout(delay) != Err(RecvTimeoutError::Timeout) {
                 return false;

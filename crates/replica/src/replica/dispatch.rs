@@ -188,6 +188,10 @@ impl Replica {
             return;
         }
         context.peers.get_peer_mut(from).heard_at = now;
+        let is_transfer = matches!(
+            message,
+            PeerMessage::TransferRequest { .. } | PeerMessage::TransferResponse { .. }
+        );
         match message {
             PeerMessage::HandshakeRequest { nonce } => self.answer_handshake(author, nonce),
             // The changes follow, and catch-up must not begin before them.
@@ -209,22 +213,17 @@ impl Replica {
             PeerMessage::Probe(_) => context.peers.get_peer_mut(from).probed_at = now,
             // The handshake may need peers whose keys are new.
             PeerMessage::KeyChanges(changes) => self.handle_key_changes(from, &changes),
-            // Nothing may reach the disk before the handshake has judged it. Peers copy from a replica
-            // that waits to prune.
+            // Nothing may reach the disk before the handshake has judged it. A replica that waits to
+            // prune serves its peers, and fetches damaged blocks into its archive.
             _ if self.membership.is_starting()
-                && !(context.environment.awaits_pruning
-                    && matches!(message, PeerMessage::TransferRequest { .. })) => {}
+                && !(context.environment.awaits_pruning && is_transfer) => {}
             PeerMessage::Upgrade(message) => self.handle_upgrade_message(author, message),
             PeerMessage::HeaderSignature(signature) => match &mut self.upgrade {
                 Some(upgrade) => upgrade.add_signature(from, signature),
                 None => self.certifier.add_signature(author, signature),
             },
             // Until the upgrade ends, the lanes and the epochs do not exist.
-            _ if self.upgrade.is_some()
-                && !matches!(
-                    message,
-                    PeerMessage::TransferRequest { .. } | PeerMessage::TransferResponse { .. }
-                ) => {}
+            _ if self.upgrade.is_some() && !is_transfer => {}
             PeerMessage::Batch(batch) => self.mempool.handle_batch(now, author, batch),
             PeerMessage::Mempool(MempoolMessage::Forward { sequence_number, requests }) => {
                 self.handle_forward(author, sequence_number, requests)

@@ -11,7 +11,7 @@ use wulan_storage::StorageConfig;
 use wulan_types::{Payload, Record, Store};
 
 use crate::chain::Chain;
-use crate::harness::{Harness, create_config, find_files, read_heights, wait_until};
+use crate::harness::{Harness, corrupt_bytes, create_config, find_files, read_heights, wait_until};
 
 const DISK_VARIABLE: &str = "WULAN_TEST_DISK";
 
@@ -71,6 +71,24 @@ fn a_new_retention_frees_a_disk_without_one_free_byte() {
     assert!(!harness.recovered.is_damaged);
     harness.append_blocks(&chain, 401..=410);
     harness.commit_snapshot(410);
+    assert_eq!(read_heights(&directory, Some(archive.path())), Vec::from_iter(1..=410));
+}
+
+#[test]
+fn start_without_space_waits_until_a_damaged_block_is_fetched_into_the_archive() {
+    let Some(directory) = enter_small_disk() else { return };
+    let (chain, archive) = (Chain::new(10_000), tempdir().unwrap());
+    let archive_directory = Some(archive.path().into());
+    let config = StorageConfig { archive_directory, ..store_needed_blocks(&directory) };
+    corrupt_bytes(&directory, "log", chain.create_block(2).batches[0].get_bytes());
+    fill_disk(&directory);
+    let mut harness = Harness::open(&directory, &config);
+    assert!(harness.store.awaits_pruning());
+    assert_eq!(harness.store.find_missing_heights(u64::MAX), Some(2..=2));
+
+    fill_disk(&directory);
+    harness.fill_blocks(&chain, 2..=2);
+    assert_log_runs(&mut harness);
     assert_eq!(read_heights(&directory, Some(archive.path())), Vec::from_iter(1..=410));
 }
 
