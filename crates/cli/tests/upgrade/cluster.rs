@@ -47,6 +47,8 @@ pub struct Cluster {
     pub record_limit: u64,
     /// No replica serves a block up to this height.
     pub withheld_height: Height,
+    /// These replicas are told that their start waits for pruning.
+    pub full_disk_banks: Vec<ReplicaId>,
     /// `Some` collects the refusals, which are otherwise unexpected.
     pub refusals: Option<Vec<Refusal>>,
     receipts: BTreeMap<Digest, Receipt>,
@@ -75,6 +77,7 @@ impl Cluster {
             signer: None,
             record_limit: u64::MAX,
             withheld_height: 0,
+            full_disk_banks: Vec::new(),
             refusals: None,
             receipts: BTreeMap::new(),
             answer: None,
@@ -325,7 +328,10 @@ impl Cluster {
             ..Environment::default()
         };
         for &bank in self.sample.banks {
-            self.pass_event(bank, Event::Environment(environment.clone()));
+            let is_disk_full = self.full_disk_banks.contains(&bank);
+            let environment =
+                Environment { is_disk_full, awaits_pruning: is_disk_full, ..environment.clone() };
+            self.pass_event(bank, Event::Environment(environment));
             let Some(process) = self.processes.get_mut(&bank) else { continue };
             for action in process.replica.poll(self.now) {
                 self.perform_action(bank, action);

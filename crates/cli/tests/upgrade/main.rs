@@ -21,6 +21,7 @@ macro_rules! test_each_sample {
 
 mod checks;
 mod cluster;
+mod full_disks;
 mod history_gaps;
 mod invented_blocks;
 mod version_3;

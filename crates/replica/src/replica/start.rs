@@ -74,7 +74,7 @@ impl Replica {
     }
 
     /// Exchanges the claims, copies and blocks that pruning waits for, before the pipeline runs.
-    fn prepare_pruning(&mut self) {
+    pub(super) fn prepare_pruning(&mut self) {
         let context = &mut self.context;
         // As in the handshake, a quorum must know of no later keys before a certificate counts.
         let change_count = context.key_history.get_change_count();
@@ -90,11 +90,7 @@ impl Replica {
     pub(super) fn advance_handshake(&mut self) {
         // Nothing reaches the disk before the handshake, so a start without space prunes first.
         if self.context.environment.awaits_pruning && self.membership.is_starting() {
-            // Peers can copy nothing before an upgrade has ended, so that waits for the operator.
-            if self.upgrade.is_none() {
-                self.prepare_pruning();
-            }
-            return;
+            return self.prepare_pruning();
         }
         self.retain_statements_of_silent_peers();
         let (context, state) = (&mut self.context, &self.executor.state);

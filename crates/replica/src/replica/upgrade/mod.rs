@@ -310,6 +310,7 @@ impl Replica {
             "legacy block {height} contradicts the ledger"
         );
         state.apply_legacy_block(&context.get_committee().cluster_id, &taken.block, &taken.batches);
+        self.custody.add_filled_heights(&state.custody, height..=height);
         upgrade.header = Some(certificate.header.clone());
         if let Some(checkpoint) = ledger.take_checkpoint() {
             context.run_task(Task::WriteCheckpoint(checkpoint));
@@ -403,6 +404,12 @@ impl Replica {
             self.context.append_record(Record::Certificate(certificate));
         }
         self.set_backlog(block_count == BLOCKS_PER_POLL);
+        // A peer without space joins the upgrade only after it has pruned, which needs the own
+        // claims. Once sent, they must stay current.
+        let full_peers = self.context.peers.select_peers(|peer| peer.progress.is_disk_full);
+        if !full_peers.is_empty() || self.custody.get_shortfall().is_some() {
+            self.prepare_pruning();
+        }
     }
 
     pub(crate) fn handle_upgrade_message(&mut self, author: Author, message: UpgradeMessage) {
