@@ -25,8 +25,8 @@ Its real-process test failed in CI, and a model that retested it found the first
 | Two starts on one file system would end each other's wait | The wait ended at 4 MiB, which two `start-space` files yield | It ends above the reserve, or once the retention is met |
 | A waiting start would prune the blocks of an absent member's hold | It ignored the holds until it had pruned all that it might | It stops as soon as it has its space |
 
-**Cost and limits.** Such a start needs a quorum's claims, and stays `starting` until the others have their copies. An upgrade from 0.1.0 or 0.2.0 cannot get those before
-it has ended, so it waits for the operator instead of pruning. A running member still stops if the others order more than its reserve before it may prune.
+**Cost and limits.** Such a start needs a quorum's claims, and stays `starting` until the others have their copies. An upgrade from 0.1.0 or 0.2.0 at first got none
+([B253](bug-b253-upgrade-on-a-full-disk.md)). A running member still stops if the others order more than its reserve before it may prune.
 Added payloads are freed only with their whole bucket. Only tmpfs was tested.
 
 **Tests.** `test_start_on_a_full_disk_prunes_only_what_the_others_can_spare`, with its original workload. In `full_disk.rs`: `start_without_space_waits_for_the_pruning_limit`,

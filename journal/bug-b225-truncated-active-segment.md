@@ -15,4 +15,6 @@ between a bucket's first and last frames.
 **Cost and limits.** One `fstat` for each group of the log, and one check of a bucket when a fill turns to it. The member needs a restart.
 A bucket that spans a hole is read in each pass, also if the file system made the hole from a payload of zeros. Where it reports no holes, that race is left to recovery and the scrub.
 
+This fix caused [B252](bug-b252-truncation-looks-torn.md) and [B254](bug-b254-truncated-spare-segment.md).
+
 **Tests.** `a_truncation_of_the_active_segment_stops_the_log_and_the_next_start_finds_the_loss`, `a_hole_before_the_last_frame_of_a_segment_makes_its_blocks_damaged` and `appends_to_a_lost_fill_file_do_not_hide_the_loss`.

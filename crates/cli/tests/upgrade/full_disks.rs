@@ -2,10 +2,11 @@
 
 use std::time::{Duration, Instant};
 
+use wulan_replica::ReplicaState;
 use wulan_types::*;
 
-use crate::Sample;
 use crate::cluster::Cluster;
+use crate::{Sample, VERSION_1};
 
 test_each_sample!(a_full_disk_is_pruned_during_the_upgrade_once_the_peers_have_their_copies,);
 
@@ -41,4 +42,17 @@ fn a_full_disk_is_pruned_during_the_upgrade_once_the_peers_have_their_copies(sam
 
     cluster.full_disk_banks.clear();
     cluster.run_until_ready(sample.banks);
+}
+
+#[test]
+fn a_start_that_waits_for_pruning_fetches_missing_blocks() {
+    let (mut cluster, height) = (Cluster::extract_sample(VERSION_1), VERSION_1.snapshot_height);
+    cluster.wipe_disk(3);
+    cluster.withheld_height = height;
+    cluster.start_all();
+    (cluster.withheld_height, cluster.full_disk_banks) = (0, vec![3]);
+    cluster.start_replicas(&[3]);
+    assert!(!cluster.holds_history_up_to(3, height));
+    cluster.run_until(|cluster| cluster.holds_history_up_to(3, height));
+    assert_eq!(cluster.get_status(3).unwrap().standing, ReplicaState::Starting);
 }
