@@ -10,7 +10,9 @@
 The full member prunes by the ordinary limit, and then joins the upgrade. Custody now queues each legacy block that is applied after the snapshot, or its claims would omit those.
 It orders no ack or accusation, since no lane exists yet. Pruning by the earlier release's limit was rejected, because that ignores the copies.
 
+Real processes showed a fault in the first version: the end of the upgrade cleared the known gaps, so a member that lacked blocks was `healthy` until its next survey. They now stay.
+
 **Cost and limits.** The first start also scans the partial blocks after its snapshot. A member that had not acknowledged its share before the stop delays the pruning by a minute.
 A false claim of a full disk only makes the others begin their checks earlier.
 
-**Test.** `a_full_disk_is_pruned_during_the_upgrade_once_the_peers_have_their_copies`, for both releases.
+**Tests.** `a_full_disk_is_pruned_during_the_upgrade_once_the_peers_have_their_copies`, for both releases, and `a_gap_that_was_claimed_during_the_upgrade_still_counts_after_it`.

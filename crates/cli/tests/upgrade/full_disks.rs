@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use wulan_replica::ReplicaState;
+use wulan_replica::{MemberHealth, ReplicaState};
 use wulan_types::*;
 
 use crate::cluster::Cluster;
@@ -55,4 +55,19 @@ fn a_start_that_waits_for_pruning_fetches_missing_blocks() {
     assert!(!cluster.holds_history_up_to(3, height));
     cluster.run_until(|cluster| cluster.holds_history_up_to(3, height));
     assert_eq!(cluster.get_status(3).unwrap().standing, ReplicaState::Starting);
+}
+
+#[test]
+fn a_gap_that_was_claimed_during_the_upgrade_still_counts_after_it() {
+    let mut cluster = Cluster::extract_sample(VERSION_1);
+    (cluster.withheld_height, cluster.full_disk_banks) = (VERSION_1.snapshot_height, vec![0]);
+    cluster.start_replicas(VERSION_1.banks);
+    cluster.assert_stalled(&[1, 2], "have not reported their logs");
+    cluster.full_disk_banks.clear();
+    let deadline = cluster.get_unix_time() + 3 * SECOND;
+    cluster.run_until(|cluster| {
+        let status = cluster.get_status(3).unwrap();
+        assert_ne!(status.member_health[3], MemberHealth::Healthy);
+        status.is_ready && cluster.get_unix_time() >= deadline
+    });
 }

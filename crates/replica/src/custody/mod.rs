@@ -249,7 +249,9 @@ impl Custody {
     /// the replica acknowledges those blocks again without reading them.
     pub fn resume_after_upgrade(&mut self, state: &CustodyState, acked_height: Height) {
         self.unchecked_heights.iter_mut().for_each(|(_, height)| *height = 0);
-        self.add_filled_heights(state, acked_height + 1..=Height::MAX);
+        for heights in self.absent_heights.clone().gaps(&(acked_height + 1..=Height::MAX)) {
+            self.add_filled_heights(state, heights);
+        }
     }
 
     /// Counts a fetched block as absent until a survey finds it stored, and queues it.
