@@ -5,4 +5,4 @@
 - **Cause:** The run took that `reference_conflict` for a payment that was newer than its query.
 - **Fix:** The plan reads the record (B187), and renews nothing. It first rejected such a transaction. Since B230 it stops and names the cause, because the expired payment may have been this one.
 - **Cost:** That of B187.
-- **Test:** `deliveries::a_recorded_conflict_decides_an_unknown_transaction_only_beside_its_payment`.
+- **Test:** `deliveries::a_recorded_conflict_decides_an_unknown_transaction_only_beside_its_payment`, and `a_rerun_after_a_timeout_does_not_renew_a_recorded_conflict`.

@@ -64,6 +64,12 @@ pub fn create_offline_ledger() -> ClusterLedger {
     ClusterLedger { client, cluster }
 }
 
+/// Returns the first `TxSts` of the pacs.002.
+fn read_status(report: &Report) -> String {
+    let text = std::fs::read_to_string(report.status_report_path.as_ref().unwrap()).unwrap();
+    text.split_once("<TxSts>").unwrap().1[..4].into()
+}
+
 pub struct Scenario<'a> {
     pub harness: Harness,
     pub offline_ledger: &'a ClusterLedger,
@@ -134,8 +140,7 @@ impl Scenario<'_> {
 
     async fn assert_rejection(&mut self, name: &str, amount: u64) {
         let report = self.deliver_message(name, &[(0, amount)]).await.unwrap();
-        let text = std::fs::read_to_string(report.status_report_path.unwrap()).unwrap();
-        assert!(text.contains("<TxSts>RJCT<"), "{name} is not rejected: {text}");
+        assert_eq!(read_status(&report), "RJCT", "{name} is not rejected");
     }
 
     pub fn count_settlements(&self, (number, amount): Transaction) -> usize {
@@ -219,7 +224,7 @@ async fn no_sequence_of_deliveries_changes_a_final_status() {
 async fn a_conflict_is_not_paid_at_another_path_once_its_reference_is_free() {
     let (offline_ledger, event_counts) = (&create_offline_ledger(), &mut BTreeMap::new());
     let mut scenario = Scenario { harness: Harness::new(None), offline_ledger, event_counts };
-    scenario.deliver_message("a.xml", &[(0, 1)]).await.unwrap();
+    assert_eq!(read_status(&scenario.deliver_message("a.xml", &[(0, 1)]).await.unwrap()), "ACSC");
     advance(WINDOW * 2 / 3).await;
     scenario.assert_rejection("b.xml", 2).await;
     advance(WINDOW * 2 / 3).await;
@@ -337,6 +342,26 @@ async fn a_recorded_conflict_decides_an_unknown_transaction_only_beside_its_paym
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_rerun_after_a_timeout_does_not_renew_a_recorded_conflict() {
+    let (offline_ledger, event_counts) = (&create_offline_ledger(), &mut BTreeMap::new());
+    let mut scenario = Scenario { harness: Harness::new(None), offline_ledger, event_counts };
+    let ledger = scenario.harness.ledger.clone();
+    scenario.deliver_message("a.xml", &[(0, 1)]).await.unwrap();
+    advance(WINDOW * 2 / 3).await;
+    scenario.assert_rejection("b.xml", 2).await;
+    advance(WINDOW / 2).await;
+    ledger.0.lock().admission_interval = Duration::MAX;
+    ledger.0.lock().hides_rejections = true;
+    let report = scenario.deliver_message("c.xml", &[(0, 2)]).await.unwrap();
+    assert!(matches!(report.stop_reason, Some(StopReason::Timeout)));
+    ledger.0.lock().admission_interval = Duration::ZERO;
+    ledger.0.lock().hides_rejections = false;
+    let request_count = ledger.0.lock().requests.len();
+    scenario.assert_expired_settlement_stop("c.xml", 2).await;
+    assert_eq!(ledger.0.lock().requests.len(), request_count);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_payment_that_is_newer_than_the_plan_rejects_no_equal_row() {
     let harness = Harness::new(None);
     let format_file = |text| format!("from,to,amount,reference,remittance\n0-1,1-1,7,A,{text}\n");
@@ -358,8 +383,7 @@ async fn a_later_message_is_pending_until_its_earlier_rejection_is_recorded_agai
     scenario.harness.ledger.0.lock().max_amount = u64::MAX;
     scenario.harness.ledger.0.lock().is_suspended = true;
     let report = scenario.deliver_message("a.xml", &[(0, 9_000)]).await.unwrap();
-    let text = std::fs::read_to_string(report.status_report_path.unwrap()).unwrap();
-    assert!(text.contains("<TxSts>PDNG<"), "{text}");
+    assert_eq!(read_status(&report), "PDNG");
     scenario.harness.ledger.0.lock().is_suspended = false;
     for name in ["a.xml", "b.xml"] {
         scenario.assert_rejection(name, 9_000).await;
