@@ -10,4 +10,4 @@
 
 **Test.** `a_rejection_from_a_record_stands_if_its_renewal_fails`, and `no_delivery_contradicts_another_of_its_message`.
 
-**Cost.** Such a message needs `--allow-old-file`. So may a rerun after its window, if the window's length has changed.
+**Cost.** Such a message needs `--allow-old-file`.

@@ -2,7 +2,7 @@
 //! The journal has the reasons, under B230 and B232.
 
 use futures_util::{StreamExt, stream};
-use wulan_types::{EntryPosition, Height, ReferenceStatus, RequestId};
+use wulan_types::{EntryPosition, Height, ReferenceStatus, Rejection, RequestId};
 
 use crate::ledger::{Answer, Ledger};
 use crate::list::Row;
@@ -17,6 +17,8 @@ pub(crate) struct RejectedRow {
     pub index: usize,
     /// A late return may have none.
     pub entry: Option<(RequestId, EntryPosition)>,
+    /// No later request can settle a return that is late, so it needs no record.
+    pub is_late_return: bool,
 }
 
 /// Returns a form of `row` that cannot settle. That of a settled row or of a payment's conflict
@@ -61,11 +63,17 @@ pub(crate) async fn record_conflicts(
             Answer::Rejected { reason, .. } if !reason.is_recordable() => {
                 outcome = Err(StopReason::NotRecorded(Code::Rejection(reason)));
             }
-            Answer::Rejected { position, .. } => {
-                rejected_rows.push(RejectedRow { index, entry: Some((id, position)) })
+            Answer::Rejected { reason, position, .. } => {
+                let is_late_return = reason == Rejection::ReturnWindowEnded;
+                rejected_rows.push(RejectedRow {
+                    index,
+                    entry: Some((id, position)),
+                    is_late_return,
+                })
             }
-            // No later request can settle a return that is late.
-            Answer::LateReturn => rejected_rows.push(RejectedRow { index, entry: None }),
+            Answer::LateReturn => {
+                rejected_rows.push(RejectedRow { index, entry: None, is_late_return: true })
+            }
             Answer::Refused(reason) => return Err(StopReason::Refused(reason)),
             Answer::Unknown | Answer::NeverExecuted => return Err(StopReason::Timeout),
             Answer::Settled { .. } => return Err(StopReason::ReferenceTaken),
@@ -76,7 +84,7 @@ pub(crate) async fn record_conflicts(
 
 /// The only step that makes a rejection of this run final. Its code does not show that no other
 /// delivery has paid the row, but the table after it does, because its record bars later payments.
-/// A settled row is covered only if the table shows its record, which rules version 3 never makes.
+/// A row is covered only if the table shows its record, which rules version 3 never makes.
 pub(crate) async fn confirm_rejections(
     ledger: &impl Ledger,
     plan: &mut Plan,
@@ -95,7 +103,9 @@ pub(crate) async fn confirm_rejections(
         return Err(StopReason::WindowEnded);
     }
     let mut outcome = Ok(());
-    for (&RejectedRow { index, entry }, status) in rejected_rows.iter().zip(table.statuses) {
+    for (&RejectedRow { index, entry, is_late_return }, status) in
+        rejected_rows.iter().zip(table.statuses)
+    {
         let (result, verified_status) = (&mut plan.results[index], plan.statuses[index]);
         if result.status == RowStatus::Settled {
             if status.rejection.is_some_and(|record| result.is_protected_by(record.reason)) {
@@ -114,6 +124,11 @@ pub(crate) async fn confirm_rejections(
         if has_unverified_payment {
             (result.request_id, result.position, result.covered_message_time) = (None, None, 0);
             outcome = Err(StopReason::ReferenceTaken);
+        } else if let Some(code) = result.code
+            && status.rejection.is_none()
+            && !is_late_return
+        {
+            outcome = outcome.and(Err(StopReason::RejectionNotRecorded(code)));
         } else {
             if result.position.is_none() {
                 (result.request_id, result.position) = entry.unzip();

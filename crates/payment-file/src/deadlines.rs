@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use wulan_types::{DEFAULT_REFERENCE_WINDOW, Micros, Parameters, REJECTION_RENEWALS_PER_WINDOW};
+use wulan_types::{
+    DEFAULT_REFERENCE_WINDOW, Micros, Parameters, REJECTION_RENEWALS_PER_WINDOW, RecordedRejection,
+};
 
 use crate::row_result::{PendingRequests, UNKNOWN_TAG, UNKNOWN_TIME};
 
@@ -79,8 +81,15 @@ impl Deadlines {
         *self.message_written_at.insert(delivered_at.saturating_sub(renewal_interval_us))
     }
 
-    /// Returns whether a record that is held until `expires_at` outlasts every delivery of the message.
-    pub fn is_message_covered(&self, expires_at: Micros) -> bool {
+    /// Returns whether `record` outlasts every delivery of the message. After the window has been
+    /// lengthened, the assured one that limits those deliveries still grows to that of `record`.
+    pub fn outlasts_message(&self, record: RecordedRejection) -> bool {
+        let growth_us = record.window_us.saturating_sub(self.window_us);
+        self.is_message_covered(record.expires_at.saturating_sub(growth_us))
+    }
+
+    /// Returns whether the message is too old to be sent from `expires_at` on, under this window.
+    fn is_message_covered(&self, expires_at: Micros) -> bool {
         (self.message_written_at)
             .is_some_and(|time| expires_at >= time.saturating_add(self.window_us))
     }

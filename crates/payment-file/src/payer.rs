@@ -59,6 +59,10 @@ pub enum StopReason {
         "the ledger did not record that an earlier message settled a transaction, because rules version 4 is not active or its UETR has a record of an unrelated rejection; do not deliver this message to another path"
     )]
     SettlementNotRecorded,
+    #[error(
+        "a transaction was rejected as {0}, but the ledger has no record that makes that final, which needs rules version 4"
+    )]
+    RejectionNotRecorded(Code),
     #[error(transparent)]
     Failed(ClientError),
 }

@@ -16,7 +16,7 @@ use crate::deadlines::Deadlines;
 use crate::journal::Journal;
 use crate::leading_zeros::find_padded_settlement;
 use crate::ledger::{Ledger, convert_time};
-use crate::list::{ListId, Payment, PaymentList, Row};
+use crate::list::{ListId, Payment, PaymentList, Row, truncate_digest};
 use crate::reconciliation::{Reconciliation, Source};
 use crate::results::ResultsReader;
 use crate::row_result::{Code, RowResult, RowStatus, UNKNOWN_TIME, implies_settlement};
@@ -257,9 +257,7 @@ impl Plan {
         if result.needs_request() && is_unused {
             *result = RowResult::from_rejection(record.reason);
         }
-        if result.is_protected_by(record.reason)
-            && self.deadlines.is_message_covered(record.expires_at)
-        {
+        if result.is_protected_by(record.reason) && self.deadlines.outlasts_message(record) {
             result.position.get_or_insert(record.position);
             self.cover_result(index);
         }
@@ -269,17 +267,22 @@ impl Plan {
     /// Marks the final status of a row as proven for every delivery of its message.
     pub(crate) fn cover_result(&mut self, index: usize) {
         self.covered_indexes.insert(index);
-        let result = &mut self.results[index];
-        if result.is_ledger_rejection() {
-            result.covered_message_time = self.deadlines.message_written_at.unwrap_or(0);
+        if self.results[index].is_ledger_rejection() {
+            self.results[index].covered_message_time = self.get_message_key().unwrap_or(0);
         }
+    }
+
+    /// Returns the nonzero value that identifies a message in the results, under any window.
+    fn get_message_key(&self) -> Option<u64> {
+        let message = self.list.message.as_ref()?;
+        Some(message.created_at.unwrap_or_else(|| truncate_digest(message.digest)).max(1))
     }
 
     /// Returns whether the row has a rejection that is not known to be that of this message.
     pub(crate) fn has_foreign_rejection(&self, index: usize) -> bool {
         let (result, deadlines) = (&self.results[index], &self.deadlines);
         result.is_ledger_rejection()
-            && deadlines.message_written_at.is_some_and(|time| time != result.covered_message_time)
+            && self.get_message_key().is_some_and(|key| key != result.covered_message_time)
             && !result.request_id.is_some_and(|id| deadlines.is_in_message_window(id.created_at))
     }
 
@@ -419,11 +422,10 @@ impl Plan {
         // Another delivery may have paid such a rejection, and only the table would show that.
         let is_undecided = |&index: &usize| {
             let result = &self.results[index];
-            // Release 0.3.0 neither recorded nor confirmed its rejections. A message without a
-            // `CreDtTm` has no time that would mark a confirmed one.
+            // Release 0.3.0 neither recorded nor confirmed its rejections.
             let is_unconfirmed = result.is_ledger_rejection()
                 && result.covered_message_time == 0
-                && self.deadlines.message_written_at.is_some_and(|time| time != UNKNOWN_TIME);
+                && self.list.message.is_some();
             result.needs_request() || self.has_foreign_rejection(index) || is_unconfirmed
         };
         for index in (0..self.results.len()).filter(is_undecided) {

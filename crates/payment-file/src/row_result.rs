@@ -88,7 +88,8 @@ pub struct RowResult {
     pub is_from_earlier_run: bool,
     /// Present if the status is `Unknown` or `Refused`.
     pub(crate) pending: Option<PendingRequests>,
-    /// For a rejection, the `message_written_at` of the last message that got RJCT, or 0.
+    /// For a rejection, the `CreDtTm` of the last message that got RJCT, or 0. The digest of a
+    /// message without one stands for it.
     pub(crate) covered_message_time: Micros,
 }
 

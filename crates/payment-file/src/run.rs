@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Error, Result};
+use wulan_types::Rejection;
 
 use crate::RunError;
 use crate::conflicts::{RejectedRow, confirm_rejections, record_conflicts};
@@ -20,7 +21,7 @@ use crate::list::PaymentList;
 use crate::payer::{Payer, StopReason};
 use crate::plan::{FilePaths, Plan, RerunOptions};
 use crate::results::{ResultsReader, ResultsWriter};
-use crate::row_result::RowResult;
+use crate::row_result::{Code, RowResult};
 
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -222,8 +223,9 @@ impl<L: Ledger> Run<L> {
         let mut stop_reason = payer.pay_rows(indexes.to_vec()).await;
         sent_transactions.retain(|&(index, _)| plan.results[index].is_recorded_rejection());
         let mut rejected_rows = Vec::from_iter(sent_transactions.iter().map(|&(index, _)| {
-            let RowResult { request_id, position, .. } = plan.results[index];
-            RejectedRow { index, entry: request_id.zip(position) }
+            let RowResult { code, request_id, position, .. } = plan.results[index];
+            let is_late_return = code == Some(Code::Rejection(Rejection::ReturnWindowEnded));
+            RejectedRow { index, entry: request_id.zip(position), is_late_return }
         }));
         let unrecorded_indexes = Vec::from_iter(plan.list_unrecorded_indexes(indexes));
         let can_continue = matches!(stop_reason, None | Some(StopReason::LateReturn));

@@ -184,6 +184,8 @@ pub struct RecordedRejection {
     pub position: EntryPosition,
     /// The last ledger time at which the record is held.
     pub expires_at: Micros,
+    /// The bank's current reference window, for which a renewal would be held.
+    pub window_us: Micros,
 }
 
 /// All that a request with [`crate::FINAL_NONCE_TAG`] finds in the reference table, in one state.

@@ -21,7 +21,10 @@ fn decode_reason(record: Record) -> Rejection {
 }
 
 /// The recorded rejection of one reference as of one ledger state. It completes without the ledger.
-pub struct RejectionLookup(ReferenceLookup);
+pub struct RejectionLookup {
+    lookup: ReferenceLookup,
+    window_us: Micros,
+}
 
 impl RejectionLookup {
     /// Returns the latest record, so that replicas agree whichever of them are on disk.
@@ -29,7 +32,7 @@ impl RejectionLookup {
         &self,
         extents: &ReferenceExtents,
     ) -> Result<Option<RecordedRejection>, ReferenceReads> {
-        let ReferenceLookup { key, ledger_time, record, ref candidates } = self.0;
+        let ReferenceLookup { key, ledger_time, record, ref candidates } = self.lookup;
         let record = match record {
             None => (extents.iterate_records(candidates)?)
                 .filter(|record| record.holds_key(key, ledger_time))
@@ -40,6 +43,7 @@ impl RejectionLookup {
             reason: decode_reason(record),
             position: record.position,
             expires_at: record.expires_at,
+            window_us: self.window_us,
         }))
     }
 }
@@ -54,7 +58,7 @@ impl Ledger {
             table.look_up_key(key, false, record.expires_at.checked_add(1)?).record
         };
         lookup.record = std::iter::successors(lookup.record, find_later).last();
-        RejectionLookup(lookup)
+        RejectionLookup { lookup, window_us: table.limits.window_us }
     }
 }
 

@@ -260,6 +260,7 @@ fn a_lookup_finds_the_latest_record_of_a_rejection_in_memory_and_on_disk() {
         reason: Rejection::InvalidAmount,
         position: EntryPosition { height: fixture.height, index: 0 },
         expires_at: fixture.ledger.get_ledger_time() + DEFAULT_REFERENCE_WINDOW,
+        window_us: DEFAULT_REFERENCE_WINDOW,
     });
     let reference = "A".parse().unwrap();
     let lookup = fixture.ledger.look_up_rejection(0, &reference);

@@ -46,7 +46,7 @@ pub(crate) struct MessageIdentity {
     /// Such as `pacs.008.001.08`.
     definition: String,
     /// The hash of the file.
-    digest: Digest,
+    pub digest: Digest,
     /// `CreDtTm`, which a second delivery keeps, unlike the file's modification time.
     pub created_at: Option<Micros>,
 }

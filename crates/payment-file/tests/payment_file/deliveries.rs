@@ -12,9 +12,7 @@ use rand_chacha::ChaCha8Rng;
 use tokio::time::advance;
 use wulan_client::{Client, ClientOptions, Cluster};
 use wulan_payment_file::iso20022::{AccountMap, read_message};
-use wulan_payment_file::{
-    ClusterLedger, Report, RerunOptions, RowStatus, Run, RunError, StopReason,
-};
+use wulan_payment_file::{ClusterLedger, Report, RowStatus, Run, RunError, StopReason};
 use wulan_types::testing::TestCluster;
 
 use crate::harness::{Harness, format_results};
@@ -114,7 +112,7 @@ impl Scenario<'_> {
         harness.write_file(name, text);
         harness.write_file("map.csv", "identifier,account\nAAAADEFF,0-1\nBBBBFRPP,1-1\n");
         let account_map = AccountMap::read_file(&harness.get_path("map.csv")).unwrap();
-        let (path, mut options) = (harness.get_path(name), RerunOptions::default());
+        let (path, mut options) = (harness.get_path(name), harness.rerun_options);
         loop {
             let list = read_message(offline_ledger, &path, &account_map).await.unwrap();
             let run = Run::prepare_payments(harness.ledger.clone(), &path, list, options, &|_| {});
@@ -504,4 +502,91 @@ async fn an_unconfirmed_rejection_stops_a_message_that_is_too_old() {
         format_message(&[(0, 1)], created_at, "").replace("<RmtInf><Ustrd></Ustrd></RmtInf>", "");
     advance(2 * WINDOW).await;
     assert!(scenario.prepare_delivery("a.xml", &text).await.is_none());
+}
+
+fn format_undated_message(id: &str, amount: u64) -> String {
+    format_message(&[(0, amount)], jiff::Timestamp::UNIX_EPOCH, "")
+        .replace("<RmtInf><Ustrd></Ustrd></RmtInf>", "")
+        .replace("M</MsgId><CreDtTm>1970-01-01T00:00:00Z</CreDtTm>", &format!("{id}</MsgId>"))
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_undated_message_repeats_only_its_own_confirmed_rejection() {
+    let (offline_ledger, event_counts) = (&create_offline_ledger(), &mut BTreeMap::new());
+    let mut scenario = Scenario { harness: Harness::new(None), offline_ledger, event_counts };
+    let results = include_str!("../samples/version-3/suspended.xml.results.csv");
+    scenario.harness.write_file("a.xml.results.csv", results);
+    for allow_old_file in [true, false] {
+        scenario.harness.rerun_options.allow_old_file = allow_old_file;
+        let run = scenario.prepare_delivery("b.xml", &format_undated_message("M", 9_000)).await;
+        assert_eq!(read_status(&run.unwrap().pay_rows(pending(), &|_| {}).await), "RJCT");
+        advance(2 * WINDOW).await;
+    }
+    for (name, id, amount) in [("a.xml", "M", 1), ("b.xml", "N", 9_000)] {
+        let run = scenario.try_prepare_delivery(name, &format_undated_message(id, amount)).await;
+        assert!(format!("{:?}", run.err()).contains("has an unknown age"), "{name} does not stop");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rejection_is_pending_until_rules_version_4_records_it() {
+    let (offline_ledger, event_counts) = (&create_offline_ledger(), &mut BTreeMap::new());
+    let mut scenario = Scenario { harness: Harness::new(None), offline_ledger, event_counts };
+    let created_at = scenario.get_time();
+    scenario.deliver_message("a.xml", &[(0, 1)]).await.unwrap();
+    for (records_rejections, expected) in [(false, "PDNG"), (false, "PDNG"), (true, "RJCT")] {
+        scenario.harness.ledger.0.lock().records_rejections = records_rejections;
+        for (name, transaction) in [("conflict.xml", (0, 2)), ("funds.xml", (1, 9_000))] {
+            let report =
+                scenario.deliver_dated_message(name, &[transaction], created_at).await.unwrap();
+            assert_eq!(read_status(&report), expected, "{name}");
+            assert_eq!(report.stop_reason.is_none(), records_rejections, "{name}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_change_of_the_window_lets_a_message_outlast_its_rejection() {
+    let (offline_ledger, event_counts) = (&create_offline_ledger(), &mut BTreeMap::new());
+    let day = WINDOW / 7;
+    for (shortening_day, lengthening_day, message_day) in
+        [(5, 6, 5), (2, 6, 4), (0, 0, 3), (2, 3, 5)]
+    {
+        let mut scenario = Scenario { harness: Harness::new(None), offline_ledger, event_counts };
+        let (ledger, mut created_at) = (scenario.harness.ledger.clone(), None);
+        for day_number in 0..16 {
+            if day_number == shortening_day {
+                ledger.0.lock().set_window(day);
+            }
+            if day_number == lengthening_day {
+                ledger.0.lock().set_window(WINDOW);
+            }
+            if day_number == 0 {
+                scenario.assert_rejection("a.xml", 9_000).await;
+                ledger.0.lock().max_amount = u64::MAX;
+            } else if day_number == message_day {
+                created_at = Some(scenario.get_time());
+                scenario.assert_rejection("b.xml", 9_000).await;
+            } else if let Some(time) = created_at.filter(|_| day_number > 7) {
+                let name = format!("{day_number}.xml");
+                scenario.deliver_dated_message(&name, &[(0, 9_000)], time).await;
+            }
+            advance(day).await;
+        }
+        assert_eq!(scenario.harness.compute_paid_total(), 0, "lengthened on day {lengthening_day}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_rerun_repeats_its_rejection_after_a_change_of_the_window() {
+    let (offline_ledger, event_counts) = (&create_offline_ledger(), &mut BTreeMap::new());
+    let mut scenario = Scenario { harness: Harness::new(None), offline_ledger, event_counts };
+    let created_at = scenario.get_time();
+    for name in ["a.xml", "b.xml"] {
+        scenario.deliver_dated_message(name, &[(0, 9_000)], created_at).await.unwrap();
+    }
+    scenario.harness.ledger.0.lock().set_window(WINDOW / 2);
+    advance(2 * WINDOW).await;
+    let report = scenario.deliver_dated_message("b.xml", &[(0, 9_000)], created_at).await;
+    assert_eq!(report.as_ref().map(read_status).as_deref(), Some("RJCT"));
 }

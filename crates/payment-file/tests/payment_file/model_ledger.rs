@@ -140,7 +140,12 @@ impl State {
             if row.has_status_report && self.records_rejections {
                 self.rejections.insert(
                     row.reference.clone(),
-                    RecordedRejection { reason, position, expires_at },
+                    RecordedRejection {
+                        reason,
+                        position,
+                        expires_at,
+                        window_us: self.limits.window_us,
+                    },
                 );
             }
             Answer::Rejected { reason, position, ledger_time }
@@ -280,7 +285,8 @@ impl Ledger for ModelLedger {
             // The state of replicas that lag behind a settlement has no later record either.
             let is_current = settlement == state.get_status(row) && !state.hides_rejections;
             let rejection = (state.rejections.get(&row.reference).copied())
-                .filter(|record| is_current && record.expires_at >= state.get_time());
+                .filter(|record| is_current && record.expires_at >= state.get_time())
+                .map(|record| RecordedRejection { window_us: state.limits.window_us, ..record });
             TransactionStatus { settlement, rejection }
         };
         Ok(ReferenceStatuses {
