@@ -1,4 +1,4 @@
-# B249: a settled transaction got RJCT at another path (partly fixed)
+# B249: a settled transaction got RJCT at another path
 
 **Found by** a model that tested payment files and had not written them.
 
@@ -8,8 +8,11 @@
 
 **Fix.** A payment's conflict is renewed by a transfer from the account to itself. Only a record that implies a settlement covers a settled row; otherwise the run exits with 5.
 
-**Open.** If other content is rejected under the UETR after the payment's window, another path still gives that `RJCT` to the settled transaction. A held record's reason cannot be replaced without a new operation.
+**Second fix.** If other content was rejected under the UETR after the payment's window, that record kept its reason, and another path gave it to the settled transaction.
+From rules version 4, a transfer from an account to itself replaces such a reason. Records of one reference can therefore differ, and every lookup takes the one with the latest position: two can have the same expiry.
 
-**Test.** `a_conflict_that_is_renewed_after_the_window_does_not_reject_the_settled_transaction` and `a_record_with_an_unrelated_reason_does_not_cover_a_settlement`. `a_record_with_an_unrelated_reason_does_not_reject_a_settled_transaction` is expected to fail.
+**Limit.** If the message reaches the other path first, neither that path nor the ledger knows the payment. It is then a new transaction, as any is after its window.
 
-**Cost.** A renewed conflict stops a delivery to a new path, where it got `RJCT`.
+**Test.** `a_conflict_that_is_renewed_after_the_window_does_not_reject_the_settled_transaction` and `a_record_with_an_unrelated_reason_does_not_cover_a_settlement`. `a_record_with_an_unrelated_reason_does_not_reject_a_settled_transaction` and the ledger's `a_transfer_to_the_same_account_replaces_a_rejection_in_memory_and_on_disk` test the second fix.
+
+**Cost.** A renewed conflict stops a delivery to a new path, where it got `RJCT`. After a replacement, a rerun of the message with the other content stops too.

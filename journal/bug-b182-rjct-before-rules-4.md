@@ -7,5 +7,5 @@
 - **Second fix:** That rerun ignored `bank_suspended`, `not_authorized`, `reference_table_full` and an expiry, and exited as if it had recorded the rejection. It now names the cause and exits with 5. The ledger still records nothing for a suspended bank, whose keys must not write to its table.
 - **Third fix:** This release reports no new RJCT without a record (B255).
 - **Open:** After an RJCT of release 0.3.0, a delivery to another path still pays before the activation, or before that rerun. Version 3 blocks must execute unchanged, so the ledger's state is the same as for a first delivery, which must be paid. Refusing messages from before the activation was not implemented: no header or query gives a terminal its certified time, and a sound limit would refuse every new message for a day, because `CreDtTm` may be that far ahead. The exposure ends one window after the activation.
-- **Cost:** A rerun sends one request for each rejected transaction without a record (B196). Another path reports a rejection that was recorded so as `invalid_amount`.
+- **Cost:** A rerun sends one request for each rejected transaction without a record (B196).
 - **Test:** `deliveries::a_rerun_records_a_rejection_of_rules_version_3` and `a_rerun_reports_a_rejection_that_it_could_not_record`, and `test_a_rerun_fails_until_it_has_recorded_an_earlier_rejection`. `a_rejection_of_rules_version_3_is_final_without_a_rerun` is expected to fail.

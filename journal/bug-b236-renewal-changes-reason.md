@@ -1,4 +1,4 @@
-# B236: a renewal after the window changes the reason to invalid_amount (open)
+# B236: a renewal after the window changes the reason to invalid_amount
 
 **Found by** a model that tested the clients and had not written them.
 
@@ -6,8 +6,8 @@
 
 **Cause.** The ledger has forgotten that reason, and records that of the request for an amount of zero.
 
-**Fix.** None. The status is right. A request cannot name a reason, so a fix needs a new operation.
+**Fix.** That request states the reason in the upper half of its nonce, and rules version 4 records it instead of `invalid_amount`. Only reasons about a payment's content are accepted, because clients infer more from `expired` or `return_window_ended`. A key could already cause most of them at will.
 
-**Test.** `a_renewal_after_the_window_keeps_the_reason` is expected to fail.
+**Test.** `a_renewal_after_the_window_keeps_the_reason` and the ledger's `a_request_for_zero_states_the_reason_of_a_new_record`.
 
-**Cost.** None.
+**Cost.** The code in the receipt of such a request is its signer's statement. The three codes that the ledger never records, which only release 0.3.0 reported as `RJCT`, still become `invalid_amount`.

@@ -1,4 +1,4 @@
-# B243: a key with an account range reads the rejections of its bank's other accounts (open)
+# B243: a key with an account range reads the rejections of its bank's other accounts
 
 **Found by** a model that tested the clients and had not written them.
 
@@ -6,7 +6,9 @@
 
 **Cause.** The query checks only the account that it names, and a record has none.
 
-**Fix.** None, and none was built. A record would have to hold its account, and a request from another account would need a result that
-hides the code but is still final. Both change the replicated rules. Hiding records from all such keys would keep them from confirming an `RJCT`.
+**Fix.** A record holds its debited account, which a renewal keeps. A query omits the record of an account that the key may not read, and a request gets `not_authorized`, so it pays nothing.
+Records that imply a settlement stay visible to every key of the bank: they disclose only that the reference was taken, and must stop every delivery.
 
-**Test.** `test_a_key_reads_no_rejection_of_another_account` is expected to fail.
+**Test.** `test_a_key_reads_no_rejection_of_another_account`, and the ledger's `a_key_gets_the_rejection_of_another_account_only_if_it_implies_a_settlement`.
+
+**Cost.** For such a key the transaction is `PDNG` while the record is held, and its dry run says `pay`. A key that may pay still learns that a record exists.

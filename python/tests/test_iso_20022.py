@@ -290,7 +290,6 @@ def test_a_dry_run_of_another_delivery_reports_a_recorded_rejection(network, pay
     assert plan["payments"][0]["action"] == "reject"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="B243: a record has no account")
 def test_a_key_reads_no_rejection_of_another_account(network, pay_text, tmp_path):
     text, key_path = format_pacs_008((237, "1", "invoice", IBAN)), tmp_path / "desk.key"
     (tmp_path / "map.csv").write_text(ACCOUNT_MAP.replace("1-2", "1-999999"))
@@ -303,9 +302,7 @@ def test_a_key_reads_no_rejection_of_another_account(network, pay_text, tmp_path
     (tmp_path / "copy.xml").write_text(text)
     arguments = ["--file", tmp_path / "copy.xml", "--account-map", tmp_path / "map.csv"]
     command = network.create_command("transfer", *arguments, "--dry-run", key_path=key_path)
-    assert (
-        b"unknown_account" not in subprocess.run(command, capture_output=True, check=False).stdout
-    )
+    assert b"unknown_account" not in subprocess.run(command, capture_output=True, check=True).stdout
 
 
 def test_a_rejection_outlasts_other_messages_at_its_path(pay_text, tmp_path):

@@ -50,11 +50,17 @@ impl HashIndex {
     /// Returns the first result of `match_row` for a row with this hash.
     #[inline]
     pub fn find_row<T>(&self, hash: u64, match_row: impl Fn(u32) -> Option<T>) -> Option<T> {
+        self.iterate_rows(hash).find_map(match_row)
+    }
+
+    /// Iterates over the rows that may have `hash`, in an order that differs between replicas.
+    #[inline]
+    pub fn iterate_rows(&self, hash: u64) -> impl Iterator<Item = u32> {
         let (shard, bits) = split_hash(hash);
         self.shards[shard]
             .iter_hash(widen_hash(bits))
-            .filter(|entry| entry.0 == bits)
-            .find_map(|entry| match_row(entry.1))
+            .filter(move |entry| entry.0 == bits)
+            .map(|entry| entry.1)
     }
 
     /// Starts to load the control bytes of `hash`. No branch depends on them, so cache misses overlap.

@@ -258,8 +258,9 @@ impl Ledger {
         });
         let state = &mut self.state;
         let rejection_key = state.find_rejection_key(authority, request);
-        let result = (rejection_key.map_or(Ok(()), |key| state.require_no_rejection(key)))
-            .and_then(|()| state.apply_operation(key_row, authority, request, payment, position));
+        let result = (rejection_key
+            .map_or(Ok(()), |key| state.require_no_rejection(authority, key)))
+        .and_then(|()| state.apply_operation(key_row, authority, request, payment, position));
         Ok(Some(result.unwrap_or_else(|reason| {
             state.apply_repeat(authority, request, payment).unwrap_or_else(|| {
                 Outcome::Rejected(

@@ -8,7 +8,7 @@ use crate::ledger::{Answer, Ledger};
 use crate::list::Row;
 use crate::payer::StopReason;
 use crate::plan::Plan;
-use crate::row_result::{Code, RowResult, RowStatus, implies_settlement};
+use crate::row_result::{Code, RowResult, RowStatus};
 
 const MAX_REQUESTS_IN_FLIGHT: usize = 64;
 
@@ -22,7 +22,7 @@ pub(crate) struct RejectedRow {
 }
 
 /// Returns a form of `row` that cannot settle. That of a settled row or of a payment's conflict
-/// debits and credits one account, so that its record has a reason that [`implies_settlement`] even
+/// debits and credits one account, so that its record has a reason that implies a settlement even
 /// if the reference has expired.
 fn create_unpayable_row(mut row: Row, result: &RowResult) -> Row {
     if result.status == RowStatus::Settled
@@ -48,7 +48,10 @@ pub(crate) async fn record_conflicts(
 ) -> Result<(), StopReason> {
     let send_row = |index: usize| async move {
         let row = create_unpayable_row(list.rows[index].clone(), &results[index]);
-        let tag = list.select_tag(&row, &RowResult::default());
+        let tag = match results[index].code {
+            Some(Code::Rejection(reason)) => reason.encode_renewal_tag(),
+            _ => list.select_tag(&row, &RowResult::default()),
+        };
         let (id, request) = ledger.sign_row(row, tag).await.map_err(StopReason::Failed)?;
         Ok((index, id, ledger.submit_request(request).await))
     };
@@ -120,7 +123,7 @@ pub(crate) async fn confirm_rejections(
         let has_unverified_payment = (status.settlement != ReferenceStatus::Unused
             && status.settlement != verified_status)
             || (!is_conflict
-                && status.rejection.is_some_and(|record| implies_settlement(record.reason)));
+                && status.rejection.is_some_and(|record| record.reason.implies_settlement()));
         if has_unverified_payment {
             (result.request_id, result.position, result.covered_message_time) = (None, None, 0);
             outcome = Err(StopReason::ReferenceTaken);

@@ -16,7 +16,7 @@ use crate::deadlines::Deadlines;
 use crate::ledger::{Answer, Ledger, RECEIPT_CHUNK_LENGTH};
 use crate::list::PaymentList;
 use crate::request_window::RequestWindow;
-use crate::row_result::{Code, PendingRequests, RowResult, RowStatus, get_tag, implies_settlement};
+use crate::row_result::{Code, PendingRequests, RowResult, RowStatus, get_tag};
 use crate::run::Progress;
 
 /// The signatures in progress at a time. A token may make them one by one.
@@ -56,7 +56,7 @@ pub enum StopReason {
     #[error("the ledger did not record a rejection, because of {0}")]
     NotRecorded(Code),
     #[error(
-        "the ledger did not record that an earlier message settled a transaction, because rules version 4 is not active or its UETR has a record of an unrelated rejection; do not deliver this message to another path"
+        "the ledger did not record that an earlier message settled a transaction, which needs rules version 4; do not deliver this message to another path"
     )]
     SettlementNotRecorded,
     #[error(
@@ -275,7 +275,7 @@ impl<'a, L: Ledger> Payer<'a, L> {
                 self.record_settlement(row_index, position, request_id);
             }
             // The other payment is newer than the plan, and may be this one with other white space.
-            Answer::Rejected { reason, .. } if implies_settlement(reason) => {
+            Answer::Rejected { reason, .. } if reason.implies_settlement() => {
                 *result = RowResult::from_pending(earlier_requests);
                 self.stop_run(StopReason::ReferenceTaken);
             }

@@ -19,7 +19,7 @@ use crate::ledger::{Ledger, convert_time};
 use crate::list::{ListId, Payment, PaymentList, Row, truncate_digest};
 use crate::reconciliation::{Reconciliation, Source};
 use crate::results::ResultsReader;
-use crate::row_result::{Code, RowResult, RowStatus, UNKNOWN_TIME, implies_settlement};
+use crate::row_result::{Code, RowResult, RowStatus, UNKNOWN_TIME};
 
 /// What the user has confirmed about a file.
 #[derive(Debug, Clone, Copy, Default)]
@@ -246,7 +246,7 @@ impl Plan {
         let is_unused = self.statuses[index] == ReferenceStatus::Unused;
         let Row { line, reference, .. } = &self.list.rows[index];
         ensure!(
-            !(is_unused && implies_settlement(record.reason))
+            !(is_unused && record.reason.implies_settlement())
                 || result.get_settlement_position().is_some()
                 || result.is_reference_conflict(),
             "line {line}: a payment settled under reference {reference} before the reference window, and may or may not be this transaction; check it with `wulan find-payment`, and remove the transaction or give it a new reference"

@@ -68,12 +68,6 @@ impl PendingRequests {
     }
 }
 
-/// Returns whether a record with `reason` was made because a payment had settled under its
-/// reference. It outlasts that reference, and does not show which payment it was.
-pub(crate) fn implies_settlement(reason: Rejection) -> bool {
-    matches!(reason, Rejection::ReferenceConflict | Rejection::SameAccount)
-}
-
 pub(crate) fn get_tag(id: &RequestId) -> u32 {
     (id.nonce >> u32::BITS) as u32
 }
@@ -147,9 +141,9 @@ impl RowResult {
     }
 
     /// Returns whether a record with `reason` keeps other deliveries from contradicting this status.
-    /// They would report a settled row as RJCT unless the record [`implies_settlement`].
+    /// They would report a settled row as RJCT unless the record implies a settlement.
     pub(crate) fn is_protected_by(&self, reason: Rejection) -> bool {
-        self.is_final() && (self.status != RowStatus::Settled || implies_settlement(reason))
+        self.is_final() && (self.status != RowStatus::Settled || reason.implies_settlement())
     }
 
     /// Returns whether an entry has rejected the row so that no delivery of its message pays it.

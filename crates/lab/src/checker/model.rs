@@ -116,12 +116,18 @@ impl<'a> LedgerModel<'a> {
                 self.executions.entry((terminal, nonce)).or_default().push(created_at);
                 let signer = (bank, self.authority.get_permissions(&terminal));
                 let has_version_4 = self.authority.rules_version >= 4;
-                let final_reference = (entry.operation.get_referenced_transfer())
+                let final_transfer = (entry.operation.get_referenced_transfer())
                     .filter(|_| has_version_4 && nonce as u32 == FINAL_NONCE_TAG)
-                    .filter(|transfer| is_permitted(signer, transfer.from, true))
-                    .map(|transfer| &transfer.reference);
-                let recorded_rejection = final_reference.and_then(|reference| {
-                    self.references[usize::from(bank)].find_rejection(ledger_time, reference)
+                    .filter(|transfer| is_permitted(signer, transfer.from, true));
+                let recorded_rejection = final_transfer.and_then(|transfer| {
+                    let (reason, account) = self.references[usize::from(bank)]
+                        .find_rejection(ledger_time, &transfer.reference)?;
+                    Some(match reason {
+                        Rejection::ReferenceConflict | Rejection::SameAccount => reason,
+                        _ if transfer.from == transfer.to => Rejection::SameAccount,
+                        _ if is_permitted(signer, account, false) => reason,
+                        _ => Rejection::NotAuthorized,
+                    })
                 });
                 let mut expected_outcomes = match &entry.operation {
                     _ if recorded_rejection.is_some() => {
@@ -154,11 +160,21 @@ impl<'a> LedgerModel<'a> {
                         .filter(|write| !self.authority.is_superseded(write));
                         self.authority.setting_times.extend(write);
                     }
-                } else if let Some(reference) = final_reference {
+                } else if let Some(transfer) = final_transfer {
+                    if let Some(reason) = Rejection::decode_renewal_tag((nonce >> u32::BITS) as u32)
+                        && transfer.amount == 0
+                        && recorded_rejection.is_none()
+                    {
+                        (expected_outcomes.iter_mut().flatten())
+                            .filter(|outcome| {
+                                **outcome == Outcome::Rejected(Rejection::InvalidAmount)
+                            })
+                            .for_each(|outcome| *outcome = Outcome::Rejected(reason));
+                    }
                     self.references[usize::from(bank)].record_rejection(
                         ledger_time,
                         terminal,
-                        reference,
+                        transfer,
                         &mut expected_outcomes,
                         outcome,
                     );

@@ -3,8 +3,8 @@
 use std::collections::{HashMap, VecDeque};
 
 use wulan_types::{
-    DEFAULT_REFERENCE_SHARE_PERCENT, EntryPosition, Micros, Outcome, PublicKey, Reference,
-    ReferenceLimits, ReferencedTransfer, Rejection,
+    AccountId, DEFAULT_REFERENCE_SHARE_PERCENT, EntryPosition, Micros, Outcome, PublicKey,
+    Reference, ReferenceLimits, ReferencedTransfer, Rejection,
 };
 
 pub(super) struct ReferenceModel {
@@ -13,8 +13,8 @@ pub(super) struct ReferenceModel {
     /// Each key's counts of references, with the last time at which they count towards its share.
     key_buckets: HashMap<PublicKey, Vec<(Micros, usize)>>,
     settlements: HashMap<Reference, (ReferencedTransfer, EntryPosition)>,
-    /// The final rejections, each with the end of its latest record.
-    rejections: HashMap<Reference, (Rejection, Micros)>,
+    /// The final rejections, each with its account and the end of its latest record.
+    rejections: HashMap<Reference, (Rejection, AccountId, Micros)>,
     /// The end of each record, and the reference of a settlement. They leave in that order.
     queue: VecDeque<(Micros, Option<Reference>)>,
 }
@@ -67,8 +67,13 @@ impl ReferenceModel {
     }
 
     /// Returns the final rejection of `reference` that is still recorded at `time`.
-    pub fn find_rejection(&self, time: Micros, reference: &Reference) -> Option<Rejection> {
-        self.rejections.get(reference).filter(|(_, end)| *end >= time).map(|(reason, _)| *reason)
+    pub fn find_rejection(
+        &self,
+        time: Micros,
+        reference: &Reference,
+    ) -> Option<(Rejection, AccountId)> {
+        let &(reason, account, end) = self.rejections.get(reference)?;
+        (end >= time).then_some((reason, account))
     }
 
     /// Makes one of `outcomes` final: `actual`, if it is among them. Without the capacity for its
@@ -77,15 +82,20 @@ impl ReferenceModel {
         &mut self,
         ledger_time: Micros,
         key: PublicKey,
-        reference: &Reference,
+        ReferencedTransfer { from, reference, .. }: &ReferencedTransfer,
         outcomes: &mut [Option<Outcome>],
         actual: Outcome,
     ) {
         use Rejection::{BankSuspended, NotAuthorized, ReferenceTableFull};
         let window_us = self.limits.window_us;
-        if self.find_rejection(ledger_time + window_us - window_us / 32, reference).is_some() {
+        let find_account = |time| {
+            let (reason, account) = self.find_rejection(time, reference)?;
+            outcomes.contains(&Some(Outcome::Rejected(reason))).then_some(account)
+        };
+        if find_account(ledger_time + window_us - window_us / 32).is_some() {
             return;
         }
+        let account = find_account(ledger_time).unwrap_or(*from);
         let is_full = self.is_share_full(ledger_time, key);
         for outcome in outcomes.iter_mut().flatten() {
             match *outcome {
@@ -93,7 +103,7 @@ impl ReferenceModel {
                 Outcome::Rejected(_) if is_full => *outcome = Outcome::Rejected(ReferenceTableFull),
                 Outcome::Rejected(reason) if *outcome == actual => {
                     let end = self.add_record(ledger_time, key, None);
-                    self.rejections.insert(reference.clone(), (reason, end));
+                    self.rejections.insert(reference.clone(), (reason, account, end));
                     return;
                 }
                 _ => {}

@@ -24,19 +24,13 @@ impl Script {
         Self { fixture, keys, order: vec![Vec::new(); BLOCK_COUNT] }
     }
 
-    fn add_request(&mut self, height: usize, bank: ReplicaId, nonce: u32, operation: Operation) {
+    fn add_request(&mut self, height: usize, bank: ReplicaId, nonce: u64, operation: Operation) {
         let (signer, block) =
             (self.keys.create_signer("admin", bank, 0), &mut self.order[height - 1]);
         let created_at = STARTED_AT + height as u64 * BLOCK_INTERVAL + block.len() as u64;
         let cluster_id = &self.keys.committee.cluster_id;
-        let request = Request::sign_with_nonce(
-            &*signer,
-            cluster_id,
-            created_at,
-            nonce.into(),
-            operation,
-            &[],
-        );
+        let request =
+            Request::sign_with_nonce(&*signer, cluster_id, created_at, nonce, operation, &[]);
         block.push((self.fixture.order[0][0].0.clone(), request.expect("the request is small")));
     }
 
@@ -97,7 +91,7 @@ fn create_random_payments(seed: u64, final_fraction: f64) -> Script {
             let amount = [0, 1, 2, u64::MAX][random.random_range(0..4)];
             let transfer = create_transfer(amount, Some(random.random_range(0..20)));
             let nonce = if random.random_bool(final_fraction) { FINAL_NONCE_TAG } else { 0 };
-            script.add_request(height, 0, nonce, transfer);
+            script.add_request(height, 0, nonce.into(), transfer);
         }
     }
     script
@@ -114,6 +108,22 @@ fn a_final_rejection_must_be_repeated_and_uses_capacity() {
     }
     let add_tag = |entry: &mut Entry| entry.id.nonce = FINAL_NONCE_TAG.into();
     assert_violation(&create_random_payments(0, 0.0).check_history(add_tag), "WrongOutcome");
+}
+
+#[test]
+fn a_stated_reason_is_recorded_until_a_transfer_to_the_same_account_replaces_it() {
+    let (mut script, account) = (Script::new(60), AccountId { bank: 0, number: 0 });
+    let tag = Rejection::AccountFrozen.encode_renewal_tag();
+    let marker = Operation::create_transfer(account, account, 1, "0".parse().ok(), &[]);
+    let payment = create_transfer(1, Some(0));
+    for operation in [create_transfer(0, Some(0)), payment.clone(), marker, payment] {
+        script.add_request(1, 0, u64::from(tag) << 32 | u64::from(FINAL_NONCE_TAG), operation);
+    }
+    let expected = [Rejection::AccountFrozen, Rejection::SameAccount]
+        .map(|reason| [Outcome::Rejected(reason); 2]);
+    let outcomes = Vec::from_iter(script.list_entries().iter().map(|entry| entry.outcome));
+    assert_eq!(outcomes, expected.concat());
+    assert_eq!(script.check_history(|_| {}).check.violations, [""; 0]);
 }
 
 #[test]

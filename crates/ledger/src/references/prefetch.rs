@@ -77,7 +77,9 @@ impl ReferencePrefetch {
                 }
             }
         }
-        for RejectionKey(rejection) in requests.iter().filter_map(RejectionKey::from_request) {
+        for RejectionKey { digests: rejection, .. } in
+            requests.iter().filter_map(RejectionKey::from_request)
+        {
             if let Some(pages) = self.stored.0.get(usize::from(rejection.bank)) {
                 reads.0.extend(pages.list_candidates(&rejection.key, self.ledger_time));
             }

@@ -2,12 +2,13 @@
 //! a key that only requests with [`FINAL_NONCE_TAG`] look up. So it takes no reference.
 
 use wulan_types::{
-    CompactRequest, EntryPosition, FINAL_NONCE_TAG, Micros, REJECTION_RENEWALS_PER_WINDOW,
-    RecordedRejection, Reference, Rejection, ReplicaId, decode, encode, hash_value,
+    Access, AccountId, CompactRequest, EntryPosition, FINAL_NONCE_TAG, Micros,
+    REJECTION_RENEWALS_PER_WINDOW, RecordedRejection, Reference, Rejection, decode, encode,
+    hash_value,
 };
 
 use super::log::{Record, ReferenceKey};
-use super::{PaymentDigests, ReferenceExtents, ReferenceLookup, ReferenceReads};
+use super::{PaymentDigests, ReferenceExtents, ReferenceLookup, ReferenceReads, ReferenceTable};
 use crate::Ledger;
 use crate::state::{Authority, State};
 
@@ -16,55 +17,92 @@ fn compute_rejection_key(reference: &Reference) -> ReferenceKey {
     std::array::from_fn(|index| digest.0[index])
 }
 
-fn decode_reason(record: Record) -> Rejection {
-    decode(&record.content[..1]).unwrap_or(Rejection::ReferenceConflict)
+/// A record's content starts with the reason and the number of the debited account.
+const CONTENT_BYTES: usize = 5;
+
+fn decode_content(record: Record) -> (Rejection, u32) {
+    decode(&record.content[..CONTENT_BYTES]).unwrap_or((Rejection::ReferenceConflict, 0))
+}
+
+/// Returns the reason of `record` if the key may learn it. Any key of the bank may learn that a
+/// reference was taken.
+fn read_reason(record: Record, access: Access) -> Option<Rejection> {
+    let (reason, number) = decode_content(record);
+    let account = AccountId { bank: access.bank, number };
+    (reason.implies_settlement() || access.can_read_account(account)).then_some(reason)
+}
+
+impl ReferenceTable {
+    /// Like [`Self::look_up_key`], for a key that may have several records.
+    fn look_up_latest_record(&self, key: ReferenceKey, ledger_time: Micros) -> ReferenceLookup {
+        let record = (self.index.iterate_rows(self.hasher.hash_one(key)))
+            .map(|row| self.log.get_record(row as usize))
+            .filter(|record| record.holds_key(key, ledger_time))
+            .max_by_key(|record| record.position);
+        let candidates = self.stored.list_candidates(&key, ledger_time);
+        ReferenceLookup { key, ledger_time, record, candidates }
+    }
+}
+
+impl ReferenceLookup {
+    /// Only the latest record counts, so that replicas agree whichever of them are on disk.
+    fn find_latest_record(
+        &self,
+        extents: &ReferenceExtents,
+    ) -> Result<Option<Record>, ReferenceReads> {
+        if self.record.is_some() {
+            return Ok(self.record);
+        }
+        Ok((extents.iterate_records(&self.candidates)?)
+            .filter(|record| record.holds_key(self.key, self.ledger_time))
+            .max_by_key(|record| record.position))
+    }
 }
 
 /// The recorded rejection of one reference as of one ledger state. It completes without the ledger.
 pub struct RejectionLookup {
     lookup: ReferenceLookup,
+    access: Access,
     window_us: Micros,
 }
 
 impl RejectionLookup {
-    /// Returns the latest record, so that replicas agree whichever of them are on disk.
+    /// Omits a record whose reason the key may not learn.
     pub fn find_rejection(
         &self,
         extents: &ReferenceExtents,
     ) -> Result<Option<RecordedRejection>, ReferenceReads> {
-        let ReferenceLookup { key, ledger_time, record, ref candidates } = self.lookup;
-        let record = match record {
-            None => (extents.iterate_records(candidates)?)
-                .filter(|record| record.holds_key(key, ledger_time))
-                .max_by_key(|record| record.expires_at),
-            record => record,
-        };
-        Ok(record.map(|record| RecordedRejection {
-            reason: decode_reason(record),
-            position: record.position,
-            expires_at: record.expires_at,
-            window_us: self.window_us,
+        Ok(self.lookup.find_latest_record(extents)?.and_then(|record| {
+            Some(RecordedRejection {
+                reason: read_reason(record, self.access)?,
+                position: record.position,
+                expires_at: record.expires_at,
+                window_us: self.window_us,
+            })
         }))
     }
 }
 
 impl Ledger {
-    /// Looks up the recorded rejection of `reference` in the member `bank`, in the latest state.
-    pub fn look_up_rejection(&self, bank: ReplicaId, reference: &Reference) -> RejectionLookup {
+    /// Looks up the recorded rejection of `reference` for a key with `access`, in the latest state.
+    pub fn look_up_rejection(&self, access: Access, reference: &Reference) -> RejectionLookup {
         let (table, key) =
-            (&self.state.references[usize::from(bank)], compute_rejection_key(reference));
-        let mut lookup = table.look_up_key(key, true, self.state.totals.ledger_time);
-        let find_later = |record: &Record| {
-            table.look_up_key(key, false, record.expires_at.checked_add(1)?).record
-        };
-        lookup.record = std::iter::successors(lookup.record, find_later).last();
-        RejectionLookup { lookup, window_us: table.limits.window_us }
+            (&self.state.references[usize::from(access.bank)], compute_rejection_key(reference));
+        let lookup = table.look_up_latest_record(key, self.state.totals.ledger_time);
+        RejectionLookup { lookup, access, window_us: table.limits.window_us }
     }
 }
 
-/// Where the rejection of one reference is, or would be.
+/// Where the rejection of one reference is or would be, and what a request would record there.
 #[derive(Clone, Copy)]
-pub(crate) struct RejectionKey(pub(super) PaymentDigests);
+pub(crate) struct RejectionKey {
+    pub(super) digests: PaymentDigests,
+    account_number: u32,
+    /// A transfer from an account to itself states that a payment has settled under the reference.
+    states_settlement: bool,
+    /// What a request for an amount of zero asks to get instead of `InvalidAmount`.
+    stated_reason: Option<Rejection>,
+}
 
 impl RejectionKey {
     /// Returns `None` unless the request has the tag and a reference.
@@ -75,12 +113,18 @@ impl RejectionKey {
             return None;
         }
         let transfer = operation.get_referenced_transfer()?;
-        Some(Self(PaymentDigests {
-            bank: transfer.from.bank,
-            key: compute_rejection_key(&transfer.reference),
-            content: Default::default(),
-            may_be_stored: true,
-        }))
+        let renewal_tag = (transfer.amount == 0).then_some((id.nonce >> u32::BITS) as u32);
+        Some(Self {
+            digests: PaymentDigests {
+                bank: transfer.from.bank,
+                key: compute_rejection_key(&transfer.reference),
+                content: Default::default(),
+                may_be_stored: true,
+            },
+            account_number: transfer.from.number,
+            states_settlement: transfer.from == transfer.to,
+            stated_reason: renewal_tag.and_then(Rejection::decode_renewal_tag),
+        })
     }
 }
 
@@ -97,47 +141,61 @@ impl State {
             .then_some(key)
     }
 
-    /// Returns a record that is still held at `time`. All held ones have the same reason.
-    fn find_rejection(
-        &mut self,
-        key: PaymentDigests,
-        time: Micros,
-    ) -> Result<Option<Record>, Rejection> {
+    fn find_rejection(&mut self, key: PaymentDigests) -> Result<Option<Record>, Rejection> {
         self.references[usize::from(key.bank)]
-            .look_up_key(key.key, true, time)
-            .find_record(&self.loaded_extents)
+            .look_up_latest_record(key.key, self.totals.ledger_time)
+            .find_latest_record(&self.loaded_extents)
             .map_err(|reads| self.defer_block(reads))
     }
 
-    /// Fails with the recorded rejection, if there is one.
+    /// Fails if the reference has a recorded rejection.
     pub fn require_no_rejection(
         &mut self,
-        RejectionKey(key): RejectionKey,
+        authority: Authority,
+        key: RejectionKey,
     ) -> Result<(), Rejection> {
-        self.find_rejection(key, self.totals.ledger_time)?
-            .map_or(Ok(()), |record| Err(decode_reason(record)))
+        let Some(record) = self.find_rejection(key.digests)? else { return Ok(()) };
+        Err(match read_reason(record, authority.get_access()) {
+            Some(reason) if reason.implies_settlement() => reason,
+            // Clients would report the settled payment as rejected for the recorded reason.
+            _ if key.states_settlement => Rejection::SameAccount,
+            reason => reason.unwrap_or(Rejection::NotAuthorized),
+        })
     }
 
-    /// Returns `reason`, or `ReferenceTableFull` if it could not be recorded. A repeat renews the
-    /// record, up to [`REJECTION_RENEWALS_PER_WINDOW`] times in a window.
+    /// Returns the request's rejection, or `ReferenceTableFull` if it could not be recorded. A repeat
+    /// renews the record, up to [`REJECTION_RENEWALS_PER_WINDOW`] times in a window.
     pub fn record_rejection(
         &mut self,
         key_row: u32,
-        RejectionKey(mut key): RejectionKey,
+        RejectionKey { mut digests, account_number, stated_reason, .. }: RejectionKey,
         reason: Rejection,
         position: EntryPosition,
     ) -> Rejection {
-        let window_us = self.references[usize::from(key.bank)].limits.window_us;
+        if !reason.is_recordable() {
+            return reason;
+        }
+        let window_us = self.references[usize::from(digests.bank)].limits.window_us;
         let min_expiry = (self.totals.ledger_time)
             .saturating_add(window_us - window_us / REJECTION_RENEWALS_PER_WINDOW);
         let mut insert_record = || {
-            if reason.is_recordable() && self.find_rejection(key, min_expiry)?.is_none() {
-                self.require_reference_capacity(key.bank, key_row)?;
-                key.content[0] = encode(&reason)[0];
-                self.insert_reference(key_row, key, position);
-            }
-            Ok(())
+            let content = match self.find_rejection(digests)? {
+                Some(record) if decode_content(record).0 == reason => {
+                    if record.expires_at >= min_expiry {
+                        return Ok(reason);
+                    }
+                    decode_content(record)
+                }
+                None if reason == Rejection::InvalidAmount => {
+                    (stated_reason.unwrap_or(reason), account_number)
+                }
+                _ => (reason, account_number),
+            };
+            self.require_reference_capacity(digests.bank, key_row)?;
+            digests.content[..CONTENT_BYTES].copy_from_slice(&encode(&content));
+            self.insert_reference(key_row, digests, position);
+            Ok(content.0)
         };
-        insert_record().err().unwrap_or(reason)
+        insert_record().unwrap_or_else(|failure| failure)
     }
 }

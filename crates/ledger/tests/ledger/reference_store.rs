@@ -10,7 +10,7 @@ use wulan_ledger::{
 };
 use wulan_types::*;
 
-use crate::final_rejections::sign_final;
+use crate::final_rejections::{sign_final, sign_tagged};
 use crate::fixture::*;
 use crate::references::create_fixture_without_shares;
 
@@ -263,12 +263,47 @@ fn a_lookup_finds_the_latest_record_of_a_rejection_in_memory_and_on_disk() {
         window_us: DEFAULT_REFERENCE_WINDOW,
     });
     let reference = "A".parse().unwrap();
-    let lookup = fixture.ledger.look_up_rejection(0, &reference);
+    let access = Access { bank: 0, is_admin: false, permissions: Permissions::UNRESTRICTED };
+    let permissions = Permissions { first_account: 1, ..access.permissions };
+    let lookup = fixture.ledger.look_up_rejection(Access { permissions, ..access }, &reference);
+    assert_eq!(lookup.find_rejection(&ReferenceExtents::default()), Ok(None));
+    let lookup = fixture.ledger.look_up_rejection(access, &reference);
     assert_eq!(lookup.find_rejection(&ReferenceExtents::default()), Ok(expected));
     fixture.commit_requests(&create_payments(&fixture, (1..PAGE_LENGTH).map(|number| (number, 1))));
     disk.write_snapshot(&mut fixture.ledger);
     fixture.commit_requests(&[]);
-    let lookup = fixture.ledger.look_up_rejection(0, &reference);
+    let lookup = fixture.ledger.look_up_rejection(access, &reference);
     let reads = lookup.find_rejection(&ReferenceExtents::default()).unwrap_err();
     assert_eq!(lookup.find_rejection(&disk.load_extents(reads).unwrap()), Ok(expected));
+}
+
+/// Both records of a reference are made in one block, so they have the same expiry.
+#[test]
+fn a_transfer_to_the_same_account_replaces_a_rejection_in_memory_and_on_disk() {
+    let (mut fixture, mut disk, key) = (Fixture::new(), Disk::default(), ("terminal", 0, 0));
+    fixture.ledger.set_rules_version(4);
+    let references = Vec::from_iter((0..50).map(|number| format!("R{number}")));
+    for reference in &references {
+        let marker = add_reference(create_transfer((0, 0), (0, 0), 1), reference, b"");
+        let requests = [
+            sign_final(&mut fixture, key, u64::MAX, reference),
+            sign_tagged(&mut fixture, key, 0, marker),
+        ];
+        fixture.commit_requests(&requests);
+    }
+    for is_stored in [false, true] {
+        let sign_payment =
+            |reference: &String| (*sign_final(&mut fixture, key, 1, reference)).clone();
+        let requests = Vec::from_iter(references.iter().map(sign_payment));
+        let prefetched = is_stored.then(|| disk.prefetch_requests(&mut fixture.ledger, &requests));
+        let batches = [(&requests[..], prefetched.as_ref())].into_iter();
+        let block = fixture.ledger.execute_batches(fixture.height + 1, fixture.time, batches);
+        let outcomes = Vec::from_iter(block.unwrap().entries.iter().map(|entry| entry.outcome));
+        assert_eq!(outcomes, [Outcome::Rejected(Rejection::SameAccount); 50]);
+        fixture.ledger.roll_back();
+        let payments = create_payments(&fixture, (1..PAGE_LENGTH).map(|number| (number, 1)));
+        fixture.commit_requests(&payments);
+        disk.write_snapshot(&mut fixture.ledger);
+        fixture.commit_requests(&[]);
+    }
 }

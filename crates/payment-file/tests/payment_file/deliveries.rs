@@ -402,7 +402,6 @@ async fn a_rejection_from_a_record_stands_if_its_renewal_fails() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "c.xml gives invalid_amount")]
 async fn a_renewal_after_the_window_keeps_the_reason() {
     let (offline_ledger, event_counts) = (&create_offline_ledger(), &mut BTreeMap::new());
     let mut scenario = Scenario { harness: Harness::new(None), offline_ledger, event_counts };
@@ -439,13 +438,18 @@ async fn a_record_with_an_unrelated_reason_does_not_cover_a_settlement() {
     let (offline_ledger, event_counts) = (&create_offline_ledger(), &mut BTreeMap::new());
     let mut scenario = Scenario { harness: Harness::new(None), offline_ledger, event_counts };
     reject_expired_uetr(&mut scenario).await;
-    let report = scenario.deliver_message("a.xml", &[(0, 1)]).await.unwrap();
-    assert_eq!(report.results[0].status, RowStatus::Settled);
-    assert!(report.is_recording_incomplete && report.stop_reason.is_some());
+    for is_replaced in [false, true] {
+        scenario.harness.ledger.0.lock().records_rejections = is_replaced;
+        let report = scenario.deliver_message("a.xml", &[(0, 1)]).await.unwrap();
+        assert_eq!(report.results[0].status, RowStatus::Settled);
+        assert_eq!(
+            [report.is_recording_incomplete, report.stop_reason.is_some()],
+            [!is_replaced; 2]
+        );
+    }
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "c.xml rejects a settled transaction")]
 async fn a_record_with_an_unrelated_reason_does_not_reject_a_settled_transaction() {
     let (offline_ledger, event_counts) = (&create_offline_ledger(), &mut BTreeMap::new());
     let mut scenario = Scenario { harness: Harness::new(None), offline_ledger, event_counts };

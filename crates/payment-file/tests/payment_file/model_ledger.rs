@@ -153,6 +153,11 @@ impl State {
         match status {
             _ if ledger_time > request_id.created_at + VALIDITY => Answer::NeverExecuted,
             ReferenceStatus::Settled(position) => Answer::Settled { position, request_id: None },
+            _ if recorded.is_some_and(|record| !record.reason.implies_settlement())
+                && row.payment.from == row.payment.to =>
+            {
+                create_rejection(Rejection::SameAccount)
+            }
             _ if recorded.is_some() => create_rejection(recorded.unwrap().reason),
             _ if self.is_suspended => {
                 Answer::Rejected { reason: Rejection::BankSuspended, position, ledger_time }
@@ -161,7 +166,10 @@ impl State {
                 create_rejection(Rejection::ReturnExceedsOriginal)
             }
             ReferenceStatus::Conflict(_) => create_rejection(Rejection::ReferenceConflict),
-            _ if row.payment.amount == 0 => create_rejection(Rejection::InvalidAmount),
+            _ if row.payment.amount == 0 => {
+                let reason = Rejection::decode_renewal_tag((request_id.nonce >> u32::BITS) as u32);
+                create_rejection(reason.unwrap_or(Rejection::InvalidAmount))
+            }
             _ if row.payment.from == row.payment.to => create_rejection(Rejection::SameAccount),
             _ if row.payment.amount > self.max_amount => {
                 create_rejection(Rejection::InsufficientFunds)

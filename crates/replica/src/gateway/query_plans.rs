@@ -213,7 +213,7 @@ impl Gateway {
                     inputs.ledger,
                     inputs.certified_height,
                     unix_time,
-                    bank,
+                    access,
                     transfers,
                     matches!(query.kind, QueryKind::TransactionStatuses { .. }),
                 )?

@@ -3,7 +3,7 @@
 use wulan_ledger::{Ledger, ReferenceExtents, ReferenceLookup, ReferenceReads, RejectionLookup};
 use wulan_types::{
     Access, Height, MAX_STATUS_TRANSFERS, Micros, QueryAnswer, ReferenceStatus, ReferencedTransfer,
-    Refusal, ReplicaId, Store, TransactionStatus,
+    Refusal, Store, TransactionStatus,
 };
 
 use super::{Plan, ReadKind};
@@ -35,7 +35,7 @@ impl ReferenceQuery {
         ledger: &Ledger,
         height: Height,
         unix_time: Micros,
-        bank: ReplicaId,
+        access: Access,
         transfers: &[ReferencedTransfer],
         has_rejections: bool,
     ) -> Result<Self, Refusal> {
@@ -43,14 +43,16 @@ impl ReferenceQuery {
             return Err(Refusal::Malformed);
         }
         let lookups = (transfers.iter())
-            .map(|transfer| (transfer.clone(), ledger.look_up_reference(bank, &transfer.reference)))
+            .map(|transfer| {
+                (transfer.clone(), ledger.look_up_reference(access.bank, &transfer.reference))
+            })
             .collect();
         let look_up_rejection =
-            |transfer: &ReferencedTransfer| ledger.look_up_rejection(bank, &transfer.reference);
+            |transfer: &ReferencedTransfer| ledger.look_up_rejection(access, &transfer.reference);
         Ok(Self::Statuses {
             height,
             unix_time,
-            window_us: ledger.compute_assured_window(bank),
+            window_us: ledger.compute_assured_window(access.bank),
             lookups,
             rejections: has_rejections.then(|| transfers.iter().map(look_up_rejection).collect()),
         })
