@@ -1,9 +1,10 @@
-"""Deliveries of a pacs.008 after the end of the reference window."""
+"""Deliveries of a message after the end of the reference window."""
 
 import re
+import uuid
 
 import pytest
-from iso_messages import ACCOUNT_MAP, create_uetr, format_pacs_008
+from iso_messages import ACCOUNT_MAP, create_uetr, format_pacs_004, format_pacs_008
 from local_cluster import wait_until
 
 GENESIS_PARAMETERS = {
@@ -55,3 +56,33 @@ def test_a_paid_message_does_not_inherit_a_conflict_after_a_new_list(network, tm
         lambda: client.read_balance("0-1").is_final and not client.look_up_reference(create_uetr(2))
     )
     assert pay_transaction(2, "1").status == "settled"
+
+
+def test_the_rejection_of_another_return_does_not_hide_a_settled_one(network, tmp_path):
+    clients, map_path = [network.create_client(bank) for bank in (0, 1)], tmp_path / "map.csv"
+    map_path.write_text(ACCOUNT_MAP)
+    numbers = iter(range(100, 200))
+
+    def pay_text(bank, text):
+        path = tmp_path / f"{uuid.uuid4()}.xml"
+        path.write_text(text)
+        report = clients[bank].pay_message(path, account_map=map_path, allow_old_file=True)
+        return report.transactions[0]
+
+    def return_new_credit():
+        # A credit's window may end before its return executes.
+        for number in numbers:
+            pay_text(0, format_pacs_008((number, "1")))
+            if pay_text(1, format_pacs_004(number, number, "1")).status == "settled":
+                return number
+        pytest.fail("no return settled")
+
+    first = return_new_credit()
+    wait_until(
+        lambda: (
+            clients[1].read_balance("1-1").is_final and not clients[1].look_up_reference(str(first))
+        )
+    )
+    second = return_new_credit()
+    assert pay_text(1, format_pacs_004(first, second, "1")).status != "settled"
+    assert pay_text(1, format_pacs_004(first, first, "1")).status == "settled"

@@ -125,7 +125,11 @@ impl Deadlines {
 
     /// Returns whether a copy of a file of `age_us` can have been paid before the window.
     pub fn is_file_too_old(&self, age_us: Micros) -> bool {
-        let limit_us = self.window_us - self.margin_us.min(self.window_us / 2);
-        age_us >= limit_us && !self.is_old_file_allowed
+        self.may_have_expired(age_us) && !self.is_old_file_allowed
+    }
+
+    /// Returns whether the table may lack a payment that was made `age_us` ago.
+    pub fn may_have_expired(&self, age_us: Micros) -> bool {
+        age_us >= self.window_us - self.margin_us.min(self.window_us / 2)
     }
 }

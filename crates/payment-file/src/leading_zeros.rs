@@ -62,9 +62,12 @@ pub async fn find_padded_settlement(
             let get_movement = |payment: &Payment| (payment.from, payment.to, payment.amount);
             for &(index, position) in holders {
                 let Row { payment, reference, .. } = &probes[index];
-                if (transfers.get(&position))
-                    .is_none_or(|paid| get_movement(&paid.payment) == get_movement(payment))
-                {
+                let may_be_same = match transfers.get(&position) {
+                    Some(paid) => get_movement(&paid.payment) == get_movement(payment),
+                    // The key may read the row's account, or the statuses would have been refused.
+                    None => !ledger.is_entry_foreign(position).await,
+                };
+                if may_be_same {
                     let description = format!(
                         "the one that settled at {position} under the reference {:?}, which differs only in leading zeros",
                         reference.as_str()

@@ -63,7 +63,7 @@ pub enum Answer {
     },
     /// It expired, or another request used its id. That says nothing about the row.
     NeverExecuted,
-    /// A return came too late, and no retained history shows whether an equal one had settled.
+    /// A return came too late, and the search for an equal one timed out or reached pruned blocks.
     LateReturn,
     Refused(Refusal),
     Unknown,
@@ -114,6 +114,9 @@ pub trait Ledger: Clone + Send + Sync + 'static {
         &self,
         positions: Vec<EntryPosition>,
     ) -> impl Future<Output = Result<HashMap<EntryPosition, SettledTransfer>, ClientError>> + Send;
+
+    /// Returns whether f + 1 replicas state that the entry at `position` moved none of the key's accounts.
+    fn is_entry_foreign(&self, position: EntryPosition) -> impl Future<Output = bool> + Send;
 
     /// Signs a request for `row`, with `tag` as the upper half of its nonce.
     fn sign_row(
@@ -214,6 +217,11 @@ impl Ledger for ClusterLedger {
         let convert_receipt =
             |(position, receipt)| Some((position, SettledTransfer::from_receipt(&receipt)?));
         Ok(receipts.into_iter().filter_map(convert_receipt).collect())
+    }
+
+    async fn is_entry_foreign(&self, position: EntryPosition) -> bool {
+        let result = self.client.fetch_receipt(position).await;
+        matches!(result, Err(ClientError::Refused(Refusal::NotAuthorized)))
     }
 
     async fn sign_row(&self, row: Row, tag: u32) -> Result<(RequestId, Request), ClientError> {

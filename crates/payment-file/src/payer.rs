@@ -50,7 +50,7 @@ pub enum StopReason {
     )]
     MissingReceipt,
     #[error(
-        "the window of a return has ended, and an equal return may have settled in pruned blocks; check it with `wulan find-payment`"
+        "the window of a return has ended, and the search for an equal, settled return timed out or reached pruned blocks; if reruns decide no further return, check the rest with `wulan find-payment`"
     )]
     LateReturn,
     #[error("the ledger did not record a rejection, because of {0}")]

@@ -244,7 +244,7 @@ impl Plan {
             *ledger.get_parameters().get_validity_window(pending.last_created_at.min(now)).end()
         });
         let is_unused = self.statuses[index] == ReferenceStatus::Unused;
-        let Row { line, reference, .. } = &self.list.rows[index];
+        let Row { line, reference, credit_return, .. } = &self.list.rows[index];
         ensure!(
             !(is_unused && record.reason.implies_settlement())
                 || result.get_settlement_position().is_some()
@@ -254,7 +254,11 @@ impl Plan {
         if record.expires_at <= now.max(last_request_expiry) {
             return Ok(());
         }
-        if result.needs_request() && is_unused {
+        // No record applies to a late return, which may have settled before the window.
+        let may_be_late = credit_return.as_ref().is_some_and(|credit_return| {
+            self.deadlines.may_have_expired(now.saturating_sub(credit_return.header.ledger_time))
+        });
+        if result.needs_request() && is_unused && !may_be_late {
             *result = RowResult::from_rejection(record.reason);
         }
         if result.is_protected_by(record.reason) && self.deadlines.outlasts_message(record) {

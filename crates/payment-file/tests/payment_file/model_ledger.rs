@@ -37,6 +37,8 @@ pub struct State {
     /// Larger amounts are rejected.
     pub max_amount: u64,
     pub has_receipts: bool,
+    /// The entries that the key may not read.
+    pub foreign_positions: Vec<EntryPosition>,
     pub is_suspended: bool,
     /// False before rules version 4.
     pub records_rejections: bool,
@@ -211,6 +213,7 @@ impl ModelLedger {
             fault_probability: 0.0,
             max_amount: 5_000,
             has_receipts: true,
+            foreign_positions: Vec::new(),
             is_suspended: false,
             records_rejections: true,
             hides_rejections: false,
@@ -313,13 +316,22 @@ impl Ledger for ModelLedger {
         if state.draw_fault(0.2) {
             return Err(ClientError::Timeout);
         }
-        let is_supplied = |position| state.has_receipts && positions.contains(position);
+        let is_supplied = |position| {
+            state.has_receipts
+                && positions.contains(position)
+                && !state.foreign_positions.contains(position)
+        };
         Ok(state
             .settlements
             .iter()
             .filter(|(position, _)| is_supplied(position))
             .cloned()
             .collect())
+    }
+
+    async fn is_entry_foreign(&self, position: EntryPosition) -> bool {
+        let state = self.0.lock();
+        state.has_receipts && state.foreign_positions.contains(&position)
     }
 
     async fn sign_row(

@@ -340,3 +340,18 @@ async fn an_unknown_row_stops_at_a_later_payment_with_other_leading_zeros() {
     assert_eq!(other_harness.pay_text(&format_file("000555")).await, "settled");
     harness.expect_stop(&format_file("555"), &["000555"]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn leading_zeros_of_an_unreadable_account_stop_a_run_only_if_pruned() {
+    let harness = Harness::new(None);
+    let format_file =
+        |from, reference| format!("from,to,amount,reference\n{from},1-1,7,{reference}\n");
+    assert_eq!(harness.pay_text(&format_file("0-1", "000555")).await, "settled");
+    harness.remove_results();
+    let position = harness.ledger.0.lock().settlements[0].0;
+    harness.ledger.0.lock().foreign_positions.push(position);
+    harness.ledger.0.lock().has_receipts = false;
+    harness.expect_stop(&format_file("0-50", "555"), &["000555"]).await;
+    harness.ledger.0.lock().has_receipts = true;
+    assert_eq!(harness.pay_file().await, "settled");
+}
