@@ -24,3 +24,4 @@ the appends since its last save would hide a loss of the same size.
 and the member is healthy until then. Damage that keeps a file's end is left to the scrub.
 
 **Tests.** `file_check::*` in the storage tests. On four processes, the deletion of an old bucket's files lowered the margin after 1 s, and a replacement of the other archive's disks then lost nothing.
+Without the two threads, 9 of these 11 tests failed, including all five that came with this fix.

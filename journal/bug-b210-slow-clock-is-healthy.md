@@ -16,6 +16,7 @@ The alert `WulanMemberClockSkewed` has the same limit, and a case in `deploy/ale
 
 **Tests.** `clock_that_is_two_seconds_slow_uses_up_the_margin` has the plan with which `cluster_without_faults_is_ready_with_its_whole_margin` used to expect
 the whole margin. That one now has a clock that is 1 s slow.
+With the limit of 5 s put back, the first test failed with a margin of 1.
 
 **Still open.** A member that is 1.1 to 1.5 s slow is healthy. While another is stopped, a terminal that is 0.9 s fast gets `busy` (25 of 25 requests on real processes).
 A limit of 1 s would flag permitted clocks, since a measured offset includes the link's delay and the median's own error. Raising the 2 s would permit more back-dating.

@@ -21,3 +21,4 @@ of its bank. A feed or statement with receipts asks for a second oldest position
 Its directory then looks like that of a member after an early outage, whose feed must not skip rows. `--without-receipts` lists the rows. For remittances, start at the highest `oldest_height` among the peers.
 
 **Tests.** `only_requests_that_a_restore_finds_pruned_raise_the_oldest_position_with_remittances`. `test_oldest_block_of_a_restored_member_follows_its_lost_remittances` usually passes, and stays an expected failure.
+Each of those two failed when no pruned request was recorded. Only the second covers the report from custody to the store.

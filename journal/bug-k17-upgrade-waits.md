@@ -41,3 +41,5 @@ A liar can also still stall members that have to catch up before their logs end 
 
 `logs_without_open_votes_end_the_upgrade_while_a_member_is_silent`, `the_upgrade_waits_for_a_silent_member_if_the_others_have_not_voted_since_a_rejoin`,
 and the unit tests of `agreement.rs`. `the_upgrade_ends_without_an_operator_while_one_member_is_silent` has open votes, and is expected to fail.
+When every log counted as having open votes, the first test failed for both samples. So did the second when a rejoin was ignored.
+When open votes were ignored, 22 of the 55 upgrade tests failed.

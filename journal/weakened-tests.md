@@ -67,3 +67,44 @@ So "none found" does not show that no test fails.
 | `idle-run-probes-for-ever`, `run-ends-before-export`, `new-key-relays-…`, `rejoining-member-…`, `queued-key-change-expires` | Corrections of the simulator itself | none | Not searched |
 
 Five of these plans missed their marks in that build, after changes of timing: `false-delay-…`, `idle-run-…`, `run-ends-…`, `snapshot-skips-…` and `unresponsive-peer-…`.
+
+## Tests changed between 399ce94 and 0341eb46
+
+A model that had written none of these changes read each changed line of an existing test, its harness and the lab's checker. No test was removed or newly ignored.
+Files that only gained tests, cases or assertions, or followed a changed signature, are not listed.
+
+| File | Change | Verdict |
+|---|---|---|
+| `ledger_time_tests.rs` | Five tests moved to rules version 4, and one gained a terminal | Weaker. Restored: they run under both versions, with the original input under version 3, and pass |
+| `custody/state_tests.rs` | Moved to version 4 | Slightly weaker, not restored. Version 4 adds one condition, which a test checks under both |
+| Storage: `harness.rs` | `fill_blocks` syncs | Needed, since a fill counts only once it is durable. But `history.rs` no longer shows that a snapshot alone syncs a fill. Not restored |
+| Simulator: `plan.rs`, `sampling.rs`, `byzantine_leaders.rs`; the learner's `fixture.rs` | Version 4 by default | Sound, but CI runs fewer cases of version 3. [See below](#the-earlier-tests-under-rules-version-3) |
+| 16 stored plans | New seeds, and defaults written out | As strict. The marks are equal, and each earlier form still runs, byte for byte |
+| Simulator: `key_changes.rs` | One case need not reach the forger, and no longer does | As strict. A new case with the same delay forces 64 forged blocks |
+| `coded_custody.rs` | Any of five forgers may satisfy the coverage guard | As strict. The original still runs, and satisfies it |
+| `retired_blocks.rs` | The attack lasts 0.5 s from the first forgery | Stricter, with the same limit on its start |
+| `health.rs` | A healthy clock is 1 s slow instead of 2 s | The old expectation was [B210](bug-b210-slow-clock-is-healthy.md), whose test has the old plan |
+| `requests.rs`, `coded_lanes.rs`, `custody.rs`, `ledger_time.rs`, `rules_versions.rs` | Shared bodies, both versions, and the guard described above | As strict |
+| The simulator's `custody.rs`, `operator.rs`, `outcome.rs`, `disk.rs` | T2, T4, start markers, and the real store's new behaviour | The first two are stricter, the others as strict |
+| The checker's `model.rs`, `references.rs`, `returns.rs`, `authority.rs`; the ledger's `model.rs`, `properties.rs`, `fixture.rs` | Rules of version 4, the limit on returned credits, dated proposals | As strict |
+| The checker's `histories.rs` | A request moves by 15 blocks instead of 25 | As strict: the same violation, but a smaller one |
+| Storage: `archive.rs`, `payloads.rs` | The same volume returns, a damaged file stays in place, the shard is the member's own | Sound. Other tests require the refusal of an empty mount point and of another member's shards |
+| Commands: `history.rs`, `operator.rs`; upgrade: `main.rs`, `cluster.rs`, `checks.rs` | T1, a wait for a metric, vote records, a third sample | As strict or stricter |
+| `independent.rs`, `arms.rs`, `admission.rs`, `addresses.rs`, `random_edits.rs`, `model_ledger.rs` | Shared bodies, T9, further faults | As strict or stricter |
+| `test_payment_file.py` | The timeout test pauses two replicas instead of three; results keep old rows | Sound: one replica may no longer decide that a row is unpaid. A new test pauses three |
+| `test_keys.py`, `test_dashboard.py`, `iso_messages.py`, `outside/test_faults.py` | Any replica's signatures, a wait for the exit, a current date, T5 | Sound |
+| `history/cluster.py` | Reserved ports | No limit, timing or workload changed |
+| `agreement.rs`, `learned.rs`, `full_disk.rs`, `deliveries.rs`, since 43d8c768 | More cases | Stricter. The tests of B249 to B251 each failed without their fix. That of B251 accepts any refusal |
+
+### The earlier tests under rules version 3
+
+The learner's tests and the simulator's scripted tests were run once with version 3 as the default. Of those that existed at 399ce94, two failed:
+5 s after an overload, their p99 latency exceeded 1.25 times its earlier value. Other seeds miss that bound about as often with release 0.3.0, so this shows no regression.
+It does show that the bound holds for the tests' seed and not in general. The checker passed in every run.
+
+| Test and overload | Seeds | Misses at 399ce94 | Version 3 | Version 4 | Worst p99, normally 100 to 110 ms |
+|---|---|---|---|---|---|
+| `overloaded_executors_…`, twofold | 1 to 48 | 5 | 6 | 8 | 457, 422 and 332 ms |
+| `overloaded_interfaces_…`, fivefold | 1 to 12 | 3 | 2 | 0 | 124 ms in each |
+
+The first test's bound on throughput was missed by 5, 3 and 1 of its seeds.
