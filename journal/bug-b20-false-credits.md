@@ -62,7 +62,7 @@ are resolved concurrently.
 
 **Rejected.** Ignoring every row without a `receipts` answer. The home replica could again omit a row by withholding its remittance.
 
-**Cost.** One more kind of query. A replica of 0.3.0 cannot answer it, so its archive does not contradict the home replica's.
+**Cost.** One more kind of query. A replica of 0.3.0 cannot answer it, so its archive did not contradict the home replica's until [B248](bug-b248-listed-row-without-a-receipt.md).
 
 **Tests.** `an_invented_row_of_another_archive_does_not_stop_the_read`. In `the_home_archive_cannot_omit_a_row_that_another_archive_holds`, no replica
 now supplies a remittance, and every case must return both rows. `audit_detects_altered_bytes_with_valid_checksums_and_statements_report_pruning` sends

@@ -1,14 +1,26 @@
-# B248: the home archive can omit a row that another archive lists but does not prove (open)
+# B248: the home archive omitted a row that another archive listed but did not prove
 
-**Found by** a model that restored a removed test case and had not written the client. It was not run on real processes.
+**Found by** a model that restored a removed test case and had not written the client.
 
-**Symptom.** Only the home replica and one other hold some pruned blocks. The home replica omits their two rows. The other lists them, but refuses
-`row_receipt`. The read returns a page without either row, and no error. Before, it returned only a correct prefix.
+**Symptom.** Only the home replica and one other hold some pruned blocks. The home replica omits their rows. The other lists them, but refuses
+`row_receipt`. `feed --all` printed none of the three rows, and exited with 0.
 
-**Cause.** Since the fix for an invented row in [B20](bug-b20-false-credits.md#an-invented-row-stops-the-read), `compare_pages` ignores the page of a replica that does not prove
-a disputed row. A correct replica also gives no proof if it runs 0.3.0, or is busy or unreachable for a query timeout after it has sent its page.
-That fix also changed the test's servers so that the correct archive always sent receipts.
+**Cause.** Since the fix for an invented row in [B20](bug-b20-false-credits.md#an-invented-row-stops-the-read), `compare_pages` took a missing proof for a lie.
+A correct replica also gives none if it runs 0.3.0, or is busy or unreachable after it has sent its page.
 
-**Not fixed.** No fix was tried. If a missing receipt failed the read, one invented row would stop it again. `rebuild-statement` checks an archive's whole blocks.
+**Fix.** The home replica must now refute the row. The client sends `row_receipt` to both, and the first proof decides. For an entry that the key may not read, or an
+index past the block's end, the answer is a `leaf_proof`: the certificate, the leaf hash and its path. Without a proof the page ends before the row, and the next call fails
+with `DisputedRow`. The client remembers the row, since the other archive may be unreachable by then. A page with a row at height 0, which nobody could refute, is invalid.
 
-**Test.** `the_home_archive_cannot_omit_a_row_that_another_archive_lists_without_a_receipt` is expected to fail.
+| Rejected | Why |
+|---|---|
+| Fail at every unproven row | One invented row would stop the read for every key. |
+| A leaf proof of any block for any key | The `summary_digest` of a block without batches hashes only the net positions, so a terminal could guess those of other banks. |
+
+**Cost.** One more kind of answer. A key can get what a receipt discloses, the header and hashes of entries, of any block with a batch, and no longer only of blocks with its own entries.
+
+**Open.** A row that a member invents in a block without batches stops the read with an error, unless the key is an admin key. So does any invented row if the home replica runs 0.3.0.
+
+**Tests.** `the_home_archive_cannot_omit_a_row_that_another_archive_lists_without_a_receipt`, `neither_a_false_leaf_proof_nor_a_retry_skips_a_disputed_row`,
+`a_page_with_a_row_at_height_0_causes_a_failover`, `only_an_admin_key_gets_the_header_of_a_block_without_batches`.
+`an_invented_row_in_a_block_without_batches_does_not_stop_the_read` is expected to fail.

@@ -25,7 +25,7 @@ type QueryResult = Result<QueryAnswer, ClientError>;
 pub(crate) struct ReplicaPoll<'a> {
     client: &'a Client,
     kind: QueryKind,
-    home_replica: ReplicaId,
+    pub(crate) home_replica: ReplicaId,
     /// What each replica gets first.
     first_query: SharedQuery,
     started_at: Instant,

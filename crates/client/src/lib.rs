@@ -82,6 +82,10 @@ pub enum ClientError {
     Timeout,
     #[error("the replica's row at height {}, index {} differs from its receipt", .0.height, .0.index)]
     FalseRow(EntryPosition),
+    #[error(
+        "replica {replica} lists a row at {position} that the home replica omits, and neither proved its answer; retry, or use an admin key"
+    )]
+    DisputedRow { replica: ReplicaId, position: EntryPosition },
     #[error("no replica served the rows of the statement: {0}")]
     InvalidStatement(#[from] wulan_types::StatementError),
     #[error("the replica serves the rows of the statement too slowly")]
@@ -94,7 +98,7 @@ impl ClientError {
     /// Returns whether the same call may succeed once an outage or an overload has ended.
     pub fn is_transient(&self) -> bool {
         match self {
-            Self::Connection { .. } | Self::Timeout => true,
+            Self::Connection { .. } | Self::Timeout | Self::DisputedRow { .. } => true,
             Self::Refused(reason) => reason.is_transient(),
             Self::Remittances(cause) => cause.is_transient(),
             _ => false,

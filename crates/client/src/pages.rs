@@ -1,7 +1,9 @@
 //! Pages of a feed or a statement. A receipt proves its entry, but neither that the entry belongs
 //! to the page nor that no row is missing before `next`.
 
+use futures_util::StreamExt;
 use futures_util::future::try_join_all;
+use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
 use wulan_types::{
     EntryPosition, Height, MAX_PAGE_ROWS, Page, PageScope, QueryAnswer, QueryKind, Refusal,
@@ -20,10 +22,11 @@ pub(crate) fn is_valid_page(
     start: EntryPosition,
     row_limit: u32,
 ) -> bool {
+    let first_position = start.max(EntryPosition { height: 1, index: 0 });
     let is_valid_row = |row: &StatementRow| {
-        row.entry.is_in_scope(scope) && (start..page.next).contains(&row.position)
+        row.entry.is_in_scope(scope) && (first_position..page.next).contains(&row.position)
     };
-    page.next >= start.max(EntryPosition { height: 1, index: 0 })
+    page.next >= first_position
         && page.rows.len() <= row_limit.clamp(1, MAX_PAGE_ROWS) as usize
         && (page.rows.is_empty() || !start.is_oldest())
         && page.rows.iter().all(is_valid_row)
@@ -163,10 +166,19 @@ fn select_oldest_page(
     Some(Page { next, ..Page::default() })
 }
 
+/// Why the home replica's page must end at a position.
+enum PageEnd<'a> {
+    ProvenRow(&'a StatementRow),
+    /// This replica lists a row that is neither proven nor refuted.
+    DisputedRow(ReplicaId),
+    /// Another archive's page ends here.
+    OtherPage,
+}
+
 impl Client {
     /// Reads up to `row_limit` rows. f + 1 replicas agree on them and on `next`. For blocks that
     /// f + 1 have pruned, the home replica's page suffices, but no other single replica's. It gets
-    /// the rows that any other archive proves.
+    /// the rows that any other archive proves, and ends before one that is neither proven nor refuted.
     pub async fn read_page(
         &self,
         scope: PageScope,
@@ -307,41 +319,78 @@ impl Client {
                 _ => {}
             }
         }
+        let home_replica = poll.home_replica;
         drop(poll);
+        for (&replica, rows) in &self.0.state.lock().disputed_rows {
+            if other_pages.iter().any(|(id, _)| *id == replica) {
+                continue;
+            }
+            let rows =
+                rows.iter().filter(|row| row.position >= start && row.entry.is_in_scope(scope));
+            other_pages.push((replica, Page { rows: rows.cloned().collect(), ..home_page }));
+        }
         let page = self.limit_to_absent_blocks(&pruned_replicas, start, home_page).await?;
         let mut page = self.limit_to_pruned_blocks(scope, start, page).await;
-        let comparisons =
-            other_pages.iter().map(|(replica, other)| self.compare_pages(&page, *replica, other));
-        let first_difference = (try_join_all(comparisons).await?.into_iter().flatten())
-            .min_by_key(|&(end, omitted_row)| (end, omitted_row.is_none()));
-        if let Some((end, omitted_row)) = first_difference {
-            truncate_page(&mut page, end);
-            if let Some(row) = omitted_row.filter(|_| page.rows.is_empty()) {
+        let comparisons = (other_pages.iter())
+            .map(|(replica, other)| self.compare_pages((home_replica, &page), (*replica, other)));
+        let first_end = (try_join_all(comparisons).await?.into_iter().flatten())
+            .min_by_key(|(position, end)| (*position, !matches!(end, PageEnd::ProvenRow(_))));
+        let Some((position, end)) = first_end else { return Ok(page) };
+        truncate_page(&mut page, position);
+        match end {
+            PageEnd::ProvenRow(row) if page.rows.is_empty() => {
                 page.rows.push(row.clone());
                 page.next.index += 1;
             }
+            PageEnd::DisputedRow(replica) if position == start => {
+                return Err(ClientError::DisputedRow { replica, position });
+            }
+            _ => {}
         }
         Ok(page)
     }
 
-    /// Returns the position before which `page` has every row of `other`, and the row that it lacks
-    /// there, if any. Returns `None` if `replica` does not prove that row, and so has invented it.
+    /// Returns the position before which `page` has every row of `other`. Returns `None` if the row
+    /// that it lacks there is refuted, since `replica` has then invented it.
     async fn compare_pages<'a>(
         &self,
-        page: &Page,
-        replica: ReplicaId,
-        other: &'a Page,
-    ) -> Result<Option<(EntryPosition, Option<&'a StatementRow>)>, ClientError> {
+        (home_replica, page): (ReplicaId, &Page),
+        (replica, other): (ReplicaId, &'a Page),
+    ) -> Result<Option<(EntryPosition, PageEnd<'a>)>, ClientError> {
         let is_omitted = |row: &&StatementRow| !page.rows.contains(row);
         let Some(row) = get_rows_before(other, page.next).iter().find(is_omitted) else {
-            return Ok(Some((other.next, None)));
+            return Ok(Some((other.next, PageEnd::OtherPage)));
         };
+        let end = match self.check_row(row, [replica, home_replica]).await? {
+            Some(true) => PageEnd::ProvenRow(row),
+            Some(false) => return Ok(None),
+            None => PageEnd::DisputedRow(replica),
+        };
+        self.0.state.lock().disputed_rows.insert(replica, other.rows.clone());
+        Ok(Some((row.position, end)))
+    }
+
+    /// Returns whether the ledger holds `row`, or `None` if none of `replicas` proves either.
+    async fn check_row(
+        &self,
+        row: &StatementRow,
+        replicas: [ReplicaId; 2],
+    ) -> Result<Option<bool>, ClientError> {
         let query = QueryKind::RowReceipt { position: row.position };
-        let is_proven = matches!(
-            self.query_peer(replica, query).await?,
-            Some(QueryAnswer::Receipt(receipt)) if is_receipt_of_row(&receipt, row)
-        );
-        Ok(is_proven.then_some((row.position, Some(row))))
+        let mut answers =
+            FuturesUnordered::from_iter(replicas.map(|id| self.query_peer(id, query.clone())));
+        while let Some(answer) = answers.next().await {
+            match answer? {
+                Some(QueryAnswer::Receipt(receipt)) => {
+                    return Ok(Some(is_receipt_of_row(&receipt, row)));
+                }
+                Some(QueryAnswer::LeafProof(proof)) if !proof.has_entry(&row.entry) => {
+                    return Ok(Some(false));
+                }
+                _ => {}
+            }
+        }
+        Ok(None)
     }
 
     /// Ends the home replica's `page` before the first block that one of `replicas` stores. They

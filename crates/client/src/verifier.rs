@@ -128,6 +128,11 @@ impl Verifier {
             (QueryKind::RowReceipt { position }, QueryAnswer::Receipt(receipt)) => {
                 receipt.get_position() == *position && self.verify_receipt(receipt)
             }
+            (QueryKind::RowReceipt { position }, QueryAnswer::LeafProof(proof)) => {
+                proof.certificate.header.height == position.height
+                    && proof.verify_leaf(position.index)
+                    && self.verify_certificate(&self.get_committee(), &proof.certificate)
+            }
             (QueryKind::NextStoredBlock { height }, QueryAnswer::Page(page)) => {
                 page.rows.is_empty() && page.next.index == 0 && page.next.height > *height
             }

@@ -122,6 +122,15 @@ async fn a_page_with_a_wrong_outcome_scope_or_order_causes_a_failover() {
     }
 }
 
+/// No replica could refute such a row.
+#[tokio::test]
+async fn a_page_with_a_row_at_height_0_causes_a_failover() {
+    let client = start_feed_servers(0, |page, _| page.rows.insert(0, create_row(0))).await;
+    let start = create_position(0);
+    let answer = client.send_query(PageScope::Bank(0).create_query(start, 100)).await;
+    assert_eq!(answer.unwrap(), QueryAnswer::Page(create_page(start)));
+}
+
 #[tokio::test]
 async fn one_replica_cannot_omit_invent_skip_or_stall_rows() {
     let alterations: [AlterPage; 6] = [
@@ -409,9 +418,11 @@ async fn read_from_two_archives(
             Ok(QueryAnswer::Page(page))
         }
         (id, QueryKind::RowReceipt { position }) if provers.contains(&id) => {
-            let row = [3, 5].contains(&position.height).then_some(position.height);
-            let row = create_provable_row(&keyring.committee, row.ok_or(Refusal::NotAuthorized)?);
-            Ok(QueryAnswer::Receipt(certify_row(keyring, row).into()))
+            let row = create_provable_row(&keyring.committee, position.height);
+            Ok(match position.height {
+                3 | 5 => QueryAnswer::Receipt(certify_row(keyring, row).into()),
+                _ => QueryAnswer::LeafProof(create_leaf_proof(keyring, row).into()),
+            })
         }
         _ => Err(Refusal::TooOld),
     })
@@ -432,6 +443,11 @@ fn create_provable_row(committee: &Committee, height: Height) -> StatementRow {
     row
 }
 
+fn create_leaf_proof(keyring: &Keyring, row: StatementRow) -> LeafProof {
+    let certificate = certify_row(keyring, row).certificate;
+    LeafProof { leaf: Some(certificate.header.entries_root), path: Vec::new(), certificate }
+}
+
 const ARCHIVE_ALTERATIONS: [AlterPage; 4] = [
     |page, _| page.rows.clear(),
     |page, _| page.rows.retain(|row| row.position.height != 3),
@@ -448,12 +464,49 @@ async fn the_home_archive_cannot_omit_a_row_that_another_archive_holds() {
     }
 }
 
-/// Known issue: `journal/bug-b248-listed-row-without-a-receipt.md`.
 #[tokio::test]
-#[should_panic(expected = "the page is not a prefix of the correct rows")]
 async fn the_home_archive_cannot_omit_a_row_that_another_archive_lists_without_a_receipt() {
     for alter_page in ARCHIVE_ALTERATIONS {
         read_from_two_archives(0, alter_page, &[]).await;
+    }
+}
+
+/// Replica 3 lists the row once, and refuses every other query.
+#[tokio::test]
+async fn neither_a_false_leaf_proof_nor_a_retry_skips_a_disputed_row() {
+    let alterations: [fn(&Keyring, &mut LeafProof); 5] = [
+        |_, _| {},
+        |_, proof| proof.leaf = None,
+        |_, proof| proof.leaf = Some(Digest::default()),
+        |_, proof| (proof.leaf, proof.certificate.header.entry_count) = (None, 0),
+        |keyring, proof| *proof = create_leaf_proof(keyring, create_row(4)),
+    ];
+    for (index, alter_proof) in alterations.into_iter().enumerate() {
+        let answered_ids =
+            std::sync::Arc::new(std::sync::Mutex::new(std::collections::BTreeSet::new()));
+        let keys = start_refusing_servers(move |keyring, kind| {
+            let is_first_answer = || answered_ids.lock().unwrap().insert(keyring.own_id);
+            let page = Page { next: create_position(4), ..Page::default() };
+            match (keyring.own_id, kind) {
+                (0, QueryKind::Feed { .. }) => Ok(QueryAnswer::Page(page)),
+                (0, QueryKind::RowReceipt { .. }) if is_first_answer() => {
+                    let mut proof = create_leaf_proof(keyring, create_row(3));
+                    alter_proof(keyring, &mut proof);
+                    Ok(QueryAnswer::LeafProof(proof.into()))
+                }
+                (3, QueryKind::Feed { .. }) if is_first_answer() => {
+                    Ok(QueryAnswer::Page(Page { rows: vec![create_row(3)], ..page }))
+                }
+                _ => Err(Refusal::TooOld),
+            }
+        })
+        .await;
+        let client = create_client(&keys, TIMEOUT);
+        for _ in 0..2 {
+            let result = client.read_page(PageScope::Bank(0), create_position(3), 1).await;
+            let is_disputed = matches!(result, Err(ClientError::DisputedRow { replica: 3, .. }));
+            assert!(is_disputed, "{index}: {result:?}");
+        }
     }
 }
 
@@ -463,6 +516,14 @@ async fn an_invented_row_of_another_archive_does_not_stop_the_read() {
     for provers in [&[0][..], &[0, 3]] {
         assert_eq!(read_from_two_archives(3, invent_row, provers).await.len(), 2);
     }
+}
+
+/// Known issue: `journal/bug-b248-listed-row-without-a-receipt.md`. The correct home replica withholds
+/// the leaf proof of a block without batches.
+#[tokio::test]
+#[should_panic(expected = "DisputedRow")]
+async fn an_invented_row_in_a_block_without_batches_does_not_stop_the_read() {
+    read_from_two_archives(3, |page, start| page.rows = vec![create_row(start.height)], &[]).await;
 }
 
 /// Known issue: `journal/bug-b20-false-credits.md`.

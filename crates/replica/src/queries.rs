@@ -81,6 +81,21 @@ pub(crate) fn create_receipt_answer(block: &CertifiedBlock, index: u32) -> Optio
     block.create_receipt(index).map(Box::new).map(QueryAnswer::Receipt)
 }
 
+/// Returns the receipt of entry `index` if `access` may read it, and otherwise its leaf proof.
+fn create_row_answer(
+    certified: &CertifiedBlock,
+    index: u32,
+    access: Access,
+) -> Option<QueryAnswer> {
+    let block = &certified.block;
+    if block.entries.get(index as usize).is_some_and(|entry| access.can_read_entry(entry)) {
+        return create_receipt_answer(certified, index);
+    }
+    // Without a batch's digest, the header's `summary_digest` confirms a guess of all net positions.
+    (access.is_admin || !block.batches.is_empty())
+        .then(|| QueryAnswer::LeafProof(certified.create_leaf_proof(index).into()))
+}
+
 #[derive(Clone, Copy)]
 pub(crate) struct PositionsRead {
     pub height: Height,
@@ -217,13 +232,13 @@ impl Read {
             }
             ReadKind::RowReceipt { access, position } => {
                 store.read_block(position.height).map(|(block, certificate)| {
-                    // An absent index gets the same refusal, which hides the number of entries.
                     let refusal = ServerMessage::Refusal { digest, reason: Refusal::NotAuthorized };
-                    (block.entries.get(position.index as usize))
-                        .filter(|entry| access.can_read_entry(entry))
-                        .map(|_| CertifiedBlock::new(block.clone(), certificate))
-                        .and_then(|block| create_receipt_answer(&block, position.index))
-                        .map_or(refusal, create_answer)
+                    create_row_answer(
+                        &CertifiedBlock::new(block, certificate),
+                        position.index,
+                        access,
+                    )
+                    .map_or(refusal, create_answer)
                 })
             }
             ReadKind::NextStoredBlock(height) => Some(match find_next_stored(store, height) {
@@ -247,5 +262,38 @@ impl Read {
         };
         let message = reply.unwrap_or(ServerMessage::Refusal { digest, reason: Refusal::TooOld });
         Ok(message)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wulan_types::{BatchId, BlockCertificate, testing::create_header};
+
+    use super::*;
+
+    #[test]
+    fn only_an_admin_key_gets_the_header_of_a_block_without_batches() {
+        for (batch_count, is_admin, is_answered) in
+            [(0, false, false), (0, true, true), (1, false, true)]
+        {
+            let header = create_header(1, &[]);
+            let certificate =
+                BlockCertificate { header: header.clone(), signatures: Default::default() };
+            let block = Block {
+                header,
+                entries: Vec::new(),
+                cut: Default::default(),
+                batches: vec![
+                    BatchId { lane: 0, position: 1, digest: Digest::default() };
+                    batch_count
+                ],
+                net_positions: Default::default(),
+                decision: Default::default(),
+            };
+            let access = Access { bank: 0, is_admin, permissions: Default::default() };
+            let answer =
+                create_row_answer(&CertifiedBlock::new(block.into(), certificate), 0, access);
+            assert_eq!(answer.is_some(), is_answered);
+        }
     }
 }

@@ -72,6 +72,19 @@ impl MerkleTree {
 /// the length of `path` do not fit together.
 pub fn compute_merkle_root(
     entry: &Entry,
+    index: u32,
+    entry_count: u32,
+    path: &[Digest],
+) -> Option<Digest> {
+    compute_root_from_leaf(hash_leaf(entry), index, entry_count, path)
+}
+
+pub(crate) fn hash_leaf(entry: &Entry) -> Digest {
+    hash_value(LEAF_DOMAIN, entry)
+}
+
+pub(crate) fn compute_root_from_leaf(
+    leaf: Digest,
     mut index: u32,
     entry_count: u32,
     path: &[Digest],
@@ -80,7 +93,7 @@ pub fn compute_merkle_root(
         return None;
     }
     let mut siblings = path.iter();
-    let mut node = hash_value(LEAF_DOMAIN, entry);
+    let mut node = leaf;
     let mut width = entry_count;
     while width > 1 {
         if index % 2 == 1 {

@@ -75,7 +75,7 @@ pub enum QueryKind {
     /// The ledger's currency. Any key may ask.
     Currency,
     /// The receipt of one of the bank's debits and credits, without its remittance. So any replica
-    /// that lists a row can prove it.
+    /// that lists a row can prove it. Any other position gets a `LeafProof`, which refutes a false row.
     RowReceipt { position: EntryPosition },
     /// Like `ReferenceStatuses`, with the recorded rejection of each transfer's reference.
     TransactionStatuses { transfers: Vec<ReferencedTransfer> },
@@ -204,4 +204,5 @@ pub enum QueryAnswer {
         window_us: Micros,
         statuses: Vec<crate::TransactionStatus>,
     },
+    LeafProof(Box<crate::LeafProof>),
 }

@@ -7,7 +7,7 @@ use std::process::Command;
 
 use serde_json::Value;
 use wulan_client::ClientError;
-use wulan_types::{EntryPosition, QueryAnswer, QueryKind, Receipt, Refusal, ReplicaId};
+use wulan_types::{EntryPosition, QueryAnswer, QueryKind, Receipt, ReplicaId};
 
 use crate::harness::{
     Testnet, create_command, expect_error, run_wulan, submit_proposal, wait_until,
@@ -127,7 +127,8 @@ fn audit_detects_altered_bytes_with_valid_checksums_and_statements_report_prunin
     wait_until("two snapshots exist", || run_wulan(path, "audit", 0)["snapshot_count"] == 2);
     for (bank, index) in [(2, position.index), (0, u32::MAX)] {
         let result = read_row_receipt(path, bank, EntryPosition { index, ..position });
-        assert!(matches!(result, Err(ClientError::Refused(Refusal::NotAuthorized))), "{result:?}");
+        let Ok(QueryAnswer::LeafProof(proof)) = result else { panic!("{result:?}") };
+        assert_eq!(proof.has_entry(&receipt.proof.entry), index == position.index);
     }
     testnet.stop_cluster();
     assert_audit_detects(path, "log", find_remittance, "does not match payload_digest");

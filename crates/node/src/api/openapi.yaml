@@ -162,6 +162,7 @@ components:
         - $ref: "#/components/schemas/TransactionStatuses"
         - $ref: "#/components/schemas/NetPositions"
         - $ref: "#/components/schemas/InvalidRemittance"
+        - $ref: "#/components/schemas/LeafProof"
         - $ref: "#/components/schemas/ClosedDay"
         - $ref: "#/components/schemas/StatementSummary"
         - $ref: "#/components/schemas/StatementProgress"
@@ -301,6 +302,19 @@ components:
             other bank's element is null.
           type: array
           items: {type: [string, "null"], pattern: "^-?[0-9]+$"}
+    LeafProof:
+      type: object
+      required: [status, proof]
+      properties:
+        status: {const: leaf_proof}
+        proof:
+          description: The hash of an entry that the key may not read, or null if the block has no such index.
+          type: object
+          required: [leaf, path, certificate]
+          properties:
+            leaf: {oneOf: [{$ref: "#/components/schemas/Digest"}, {type: "null"}]}
+            path: {type: array, items: {$ref: "#/components/schemas/Digest"}}
+            certificate: {$ref: "#/components/schemas/Certificate"}
     InvalidRemittance:
       type: object
       required: [status, receipt, proof]
@@ -483,16 +497,17 @@ components:
             entry: {$ref: "#/components/schemas/Entry"}
             index: {$ref: "#/components/schemas/Integer"}
             path: {type: array, items: {$ref: "#/components/schemas/Digest"}}
-        certificate:
-          type: object
-          required: [header, signatures]
-          properties:
-            header: {$ref: "#/components/schemas/Header"}
-            signatures:
-              description: Pairs of a replica's index and its signature.
-              type: array
-              items:
-                type: array
-                minItems: 2
-                maxItems: 2
-                prefixItems: [{type: integer}, {$ref: "#/components/schemas/Signature"}]
+        certificate: {$ref: "#/components/schemas/Certificate"}
+    Certificate:
+      type: object
+      required: [header, signatures]
+      properties:
+        header: {$ref: "#/components/schemas/Header"}
+        signatures:
+          description: Pairs of a replica's index and its signature.
+          type: array
+          items:
+            type: array
+            minItems: 2
+            maxItems: 2
+            prefixItems: [{type: integer}, {$ref: "#/components/schemas/Signature"}]

@@ -62,6 +62,9 @@ pub(super) enum ApiResult {
         receipt: Box<Receipt>,
         proof: wulan_types::InconsistencyProof,
     },
+    LeafProof {
+        proof: Box<wulan_types::LeafProof>,
+    },
     ClosedDay {
         closed_day: Box<ClosedDay>,
     },
@@ -132,6 +135,7 @@ impl ApiResult {
             QueryAnswer::InvalidRemittance(invalid) => {
                 Self::InvalidRemittance { proof: invalid.proof, receipt: Box::new(invalid.receipt) }
             }
+            QueryAnswer::LeafProof(proof) => Self::LeafProof { proof },
             QueryAnswer::ClosedDay(closed_day) => Self::ClosedDay { closed_day },
             QueryAnswer::StatementSummary(summary) => Self::StatementSummary { summary },
             QueryAnswer::StatementProgress(progress) => {
