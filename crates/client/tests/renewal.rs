@@ -35,12 +35,15 @@ fn a_request_is_renewed_only_if_a_later_creation_time_keeps_its_meaning() {
     assert!(!is_renewed(create_transfer("RENT".parse().ok()), DEFAULT_REFERENCE_WINDOW));
     let action = BankAction::SetFrozen { account: from, is_frozen: false };
     assert!(!is_renewed(Operation::Bank(action.into()), 10 * SECOND));
+    let action = BankAction::OpenAccount { account: from };
+    assert!(is_renewed(Operation::Bank(action.into()), 10 * SECOND));
 }
 
 /// An open bug: see `journal/bug-b144-renewal-reorders-changes.md`.
 #[test]
 #[should_panic(expected = "the waiting request expires")]
 fn a_waiting_administrative_request_is_renewed() {
-    let action = BankAction::OpenAccount { account: AccountId { bank: 0, number: 7 } };
+    let action =
+        BankAction::SetFrozen { account: AccountId { bank: 0, number: 7 }, is_frozen: true };
     assert!(is_renewed(Operation::Bank(action.into()), 10 * SECOND), "the waiting request expires");
 }
