@@ -141,9 +141,11 @@ impl Terminal {
         with_receipts: bool,
     ) -> PyResult<RawPage> {
         let start = EntryPosition { height, index };
-        let page = self.run_read(python, self.client.read_page(scope, start, row_limit))?;
-        let proven_rows = if with_receipts { &page.rows[..] } else { &[] };
-        let receipts = self.run_read(python, self.client.prove_rows(proven_rows))?;
+        let mut page = self.run_read(python, self.client.read_page(scope, start, row_limit))?;
+        let receipts = match with_receipts {
+            true => self.run_read(python, self.client.prove_page(&mut page))?,
+            false => Vec::new(),
+        };
         let mut receipts = receipts.into_iter();
         let rows = page.rows.iter().map(|row| {
             let (posting, receipt) = (Posting::from_row(row), receipts.next());

@@ -190,7 +190,7 @@ async fn print_pages(
     let (mut oldest_position, mut has_oldest_risen) = (None, false);
     let mut outage = OutageTracker { is_following: arguments.follow, is_ongoing: false, printer };
     loop {
-        let page = match terminal.client.read_page(scope, start, row_limit).await {
+        let mut page = match terminal.client.read_page(scope, start, row_limit).await {
             Ok(page) => page,
             // The replica has pruned further since it named its oldest block.
             Err(ClientError::Refused(Refusal::TooOld))
@@ -221,9 +221,11 @@ async fn print_pages(
                 .print_note(&format!("Starting at block {}, the oldest retained.", start.height));
             continue;
         }
-        let is_last = !arguments.follow && (page.is_complete || !arguments.all);
-        let proven_rows = if arguments.without_receipts { &[][..] } else { &page.rows };
-        let receipts = match terminal.client.prove_rows(proven_rows).await {
+        let receipts = match arguments.without_receipts {
+            true => Ok(Vec::new()),
+            false => terminal.client.prove_page(&mut page).await,
+        };
+        let receipts = match receipts {
             Ok(receipts) => receipts,
             Err(error) if outage.wait_before_retry(&error).await => continue,
             Err(error) => {
@@ -237,6 +239,7 @@ async fn print_pages(
             }
         };
         outage.record_success();
+        let is_last = !arguments.follow && (page.is_complete || !arguments.all);
         let is_output_open =
             (page.rows.is_empty() && !is_last) || print_page(&page, &receipts, printer);
         if is_last || !is_output_open {

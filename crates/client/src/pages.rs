@@ -6,8 +6,8 @@ use futures_util::future::try_join_all;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
 use wulan_types::{
-    EntryPosition, Height, MAX_PAGE_ROWS, Page, PageScope, QueryAnswer, QueryKind, Refusal,
-    ReplicaId, StatementRow, Threshold,
+    EntryPosition, Height, MAX_PAGE_ROWS, Page, PageScope, QueryAnswer, QueryKind, Receipt,
+    Refusal, ReplicaId, StatementRow, Threshold,
 };
 
 use crate::agreement::ReplicaPoll;
@@ -197,6 +197,25 @@ impl Client {
         row_limit: u32,
     ) -> Result<Page, ClientError> {
         self.fill_page(scope, start, row_limit, AcceptedArchive::Any).await
+    }
+
+    /// Like [`Self::prove_rows`], but ends `page` before a later row whose remittance no replica has.
+    /// The call for the next page reports that error.
+    pub async fn prove_page(&self, page: &mut Page) -> Result<Vec<Receipt>, ClientError> {
+        let mut fetched = self.fetch_receipts(page.rows.iter().map(|row| row.position)).await;
+        let mut receipts = Vec::new();
+        while let Some(row) = page.rows.get(receipts.len()) {
+            let position = row.position;
+            match (fetched.receipts.remove(&position), &fetched.error) {
+                (Some(receipt), _) if is_receipt_of_row(&receipt, row) => receipts.push(receipt),
+                (None, Some(ClientError::Refused(Refusal::TooOld))) if !receipts.is_empty() => {
+                    truncate_page(page, position);
+                    page.is_complete = false;
+                }
+                _ => return Err(fetched.error.unwrap_or(ClientError::FalseRow(position))),
+            }
+        }
+        Ok(receipts)
     }
 
     /// A replica ends a page after a few milliseconds, so this continues until the page is full or

@@ -6,7 +6,7 @@ mod servers;
 
 use std::time::Duration;
 
-use servers::{certify_row, create_client, start_refusing_servers};
+use servers::{certify_row, create_client, create_provable_row, start_refusing_servers};
 use wulan_client::{ClientError, Settlement};
 use wulan_types::*;
 
@@ -433,14 +433,6 @@ async fn read_from_two_archives(
     let expected = Vec::from_iter(expected.into_iter().filter(|row| row.position < page.next));
     assert_eq!(page.rows, expected, "the page is not a prefix of the correct rows");
     page.rows
-}
-
-fn create_provable_row(committee: &Committee, height: Height) -> StatementRow {
-    let (mut row, signer) = (create_row(height), Ed25519.create_signer(&[1; 32]));
-    let operation = row.entry.operation.clone();
-    let request = Request::sign(&*signer, &committee.cluster_id, height, operation, b"").unwrap();
-    (row.entry.id, row.entry.request_digest) = (request.id, request.digest);
-    row
 }
 
 fn create_leaf_proof(keyring: &Keyring, row: StatementRow) -> LeafProof {

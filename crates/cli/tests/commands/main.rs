@@ -5,6 +5,7 @@
 mod business_day;
 mod custody;
 mod deployment;
+mod feeds;
 mod harness;
 mod history;
 mod idle;

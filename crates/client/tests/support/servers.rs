@@ -103,3 +103,13 @@ pub fn certify_row(keyring: &Keyring, row: StatementRow) -> Receipt {
     let certificate = BlockCertificate { header, signatures: [2, 3].map(sign_header).into() };
     Receipt::new(EntryProof { entry, index: 0, path: Vec::new() }, certificate)
 }
+
+/// Returns a debit of bank 0 whose request has an empty remittance.
+pub fn create_provable_row(committee: &Committee, height: Height) -> StatementRow {
+    let [from, to] = [0, 1].map(|bank| AccountId { bank, number: 0 });
+    let (signer, operation) =
+        (Ed25519.create_signer(&[1; 32]), Operation::Transfer { from, to, amount: 900 });
+    let request = Request::sign(&*signer, &committee.cluster_id, height, operation, b"").unwrap();
+    let entry = Entry::new(&request, Outcome::Settled);
+    StatementRow { position: EntryPosition { height, index: 0 }, ledger_time: height, entry }
+}
