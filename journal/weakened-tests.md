@@ -76,8 +76,8 @@ Files that only gained tests, cases or assertions, or followed a changed signatu
 | File | Change | Verdict |
 |---|---|---|
 | `ledger_time_tests.rs` | Five tests moved to rules version 4, and one gained a terminal | Weaker. Restored: they run under both versions, with the original input under version 3, and pass |
-| `custody/state_tests.rs` | Moved to version 4 | Slightly weaker, not restored. Version 4 adds one condition, which a test checks under both |
-| Storage: `harness.rs` | `fill_blocks` syncs | Needed, since a fill counts only once it is durable. But `history.rs` no longer shows that a snapshot alone syncs a fill. Not restored |
+| `custody/state_tests.rs` | Moved to version 4 | Weaker. Restored: they pass under both versions |
+| Storage: `harness.rs` | `fill_blocks` syncs | Needed, since a fill counts only once it is durable. But `history.rs` no longer showed that a snapshot alone syncs a fill. Restored, and it passes |
 | Simulator: `plan.rs`, `sampling.rs`, `byzantine_leaders.rs`; the learner's `fixture.rs` | Version 4 by default | Sound, but CI runs fewer cases of version 3. [See below](#the-earlier-tests-under-rules-version-3) |
 | 16 stored plans | New seeds, and defaults written out | As strict. The marks are equal, and each earlier form still runs, byte for byte |
 | Simulator: `key_changes.rs` | One case need not reach the forger, and no longer does | As strict. A new case with the same delay forces 64 forged blocks |

@@ -99,10 +99,14 @@ impl Harness {
     }
 
     pub fn fill_blocks(&self, chain: &Chain, heights: impl Iterator<Item = Height>) {
+        self.fill_blocks_without_sync(chain, heights);
+        self.store.sync_history().unwrap();
+    }
+
+    pub fn fill_blocks_without_sync(&self, chain: &Chain, heights: impl Iterator<Item = Height>) {
         for block in heights.map(|height| chain.create_block(height)) {
             self.store.fill_history(block.block, block.certificate, block.batches).unwrap();
         }
-        self.store.sync_history().unwrap();
     }
 
     #[track_caller]

@@ -17,7 +17,7 @@ fn a_fetched_snapshot_leaves_a_gap_that_survives_restarts_until_it_is_filled() {
     harness.commit_snapshot(600);
     harness.append_blocks(&chain, 601..=610);
     assert_eq!(harness.store.find_missing_heights(u64::MAX), Some(16..=600));
-    harness.fill_blocks(&chain, (300..=600).rev());
+    harness.fill_blocks_without_sync(&chain, (300..=600).rev());
     harness.commit_snapshot(610);
     drop(harness);
 
