@@ -4,8 +4,6 @@ import json
 import shutil
 import signal
 
-import pytest
-
 from .cluster import Cluster
 from .test_copies import ARCHIVE
 from .test_retention import RETENTION_BYTES, wait_for_snapshot
@@ -110,7 +108,6 @@ def test_audit_reports_the_lost_copies_of_a_substitute(tmp_path):
     assert audit.returncode == 5
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="B152: only the peers' claims show this duty")
 def test_audit_reports_pending_copies(tmp_path):
     with Cluster(tmp_path, 4, "fixed:pbft:coded") as cluster:
         cluster.write_config(0, fill_bytes_per_s=1_000)
@@ -120,6 +117,10 @@ def test_audit_reports_pending_copies(tmp_path):
         cluster.pay_transfers(2, 3, 20, 50_000)
         cluster.pay_until(
             "member 0 copies", lambda: cluster.get_status(0)["payload_backlog_blocks"] > 20
+        )
+        cluster.pay_until(
+            "a snapshot has saved the queued heights",
+            lambda: json.loads(cluster.run_command(0, "audit").stdout)["missing_copy_count"],
         )
         cluster.stop_replicas([0], signal.SIGTERM)
         audit = cluster.run_command(0, "audit")

@@ -51,9 +51,15 @@ def test_margin_waits_for_the_copies_of_what_was_pruned_early(tmp_path):
         for _ in range(50):
             assert not cluster.has_full_margin(0)
             time.sleep(0.1)
+        audit = cluster.run_command(0, "audit")
+        assert audit.returncode == 5
+        assert "that other members prune" in json.loads(audit.stdout)["message"]
         for member in (0, 1):
             restart_member(cluster, member, **ARCHIVE)
         cluster.wait_for_full_margin()
+        cluster.wait_until(
+            "the audit passes", lambda: cluster.run_command(0, "audit").returncode == 0
+        )
 
 
 @pytest.mark.parametrize("restarts_member_1", [False, True])

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -32,6 +32,15 @@ use crate::records::{StoredCertificate, read_certificate};
 use crate::segment_chain::SegmentChain;
 use crate::segment_scan::SegmentScan;
 use crate::shares::Owner;
+
+/// How far other members rely on the full copy of a batch.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum CopyDuty {
+    /// They still keep their shares.
+    Queued,
+    /// It was made once, or too many of them have pruned their shares.
+    Due,
+}
 
 /// One stored copy of a block. Its batches have been read, and match the ids that it lists. The
 /// caller verifies the block against its header, and the certificate's signatures.
@@ -187,14 +196,17 @@ impl HistoryReader {
         self.manifest.owner
     }
 
-    /// Returns the heights of which the owner has stored all requests of the partial batches, and
-    /// of the coded ones, because other members prune their shares.
-    pub fn get_copied_heights(&self) -> [RangeInclusive<Height>; 2] {
-        let Manifest { first_copied_height, lost_copy_heights, max_copied_heights, .. } =
-            self.manifest;
-        [0, 1].map(|mode| {
-            first_copied_height.max(lost_copy_heights[mode] + 1)..=max_copied_heights[mode]
-        })
+    /// Returns whether the owner is to store all requests of `batch` at `height`, because other
+    /// members prune their shares.
+    pub fn find_copy_duty(&self, height: Height, batch: &Batch) -> Option<CopyDuty> {
+        let (manifest, mode) = (&self.manifest, usize::from(batch.is_coded()));
+        if height < manifest.get_first_expected_copy(mode) {
+            None
+        } else if height <= manifest.max_copied_heights[mode].max(manifest.due_copy_heights[mode]) {
+            Some(CopyDuty::Due)
+        } else {
+            (height <= manifest.queued_copy_heights[mode]).then_some(CopyDuty::Queued)
+        }
     }
 
     /// Returns the latest height that the data directory should hold.

@@ -56,7 +56,7 @@ mod usage_measurement;
 pub use block_reader::BlockReader;
 pub use config::StorageConfig;
 pub use error::StorageError;
-pub use history_reader::{HistoryReader, StoredBlock};
+pub use history_reader::{CopyDuty, HistoryReader, StoredBlock};
 pub use log::Log;
 pub use recovery::{Recovery, ReplaySummary};
 pub use reference_search::ReferenceSearch;

@@ -91,6 +91,9 @@ pub(crate) struct Manifest {
     pub restored_height: Height,
     /// The highest block up to that snapshot with a request of the own bank that no peer had.
     pub pruned_request_height: Height,
+    /// See [`wulan_types::Store::set_pending_copies`]. A due height is 0 once its copies are made.
+    pub queued_copy_heights: [Height; 2],
+    pub due_copy_heights: [Height; 2],
 }
 
 fn get_manifest_path(root: &Path) -> PathBuf {
@@ -164,6 +167,11 @@ impl Manifest {
         [copy_length, 0].into_iter().try_for_each(|offset| {
             file.write_all_at(&copy, offset).and_then(|()| file.sync_data()).with_path(&path)
         })
+    }
+
+    /// Returns the lowest height at which an audit expects the copies of `mode`.
+    pub fn get_first_expected_copy(&self, mode: usize) -> Height {
+        self.first_copied_height.max(self.lost_copy_heights[mode] + 1)
     }
 
     /// Returns the first segment that recovery needs. Pruning stops before it.
@@ -253,6 +261,23 @@ impl ManifestFile {
         let known = manifest.unchecked_heights.take().unwrap_or(first..=last);
         manifest.unchecked_heights = Some(first.min(*known.start())..=last.max(*known.end()));
         manifest.save_file(&self.root)
+    }
+
+    /// Saves a change of the due copies at once, since an idle replica takes no snapshot.
+    pub fn set_pending_copies(
+        &self,
+        queued_heights: [Height; 2],
+        due_heights: [Height; 2],
+    ) -> io::Result<()> {
+        let mut manifest = self.manifest.lock();
+        let due_heights = [0, 1].map(|mode| {
+            let first_pending =
+                manifest.get_first_expected_copy(mode).max(manifest.max_copied_heights[mode] + 1);
+            if due_heights[mode] >= first_pending { due_heights[mode] } else { 0 }
+        });
+        manifest.queued_copy_heights = queued_heights;
+        let previous_heights = std::mem::replace(&mut manifest.due_copy_heights, due_heights);
+        if previous_heights == due_heights { Ok(()) } else { manifest.save_file(&self.root) }
     }
 
     /// Like [`Self::set_height`] for each of `heights`, with at most one write.

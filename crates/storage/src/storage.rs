@@ -415,6 +415,14 @@ impl Store for Storage {
         });
     }
 
+    fn set_pending_copies(
+        &self,
+        queued_heights: [Height; 2],
+        due_heights: [Height; 2],
+    ) -> io::Result<()> {
+        self.manifest.set_pending_copies(queued_heights, due_heights)
+    }
+
     fn record_pruned_request(&self, height: Height) {
         self.manifest.stage_change(|manifest| {
             // A feed must stop at a request that this replica once had, as it may have in an archive.

@@ -228,6 +228,16 @@ pub trait Store: Send + Sync {
     /// that no peer has. `lost_heights` holds the highest such height of each kind since the last call.
     fn set_copy_bounds(&self, _first_height: Height, _lost_heights: [Height; 2]) {}
 
+    /// Follows [`Self::set_complete_heights`], and tells an audit up to which heights copies are queued.
+    /// Up to `due_heights`, too many members have pruned their shares already.
+    fn set_pending_copies(
+        &self,
+        _queued_heights: [Height; 2],
+        _due_heights: [Height; 2],
+    ) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Notes that no peer has a request of the own bank at `height`. During a restore, that raises
     /// [`EntryPosition::OLDEST_WITH_REMITTANCES`]. It is saved with the complete heights.
     fn record_pruned_request(&self, _height: Height) {}

@@ -239,13 +239,7 @@ impl Audit {
         self.decisions.check_block(committee, &stored.block, |genesis| {
             read_learner(genesis, committee, reader, height)
         })?;
-        totals.payloads.check_block(
-            committee,
-            reader.get_owner(),
-            reader.get_copied_heights(),
-            &self.substitute_copies,
-            stored,
-        )?;
+        totals.payloads.check_block(committee, reader, &self.substitute_copies, stored)?;
         self.last_digest = digest;
         totals.block_count += 1;
         totals.entry_count += u64::from(header.entry_count);
@@ -307,10 +301,10 @@ pub fn run_audit(arguments: AuditArguments, printer: Printer) -> Result<Exit> {
             Exit::Unknown,
             format!("{} requests of this replica's bank are lost or not yet stored", totals.payloads.overdue_own_request_count),
         ),
-        (Ok(()), None) if totals.payloads.missing_copy_count > 0 => (
+        (Ok(()), None) if totals.payloads.due_copy_count > 0 => (
             "incomplete",
             Exit::Unknown,
-            format!("this replica's copies of {} requests that other members prune are lost", totals.payloads.missing_copy_count),
+            format!("this replica's copies of {} requests that other members prune are lost or not yet stored", totals.payloads.due_copy_count),
         ),
         (Ok(()), None) if let Some(height) = totals.first_uncopied_height => (
             "passed",

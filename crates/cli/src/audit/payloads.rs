@@ -2,17 +2,15 @@
 //! because the replica has only their compact form or one shard.
 
 use std::collections::HashSet;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use rayon::prelude::*;
 use serde::Serialize;
 use wulan_replica::SubstituteCopies;
-use wulan_storage::StoredBlock;
+use wulan_storage::{CopyDuty, HistoryReader, StoredBlock};
 use wulan_types::{
-    Batch, Committee, CompactRequest, Height, Micros, ReplicaId, Request, RequestId, SECOND,
-    Signature, SignatureCheck,
+    Batch, Committee, CompactRequest, Micros, Request, RequestId, SECOND, Signature, SignatureCheck,
 };
 
 const SIGNATURES_PER_THREAD: usize = 128;
@@ -52,8 +50,11 @@ pub struct PayloadTotals {
     sharded_request_count: u64,
     /// The batches of which this replica lacks its share, or its acknowledged copy as a substitute.
     pub missing_batch_count: u64,
-    /// The requests that it has copied because other members prune their shares, and lacks now.
-    pub missing_copy_count: u64,
+    /// The requests that it is to copy because other members prune their shares, and lacks.
+    missing_copy_count: u64,
+    /// Those of them that are [`CopyDuty::Due`].
+    #[serde(skip)]
+    pub due_copy_count: u64,
     /// The unchecked and sharded requests that debit or credit this replica's bank.
     missing_own_request_count: u64,
     /// Those of them that are older than [`COPY_TIMEOUT`].
@@ -65,8 +66,7 @@ impl PayloadTotals {
     pub fn check_block(
         &mut self,
         committee: &Committee,
-        owner: Option<ReplicaId>,
-        copied_heights: [RangeInclusive<Height>; 2],
+        reader: &HistoryReader,
         substitute_copies: &SubstituteCopies,
         stored: &StoredBlock,
     ) -> Result<()> {
@@ -102,7 +102,7 @@ impl PayloadTotals {
         self.compact_batch_count += compact_batches.len() as u64;
         self.unchecked_request_count += digests.len() as u64;
         self.sharded_request_count += sharded_digests.len() as u64;
-        let Some(owner) = owner else { return Ok(()) };
+        let Some(owner) = reader.get_owner() else { return Ok(()) };
         digests.extend(sharded_digests);
         let lacks_share = |batch: &&Arc<Batch>| {
             !batch.contains_share(owner)
@@ -111,12 +111,15 @@ impl PayloadTotals {
         let batch_count = list_batches().filter(lacks_share).count();
         let own_entries = block.entries.iter().filter(|entry| entry.has_party(owner));
         let own_count = own_entries.filter(|entry| digests.contains(&entry.request_digest)).count();
-        let copy_count = list_batches()
-            .filter(|batch| copied_heights[usize::from(batch.is_coded())].contains(&height))
-            .flat_map(|batch| batch.requests.iter())
-            .filter(|request| digests.contains(&request.digest))
-            .count();
-        self.missing_copy_count += copy_count as u64;
+        let [copy_count, queued_count] = [CopyDuty::Due, CopyDuty::Queued].map(|duty| {
+            list_batches()
+                .filter(|batch| reader.find_copy_duty(height, batch) == Some(duty))
+                .flat_map(|batch| batch.requests.iter())
+                .filter(|request| digests.contains(&request.digest))
+                .count()
+        });
+        self.due_copy_count += copy_count as u64;
+        self.missing_copy_count += (copy_count + queued_count) as u64;
         self.missing_batch_count += batch_count as u64;
         self.missing_own_request_count += own_count as u64;
         let now = jiff::Timestamp::now().as_microsecond() as Micros;

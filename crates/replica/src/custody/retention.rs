@@ -72,6 +72,11 @@ impl Claims<'_> {
         self.select_height(member_count - self.count_spare_shares(mode), get_height)
     }
 
+    /// Returns the height below which more members have pruned than there are spare shares.
+    pub fn get_pruned_height(&self, mode: usize) -> Height {
+        self.select_critical_height(mode, |holdings| holdings.oldest_height)
+    }
+
     /// Returns the own claim and those that have been heard, by member.
     fn list_known_claims(&self) -> impl Iterator<Item = (ReplicaId, &Holdings)> {
         self.context.get_committee().get_ids().filter_map(|id| {
@@ -116,15 +121,13 @@ impl Claims<'_> {
         // Between similar retentions, waiting costs less than copying each payload before it is pruned.
         let is_worth_copying = are_retentions_unequal(common_height..end, latest_height)
             || !self.context.peers.select_peers(|peer| peer.progress.is_disk_full).is_empty();
-        let pruned_height = self.select_critical_height(mode, |holdings| holdings.oldest_height);
-        let end = if is_worth_copying { end } else { end.min(pruned_height) };
+        let end = if is_worth_copying { end } else { end.min(self.get_pruned_height(mode)) };
         self.get_first_copied_height()..end
     }
 
     /// Returns the height below which members have pruned in reliance on the full copies.
     pub fn get_exposed_height(&self, mode: usize) -> Height {
-        let pruned_height = self.select_critical_height(mode, |holdings| holdings.oldest_height);
-        pruned_height.min(self.get_independent_height(mode))
+        self.get_pruned_height(mode).min(self.get_independent_height(mode))
     }
 
     /// Returns whether this member counts as a fault for blocks that too many members have pruned
@@ -141,8 +144,7 @@ impl Claims<'_> {
             let first = claim.get_independent_height(mode).max(*partial_heights.start());
             first.max(claim.find_first_stored_height())
         };
-        let pruned_height = self.select_critical_height(mode, |claim| claim.oldest_height);
-        let heights = self.select_stored_height(get_first)..pruned_height;
+        let heights = self.select_stored_height(get_first)..self.get_pruned_height(mode);
         if heights.is_empty() || !partial_heights.contains(&heights.start) {
             return false;
         }

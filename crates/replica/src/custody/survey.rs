@@ -23,6 +23,9 @@ pub(crate) struct Survey {
     /// See [`Store::set_copy_bounds`] for these two.
     first_copied_height: Height,
     lost_copy_heights: [Height; 2],
+    /// See [`Store::set_pending_copies`] for these two. The second is `None` until the claims are known.
+    queued_copy_heights: [Height; 2],
+    due_copy_heights: Option<[Height; 2]>,
     held_heights: Vec<(ReplicaId, Option<Height>)>,
     certified_height: Height,
     /// The peers that this process has not heard, each with the time of its last batch.
@@ -67,6 +70,9 @@ impl Survey {
         if let Some(heights) = self.complete_heights {
             store.set_copy_bounds(self.first_copied_height, self.lost_copy_heights);
             store.set_complete_heights(heights)?;
+        }
+        if let Some(due_heights) = self.due_copy_heights {
+            store.set_pending_copies(self.queued_copy_heights, due_heights)?;
         }
         let was_unavailable = store.is_archive_unavailable();
         Ok(store.list_absent_heights().map(|absent_heights| SurveyResult {
@@ -119,6 +125,8 @@ impl Custody {
             }),
             complete_heights: shortfall.map(|shortfall| shortfall.complete_heights),
             first_copied_height: self.first_copied_height,
+            queued_copy_heights: self.queued_copy_heights,
+            due_copy_heights: self.find_due_copy_heights(context),
             lost_copy_heights: shortfall
                 .map_or([0; 2], |_| std::mem::take(&mut self.lost_copy_heights)),
         };
@@ -128,6 +136,17 @@ impl Custody {
         }
         self.is_survey_stale = false;
         run_task(context, CustodyTask::Survey(survey));
+    }
+
+    /// Omits new blocks, so that false claims to have pruned them cannot fail every audit.
+    fn find_due_copy_heights(&self, context: &Context) -> Option<[Height; 2]> {
+        let shortfall =
+            self.shortfall.as_ref().filter(|_| !self.releases.awaits_claims(context))?;
+        let claims = Claims { context, own: &shortfall.holdings };
+        Some(MODES.map(|mode| {
+            let last_pruned = claims.get_pruned_height(mode).saturating_sub(1);
+            last_pruned.min(self.queued_copy_heights[mode]).min(self.due_height)
+        }))
     }
 
     pub(super) fn handle_survey(
