@@ -8,6 +8,6 @@
 
 **Fix.** The plan takes no rejection from a record if the return may be late, and sends it. A return's reference outlasts its credit's window, so in any other case the table shows its settlement.
 
-**Test.** `test_the_rejection_of_another_return_does_not_hide_a_settled_one`.
+**Test.** `test_another_return_with_its_id_does_not_hide_a_settled_one`.
 
 **Cost.** One request for such a return, which a dry run lists as `pay`.

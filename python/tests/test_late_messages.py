@@ -58,7 +58,7 @@ def test_a_paid_message_does_not_inherit_a_conflict_after_a_new_list(network, tm
     assert pay_transaction(2, "1").status == "settled"
 
 
-def test_the_rejection_of_another_return_does_not_hide_a_settled_one(network, tmp_path):
+def test_another_return_with_its_id_does_not_hide_a_settled_one(network, tmp_path):
     clients, map_path = [network.create_client(bank) for bank in (0, 1)], tmp_path / "map.csv"
     map_path.write_text(ACCOUNT_MAP)
     numbers = iter(range(100, 200))
@@ -85,4 +85,8 @@ def test_the_rejection_of_another_return_does_not_hide_a_settled_one(network, tm
     )
     second = return_new_credit()
     assert pay_text(1, format_pacs_004(first, second, "1")).status != "settled"
+    assert pay_text(1, format_pacs_004(first, first, "1")).status == "settled"
+    # Another payment takes the reference, so the plan finds a conflict.
+    options = ["--from", "1-1", "--to", "0-1", "--amount", 1, "--reference", first]
+    network.run_command("transfer", *options, key_path=network.directory / "bank-1/terminal.key")
     assert pay_text(1, format_pacs_004(first, first, "1")).status == "settled"

@@ -29,11 +29,11 @@ fn create_unpayable_row(mut row: Row, result: &RowResult) -> Row {
         || (result.is_reference_conflict() && row.credit_return.is_none())
     {
         (row.payment.to, row.payment.amount) = (row.payment.from, 1);
+    } else if let Some(credit_return) = &mut row.credit_return {
+        // `payment` keeps the amount, by which a late return is searched for.
+        credit_return.transfer.amount = 0;
     } else {
         row.payment.amount = 0;
-        if let Some(credit_return) = &mut row.credit_return {
-            credit_return.transfer.amount = 0;
-        }
     }
     row
 }
@@ -42,22 +42,24 @@ fn create_unpayable_row(mut row: Row, result: &RowResult) -> Row {
 /// adds those that it has answered to `rejected_rows`.
 pub(crate) async fn record_conflicts(
     ledger: &impl Ledger,
-    Plan { list, results, .. }: &Plan,
+    Plan { list, results, .. }: &mut Plan,
     indexes: &[usize],
     rejected_rows: &mut Vec<RejectedRow>,
 ) -> Result<(), StopReason> {
-    let send_row = |index: usize| async move {
-        let row = create_unpayable_row(list.rows[index].clone(), &results[index]);
-        let tag = match results[index].code {
+    let list = &*list;
+    let send_row = |(index, result): (usize, RowResult)| async move {
+        let row = create_unpayable_row(list.rows[index].clone(), &result);
+        let tag = match result.code {
             Some(Code::Rejection(reason)) => reason.encode_renewal_tag(),
             _ => list.select_tag(&row, &RowResult::default()),
         };
         let (id, request) = ledger.sign_row(row, tag).await.map_err(StopReason::Failed)?;
         Ok((index, id, ledger.submit_request(request).await))
     };
-    let mut answers = stream::iter(indexes.iter().copied())
-        .map(send_row)
-        .buffer_unordered(MAX_REQUESTS_IN_FLIGHT);
+    let mut answers =
+        stream::iter(Vec::from_iter(indexes.iter().map(|&index| (index, results[index]))))
+            .map(send_row)
+            .buffer_unordered(MAX_REQUESTS_IN_FLIGHT);
     let mut outcome = Ok(());
     while let Some(answer) = answers.next().await {
         let (index, id, answer) = answer?;
@@ -74,12 +76,20 @@ pub(crate) async fn record_conflicts(
                     is_late_return,
                 })
             }
+            // Only an earlier confirmation shows that it did not settle before the window.
+            Answer::LateReturn if results[index].covered_message_time == 0 => {
+                results[index].position = None;
+                outcome = outcome.and(Err(StopReason::LateReturn));
+            }
             Answer::LateReturn => {
                 rejected_rows.push(RejectedRow { index, entry: None, is_late_return: true })
             }
             Answer::Refused(reason) => return Err(StopReason::Refused(reason)),
             Answer::Unknown | Answer::NeverExecuted => return Err(StopReason::Timeout),
-            Answer::Settled { .. } => return Err(StopReason::ReferenceTaken),
+            // The search for a late return has found it.
+            Answer::Settled { position, request_id } => {
+                results[index] = RowResult::from_earlier_settlement(request_id, position, None);
+            }
         }
     }
     outcome
@@ -112,7 +122,7 @@ pub(crate) async fn confirm_rejections(
         let (result, verified_status) = (&mut plan.results[index], plan.statuses[index]);
         if result.status == RowStatus::Settled {
             if status.rejection.is_some_and(|record| result.is_protected_by(record.reason)) {
-                plan.cover_result(index);
+                plan.cover_result(index, status.rejection);
             } else {
                 outcome = outcome.and(Err(StopReason::SettlementNotRecorded));
             }
@@ -136,7 +146,7 @@ pub(crate) async fn confirm_rejections(
             if result.position.is_none() {
                 (result.request_id, result.position) = entry.unzip();
             }
-            plan.cover_result(index);
+            plan.cover_result(index, status.rejection);
         }
     }
     outcome

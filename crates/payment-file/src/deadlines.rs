@@ -4,9 +4,13 @@ use std::time::Duration;
 
 use wulan_types::{
     DEFAULT_REFERENCE_WINDOW, Micros, Parameters, REJECTION_RENEWALS_PER_WINDOW, RecordedRejection,
+    SECOND,
 };
 
 use crate::row_result::{PendingRequests, UNKNOWN_TAG, UNKNOWN_TIME};
+
+/// A ZIP archive stores local times.
+const MAX_UTC_OFFSET: Micros = 14 * 3_600 * SECOND;
 
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Deadlines {
@@ -88,6 +92,11 @@ impl Deadlines {
         self.is_message_covered(record.expires_at.saturating_sub(growth_us))
     }
 
+    /// Returns whether `record` was surely made by `time`.
+    pub fn is_recorded_by(&self, record: RecordedRejection, time: Micros) -> bool {
+        record.expires_at <= time.saturating_add(self.window_us)
+    }
+
     /// Returns whether the message is too old to be sent from `expires_at` on, under this window.
     fn is_message_covered(&self, expires_at: Micros) -> bool {
         (self.message_written_at)
@@ -116,6 +125,11 @@ impl Deadlines {
     /// a wrong time zone offset.
     pub fn get_clock_tolerance(&self) -> Micros {
         self.window_us / 7
+    }
+
+    /// Returns how far a CSV's modification time may be ahead.
+    pub fn get_modification_tolerance(&self) -> Micros {
+        self.get_clock_tolerance().min(MAX_UTC_OFFSET)
     }
 
     /// Returns the time before which no run sends a message with the `CreDtTm` `created_at`.

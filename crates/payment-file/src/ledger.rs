@@ -10,8 +10,8 @@ use wulan_client::{
 };
 use wulan_types::{
     CreditReturn, Currency, Digest, EntryPosition, FINAL_NONCE_TAG, Height, Micros, Outcome,
-    Parameters, QueryAnswer, QueryKind, Receipt, Reference, ReferencedTransfer, Refusal, Rejection,
-    Request, RequestId, ReturnLink, TransactionStatus,
+    Parameters, QueryAnswer, QueryKind, Receipt, Reference, Refusal, Rejection, Request, RequestId,
+    ReturnLink, TransactionStatus,
 };
 
 use crate::list::{Payment, Row, normalize_message_text};
@@ -148,17 +148,22 @@ pub(crate) fn convert_time(time: SystemTime) -> Micros {
 impl ClusterLedger {
     /// The client has searched only for a return with the same bytes as a late one, but one with
     /// other white space is the same transaction. Returns `None` if no replica shows whether it settled.
-    async fn interpret_receipt(&self, request: &Request, receipt: &Receipt) -> Option<Answer> {
+    async fn interpret_receipt(
+        &self,
+        request: &Request,
+        amount: u64,
+        receipt: &Receipt,
+    ) -> Option<Answer> {
         let answer = Answer::from_receipt(receipt);
-        let late_return = receipt.proof.entry.get_late_return();
-        let Some(late_return) = late_return.filter(|late| late.transfer.amount > 0) else {
+        let Some(late_return) = receipt.proof.entry.get_late_return() else {
             return Some(answer);
         };
         let get_identity = |other: &CreditReturn| {
-            let ReferencedTransfer { amount, reference, .. } = other.transfer.clone();
-            (other.get_original_position(), other.reason, amount, reference)
+            (other.get_original_position(), other.reason, other.transfer.reference.clone())
         };
-        let is_match = |other: &CreditReturn| get_identity(other) == get_identity(late_return);
+        let is_match = |other: &CreditReturn| {
+            other.transfer.amount == amount && get_identity(other) == get_identity(late_return)
+        };
         let search = self.client.find_earlier_return(late_return, receipt.get_position(), is_match);
         let Some(position) = search.await.ok()?.map(|first| first.get_position()) else {
             return Some(answer);
@@ -175,7 +180,8 @@ impl ClusterLedger {
 }
 
 impl Ledger for ClusterLedger {
-    type SignedRequest = Request;
+    /// With the row's amount, which the request for a record replaces by zero.
+    type SignedRequest = (Request, u64);
 
     fn get_cluster_id(&self) -> Digest {
         *self.cluster.get_id()
@@ -224,12 +230,16 @@ impl Ledger for ClusterLedger {
         matches!(result, Err(ClientError::Refused(Refusal::NotAuthorized)))
     }
 
-    async fn sign_row(&self, row: Row, tag: u32) -> Result<(RequestId, Request), ClientError> {
+    async fn sign_row(
+        &self,
+        row: Row,
+        tag: u32,
+    ) -> Result<(RequestId, Self::SignedRequest), ClientError> {
         let nonce = match u64::from(tag) << u32::BITS {
             nonce if row.has_status_report => nonce | u64::from(FINAL_NONCE_TAG),
             nonce => tag_idempotent_nonce(nonce),
         };
-        let client = self.client.clone();
+        let (client, amount) = (self.client.clone(), row.payment.amount);
         let sign_request = move || {
             let remittance = row.payment.remittance.as_bytes();
             client.sign_request_with_nonce(nonce, row.create_operation(), remittance)
@@ -244,14 +254,15 @@ impl Ledger for ClusterLedger {
         } else {
             sign_request()?
         };
-        Ok((request.id, request))
+        Ok((request.id, (request, amount)))
     }
 
-    async fn submit_request(&self, request: Request) -> Answer {
+    async fn submit_request(&self, (request, amount): Self::SignedRequest) -> Answer {
         match self.client.resolve_outcome(&request).await {
-            Settlement::Saved(receipt) => {
-                self.interpret_receipt(&request, &receipt).await.unwrap_or(Answer::LateReturn)
-            }
+            Settlement::Saved(receipt) => self
+                .interpret_receipt(&request, amount, &receipt)
+                .await
+                .unwrap_or(Answer::LateReturn),
             Settlement::Inconclusive(Rejection::ReturnWindowEnded) => Answer::LateReturn,
             Settlement::NeverExecuted | Settlement::Inconclusive(_) => Answer::NeverExecuted,
             Settlement::Refused(reason) => Answer::Refused(reason),

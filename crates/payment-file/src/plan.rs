@@ -187,8 +187,10 @@ impl Plan {
             Deadlines::new(window, ledger.get_parameters(), queried_at, options.allow_old_file);
         let delivered_at = (list.message.as_ref())
             .map(|message| deadlines.compute_earliest_delivery(message.created_at));
-        let written_at =
-            modified_at.min(delivered_at.map_or(Micros::MAX, |time| deadlines.date_message(time)));
+        let written_at = match delivered_at {
+            Some(time) => modified_at.min(deadlines.date_message(time)),
+            None => modified_at.saturating_sub(deadlines.get_modification_tolerance()),
+        };
         reconciliation
             .verify_settlements(ledger, &list, journal.as_ref(), &statuses, &deadlines, written_at)
             .await?;
@@ -221,7 +223,10 @@ impl Plan {
             }
         }
         if let Some(delivered_at) = delivered_at {
-            plan.check_earliest_delivery(delivered_at)?;
+            plan.check_earliest_delivery("CreDtTm", deadlines.get_clock_tolerance(), delivered_at)?;
+        } else if plan.list_unpaid_indexes().next().is_some() {
+            let tolerance_us = deadlines.get_modification_tolerance();
+            plan.check_earliest_delivery("its modification time", tolerance_us, written_at)?;
         }
         plan.check_age(written_at, ledger.get_time())?;
         // Only now is it certain that no such row was paid before the window.
@@ -245,10 +250,13 @@ impl Plan {
         });
         let is_unused = self.statuses[index] == ReferenceStatus::Unused;
         let Row { line, reference, credit_return, .. } = &self.list.rows[index];
+        // Once the record of the row's conflict had expired, another path may have paid the row.
+        let is_own_conflict = result.is_reference_conflict()
+            && self.deadlines.is_recorded_by(record, result.record_expires_at);
         ensure!(
             !(is_unused && record.reason.implies_settlement())
                 || result.get_settlement_position().is_some()
-                || result.is_reference_conflict(),
+                || is_own_conflict,
             "line {line}: a payment settled under reference {reference} before the reference window, and may or may not be this transaction; check it with `wulan find-payment`, and remove the transaction or give it a new reference"
         );
         if record.expires_at <= now.max(last_request_expiry) {
@@ -258,21 +266,25 @@ impl Plan {
         let may_be_late = credit_return.as_ref().is_some_and(|credit_return| {
             self.deadlines.may_have_expired(now.saturating_sub(credit_return.header.ledger_time))
         });
-        if result.needs_request() && is_unused && !may_be_late {
+        if may_be_late && result.covered_message_time == 0 {
+            return Ok(());
+        }
+        if result.needs_request() && is_unused {
             *result = RowResult::from_rejection(record.reason);
         }
         if result.is_protected_by(record.reason) && self.deadlines.outlasts_message(record) {
             result.position.get_or_insert(record.position);
-            self.cover_result(index);
+            self.cover_result(index, Some(record));
         }
         Ok(())
     }
 
     /// Marks the final status of a row as proven for every delivery of its message.
-    pub(crate) fn cover_result(&mut self, index: usize) {
+    pub(crate) fn cover_result(&mut self, index: usize, record: Option<RecordedRejection>) {
         self.covered_indexes.insert(index);
         if self.results[index].is_ledger_rejection() {
             self.results[index].covered_message_time = self.get_message_key().unwrap_or(0);
+            self.results[index].record_expires_at = record.map_or(0, |record| record.expires_at);
         }
     }
 
@@ -405,13 +417,18 @@ impl Plan {
         .with_context(|| format!("no record exists at {source:?}"))
     }
 
-    /// No option overrides this: a later run relies on `earliest_delivery` for the message's age.
-    fn check_earliest_delivery(&self, earliest_delivery: Micros) -> Result<()> {
+    /// No option overrides this: a later run relies on `earliest_delivery` for the file's age.
+    fn check_earliest_delivery(
+        &self,
+        time_name: &str,
+        tolerance_us: Micros,
+        earliest_delivery: Micros,
+    ) -> Result<()> {
         let delay_us = earliest_delivery.saturating_sub(self.deadlines.queried_at);
         ensure!(
             delay_us == 0,
-            "CreDtTm is more than {} s ahead of this machine's clock, so a later delivery could pay again after the reference window; check both clocks, or run the command again in {} s",
-            self.deadlines.get_clock_tolerance() / SECOND,
+            "{time_name} is more than {} s ahead of this machine's clock, so a later delivery could pay again after the reference window; check both clocks, or run the command again in {} s",
+            tolerance_us / SECOND,
             delay_us.div_ceil(SECOND)
         );
         Ok(())
@@ -447,7 +464,9 @@ impl Plan {
                 None if is_file_too_old && self.list.message.is_some() => {
                     format!("may have been delivered {} ago", format_age(written_at))
                 }
-                None if is_file_too_old => format!("was written {} ago", format_age(written_at)),
+                None if is_file_too_old => {
+                    format!("may have been written {} ago", format_age(written_at))
+                }
                 None => continue,
             };
             bail!(

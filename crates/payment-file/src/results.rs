@@ -183,6 +183,7 @@ impl<'a> ResultsReader<'a> {
                     RowResult {
                         position,
                         covered_message_time,
+                        record_expires_at: last_created_at,
                         ..RowResult::from_rejection(reason)
                     }
                 }
@@ -302,6 +303,7 @@ impl<'a, W: Write> ResultsWriter<'a, W> {
         let PendingRequests { tag, first_created_at, last_created_at } =
             result.pending.unwrap_or(PendingRequests {
                 first_created_at: result.covered_message_time,
+                last_created_at: result.record_expires_at,
                 ..PendingRequests::default()
             });
         write!(

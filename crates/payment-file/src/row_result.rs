@@ -85,6 +85,8 @@ pub struct RowResult {
     /// For a rejection, the `CreDtTm` of the last message that got RJCT, or 0. The digest of a
     /// message without one stands for it.
     pub(crate) covered_message_time: Micros,
+    /// For a rejection, the expiry of the last record that confirmed it, or 0.
+    pub(crate) record_expires_at: Micros,
 }
 
 impl RowResult {

@@ -594,3 +594,23 @@ async fn a_late_rerun_repeats_its_rejection_after_a_change_of_the_window() {
     let report = scenario.deliver_dated_message("b.xml", &[(0, 9_000)], created_at).await;
     assert_eq!(report.as_ref().map(read_status).as_deref(), Some("RJCT"));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_conflict_does_not_explain_a_record_from_after_its_own_has_expired() {
+    let (offline_ledger, event_counts) = (&create_offline_ledger(), &mut BTreeMap::new());
+    let mut scenario = Scenario { harness: Harness::new(None), offline_ledger, event_counts };
+    scenario.deliver_message("first.xml", &[(0, 1)]).await.unwrap();
+    for _ in 0..5 {
+        scenario.assert_rejection("a.xml", 2).await;
+        advance(WINDOW * 2 / 3).await;
+    }
+    advance(WINDOW).await;
+    for _ in 0..2 {
+        assert_eq!(
+            read_status(&scenario.deliver_message("b.xml", &[(0, 2)]).await.unwrap()),
+            "ACSC"
+        );
+        advance(WINDOW * 2 / 3).await;
+    }
+    scenario.assert_expired_settlement_stop("a.xml", 2).await;
+}

@@ -195,3 +195,25 @@ async fn a_rerun_holds_at_most_64_mib_of_receipts() {
     harness.pay_text(&text).await;
     assert_eq!(harness.compute_paid_total(), 1_500);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_file_with_a_future_modification_time_pays_once_without_its_results() {
+    for lead in [WINDOW / 14, 2 * WINDOW] {
+        let harness = Harness::new(None);
+        harness.write_file("payments.csv", "from,to,amount,reference\n0-1,1-1,7,A\n");
+        let modified_at = harness.ledger.0.lock().get_system_time() + lead;
+        let file = std::fs::File::open(harness.get_path("payments.csv")).unwrap();
+        file.set_modified(modified_at).unwrap();
+        for step in 0..64 {
+            let output = harness.pay_file().await;
+            if step == 0 {
+                assert_eq!(output.contains("ahead of this machine's clock"), lead > WINDOW);
+            }
+            if ["settled", "earlier"].contains(&output.as_str()) {
+                harness.remove_results();
+            }
+            advance(WINDOW / 16).await;
+        }
+        assert_eq!(harness.compute_paid_total(), 7, "{lead:?}");
+    }
+}
