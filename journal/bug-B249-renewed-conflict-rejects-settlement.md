@@ -1,4 +1,4 @@
-# B249: a settled transaction got RJCT at another path
+# B249: a settled transaction got RJCT at another path (partly fixed)
 
 **Found by** a model that tested payment files and had not written them.
 
@@ -11,7 +11,9 @@
 **Second fix.** If other content was rejected under the UETR after the payment's window, that record kept its reason, and another path gave it to the settled transaction.
 From rules version 4, a transfer from an account to itself replaces such a reason. Records of one reference can therefore differ, and every lookup takes the one with the latest position: two can have the same expiry.
 
-**Limit.** If the message reaches the other path first, neither that path nor the ledger knows the payment. It is then a new transaction, as any is after its window.
+**Open.** If a message from after the payment's window reaches the other path first, neither that path nor the reference table knows the payment. The transaction is then new, and is paid or rejected like any other.
+A fuzzer on real processes got such an `RJCT` in 4 of 96 histories. Only the history could tell it from a first delivery, and that is pruned, so a run that stopped whenever it cannot know would stop every new UETR.
+`a_new_path_does_not_reject_a_transaction_that_settled_before_the_window` is expected to fail.
 
 **Test.** `a_conflict_that_is_renewed_after_the_window_does_not_reject_the_settled_transaction` and `a_record_with_an_unrelated_reason_does_not_cover_a_settlement`. `a_record_with_an_unrelated_reason_does_not_reject_a_settled_transaction` and the ledger's `a_transfer_to_the_same_account_replaces_a_rejection_in_memory_and_on_disk` test the second fix.
 

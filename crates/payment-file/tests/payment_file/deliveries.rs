@@ -614,3 +614,16 @@ async fn a_conflict_does_not_explain_a_record_from_after_its_own_has_expired() {
     }
     scenario.assert_expired_settlement_stop("a.xml", 2).await;
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "b.xml rejects a settled transaction")]
+async fn a_new_path_does_not_reject_a_transaction_that_settled_before_the_window() {
+    let (offline_ledger, event_counts) = (&create_offline_ledger(), &mut BTreeMap::new());
+    let mut scenario = Scenario { harness: Harness::new(None), offline_ledger, event_counts };
+    scenario.deliver_message("a.xml", &[(0, 1)]).await.unwrap();
+    advance(2 * WINDOW).await;
+    scenario.harness.ledger.0.lock().max_amount = 0;
+    let report = scenario.deliver_message("b.xml", &[(0, 1)]).await;
+    let status = report.as_ref().map(read_status);
+    assert_ne!(status.as_deref(), Some("RJCT"), "b.xml rejects a settled transaction");
+}
