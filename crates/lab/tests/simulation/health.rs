@@ -406,9 +406,8 @@ fn blocks_below_a_gap_that_a_retired_key_signs_are_not_stored_and_count_as_one_f
     assert_eq!(restore_below_gap(ChangeKind::Rotation, 17, 1), (vec![17..=24], 0));
 }
 
-/// One of two sources is correct, so their equal answers would prove the blocks.
+/// One of two sources is correct, so their equal answers prove the blocks.
 #[test]
-#[should_panic(expected = "blocks that f + 1 members store are not fetched")]
 fn blocks_below_a_gap_are_fetched_if_more_than_f_members_store_them() {
     let (gaps, _) = restore_below_gap(ChangeKind::Rotation, 1, 2);
     assert_eq!(gaps, [20..=24], "blocks that f + 1 members store are not fetched");

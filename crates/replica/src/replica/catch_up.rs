@@ -83,7 +83,7 @@ impl Replica {
         let Some((tag, is_late)) = take_request(context, from, id, &response) else { return };
         match tag {
             FetchTag::Blocks(Purpose::History, tag) => {
-                self.history_fill.handle_response(context, from, (tag, is_late), response)
+                self.history_fill.handle_response(context, author, (tag, is_late), response)
             }
             FetchTag::Blocks(purpose, tag) if purpose == self.downloader.purpose => {
                 let is_in_mempool = |id: &_| self.mempool.holds_batch(id);

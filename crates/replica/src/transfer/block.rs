@@ -24,6 +24,8 @@ pub(super) enum BatchState {
 pub(crate) struct DownloadedBlock {
     pub metadata: BlockMetadata,
     pub source: ReplicaId,
+    /// Whether f + 1 peers have sent its header, which proves it whatever keys have signed.
+    pub(super) is_confirmed: bool,
     /// One for each of the batches of the block.
     pub(super) states: Vec<BatchState>,
 }
@@ -70,7 +72,7 @@ pub(crate) struct FillResult {
     pub undurable_heights: Vec<Height>,
     /// The peer whose results did not match the next block's header.
     pub invalid_source: Option<ReplicaId>,
-    /// The next block, if it cannot be verified until its child is stored.
+    /// The next block, if it cannot be verified until its child is stored or it is confirmed.
     pub unproven_height: Option<Height>,
 }
 
@@ -96,7 +98,7 @@ fn fill_blocks(
 ) -> io::Result<FillResult> {
     let mut result = FillResult::default();
     for downloaded in blocks {
-        let source = downloaded.source;
+        let DownloadedBlock { source, is_confirmed, .. } = downloaded;
         let Some((block, certificate, batches)) = rebuild_block(downloaded) else {
             return Ok(FillResult { invalid_source: Some(source), ..result });
         };
@@ -107,7 +109,7 @@ fn fill_blocks(
                 Some((child, _)) if child.header.parent != digest => {
                     return Ok(FillResult { invalid_source: Some(source), ..result });
                 }
-                None if !certificate.has_current_signers(committee) => {
+                None if !is_confirmed && !certificate.has_current_signers(committee) => {
                     return Ok(FillResult { unproven_height: Some(block.header.height), ..result });
                 }
                 _ => {}

@@ -55,6 +55,8 @@ pub(crate) struct Downloader {
     pub header_chain: HeaderChain,
     /// The peers that are asked for no batches.
     pub reserved_peers: ReplicaSet,
+    /// The peers that are asked for no metadata.
+    pub answered_peers: ReplicaSet,
     blocks: BTreeMap<Height, DownloadedBlock>,
     buffered_bytes: usize,
     /// The moving average size of the received batches.
@@ -80,6 +82,7 @@ impl Downloader {
             purpose,
             header_chain: HeaderChain::default(),
             reserved_peers: ReplicaSet::default(),
+            answered_peers: ReplicaSet::default(),
             blocks: BTreeMap::new(),
             buffered_bytes: 0,
             mean_batch_bytes: 0,
@@ -158,7 +161,10 @@ impl Downloader {
         }
         while let Some(first_height) =
             first_height.filter(|height| height - heights.start() < MAX_BLOCK_COUNT as u64)
-            && let peers = context.peers.select_peers(|peer| get_height(peer) >= first_height)
+            && let peers = context
+                .peers
+                .select_peers(|peer| get_height(peer) >= first_height)
+                .subtract(self.answered_peers)
             && peers.get_count() > 0
             && let Some((peer, max_count)) =
                 self.choose_metadata_source(context, peers, first_height)
@@ -357,7 +363,12 @@ impl Downloader {
             .iter()
             .map(|id| if is_in_mempool(id) { BatchState::Skipped } else { BatchState::Missing })
             .collect();
-        self.blocks.entry(height).or_insert(DownloadedBlock { metadata, source, states });
+        self.blocks.entry(height).or_insert(DownloadedBlock {
+            metadata,
+            source,
+            is_confirmed: false,
+            states,
+        });
     }
 
     /// Returns false if `batch` is not the requested one.

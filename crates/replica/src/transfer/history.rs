@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use wulan_types::{Height, Micros, ReplicaId, ReplicaSet, SECOND};
+use wulan_types::{Author, BlockHeader, Height, Micros, ReplicaSet, SECOND, Tally, Threshold};
 
 use super::block::FillResult;
 use super::download::BlockTag;
@@ -25,6 +25,27 @@ const MAX_TIME_PER_BLOCK: Micros = SECOND / 10;
 const MAX_TIME_PER_BYTE: Micros = 10;
 const KIND: FetchKind = FetchKind::Blocks(Purpose::History);
 
+/// The header that each peer has sent for a block that neither its child nor its certificate proves.
+struct Confirmations {
+    height: Height,
+    headers: Tally<BlockHeader>,
+}
+
+impl Confirmations {
+    fn is_confirmed(&self, context: &Context, header: &BlockHeader) -> bool {
+        let senders = self.headers.select_members(&context.generations, |other| other == header);
+        senders.reaches_threshold(&context.generations, Threshold::PeerProgress)
+    }
+
+    /// Returns whether more than f peers may store the block, and one of them has yet to answer.
+    fn has_pending_source(&self, context: &Context) -> bool {
+        let (sources, _) =
+            find_sources(context, context.keyring.get_peers().collect(), self.height);
+        sources.get_count() >= context.generations.get_threshold(Threshold::PeerProgress)
+            && !sources.subtract(self.headers.get_members(&context.generations)).is_empty()
+    }
+}
+
 pub(crate) struct HistoryFill {
     pub downloader: Downloader,
     /// The heights being fetched. They are stored from the top, so the gap stays contiguous.
@@ -39,6 +60,8 @@ pub(crate) struct HistoryFill {
     skip_length: u64,
     /// The peers that claim a skipped height. Their claims cannot shorten further skips.
     failed_sources: ReplicaSet,
+    /// Only for the single height that is being fetched again.
+    confirmations: Option<Confirmations>,
     /// When the fill counts as stalled. `None` until it first runs.
     delivery_deadline: Option<Micros>,
     /// Received for blocks of `heights` that are not stored yet.
@@ -57,6 +80,7 @@ impl HistoryFill {
             skipped: None,
             skip_length: 1,
             failed_sources: ReplicaSet::default(),
+            confirmations: None,
             delivery_deadline: None,
             received_bytes: 0,
             search_at: 0,
@@ -94,13 +118,20 @@ impl HistoryFill {
         let Some(heights) = self.heights.clone() else { return };
         let take_complete = |height| {
             self.downloader.get_block_mut(height).filter(|block| block.is_complete())?;
-            self.downloader.take_block(height)
+            let mut block = self.downloader.take_block(height)?;
+            let header = &block.metadata.certificate.header;
+            block.is_confirmed =
+                self.confirmations.as_ref().is_some_and(|own| own.is_confirmed(context, header));
+            Some(block)
         };
         let blocks: Vec<_> = heights.clone().rev().map_while(take_complete).collect();
         if !blocks.is_empty() {
             self.is_job_running = true;
             context.run_task(Task::FillHistory(blocks, context.keyring.committee.clone()));
         } else if context.fetches.has_background_credit(context.now, KIND) {
+            self.downloader.answered_peers = (self.confirmations.as_ref())
+                .map(|own| own.headers.get_members(&context.generations))
+                .unwrap_or_default();
             self.downloader.send_requests(context, heights.clone(), |peer| {
                 let may_store = peer
                     .holdings
@@ -117,7 +148,7 @@ impl HistoryFill {
 
     fn handle_stall(&mut self, context: &Context, heights: RangeInclusive<Height>) {
         let (first, last) = heights.into_inner();
-        self.window_length = 1;
+        (self.window_length, self.confirmations) = (1, None);
         if first == last {
             let peers: ReplicaSet = context.keyring.get_peers().collect();
             self.failed_sources = self.failed_sources.unite(find_sources(context, peers, last).0);
@@ -145,6 +176,8 @@ impl HistoryFill {
     ) {
         self.is_job_running = false;
         self.received_bytes = 0;
+        self.confirmations
+            .take_if(|own| missing.as_ref().is_none_or(|run| *run.end() != own.height));
         while self.downloader.take_block_up_to(Height::MAX).is_some() {}
         self.search_at =
             context.now + if missing.is_some() { STALL_TIMEOUT } else { SEARCH_INTERVAL };
@@ -173,12 +206,19 @@ impl HistoryFill {
     pub fn handle_response(
         &mut self,
         context: &mut Context,
-        from: ReplicaId,
+        author: Author,
         request: (BlockTag, bool),
         response: TransferResponse,
     ) {
+        if let Some(Confirmations { height, headers }) = &mut self.confirmations
+            && let TransferResponse::Metadata(blocks) = &response
+            && let Some(block) =
+                blocks.first().filter(|own| own.certificate.header.height == *height)
+        {
+            headers.add_statement(&context.generations, author, block.certificate.header.clone());
+        }
         let byte_count =
-            self.downloader.handle_response(context, from, request, response, |_| false);
+            self.downloader.handle_response(context, author.member, request, response, |_| false);
         charge_background_rate(context, KIND, byte_count);
         self.received_bytes += byte_count as u64;
         if byte_count > 0 {
@@ -202,9 +242,16 @@ impl HistoryFill {
         if let Some(height) = result.unproven_height {
             self.heights = None;
             if self.skipped.as_ref().is_some_and(|skipped| skipped.contains(&(height + 1))) {
-                // The child is not coming, but the certificate of a lower block may suffice.
-                self.handle_stall(context, height..=height);
-                self.search_at = 0;
+                // The child is not coming, so each source is asked in turn.
+                self.confirmations.take_if(|own| own.height != height);
+                let confirmations = self
+                    .confirmations
+                    .get_or_insert(Confirmations { height, headers: Tally::default() });
+                if !confirmations.has_pending_source(context) {
+                    // The certificate of a lower block may suffice.
+                    self.handle_stall(context, height..=height);
+                }
+                (self.window_length, self.search_at) = (1, 0);
             } else {
                 self.skipped = None;
                 self.search_at = context.now + CHILD_RETRY_INTERVAL;
