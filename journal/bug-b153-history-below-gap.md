@@ -8,10 +8,12 @@ member added an archive, fetched nothing below the gap, and was healthy. Replaci
 **Fix.** Both special cases are gone, so such blocks are owed like any other. Without its child, a block is accepted if f + 1 of its signers still have the keys
 that signed: one of them is correct, however many retired keys an attacker holds. Any other block counts as a stall, which doubles the step to the next one that is tried.
 
-**Cost and limits.** The blocks between the gap and the first accepted one cannot be told from a forgery. While a peer stores them, the margin stays one lower, and the
-member downloads a logarithmic number of them again every few seconds, at the background rate. That holds also if f + 1 peers store them; comparing their answers would
-prove the blocks, but needs a second download path.
+**Equal answers.** That still left out blocks that f + 1 peers store. The fill now downloads such a block from each source in turn, and accepts it once f + 1 have sent
+the same header under their current keys. It then proves all blocks below it.
 
-**Tests.** `health::blocks_below_a_gap_are_fetched_if_their_signers_have_kept_their_keys`,
-`health::blocks_below_a_gap_that_a_retired_key_signs_are_not_stored_and_count_as_one_fault`.
-`health::blocks_below_a_gap_are_fetched_if_more_than_f_members_store_them` is expected to fail.
+**Cost and limits.** Up to one download of that block from each source, and 10 s for each tried block if a needed source is silent. Blocks that at most f peers store, between the gap and the first accepted one,
+cannot be told from a forgery. The margin then stays one lower, and the member downloads a logarithmic number of them again every few seconds, at the background rate.
+
+**Tests.** In `health`: `blocks_below_a_gap_are_fetched_if_their_signers_have_kept_their_keys`, `blocks_below_a_gap_that_a_retired_key_signs_are_not_stored_and_count_as_one_fault`,
+`blocks_below_a_gap_are_fetched_if_more_than_f_members_store_them` and `blocks_below_a_gap_need_equal_headers_from_more_than_f_members`.
+On four real processes that had all lost one block and replaced three keys, a restored member lacked everything below it, at a margin of 0. Now it lacks only that block, at a margin of 1.

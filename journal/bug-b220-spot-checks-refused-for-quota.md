@@ -14,5 +14,8 @@ would let a holder that lacks its share refuse for good. An allowance for small 
 
 **Cost.** One more transfer request in the peer protocol. A faulty peer can make a holder read two batches, and send two requests, a second beyond its quota.
 
+**Limit.** A faulty holder can answer spot checks and refuse all other fetches, so it is not accused. It could before too, by answering only requests for one index.
+It is one of the f faults, and a fetch goes on to the other holders.
+
 **Tests.** `member_that_has_used_up_its_quotas_accuses_only_a_holder_that_never_serves` (it accused all three peers before the fix),
 `flood_of_spot_checks_is_limited_by_the_quota`.

@@ -369,6 +369,16 @@ fn restore_below_gap(
     first_signed_height: Height,
     source_count: ReplicaId,
 ) -> (Vec<RangeInclusive<Height>>, i64) {
+    restore_beside_forger(kind, first_signed_height, source_count, None)
+}
+
+/// Like [`restore_below_gap`], but `forger` alters the headers that it sends.
+fn restore_beside_forger(
+    kind: ChangeKind,
+    first_signed_height: Height,
+    source_count: ReplicaId,
+    forger: Option<ReplicaId>,
+) -> (Vec<RangeInclusive<Height>>, i64) {
     let mut plan = create_history_plan(4, 60 * SECOND, &[(3, 10)]);
     plan.changes.push(PlannedChange { start: 6 * SECOND, bank: 1, kind });
     let mut gaps = Vec::new();
@@ -381,6 +391,7 @@ fn restore_below_gap(
         PeerMessage::TransferResponse { response: TransferResponse::Metadata(blocks), .. } => {
             let certificates = blocks.iter_mut().map(|block| &mut block.certificate);
             for certificate in certificates.filter(|certificate| certificate.header.height < 20) {
+                certificate.header.ledger_time += u64::from(forger == Some(transit.from));
                 let digest = certificate.header.compute_digest(&transit.keys.committee.cluster_id);
                 let signer = if certificate.header.height < first_signed_height { 2 } else { 1 };
                 let sign_as =
@@ -411,6 +422,14 @@ fn blocks_below_a_gap_that_a_retired_key_signs_are_not_stored_and_count_as_one_f
 fn blocks_below_a_gap_are_fetched_if_more_than_f_members_store_them() {
     let (gaps, _) = restore_below_gap(ChangeKind::Rotation, 1, 2);
     assert_eq!(gaps, [20..=24], "blocks that f + 1 members store are not fetched");
+}
+
+#[test]
+fn blocks_below_a_gap_need_equal_headers_from_more_than_f_members() {
+    for (source_count, expected) in [(2, 1..=24), (3, 20..=24)] {
+        let (gaps, _) = restore_beside_forger(ChangeKind::Rotation, 1, source_count, Some(0));
+        assert_eq!(gaps, [expected], "source_count {source_count}");
+    }
 }
 
 /// All members claim to have pruned the first blocks, except that a lying member 6 claims to store
