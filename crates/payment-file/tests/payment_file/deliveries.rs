@@ -505,7 +505,8 @@ async fn an_unconfirmed_rejection_stops_a_message_that_is_too_old() {
     let text =
         format_message(&[(0, 1)], created_at, "").replace("<RmtInf><Ustrd></Ustrd></RmtInf>", "");
     advance(2 * WINDOW).await;
-    assert!(scenario.prepare_delivery("a.xml", &text).await.is_none());
+    let error = scenario.try_prepare_delivery("a.xml", &text).await.err().unwrap();
+    assert!(format!("{error:?}").contains("may have been delivered"), "{error:?}");
 }
 
 fn format_undated_message(id: &str, amount: u64) -> String {
