@@ -4,6 +4,7 @@ use wulan_types::{
     AgreedConditions, DecisionInput, ReplicaId, Report, SECOND, get_fault_bound, get_quorum,
 };
 
+use crate::features::CPU_PRESSURE_PERMILLE;
 use crate::links::Links;
 use crate::reports::{MAX_DELAY_US, ReportTable};
 use crate::statistics::{compute_median, select_rank};
@@ -151,6 +152,11 @@ impl Conditions {
         self.get_link_permille() >= SATURATED_PERMILLE
             || (self.cpu_permille >= SATURATED_PERMILLE
                 && self.requests_per_s >= MIN_SATURATING_REQUESTS_PER_S)
+    }
+
+    /// Returns whether a change of the ordered load may be a stall, whose backlog lasts for epochs.
+    pub fn is_near_overload(&self) -> bool {
+        self.is_saturated() || self.cpu_permille >= CPU_PRESSURE_PERMILLE
     }
 
     /// Returns whether too many members are absent for partial replication, under which each of

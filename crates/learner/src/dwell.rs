@@ -134,11 +134,16 @@ impl<T: Copy + PartialEq> Dwell<T> {
         }
     }
 
+    /// Counts a switch towards [`Self::exceeds_switch_rate`].
+    pub fn charge_switch(&mut self, epoch: Epoch) {
+        let charged_until = self.rate.charged_until.max(epoch) + EPOCHS_PER_SWITCH;
+        // Forced switches ignore the dwell time, and must not delay reactions without limit.
+        self.rate.charged_until = charged_until.min(epoch + (1 << MAX_LEVEL));
+    }
+
     pub fn record_switch(&mut self, rules_version: RulesVersion, epoch: Epoch, from: T, to: T) {
         if rules_version >= 4 {
-            let charged_until = self.rate.charged_until.max(epoch) + EPOCHS_PER_SWITCH;
-            // Forced switches ignore the dwell time, and must not delay reactions without limit.
-            self.rate.charged_until = charged_until.min(epoch + (1 << MAX_LEVEL));
+            self.charge_switch(epoch);
         }
         self.winner = None;
         if self.abandoned_choices.contains(&to) {

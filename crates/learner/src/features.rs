@@ -28,6 +28,10 @@ pub(crate) fn are_loads_similar(first_per_s: u32, second_per_s: u32) -> bool {
     are_close(first_per_s, second_per_s, 2_000, 60)
 }
 
+pub(crate) fn is_load_lower(first_per_s: u32, second_per_s: u32) -> bool {
+    first_per_s < second_per_s && !are_loads_similar(first_per_s, second_per_s)
+}
+
 impl Features {
     pub fn from_conditions(conditions: &Conditions) -> Self {
         Self {
@@ -51,7 +55,7 @@ impl Features {
     }
 
     pub fn has_lower_load(&self, other: &Self) -> bool {
-        self.requests_per_s < other.requests_per_s && !self.has_similar_load(other)
+        is_load_lower(self.requests_per_s, other.requests_per_s)
     }
 
     pub fn raise_load(self, min_requests_per_s: u32) -> Self {

@@ -2,10 +2,11 @@
 //! each of its factors, which comparisons under equal conditions have measured.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wulan_types::{Leadership, Micros, ProtocolKind, ReplicaId, SECOND};
+use wulan_types::{Leadership, Micros, ProtocolKind, ReplicaId, RulesVersion, SECOND};
 
 use super::Action;
 use super::rewards::Comparison;
+use crate::arm::Arm;
 use crate::dwell::Backoff;
 use crate::features::Features;
 use crate::statistics::compute_median;
@@ -75,6 +76,9 @@ pub(super) struct LatencyTable {
     /// The highest load that keeps recurring. Each decision sets it before it estimates a protocol.
     #[borsh(skip)]
     pub peak_requests_per_s: u32,
+    /// Each decision sets this too.
+    #[borsh(skip)]
+    pub rules_version: RulesVersion,
 }
 
 impl LatencyTable {
@@ -109,11 +113,14 @@ impl LatencyTable {
                 // Otherwise each trough of a swinging load would resume a slow protocol.
                 let features = self.features.raise_load(self.peak_requests_per_s);
                 let find_offset = |other| self.find_offset_at(other, &features);
-                // An unmeasured protocol is not credited with another's gain.
-                let others = ProtocolKind::ALL.into_iter().map(Factor::Protocol);
-                find_offset(factor).or_else(|| {
-                    others.filter(|&other| other != LEADERLESS).filter_map(find_offset).max()
-                })
+                // An unmeasured protocol is not credited with another's gain. What a slow member
+                // costs a speculative one must not be its prior, or no charge would cause a switch.
+                let is_shared = |&other: &ProtocolKind| match self.rules_version {
+                    ..4 => other != ProtocolKind::Leaderless,
+                    _ => !Arm::from_protocol(other).is_speculative(),
+                };
+                let others = ProtocolKind::ALL.into_iter().filter(is_shared).map(Factor::Protocol);
+                find_offset(factor).or_else(|| others.filter_map(find_offset).max())
             }
             _ => None,
         };
@@ -159,10 +166,14 @@ impl LatencyTable {
         self.set_offset(factor, self.estimate_offset(factor) + rise_us);
     }
 
-    /// Returns the part of `error_us` that is new since the speculative `action` was measured, if it was.
-    pub fn find_unexplained_error(&self, action: Action, error_us: i64) -> Option<i64> {
-        self.find_offset(get_speculative_factor(action))?;
-        Some(error_us - self.estimate_own_error(action) - self.estimate_offset(Factor::Common))
+    /// Returns whether the speculative `action` has an offset under the present conditions.
+    pub fn has_measured(&self, action: Action) -> bool {
+        self.find_offset(get_speculative_factor(action)).is_some()
+    }
+
+    /// Returns the part of `error_us` that no offset of `action` explains.
+    pub fn compute_unexplained_error(&self, action: Action, error_us: i64) -> i64 {
+        error_us - self.estimate_own_error(action) - self.estimate_offset(Factor::Common)
     }
 
     /// Takes the median of the estimate and the two differences, so trouble that starts or ends

@@ -2,7 +2,7 @@
 //! also tries an action whose score may be wrong.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wulan_types::{Epoch, Reason, ReplicaId, Replication};
+use wulan_types::{Epoch, Reason, ReplicaId};
 
 use super::latency_table::{Factor, LatencyTable};
 use super::priors::estimate_round_cost;
@@ -36,6 +36,7 @@ pub(crate) struct LearnedPolicy {
 struct Selection {
     dwell: Dwell<Arm>,
     trial: Option<Trial>,
+    /// The time between trials, and the rate of the switches that do not wait for `dwell`.
     trial_dwell: Dwell<Arm>,
 }
 
@@ -63,16 +64,18 @@ impl LearnedPolicy {
             estimate_round_cost(situation),
         );
         self.table.peak_requests_per_s = self.rewards.find_recurring_peak();
+        self.table.rules_version = situation.configuration.rules_version;
     }
 
     /// Returns whether the ending epoch is a sample.
     fn learn_from_rewards(&mut self, situation: &Situation, model: &Model) -> bool {
-        if self.ignores_rewards || !self.rewards.record_epoch(situation, model) {
+        if self.ignores_rewards {
             return false;
         }
+        let is_sampled = self.rewards.record_epoch(situation, model);
         let running = situation.get_running_action();
         let is_significant = |rise_us: i64| 3 * rise_us > model.conditions.wait_us.into();
-        if let Some(comparison) = self.rewards.active.take_comparison() {
+        if let Some(comparison) = self.rewards.take_comparison(is_significant) {
             self.table.record_comparison(&comparison);
         } else if running.arm.needs_all_votes()
             && let Some(rise_us) = self.rewards.take_rise()
@@ -81,14 +84,15 @@ impl LearnedPolicy {
             self.table.record_rise(running, rise_us);
         } else if situation.configuration.rules_version >= 4
             && running.arm.is_speculative()
-            && let Some(error_us) = self.rewards.active.find_stationary_error()
-            && let Some(rise_us) = self.table.find_unexplained_error(running, error_us)
+            && (self.table.has_measured(running) || self.selection.delays_trials(situation))
+            && let Some(error_us) = self.rewards.find_stationary_error()
+            && let rise_us = self.table.compute_unexplained_error(running, error_us)
             && is_significant(rise_us)
         {
-            // A measured arm gets no further trial, and a slow member can behave well during one.
+            // No trial will attribute this error, and a faulty member may have spoiled the last.
             self.table.record_rise(running, rise_us);
         }
-        true
+        is_sampled
     }
 
     pub fn choose_action(&mut self, situation: &Situation) -> Choice {
@@ -102,15 +106,18 @@ impl LearnedPolicy {
             selection.dwell.release_once(situation.input.epoch);
         }
 
-        let rewards = &rewards.active;
-        let (running, error_us) = (situation.get_running_action(), rewards.find_latest_error());
+        let running = situation.get_running_action();
+        let error_us = rewards.active.find_latest_error();
         let scores = Scores::new(situation, model, table, error_us);
         let current = scores.score_arm(running.arm.apply_rules(situation.input));
         let margin_us = scores.compute_margin(current);
         let choice = (selection.continue_trial(situation, &scores, is_sampled, error_us))
             .or_else(|| selection.choose_better_arm(situation, &scores, current, margin_us))
             .or_else(|| {
-                selection.start_trial(situation, &scores, current, rewards.find_stationary_error()?)
+                let error_us = rewards.find_stationary_error()?;
+                let choice = selection.start_trial(situation, &scores, current, error_us)?;
+                rewards.start_trial(situation, Action { arm: choice.arm, leader: choice.leader });
+                Some(choice)
             })
             .unwrap_or(Choice::new(current.action, Reason::CurrentWins(current.export_score())));
         Choice { scores: scores.candidates.iter().map(Candidate::export_score).collect(), ..choice }
@@ -127,6 +134,28 @@ impl Selection {
                 && !to.action.arm.is_speculative())
     }
 
+    /// Returns whether the dwell times keep the running speculative arm from getting a trial.
+    fn delays_trials(&self, situation: &Situation) -> bool {
+        let (epoch, rules) = (situation.input.epoch, &situation.input.protocol_rules);
+        let is_switch_delayed = !self.dwell.has_passed(epoch)
+            && Arm::list_allowed(rules).into_iter().all(Arm::is_speculative);
+        self.trial.is_none() && (is_switch_delayed || !self.trial_dwell.has_passed(epoch))
+    }
+
+    /// Returns whether the rewards justify leaving a slow speculative arm for any other during the
+    /// dwell time. Faulty members can slow each in turn, so such switches have a rate limit.
+    fn permits_early_switch(
+        &self,
+        situation: &Situation,
+        from: &Candidate,
+        to: &Candidate,
+    ) -> bool {
+        situation.configuration.rules_version >= 4
+            && from.action.arm.is_speculative()
+            && 3 * (from.error_us - to.error_us) > from.predicted_us + from.error_us
+            && !self.trial_dwell.exceeds_switch_rate(situation.input.epoch)
+    }
+
     fn choose_better_arm(
         &mut self,
         situation: &Situation,
@@ -135,18 +164,21 @@ impl Selection {
         margin_us: i64,
     ) -> Option<Choice> {
         let is_forced = !scores.is_allowed(current.action);
-        let is_permitted =
-            |other: &Candidate| is_forced || self.permits_switch(situation, &current, other);
+        let is_permitted = |other: &Candidate| {
+            is_forced
+                || self.permits_switch(situation, &current, other)
+                || self.permits_early_switch(situation, &current, other)
+        };
         // If no switch is permitted, the best candidate's gains add up until one is.
         let best =
             scores.candidates.iter().min_by_key(|other| (!is_permitted(other), other.score_us))?;
         let is_best_permitted = is_permitted(best);
         let (epoch, gain_us) = (situation.input.epoch, current.score_us - best.score_us);
         // The load chooses the replication mode, which must not disguise a reversal.
-        let [current_arm, best_arm] = [current.action.arm, best.action.arm].map(|arm| {
+        let [current_arm, best_arm] = [current.action, best.action].map(|action| {
             match situation.configuration.rules_version >= 4 {
-                true => Arm { replication: Replication::Full, ..arm },
-                false => arm,
+                true => action.clear_mode().arm,
+                false => action.arm,
             }
         });
         let mut reason = Reason::BestRemaining(best.export_score());
@@ -161,6 +193,9 @@ impl Selection {
             };
             if !is_confirmed {
                 return Some(Choice::new(current.action, reason));
+            }
+            if !self.permits_switch(situation, &current, best) {
+                self.trial_dwell.charge_switch(epoch);
             }
         }
         self.dwell.record_switch(

@@ -7,6 +7,7 @@ mod priors;
 mod reward_history;
 mod rewards;
 mod scores;
+mod ungrouped_rewards;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
@@ -36,6 +37,13 @@ const MODE_ROTATION: [usize; Replication::ALL.len().pow(2)] = [0, 0, 1, 1, 2, 2,
 pub(crate) struct Action {
     pub arm: Arm,
     pub leader: ReplicaId,
+}
+
+impl Action {
+    /// Returns the action in `full` replication, to compare it whatever mode the load has chosen.
+    fn clear_mode(self) -> Self {
+        Self { arm: Arm { replication: Replication::Full, ..self.arm }, ..self }
+    }
 }
 
 /// What a policy may use in one decision.

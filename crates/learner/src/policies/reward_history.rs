@@ -8,12 +8,14 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::Epoch;
 
-use super::Situation;
-use super::rewards::Rewards;
+use super::rewards::{Comparison, Rewards};
+use super::ungrouped_rewards::UngroupedRewards;
+use super::{Action, Situation};
 use crate::extension::{deserialize_extended, serialize_extended};
-use crate::features::{CPU_PRESSURE_PERMILLE, are_loads_similar};
+use crate::features::are_loads_similar;
 use crate::model::Model;
 
+const STATIONARY_SAMPLE_COUNT: usize = 3;
 const MAX_SUSPENDED_COUNT: usize = 16;
 const MAX_SUSPENSION_EPOCHS: Epoch = 32;
 
@@ -42,34 +44,39 @@ pub(super) struct RewardHistory {
     pub active: Rewards,
     /// `None` while a change of the load ends the active group, as it always does under version 3.
     groups: Option<LoadGroups>,
+    /// `None` under version 3.
+    ungrouped: Option<UngroupedRewards>,
 }
 
 impl BorshSerialize for RewardHistory {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        serialize_extended(self.groups.as_ref(), &self.active, writer)
+        let extension = self.ungrouped.as_ref().map(|ungrouped| (&self.groups, ungrouped));
+        serialize_extended(extension, &self.active, writer)
     }
 }
 
 impl BorshDeserialize for RewardHistory {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (groups, active) = deserialize_extended(reader)?;
-        Ok(Self { active, groups })
+        let (extension, active) = deserialize_extended::<(Option<_>, _), _>(reader)?;
+        let (groups, ungrouped) = extension.unzip();
+        Ok(Self { active, groups: groups.flatten(), ungrouped })
     }
 }
 
 impl RewardHistory {
-    /// Adds the ending epoch and the new reports. Returns false, and forgets all samples instead,
+    /// Adds the ending epoch and the new reports. Returns false, and forgets all groups instead,
     /// if that epoch is comparable to no other. The set of live members is no condition, because one
     /// faulty member can change it in every epoch.
     pub fn record_epoch(&mut self, situation: &Situation, model: &Model) -> bool {
+        if situation.configuration.rules_version >= 4 {
+            self.ungrouped.get_or_insert_default().record_epoch(situation, model);
+        }
         let (conditions, epoch) = (model.conditions, situation.input.epoch);
         let loads = LoadPair(situation.previous_requests_per_s, conditions.requests_per_s);
         let is_steady = situation.changes.demand.is_steady();
-        // Near an overload, a change of the ordered load may be a stall, whose backlog lasts for epochs.
         let keeps_groups = situation.configuration.rules_version >= 4
             && situation.changes.network.is_steady()
-            && !conditions.is_saturated()
-            && conditions.cpu_permille < CPU_PRESSURE_PERMILLE;
+            && !conditions.is_near_overload();
         let previous = self.groups.take();
         let is_sample = !situation.has_failures && (is_steady || keeps_groups);
         let is_continued =
@@ -92,6 +99,30 @@ impl RewardHistory {
             self.active.add_reports(situation, model, conditions.requests_per_s);
         }
         is_sample
+    }
+
+    pub fn start_trial(&mut self, situation: &Situation, action: Action) {
+        if let Some(ungrouped) = &mut self.ungrouped {
+            ungrouped.start_trial(situation, action);
+        }
+    }
+
+    /// Returns the running action's lasting error at the present load, or else at all recent loads.
+    pub fn find_stationary_error(&self) -> Option<i64> {
+        (self.active.find_stationary_error(STATIONARY_SAMPLE_COUNT))
+            .or_else(|| self.ungrouped.as_ref()?.find_stationary_error())
+    }
+
+    /// Returns the comparison that the latest sample completes, once. One of unequal loads counts
+    /// only if the trial's gain over both runs of its baseline `is_significant`.
+    pub fn take_comparison(&mut self, is_significant: impl Fn(i64) -> bool) -> Option<Comparison> {
+        if let Some(comparison) = self.active.take_comparison() {
+            self.ungrouped.iter_mut().for_each(UngroupedRewards::discard_trial);
+            return Some(comparison);
+        }
+        self.ungrouped.as_mut()?.take_comparison().filter(|comparison| {
+            comparison.differences_us.iter().all(|difference_us| is_significant(-difference_us))
+        })
     }
 
     /// Returns the highest load to which a step has led more than once, or zero.

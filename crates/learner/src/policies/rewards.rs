@@ -16,9 +16,8 @@ use crate::statistics::compute_median;
 const MAX_SAMPLE_COUNT: usize = 8;
 /// A reported wait counts up to this multiple of the prediction.
 const MAX_WAIT_FACTOR: i64 = 8;
-/// An error is stationary if it has kept this share of its peak over this many samples.
+/// An error is stationary if it has kept this share of its peak.
 const STATIONARY_PERCENT: i64 = 75;
-const STATIONARY_SAMPLE_COUNT: usize = 3;
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 struct Sample {
@@ -51,6 +50,13 @@ pub(super) struct Rewards {
 impl Rewards {
     pub fn clear_samples(&mut self) {
         self.samples.clear();
+    }
+
+    /// Returns a copy whose actions do not differ by their replication mode.
+    pub fn clear_modes(&self) -> Self {
+        let mut copy = self.clone();
+        copy.samples.iter_mut().for_each(|sample| sample.action = sample.action.clear_mode());
+        copy
     }
 
     pub fn get_sample_count(&self) -> usize {
@@ -140,10 +146,11 @@ impl Rewards {
         self.list_running_errors().first().copied()
     }
 
-    /// Returns the least recent error, unless it is falling as that of a draining backlog does.
-    pub fn find_stationary_error(&self) -> Option<i64> {
+    /// Returns the least of the latest `sample_count` errors, unless they fall as those of a
+    /// draining backlog do.
+    pub fn find_stationary_error(&self, sample_count: usize) -> Option<i64> {
         let errors_us = self.list_running_errors();
-        let errors_us = errors_us.get(..STATIONARY_SAMPLE_COUNT)?;
+        let errors_us = errors_us.get(..sample_count)?;
         let (least_us, peak_us) = (*errors_us.iter().min()?, *errors_us.iter().max()?);
         (100 * errors_us[0] >= STATIONARY_PERCENT * peak_us).then_some(least_us)
     }

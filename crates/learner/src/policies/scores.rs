@@ -21,7 +21,7 @@ pub(super) struct Candidate {
     pub action: Action,
     pub predicted_us: i64,
     /// The part of the score that the rewards gave.
-    error_us: i64,
+    pub error_us: i64,
     pub score_us: i64,
 }
 

@@ -338,9 +338,7 @@ fn slow_leaderless_is_left_within_five_epochs_for_a_speculative_protocol() {
     assert!((1..=5).contains(&epoch_count), "epoch_count is {epoch_count}");
 }
 
-/// Known issue: `journal/bug-b218-dwell-keeps-a-slow-protocol.md`.
 #[test]
-#[should_panic(expected = "the dwell time keeps a slow protocol")]
 fn slow_leaderless_is_left_within_five_epochs_for_a_speculative_protocol_after_reversals() {
     let epoch_count = count_slow_leaderless_epochs(3_000, &list_non_speculative_protocols());
     assert!(epoch_count <= 5, "the dwell time keeps a slow protocol for {epoch_count} epochs");
@@ -373,9 +371,7 @@ fn trial_at_a_constant_load_ends_a_slow_leaderless() {
     assert!((1..=5).contains(&epoch_count), "epoch_count is {epoch_count}");
 }
 
-/// Known issue: `journal/bug-b245-load-during-trials.md`.
 #[test]
-#[should_panic(expected = "load during trials keeps a slow protocol")]
 fn member_that_loads_only_trials_cannot_hide_a_slow_protocol() {
     let epoch_count = count_slow_epochs_with_trial_load(3_000);
     assert!(epoch_count <= 10, "load during trials keeps a slow protocol for {epoch_count} epochs");

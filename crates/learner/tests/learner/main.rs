@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod adversarial_load;
 mod arms;
 mod audit;
 mod comparisons;

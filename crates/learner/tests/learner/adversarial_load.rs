@@ -1,0 +1,122 @@
+//! Members that see each decision, and choose their load to hide a slow protocol or to cause switches.
+
+use wulan_types::ProtocolKind::{CheapBft, HotStuff2, Leaderless, Pbft, Sbft, Zyzzyva};
+use wulan_types::*;
+
+use crate::fixture::*;
+
+/// Returns the requests a second, given the epoch and how many epochs in a row the slow protocol has
+/// run, including that one.
+type LoadStrategy = fn(Epoch, u64) -> u64;
+
+/// In each list the first protocol starts, and it is speculative.
+const SPECULATIVE_PORTFOLIOS: [&[ProtocolKind]; 5] = [
+    &[Leaderless, Zyzzyva, Pbft],
+    &[Leaderless, Sbft, CheapBft],
+    &[CheapBft, Sbft],
+    &[CheapBft, HotStuff2],
+    &[Sbft, HotStuff2],
+];
+const CONSTANT_LOAD: LoadStrategy = |_, _| 2_000;
+const LOAD_IN_TRIALS: LoadStrategy = |_, run_length| if run_length == 0 { 8_000 } else { 2_000 };
+const LOAD_IN_AND_AFTER_TRIALS: LoadStrategy = |_, run_length| match run_length {
+    0 => 8_000,
+    1..=3 => 20_000,
+    _ => 2_000,
+};
+/// Each pair of consecutive loads recurs only after 25 epochs.
+const DE_BRUIJN_LOAD: LoadStrategy = |epoch, _| {
+    let indexes = [0, 0, 1, 0, 2, 0, 3, 0, 4, 1, 1, 2, 1, 3, 1, 4, 2, 2, 3, 2, 4, 3, 3, 4, 4];
+    [500, 2_200, 5_000, 9_500, 17_000][indexes[epoch as usize % indexes.len()]]
+};
+const PAUSE_IN_TRIALS: LoadStrategy = |_, run_length| if run_length == 0 { 2_000 } else { 8_000 };
+const SATURATION_IN_TRIALS: LoadStrategy =
+    |_, run_length| if run_length == 0 { 44_000 } else { 2_000 };
+
+fn create_fixture(allowed_protocols: &[ProtocolKind]) -> Fixture {
+    let mut fixture = Fixture::new(Policy::Learned, Network::Uniform { round_trip_ms: 60 });
+    fixture.barred_protocols = ProtocolKind::ALL.to_vec();
+    fixture.barred_protocols.retain(|protocol| !allowed_protocols.contains(protocol));
+    (fixture.requests_per_s, fixture.link_capacity_per_s) = (2_000, 45_000);
+    assert_eq!(fixture.run_epochs(20)[19].protocol, allowed_protocols[0]);
+    fixture
+}
+
+/// The first of `allowed_protocols` becomes 300 ms slower, and may run in `max_epoch_count` of 100 epochs.
+fn assert_slow_protocol_ends(
+    allowed_protocols: &[ProtocolKind],
+    get_load: LoadStrategy,
+    max_epoch_count: usize,
+) {
+    let mut fixture = create_fixture(allowed_protocols);
+    let (mut run_length, mut slow_epoch_count) = (20, 0);
+    for epoch in 0..100 {
+        let is_slow = fixture.get_configuration().protocol == allowed_protocols[0];
+        run_length = if is_slow { run_length + 1 } else { 0 };
+        slow_epoch_count += usize::from(is_slow);
+        fixture.requests_per_s = get_load(epoch, run_length);
+        fixture.get_overhead_us = if is_slow { |_| 300_000 } else { |_| 0 };
+        fixture.run_epochs(1);
+        fixture.learner = decode(&encode(&fixture.learner)).unwrap();
+    }
+    assert!(
+        slow_epoch_count <= max_epoch_count,
+        "the slow protocol stays: slow_epoch_count is {slow_epoch_count} with {allowed_protocols:?}"
+    );
+}
+
+fn assert_every_slow_protocol_ends(get_load: LoadStrategy, max_epoch_count: usize) {
+    for allowed_protocols in SPECULATIVE_PORTFOLIOS.into_iter().chain([&[Zyzzyva, Pbft][..]]) {
+        assert_slow_protocol_ends(allowed_protocols, get_load, max_epoch_count);
+    }
+}
+
+#[test]
+fn charge_of_a_slow_protocol_is_not_the_prior_of_the_others() {
+    assert_every_slow_protocol_ends(CONSTANT_LOAD, 5);
+}
+
+#[test]
+fn trial_that_is_faster_at_a_higher_load_ends_a_slow_protocol() {
+    assert_every_slow_protocol_ends(LOAD_IN_TRIALS, 5);
+    assert_every_slow_protocol_ends(LOAD_IN_AND_AFTER_TRIALS, 10);
+}
+
+#[test]
+fn loads_that_rarely_recur_cannot_hide_a_slow_protocol() {
+    assert_every_slow_protocol_ends(DE_BRUIJN_LOAD, 30);
+}
+
+#[test]
+fn inconclusive_trials_cannot_keep_a_slow_speculative_protocol() {
+    for allowed_protocols in SPECULATIVE_PORTFOLIOS {
+        assert_slow_protocol_ends(allowed_protocols, PAUSE_IN_TRIALS, 12);
+        assert_slow_protocol_ends(allowed_protocols, SATURATION_IN_TRIALS, 12);
+    }
+}
+
+/// Known issue: `journal/bug-b245-load-during-trials.md`.
+#[test]
+#[should_panic(expected = "the slow protocol stays")]
+fn load_that_pauses_only_in_trials_cannot_keep_a_slow_robust_protocol() {
+    assert_slow_protocol_ends(&[Zyzzyva, Pbft], PAUSE_IN_TRIALS, 30);
+}
+
+/// The members change the load, and the delay of whichever protocol runs, every `period` epochs.
+#[test]
+fn members_that_slow_each_speculative_protocol_in_turn_cannot_make_it_thrash() {
+    for period in [1, 2, 4, 7] {
+        let mut fixture = create_fixture(&[Leaderless, Sbft, CheapBft]);
+        let mut switch_count = 0;
+        for epoch in 0..500_u64 {
+            let bytes = hash_value("strategy", &(epoch / period)).0;
+            fixture.requests_per_s = [2_000, 8_000, 20_000][usize::from(bytes[0] % 3)];
+            let protocol = fixture.get_configuration().protocol;
+            let epochs = fixture.run_altered_epochs(1, |_, report| {
+                report.tail_latency_us += 4_000 * u32::from(bytes[1]);
+            });
+            switch_count += usize::from(epochs[0].protocol != protocol);
+        }
+        assert!(switch_count <= 50, "switch_count is {switch_count} with period {period}");
+    }
+}
