@@ -1,7 +1,11 @@
 //! Each member's latest report, with every field clipped.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{DecisionInput, Epoch, Micros, Report};
+
+use crate::extension::{deserialize_extended, serialize_extended};
 
 /// The clip for every reported duration. It also stands for "unreachable" and "missing".
 pub(crate) const MAX_DELAY_US: u32 = 8_000_000;
@@ -12,21 +16,36 @@ pub(crate) const MAX_REPORT_AGE: Epoch = 4;
 /// For this many epochs reports repeat a blocked view, and the bar for a lost view waits for them.
 pub(crate) const BLOCKED_VIEW_EPOCHS: Epoch = 2;
 
-#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone)]
 pub(crate) struct ReportTable {
     /// By member. Each vector in a report is empty or has one element for each member.
     pub reports: Vec<Option<Report>>,
+    /// The epoch of each member's latest report, however old. `None` under rules version 3.
+    pub latest_epochs: Option<Vec<Epoch>>,
+}
+
+impl BorshSerialize for ReportTable {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        serialize_extended(self.latest_epochs.as_ref(), &self.reports, writer)
+    }
+}
+
+impl BorshDeserialize for ReportTable {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (latest_epochs, reports) = deserialize_extended(reader)?;
+        Ok(Self { reports, latest_epochs })
+    }
 }
 
 impl ReportTable {
     pub fn new(replica_count: usize) -> Self {
-        Self { reports: vec![None; replica_count] }
+        Self { reports: vec![None; replica_count], latest_epochs: None }
     }
 
     /// Takes one report for each member, whatever their epochs.
     pub fn from_reports(reports: &[Report]) -> Self {
         let clipped = reports.iter().map(|report| Some(clip_report(report, reports.len())));
-        Self { reports: clipped.collect() }
+        Self { reports: clipped.collect(), latest_epochs: None }
     }
 
     /// Stores the reports of `input`, and returns the members whose report is new.
@@ -48,6 +67,13 @@ impl ReportTable {
             }
         }
         members
+    }
+
+    pub fn update_latest_epochs(&mut self) {
+        let latest_epochs = self.latest_epochs.get_or_insert_with(|| vec![0; self.reports.len()]);
+        for (epoch, report) in latest_epochs.iter_mut().zip(&self.reports) {
+            *epoch = report.as_ref().map_or(*epoch, |report| report.epoch);
+        }
     }
 
     pub fn get_report(&self, member: usize) -> Option<&Report> {

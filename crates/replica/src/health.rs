@@ -23,7 +23,7 @@ const MAX_LAG_BLOCKS: Height = 1_000;
 
 /// A median clock that is `MAX_BACKDATING` slow gets requests refused. This limit still exceeds the
 /// permitted error of 1 s by the link's delay, which a measured offset includes.
-const MAX_SKEW: Micros = wulan_ledger::MAX_BACKDATING * 3 / 4;
+pub(crate) const MAX_SKEW: Micros = wulan_ledger::MAX_BACKDATING * 3 / 4;
 
 /// What the monitor reads of the other parts of a replica.
 pub(crate) struct HealthInputs<'a> {
@@ -45,8 +45,12 @@ impl HealthInputs<'_> {
         if is_own { self.own_claim } else { self.context.peers.get_peer(id).progress }
     }
 
-    /// Returns the epoch of the first key change after the last batch of `id`, or the current one.
+    /// Returns an epoch that `id` had reached by its last report. Rules version 3 records none, so there
+    /// it is the epoch of the first key change after the last batch of `id`, or the current one.
     fn estimate_epoch(&self, id: ReplicaId) -> Epoch {
+        if let Some(epoch) = self.state.learner.find_reached_epoch(id) {
+            return epoch;
+        }
         let changes = self.context.key_history.get_changes().iter();
         (changes.map(|change| &change.certificate.header))
             .find(|header| header.ledger_time > self.state.clocks.get_timestamp(id))
@@ -94,8 +98,9 @@ impl MemberProgress {
             None if !inputs.has_caught_up => self.epoch = inputs.estimate_epoch(id),
             None => {}
         }
-        let (committee, rejoin_epoch) =
-            (context.get_committee(), claimed_epoch.unwrap_or(peer.last_batch_epoch));
+        let committee = context.get_committee();
+        let rejoin_epoch = (claimed_epoch.or(inputs.state.learner.find_reached_epoch(id)))
+            .unwrap_or(peer.last_batch_epoch);
         let known_committee = context.get_epoch_committee(self.epoch);
         self.pending_repairs = ReplicaSet::default();
         for (repaired_id, member) in (0..).zip(&inputs.state.members) {

@@ -279,6 +279,33 @@ fn restart_does_not_forget_rejoins_that_a_silent_replica_has_missed() {
     assert_eq!(collect_statuses(&plan, |_| {})[0].member_health[4..], [Healthy, Healthy, Silent]);
 }
 
+/// The timestamp of member 6's last batch is later than both repairs, which it has not executed.
+#[test]
+fn restart_does_not_forget_repairs_that_a_replica_with_a_fast_clock_has_missed() {
+    for has_key_changes in [false, true] {
+        let mut plan = create_repair_plan(14 * SECOND, &[(4, 2), (5, 4)], has_key_changes);
+        add_disruption(&mut plan, 0..2 * SECOND, create_skew(6, 30));
+        add_disruption(&mut plan, SECOND..14 * SECOND, create_fault(FaultKind::Crash, &[6]));
+        add_disruption(&mut plan, 8 * SECOND..8 * SECOND + 1, create_fault(FaultKind::Crash, &[0]));
+        let status = &collect_statuses(&plan, |_| {})[0];
+        let health = [RepairPending, RepairPending, Silent];
+        assert_eq!((status.fault_margin, &status.member_health[4..]), (0, &health[..]));
+    }
+}
+
+/// Each of `repairs` is one of seven members, and the second of its key change or its disk's loss.
+fn create_repair_plan(duration: Micros, repairs: &[(u16, Micros)], has_key_changes: bool) -> Plan {
+    let mut plan = create_history_plan(7, duration, if has_key_changes { &[] } else { repairs });
+    if has_key_changes {
+        plan.changes.extend(repairs.iter().map(|&(bank, second)| PlannedChange {
+            start: second * SECOND,
+            bank,
+            kind: ChangeKind::Rotation,
+        }));
+    }
+    plan
+}
+
 /// Each of `wipes` is a member, and the second at which it loses its disk. It then fetches a snapshot.
 fn create_history_plan(replica_count: usize, duration: Micros, wipes: &[(u16, Micros)]) -> Plan {
     let policy = Policy::FixedWith(ProtocolKind::Pbft, Replication::Full);
@@ -298,16 +325,7 @@ fn create_history_plan(replica_count: usize, duration: Micros, wipes: &[(u16, Mi
 fn pending_repairs_count_without_a_timeout() {
     for (is_silent, has_key_changes) in [(true, false), (false, false), (true, true), (false, true)]
     {
-        let repairs = [(5, 2), (4, 6), (3, 10)];
-        let mut plan =
-            create_history_plan(7, 60 * SECOND, if has_key_changes { &[] } else { &repairs });
-        if has_key_changes {
-            plan.changes.extend(repairs.map(|(bank, second)| PlannedChange {
-                start: second * SECOND,
-                bank,
-                kind: ChangeKind::Rotation,
-            }));
-        }
+        let mut plan = create_repair_plan(60 * SECOND, &[(5, 2), (4, 6), (3, 10)], has_key_changes);
         if is_silent {
             add_disruption(&mut plan, SECOND..60 * SECOND, create_fault(FaultKind::Crash, &[6]));
         }
