@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use wulan_ledger::{Admission, Ledger};
+use wulan_ledger::{Admission, Ledger, MAX_BACKDATING};
 use wulan_mempool::{AdmissionState, Mempool};
 use wulan_types::{
     CertifiedBlock, Digest, Height, MILLISECOND, Micros, Observation, Query, Refusal, ReplicaId,
@@ -18,6 +18,7 @@ use wulan_types::{
 use self::quotas::{ConnectionQuotas, QueryTimes, Signer, SignerQuotas};
 use self::read_queue::{ReadQueue, Reader};
 use crate::context::Context;
+use crate::health::MAX_SKEW;
 use crate::idle::is_behind_idle_peer;
 use crate::queries::{Read, ReadKind, find_execution_index};
 use crate::{Action, ConnectionId};
@@ -37,12 +38,20 @@ const RESUBMIT_DELAY: Micros = SECOND;
 const MAX_DEFERRED_BYTES: usize = 64 << 20;
 /// Bounds the requests that are ordered twice because a peer claims to be idle.
 const MAX_IDLE_DEFERRED_COUNT: usize = 256;
+/// How far a terminal's permitted clock can be ahead of a healthy replica's.
+const MAX_TERMINAL_LEAD: Micros = SECOND + MAX_SKEW;
+/// Up to this age, a request is ordered again if its block's ledger time was too old for it.
+const MAX_REORDER_AGE: Micros = 10 * SECOND;
 /// The learner does not see this share of a block's longest waits, which one terminal could cause.
 const IGNORED_WAIT_PERCENT: usize = 10;
 
 /// Returns the memory of the entries and of their Merkle tree.
 fn estimate_block_bytes(CertifiedBlock { block, .. }: &CertifiedBlock) -> usize {
     block.estimate_entry_bytes() + 2 * size_of::<Digest>() * block.entries.len()
+}
+
+fn count_copy_bytes(copy: Option<&Request>) -> usize {
+    copy.map_or(0, |request| request.get_bytes().len())
 }
 
 struct PendingRequest {
@@ -52,6 +61,8 @@ struct PendingRequest {
     /// Only for the own bank. A faulty one could lengthen its waits at all replicas, and so mislead the learner.
     arrived_at: Option<Micros>,
     submitted_at: Micros,
+    /// Kept if ledger time was so far behind at the submission that a block may refuse it.
+    copy: Option<Box<Request>>,
 }
 
 #[derive(Default)]
@@ -62,6 +73,7 @@ pub(crate) struct Gateway {
     /// The requests that another lane's batch already held, or that may get a block with an old
     /// ledger time, with their arrival times.
     deferred: VecDeque<(Micros, Request)>,
+    /// Of `deferred` and of the copies in `pending`.
     deferred_bytes: usize,
     recent_blocks: VecDeque<Arc<CertifiedBlock>>,
     recent_block_bytes: usize,
@@ -198,10 +210,11 @@ impl Gateway {
             && (age < RETRY_AGE
                 || self.deferred_bytes >= MAX_DEFERRED_BYTES
                 || !mempool.holds_request(&request));
-        let mut arrived_at = None;
+        let (mut arrived_at, mut copy) = (None, None);
         if is_needed {
             let bank = find_bank()?;
             arrived_at = (bank == context.keyring.own_id).then_some(now);
+            copy = self.copy_early_request(context, inputs, &request);
             let can_execute =
                 unix_time <= *validity.end() && inputs.ledger.find_execution(&id).is_none();
             let quotas =
@@ -211,11 +224,11 @@ impl Gateway {
                 bank,
                 is_overdue: can_execute && age >= RESUBMIT_DELAY,
             };
-            let copy = (self.deferred.len() < MAX_IDLE_DEFERRED_COUNT
+            let idle_copy = (self.deferred.len() < MAX_IDLE_DEFERRED_COUNT
                 && is_behind_idle_peer(context, inputs.ledger.get_ledger_time()))
             .then(|| request.clone());
             quotas.charge_signer(context, signer, || mempool.submit_request(now, bank, request))?;
-            if let Some(request) = copy {
+            if let Some(request) = idle_copy {
                 self.defer_request(now, request);
             }
         } else {
@@ -233,9 +246,38 @@ impl Gateway {
                 other_connections,
                 arrived_at,
                 submitted_at: now,
+                copy: None,
             },
         );
+        self.replace_copy(&digest, copy);
         Ok(is_needed)
+    }
+
+    /// Returns a copy of `request` if a block may refuse it only because ledger time lags.
+    fn copy_early_request(
+        &self,
+        context: &Context,
+        inputs: &GatewayInputs,
+        request: &Request,
+    ) -> Option<Box<Request>> {
+        let (created_at, unix_time) = (request.id.created_at, context.get_unix_time());
+        (created_at.saturating_sub(inputs.ledger.get_ledger_time()) > MAX_BACKDATING
+            && created_at.saturating_sub(unix_time) <= MAX_TERMINAL_LEAD
+            && unix_time.saturating_sub(created_at) < MAX_REORDER_AGE
+            && self.deferred_bytes < MAX_DEFERRED_BYTES / 2)
+            .then(|| request.clone().into())
+    }
+
+    /// Sets the copy of the pending request `digest`, and returns the previous one.
+    fn replace_copy(
+        &mut self,
+        digest: &Digest,
+        copy: Option<Box<Request>>,
+    ) -> Option<Box<Request>> {
+        let pending = self.pending.get_mut(digest)?;
+        self.deferred_bytes += count_copy_bytes(copy.as_deref());
+        self.deferred_bytes -= count_copy_bytes(pending.copy.as_deref());
+        std::mem::replace(&mut pending.copy, copy)
     }
 
     fn defer_request(&mut self, now: Micros, request: Request) {
@@ -268,6 +310,7 @@ impl Gateway {
                 wulan_types::mark_coverage("deferred_retry_is_ordered_again", true);
                 pending.submitted_at = now;
                 let signer = Signer { terminal: request.id.terminal, bank, is_overdue: true };
+                self.replace_copy(&digest, self.copy_early_request(context, inputs, &request));
                 let submit = || mempool.submit_request(now, bank, request);
                 if let Err(reason) = self.signer_quotas.charge_signer(context, signer, submit) {
                     self.refuse_pending(context, digest, reason);
@@ -333,6 +376,8 @@ impl Gateway {
         let pending = self.pending.remove(digest);
         self.other_waiter_count -=
             pending.as_ref().map_or(0, |pending| pending.other_connections.len());
+        self.deferred_bytes -=
+            count_copy_bytes(pending.as_ref().and_then(|pending| pending.copy.as_deref()));
         pending.into_iter().flat_map(|pending| {
             std::iter::once(pending.first_connection).chain(pending.other_connections)
         })
@@ -395,7 +440,12 @@ impl Gateway {
             context.actions.push(Action::Receipts { block: block.clone(), recipients });
         }
         for &(digest, reason) in refusals {
-            self.refuse_pending(context, digest, reason);
+            match self.replace_copy(&digest, None) {
+                Some(request) if reason == Refusal::Busy => {
+                    self.defer_request(self.pending[&digest].submitted_at, *request)
+                }
+                _ => self.refuse_pending(context, digest, reason),
+            }
         }
         self.recent_block_bytes += estimate_block_bytes(block);
         self.recent_blocks.push_back(block.clone());

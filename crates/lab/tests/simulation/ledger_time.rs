@@ -224,3 +224,25 @@ fn check_lag_with_queued_lanes(queued_lanes: &[u16]) {
     assert!(outcome.summary.check.passed, "{:?}", outcome.summary.check.violations);
     assert!(max_lag < 3 * SECOND / 2, "max_lag: {max_lag}");
 }
+
+/// Known issue: `journal/bug-k11-backdated-receipts.md`. All consensus messages wait for 5 s.
+#[test]
+#[should_panic(expected = "the receipt is dated before the stall")]
+fn block_that_commits_after_a_stall_has_a_current_time() {
+    let plan = create_phased_plan(4, &[(2 * SECOND, 500.0), (6 * SECOND, 0.0)]);
+    let (stall, mut stall_end) = (SECOND..6 * SECOND, (0, 0));
+    let outcome = run_scripted_plan(&plan, |transit| {
+        if stall.contains(&transit.time) {
+            let statuses = (0..4).filter_map(transit.get_status);
+            stall_end =
+                (statuses.map(|status| status.executed_height).max().unwrap(), transit.unix_time);
+            if matches!(transit.message, PeerMessage::Consensus { .. }) {
+                transit.delay = Some(stall.end - transit.time);
+            }
+        }
+    });
+    let (height, time) = stall_end;
+    let mut blocks = outcome.chain.iter().filter(|block| !block.entries.is_empty());
+    let header = &blocks.find(|block| block.header.height > height).unwrap().header;
+    assert!(header.ledger_time + 2 * SECOND > time, "the receipt is dated before the stall");
+}
