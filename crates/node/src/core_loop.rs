@@ -11,7 +11,7 @@ use wulan_storage::Log;
 use wulan_types::{Micros, Recipients, Record};
 
 use crate::activity::Counters;
-use crate::clock::{Clock, get_unix_time};
+use crate::clock::{Clock, ClockStepDetector, get_unix_time};
 use crate::inbox::{Backlog, Inbox};
 use crate::key_changes::KeyChangeHandler;
 use crate::peers::Peers;
@@ -126,6 +126,7 @@ pub(crate) struct CoreLoop {
     pub status: Arc<StatusSource>,
     pub tracer: Arc<Tracer>,
     pub clock: Clock,
+    pub clock_steps: ClockStepDetector,
 }
 
 impl CoreLoop {
@@ -162,7 +163,7 @@ impl CoreLoop {
                 cpu_permille = Some(environment.cpu_permille);
             }
             self.tracer.observe_event(now + unix_offset, &event);
-            self.core.handle_event(now, event);
+            self.handle_event(now, event);
         }
         now = self.clock.get_time();
         let terminal_index = backlog.sources.len() - 1;
@@ -176,7 +177,7 @@ impl CoreLoop {
                 && let Some(event) = events.pop_front()
             {
                 self.tracer.observe_event(now + unix_offset, &event);
-                self.core.handle_event(now, event);
+                self.handle_event(now, event);
                 now = self.clock.get_time();
                 event_count += 1;
             }
@@ -192,6 +193,15 @@ impl CoreLoop {
             self.status.publish_status(self.core.get_status(now), cpu_permille, now);
             self.wait_for_log();
         }
+    }
+
+    fn handle_event(&mut self, now: Micros, event: Event) {
+        if let Some(step) =
+            self.clock_steps.check_event(&event, || self.clock.measure_unix_offset())
+        {
+            self.core.handle_event(now, step);
+        }
+        self.core.handle_event(now, event);
     }
 
     /// Bounds the queues of the log and the indexer when the disk is slower than the cluster.

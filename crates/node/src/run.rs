@@ -276,6 +276,7 @@ impl Node {
         };
         let trace_file = config.trace_file.as_deref().map(open_traces).transpose()?;
         Ok(CoreLoop {
+            clock_steps: Default::default(),
             core,
             inbox: self.inbox.clone(),
             outputs: Outputs {
