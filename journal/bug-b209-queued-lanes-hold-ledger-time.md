@@ -37,3 +37,17 @@ The batches of a queued lane carry only old readings, so ledger time still lags 
 
 **Test.** `two_queued_lanes_beside_a_stopped_member_do_not_hold_ledger_time_back` measured a lag of 5.3 s without the fix.
 On real processes, two runs had no refusal, and lags of up to 1.2 and 2.2 s.
+
+## After a stall of `leaderless`
+
+**Found by** a third model that tested the fix. With a round trip of 200 ms, the same bursts still got 3 to 7 transfers of the third bank refused, in 4 of 4 runs.
+
+**Cause.** The bursts stall `leaderless` for about 4 s, while its rounds go on. They name the third bank's new batches and the old ones of the queued lanes. No block executes meanwhile,
+so no lane lags and nobody sends readings. The rounds then commit with the time from before the stall, and the gateway passed their refusals on.
+
+**Fix.** Outside the rules: the gateway keeps a request that is over 2 s ahead of ledger time but not of a permitted clock. If a block refuses it, it is ordered again,
+2 s after the previous time and until it is 10 s old. That covers every cause of a lag. Ordering it again before the refusal was not built, since a lane that is still full would refuse it.
+
+**Cost.** Up to 32 MiB of kept requests. While most clocks are behind, `busy` can come 10 s later. The stall itself remains.
+
+**Test.** `request_that_is_ahead_of_ledger_time_is_ordered_again_unless_its_clock_is_wrong`.

@@ -10,3 +10,17 @@ of 1 where its peers showed 0.
 **Cost and limits.** If those blocks are pruned, every earlier rejoin shows as pending until the member is heard.
 
 **Tests.** `health::restart_does_not_forget_rejoins_that_a_silent_replica_has_missed`.
+
+## With a lane that is ahead of its replica
+
+**Found** by a model that tested the core and had not written it. The margin was again too high after a restart, if the unheard member had a fast clock,
+or had returned for under a second.
+
+**Cause.** A batch's timestamp says nothing about what its owner has executed.
+
+**Fix.** Under rules version 4, the replicated state keeps the epoch of each member's latest report. Its signer has entered the epoch before that one.
+
+**Cost and limits.** Eight bytes of state for each member. A restarted replica also counts a repair that the unheard member executed in its last epochs,
+or every repair if it has not reported since the activation. Rules version 3 keeps the old estimate.
+
+**Test.** `restart_does_not_forget_repairs_that_a_replica_with_a_fast_clock_has_missed`.

@@ -21,3 +21,4 @@ no request is dated over 2 s before its creation ([B115](bug-b115-idle-backdatin
 a loaded replica answers `busy` sooner.
 
 **Test.** `request_after_an_outage_of_all_replicas_is_not_back_dated` (8.06 s behind before the fix).
+`block_that_commits_after_a_stall_has_a_current_time` is expected to fail.
