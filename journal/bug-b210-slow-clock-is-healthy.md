@@ -18,6 +18,13 @@ The alert `WulanMemberClockSkewed` has the same limit, and a case in `deploy/ale
 the whole margin. That one now has a clock that is 1 s slow.
 With the limit of 5 s put back, the first test failed with a margin of 1.
 
-**Still open.** A member that is 1.1 to 1.5 s slow is healthy. While another is stopped, a terminal that is 0.9 s fast gets `busy` (25 of 25 requests on real processes).
+## With a clock that is 1.1 to 1.5 s slow
+
+Such a member is healthy. While another was stopped, a terminal that is 0.9 s fast got `busy` (25 of 25 requests on real processes).
 A limit of 1 s would flag permitted clocks, since a measured offset includes the link's delay and the median's own error. Raising the 2 s would permit more back-dating.
-`clock_that_is_slightly_over_a_second_slow_uses_up_the_margin` is expected to fail.
+
+**Fix.** The gateway orders such a request again, as for [B209](bug-b209-queued-lanes-hold-ledger-time.md). All 25 then settled, so that member may count as healthy.
+
+**Cost.** Each of those requests takes 2 s longer.
+
+**Test.** `request_that_is_ahead_of_ledger_time_is_ordered_again_unless_its_clock_is_wrong` replaces the expected failure that demanded the limit of 1 s.

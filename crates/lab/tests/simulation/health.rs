@@ -77,15 +77,6 @@ fn clocks_within_a_second_of_true_time_on_both_sides_keep_the_margin() {
     }
 }
 
-/// Known issue B210. As the median, it gets the requests of a terminal that is 0.9 s fast refused.
-#[test]
-#[should_panic(expected = "the slow clock counts as healthy")]
-fn clock_that_is_slightly_over_a_second_slow_uses_up_the_margin() {
-    let skew = DisruptionKind::ClockSkew { replica: 3, offset_us: -1_300_000 };
-    let status = &collect_statuses(&create_faulty_plan([skew]), |_| {})[0];
-    assert_ne!(status.member_health[3], Healthy, "the slow clock counts as healthy");
-}
-
 #[test]
 fn skewed_clock_uses_up_the_margin_that_maintenance_would_need() {
     let statuses = collect_statuses(&create_faulty_plan([create_skew(3, -60)]), |_| {});
