@@ -32,6 +32,9 @@ The learner's state holds up to 16 more samples.
 **What remains.** A slow arm that is not speculative stays if the member's load pauses only in its trials, or makes them about as slow. The first gives the learner
 the same inputs as a member that loads the best protocol to frame it, where `members_that_vary_the_load_cannot_frame_a_protocol` demands that it stays.
 In the second, no other arm is ever measured to be faster. One member other than the leader cannot cause the slowdown of such an arm.
+A trial at an equal load that happens to be slow still clears any arm for 256 s. That happened once on a busy host, without any member's load.
+
+**On real processes** `leaderless` then ran for 6, 18 and 22 of about 73 epochs. In the last two runs, stalled rounds on the busy host ended it.
 
 **Tests.** `member_that_loads_only_trials_cannot_hide_a_slow_protocol` and four tests in `adversarial_load.rs` failed before the fix.
 `load_that_pauses_only_in_trials_cannot_keep_a_slow_robust_protocol` is expected to fail.
