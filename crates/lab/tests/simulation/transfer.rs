@@ -607,11 +607,10 @@ fn refusals_for_the_served_rate_do_not_restart_a_snapshot_fetch() {
     let (mut fetched_heights, mut is_installed) = (BTreeSet::new(), false);
     run_scripted(&plan, |transit| match &mut transit.message {
         _ if is_installed => {}
-        PeerMessage::Progress(progress) => {
-            is_installed = transit.from == 3 && progress.snapshot_height > 0
-        }
         PeerMessage::TransferRequest { request: TransferRequest::Chunk { height, .. }, .. } => {
-            fetched_heights.insert(*height);
+            // The next fetch can start before a `Progress` message announces the installation.
+            is_installed = (transit.get_status)(3).is_some_and(|status| status.snapshot_height > 0);
+            fetched_heights.extend((!is_installed).then_some(*height));
         }
         PeerMessage::TransferResponse { response: TransferResponse::Metadata(blocks), .. } => {
             blocks.clear()
