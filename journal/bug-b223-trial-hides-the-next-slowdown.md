@@ -14,3 +14,5 @@ if that exceeds a third of the wait. Further trials would not do: each could be 
 **Cost.** Within 256 s of a comparison, a new slowdown that every arm would suffer is charged to the running speculative arm, which is then left for 256 s.
 
 **Test.** `slowdown_that_ends_during_its_trial_does_not_hide_the_next`.
+
+Six runs on real processes were inconclusive. Pausing all replicas on a busy host also stalled the rounds, or the run ended first, so none showed this charge.

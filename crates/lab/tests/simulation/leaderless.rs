@@ -1,8 +1,8 @@
 //! What `leaderless` saves, and what its faults and hand-overs cost. The round trip is 100 ms.
 
 use wulan_lab::scenario::{FaultKind, Rate};
-use wulan_lab::simulation::{DisruptionKind, Plan, RunOutcome};
-use wulan_types::ProtocolKind::{Leaderless, Zyzzyva};
+use wulan_lab::simulation::{DisruptionKind, Plan, RunOutcome, run_plan};
+use wulan_types::ProtocolKind::{Leaderless, Pbft, Zyzzyva};
 use wulan_types::{MILLISECOND, Micros, Policy, SECOND};
 
 use crate::support::{add_disruption, create_fault, create_plan, run_checked};
@@ -128,4 +128,26 @@ fn jump_of_the_round_trip_ends_the_epoch_within_a_second() {
         .find(|epoch| epoch.conditions.is_some_and(|known| known.round_trip_us > 180_000));
     // An epoch starts with its first certificate, three delays after the decision.
     assert!(epoch.unwrap().start_s < 6.0 + 0.3, "{epochs:?}");
+}
+
+/// The requests alone take about half of each uplink of 4 Mbit/s.
+fn check_settlement_on_narrow_links(policy: Policy) {
+    let mut plan = create_plan(4, policy, 6 * SECOND);
+    let phase = &mut plan.scenario.phases[0];
+    (phase.rate, phase.bandwidth_mbit) = (Rate::Constant(320.0), Some(4.0));
+    (plan.scenario.request_bytes, plan.parameters.epoch_duration_us) = (1_024, SECOND / 2);
+    let phase = &run_plan(&plan, false).summary.phases[0];
+    assert_eq!(phase.saved, phase.offered, "requests starve on narrow links");
+}
+
+#[test]
+fn pbft_settles_every_request_on_narrow_links() {
+    check_settlement_on_narrow_links(Policy::Fixed(Pbft));
+}
+
+/// Known issue: `journal/bug-b269-rounds-fill-narrow-links.md`.
+#[test]
+#[should_panic(expected = "requests starve on narrow links")]
+fn leaderless_settles_every_request_on_narrow_links() {
+    check_settlement_on_narrow_links(Policy::Fixed(Leaderless));
 }
