@@ -18,6 +18,8 @@ regardless of the limit: by an earlier release, or into an archive. The claims c
 After an upgrade, a liar can thus make more than one count until the others have tried to copy, and repeat that until they have pruned those blocks.
 The exemption remains for blocks that all but f members had released before one of them extended its retention.
 Letting that member announce the extension was considered. Its claim would equal that of a liar, who could then make f + 1 members count in any cluster that prunes, for as long as it repeats the claim.
+Removing the exemption was then tried. The extension counted in full, but so did one false claim: 4 of 10 members counted at f = 3, a negative margin, so it was undone.
+The claims of the two cases can be equal, so no rule on the current claims is right for both. Counting one extension of each member in an hour would bound the liar, but miss a second extension, and was not built.
 `retention_tests::blocks_that_an_extended_retention_regains_count_in_full` is expected to fail.
 
 **Tests.** `test_margin_counts_unannounced_pruning_between_similar_retentions`, `retention_tests::unannounced_pruning_counts_in_full_between_similar_retentions`,
