@@ -12,3 +12,6 @@ and the fill has stalled. So a liar can delay that answer only until the stall, 
 **Test.** `page_of_blocks_that_are_being_fetched_is_not_too_old`, and the test above, which is unchanged.
 
 **Cost.** Each page looks up the absent heights in memory. While a member fills its history, a read of another bank's archive can wait one query timeout for it, as for a member that is down.
+
+**A regression.** A model that tested the clients read that such a member no longer limited a page of the home archive: only replicas that answered `too_old` were asked for their
+next stored block. One that answers `not_ready` or times out is now asked too, once and for at most 1 s. The test is `the_home_archive_cannot_skip_the_blocks_of_a_replica_that_fetches_earlier_ones`.

@@ -2,15 +2,15 @@
 //! to the page nor that no row is missing before `next`.
 
 use futures_util::StreamExt;
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use futures_util::stream::FuturesUnordered;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use wulan_types::{
     EntryPosition, Height, MAX_PAGE_ROWS, Page, PageScope, QueryAnswer, QueryKind, Receipt,
     Refusal, ReplicaId, StatementRow, Threshold,
 };
 
-use crate::agreement::ReplicaPoll;
+use crate::agreement::{ReplicaPoll, STRAGGLER_TIMEOUT};
 use crate::payments::is_receipt_of_row;
 use crate::settlement::{FIRST_BACKOFF, MAX_BACKOFF};
 use crate::{Client, ClientError};
@@ -329,12 +329,15 @@ impl Client {
             _ => return Err(ClientError::Refused(Refusal::TooOld)),
         };
         let (mut other_pages, mut pruned_replicas) = (Vec::new(), Vec::new());
+        let mut failed_replicas = Vec::new();
         for (replica, result) in poll.list_peer_results() {
             match result {
                 Ok(QueryAnswer::Page(page)) if has_progress(page, start) => {
                     other_pages.push((replica, page.clone()))
                 }
                 Err(ClientError::Refused(Refusal::TooOld)) => pruned_replicas.push(replica),
+                // This includes the `NotReady` of a replica that is fetching the block.
+                Err(ClientError::Timeout) => failed_replicas.push(replica),
                 _ => {}
             }
         }
@@ -348,7 +351,9 @@ impl Client {
                 rows.iter().filter(|row| row.position >= start && row.entry.is_in_scope(scope));
             other_pages.push((replica, Page { rows: rows.cloned().collect(), ..home_page }));
         }
-        let page = self.limit_to_absent_blocks(&pruned_replicas, start, home_page).await?;
+        let page = self
+            .limit_to_absent_blocks(&pruned_replicas, &failed_replicas, start, home_page)
+            .await?;
         let mut page = self.limit_to_pruned_blocks(scope, start, page).await;
         let comparisons = (other_pages.iter())
             .map(|(replica, other)| self.compare_pages((home_replica, &page), (*replica, other)));
@@ -413,16 +418,24 @@ impl Client {
     }
 
     /// Ends the home replica's `page` before the first block that one of `replicas` stores. They
-    /// lack the block at `start`, and so have no page that could contradict it.
+    /// lack the block at `start`, and so have no page that could contradict it. `failed_replicas` get
+    /// only one short attempt, since they may be down.
     async fn limit_to_absent_blocks(
         &self,
         replicas: &[ReplicaId],
+        failed_replicas: &[ReplicaId],
         start: EntryPosition,
         mut page: Page,
     ) -> Result<Page, ClientError> {
         let query = QueryKind::NextStoredBlock { height: start.height.max(1) };
         let answers = replicas.iter().map(|&replica| self.query_peer(replica, query.clone()));
-        for answer in try_join_all(answers).await? {
+        let attempts = failed_replicas.iter().map(|&replica| {
+            let attempt =
+                timeout(STRAGGLER_TIMEOUT, self.send_query_to(query.clone(), Some(replica)));
+            async { attempt.await.ok()?.ok() }
+        });
+        let (answers, attempts) = tokio::join!(try_join_all(answers), join_all(attempts));
+        for answer in answers?.into_iter().chain(attempts) {
             if let Some(QueryAnswer::Page(stored)) = answer {
                 truncate_page(&mut page, stored.next);
             }

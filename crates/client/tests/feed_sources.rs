@@ -152,6 +152,21 @@ async fn the_home_archive_cannot_skip_blocks_that_follow_another_replicas_oldest
     }
 }
 
+/// Replica 3 has fetched the blocks from 80 on.
+#[tokio::test]
+async fn the_home_archive_cannot_skip_the_blocks_of_a_replica_that_fetches_earlier_ones() {
+    let keys = start_refusing_servers(|keyring, kind| match (keyring.own_id, kind) {
+        (0, QueryKind::Feed { start, .. }) if start.height == 1 => Ok(create_empty_page(200)),
+        (3, QueryKind::NextStoredBlock { .. }) => Ok(create_empty_page(80)),
+        (3, _) => Err(Refusal::NotReady),
+        _ => Err(Refusal::TooOld),
+    })
+    .await;
+    let client = create_client(&keys, TIMEOUT / 15);
+    let page = client.read_page(PageScope::Bank(0), create_position(1), 1).await.unwrap();
+    assert_eq!(page.next, create_position(80));
+}
+
 #[tokio::test]
 async fn a_block_is_not_too_old_while_enough_holders_may_return() {
     let [pruned, held, restarting] = [Err(Refusal::TooOld), Ok(()), Err(Refusal::NotReady)];
