@@ -190,12 +190,11 @@ async fn print_pages(
     let (mut oldest_position, mut has_oldest_risen) = (None, false);
     let mut outage = OutageTracker { is_following: arguments.follow, is_ongoing: false, printer };
     loop {
+        // The replica may have pruned further, or given up remittances, since it named its oldest block.
+        let may_restart = has_oldest_risen && oldest_position == Some(start);
         let mut page = match terminal.client.read_page(scope, start, row_limit).await {
             Ok(page) => page,
-            // The replica has pruned further since it named its oldest block.
-            Err(ClientError::Refused(Refusal::TooOld))
-                if has_oldest_risen && oldest_position == Some(start) =>
-            {
+            Err(ClientError::Refused(Refusal::TooOld)) if may_restart => {
                 start = first_start;
                 continue;
             }
@@ -227,6 +226,10 @@ async fn print_pages(
         };
         let receipts = match receipts {
             Ok(receipts) => receipts,
+            Err(ClientError::Refused(Refusal::TooOld)) if may_restart => {
+                start = first_start;
+                continue;
+            }
             Err(error) if outage.wait_before_retry(&error).await => continue,
             Err(error) => {
                 let advice = format!(

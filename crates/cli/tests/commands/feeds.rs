@@ -5,6 +5,8 @@ mod servers;
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use serde_json::Value;
 use wulan_types::*;
@@ -55,4 +57,24 @@ fn run_feed(genesis: &Genesis, options: &str) -> (i32, Vec<Height>) {
 async fn a_feed_prints_the_rows_before_a_lost_remittance_and_then_fails() {
     let keys = start_refusing_servers(|keyring, kind| answer_query(keyring, kind, 3)).await;
     assert_eq!(run_feed(&keys.genesis, "--all"), (4, vec![1, 2]));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_feed_asks_for_the_oldest_block_again_if_its_first_remittance_is_lost() {
+    for (later_height, expected) in [(2, (0, vec![2, 3, 4])), (1, (4, Vec::new()))] {
+        let oldest_height = Arc::new(AtomicU64::new(1));
+        let keys = start_refusing_servers(move |keyring, kind| match kind {
+            QueryKind::Feed { start, .. } if start.is_oldest() => {
+                let next = EntryPosition { height: oldest_height.load(Relaxed), index: 0 };
+                Ok(QueryAnswer::Page(Page { next, ..Page::default() }))
+            }
+            QueryKind::Receipts { .. } => {
+                oldest_height.store(later_height, Relaxed);
+                answer_query(keyring, kind, 1)
+            }
+            _ => answer_query(keyring, kind, 1),
+        })
+        .await;
+        assert_eq!(run_feed(&keys.genesis, "--all --start oldest"), expected);
+    }
 }
