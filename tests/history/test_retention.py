@@ -2,8 +2,6 @@
 
 import shutil
 
-import pytest
-
 from .cluster import Cluster
 
 RETENTION_BYTES = 500_000
@@ -86,8 +84,6 @@ def test_history_that_all_have_pruned_is_owed_by_nobody(tmp_path):
         assert len(cluster.read_remittances(1, "oldest")) == 3
 
 
-# Not strict, because it fails only if member 0 executes some blocks before it has the snapshot.
-@pytest.mark.xfail(strict=False, reason="B219: the feed starts at a block without remittances")
 def test_oldest_block_of_a_restored_member_follows_its_lost_remittances(tmp_path):
     """Member 1 supplies the pruned blocks, but its one shard yields no remittance."""
     with Cluster(tmp_path, 4, "fixed:pbft:coded") as cluster:

@@ -188,7 +188,7 @@ impl Read {
                     && (store.list_absent_heights().iter().flatten())
                         .any(|gap| gap.contains(&height));
                 let page = store.read_page(scope, start, row_limit);
-                if page.is_none() && is_being_fetched {
+                if page.is_none() && (is_being_fetched || start.is_oldest()) {
                     return Ok(ServerMessage::Refusal { digest, reason: Refusal::NotReady });
                 }
                 page.map(|mut page| {

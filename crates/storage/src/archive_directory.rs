@@ -103,6 +103,11 @@ impl ArchiveDirectory {
         Ok(shards.filter(|(shard, path)| is_selected(*shard) && !path.is_file()).collect())
     }
 
+    /// Returns whether the directory can be listed, and holds no shard.
+    pub fn is_empty(&self) -> bool {
+        self.list_shards(|_| true).is_ok_and(|shards| shards.is_empty())
+    }
+
     fn list_shard_files((shard, path): &(u64, PathBuf)) -> io::Result<Listing> {
         let paths = list_entries(path)?.into_iter();
         let files = paths.filter_map(|path| Some((parse_file_name(&path)?.0, path)));

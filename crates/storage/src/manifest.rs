@@ -88,13 +88,19 @@ pub(crate) struct Manifest {
     /// may still cover them.
     pub unchecked_heights: Option<RangeInclusive<Height>>,
     /// The snapshot from which an empty directory began, until the payloads up to it are complete.
+    /// It is [`PENDING_SNAPSHOT`] before that snapshot.
     pub restored_height: Height,
     /// The highest block up to that snapshot with a request of the own bank that no peer had.
     pub pruned_request_height: Height,
     /// See [`wulan_types::Store::set_pending_copies`]. A due height is 0 once its copies are made.
     pub queued_copy_heights: [Height; 2],
     pub due_copy_heights: [Height; 2],
+    /// Whether an earlier data directory has written to the archive.
+    pub has_inherited_archive: bool,
 }
+
+/// A directory that this process has created may execute blocks before its first snapshot.
+pub(crate) const PENDING_SNAPSHOT: Height = Height::MAX;
 
 fn get_manifest_path(root: &Path) -> PathBuf {
     root.join("manifest")
@@ -209,6 +215,12 @@ impl ManifestFile {
         }
         if let Some(found) = manifest.owner.replace(owner).filter(|&found| found != owner) {
             return Err(StorageError::WrongMember { path, found, expected: owner });
+        }
+        if is_new {
+            manifest.restored_height = PENDING_SNAPSHOT;
+        } else if manifest.restored_height == PENDING_SNAPSHOT {
+            // What it lacks from now on may be lost by an outage, where a feed must stop.
+            manifest.restored_height = 0;
         }
         if (1..4).contains(&version) {
             manifest.migrate_to_version_4(config);

@@ -13,7 +13,7 @@ use crate::chunks::ChunkStore;
 use crate::key_index::KeyIndex;
 use crate::layout::Layout;
 use crate::log_queue::{Command, LogQueue};
-use crate::manifest::{Manifest, ManifestFile, StoredSnapshot};
+use crate::manifest::{Manifest, ManifestFile, PENDING_SNAPSHOT, StoredSnapshot};
 use crate::payload_files::PayloadFiles;
 use crate::tracker::LogPosition;
 use crate::usage::DiskUsage;
@@ -106,7 +106,9 @@ impl Snapshots {
                 self.advance_replay_segment(&certificate.manifest)?;
             manifest.replay_offset = replay_offset;
             manifest.log_damage.lost_snapshot_height = None;
-            if catalog.get_coverage().latest_height == 0 {
+            if catalog.get_coverage().latest_height == 0
+                || manifest.restored_height == PENDING_SNAPSHOT
+            {
                 manifest.restored_height = height;
             }
             catalog.publish_heights([CertifiedHeight { height, stored: None }]);

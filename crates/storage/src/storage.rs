@@ -30,7 +30,7 @@ use crate::history::History;
 use crate::key_index::KeyIndex;
 use crate::layout::{BucketId, Layout, get_bucket, get_bucket_heights};
 use crate::log_queue::LogQueue;
-use crate::manifest::ManifestFile;
+use crate::manifest::{ManifestFile, PENDING_SNAPSHOT};
 use crate::payload_files::{PayloadFiles, get_request_keys};
 use crate::queries::{Queries, collect_archived_page};
 use crate::retention::{PrunedParts, Pruner};
@@ -127,6 +127,9 @@ impl Storage {
             payloads.add_incomplete_heights(heights.clone());
         }
         let archive = archive_directory.map(|directory| {
+            if stored.archive_path.is_empty() && !directory.is_empty() {
+                manifest.stage_change(|manifest| manifest.has_inherited_archive = true);
+            }
             let start_height = config.archive_start_height;
             Archive::new(
                 directory,
@@ -426,7 +429,7 @@ impl Store for Storage {
     fn record_pruned_request(&self, height: Height) {
         self.manifest.stage_change(|manifest| {
             // A feed must stop at a request that this replica once had, as it may have in an archive.
-            if height <= manifest.restored_height && self.archive.is_none() {
+            if height <= manifest.restored_height && !manifest.has_inherited_archive {
                 manifest.pruned_request_height = manifest.pruned_request_height.max(height);
             }
         });
@@ -453,8 +456,15 @@ impl Store for Storage {
             })?;
         if start == EntryPosition::OLDEST_WITH_REMITTANCES && self.owner.0 == Some(scope.get_bank())
         {
-            let pruned_height = self.manifest.get_manifest().pruned_request_height;
-            page.next.height = page.next.height.max(pruned_height + 1);
+            let manifest = self.manifest.get_manifest();
+            // The restore may yet give up further requests.
+            if (manifest.complete_heights[0] + 1..PENDING_SNAPSHOT)
+                .contains(&manifest.restored_height)
+                && !manifest.has_inherited_archive
+            {
+                return None;
+            }
+            page.next.height = page.next.height.max(manifest.pruned_request_height + 1);
         }
         Some(page)
     }

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use tempfile::tempdir;
 use wulan_storage::StorageConfig;
-use wulan_types::{EntryPosition, Height, PageScope, Record, RequestSearch, Store};
+use wulan_types::{EntryPosition, Height, PageScope, Record, ReplicaId, RequestSearch, Store};
 
 use crate::chain::Chain;
 use crate::harness::{Harness, create_config, find_files, wait_until};
@@ -53,6 +53,57 @@ fn only_requests_that_a_restore_finds_pruned_raise_the_oldest_position_with_remi
     let harness = Harness::open(directory.path(), &config);
     [50, 150].into_iter().for_each(|height| harness.store.record_pruned_request(height));
     assert_eq!([0, 1].map(|bank| read_heights(&harness, bank)), [[1, 41], [1, 1]]);
+}
+
+fn read_oldest_height(harness: &Harness, bank: ReplicaId) -> Option<Height> {
+    let start = EntryPosition::OLDEST_WITH_REMITTANCES;
+    Some(harness.store.read_page(PageScope::Bank(bank), start, 1)?.next.height)
+}
+
+/// Returns the oldest height after a snapshot at height 100 and the loss of a request at height 40.
+fn finish_restore(harness: &Harness) -> Option<Height> {
+    harness.commit_snapshot(100);
+    harness.store.record_pruned_request(40);
+    harness.store.take_incomplete_heights();
+    harness.store.set_complete_heights([100; 3]).unwrap();
+    read_oldest_height(harness, 0)
+}
+
+#[test]
+fn a_restore_may_execute_blocks_before_its_snapshot_but_an_outage_is_no_restore() {
+    for (has_outage, expected_height) in [(false, 41), (true, 1)] {
+        let (directory, config) = (tempdir().unwrap(), create_config(65536));
+        let mut harness = Harness::open(directory.path(), &config);
+        harness.append_blocks(&Chain::new(200), 1..=5);
+        if has_outage {
+            drop(harness);
+            harness = Harness::open(directory.path(), &config);
+        }
+        assert_eq!(finish_restore(&harness), Some(expected_height));
+    }
+}
+
+#[test]
+fn a_restore_skips_pruned_requests_with_a_new_archive_but_not_with_an_inherited_one() {
+    let archive = tempdir().unwrap();
+    let config = crate::archive::create_copying_config(archive.path());
+    for expected_height in [41, 1] {
+        let directory = tempdir().unwrap();
+        let mut harness = Harness::open(directory.path(), &config);
+        assert_eq!(finish_restore(&harness), Some(expected_height));
+        harness.append_blocks(&Chain::new(200), 101..=550);
+        wait_until(|| !find_files(archive.path(), "archive").is_empty());
+    }
+}
+
+#[test]
+fn the_oldest_position_with_remittances_is_unknown_during_a_restore() {
+    let directory = tempdir().unwrap();
+    let harness = Harness::open(directory.path(), &create_config(65536));
+    assert_eq!(read_oldest_height(&harness, 0), Some(1));
+    harness.commit_snapshot(100);
+    assert_eq!(read_oldest_height(&harness, 0), None);
+    assert_eq!(finish_restore(&harness), Some(41));
 }
 
 #[test]
