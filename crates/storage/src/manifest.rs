@@ -97,6 +97,8 @@ pub(crate) struct Manifest {
     pub due_copy_heights: [Height; 2],
     /// Whether an earlier data directory has written to the archive.
     pub has_inherited_archive: bool,
+    /// See [`wulan_types::Store::raise_decodable_height`].
+    pub decodable_height: Height,
 }
 
 /// A directory that this process has created may execute blocks before its first snapshot.

@@ -426,6 +426,12 @@ impl Store for Storage {
         self.manifest.set_pending_copies(queued_heights, due_heights)
     }
 
+    fn raise_decodable_height(&self, height: Height) {
+        self.manifest.stage_change(|manifest| {
+            manifest.decodable_height = manifest.decodable_height.max(height)
+        });
+    }
+
     fn record_pruned_request(&self, height: Height) {
         self.manifest.stage_change(|manifest| {
             // A feed must stop at a request that this replica once had, as it may have in an archive.
@@ -465,6 +471,8 @@ impl Store for Storage {
                 return None;
             }
             page.next.height = page.next.height.max(manifest.pruned_request_height + 1);
+        } else if start == EntryPosition::OLDEST_WITH_REMITTANCES {
+            page.next.height = page.next.height.max(self.manifest.get_manifest().decodable_height);
         }
         Some(page)
     }

@@ -242,6 +242,10 @@ pub trait Store: Send + Sync {
     /// [`EntryPosition::OLDEST_WITH_REMITTANCES`]. It is saved with the complete heights.
     fn record_pruned_request(&self, _height: Height) {}
 
+    /// Notes that f + 1 members have released their shares below `height`, which fetching those blocks
+    /// again may not undo. That raises [`EntryPosition::OLDEST_WITH_REMITTANCES`] for other banks.
+    fn raise_decodable_height(&self, _height: Height) {}
+
     /// Returns the `first_height` that belongs to [`Self::get_complete_heights`], or 0.
     fn get_first_copied_height(&self) -> Height {
         0
@@ -270,7 +274,8 @@ pub trait Store: Send + Sync {
     fn find_request(&self, id: &RequestId, window: RangeInclusive<Micros>) -> RequestSearch;
 
     /// Reads the entries that moved money in `scope`, from `start` on. A page never skips a
-    /// pruned or missing block; see [`EntryPosition::OLDEST_RETAINED`].
+    /// pruned or missing block; see [`EntryPosition::OLDEST_RETAINED`]. During a restore, the own
+    /// bank's [`EntryPosition::OLDEST_WITH_REMITTANCES`] has no page yet.
     fn read_page(&self, scope: PageScope, start: EntryPosition, row_limit: u32) -> Option<Page>;
 
     /// Returns the latest run of heights up to `max_height` that should be stored or archived, but

@@ -23,6 +23,8 @@ pub(crate) struct Survey {
     /// See [`Store::set_copy_bounds`] for these two.
     first_copied_height: Height,
     lost_copy_heights: [Height; 2],
+    /// See [`Store::raise_decodable_height`].
+    decodable_height: Height,
     /// See [`Store::set_pending_copies`] for these two. The second is `None` until the claims are known.
     queued_copy_heights: [Height; 2],
     due_copy_heights: Option<[Height; 2]>,
@@ -74,6 +76,7 @@ impl Survey {
         if let Some(due_heights) = self.due_copy_heights {
             store.set_pending_copies(self.queued_copy_heights, due_heights)?;
         }
+        store.raise_decodable_height(self.decodable_height);
         let was_unavailable = store.is_archive_unavailable();
         Ok(store.list_absent_heights().map(|absent_heights| SurveyResult {
             absent_heights: absent_heights.into_iter().collect(),
@@ -113,7 +116,11 @@ impl Custody {
                 && peer.highest_epoch.is_none()
                 && Some(peer.last_batch_epoch) < repair_epoch
         });
+        let retained_height = chain.custody.get_retained_height(context.get_committee());
         let survey = Survey {
+            decodable_height: (chain.custody.get_partial_heights())
+                .filter(|heights| retained_height > *heights.start())
+                .map_or(0, |heights| retained_height.min(heights.end() + 1)),
             certified_height,
             held_heights: shortfall.map_or(Vec::new(), |shortfall| {
                 Claims { context, own: &shortfall.holdings }.list_held_heights()

@@ -107,6 +107,14 @@ fn the_oldest_position_with_remittances_is_unknown_during_a_restore() {
 }
 
 #[test]
+fn other_banks_oldest_position_with_remittances_stays_above_released_shares() {
+    let directory = tempdir().unwrap();
+    let harness = Harness::open(directory.path(), &create_config(65536));
+    [70, 0].into_iter().for_each(|height| harness.store.raise_decodable_height(height));
+    assert_eq!([0, 1].map(|bank| read_oldest_height(&harness, bank)), [Some(1), Some(70)]);
+}
+
+#[test]
 fn prunes_to_the_retention_and_keeps_an_unexecuted_batch() {
     let (directory, chain, config) = (tempdir().unwrap(), Chain::new(200), create_pruning_config());
     let unexecuted_batch = Record::Batch(chain.create_batch(3, 1));
