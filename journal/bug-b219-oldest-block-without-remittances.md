@@ -17,8 +17,22 @@ of its bank. A feed or statement with receipts asks for a second oldest position
 
 **Cost and limits.** Two fields in the manifest, and one reserved position in the client protocol. Readable rows between pruned remittances need an explicit `--start`.
 
-**Open.** The feed still stops with `too_old` if the member has an archive, or if it executes blocks before it has a snapshot, as in 6 of 96 runs.
-Its directory then looks like that of a member after an early outage, whose feed must not skip rows. `--without-receipts` lists the rows. For remittances, start at the highest `oldest_height` among the peers.
+## Further cases
 
-**Tests.** `only_requests_that_a_restore_finds_pruned_raise_the_oldest_position_with_remittances`. `test_oldest_block_of_a_restored_member_follows_its_lost_remittances` usually passes, and stays an expected failure.
-Each of those two failed when no pruned request was recorded. Only the second covers the report from custody to the store.
+The first two remained from that fix. A model that tested the clients and had not written them found the others.
+
+| Trigger | Cause | Fix |
+|---|---|---|
+| The member executes blocks before it has a snapshot, as in 6 of 96 runs. | The directory was no longer empty. | The first snapshot of the process that created the directory ends the restore. After a restart, a loss may come from an outage, so the feed stops there. |
+| The member has a new archive. | Any archive disabled the skip. | Only an archive that an earlier data directory has used does. |
+| `--follow` starts during the restore. | The member named its oldest block before it had given up any request. | It answers `not_ready` until then. The command also asks again if its first remittance is lost. |
+| Two peers have replaced their disks, and the bank's own replica is untouched. | They claimed their fetched blocks, so the client started before the own replica's oldest one. | For other banks, a replica claims no block below the highest height that f + 1 members have ever released. |
+
+**Cost.** Two more fields in the manifest. In a cluster that prunes, a feed from `oldest` waits for the own member's restore. A faulty home replica can start it after
+blocks that f + 1 members once released, even if they have fetched them again.
+
+**Open.** With an archive from a backup, the feed prints the rows up to the first lost remittance, and stops there with `too_old`: skipping would omit the archived rows. It also stops
+if the member restarted between its first block and its first snapshot. `--without-receipts` lists the rows, and an explicit `--start` continues.
+
+**Tests.** In `crates/storage/tests/storage/retention.rs`, the five tests of the oldest position with remittances. `a_feed_asks_for_the_oldest_block_again_if_its_first_remittance_is_lost`.
+`test_oldest_block_of_a_restored_member_follows_its_lost_remittances` is no longer an expected failure.
