@@ -25,10 +25,10 @@ The first two remained from that fix. A model that tested the clients and had no
 |---|---|---|
 | The member executes blocks before it has a snapshot, as in 6 of 96 runs. | The directory was no longer empty. | The first snapshot of the process that created the directory ends the restore. After a restart, a loss may come from an outage, so the feed stops there. |
 | The member has a new archive. | Any archive disabled the skip. | Only an archive that an earlier data directory has used does. |
-| `--follow` starts during the restore. | The member named its oldest block before it had given up any request. | It answers `not_ready` until then. The command also asks again if its first remittance is lost. |
+| `--follow` starts during the restore. | The member named its oldest block before it had given up any request. | It answers `not_ready` until then, if shares have been released. A draft without that condition also delayed feeds under `full`. The command also asks again if its first remittance is lost. |
 | Two peers have replaced their disks, and the bank's own replica is untouched. | They claimed their fetched blocks, so the client started before the own replica's oldest one. | For other banks, a replica claims no block below the highest height that f + 1 members have ever released. |
 
-**Cost.** Two more fields in the manifest. In a cluster that prunes, a feed from `oldest` waits for the own member's restore. A faulty home replica can start it after
+**Cost.** Two more fields in the manifest. In a cluster that has pruned shares, a feed from `oldest` waits for the own member's restore. A faulty home replica can start it after
 blocks that f + 1 members once released, even if they have fetched them again.
 
 **Open.** With an archive from a backup, the feed prints the rows up to the first lost remittance, and stops there with `too_old`: skipping would omit the archived rows. It also stops

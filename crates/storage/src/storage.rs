@@ -463,9 +463,10 @@ impl Store for Storage {
         if start == EntryPosition::OLDEST_WITH_REMITTANCES && self.owner.0 == Some(scope.get_bank())
         {
             let manifest = self.manifest.get_manifest();
-            // The restore may yet give up further requests.
+            // The restore may yet give up further requests whose shares are released.
             if (manifest.complete_heights[0] + 1..PENDING_SNAPSHOT)
                 .contains(&manifest.restored_height)
+                && manifest.decodable_height > 0
                 && !manifest.has_inherited_archive
             {
                 return None;

@@ -102,6 +102,8 @@ fn the_oldest_position_with_remittances_is_unknown_during_a_restore() {
     let harness = Harness::open(directory.path(), &create_config(65536));
     assert_eq!(read_oldest_height(&harness, 0), Some(1));
     harness.commit_snapshot(100);
+    assert_eq!(read_oldest_height(&harness, 0), Some(1));
+    harness.store.raise_decodable_height(70);
     assert_eq!(read_oldest_height(&harness, 0), None);
     assert_eq!(finish_restore(&harness), Some(41));
 }
