@@ -15,4 +15,6 @@ if that exceeds a third of the wait. Further trials would not do: each could be 
 
 **Test.** `slowdown_that_ends_during_its_trial_does_not_hide_the_next`.
 
-Six runs on real processes were inconclusive. Pausing all replicas on a busy host also stalled the rounds, or the run ended first, so none showed this charge.
+Eight runs on real processes were inconclusive. Pausing all replicas on a busy host also stalled the rounds, or the run ended first, so none showed this charge.
+In one, `leaderless` ran for 55 of 67 epochs at a p95 of 717 ms, although two trials measured under 480 ms for `zyzzyva`. That was not traced. Its predictions varied between
+340 and 700 ms, so the pauses probably counted as changes of the network, which discard all samples.
