@@ -166,6 +166,8 @@ fn hosts_merge_into_one_report_after_one_is_killed_and_resumed() {
     let children = hosts[1].list_children();
     assert_eq!(children.len(), 2);
     hosts[1].0.kill().unwrap();
+    // The replicas can end before the lab has released the lock of its directory.
+    hosts[1].0.wait().unwrap();
     wait_until("the replicas to die with the lab", || {
         children.iter().all(|&id| get_parent(id).is_none())
     });
