@@ -15,6 +15,7 @@ mod positions;
 mod proof_json;
 mod reference_lookup;
 mod reference_statuses;
+mod return_cache;
 mod returns;
 mod selector;
 mod settlement;

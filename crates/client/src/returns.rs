@@ -1,13 +1,21 @@
 //! Returns of credits.
 
+use std::sync::Arc;
+
+use tokio::time::{Instant, timeout_at};
 use wulan_types::{
-    CreditReturn, EntryPosition, MAX_PAGE_ROWS, Operation, OriginalError, PageScope, Receipt,
-    Refusal, Request, ReturnOrder, StatementRow,
+    AccountId, CreditReturn, EntryPosition, MAX_PAGE_ROWS, Operation, OriginalError, PageScope,
+    Receipt, Refusal, Request, ReturnOrder, StatementRow,
 };
 
 use crate::pages::AcceptedArchive;
+use crate::return_cache::ReturnCache;
 use crate::settlement::FIRST_BACKOFF;
 use crate::{Client, ClientError, Cluster};
+
+/// A search waits for the queries of others only in this first fraction of its timeout, because
+/// one for pruned rows may take all of it.
+const SHARED_QUERY_WAIT_DIVISOR: u32 = 4;
 
 impl Cluster {
     /// Verifies the receipt of `credit`, and creates its return for a request that carries `remittance`.
@@ -44,7 +52,9 @@ impl Client {
     ) -> Result<Box<Receipt>, ClientError> {
         let Some(late_return) = receipt.proof.entry.get_late_return() else { return Ok(receipt) };
         let payment = late_return.create_payment();
-        let is_equal = |other: &CreditReturn| other.create_payment() == payment;
+        let is_equal = |other: &CreditReturn| {
+            other.transfer.reference == payment.reference && other.create_payment() == payment
+        };
         let first = self.find_earlier_return(late_return, receipt.get_position(), is_equal).await?;
         Ok(first.map_or(receipt, Box::new))
     }
@@ -64,6 +74,15 @@ impl Client {
             .or(Err(ClientError::Timeout))?
     }
 
+    fn get_return_cache(&self, account: AccountId) -> Arc<ReturnCache> {
+        let caches = &mut self.0.state.lock().return_caches;
+        caches.retain(|_, cache| cache.strong_count() > 0);
+        let entry = caches.entry(account).or_default();
+        let cache = entry.upgrade().unwrap_or_default();
+        *entry = Arc::downgrade(&cache);
+        cache
+    }
+
     async fn search_returns(
         &self,
         late_return: &CreditReturn,
@@ -72,14 +91,32 @@ impl Client {
     ) -> Result<Option<Receipt>, ClientError> {
         let mut start = late_return.get_original_position();
         let (scope, mut pruning_error) = (PageScope::Account(late_return.transfer.from), None);
+        let cache = self.get_return_cache(late_return.transfer.from);
+        let wait_deadline = Instant::now() + self.get_query_timeout() / SHARED_QUERY_WAIT_DIVISOR;
         while start < end {
             // One archive suffices to find the return, but not to show that there is none.
             let archive =
                 pruning_error.as_ref().map_or(AcceptedArchive::None, |_| AcceptedArchive::Any);
-            let page = match self
-                .read_agreed_page(scope, start, MAX_PAGE_ROWS, archive, &mut None)
-                .await
-            {
+            let read_page = async {
+                if let Some(page) = cache.find_page(start, &is_match) {
+                    return Ok(page);
+                }
+                let is_shared = pruning_error.is_none();
+                let _guard = match is_shared {
+                    true => timeout_at(wait_deadline, cache.query_lock.lock()).await.ok(),
+                    false => None,
+                };
+                if let Some(page) = cache.find_page(start, &is_match) {
+                    return Ok(page);
+                }
+                let page =
+                    self.read_agreed_page(scope, start, MAX_PAGE_ROWS, archive, &mut None).await?;
+                if is_shared {
+                    cache.insert_page(start, &page);
+                }
+                Ok(page)
+            };
+            let page = match read_page.await {
                 Err(error @ ClientError::Refused(Refusal::TooOld)) if pruning_error.is_none() => {
                     pruning_error = Some(error);
                     continue;
