@@ -93,7 +93,9 @@ pub enum Rejection {
     CloseTooEarly,
     #[error("the consortium has suspended the bank of the key or of the credited account")]
     BankSuspended,
-    #[error("a later request or proposal has already changed the same setting")]
+    #[error(
+        "a later request or proposal has already changed the same setting, or may have if this is a proposal without created_at"
+    )]
     Superseded,
     #[error("the replicas of f other banks have yet to start with their new keys")]
     TooManyKeyChanges,
