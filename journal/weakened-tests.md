@@ -108,3 +108,23 @@ It does show that the bound holds for the tests' seed and not in general. The ch
 | `overloaded_interfaces_…`, fivefold | 1 to 12 | 3 | 2 | 0 | 124 ms in each |
 
 The first test's bound on throughput was missed by 5, 3 and 1 of its seeds.
+
+## Payment tests changed between 01784a6f and 4deba0cd
+
+A model that had written none of these changes read each of them, and the two restorations in c6af9f13.
+
+| Test or model | Change | Verdict |
+|---|---|---|
+| `a_conflict_is_not_paid_…` | Asserts the first `ACSC` again | Stricter |
+| `a_rerun_after_a_timeout_does_not_renew_…` | Restores B197's timeout, with a stop instead of `RJCT` | Sound: that `RJCT` was B230. It asserts that no request is sent |
+| `a_record_with_an_unrelated_reason_does_not_cover_…` | Runs without and then with a replaced record | As strict: the first pass has the old assertions |
+| `an_unconfirmed_rejection_stops_…` | Checks the reason | Stricter |
+| The expected failures of B236, B243 and B249 | Plain tests with the same assertions. B243's also requires exit code 0 | Stricter |
+| `a_lookup_finds_the_latest_record_…` | Also checks `window_us` and a key with an account range | Stricter |
+| `assert_rejection`, `sign_final`, the checker's `add_request` | Shared helpers and a wider nonce, with the same inputs | As strict |
+| The checker's `model.rs` and `references.rs` | The three new rules, under version 4 only | As strict: each replaces an expected outcome and adds none. No case was added for `not_authorized` |
+| `model_ledger.rs` | Replaced records and stated reasons | As strict. Its records have no account, so only the ledger's and Python's tests cover B243 |
+
+Version 3 executes unchanged: all three rules need the result of `find_rejection_key`, which is `None` before version 4.
+The outside client sends neither the tag `last` nor `transaction_statuses`, so its model does not check these rules.
+The OpenAPI schema lacked a record's `window_us`, and `docs/wire-format.md` stated that a record's reason is always returned. Both were corrected.

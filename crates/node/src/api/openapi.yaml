@@ -269,7 +269,7 @@ components:
         - {type: object, required: [settled], properties: {settled: {$ref: "#/components/schemas/Position"}}}
         - {type: object, required: [conflict], properties: {conflict: {$ref: "#/components/schemas/Position"}}}
     TransactionStatuses:
-      description: Like `ReferenceStatuses`, with the latest recorded rejection of each reference.
+      description: Like `ReferenceStatuses`, with the latest recorded rejection of each reference, if the key may read it.
       type: object
       required: [status, height, window_us, statuses]
       properties:
@@ -285,11 +285,12 @@ components:
               settlement: {$ref: "#/components/schemas/ReferenceStatus"}
               rejection:
                 type: [object, "null"]
-                required: [reason, position, expires_at]
+                required: [reason, position, expires_at, window_us]
                 properties:
                   reason: {$ref: "#/components/schemas/Rejection"}
                   position: {$ref: "#/components/schemas/Position"}
                   expires_at: {$ref: "#/components/schemas/Integer"}
+                  window_us: {$ref: "#/components/schemas/Integer"}
     NetPositions:
       type: object
       required: [status, height, positions]
