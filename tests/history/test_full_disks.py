@@ -1,7 +1,11 @@
 """Members that start with a new retention on disks without one free byte."""
 
+import json
 import os
+import signal
 import subprocess
+
+import pytest
 
 from .cluster import Cluster
 from .test_retention import RETENTION_BYTES
@@ -57,3 +61,32 @@ def test_start_on_a_full_disk_prunes_only_what_the_others_can_spare(tmp_path):
         cluster.replace_disks([0])
         cluster.wait_for_full_margin()
         cluster.assert_payments(3)
+
+
+@pytest.mark.parametrize("file_name", ["key-changes.json", "exported-blocks"])
+def test_start_on_a_full_disk_defers_a_write_until_it_has_pruned(tmp_path, file_name):
+    with Cluster(tmp_path, 4, "fixed:pbft:full") as cluster:
+        cluster.start_replicas(cluster.members)
+        cluster.pay_transfers(2, 3, 400, 50_000)
+        height = max(height for height, _ in cluster.payments[3].values())
+        cluster.pay_until(
+            "a snapshot follows the payments",
+            lambda: cluster.get_status(0)["snapshot_height"] > height,
+        )
+        cluster.pay_transfers(0, 1, 1, 10)
+        cluster.stop_replicas([0], signal.SIGTERM)
+        home = cluster.get_home(0)
+        if file_name == "key-changes.json":
+            member = json.loads((home / "genesis.json").read_text())["members"][3]
+            address = member["client_address"].replace("127.0.0.1", "localhost")
+            arguments = ["--peer-address", member["peer_address"], "--client-address", address]
+            arguments += ["--key", cluster.get_home(3) / "admin.key"]
+            cluster.run_command(3, "admin", "set-addresses", *arguments).check_returncode()
+        else:
+            cluster.listen_settings[0].append(f'history_file = "data/{file_name}"')
+        (home / "data/start-space").unlink()
+        start_on_full_disk(cluster, 0)
+        cluster.wait_until("member 0 is ready", lambda: cluster.get_status(0).get("is_ready"))
+        # The disk is mounted only in the replica's namespace.
+        path = f"/proc/{cluster.processes[0].pid}/cwd/data/{file_name}"
+        cluster.wait_until(f"{file_name} is written", lambda: os.path.getsize(path))

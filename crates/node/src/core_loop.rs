@@ -8,7 +8,8 @@ use crossbeam_channel::Sender;
 use tokio::sync::mpsc;
 use wulan_replica::{Action, Core, Event, PeerMessage, Priority};
 use wulan_storage::Log;
-use wulan_types::{Micros, Recipients, Record};
+use wulan_storage::Storage;
+use wulan_types::{Block, Micros, Recipients, Record};
 
 use crate::activity::Counters;
 use crate::clock::{Clock, ClockStepDetector, get_unix_time};
@@ -41,12 +42,22 @@ pub(crate) struct Outputs {
     pub replies: mpsc::Sender<Vec<Reply>>,
     pub jobs: JobQueues,
     pub recorder: Recorder,
+    /// The replayed blocks of a start without space, since `history_file` may be on the same disk.
+    pub unrecorded_blocks: Vec<Arc<Block>>,
+    pub storage: Arc<Storage>,
     pub reclaimer: Sender<SharedValue>,
     pub counters: Arc<Counters>,
 }
 
 impl Outputs {
-    fn dispatch_actions(&self, actions: Vec<Action>) {
+    fn dispatch_actions(&mut self, actions: Vec<Action>) {
+        let awaits_pruning = self.storage.awaits_pruning();
+        if !awaits_pruning {
+            self.key_changes.store_deferred_history();
+            for block in self.unrecorded_blocks.drain(..) {
+                self.recorder.record_block(block, get_unix_time());
+            }
+        }
         let (mut records, mut works, mut replies) = (Vec::new(), Vec::new(), Vec::new());
         let mut messages = Vec::new();
         for action in actions {
@@ -76,6 +87,9 @@ impl Outputs {
                 Action::Receipts { block, recipients } => {
                     replies.push(Reply::Receipts { block, recipients });
                 }
+                Action::Certified(certified) if awaits_pruning => {
+                    self.unrecorded_blocks.push(certified.block.clone());
+                }
                 Action::Certified(certified) => {
                     _ = self.reclaimer.send(certified.block.clone());
                     self.recorder.record_block(certified.block.clone(), get_unix_time());
@@ -83,7 +97,7 @@ impl Outputs {
                 Action::SetPacing(interval) => self.verifier.pacing.set_interval(interval),
                 Action::SetAdmission(state) => self.gateway.set_admission(state),
                 Action::SetCommittee(committee) => self.verifier.set_committee(committee),
-                Action::SetKeyHistory(history) => self.key_changes.apply_history(&history),
+                Action::SetKeyHistory(history) => self.key_changes.apply_history(history),
                 Action::Run(job) => self.jobs.submit_job(job),
                 Action::Stop(reason) => {
                     crate::process::stop_process("the replica cannot continue", reason)

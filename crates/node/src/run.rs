@@ -280,7 +280,11 @@ impl Node {
             core,
             inbox: self.inbox.clone(),
             outputs: Outputs {
-                key_changes: KeyChangeHandler::new(&self.home, peers.network.clone()),
+                key_changes: KeyChangeHandler::new(
+                    &self.home,
+                    peers.network.clone(),
+                    self.storage.clone(),
+                ),
                 encoder: start_encoder(peers.clone())?,
                 peers,
                 log,
@@ -290,6 +294,8 @@ impl Node {
                 jobs: JobQueues::start_threads(&self.storage, &self.inbox)?,
                 reclaimer: start_reclaimer()?,
                 recorder: Recorder::start_thread(self.activity.clone(), history, trace_file)?,
+                unrecorded_blocks: Vec::new(),
+                storage: self.storage.clone(),
                 counters,
             },
             status: self.status.clone(),
