@@ -54,6 +54,12 @@ def test_margin_waits_for_the_copies_of_what_was_pruned_early(tmp_path):
         audit = cluster.run_command(0, "audit")
         assert audit.returncode == 5
         assert "that other members prune" in json.loads(audit.stdout)["message"]
+        # The claim of member 3 is unknown after the restart, which must not clear the due copies.
+        cluster.stop_replicas([0, 3])
+        cluster.start_replicas([0])
+        time.sleep(5)
+        assert cluster.run_command(0, "audit").returncode == 5
+        cluster.start_replicas([3])
         for member in (0, 1):
             restart_member(cluster, member, **ARCHIVE)
         cluster.wait_for_full_margin()

@@ -281,13 +281,15 @@ impl ManifestFile {
     pub fn set_pending_copies(
         &self,
         queued_heights: [Height; 2],
-        due_heights: [Height; 2],
+        due_bounds: [RangeInclusive<Height>; 2],
     ) -> io::Result<()> {
         let mut manifest = self.manifest.lock();
         let due_heights = [0, 1].map(|mode| {
             let first_pending =
                 manifest.get_first_expected_copy(mode).max(manifest.max_copied_heights[mode] + 1);
-            if due_heights[mode] >= first_pending { due_heights[mode] } else { 0 }
+            let bounds = &due_bounds[mode];
+            let height = manifest.due_copy_heights[mode].min(*bounds.end()).max(*bounds.start());
+            if height >= first_pending { height } else { 0 }
         });
         manifest.queued_copy_heights = queued_heights;
         let previous_heights = std::mem::replace(&mut manifest.due_copy_heights, due_heights);

@@ -421,9 +421,9 @@ impl Store for Storage {
     fn set_pending_copies(
         &self,
         queued_heights: [Height; 2],
-        due_heights: [Height; 2],
+        due_bounds: [RangeInclusive<Height>; 2],
     ) -> io::Result<()> {
-        self.manifest.set_pending_copies(queued_heights, due_heights)
+        self.manifest.set_pending_copies(queued_heights, due_bounds)
     }
 
     fn raise_decodable_height(&self, height: Height) {

@@ -229,11 +229,11 @@ pub trait Store: Send + Sync {
     fn set_copy_bounds(&self, _first_height: Height, _lost_heights: [Height; 2]) {}
 
     /// Follows [`Self::set_complete_heights`], and tells an audit up to which heights copies are queued.
-    /// Up to `due_heights`, too many members have pruned their shares already.
+    /// The stored heights up to which too many members have pruned their shares are clamped to `due_bounds`.
     fn set_pending_copies(
         &self,
         _queued_heights: [Height; 2],
-        _due_heights: [Height; 2],
+        _due_bounds: [RangeInclusive<Height>; 2],
     ) -> io::Result<()> {
         Ok(())
     }

@@ -77,6 +77,15 @@ impl Claims<'_> {
         self.select_critical_height(mode, |holdings| holdings.oldest_height)
     }
 
+    /// Like [`Self::get_pruned_height`], but a member that has not been heard has pruned everything.
+    pub fn get_max_pruned_height(&self, mode: usize) -> Height {
+        let mut heights =
+            Vec::from_iter(self.list_known_claims().map(|(_, claim)| claim.oldest_height));
+        heights.sort_unstable();
+        let rank = self.context.get_committee().get_size() - self.count_spare_shares(mode);
+        heights.get(rank - 1).copied().unwrap_or(Height::MAX)
+    }
+
     /// Returns the own claim and those that have been heard, by member.
     fn list_known_claims(&self) -> impl Iterator<Item = (ReplicaId, &Holdings)> {
         self.context.get_committee().get_ids().filter_map(|id| {

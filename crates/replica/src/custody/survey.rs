@@ -27,7 +27,7 @@ pub(crate) struct Survey {
     decodable_height: Height,
     /// See [`Store::set_pending_copies`] for these two. The second is `None` until the claims are known.
     queued_copy_heights: [Height; 2],
-    due_copy_heights: Option<[Height; 2]>,
+    due_copy_heights: Option<[RangeInclusive<Height>; 2]>,
     held_heights: Vec<(ReplicaId, Option<Height>)>,
     certified_height: Height,
     /// The peers that this process has not heard, each with the time of its last batch.
@@ -145,14 +145,16 @@ impl Custody {
         run_task(context, CustodyTask::Survey(survey));
     }
 
-    /// Omits new blocks, so that false claims to have pruned them cannot fail every audit.
-    fn find_due_copy_heights(&self, context: &Context) -> Option<[Height; 2]> {
+    /// Omits new blocks, so that false claims to have pruned them cannot fail every audit. A member
+    /// that has not been heard since the start moves the stored heights in neither direction.
+    fn find_due_copy_heights(&self, context: &Context) -> Option<[RangeInclusive<Height>; 2]> {
         let shortfall =
             self.shortfall.as_ref().filter(|_| !self.releases.awaits_claims(context))?;
         let claims = Claims { context, own: &shortfall.holdings };
         Some(MODES.map(|mode| {
             let last_pruned = claims.get_pruned_height(mode).saturating_sub(1);
-            last_pruned.min(self.queued_copy_heights[mode]).min(self.due_height)
+            let min_height = last_pruned.min(self.queued_copy_heights[mode]).min(self.due_height);
+            min_height..=claims.get_max_pruned_height(mode).saturating_sub(1)
         }))
     }
 
