@@ -62,19 +62,25 @@ impl Drop for Worker {
     fn drop(&mut self) {
         self.is_stopping.store(true, Relaxed);
         self.thread.unpark();
-        while let Some(archive) = &self.archive
-            && self.handle.as_ref().is_some_and(|handle| !handle.is_finished())
-        {
-            // The exit then interrupts its step, as a crash would.
-            if archive.access.is_hung() {
-                return;
-            }
-            thread::sleep(Duration::from_millis(1));
-        }
-        if self.handle.take().is_some_and(|handle| handle.join().is_err()) {
+        let is_hung = || self.archive.as_ref().is_some_and(|archive| archive.access.is_hung());
+        if let Some(Err(_)) = self.handle.take().and_then(|handle| join_thread(handle, is_hung)) {
             tracing::error!(name = self.thread.name(), "a storage thread panicked");
         }
     }
+}
+
+/// Detaches the thread and returns `None` once `is_hung`. The exit then interrupts it, as a crash would.
+pub(crate) fn join_thread<T>(
+    handle: JoinHandle<T>,
+    is_hung: impl Fn() -> bool,
+) -> Option<thread::Result<T>> {
+    while !handle.is_finished() {
+        if is_hung() {
+            return None;
+        }
+        thread::sleep(Duration::from_millis(1));
+    }
+    Some(handle.join())
 }
 
 pub(crate) struct Workers {

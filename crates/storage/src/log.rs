@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use wulan_types::{Batch, Record, SnapshotManifest};
 
-use crate::background::Workers;
+use crate::background::{Workers, join_thread};
 use crate::catalog::CertifiedHeight;
 use crate::frame::FrameKind;
 use crate::layout::{FileId, Location};
@@ -105,7 +105,14 @@ impl Drop for Log {
     fn drop(&mut self) {
         self.stop_sender = None;
         self.storage.log_queue.send_command(Command::Stop).ok();
-        let workers = self.thread.take().map(JoinHandle::join);
+        // The log thread calls the archive only while it waits for pruning.
+        let is_hung = || {
+            self.storage
+                .archive
+                .as_ref()
+                .is_some_and(|archive| self.storage.awaits_pruning() && archive.access.is_hung())
+        };
+        let workers = self.thread.take().and_then(|thread| join_thread(thread, is_hung));
         if matches!(workers, Some(Err(_))) {
             tracing::error!("the log thread panicked");
         }

@@ -167,7 +167,12 @@ impl Manifest {
         // Pruning must save the manifest before it frees anything, so a full disk has the copies
         // overwritten, one at a time. The first is read first, so it changes last.
         let copy_length = get_file_length(&path)? / 2;
-        let copy = self.encode_copy(copy_length as usize);
+        let mut copy = self.encode_copy(copy_length as usize);
+        if copy.len() as u64 > copy_length {
+            // The previous snapshot is only a fallback. The next save with space lists it again.
+            let snapshots = Vec::from_iter(self.snapshots.last().cloned());
+            copy = Self { snapshots, ..self.clone() }.encode_copy(copy_length as usize);
+        }
         if !is_space_error(&error) || copy.len() as u64 != copy_length {
             return Err(error);
         }

@@ -143,12 +143,12 @@ impl Pruner {
 
     /// Returns the step that the retention requires, with the state that it starts from.
     fn plan_next_step(&self) -> Option<(PruningPlan, Manifest, Coverage)> {
-        let PrunedParts { manifest, catalog, snapshots, usage, .. } = &self.parts;
-        // While recovery depends on the previous snapshot, its segments must stay.
-        if usage.count_excess_bytes() == 0 || snapshots.has_damaged_snapshot() {
+        let PrunedParts { catalog, snapshots, usage, .. } = &self.parts;
+        if usage.count_excess_bytes() == 0 {
             return None;
         }
-        let (manifest, coverage) = (manifest.get_manifest(), catalog.get_coverage());
+        // While recovery depends on the previous snapshot, its segments must stay.
+        let (manifest, coverage) = (snapshots.get_recoverable_manifest(), catalog.get_coverage());
         let plan =
             self.plan_pruning(&manifest, &coverage, PruningPlan::from_manifest(&manifest))?;
         Some((plan, manifest, coverage))

@@ -52,8 +52,16 @@ impl Snapshots {
         }
     }
 
-    pub fn has_damaged_snapshot(&self) -> bool {
-        !self.damaged_heights.lock().is_empty()
+    /// Returns the manifest without the snapshots from which recovery cannot start.
+    pub fn get_recoverable_manifest(&self) -> Manifest {
+        // In this order, a concurrent commit cannot make a damaged snapshot count as valid.
+        let damaged_heights = self.damaged_heights.lock().clone();
+        let mut manifest = self.parts.manifest.get_manifest();
+        manifest.snapshots.retain(|snapshot| {
+            snapshot.replay_segment >= manifest.first_segment
+                && !damaged_heights.contains(&snapshot.certificate.manifest.height)
+        });
+        manifest
     }
 
     pub fn lease_snapshot(&self, peer: ReplicaId, height: Height) -> bool {

@@ -363,8 +363,11 @@ fn another_clusters_file_of_a_pruned_bucket_is_not_served_and_stops_pruning() {
 }
 
 fn hang_first_file(archive: &Path) {
-    // Opening a FIFO blocks until it has a writer.
-    let path = &find_bucket_files(archive, "000000000000.archive")[0];
+    replace_with_fifo(archive, &find_bucket_files(archive, "000000000000.archive")[0]);
+}
+
+/// Opening a FIFO blocks until it has a writer.
+pub fn replace_with_fifo(archive: &Path, path: &Path) {
     // The rename is atomic, so no concurrent listing caches the file as missing.
     let fifo_path = archive.join("fifo");
     assert!(std::process::Command::new("mkfifo").arg(&fifo_path).status().unwrap().success());

@@ -10,7 +10,7 @@ use tempfile::tempdir;
 use wulan_storage::StorageConfig;
 use wulan_types::{Payload, Record, Store};
 
-use crate::chain::Chain;
+use crate::chain::{Chain, create_chunks};
 use crate::harness::{Harness, corrupt_bytes, create_config, find_files, read_heights, wait_until};
 
 const DISK_VARIABLE: &str = "WULAN_TEST_DISK";
@@ -78,11 +78,7 @@ fn a_new_retention_frees_a_disk_without_one_free_byte() {
 fn start_without_space_waits_until_a_damaged_block_is_fetched_into_the_archive() {
     let Some(directory) = enter_small_disk() else { return };
     let (chain, archive) = (Chain::new(10_000), tempdir().unwrap());
-    let archive_directory = Some(archive.path().into());
-    let config = StorageConfig { archive_directory, ..store_needed_blocks(&directory) };
-    corrupt_bytes(&directory, "log", chain.create_block(2).batches[0].get_bytes());
-    fill_disk(&directory);
-    let mut harness = Harness::open(&directory, &config);
+    let mut harness = open_with_damaged_block(&directory, archive.path(), &chain);
     assert!(harness.store.awaits_pruning());
     assert_eq!(harness.store.find_missing_heights(u64::MAX), Some(2..=2));
 
@@ -90,6 +86,15 @@ fn start_without_space_waits_until_a_damaged_block_is_fetched_into_the_archive()
     harness.fill_blocks(&chain, 2..=2);
     assert_log_runs(&mut harness);
     assert_eq!(read_heights(&directory, Some(archive.path())), Vec::from_iter(1..=410));
+}
+
+/// Starts on a full disk, whose pruning waits for block 2.
+fn open_with_damaged_block(directory: &Path, archive: &Path, chain: &Chain) -> Harness {
+    let archive_directory = Some(archive.into());
+    let config = StorageConfig { archive_directory, ..store_needed_blocks(directory) };
+    corrupt_bytes(directory, "log", chain.create_block(2).batches[0].get_bytes());
+    fill_disk(directory);
+    Harness::open(directory, &config)
 }
 
 /// Stores 400 blocks of 40 KB that the peers need, and returns a configuration that releases most.
@@ -212,6 +217,87 @@ fn upgrade_without_space_prunes_nothing_before_it_has_the_claims() {
     fs::remove_file(directory.join("filler")).unwrap();
     harness.append_blocks(&Chain::new(0), 524..=530);
     assert_eq!(harness.store.get_oldest_height(), 256);
+}
+
+#[test]
+fn manifest_grows_past_a_page_boundary_without_space() {
+    let Some(directory) = enter_small_disk() else { return };
+    check_manifest_growth(&directory, 400);
+}
+
+/// A known issue: it has no previous snapshot to omit.
+#[test]
+#[should_panic(expected = "manifest.tmp: No space left on device")]
+fn manifest_with_one_snapshot_grows_past_a_page_boundary_without_space() {
+    // The child passes by its expected panic, which the parent must then repeat.
+    let directory = enter_small_disk().expect("manifest.tmp: No space left on device");
+    check_manifest_growth(&directory, 390);
+}
+
+fn check_manifest_growth(directory: &Path, snapshot_height: u64) {
+    let config = store_needed_blocks(directory);
+    Harness::open(directory, &config).commit_snapshot(snapshot_height);
+    fill_disk(directory);
+    let harness = Harness::open(directory, &config);
+    fill_disk(directory);
+    let read_manifest = || fs::read(directory.join("manifest")).unwrap();
+    let used_bytes = read_manifest()[..4092].iter().rposition(|&byte| byte != 0).unwrap();
+    // Each entry takes 10 bytes.
+    let heights = Vec::from_iter((0..=(4092 - used_bytes as u16) / 10).map(|id| (id, Some(401))));
+    harness.store.update_held_heights(&heights).unwrap();
+    drop(harness);
+
+    let mut harness = Harness::open(directory, &config);
+    assert_eq!(harness.recovered.snapshot_height, Some(snapshot_height));
+    assert_eq!(harness.store.update_held_heights(&[]).unwrap().len(), heights.len());
+    harness.store.set_pruning_limit(400).unwrap();
+    assert_log_runs(&mut harness);
+    assert_eq!(read_manifest().len(), 4 * 4096);
+}
+
+#[test]
+fn start_without_space_prunes_up_to_the_previous_snapshot_if_the_latest_is_damaged() {
+    let Some(directory) = enter_small_disk() else { return };
+    let (chain, mut harness) =
+        (Chain::new(10_000), Harness::open(&directory, &create_config(1 << 18)));
+    harness.append_blocks(&chain, 1..=400);
+    harness.store.set_pruning_limit(0).unwrap();
+    harness.commit_snapshot(200);
+    harness.commit_snapshot(390);
+    drop(harness);
+    corrupt_bytes(&directory, "chunk", &create_chunks(390)[1]);
+    fill_disk(&directory);
+    // With this reserve, the wait ends only after the last permitted step.
+    let config = StorageConfig {
+        retention_bytes: Some(1),
+        reserve_bytes: Some(50 << 20),
+        ..create_config(1 << 20)
+    };
+    let mut harness = Harness::open(&directory, &config);
+    assert!(harness.store.awaits_pruning());
+    harness.store.set_pruning_limit(400).unwrap();
+    harness.append_blocks(&chain, 401..=410);
+    assert!((190..=201).contains(&harness.store.get_oldest_height()));
+    drop(harness);
+
+    let recovered = Harness::open(&directory, &config).recovered;
+    assert_eq!((recovered.snapshot_height, recovered.is_damaged), (Some(200), false));
+    assert!(recovered.records == chain.create_records(201..=410));
+}
+
+#[test]
+fn hung_archive_does_not_block_the_shutdown_of_a_start_without_space() {
+    let Some(directory) = enter_small_disk() else { return };
+    let (chain, archive) = (Chain::new(10_000), tempdir().unwrap());
+    let harness = open_with_damaged_block(&directory, archive.path(), &chain);
+    crate::archive::replace_with_fifo(archive.path(), &archive.path().join(".wulan-archive"));
+    let thread = std::thread::spawn(move || {
+        assert!(harness.store.awaits_pruning());
+        wait_until(|| harness.store.is_archive_unavailable());
+        drop(harness);
+    });
+    wait_until(|| thread.is_finished());
+    thread.join().unwrap();
 }
 
 #[test]
