@@ -221,7 +221,8 @@ impl HistoryFill {
             self.downloader.handle_response(context, author.member, request, response, |_| false);
         charge_background_rate(context, KIND, byte_count);
         self.received_bytes += byte_count as u64;
-        if byte_count > 0 {
+        // Without `heights`, `search_at` is the next search, which a late response must not delay.
+        if byte_count > 0 && self.heights.is_some() {
             self.search_at = context.now + STALL_TIMEOUT;
         }
     }
@@ -259,6 +260,56 @@ impl HistoryFill {
         }
         if let Some(peer) = result.invalid_source {
             self.downloader.penalize_peer(context, peer);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wulan_types::testing::{TestCluster, create_header};
+    use wulan_types::{BlockCertificate, BlockDecision, Cut, compute_summary_digest};
+
+    use super::*;
+    use crate::transfer::download_tests::create_context;
+    use crate::transfer::payloads_tests::create_coded_batch;
+    use crate::{BlockMetadata, BlockResults};
+
+    #[test]
+    fn batch_of_an_abandoned_window_does_not_delay_the_next_search() {
+        let cluster = TestCluster::new(10);
+        let (batch, cut) = (create_coded_batch(&cluster, 1), Cut::default());
+        let header = BlockHeader {
+            cut_digest: cut.compute_digest(),
+            summary_digest: compute_summary_digest(&[batch.id], &[]),
+            ..create_header(1, &[])
+        };
+        let sign_header =
+            |id| (id, cluster.create_keyring(id).sign_value(header.clone()).signature);
+        let signatures = (0..4).map(sign_header).collect();
+        let metadata = BlockMetadata {
+            certificate: BlockCertificate { header, signatures },
+            cut,
+            batches: vec![batch.id],
+            net_positions: Vec::new(),
+            results: Some(BlockResults { outcomes: Vec::new(), decision: BlockDecision::Absent }),
+        };
+        for (result, expected_search_at) in [
+            (FillResult { unproven_height: Some(2), ..Default::default() }, CHILD_RETRY_INTERVAL),
+            (FillResult { invalid_source: Some(2), ..Default::default() }, 0),
+            (FillResult::default(), 1 + STALL_TIMEOUT),
+        ] {
+            let (mut context, mut fill) = (create_context(), HistoryFill::new());
+            fill.handle_missing_heights(&context, Some(1..=2));
+            let request = (BlockTag::Metadata { first_height: 1, count: 2 }, false);
+            let response = TransferResponse::Metadata(vec![metadata.clone()]);
+            fill.handle_response(&mut context, 1.into(), request, response);
+            fill.handle_filled(&mut context, &result);
+            context.now = 1;
+            let request = (BlockTag::Batches(vec![(1, 0)]), false);
+            let response = TransferResponse::Batches(vec![batch.clone()]);
+            fill.handle_response(&mut context, 1.into(), request, response);
+            assert!(fill.received_bytes > 0);
+            assert_eq!(fill.search_at, expected_search_at);
         }
     }
 }
