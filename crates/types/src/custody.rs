@@ -62,6 +62,7 @@ pub struct BlockInventory {
 )]
 pub struct CustodyAck {
     /// The member's retention has released the blocks below this height, so it may prune them.
+    /// It is also above every block that no member stores.
     pub oldest_height: Height,
     /// Up to this height it holds the form that each batch assigns to it.
     pub named_height: Height,

@@ -100,8 +100,12 @@ impl CustodyCheck {
             let acked = list_partial_batches(archive, verified_height)
                 .take_while(|&(height, _)| height <= ack.named_height);
             for (height, batch) in acked {
+                // An ack excludes the blocks that no member stores by starting above them.
+                let is_excluded =
+                    height < ack.oldest_height && self.exempt_batches.contains(&batch.id);
                 require!(
-                    disk.find_share(&batch.id).unwrap_or(batch).contains_share(machine.id),
+                    is_excluded
+                        || disk.find_share(&batch.id).unwrap_or(batch).contains_share(machine.id),
                     "acknowledged block {height} without {batch:?}"
                 );
             }

@@ -110,6 +110,32 @@ fn loss_is_detected_although_the_fault_bound_was_exceeded_earlier() {
     );
 }
 
+/// Blocks 1 to 20 are never served while every member is wiped in turn, which exceeds the fault bound.
+#[test]
+fn acks_resume_above_the_blocks_that_all_members_have_lost() {
+    let policy = Policy::FixedWith(ProtocolKind::Pbft, Replication::Coded);
+    let mut plan = create_plan(4, policy, 25 * SECOND);
+    plan.parameters.snapshot_interval_us = SECOND / 2;
+    plan.scenario.phases[0].rate = Rate::Constant(20.0);
+    for replica in 0..4 {
+        let start = (2 + 2 * Micros::from(replica)) * SECOND;
+        add_disruption(&mut plan, start..start + 1, create_fault(FaultKind::Wipe, &[replica]));
+    }
+    let mut resumed_members = BTreeSet::new();
+    let outcome = run_scripted_plan(&plan, |transit| match &mut transit.message {
+        PeerMessage::TransferResponse { response: TransferResponse::Metadata(blocks), .. } => {
+            blocks.retain(|block| block.certificate.header.height > 20)
+        }
+        PeerMessage::Batch(batch) => {
+            let is_resumed = |control: &Control| matches!(control, Control::CustodyAck(ack) if (21..=ack.named_height).contains(&ack.oldest_height));
+            resumed_members.extend(batch.controls.iter().any(is_resumed).then_some(batch.id.lane));
+        }
+        _ => {}
+    });
+    assert!(outcome.summary.check.passed, "{:?}", outcome.summary.check.violations);
+    assert_eq!(resumed_members, [0, 1, 2, 3].into());
+}
+
 #[test]
 fn holders_fetch_the_batches_that_their_owners_withhold() {
     let mut plan = create_partial_plan(10 * SECOND);
