@@ -159,6 +159,7 @@ impl Timeouts {
 
     /// Returns how long a proposal waits for missing shards. The configured timeout protects a
     /// leader from exclusion and can be far longer, but a view that a lane blocks excludes nobody.
+    /// It also applies to a cut that is refused as censorship, which a longer wait cannot commit.
     pub fn get_shard_timeout(&self) -> Micros {
         self.apply_level(self.shard_timeout)
     }

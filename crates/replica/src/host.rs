@@ -219,6 +219,10 @@ impl Host for InstanceHost<'_> {
         slot <= self.get_last_paced_slot() && !self.is_censoring(cut)
     }
 
+    fn omits_overdue_tip(&self, slot: Slot, cut: &Cut) -> bool {
+        self.previous_leader.is_none() && slot == self.executed_slot + 1 && self.is_censoring(cut)
+    }
+
     fn check_batches(&mut self, cut: &Cut, status: CutStatus) -> Availability {
         let now = self.context.now;
         if status.is_weakly_certified {

@@ -76,11 +76,22 @@ impl StableLeader {
             true => timeouts.get_progress_timeout(),
             false => timeouts.get_takeover_timeout(),
         };
+        let waiting_time = self.pacemaker.get_time_without_progress(now);
         is_slow
             || is_replaced(&self.context, host, self.get_view())
             || self.context.has_failed(self.get_leader())
-            || self.pacemaker.get_time_without_progress(now) > progress_timeout / timeout_divisor
+            || waiting_time > progress_timeout / timeout_divisor
             || tip_age > timeouts.get_censorship_timeout() / timeout_divisor
+            || (waiting_time > timeouts.get_shard_timeout() / timeout_divisor
+                && self.is_next_cut_censoring(host))
+    }
+
+    /// Returns whether the lowest open slot has a fresh cut that this replica refuses as censorship.
+    fn is_next_cut_censoring(&self, host: &dyn Host) -> bool {
+        let slot = self.context.committed_slot + 1;
+        !self.is_leaderless()
+            && self.active_view.as_ref().is_some_and(|view| slot >= view.plan.get_first_free_slot())
+            && self.find_open_proposal().is_some_and(|open| host.omits_overdue_tip(slot, &open.cut))
     }
 
     /// Returns whether forced cuts are open, and the leader has proposed all that it may. No new tip

@@ -125,6 +125,10 @@ impl Host for TestHost {
         true
     }
 
+    fn omits_overdue_tip(&self, _slot: Slot, _cut: &Cut) -> bool {
+        false
+    }
+
     fn check_batches(&mut self, cut: &Cut, _status: CutStatus) -> Availability {
         let check_tip = |(lane, &Tip { position, digest })| {
             self.get_availability(&BatchId { lane, position, digest })

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use wulan_consensus::{ChainStatus, Message, Proposal};
 use wulan_lab::scenario::{Fault, FaultKind, FaultTargets, Rate};
-use wulan_lab::simulation::{NEVER, Plan, RunOutcome, Transit};
+use wulan_lab::simulation::{Bounds, NEVER, Plan, RunOutcome, Transit};
 use wulan_replica::PeerMessage;
 use wulan_types::*;
 
@@ -120,6 +120,43 @@ fn leader_that_ends_epochs_early_with_stale_tips_is_replaced() {
         assert_leader_is_replaced(&outcome);
         assert_eq!(list_accused(&outcome), [0].into());
     }
+}
+
+/// The round trip falls from `round_trip_ms` to 10 ms. The leader then omits all lanes, and so the
+/// reports that would shorten `view_timeout_us`, and ends its epochs by `block_count`.
+fn run_censor_after_slow_network(round_trip_ms: f64) {
+    let mut plan = create_plan(4, PBFT, 3 * SECOND);
+    plan.parameters.epoch_duration_us = SECOND / 4;
+    let mut fast_phase = plan.scenario.phases[0].clone();
+    (fast_phase.name, fast_phase.duration_s) = ("fast".into(), 8.0);
+    let slow_phase = &mut plan.scenario.phases[0];
+    (slow_phase.rtt_ms, slow_phase.rate) = (round_trip_ms, Rate::Constant(2.0));
+    plan.scenario.phases.push(fast_phase);
+    let tips = serde_json::json!({ "ack_count": 1, "victim_lanes": [0, 1, 2, 3] });
+    let strategy = serde_json::json!({
+        "steps": [{ "action": { "compromise": "next_leader" }, "delay_us": 3 * SECOND, "is_late": false }],
+        "leader": {
+            "skip_fraction": 0, "interval_factor": 0, "window_slots": 16, "closing": "never",
+            "void_slot_count": 0, "tips": tips, "void_tips": tips, "reorder_delay_us": 10_000,
+            "has_blind_support": false,
+        },
+    });
+    plan.adversary = serde_json::from_value(strategy).unwrap();
+    let p99_ms = run_checked(&plan).summary.phases[1].p99_ms.unwrap();
+    let limit_ms = (Bounds::from_plan(&plan).settlement / MILLISECOND) as f64;
+    assert!(p99_ms <= limit_ms, "settlement bound exceeded: p99_ms {p99_ms}, limit_ms {limit_ms}");
+}
+
+#[test]
+fn censor_whose_cut_is_refused_gets_no_further_view_timeout() {
+    run_censor_after_slow_network(250.0);
+}
+
+/// Shows what remains of B270: one `view_timeout_us` of the slow network exceeds the bound.
+#[test]
+#[should_panic(expected = "settlement bound exceeded")]
+fn view_timeout_of_a_slower_network_does_not_protect_a_censor() {
+    run_censor_after_slow_network(600.0);
 }
 
 #[test]
