@@ -74,6 +74,12 @@ fn describe_row(row: &Row) -> String {
     format!("line {} ({amount} from {from} to {to}, reference {reference:?})", row.line)
 }
 
+/// Returns the time of the credit if `row` is a return that may have settled before the window.
+fn find_late_credit_time(row: &Row, deadlines: &Deadlines, now: Micros) -> Option<Micros> {
+    let credited_at = row.credit_return.as_ref()?.header.ledger_time;
+    deadlines.may_have_expired(now.saturating_sub(credited_at)).then_some(credited_at)
+}
+
 /// Returns the list as release 0.2.0 read it if a row has settled that only that reading has, and
 /// otherwise `list`. A derived reference may belong to different lines in the two readings.
 async fn select_paid_list(
@@ -229,11 +235,25 @@ impl Plan {
             plan.check_earliest_delivery("its modification time", tolerance_us, written_at)?;
         }
         plan.check_age(written_at, ledger.get_time())?;
+        plan.discard_outdated_confirmations(ledger.get_time());
         // Only now is it certain that no such row was paid before the window.
         for (index, rejection) in rejections {
             plan.apply_rejection(ledger, index, rejection)?;
         }
         Ok(plan)
+    }
+
+    /// A record that is older than a return's credit expires while the return can still settle, so
+    /// the rejection that it confirmed does not replace the search for a late return.
+    fn discard_outdated_confirmations(&mut self, now: Micros) {
+        let window_us = self.deadlines.get_window(None);
+        for (row, result) in self.list.rows.iter().zip(&mut self.results) {
+            if let Some(credited_at) = find_late_credit_time(row, &self.deadlines, now)
+                && (1..credited_at.saturating_add(window_us)).contains(&result.record_expires_at)
+            {
+                result.covered_message_time = 0;
+            }
+        }
     }
 
     /// Gives a row the result that its request would get from the `record`.
@@ -249,7 +269,7 @@ impl Plan {
             *ledger.get_parameters().get_validity_window(pending.last_created_at.min(now)).end()
         });
         let is_unused = self.statuses[index] == ReferenceStatus::Unused;
-        let Row { line, reference, credit_return, .. } = &self.list.rows[index];
+        let row @ Row { line, reference, .. } = &self.list.rows[index];
         // Once the record of the row's conflict had expired, another path may have paid the row.
         let is_own_conflict = result.is_reference_conflict()
             && self.deadlines.is_recorded_by(record, result.record_expires_at);
@@ -263,9 +283,7 @@ impl Plan {
             return Ok(());
         }
         // No record applies to a late return, which may have settled before the window.
-        let may_be_late = credit_return.as_ref().is_some_and(|credit_return| {
-            self.deadlines.may_have_expired(now.saturating_sub(credit_return.header.ledger_time))
-        });
+        let may_be_late = find_late_credit_time(row, &self.deadlines, now).is_some();
         if may_be_late && result.covered_message_time == 0 {
             return Ok(());
         }
@@ -329,7 +347,9 @@ impl Plan {
 
     /// Lists each row with its action, and the code of a rejection.
     pub fn list_actions(&self) -> impl Iterator<Item = (&Row, Action, Option<Code>)> + Clone {
-        self.list.rows.iter().zip(&self.results).map(|(row, result)| match result.status {
+        let rows = self.list.rows.iter().zip(&self.results).enumerate();
+        rows.map(|(index, (row, result))| match result.status {
+            _ if self.needs_return_search(index) => (row, Action::Skip, None),
             RowStatus::Rejected => (row, Action::Reject, result.code),
             _ if result.needs_request() => (row, Action::Pay, None),
             _ => (row, Action::Skip, None),
@@ -338,7 +358,18 @@ impl Plan {
 
     /// Counts the skipped rows that are not known to have settled.
     pub fn count_unknown_rows(&self) -> usize {
-        self.results.iter().filter(|result| !result.is_final() && !result.needs_request()).count()
+        let is_unknown = |&(index, result): &(usize, &RowResult)| {
+            (!result.is_final() && !result.needs_request()) || self.needs_return_search(index)
+        };
+        self.results.iter().enumerate().filter(is_unknown).count()
+    }
+
+    /// Returns whether a real run would search for an earlier settlement before it rejects the row.
+    fn needs_return_search(&self, index: usize) -> bool {
+        let (row, result) = (&self.list.rows[index], &self.results[index]);
+        result.is_ledger_rejection()
+            && result.covered_message_time == 0
+            && find_late_credit_time(row, &self.deadlines, self.deadlines.queried_at).is_some()
     }
 
     pub(crate) fn list_unpaid_indexes(&self) -> impl Iterator<Item = usize> {
