@@ -78,8 +78,8 @@ impl Client {
             .map(|replica| self.fetch_summary(replica, scope, period))
             .buffer_unordered(threshold);
         let (mut signature_sets, mut refusals) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
-        let mut signature_count = 0;
-        while signature_count + remaining_count >= threshold {
+        let (mut signature_count, mut absent_count) = (0, 0);
+        while signature_count + remaining_count + absent_count >= threshold {
             let timeout = match remaining_count < threshold {
                 // All that remain may be faulty.
                 true => self.get_query_timeout().saturating_add(10 * started_at.elapsed()),
@@ -89,6 +89,7 @@ impl Client {
                 break;
             };
             remaining_count -= 1;
+            absent_count += usize::from(result.as_ref().is_err_and(ClientError::is_transient));
             match result {
                 Ok(Signed { value: summary, signer, signature }) => {
                     let digest = summary.compute_digest(&committee.cluster_id);
@@ -110,6 +111,10 @@ impl Client {
         let count_reason = |reason: &Refusal| refusals.iter().filter(|&own| own == reason).count();
         let reason = (refusals.iter().copied().max_by_key(count_reason))
             .filter(|reason| count_reason(reason) >= committee.get_threshold(Threshold::Refusal));
+        let may_agree_later = signature_count + remaining_count + absent_count >= threshold;
+        if reason == Some(Refusal::TooOld) && may_agree_later {
+            return Err(ClientError::Refused(Refusal::NotReady));
+        }
         Err(reason.map_or(ClientError::Timeout, ClientError::Refused))
     }
 

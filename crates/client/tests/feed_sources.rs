@@ -190,6 +190,22 @@ async fn a_block_is_not_too_old_while_enough_holders_may_return() {
     }
 }
 
+#[tokio::test]
+async fn a_statement_is_not_too_old_while_enough_signers_may_return() {
+    for (absent_count, expected) in [(2, Refusal::NotReady), (1, Refusal::TooOld)] {
+        let keys = start_refusing_servers(move |keyring, _| {
+            Err(if keyring.own_id < absent_count { Refusal::NotReady } else { Refusal::TooOld })
+        })
+        .await;
+        let client = create_client(&keys, Duration::from_secs(3));
+        let result = client.certify_statement(PageScope::Bank(0), Period::Day(1)).await;
+        assert!(
+            matches!(result, Err(ClientError::Refused(reason)) if reason == expected),
+            "{result:?}"
+        );
+    }
+}
+
 /// Starts servers of which only replica 0 holds blocks. Replica 3 refuses every query with `reason`,
 /// or is silent. Also returns the number of queries for block 2 that replica 0 has received.
 async fn start_sole_archive(

@@ -145,6 +145,22 @@ impl Read {
         store: &dyn Store,
         keyring: &Keyring,
     ) -> Result<ServerMessage, Box<IncompleteReceipts>> {
+        // An outage may begin or end during the read.
+        let was_archive_unavailable = store.is_archive_unavailable();
+        let mut reply = self.read_reply(store, keyring)?;
+        if let ServerMessage::Refusal { reason: reason @ Refusal::TooOld, .. } = &mut reply
+            && (was_archive_unavailable || store.is_archive_unavailable())
+        {
+            *reason = Refusal::NotReady;
+        }
+        Ok(reply)
+    }
+
+    fn read_reply(
+        self,
+        store: &dyn Store,
+        keyring: &Keyring,
+    ) -> Result<ServerMessage, Box<IncompleteReceipts>> {
         let Self { connection, digest, .. } = self;
         let create_answer = |answer| ServerMessage::Answer { digest, answer };
         let read_receipt = |height, id| {
