@@ -166,6 +166,22 @@ fn select_oldest_page(
     Some(Page { next, ..Page::default() })
 }
 
+/// The rows of a peer's page, of which the home replica has omitted one.
+pub(crate) struct DisputedRows {
+    rows: Vec<StatementRow>,
+    /// The height of that row, if its verdict is [`RowVerdict::RefutationWithheld`].
+    withheld_height: Option<Height>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum RowVerdict {
+    Proven,
+    Refuted,
+    Unproven,
+    /// Unproven, and the home replica says that the key may not get the block's leaf proof.
+    RefutationWithheld,
+}
+
 /// Why the home replica's page must end at a position.
 enum PageEnd<'a> {
     ProvenRow(&'a StatementRow),
@@ -343,7 +359,11 @@ impl Client {
         }
         let home_replica = poll.home_replica;
         drop(poll);
-        for (&replica, rows) in &self.0.state.lock().disputed_rows {
+        // Neither proof can follow once the peer lacks the block, so such a dispute would never end.
+        self.0.state.lock().disputed_rows.retain(|replica, dispute| {
+            dispute.withheld_height != Some(start.height) || !pruned_replicas.contains(replica)
+        });
+        for (&replica, DisputedRows { rows, .. }) in &self.0.state.lock().disputed_rows {
             if other_pages.iter().any(|(id, _)| *id == replica) {
                 continue;
             }
@@ -385,36 +405,47 @@ impl Client {
         let Some(row) = get_rows_before(other, page.next).iter().find(is_omitted) else {
             return Ok(Some((other.next, PageEnd::OtherPage)));
         };
-        let end = match self.check_row(row, [replica, home_replica]).await? {
-            Some(true) => PageEnd::ProvenRow(row),
-            Some(false) => return Ok(None),
-            None => PageEnd::DisputedRow(replica),
+        let verdict = self.check_row(row, replica, home_replica).await?;
+        let end = match verdict {
+            RowVerdict::Proven => PageEnd::ProvenRow(row),
+            RowVerdict::Refuted => return Ok(None),
+            RowVerdict::Unproven | RowVerdict::RefutationWithheld => PageEnd::DisputedRow(replica),
         };
-        self.0.state.lock().disputed_rows.insert(replica, other.rows.clone());
+        let withheld_height =
+            (verdict == RowVerdict::RefutationWithheld).then_some(row.position.height);
+        let dispute = DisputedRows { rows: other.rows.clone(), withheld_height };
+        self.0.state.lock().disputed_rows.insert(replica, dispute);
         Ok(Some((row.position, end)))
     }
 
-    /// Returns whether the ledger holds `row`, or `None` if none of `replicas` proves either.
+    /// Asks `replica` and `home_replica` to prove whether the ledger holds `row`.
     async fn check_row(
         &self,
         row: &StatementRow,
-        replicas: [ReplicaId; 2],
-    ) -> Result<Option<bool>, ClientError> {
-        let query = QueryKind::RowReceipt { position: row.position };
-        let mut answers =
-            FuturesUnordered::from_iter(replicas.map(|id| self.query_peer(id, query.clone())));
-        while let Some(answer) = answers.next().await {
-            match answer? {
-                Some(QueryAnswer::Receipt(receipt)) => {
-                    return Ok(Some(is_receipt_of_row(&receipt, row)));
+        replica: ReplicaId,
+        home_replica: ReplicaId,
+    ) -> Result<RowVerdict, ClientError> {
+        let query = &QueryKind::RowReceipt { position: row.position };
+        let send_query = |id| async move { (id, self.repeat_peer_query(id, query.clone()).await) };
+        let mut results = FuturesUnordered::from_iter([replica, home_replica].map(send_query));
+        let mut verdict = RowVerdict::Unproven;
+        while let Some((id, result)) = results.next().await {
+            match result {
+                Ok(QueryAnswer::Receipt(receipt)) if is_receipt_of_row(&receipt, row) => {
+                    return Ok(RowVerdict::Proven);
                 }
-                Some(QueryAnswer::LeafProof(proof)) if !proof.has_entry(&row.entry) => {
-                    return Ok(Some(false));
+                Ok(QueryAnswer::Receipt(_)) => return Ok(RowVerdict::Refuted),
+                Ok(QueryAnswer::LeafProof(proof)) if !proof.has_entry(&row.entry) => {
+                    return Ok(RowVerdict::Refuted);
                 }
+                Err(ClientError::Refused(Refusal::NotAuthorized)) if id == home_replica => {
+                    verdict = RowVerdict::RefutationWithheld;
+                }
+                Err(error @ ClientError::Signer(_)) => return Err(error),
                 _ => {}
             }
         }
-        Ok(None)
+        Ok(verdict)
     }
 
     /// Ends the home replica's `page` before the first block that one of `replicas` stores. They
@@ -449,12 +480,23 @@ impl Client {
         replica: ReplicaId,
         query: QueryKind,
     ) -> Result<Option<QueryAnswer>, ClientError> {
+        match self.repeat_peer_query(replica, query).await {
+            Err(error @ ClientError::Signer(_)) => Err(error),
+            result => Ok(result.ok()),
+        }
+    }
+
+    /// Repeats `query` after each transient error, for a query timeout.
+    async fn repeat_peer_query(
+        &self,
+        replica: ReplicaId,
+        query: QueryKind,
+    ) -> Result<QueryAnswer, ClientError> {
         let (deadline, mut backoff) = (Instant::now() + self.get_query_timeout(), FIRST_BACKOFF);
         loop {
             match self.send_query_to(query.clone(), Some(replica)).await {
-                Err(error @ ClientError::Signer(_)) => return Err(error),
                 Err(error) if error.is_transient() && Instant::now() < deadline => {}
-                result => return Ok(result.ok()),
+                result => return result,
             }
             sleep(backoff).await;
             backoff = (2 * backoff).min(MAX_BACKOFF);

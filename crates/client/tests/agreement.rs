@@ -510,6 +510,37 @@ async fn an_invented_row_of_another_archive_does_not_stop_the_read() {
     }
 }
 
+/// Replica 3 lists the row once, and then refuses every query with `reason`.
+#[tokio::test]
+async fn a_dispute_without_a_leaf_proof_ends_only_if_the_peer_lacks_the_block() {
+    for reason in [Refusal::TooOld, Refusal::Malformed] {
+        let has_listed = std::sync::Arc::new(std::sync::atomic::AtomicBool::new(false));
+        let keys = start_refusing_servers(move |keyring, kind| {
+            let page = Page { next: create_position(4), ..Page::default() };
+            match (keyring.own_id, kind) {
+                (0, QueryKind::Feed { start, .. }) if start.height == 3 => {
+                    Ok(QueryAnswer::Page(page))
+                }
+                (0, QueryKind::RowReceipt { .. }) => Err(Refusal::NotAuthorized),
+                (3, _) if has_listed.swap(true, std::sync::atomic::Ordering::Relaxed) => {
+                    Err(reason)
+                }
+                (3, _) => Ok(QueryAnswer::Page(Page { rows: vec![create_row(3)], ..page })),
+                _ => Err(Refusal::TooOld),
+            }
+        })
+        .await;
+        let client = create_client(&keys, TIMEOUT);
+        let read_page = || client.read_page(PageScope::Bank(0), create_position(3), 1);
+        assert!(matches!(read_page().await, Err(ClientError::DisputedRow { replica: 3, .. })));
+        match (reason, read_page().await) {
+            (Refusal::TooOld, Ok(page)) => assert_eq!(page.next, create_position(4)),
+            (Refusal::Malformed, Err(ClientError::DisputedRow { replica: 3, .. })) => {}
+            unexpected => panic!("{unexpected:?}"),
+        }
+    }
+}
+
 /// Known issue: `journal/bug-b248-listed-row-without-a-receipt.md`. The correct home replica withholds
 /// the leaf proof of a block without batches.
 #[tokio::test]
