@@ -12,4 +12,4 @@
 
 **Limit.** A read that fails before the replica has detected the outage is still `too_old`.
 
-**Tests.** `a_statement_is_not_too_old_while_enough_signers_may_return`, and the outage in `audit_detects_altered_bytes_with_valid_checksums_and_statements_report_pruning`.
+**Tests.** `a_statement_is_not_too_old_while_enough_signers_may_return` covers the client. The refusal of the replica has no automated test, and ran once on real processes.

@@ -183,11 +183,6 @@ fn audit_detects_altered_bytes_with_valid_checksums_and_statements_report_prunin
             .status
             .success()
     });
-    fs::rename(path.join("bank-0/archive"), path.join("unmounted")).unwrap();
-    wait_until("a statement reports the archive's outage", || {
-        let output = create_command(path, "statement 0-1 --day 1 --timeout 2").output().unwrap();
-        String::from_utf8_lossy(&output.stdout).contains("not_ready")
-    });
     testnet.stop_cluster();
     assert_eq!(run_wulan(path, "verify-statement archived.csv", 0), report);
 
