@@ -28,3 +28,14 @@ A limit of 1 s would flag permitted clocks, since a measured offset includes the
 **Cost.** Each of those requests takes 2 s longer.
 
 **Test.** `request_that_is_ahead_of_ledger_time_is_ordered_again_unless_its_clock_is_wrong` replaces the expected failure that demanded the limit of 1 s.
+
+## With a request that reaches two replicas
+
+**Found by** a model that tested the core and had not written it. Both replicas answered `busy`, for 20 of 20 requests.
+
+**Cause.** Each lane's copy is refused. The first refusal deferred the request, and the second ended that wait.
+A replica that had deferred the request because another lane held it gave up at the first.
+
+**Fix.** The gateway ignores a block's `Busy` while such a request is deferred. The cost is the same 2 s.
+
+**Test.** `request_that_is_ahead_of_ledger_time_is_ordered_again_if_other_lanes_hold_it`.

@@ -63,6 +63,8 @@ struct PendingRequest {
     submitted_at: Micros,
     /// Kept if ledger time was so far behind at the submission that a block may refuse it.
     copy: Option<Box<Request>>,
+    /// Whether `deferred` holds that copy, so that further refusals as `Busy` are not final.
+    is_copy_deferred: bool,
 }
 
 #[derive(Default)]
@@ -198,7 +200,7 @@ impl Gateway {
             let is_needed = is_unexecuted && inputs.is_overdue(now, pending.submitted_at);
             if is_needed {
                 mempool.submit_request(now, find_bank()?, request)?;
-                pending.submitted_at = now;
+                (pending.submitted_at, pending.is_copy_deferred) = (now, false);
             }
             return Ok(is_needed);
         }
@@ -210,7 +212,7 @@ impl Gateway {
             && (age < RETRY_AGE
                 || self.deferred_bytes >= MAX_DEFERRED_BYTES
                 || !mempool.holds_request(&request));
-        let (mut arrived_at, mut copy) = (None, None);
+        let (mut arrived_at, mut copy, mut is_copy_deferred) = (None, None, false);
         if is_needed {
             let bank = find_bank()?;
             arrived_at = (bank == context.keyring.own_id).then_some(now);
@@ -234,6 +236,7 @@ impl Gateway {
         } else {
             self.connection_quotas.charge_connection(context, connection)?;
             if is_unexecuted {
+                is_copy_deferred = self.copy_early_request(context, inputs, &request).is_some();
                 self.defer_request(now, request);
             }
         }
@@ -247,6 +250,7 @@ impl Gateway {
                 arrived_at,
                 submitted_at: now,
                 copy: None,
+                is_copy_deferred,
             },
         );
         self.replace_copy(&digest, copy);
@@ -302,9 +306,12 @@ impl Gateway {
         {
             self.deferred_bytes -= request.get_bytes().len();
             let digest = request.digest;
-            if let Some(pending) = self.pending.get_mut(&digest)
-                && pending.submitted_at == arrived_at
-                && inputs.ledger.find_execution(&request.id).is_none()
+            let pending = self.pending.get_mut(&digest);
+            let Some(pending) = pending.filter(|own| own.submitted_at == arrived_at) else {
+                continue;
+            };
+            pending.is_copy_deferred = false;
+            if inputs.ledger.find_execution(&request.id).is_none()
                 && let Some(bank) = inputs.ledger.get_owner(&request.id.terminal)
             {
                 wulan_types::mark_coverage("deferred_retry_is_ordered_again", true);
@@ -440,10 +447,15 @@ impl Gateway {
             context.actions.push(Action::Receipts { block: block.clone(), recipients });
         }
         for &(digest, reason) in refusals {
-            match self.replace_copy(&digest, None) {
-                Some(request) if reason == Refusal::Busy => {
-                    self.defer_request(self.pending[&digest].submitted_at, *request)
+            let copy = self.replace_copy(&digest, None);
+            match (self.pending.get_mut(&digest).filter(|_| reason == Refusal::Busy), copy) {
+                (Some(pending), Some(request)) => {
+                    pending.is_copy_deferred = true;
+                    let submitted_at = pending.submitted_at;
+                    self.defer_request(submitted_at, *request)
                 }
+                // Each lane that holds the request causes one refusal.
+                (Some(pending), None) if pending.is_copy_deferred => {}
                 _ => self.refuse_pending(context, digest, reason),
             }
         }
