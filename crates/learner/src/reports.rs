@@ -20,8 +20,30 @@ pub(crate) const BLOCKED_VIEW_EPOCHS: Epoch = 2;
 pub(crate) struct ReportTable {
     /// By member. Each vector in a report is empty or has one element for each member.
     pub reports: Vec<Option<Report>>,
-    /// The epoch of each member's latest report, however old. `None` under rules version 3.
-    pub latest_epochs: Option<Vec<Epoch>>,
+    /// `None` under rules version 3.
+    pub latest_epochs: Option<LatestEpochs>,
+}
+
+#[derive(Debug, Clone)]
+pub(crate) struct LatestEpochs {
+    /// The first epoch under rules version 4.
+    pub activation_epoch: Epoch,
+    /// The epoch of each member's latest report, however old, or 0 if none is recorded.
+    pub by_member: Vec<Epoch>,
+}
+
+impl BorshSerialize for LatestEpochs {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let activation_epoch = Some(self.activation_epoch).filter(|&epoch| epoch > 0);
+        serialize_extended(activation_epoch, &self.by_member, writer)
+    }
+}
+
+impl BorshDeserialize for LatestEpochs {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (activation_epoch, by_member) = deserialize_extended(reader)?;
+        Ok(Self { activation_epoch: activation_epoch.unwrap_or(0), by_member })
+    }
 }
 
 impl BorshSerialize for ReportTable {
@@ -69,9 +91,12 @@ impl ReportTable {
         members
     }
 
-    pub fn update_latest_epochs(&mut self) {
-        let latest_epochs = self.latest_epochs.get_or_insert_with(|| vec![0; self.reports.len()]);
-        for (epoch, report) in latest_epochs.iter_mut().zip(&self.reports) {
+    pub fn update_latest_epochs(&mut self, current_epoch: Epoch) {
+        let latest_epochs = self.latest_epochs.get_or_insert_with(|| LatestEpochs {
+            activation_epoch: current_epoch,
+            by_member: vec![0; self.reports.len()],
+        });
+        for (epoch, report) in latest_epochs.by_member.iter_mut().zip(&self.reports) {
             *epoch = report.as_ref().map_or(*epoch, |report| report.epoch);
         }
     }

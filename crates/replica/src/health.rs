@@ -48,13 +48,11 @@ impl HealthInputs<'_> {
     /// Returns an epoch that `id` had reached by its last report. Rules version 3 records none, so there
     /// it is the epoch of the first key change after the last batch of `id`, or the current one.
     fn estimate_epoch(&self, id: ReplicaId) -> Epoch {
-        if let Some(epoch) = self.state.learner.find_reached_epoch(id) {
-            return epoch;
-        }
         let changes = self.context.key_history.get_changes().iter();
-        (changes.map(|change| &change.certificate.header))
+        let estimate = (changes.map(|change| &change.certificate.header))
             .find(|header| header.ledger_time > self.state.clocks.get_timestamp(id))
-            .map_or(self.state.configuration.epoch, |header| header.epoch)
+            .map_or(self.state.configuration.epoch, |header| header.epoch);
+        self.state.learner.find_reached_epoch(id, estimate)
     }
 
     /// Returns the members that are heard, and claim to vote and to store batches.
@@ -99,8 +97,8 @@ impl MemberProgress {
             None => {}
         }
         let committee = context.get_committee();
-        let rejoin_epoch = (claimed_epoch.or(inputs.state.learner.find_reached_epoch(id)))
-            .unwrap_or(peer.last_batch_epoch);
+        let rejoin_epoch = claimed_epoch
+            .unwrap_or(inputs.state.learner.find_reached_epoch(id, peer.last_batch_epoch));
         let known_committee = context.get_epoch_committee(self.epoch);
         self.pending_repairs = ReplicaSet::default();
         for (repaired_id, member) in (0..).zip(&inputs.state.members) {
