@@ -17,3 +17,15 @@ cannot be told from a forgery. The margin then stays one lower, and the member d
 **Tests.** In `health`: `blocks_below_a_gap_are_fetched_if_their_signers_have_kept_their_keys`, `blocks_below_a_gap_that_a_retired_key_signs_are_not_stored_and_count_as_one_fault`,
 `blocks_below_a_gap_are_fetched_if_more_than_f_members_store_them` and `blocks_below_a_gap_need_equal_headers_from_more_than_f_members`.
 On four real processes that had all lost one block and replaced three keys, a restored member lacked everything below it, at a margin of 0. Now it lacks only that block, at a margin of 1.
+
+## Below two unprovable runs
+
+**Found** by a model that tested the core and had not written it. A new archive never copied 256 blocks that two of four members stored.
+
+**Cause.** Each of the two had claimed an unprovable run above them, so neither's claims bounded the doubled skip. It passed into the shared blocks in every cycle.
+
+**Fix.** A skip ends at a run that f + 1 peers claim. That happens once until a block is stored or the cycle ends, so false claims cannot shorten every skip.
+
+**Cost and limits.** One more tried block in each cycle. A member that lies, or claims a run and does not answer, can use up that try. The skip then is as before.
+
+**Test.** `blocks_that_more_than_f_members_store_are_fetched_below_two_unprovable_runs`.

@@ -9,10 +9,11 @@ use wulan_lab::simulation::{
 use wulan_replica::MemberHealth::{self, *};
 use wulan_replica::{PeerMessage, Problem, ReplicaStatus, TransferRequest, TransferResponse};
 use wulan_types::{
-    Height, MILLISECOND, Micros, Policy, ProtocolKind, ReplicaId, Replication, SECOND, Signable,
-    encode,
+    ConsortiumAction, Height, MILLISECOND, Micros, Policy, ProtocolKind, ReplicaId, Replication,
+    SECOND, Signable, encode,
 };
 
+use crate::rules_versions::inject_proposal;
 use crate::support::{add_disruption, create_fault, create_partition, create_plan, run_scripted};
 
 const DURATION: Micros = 6 * SECOND;
@@ -284,6 +285,44 @@ fn restart_does_not_forget_repairs_that_a_replica_with_a_fast_clock_has_missed()
     }
 }
 
+/// Member 6 has no report under rules version 4. It stops after both repairs, or with a fast clock
+/// before the activation and both repairs.
+#[test]
+fn activation_of_rules_version_4_leaves_only_missed_repairs_pending() {
+    for (is_missed, has_key_changes) in [(false, false), (false, true), (true, false), (true, true)]
+    {
+        let (repairs, crash_s, activation_s) =
+            if is_missed { ([(4, 12), (5, 14)], 1, 7) } else { ([(4, 1), (5, 3)], 8, 14) };
+        let mut plan = create_repair_plan(22 * SECOND, &repairs, has_key_changes);
+        plan.parameters.rules_version = None;
+        if is_missed {
+            add_disruption(&mut plan, 0..2 * SECOND, create_skew(6, 30));
+        }
+        add_disruption(
+            &mut plan,
+            crash_s * SECOND..22 * SECOND,
+            create_fault(FaultKind::Crash, &[6]),
+        );
+        add_disruption(
+            &mut plan,
+            17 * SECOND..17 * SECOND + 1,
+            create_fault(FaultKind::Crash, &[0]),
+        );
+        let mut is_proposed = false;
+        let status = &collect_statuses(&plan, |transit| {
+            if transit.time >= activation_s * SECOND && !std::mem::replace(&mut is_proposed, true) {
+                inject_proposal(transit, ConsortiumAction::ActivateRules { version: 4 });
+            }
+        })[0];
+        let health = if is_missed { RepairPending } else { Healthy };
+        assert_eq!(
+            (status.rules_version, &status.member_health[4..]),
+            (4, &[health, health, Silent][..]),
+            "has_key_changes: {has_key_changes}"
+        );
+    }
+}
+
 /// Each of `repairs` is one of seven members, and the second of its key change or its disk's loss.
 fn create_repair_plan(duration: Micros, repairs: &[(u16, Micros)], has_key_changes: bool) -> Plan {
     let mut plan = create_history_plan(7, duration, if has_key_changes { &[] } else { repairs });
@@ -388,12 +427,23 @@ fn restore_beside_forger(
     source_count: ReplicaId,
     forger: Option<ReplicaId>,
 ) -> (Vec<RangeInclusive<Height>>, i64) {
+    let source_gaps = vec![vec![20..=24]; source_count.into()];
+    restore_from_sources(kind, first_signed_height, &source_gaps, forger)
+}
+
+/// Like [`restore_beside_forger`], with the gaps of each source in `source_gaps`.
+fn restore_from_sources(
+    kind: ChangeKind,
+    first_signed_height: Height,
+    source_gaps: &[Vec<RangeInclusive<Height>>],
+    forger: Option<ReplicaId>,
+) -> (Vec<RangeInclusive<Height>>, i64) {
     let mut plan = create_history_plan(4, 60 * SECOND, &[(3, 10)]);
     plan.changes.push(PlannedChange { start: 6 * SECOND, bank: 1, kind });
     let mut gaps = Vec::new();
     let statuses = collect_statuses(&plan, |transit| match &mut transit.message {
-        PeerMessage::Holdings(holdings) => match transit.from {
-            id if id < source_count => holdings.gaps = vec![20..=24],
+        PeerMessage::Holdings(holdings) => match usize::from(transit.from) {
+            id if id < source_gaps.len() => holdings.gaps.clone_from(&source_gaps[id]),
             3 => gaps.clone_from(&holdings.gaps),
             _ => holdings.oldest_height = 25,
         },
@@ -431,6 +481,14 @@ fn blocks_below_a_gap_that_a_retired_key_signs_are_not_stored_and_count_as_one_f
 fn blocks_below_a_gap_are_fetched_if_more_than_f_members_store_them() {
     let (gaps, _) = restore_below_gap(ChangeKind::Rotation, 1, 2);
     assert_eq!(gaps, [20..=24], "blocks that f + 1 members store are not fetched");
+}
+
+/// Only member 0 stores the blocks 16 to 19, and only member 1 the blocks 10 and 11.
+#[test]
+fn blocks_that_more_than_f_members_store_are_fetched_below_two_unprovable_runs() {
+    let source_gaps = [vec![10..=15, 20..=24], vec![12..=24]];
+    let (gaps, _) = restore_from_sources(ChangeKind::Rotation, 1, &source_gaps, None);
+    assert_eq!(gaps, [10..=24]);
 }
 
 #[test]

@@ -46,6 +46,21 @@ impl Confirmations {
     }
 }
 
+/// Returns the highest of `heights` that f + 1 peers claim, while fewer claim the next of `heights`.
+fn find_shared_run_end(context: &Context, heights: RangeInclusive<Height>) -> Option<Height> {
+    let threshold = context.generations.get_threshold(Threshold::PeerProgress);
+    let (mut height, mut is_child_shared) = (*heights.end(), true);
+    while height >= (*heights.start()).max(1) {
+        let (sources, start) = find_sources(context, context.keyring.get_peers().collect(), height);
+        let is_shared = sources.get_count() >= threshold;
+        if is_shared && !is_child_shared {
+            return Some(height);
+        }
+        (height, is_child_shared) = (start - 1, is_shared);
+    }
+    None
+}
+
 pub(crate) struct HistoryFill {
     pub downloader: Downloader,
     /// The heights being fetched. They are stored from the top, so the gap stays contiguous.
@@ -60,6 +75,9 @@ pub(crate) struct HistoryFill {
     skip_length: u64,
     /// The peers that claim a skipped height. Their claims cannot shorten further skips.
     failed_sources: ReplicaSet,
+    /// Whether a skip has ended at a run with f + 1 sources since a block was last stored.
+    /// One of them may lie, so further skips pass such runs.
+    has_tried_shared_run: bool,
     /// Only for the single height that is being fetched again.
     confirmations: Option<Confirmations>,
     /// When the fill counts as stalled. `None` until it first runs.
@@ -80,6 +98,7 @@ impl HistoryFill {
             skipped: None,
             skip_length: 1,
             failed_sources: ReplicaSet::default(),
+            has_tried_shared_run: false,
             confirmations: None,
             delivery_deadline: None,
             received_bytes: 0,
@@ -154,8 +173,13 @@ impl HistoryFill {
             self.failed_sources = self.failed_sources.unite(find_sources(context, peers, last).0);
             // The skip ends where another peer's history does.
             let (_, other_start) = find_sources(context, peers.subtract(self.failed_sources), last);
-            let start =
+            let mut start =
                 self.run_start.max(other_start).max((last + 1).saturating_sub(self.skip_length));
+            if !self.has_tried_shared_run
+                && let Some(end) = find_shared_run_end(context, start..=last)
+            {
+                (start, self.has_tried_shared_run) = (end + 1, true);
+            }
             self.skip_heights(start..=last);
             self.skip_length =
                 if start == self.run_start { 1 } else { self.skip_length.saturating_mul(2) };
@@ -184,6 +208,7 @@ impl HistoryFill {
         let Some((first, last)) = missing.map(RangeInclusive::into_inner) else {
             (self.skipped, self.skip_length, self.failed_sources) =
                 (None, 1, ReplicaSet::default());
+            self.has_tried_shared_run = false;
             return;
         };
         self.run_start = first;
@@ -236,7 +261,7 @@ impl HistoryFill {
         self.search_at = context.now + if self.heights.is_some() { STALL_TIMEOUT } else { 0 };
         if stored_count > 0 {
             self.window_length = (self.window_length + stored_count).min(MAX_WINDOW_LENGTH);
-            self.skip_length = 1;
+            (self.skip_length, self.has_tried_shared_run) = (1, false);
             let byte_time = MAX_TIME_PER_BYTE * std::mem::take(&mut self.received_bytes);
             self.extend_deadline(context.now, byte_time + MAX_TIME_PER_BLOCK * stored_count);
         }
