@@ -38,6 +38,9 @@ const GAP_WARNING_INTERVAL: Duration = Duration::from_secs(60);
 struct State {
     /// `None` until the first attempt to list the files has ended.
     archived: Option<RangeInclusiveSet<Height>>,
+    /// Whether a listing has succeeded and checked its doubtful buckets. Until then, a height that
+    /// `archived` lacks may be archived.
+    is_listing_complete: bool,
     /// The directory's outage count before the listing that `archived` derives from.
     outage_count: u64,
     /// The heights whose read failed during the running update, which may have trusted them.
@@ -70,6 +73,7 @@ impl State {
             self.suspect_buckets.extend(archived.gaps(run).flat_map(|gap| list_buckets(&gap)));
         }
         (self.archived, self.outage_count) = (Some(archived), outage_count);
+        self.is_listing_complete = false;
         self.checked_lengths.clear();
     }
 
@@ -191,9 +195,14 @@ impl Archive {
         self.state.lock().outage_count != self.opener.directory.get_outage_count()
     }
 
-    /// Returns whether the volume answers and has been listed since its last outage, without blocking.
+    /// Returns whether the volume does not answer, or has not been listed since its last outage.
+    fn has_outage(&self) -> bool {
+        !self.access.is_available() || self.is_listing_stale()
+    }
+
+    /// Returns whether the volume answers and its heights are known, without blocking.
     pub fn is_available(&self) -> bool {
-        self.access.is_available() && !self.is_listing_stale()
+        !self.has_outage() && self.state.lock().is_listing_complete
     }
 
     /// Lets the next start notice a restore from a backup that lacks the payloads written so far.
@@ -256,7 +265,9 @@ impl Archive {
         *is_listed = true;
         drop(guard);
         let results = doubtful_buckets.into_iter().map(|bucket| self.update_bucket(bucket, None));
-        Vec::from_iter(results).into_iter().collect()
+        let results = Vec::from_iter(results);
+        self.state.lock().is_listing_complete = true;
+        results.into_iter().collect()
     }
 
     /// Waits for a running listing, and returns whether there has been one.
@@ -335,7 +346,7 @@ impl Archive {
     }
 
     pub fn has_failed_update(&self) -> bool {
-        !self.is_available() || !self.state.lock().failed_buckets.is_empty()
+        self.has_outage() || !self.state.lock().failed_buckets.is_empty()
     }
 
     /// Returns the pruned heights that peers should supply now.
@@ -362,7 +373,7 @@ impl Archive {
 
     /// An unavailable archive holds nothing. Returns `None` while the files are being listed.
     pub fn list_archived_heights(&self) -> Option<RangeInclusiveSet<Height>> {
-        if !self.is_available() {
+        if self.has_outage() {
             return Some(RangeInclusiveSet::new());
         }
         self.state.lock().archived.clone()
@@ -396,9 +407,9 @@ impl Archive {
 
     /// Returns whether `height` is expected, and lacks in a bucket whose files have failed.
     pub fn is_block_damaged(&self, height: Height) -> bool {
-        let state = self.state.lock();
+        let (state, bucket) = (self.state.lock(), get_bucket(height));
         height >= self.start_height
-            && state.suspect_buckets.contains(&get_bucket(height))
+            && (state.suspect_buckets.contains(&bucket) || state.failed_buckets.contains(&bucket))
             && !state.is_archived(height)
     }
 

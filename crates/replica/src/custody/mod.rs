@@ -531,12 +531,9 @@ impl Custody {
                 let retained_height = state.get_retained_height(context.get_committee());
                 let fault_bound = context.get_committee().get_fault_bound();
                 let queue = &mut self.queues[duty as usize];
-                // A peer that lacks history may have the payload once it is repaired.
-                let incomplete_peers =
-                    context.peers.select_peers(|peer| peer.progress.lacks_history);
                 let mut pruned_heights = Vec::new();
                 for (height, undecided_peers) in fetch.failures {
-                    let awaited_peers = undecided_peers.unite(incomplete_peers);
+                    let awaited_peers = undecided_peers.unite(fetch.incomplete_peers);
                     // Only a retry asks for single requests, and peers may not have a new block yet.
                     let is_conclusive = queue.has_failed(height) && height <= self.due_height;
                     if is_conclusive && awaited_peers.is_empty() && height < retained_height {

@@ -39,6 +39,9 @@ pub(crate) struct FinishedFetch<T> {
     pub payloads: Vec<FetchedPayload>,
     /// The heights of the other payloads, each with the peers that may have more of them.
     pub failures: BTreeMap<Height, ReplicaSet>,
+    /// The peers that may have lacked history at any time during the fetch. They may have a denied
+    /// payload once they are repaired.
+    pub incomplete_peers: ReplicaSet,
     /// Whether the deadline came first.
     pub has_timed_out: bool,
 }
@@ -93,6 +96,7 @@ struct Fetch<T> {
     served_at: Micros,
     /// The time since a payload was last completed, without waits for the owners or the rate limit.
     stalled_us: Micros,
+    incomplete_peers: ReplicaSet,
     items: BTreeMap<usize, Item>,
     payloads: Vec<FetchedPayload>,
 }
@@ -176,6 +180,7 @@ impl<T> PayloadFetcher<T> {
                 owner_deadline,
                 served_at: 0,
                 stalled_us: 0,
+                incomplete_peers: ReplicaSet::default(),
                 items,
                 payloads: Vec::new(),
             },
@@ -195,7 +200,10 @@ impl<T> PayloadFetcher<T> {
         let elapsed =
             context.now.saturating_sub(std::mem::replace(&mut self.advanced_at, context.now));
         let is_limited = context.fetches.get_background_backlog(context.now, KIND) > 0;
+        let incomplete_peers = (context.peers)
+            .select_peers(|peer| peer.progress.lacks_history || !peer.is_progress_current);
         for fetch in self.fetches.values_mut() {
+            fetch.incomplete_peers = fetch.incomplete_peers.unite(incomplete_peers);
             if fetch.owner_deadline.is_none() && !is_limited {
                 fetch.stalled_us += elapsed;
             }
@@ -227,6 +235,7 @@ impl<T> PayloadFetcher<T> {
                 tag: fetch.tag,
                 payloads: fetch.payloads,
                 failures,
+                incomplete_peers: fetch.incomplete_peers.intersect(peers),
                 has_timed_out: now >= fetch.deadline,
             }
         };

@@ -161,10 +161,11 @@ pub(crate) fn read_response(
             let read_item = |key: &PayloadKey| {
                 let failed_read_count = store.get_failed_read_count();
                 let is_damaged = store.is_block_damaged(key.height);
+                let was_unavailable = store.is_archive_unavailable();
                 let (payload, byte_count) = read_payload(store, recent_blocks, peer, key);
                 let has_failed = is_damaged
                     || store.get_failed_read_count() != failed_read_count
-                    || (payload.is_none() && store.is_archive_unavailable());
+                    || (payload.is_none() && (was_unavailable || store.is_archive_unavailable()));
                 (!has_failed || !implies_absence(peer, key, payload.as_ref()))
                     .then_some((payload, byte_count))
             };

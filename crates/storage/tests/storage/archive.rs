@@ -362,6 +362,22 @@ fn another_clusters_file_of_a_pruned_bucket_is_not_served_and_stops_pruning() {
     assert!(harness.store.read_block(10).is_some());
 }
 
+#[test]
+fn an_archive_is_unavailable_until_its_heights_are_known() {
+    let (directory, archive, chain) = (tempdir().unwrap(), tempdir().unwrap(), Chain::new(200));
+    let config = create_archiving_config(archive.path());
+    let mut harness = Harness::open(directory.path(), &config);
+    append_with_snapshots(&mut harness, &chain, 1..=550);
+    assert!(wait_for_pruning(&harness) > 256);
+    for _ in 0..10 {
+        drop(harness);
+        harness = Harness::open(directory.path(), &config);
+        wait_until(|| !harness.store.is_archive_unavailable());
+        // The listing doubts the first height of a run, and checks it last.
+        assert!(harness.store.read_block(1).is_some());
+    }
+}
+
 fn hang_first_file(archive: &Path) {
     replace_with_fifo(archive, &find_bucket_files(archive, "000000000000.archive")[0]);
 }
