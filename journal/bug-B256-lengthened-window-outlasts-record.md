@@ -8,7 +8,7 @@
 
 **Fix.** The answer gives each record the bank's current window, and the run renews a record that does not outlast the message under that one.
 
-The lead's own order, with the message between a shortening and a lengthening, pays nothing: the assured window grows no faster than the age of a message from before the change.
+The order that was first suspected, with the message between a shortening and a lengthening, pays nothing: the assured window grows no faster than the age of a message from before the change.
 
 **Test.** `no_change_of_the_window_lets_a_message_outlast_its_rejection` has both orders.
 

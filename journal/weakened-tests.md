@@ -128,3 +128,23 @@ A model that had written none of these changes read each of them, and the two re
 Version 3 executes unchanged: all three rules need the result of `find_rejection_key`, which is `None` before version 4.
 The outside client sends neither the tag `last` nor `transaction_statuses`, so its model does not check these rules.
 The OpenAPI schema lacked a record's `window_us`, and `docs/wire-format.md` stated that a record's reason is always returned. Both were corrected.
+
+## Other tests changed between 0341eb46 and 2f16f15c
+
+A model that had written none of these changes read each of them. Tests that only gained assertions, or shared a function with the same inputs, are not listed.
+
+| Test or checker | Change | Verdict |
+|---|---|---|
+| The simulator's `check_logged_batch` (ff81da8f) | Skips a batch below the ack's `oldest_height` that was lost with more than f faults | Sound: the ack does not claim it. Within the fault bound nothing is exempt, and a loss still fails the run |
+| `refusals_for_the_served_rate_…` (471f96bf) | Detects the installation from the status | As strict: the same plan and assertion. Every fetch before the installation still counts |
+| `hosts_merge_into_one_report_…` (c5b2f77c) | Waits for the killed lab's exit | Sound: it removes a race in the test, and changes no fault or assertion |
+| `clock_that_is_slightly_over_a_second_slow_…` | B210's expected failure was deleted | Sound, since it demanded a remedy that flags permitted clocks. But only the gateway's unit tests replaced it. New: `slow_clock_of_a_healthy_member_causes_no_refusal_…` runs that skew in a simulated cluster. Without the fix, 19 of its 87 requests were refused |
+| `audit_detects_altered_bytes_…` (420b3998) | An archive outage was added and removed again | No older assertion was lost. The replica's half of B267 has no test, and why the statement still succeeded was not traced |
+| The same test (15491682) | A foreign or absent row gets a leaf proof instead of `not_authorized` | It follows a wider disclosure, the cost of [B248](bug-b248-listed-row-without-a-receipt.md): hashes and the number of entries. A receipt still fails it |
+| `read_from_two_archives` | Provers refute a false row with a leaf proof | Follows B248. The case without any proof is an expected failure |
+| `a_waiting_administrative_request_is_renewed` | The expected failure uses a freeze | As strict: its former input is now a passing assertion |
+| The expected failures of B152, B153, B218, B219, B245 and B248 | Plain tests | Stricter. B152's first waits until a snapshot has saved the count, so it does not cover the time before that |
+| `scripts/test` | The history tests run in three processes, beside the others | The same tests and limits, and both exit codes count. Their ports are reserved, and outside the range of `testnet` |
+
+`test_start_on_a_full_disk_defers_a_write_…` would have raised an error instead of waiting if its file did not exist yet. It was corrected.
+The expected failure of B275 accepts any panic of its child process, whose output quotes the expected message.

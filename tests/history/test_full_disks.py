@@ -89,4 +89,6 @@ def test_start_on_a_full_disk_defers_a_write_until_it_has_pruned(tmp_path, file_
         cluster.wait_until("member 0 is ready", lambda: cluster.get_status(0).get("is_ready"))
         # The disk is mounted only in the replica's namespace.
         path = f"/proc/{cluster.processes[0].pid}/cwd/data/{file_name}"
-        cluster.wait_until(f"{file_name} is written", lambda: os.path.getsize(path))
+        cluster.wait_until(
+            f"{file_name} is written", lambda: os.path.exists(path) and os.path.getsize(path)
+        )

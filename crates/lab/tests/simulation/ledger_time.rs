@@ -225,6 +225,22 @@ fn check_lag_with_queued_lanes(queued_lanes: &[u16]) {
     assert!(max_lag < 3 * SECOND / 2, "max_lag: {max_lag}");
 }
 
+/// Against the other replicas' clocks, the terminals' are 0.9 s fast and member 3's is 1.3 s slow.
+/// That member counts as healthy, and its clock is the median once member 2 is down.
+#[test]
+fn slow_clock_of_a_healthy_member_causes_no_refusal_while_another_member_is_down() {
+    let mut plan = create_phased_plan(4, &[(4 * SECOND, 20.0), (4 * SECOND, 20.0)]);
+    for (replica, offset_us) in [(0, -900_000), (1, -900_000), (2, -900_000), (3, -2_200_000)] {
+        add_disruption(&mut plan, 0..12 * SECOND, DisruptionKind::ClockSkew { replica, offset_us });
+    }
+    add_disruption(&mut plan, SECOND..12 * SECOND, create_fault(FaultKind::Crash, &[2]));
+    let summary = run_plan(&plan, false).summary;
+    assert!(summary.check.passed, "{:?}", summary.check.violations);
+    let phase = &summary.phases[1];
+    assert!(phase.offered > 0 && phase.saved == phase.offered, "{phase:?}");
+    assert!(phase.p99_ms.unwrap() > 2_000.0, "no request was ordered again: {phase:?}");
+}
+
 /// Known issue: `journal/bug-k11-backdated-receipts.md`. All consensus messages wait for 5 s.
 #[test]
 #[should_panic(expected = "the receipt is dated before the stall")]
