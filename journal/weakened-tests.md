@@ -147,4 +147,4 @@ A model that had written none of these changes read each of them. Tests that onl
 | `scripts/test` | The history tests run in three processes, beside the others | The same tests and limits, and both exit codes count. Their ports are reserved, and outside the range of `testnet` |
 
 `test_start_on_a_full_disk_defers_a_write_…` would have raised an error instead of waiting if its file did not exist yet. It was corrected.
-The expected failure of B275 accepts any panic of its child process, whose output quotes the expected message.
+So was the expected failure of B275, which would have accepted any panic of its child process, whose output quotes the expected message.

@@ -229,8 +229,10 @@ fn manifest_grows_past_a_page_boundary_without_space() {
 #[test]
 #[should_panic(expected = "manifest.tmp: No space left on device")]
 fn manifest_with_one_snapshot_grows_past_a_page_boundary_without_space() {
+    // The output of a failed child quotes the expected message, so its panic must not propagate.
+    let directory = std::panic::catch_unwind(enter_small_disk).expect("the child failed");
     // The child passes by its expected panic, which the parent must then repeat.
-    let directory = enter_small_disk().expect("manifest.tmp: No space left on device");
+    let directory = directory.expect("manifest.tmp: No space left on device");
     check_manifest_growth(&directory, 390);
 }
 
