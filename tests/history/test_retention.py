@@ -2,6 +2,8 @@
 
 import shutil
 
+import pytest
+
 from .cluster import Cluster
 
 RETENTION_BYTES = 500_000
@@ -94,6 +96,27 @@ def test_oldest_block_of_a_restored_member_follows_its_lost_remittances(tmp_path
             cluster.pay_transfers(0, 0, 1, 10_000)
         cluster.pay_transfers(2, 3, 20, 50_000)
         wait_for_pruning(cluster, [0, 2, 3])
+        cluster.write_config(0)
+        cluster.replace_disks([0])
+        cluster.pay_transfers(1, 0, 3, 100)
+        cluster.wait_for_full_margin()
+        assert len(cluster.read_remittances(0, "oldest")) >= 3
+
+
+@pytest.mark.xfail(reason="B266: lost batches do not raise the oldest position", strict=False)
+def test_oldest_block_of_a_restored_holder_follows_its_lost_batches(tmp_path):
+    """Member 6 supplies the pruned blocks. It is down for the payments, so it is no holder."""
+    with Cluster(tmp_path, 7, "fixed:pbft:partial") as cluster:
+        pruning_members = range(6)
+        for member in pruning_members:
+            cluster.write_config(member, retention_bytes=RETENTION_BYTES)
+        cluster.start_replicas(cluster.members)
+        cluster.stop_replicas([6])
+        for _ in range(3):
+            cluster.pay_transfers(0, 0, 1, 10_000)
+        cluster.start_replicas([6])
+        cluster.pay_transfers(2, 3, 20, 50_000)
+        wait_for_pruning(cluster, pruning_members)
         cluster.write_config(0)
         cluster.replace_disks([0])
         cluster.pay_transfers(1, 0, 3, 100)
