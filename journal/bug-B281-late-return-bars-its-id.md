@@ -6,8 +6,9 @@
 
 **Cause.** `apply_other_contents` copied every rejection of a reference to other content, although the ledger records none for a late return.
 
-**Fix.** It ignores that rejection. Another return of the same credit gets it from the ledger again.
+**Attempt, undone.** Ignoring that rejection let a rerun pay a return with a final `RJCT` ([B287](bug-B287-rerun-pays-rejected-return.md)).
+Other content does not imply another transaction, because the credit that `OrgnlUETR` names can change. The bug is open.
 
-**Cost.** One request and one search for such a return.
+**Meanwhile.** Give the new return a new `RtrId`, as after any `RJCT`. No money moves.
 
-**Test.** `test_a_late_return_does_not_bar_its_id_for_another_credit`.
+**Test.** `test_a_late_return_does_not_bar_its_id_for_another_credit`, expected to fail.

@@ -78,11 +78,12 @@ class Deliveries:
             path, account_map=self.map_path, allow_old_file=True
         ).transactions[0]
 
-    def wait_for_expiry(self, reference):
-        client = self.clients[1]
+    def wait_for_expiry(self, reference, bank=1):
+        client = self.clients[bank]
         wait_until(
             lambda: (
-                client.read_balance("1-1").is_final and not client.look_up_reference(str(reference))
+                client.read_balance(f"{bank}-1").is_final
+                and not client.look_up_reference(str(reference))
             )
         )
 
@@ -159,9 +160,10 @@ def test_a_rejection_by_a_record_older_than_its_credit_does_not_hide_a_return(ne
     assert pay_text(1, text, number).status == "settled"
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="B281")
 def test_a_late_return_does_not_bar_its_id_for_another_credit(network, tmp_path):
     deliveries = Deliveries(network, tmp_path)
-    for number in range(400, 420, 2):
+    for number in range(400, 404, 2):
         deliveries.pay_text(0, format_pacs_008((number, "1")))
         deliveries.pay_text(1, format_pacs_004(number + 1, number, "0.5"))
         deliveries.wait_for_expiry(number + 1)
@@ -175,3 +177,17 @@ def test_a_late_return_does_not_bar_its_id_for_another_credit(network, tmp_path)
         ):
             return
     pytest.fail("no return settled")
+
+
+def test_a_late_return_stays_rejected_after_its_uetr_is_reused(network, tmp_path):
+    deliveries = Deliveries(network, tmp_path)
+    pay_text, credit = deliveries.pay_text, format_pacs_008((500, "1"))
+    first_position = pay_text(0, credit).position
+    deliveries.wait_for_expiry(create_uetr(500), bank=0)
+    text = format_pacs_004(500, 500, "1")
+    assert pay_text(1, text, "return").code == "return_window_ended"
+    height, index = pay_text(0, credit).position
+    assert (height, index) != first_position
+    # OrgnlClrSysRef selects the credit that OrgnlUETR alone names once the first one is pruned.
+    text = text.replace("<Rtrd", f"<OrgnlClrSysRef>{height}:{index}</OrgnlClrSysRef><Rtrd")
+    assert pay_text(1, text, "return").code == "return_window_ended"

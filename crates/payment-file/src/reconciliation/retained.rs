@@ -111,11 +111,7 @@ impl Reconciliation {
         row: &Row,
         is_file_too_old: bool,
     ) -> Result<()> {
-        // This rejection concerns one credit, whose window never reopens, and bars no reference.
-        let late_code = Some(Code::Rejection(Rejection::ReturnWindowEnded));
         let records = self.retained.list_records(row);
-        let records =
-            Vec::from_iter(records.iter().filter(|record| record.result.code != late_code));
         let conflict_code = Some(Code::Rejection(Rejection::ReferenceConflict));
         match records.iter().find(|record| record.result.is_ledger_rejection()) {
             None => self.unmatched.extend(records.iter().map(|record| record.source)),
