@@ -179,15 +179,22 @@ def test_a_late_return_does_not_bar_its_id_for_another_credit(network, tmp_path)
     pytest.fail("no return settled")
 
 
-def test_a_late_return_stays_rejected_after_its_uetr_is_reused(network, tmp_path):
+# Not strict: a delayed return misses the window of the second credit too.
+UNRECORDED_REJECTION = pytest.mark.xfail(strict=False, raises=AssertionError, reason="B288")
+
+
+@pytest.mark.parametrize(
+    ("number", "name"), [(500, "return"), pytest.param(501, "copy", marks=UNRECORDED_REJECTION)]
+)
+def test_a_late_return_stays_rejected_after_its_uetr_is_reused(network, tmp_path, number, name):
     deliveries = Deliveries(network, tmp_path)
-    pay_text, credit = deliveries.pay_text, format_pacs_008((500, "1"))
+    pay_text, credit = deliveries.pay_text, format_pacs_008((number, "1"))
     first_position = pay_text(0, credit).position
-    deliveries.wait_for_expiry(create_uetr(500), bank=0)
-    text = format_pacs_004(500, 500, "1")
+    deliveries.wait_for_expiry(create_uetr(number), bank=0)
+    text = format_pacs_004(number, number, "1")
     assert pay_text(1, text, "return").code == "return_window_ended"
     height, index = pay_text(0, credit).position
     assert (height, index) != first_position
     # OrgnlClrSysRef selects the credit that OrgnlUETR alone names once the first one is pruned.
     text = text.replace("<Rtrd", f"<OrgnlClrSysRef>{height}:{index}</OrgnlClrSysRef><Rtrd")
-    assert pay_text(1, text, "return").code == "return_window_ended"
+    assert pay_text(1, text, name).code == "return_window_ended"
