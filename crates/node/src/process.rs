@@ -80,12 +80,14 @@ pub(crate) fn lower_thread_priority(niceness: i32) {
 
 /// Keeps the process running after SIGHUP, which a closed terminal or a log rotation sends.
 pub(crate) fn ignore_hangups() -> io::Result<()> {
-    let mut hangups = signal(SignalKind::hangup())?;
-    tokio::spawn(async move {
-        while hangups.recv().await.is_some() {
+    // The node's runtime exists only once the data directory is open, which can take seconds.
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+    let mut hangups = runtime.block_on(async { signal(SignalKind::hangup()) })?;
+    spawn_thread("hangups", move || {
+        while runtime.block_on(hangups.recv()).is_some() {
             tracing::info!("received SIGHUP; a changed config.toml needs a restart");
         }
-    });
+    })?;
     Ok(())
 }
 

@@ -41,6 +41,7 @@ const REPLY_QUEUE_LENGTH: usize = 1_024;
 /// The node takes over the process: a panic or a failed write ends it with exit code 1, and the
 /// caller should exit after this returns.
 pub fn run_node(home_directory: &Path, wrap: impl FnOnce(Replica) -> Box<dyn Core>) -> Result<()> {
+    ignore_hangups()?;
     let home = Home::open(home_directory)?;
     ensure!(
         home.data_directory.is_dir(),
@@ -67,7 +68,6 @@ fn run_replica(home: Home, wrap: impl FnOnce(Replica) -> Box<dyn Core>) -> Resul
     .with_context(|| format!("cannot open {}", home.data_directory.display()))?;
     let node = Node::new(home, keyring, recovery.get_store(), limits)?;
     let _runtime_guard = node.runtime.enter();
-    ignore_hangups()?;
     let replies = node.start_servers()?;
     let (replica, log) = node.recover_replica(recovery)?;
     // Until here a signal ends the process at once, which recovery tolerates.

@@ -54,6 +54,24 @@ fn a_replica_outlives_a_closed_or_blocked_log() {
 }
 
 #[test]
+fn a_hangup_does_not_end_a_start() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    Testnet::start_cluster(path).stop_cluster();
+    // The start blocks at a FIFO until its writer closes it, and then fails with an empty genesis.
+    let genesis_path = path.join("bank-0/genesis.json");
+    fs::remove_file(&genesis_path).unwrap();
+    assert!(Command::new("mkfifo").arg(&genesis_path).status().unwrap().success());
+    let mut command = Command::new(BINARY);
+    let mut replica =
+        ProcessGroup::spawn_command(command.args(["start", "--home", "bank-0"]).current_dir(path));
+    let writer = File::create(genesis_path).unwrap();
+    kill_process(Pid::from_child(&replica.0), Signal::HUP).unwrap();
+    drop(writer);
+    assert_eq!(replica.wait_for_exit(), Some(1));
+}
+
+#[test]
 fn a_replica_outlives_a_hangup_and_idle_connections_to_every_port() {
     const FILE_LIMIT: usize = 200;
     let directory = tempfile::tempdir().unwrap();
