@@ -122,6 +122,9 @@ pub struct MessageReader {
     path_lengths: Vec<usize>,
     /// The start of relative paths in `path`, while a record is open.
     field_offset: Option<usize>,
+    /// The offsets in the file at which the last event and the last record start.
+    event_offset: u64,
+    record_offset: u64,
     record_depth: usize,
     record: Record,
     /// The text since the last tag.
@@ -161,6 +164,8 @@ impl MessageReader {
             path: String::new(),
             path_lengths: Vec::new(),
             field_offset: None,
+            event_offset: 0,
+            record_offset: 0,
             record_depth: 0,
             record: Record::default(),
             text: String::new(),
@@ -184,6 +189,7 @@ impl MessageReader {
                 (Token::Start, depth) if depth == self.record_depth => {
                     self.path[self.path_lengths[depth - 1] + 1..].clone_into(&mut self.record.name);
                     self.record.line = self.line;
+                    self.record_offset = self.event_offset;
                     self.record.arena.clear();
                     self.record.fields.clear();
                     self.field_offset = Some(self.path.len() + 1);
@@ -211,10 +217,17 @@ impl MessageReader {
         self.reader.get_mut().set_limit(MAX_ELEMENT_BYTES as u64);
         loop {
             buffer.clear();
+            self.event_offset = self.reader.buffer_position();
             let event = self.reader.read_event_into(buffer);
             ensure!(
                 self.reader.get_mut().limit() > 0,
                 "a tag or a text exceeds {MAX_ELEMENT_BYTES} bytes"
+            );
+            let record_bytes = self.reader.buffer_position() - self.record_offset;
+            ensure!(
+                self.field_offset.is_none() || record_bytes <= MAX_ELEMENT_BYTES as u64,
+                "{} exceeds {MAX_ELEMENT_BYTES} bytes",
+                self.record.name
             );
             let event = event.map_err(|error| match error {
                 quick_xml::Error::Encoding(_) => anyhow!("the text is not valid UTF-8"),
@@ -331,4 +344,21 @@ fn check_encoding(name: &str) -> Result<()> {
         "the encoding is {name:?}, but ISO 20022 requires UTF-8"
     );
     Ok(())
+}
+
+#[test]
+fn the_limit_of_a_record_counts_its_markup() {
+    let read_record = |byte_count: usize| {
+        let elements = "<A>x</A>".repeat(130_000);
+        let padding = " ".repeat(byte_count - elements.len() - "<Tx></Tx>".len());
+        let file = tempfile::NamedTempFile::new()?;
+        let message = format!(
+            "<Document xmlns='{NAMESPACE_PREFIX}pacs.008.001.08'><M> <Tx>{elements}{padding}</Tx> </M></Document>"
+        );
+        std::fs::write(&file, message)?;
+        MessageReader::new(file.reopen()?)?.read_record().map(|record| record.is_some())
+    };
+    assert!(read_record(MAX_ELEMENT_BYTES).unwrap());
+    let error = read_record(MAX_ELEMENT_BYTES + 1).unwrap_err();
+    assert_eq!(format!("{error:#}"), "line 1: Tx exceeds 1048576 bytes");
 }
