@@ -174,6 +174,26 @@ def test_invalid_input_submits_nothing(api, network):
     assert network.read_credit("1-4") == 0
 
 
+@pytest.mark.parametrize(
+    ("path", "expected_status"),
+    [("/v1/requests/batch", 413), ("/v1/requests?timeout_ms=0", 400), ("/v1/unknown", 404)],
+)
+def test_an_error_reaches_a_caller_that_first_sends_its_whole_body(api, path, expected_status):
+    status, text = api.send_call("POST", path, b" " * (16 * 1024 * 1024))
+    assert (status, json.loads(text)["status"]) == (expected_status, "error")
+
+
+def test_an_element_of_another_type_is_named(api):
+    body = {"requests": [api.signer.sign_transfer("0-4", "1-4", 1), None]}
+    assert "requests[1]" in api.send_json("/v1/requests/batch", body, 400)["error"]
+
+
+@pytest.mark.xfail(strict=True, raises=json.JSONDecodeError, reason="B286: the body is empty")
+def test_an_error_for_a_malformed_header_has_a_body(api):
+    status, text = api.send_call("POST", "/v1/requests", headers={"Content-Length": "x"})
+    assert (status, json.loads(text)["status"]) == (400, "error")
+
+
 def test_a_timeout_is_unknown_and_a_retry_pays_once(api, network):
     body = {"request": api.signer.sign_transfer("0-5", "1-5", 3)}
     with network.pause_replicas(1, 2):
@@ -219,3 +239,14 @@ def test_the_api_serves_tls(tmp_path):
         assert not is_certificate_served()
         os.kill(network.process_ids[0], signal.SIGHUP)
         wait_until(is_certificate_served)
+
+        # The second certificate of the chain lacks one line.
+        chain_path = tmp_path / "bank-0/api.crt"
+        lines = chain_path.read_text().splitlines(keepends=True)
+        chain_path.write_text("".join(lines + lines[:3] + lines[4:]))
+        os.kill(network.process_ids[0], signal.SIGHUP)
+        log_path = tmp_path / "bank-0/replica.log"
+        wait_until(lambda: log_path.read_text().count("the API's certificate") == 2)
+        assert "keeping the API's certificate: certificate 2 of" in log_path.read_text()
+        chain_path.write_text("".join(lines))
+        assert is_certificate_served()

@@ -14,7 +14,7 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite, copy, sink};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinHandle;
@@ -29,6 +29,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const CONNECTION_LIFETIME: Duration = Duration::from_secs(120);
 /// Exceeds the longest wait of a call.
 const CLOSING_TIMEOUT: Duration = Duration::from_secs(90);
+/// How long input is discarded after a connection's last response.
+const LINGER_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_HEADER_BYTES: usize = 64 * 1024;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
@@ -120,7 +122,19 @@ async fn serve_socket(
 }
 
 async fn serve_stream(
-    stream: impl AsyncRead + AsyncWrite + Unpin + 'static,
+    mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    service: CallService,
+) -> anyhow::Result<()> {
+    serve_calls(&mut stream, service).await?;
+    // Closing with unread input resets the connection, so a caller that is still sending a refused
+    // body would not get the response (RFC 9112, section 9.6).
+    timeout(LINGER_TIMEOUT, copy(&mut stream, &mut sink())).await??;
+    Ok(())
+}
+
+/// Shuts down the write half of `stream` after the last response.
+async fn serve_calls(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
     service: CallService,
 ) -> anyhow::Result<()> {
     let mut connection = std::pin::pin!(

@@ -16,7 +16,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::crypto::aws_lc_rs;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use tokio_rustls::rustls::{ServerConfig, version};
+use tokio_rustls::rustls::{RootCertStore, ServerConfig, version};
 
 pub(crate) use self::listener::{accept_socket, serve_listener};
 use crate::terminals::bind_listener;
@@ -31,9 +31,15 @@ fn create_acceptor(config: &ApiConfig, address: SocketAddr) -> Result<Option<Tls
         ),
         _ => bail!("api.tls_certificate_file and api.tls_key_file must be set together"),
     };
-    let certificates = CertificateDer::pem_file_iter(certificate_path)
+    let certificates: Vec<_> = CertificateDer::pem_file_iter(certificate_path)
         .and_then(Iterator::collect)
         .with_context(|| format!("cannot read certificates from {}", certificate_path.display()))?;
+    // `with_single_cert` parses only the leaf, and its parser would refuse an X.509 v1 root.
+    for (number, certificate) in (1..).zip(&certificates) {
+        RootCertStore::empty().add(certificate.clone()).with_context(|| {
+            format!("certificate {number} of {} is malformed", certificate_path.display())
+        })?;
+    }
     let key = PrivateKeyDer::from_pem_slice(read_private_file(key_path)?.as_bytes())
         .ok()
         .with_context(|| format!("{} holds no PEM private key", key_path.display()))?;

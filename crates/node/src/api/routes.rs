@@ -14,6 +14,7 @@ use bytes::Bytes;
 use http_body_util::BodyExt;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::block_in_place;
@@ -79,7 +80,8 @@ struct RequestBody {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct BatchBody {
-    requests: Vec<String>,
+    /// `decode_batch` checks the types, so that its error can name the element.
+    requests: Vec<Box<RawValue>>,
 }
 
 #[derive(Deserialize)]
@@ -167,10 +169,12 @@ fn decode_batch(body: Vec<u8>) -> Result<Vec<ClientMessage>, ApiError> {
         let message = format!("requests has more than {MAX_BATCH_REQUESTS} elements");
         return Err(ApiError(StatusCode::PAYLOAD_TOO_LARGE, message));
     }
-    let BatchBody { requests: texts } = parse_body(body)?;
+    let BatchBody { requests } = parse_body(body)?;
     let mut signatures = HashMap::new();
-    let decode_element = |(index, text): (usize, String)| {
+    let decode_element = |(index, element): (usize, Box<RawValue>)| {
         let name = format!("requests[{index}]");
+        let text: String = serde_json::from_str(element.get())
+            .map_err(|_| ApiError::from_input(format!("{name}: expected a string")))?;
         let request = decode_field(&name, &text, Request::decode)?;
         let signature = request.get_signature();
         if *signatures.entry(request.digest).or_insert(signature) != signature {
@@ -180,7 +184,7 @@ fn decode_batch(body: Vec<u8>) -> Result<Vec<ClientMessage>, ApiError> {
         }
         Ok(ClientMessage::Request(request))
     };
-    texts.into_iter().enumerate().map(decode_element).collect()
+    requests.into_iter().enumerate().map(decode_element).collect()
 }
 
 fn decode_field<T>(
