@@ -49,6 +49,12 @@ pub(crate) struct Peer {
     aging_claim: (Height, Micros),
 }
 
+impl Peer {
+    pub fn may_lack_history(&self) -> bool {
+        self.progress.lacks_history || !self.is_progress_current
+    }
+}
+
 pub(crate) struct Peers {
     peers: Vec<Peer>,
     /// The `certified_height` of each latest claim.

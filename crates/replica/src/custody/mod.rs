@@ -14,6 +14,8 @@ mod retention;
 mod retention_tests;
 mod sample;
 mod shortfall;
+#[cfg(test)]
+mod shortfall_tests;
 pub(crate) mod spot_check;
 mod state;
 #[cfg(test)]
@@ -26,13 +28,13 @@ use std::sync::Arc;
 use rangemap::RangeInclusiveSet;
 use wulan_types::{
     Batch, Block, Control, CustodyAck, Digest, Height, IntervalLimit, Keyring, MILLISECOND, Micros,
-    ReplicaId, Request, SECOND, hash_value,
+    ReplicaId, ReplicaSet, Request, SECOND, hash_value,
 };
 
 use self::holds::Holds;
 use self::jobs::{CustodyResult, CustodyTask, Scan, ScanResult};
 use self::pin::PinnedEpochs;
-use self::queue::{Duty, RepairQueue};
+use self::queue::{Denial, Duty, RepairQueue};
 use self::recent::{RecentBlocks, SubmittedRequests};
 use self::retention::ReleaseLog;
 use self::shortfall::Shortfall;
@@ -90,6 +92,8 @@ pub(crate) struct Custody {
     next_due_height: Height,
     due_limit: IntervalLimit,
     shortfall: Option<Shortfall>,
+    /// The peers that were unresponsive or lacked history at the latest assessment.
+    unavailable_peers: ReplicaSet,
     assessment_limit: IntervalLimit,
     holdings_limit: IntervalLimit,
     releases: ReleaseLog,
@@ -148,6 +152,7 @@ impl Custody {
             next_due_height: 0,
             due_limit: IntervalLimit::default(),
             shortfall: None,
+            unavailable_peers: ReplicaSet::default(),
             assessment_limit: IntervalLimit::default(),
             holdings_limit: IntervalLimit::default(),
             releases: ReleaseLog::new(chain.height),
@@ -558,8 +563,9 @@ impl Custody {
                     if fetch.payloads.iter().any(|payload| payload.height == height) {
                         queue.add_heights(height..=height);
                     }
-                    if is_denied && duty != Duty::AbsentParty {
-                        queue.record_denial(height, awaited_peers);
+                    // A source that delivers a part of each round is only rate-limited.
+                    if is_denied && duty != Duty::AbsentParty && fetch.payloads.is_empty() {
+                        queue.record_denial(height, Denial { undecided_peers, awaited_peers });
                     }
                 }
                 run_task(context, CustodyTask::Store(duty, fetch.payloads, pruned_heights));

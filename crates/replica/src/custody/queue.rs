@@ -4,7 +4,7 @@
 use std::ops::RangeInclusive;
 
 use rangemap::{RangeInclusiveMap, RangeInclusiveSet};
-use wulan_types::{Height, MILLISECOND, Micros, ReplicaSet, SECOND};
+use wulan_types::{Height, MILLISECOND, Micros, ReplicaId, ReplicaSet, SECOND};
 
 /// Collects the payloads of many blocks into a few messages.
 const ROUND_INTERVAL: Micros = 200 * MILLISECOND;
@@ -52,6 +52,14 @@ impl Duty {
     pub const COPIES: [Self; 2] = [Self::PartialCopy, Self::CodedCopy];
 }
 
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct Denial {
+    /// The peers that have not denied the payloads.
+    pub undecided_peers: ReplicaSet,
+    /// These, and the peers that may have the payloads once they are repaired.
+    pub awaited_peers: ReplicaSet,
+}
+
 #[derive(Default)]
 pub(super) struct RepairQueue {
     waiting: RangeInclusiveSet<Height>,
@@ -60,8 +68,8 @@ pub(super) struct RepairQueue {
     deferred: RangeInclusiveSet<Height>,
     /// The queued heights at which a fetch has failed.
     failed: RangeInclusiveSet<Height>,
-    /// Those of them whose payloads all but at most f peers have denied, with these peers.
-    denied: RangeInclusiveMap<Height, ReplicaSet>,
+    /// Those of them whose payloads all but at most f peers have denied.
+    denied: RangeInclusiveMap<Height, Denial>,
     next_round_at: Micros,
     retry_at: Micros,
     /// The lowest height of the previous retry. The next one continues below it.
@@ -118,13 +126,24 @@ impl RepairQueue {
         self.defer_height(now, height);
     }
 
-    /// Records that all peers but `awaited_peers` lack the payloads that are missing at `height`.
-    pub fn record_denial(&mut self, height: Height, awaited_peers: ReplicaSet) {
-        self.denied.insert(height..=height, awaited_peers);
+    pub fn record_denial(&mut self, height: Height, denial: Denial) {
+        self.denied.insert(height..=height, denial);
+    }
+
+    /// Removes the denials that `peer` has not confirmed. Their failures go too, so that a fetch
+    /// which is still running does not restore them.
+    pub fn remove_unconfirmed_denials(&mut self, peer: ReplicaId) {
+        let runs = self.denied.iter().filter(|(_, denial)| denial.undecided_peers.contains(peer));
+        for heights in Vec::from_iter(runs.map(|(heights, _)| heights.clone())) {
+            self.failed.remove(heights.clone());
+            self.denied.remove(heights);
+        }
     }
 
     pub fn list_awaited_peers(&self) -> ReplicaSet {
-        self.denied.iter().fold(ReplicaSet::default(), |all, (_, &peers)| all.unite(peers))
+        self.denied
+            .iter()
+            .fold(ReplicaSet::default(), |all, (_, denial)| all.unite(denial.awaited_peers))
     }
 
     /// Like [`Self::find_first_height`], without the denied heights.
@@ -214,11 +233,11 @@ mod tests {
         for height in (2..=last_height).step_by(2) {
             queue.record_failure(0, height);
             if height != undenied_height {
-                queue.record_denial(height, ReplicaSet::default());
+                queue.record_denial(height, Denial::default());
             }
         }
         assert_eq!(queue.find_first_available(1), Some(undenied_height));
-        queue.record_denial(undenied_height, ReplicaSet::default());
+        queue.record_denial(undenied_height, Denial::default());
         assert_eq!(queue.find_first_available(1), None);
     }
 

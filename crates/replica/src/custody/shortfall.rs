@@ -9,6 +9,7 @@ use super::retention::{Claims, MODES};
 use super::{Custody, CustodyState};
 use crate::PeerMessage;
 use crate::context::Context;
+use crate::health::is_unresponsive;
 use crate::path_probe::list_unprobed_peers;
 
 /// The payloads of a new block are overdue after one to two of these intervals.
@@ -77,6 +78,19 @@ impl Custody {
         }
     }
 
+    /// A peer that has returned may deliver what it could not during its outage, so that is owed again.
+    fn remove_stale_denials(&mut self, context: &Context) {
+        let is_unavailable = |&id: &_| {
+            context.peers.get_peer(id).may_lack_history()
+                || is_unresponsive(context, context.now, id)
+        };
+        let peers = context.keyring.get_peers().filter(is_unavailable).collect();
+        let returned_peers = std::mem::replace(&mut self.unavailable_peers, peers).subtract(peers);
+        for peer in returned_peers.list_members() {
+            self.queues.iter_mut().for_each(|queue| queue.remove_unconfirmed_denials(peer));
+        }
+    }
+
     pub(super) fn assess_shortfall(
         &mut self,
         context: &mut Context,
@@ -92,6 +106,7 @@ impl Custody {
         let retained_height = state.get_retained_height(context.get_committee());
         self.due_height = self.due_height.max(retained_height.saturating_sub(1));
 
+        self.remove_stale_denials(context);
         let mut shortfall = Shortfall::default();
         context.unavailable_heights =
             shortfall.list_unavailable_heights(context, &self.absent_heights, is_fill_stalled);

@@ -200,8 +200,7 @@ impl<T> PayloadFetcher<T> {
         let elapsed =
             context.now.saturating_sub(std::mem::replace(&mut self.advanced_at, context.now));
         let is_limited = context.fetches.get_background_backlog(context.now, KIND) > 0;
-        let incomplete_peers = (context.peers)
-            .select_peers(|peer| peer.progress.lacks_history || !peer.is_progress_current);
+        let incomplete_peers = context.peers.select_peers(|peer| peer.may_lack_history());
         for fetch in self.fetches.values_mut() {
             fetch.incomplete_peers = fetch.incomplete_peers.unite(incomplete_peers);
             if fetch.owner_deadline.is_none() && !is_limited {

@@ -1,0 +1,34 @@
+use wulan_types::{Digest, ReplicaSet};
+
+use super::queue::{Denial, Duty};
+use super::{Custody, CustodyState};
+use crate::chain::ChainState;
+use crate::context::Context;
+use crate::transfer::download_tests::create_context;
+
+#[test]
+fn denied_payload_is_owed_again_once_its_only_source_returns() {
+    let mut context = create_context();
+    context.environment.links.iter_mut().for_each(|link| link.is_connected = true);
+    let chain = ChainState::new(&context.genesis, Digest::default());
+    let state = CustodyState::create_unacknowledged(10, [1, 10]);
+    let mut custody = Custody::new(&context.keyring, &Digest::default(), &chain);
+    (custody.oldest_height, custody.due_height) = (Some(1), 10);
+    let denial = Denial {
+        undecided_peers: ReplicaSet::from_iter([2]),
+        awaited_peers: ReplicaSet::from_iter([1, 2]),
+    };
+    custody.get_queue(Duty::LostShare).record_failure(0, 5);
+    custody.get_queue(Duty::LostShare).record_denial(5, denial);
+    let mut assess_shortfall = |context: &mut Context| {
+        custody.assess_shortfall(context, &state, 10, false);
+        let shortfall = custody.get_shortfall().unwrap();
+        (shortfall.holdings.needed_height, shortfall.awaited_peers.get_count())
+    };
+    assert_eq!(assess_shortfall(&mut context), (11, 2));
+    // Members that have denied each other must not remove each other's denials in turn.
+    context.peers.get_peer_mut(1).is_progress_current = true;
+    assert_eq!(assess_shortfall(&mut context), (11, 2));
+    context.peers.get_peer_mut(2).is_progress_current = true;
+    assert_eq!(assess_shortfall(&mut context), (5, 0));
+}
