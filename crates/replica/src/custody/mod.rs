@@ -7,6 +7,8 @@ pub(crate) mod holdings;
 mod holds;
 pub(crate) mod jobs;
 mod pin;
+#[cfg(test)]
+mod probe_tests;
 mod queue;
 pub(crate) mod recent;
 mod retention;
