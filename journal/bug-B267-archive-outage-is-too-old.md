@@ -10,6 +10,8 @@
 
 **Cost.** During an outage, blocks that the archive never held are `not_ready` too. A refused statement may wait for more replicas.
 
-**Limit.** A read that fails before the replica has detected the outage is still `too_old`.
+**Second fix.** A model that tested the clients and had not written them ended the feed in 7 of 10 outages, by reads within the 100 ms before the next probe. `read_archived` now checks the volume before it marks a height as unreadable, and the same script ended it in 0 of 10. Comparing `get_failed_read_count` in `run_read` would miss later reads of the marked height, which count no failure. A file that is lost on a mounted volume is still `too_old`.
 
-**Tests.** `a_statement_is_not_too_old_while_enough_signers_may_return` covers the client. The refusal of the replica has no automated test, and ran once on real processes.
+**Limit.** By the code, an outage that ends between the failed read and that check goes undetected. Reads of payload files make no such check.
+
+**Tests.** `a_statement_is_not_too_old_while_enough_signers_may_return` covers the client, and `a_failed_read_distinguishes_an_outage_from_a_lost_file` the store. The refusal of the replica has no automated test, and ran once on real processes.

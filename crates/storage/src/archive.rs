@@ -433,6 +433,8 @@ impl Archive {
         });
         if result.is_none() {
             self.history.failed_read_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+            // Counts an outage before the next probe does, or readers would report `height` as lost.
+            self.opener.directory.check_volume().ok();
             self.state.lock().mark_unreadable(height);
         }
         result?

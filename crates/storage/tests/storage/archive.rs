@@ -378,6 +378,29 @@ fn an_archive_is_unavailable_until_its_heights_are_known() {
     }
 }
 
+#[test]
+fn a_failed_read_distinguishes_an_outage_from_a_lost_file() {
+    let [directory, archive, volume] = [(); 3].map(|()| tempdir().unwrap());
+    let mut harness = Harness::open(directory.path(), &create_archiving_config(archive.path()));
+    append_with_snapshots(&mut harness, &Chain::new(200), 1..=800);
+    assert!(wait_for_pruning(&harness) > 512);
+    let store = &harness.store;
+    // Only one bucket's files stay open, so at least one of these reads opens a file.
+    let can_read_blocks = || [10, 300].iter().all(|&height| store.read_block(height).is_some());
+    let wait_for_archive = || wait_until(|| can_read_blocks() && !store.is_archive_unavailable());
+    wait_for_archive();
+    fs::rename(&archive, &volume).unwrap();
+    assert!(!can_read_blocks());
+    assert!(store.is_archive_unavailable(), "the read failed before the outage was reported");
+
+    fs::rename(&volume, &archive).unwrap();
+    wait_for_archive();
+    for name in ["000000000000.archive", "000000000001.archive"] {
+        fs::remove_file(&find_bucket_files(archive.path(), name)[0]).unwrap();
+    }
+    wait_until(|| !can_read_blocks() && !store.is_archive_unavailable());
+}
+
 fn hang_first_file(archive: &Path) {
     replace_with_fifo(archive, &find_bucket_files(archive, "000000000000.archive")[0]);
 }
