@@ -78,9 +78,10 @@ impl Claims<'_> {
     }
 
     /// Like [`Self::get_pruned_height`], but a member that has not been heard has pruned everything.
+    /// The blocks below a member's first stored one count as pruned until it has refilled them.
     pub fn get_max_pruned_height(&self, mode: usize) -> Height {
-        let mut heights =
-            Vec::from_iter(self.list_known_claims().map(|(_, claim)| claim.oldest_height));
+        let claims = self.list_known_claims();
+        let mut heights = Vec::from_iter(claims.map(|(_, claim)| claim.find_first_stored_height()));
         heights.sort_unstable();
         let rank = self.context.get_committee().get_size() - self.count_spare_shares(mode);
         heights.get(rank - 1).copied().unwrap_or(Height::MAX)

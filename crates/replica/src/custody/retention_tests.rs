@@ -110,6 +110,26 @@ fn create_early_pruning(pruned_count: usize, first_height: Height) -> Fixture {
     fixture
 }
 
+#[test]
+fn copies_stay_due_while_a_member_refills_its_pruned_blocks() {
+    let mut fixture = create_early_pruning(3, 1);
+    for (gaps, expected) in [(vec![1..=899], 900), (vec![1..=499], 500), (Vec::new(), 1)] {
+        fixture.update_claims(9..10, |claim| (claim.oldest_height, claim.gaps) = (1, gaps.clone()));
+        assert_eq!(fixture.receive_claims(SECOND).get_max_pruned_height(0), expected);
+    }
+}
+
+/// A known issue: an empty disk claims no gap until it has a snapshot.
+#[test]
+#[should_panic(expected = "the due copies are cleared")]
+fn copies_stay_due_after_a_member_replaces_its_disk() {
+    let mut fixture = create_early_pruning(3, 1);
+    fixture.holdings[9] =
+        Holdings { oldest_height: 1, released_height: 1, needed_height: 1, ..Holdings::default() };
+    let height = fixture.receive_claims(SECOND).get_max_pruned_height(0);
+    assert!(height >= RELEASED_HEIGHT, "the due copies are cleared");
+}
+
 fn count_early_pruning_faults(fixture: &mut Fixture) -> usize {
     let is_faulty = |&own_id: &ReplicaId| {
         fixture.context.keyring.own_id = own_id;
