@@ -8,6 +8,6 @@
 
 **Fix.** Pruning plans from the snapshot that recovery would use, and so keeps only what the previous snapshot needs.
 
-**Limits.** Without any usable snapshot nothing is pruned, as before.
+**Open.** Without any usable snapshot, `plan_pruning` has no plan, so the start neither prunes nor waits, and exits with ENOSPC. Nothing is lost, and it starts once there is free space. A model that tested the operator's procedures and had not written them showed that one flipped bit suffices, in a chunk that both snapshots share. Such chunks held 89% of a snapshot's bytes after 20,000 payments. No fix was tried.
 
-**Test.** `start_without_space_prunes_up_to_the_previous_snapshot_if_the_latest_is_damaged`.
+**Tests.** `start_without_space_prunes_up_to_the_previous_snapshot_if_the_latest_is_damaged`. `start_without_space_waits_if_both_snapshots_are_damaged` is expected to fail.

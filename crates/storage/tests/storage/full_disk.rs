@@ -40,6 +40,14 @@ fn enter_small_disk() -> Option<PathBuf> {
     None
 }
 
+/// Like [`enter_small_disk`], for a test that should panic with `message`.
+fn enter_small_disk_expecting_panic(message: &str) -> PathBuf {
+    // The output of a failed child quotes the expected message, so its panic must not propagate.
+    let directory = std::panic::catch_unwind(enter_small_disk).expect("the child failed");
+    // The child passes by its expected panic, which the parent must then repeat.
+    directory.expect(message)
+}
+
 fn measure_free_bytes(directory: &Path) -> u64 {
     let status = rustix::fs::statvfs(directory).unwrap();
     status.f_bavail * status.f_frsize
@@ -229,10 +237,7 @@ fn manifest_grows_past_a_page_boundary_without_space() {
 #[test]
 #[should_panic(expected = "manifest.tmp: No space left on device")]
 fn manifest_with_one_snapshot_grows_past_a_page_boundary_without_space() {
-    // The output of a failed child quotes the expected message, so its panic must not propagate.
-    let directory = std::panic::catch_unwind(enter_small_disk).expect("the child failed");
-    // The child passes by its expected panic, which the parent must then repeat.
-    let directory = directory.expect("manifest.tmp: No space left on device");
+    let directory = enter_small_disk_expecting_panic("manifest.tmp: No space left on device");
     check_manifest_growth(&directory, 390);
 }
 
@@ -260,21 +265,7 @@ fn check_manifest_growth(directory: &Path, snapshot_height: u64) {
 #[test]
 fn start_without_space_prunes_up_to_the_previous_snapshot_if_the_latest_is_damaged() {
     let Some(directory) = enter_small_disk() else { return };
-    let (chain, mut harness) =
-        (Chain::new(10_000), Harness::open(&directory, &create_config(1 << 18)));
-    harness.append_blocks(&chain, 1..=400);
-    harness.store.set_pruning_limit(0).unwrap();
-    harness.commit_snapshot(200);
-    harness.commit_snapshot(390);
-    drop(harness);
-    corrupt_bytes(&directory, "chunk", &create_chunks(390)[1]);
-    fill_disk(&directory);
-    // With this reserve, the wait ends only after the last permitted step.
-    let config = StorageConfig {
-        retention_bytes: Some(1),
-        reserve_bytes: Some(50 << 20),
-        ..create_config(1 << 20)
-    };
+    let (chain, config) = store_damaged_snapshots(&directory, &[390]);
     let mut harness = Harness::open(&directory, &config);
     assert!(harness.store.awaits_pruning());
     harness.store.set_pruning_limit(400).unwrap();
@@ -285,6 +276,38 @@ fn start_without_space_prunes_up_to_the_previous_snapshot_if_the_latest_is_damag
     let recovered = Harness::open(&directory, &config).recovered;
     assert_eq!((recovered.snapshot_height, recovered.is_damaged), (Some(200), false));
     assert!(recovered.records == chain.create_records(201..=410));
+}
+
+/// A known issue: pruning needs a usable snapshot. Damage to a shared chunk leaves none.
+#[test]
+#[should_panic(expected = "the start does not wait for space")]
+fn start_without_space_waits_if_both_snapshots_are_damaged() {
+    let directory = enter_small_disk_expecting_panic("the start does not wait for space");
+    let (_, config) = store_damaged_snapshots(&directory, &[200, 390]);
+    let harness = Harness::open(&directory, &config);
+    assert!(harness.store.awaits_pruning(), "the start does not wait for space");
+}
+
+/// Also fills the disk, and returns the configuration of the next start.
+fn store_damaged_snapshots(directory: &Path, damaged_heights: &[u64]) -> (Chain, StorageConfig) {
+    let (chain, mut harness) =
+        (Chain::new(10_000), Harness::open(directory, &create_config(1 << 18)));
+    harness.append_blocks(&chain, 1..=400);
+    harness.store.set_pruning_limit(0).unwrap();
+    harness.commit_snapshot(200);
+    harness.commit_snapshot(390);
+    drop(harness);
+    for &height in damaged_heights {
+        corrupt_bytes(directory, "chunk", &create_chunks(height)[1]);
+    }
+    fill_disk(directory);
+    // With this reserve, the wait ends only after the last permitted step.
+    let config = StorageConfig {
+        retention_bytes: Some(1),
+        reserve_bytes: Some(50 << 20),
+        ..create_config(1 << 20)
+    };
+    (chain, config)
 }
 
 #[test]
