@@ -10,7 +10,7 @@
 
 **Cost.** During an outage, blocks that the archive never held are `not_ready` too. A refused statement may wait for more replicas.
 
-**Second fix.** A model that tested the clients and had not written them ended the feed in 7 of 10 outages, by reads within the 100 ms before the next probe. `read_archived` now checks the volume before it marks a height as unreadable, and the same script ended it in 0 of 10. Comparing `get_failed_read_count` in `run_read` would miss later reads of the marked height, which count no failure. A file that is lost on a mounted volume is still `too_old`.
+**Second fix.** A model that tested the clients and had not written them ended the feed in 7 of 10 outages, by reads within the 100 ms before the next probe. `read_archived` now checks the volume before it marks a height as unreadable, and the same script ended it in 0 of 10. The new test then still failed in 1 of 40 runs, so the background file check and bucket update, which also remove heights, check the volume too. Comparing `get_failed_read_count` in `run_read` would miss later reads of the marked height, which count no failure. A file that is lost on a mounted volume is still `too_old`.
 
 **Limit.** By the code, an outage that ends between the failed read and that check goes undetected. Reads of payload files make no such check.
 

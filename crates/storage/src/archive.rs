@@ -195,6 +195,12 @@ impl Archive {
         self.state.lock().outage_count != self.opener.directory.get_outage_count()
     }
 
+    /// Precedes each removal of archived heights. Until the next probe, readers would otherwise
+    /// report the heights of an unmounted volume as lost.
+    fn detect_outage(&self) {
+        self.opener.directory.check_volume().ok();
+    }
+
     /// Returns whether the volume does not answer, or has not been listed since its last outage.
     fn has_outage(&self) -> bool {
         !self.access.is_available() || self.is_listing_stale()
@@ -312,6 +318,7 @@ impl Archive {
         heights.retain(|&height| !files.has_height(height));
         if !heights.is_empty() {
             tracing::error!(bucket, block_count = heights.len(), "archived blocks are lost");
+            self.detect_outage();
         }
         heights.iter().for_each(|&height| self.state.lock().mark_unreadable(height));
         Ok(!heights.is_empty())
@@ -433,8 +440,7 @@ impl Archive {
         });
         if result.is_none() {
             self.history.failed_read_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
-            // Counts an outage before the next probe does, or readers would report `height` as lost.
-            self.opener.directory.check_volume().ok();
+            self.detect_outage();
             self.state.lock().mark_unreadable(height);
         }
         result?
@@ -611,6 +617,7 @@ impl Archive {
             self.state.lock().is_archived(height)
                 && !verified_heights.as_ref().is_some_and(|heights| heights.contains(&height))
         })?;
+        self.detect_outage();
         self.record_heights(bucket, &valid_heights);
         update.files.verify_cluster()?;
         // A block counts as archived only with its payloads.
