@@ -148,3 +148,24 @@ A model that had written none of these changes read each of them. Tests that onl
 
 `test_start_on_a_full_disk_defers_a_write_…` would have raised an error instead of waiting if its file did not exist yet. It was corrected.
 So was the expected failure of B275, which would have accepted any panic of its child process, whose output quotes the expected message.
+
+## Tests changed between 2f16f15c and 0dc708de
+
+A model that had written none of these changes read each of them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_a_late_return_does_not_bar_its_id_…` | An expected failure, with 2 attempts instead of 10 | Weaker, because [B281](bug-B281-late-return-bars-its-id.md) is open again. Its assertions are the same, and fewer attempts only make a pass harder. A fix must restore the 10 |
+| `Deliveries.wait_for_expiry` | Takes a bank | As strict: the default is the former value |
+| The plan `run-ends-before-export` | Seed 677 instead of 670 | As strict: the same faults and required mark. `replaced_plans_still_pass` runs an identical copy of the original |
+| `test_the_api_serves_tls` | Also reloads a damaged chain | Stricter. It waits for the reload's log line before it checks the result |
+
+The new expected failures were checked for races, by the code:
+
+| Bug | Verdict |
+|---|---|
+| B281 | Made non-strict. A search that times out gives `unknown` with the same code, so the test could have passed and failed CI |
+| B288 | Non-strict. A delayed return only makes it pass |
+| B266 | Non-strict, and accepts any exception. So it cannot fail CI, but does not report a broken setup either |
+| B286 | Strict, without a race: the request has no body, so no unread data resets the connection |
+| B289 | Deterministic: one thread and a simulated clock |

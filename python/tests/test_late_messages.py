@@ -160,7 +160,8 @@ def test_a_rejection_by_a_record_older_than_its_credit_does_not_hide_a_return(ne
     assert pay_text(1, text, number).status == "settled"
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="B281")
+# Not strict: a late return whose search times out is `unknown`, which is no rejection to copy.
+@pytest.mark.xfail(strict=False, raises=pytest.fail.Exception, reason="B281")
 def test_a_late_return_does_not_bar_its_id_for_another_credit(network, tmp_path):
     deliveries = Deliveries(network, tmp_path)
     for number in range(400, 404, 2):
