@@ -126,7 +126,7 @@ impl Scan {
             }
             let (mut digests, mut batches) =
                 (HashSet::default(), inventory.compact_batches.clone());
-            let checks_requests = [Duty::Party, Duty::AbsentParty, Duty::Scrub]
+            let checks_requests = [Duty::Party, Duty::AbsentParty, Duty::Scrub, Duty::Probe]
                 .contains(&self.duty)
                 || Duty::COPIES.contains(&self.duty);
             let checks_requests =
@@ -233,7 +233,7 @@ impl Scan {
                 }
             }
         }
-        missing.retain(|(duty, _)| [*duty, Duty::Scrub].contains(&self.duty));
+        missing.retain(|(duty, _)| [*duty, Duty::Scrub, Duty::Probe].contains(&self.duty));
         missing
     }
 }

@@ -7,6 +7,7 @@ pub(crate) mod holdings;
 mod holds;
 pub(crate) mod jobs;
 mod pin;
+mod probe;
 #[cfg(test)]
 mod probe_tests;
 mod queue;
@@ -36,6 +37,7 @@ use wulan_types::{
 use self::holds::Holds;
 use self::jobs::{CustodyResult, CustodyTask, Scan, ScanResult};
 use self::pin::PinnedEpochs;
+use self::probe::Probes;
 use self::queue::{Denial, Duty, RepairQueue};
 use self::recent::{RecentBlocks, SubmittedRequests};
 use self::retention::ReleaseLog;
@@ -80,6 +82,7 @@ pub(crate) struct Custody {
     /// Only spare disk space keeps lower blocks, so lacking a part of them is no fault.
     first_owed_height: Height,
     holds: Holds,
+    probes: Probes,
     /// The replacements whose heights have been queued.
     replacements: Replacements,
     /// Up to these heights, only the own acks from before this start show that a duty is met.
@@ -146,6 +149,7 @@ impl Custody {
             unannounced_height: 0,
             first_owed_height: 1,
             holds: Holds::default(),
+            probes: Probes::default(),
             replacements: chain.custody.get_replacements().clone(),
             queued_copy_heights: [0; 2],
             first_copied_height: 1,
@@ -385,6 +389,7 @@ impl Custody {
         let stored_heights = first_height.max(oldest_height)..=last_height.min(certified_height);
         let pruned_heights = 0..=stored_heights.start() - 1;
         self.queues.iter_mut().for_each(|queue| queue.remove_heights(pruned_heights.clone()));
+        self.probes.abandoned_heights.remove(pruned_heights);
         let first_replaced = self.replacements.find_first_addition(&Replacements::default());
         self.get_queue(Duty::Substitute)
             .remove_heights(0..=first_replaced.map_or(last_height, |first| first - 1));
@@ -405,6 +410,7 @@ impl Custody {
             self.scrubbed_at = Some(now);
             self.get_queue(Duty::Scrub).add_heights(stored_heights.clone());
         }
+        self.queue_probe(context);
         self.start_rounds(context, state, certified_height);
         if let Some(sample) = self.spot_checker.start_check(context, chain, stored_heights) {
             run_task(context, CustodyTask::Sample(sample));
@@ -534,6 +540,10 @@ impl Custody {
     ) {
         let now = context.now;
         match fetch.tag {
+            Purpose::Repair(Duty::Probe) => {
+                self.probes.fetched_count = fetch.payloads.len();
+                run_task(context, CustodyTask::Store(Duty::Probe, fetch.payloads, Vec::new()));
+            }
             Purpose::Repair(duty) => {
                 let retained_height = state.get_retained_height(context.get_committee());
                 let fault_bound = context.get_committee().get_fault_bound();
@@ -547,6 +557,9 @@ impl Custody {
                         tracing::debug!(height, ?duty, "all peers have pruned a missing payload");
                         if let Some(mode) = Duty::COPIES.iter().position(|&copy| copy == duty) {
                             self.lost_copy_heights[mode] = self.lost_copy_heights[mode].max(height);
+                        }
+                        if duty != Duty::AbsentParty {
+                            self.probes.abandoned_heights.insert(height..=height);
                         }
                         pruned_heights.extend((duty == Duty::Party).then_some(height));
                         continue;
@@ -606,10 +619,13 @@ impl Custody {
             CustodyResult::Surveyed(result) => self.handle_survey(context, state, result),
             CustodyResult::Scanned(duty, result) => self.handle_scan(context, duty, result),
             CustodyResult::Stored(duty, unstored) => {
-                for (height, invalid_source) in unstored {
-                    if let Some(source) = invalid_source {
-                        context.fetches.penalize_peer(now, FetchKind::Payloads, source);
-                    }
+                for source in unstored.iter().filter_map(|&(_, invalid_source)| invalid_source) {
+                    context.fetches.penalize_peer(now, FetchKind::Payloads, source);
+                }
+                if duty == Duty::Probe {
+                    return self.finish_probe(now, unstored.len());
+                }
+                for (height, _) in unstored {
                     self.get_queue(duty).defer_height(now, height);
                 }
                 self.get_queue(duty).finish_round();
@@ -654,6 +670,10 @@ impl Custody {
                 }
             }
             return self.get_queue(duty).finish_round();
+        }
+        if duty == Duty::Probe {
+            let heights = result.missing_payloads.iter().map(|(_, payload)| payload.get_height());
+            self.probes.abandoned_heights.extend(heights.map(|height| height..=height));
         }
         // A new share is what its owner should have sent, so it adds no load. Pruning waits only
         // a minute for the copies of an absent bank.

@@ -37,9 +37,33 @@ fn abandon_share() -> (Custody, Context, ChainState) {
 }
 
 #[test]
-#[should_panic(expected = "no queue contains the abandoned height")]
 fn abandoned_payload_is_requested_again() {
     let (custody, ..) = abandon_share();
     let is_queued = custody.queues.iter().any(|queue| queue.contains_height(HEIGHT));
     assert!(is_queued, "no queue contains the abandoned height");
+}
+
+#[test]
+fn only_the_first_valid_delivery_of_an_hour_makes_abandoned_payloads_owed() {
+    let (mut custody, mut context, chain) = abandon_share();
+    let now = context.now;
+    let mut get_held_height = |custody: &mut Custody| {
+        custody.assess_shortfall(&mut context, &chain.custody, 10, false);
+        custody.get_shortfall().unwrap().holdings.held_height
+    };
+    let deliver_payload = |custody: &mut Custody, invalid_count| {
+        custody.probes.abandoned_heights.insert(HEIGHT..=HEIGHT);
+        custody.probes.fetched_count = 1;
+        custody.finish_probe(now, invalid_count);
+    };
+    assert_eq!(get_held_height(&mut custody), 11);
+    deliver_payload(&mut custody, 1);
+    assert_eq!(get_held_height(&mut custody), 11);
+    deliver_payload(&mut custody, 0);
+    assert_eq!(get_held_height(&mut custody), HEIGHT);
+    assert!(custody.get_shortfall().unwrap().lacks_history);
+    custody.queues = Default::default();
+    deliver_payload(&mut custody, 0);
+    assert_eq!(get_held_height(&mut custody), 11);
+    assert!(custody.get_queue(Duty::Probe).contains_height(HEIGHT));
 }

@@ -34,10 +34,12 @@ pub(crate) enum Duty {
     Scrub,
     /// Spare disk space keeps the block for an absent payer or payee. Lacking its requests is no fault.
     AbsentParty,
+    /// Any repair of a payload that all peers have denied. Lacking it is no fault, and delays no pruning.
+    Probe,
 }
 
 impl Duty {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::NewShare,
         Self::LostShare,
         Self::Substitute,
@@ -46,6 +48,7 @@ impl Duty {
         Self::CodedCopy,
         Self::Scrub,
         Self::AbsentParty,
+        Self::Probe,
     ];
     pub const REPAIRS: &[Self] = Self::ALL.split_at(Self::Scrub as usize).0;
     /// In the order of [`super::holdings::Holdings::copied_heights`].
