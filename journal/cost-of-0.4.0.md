@@ -25,3 +25,14 @@ bdbc00a ran in the same way. Memory and disk were not recorded, and the change t
 |---|---|---|
 | p99, ms | 1,196; 746; 387 | 549; 569; 533 |
 | CPU time of the whole run, s | 1,103; 1,051; 1,067 | 1,086; 1,076; 1,081 |
+
+## Near the release
+
+0dc708d ran in the same way. Each of its medians is within the range of 399ce94, except for the disk, which is 0.3% above it.
+
+| | 399ce94 | 0dc708d |
+|---|---|---|
+| p99, ms | 901; 385; 383 | 463; 430; 383 |
+| CPU time of the whole run, s | 1,094; 1,065; 1,070 | 1,081; 1,079; 1,066 |
+| Peak resident memory of any replica, MB | 668; 620; 612 | 651; 640; 656 |
+| Peak disk of any replica, MB | 698; 897; 898 | 902; 900; 902 |
