@@ -357,23 +357,29 @@ fn archive_from_an_older_backup_voids_the_complete_heights() {
 
 #[test]
 fn a_fill_below_the_complete_heights_lowers_them_durably_until_custody_has_taken_it() {
-    let (directory, chain) = (tempdir().unwrap(), Chain::create_partial(50));
-    let open_store = || Harness::open(directory.path(), &create_config(65536));
-    let harness = open_store();
-    harness.store.set_complete_heights([400; 3]).unwrap();
-    harness.commit_snapshot(400);
-    let TestBlock { block, certificate, batches } = create_block(&chain, 300);
-    harness.store.fill_history(block, certificate, batches).unwrap();
-    // This survey started before the fill.
-    harness.store.set_complete_heights([400; 3]).unwrap();
-    harness.store.sync_history().unwrap();
-    assert_eq!(harness.store.take_incomplete_heights(), [256..=300]);
-    harness.store.set_complete_heights([280; 3]).unwrap();
-    assert_eq!(harness.store.get_complete_heights(), [280; 3]);
-    drop(harness);
-    let harness = open_store();
-    assert!(harness.store.read_block(300).is_some());
-    assert_eq!(harness.store.get_complete_heights(), [255; 3]);
+    for is_raised in [false, true] {
+        let (directory, chain) = (tempdir().unwrap(), Chain::create_partial(50));
+        let open_store = || Harness::open(directory.path(), &create_config(65536));
+        let harness = open_store();
+        harness.store.set_complete_heights([400; 3]).unwrap();
+        harness.commit_snapshot(400);
+        let TestBlock { block, certificate, batches } = create_block(&chain, 300);
+        harness.store.fill_history(block, certificate, batches).unwrap();
+        // This survey started before the fill.
+        harness.store.set_complete_heights([400; 3]).unwrap();
+        harness.store.sync_history().unwrap();
+        assert_eq!(harness.store.take_incomplete_heights(), [256..=300]);
+        if is_raised {
+            harness.store.set_complete_heights([280; 3]).unwrap();
+            assert_eq!(harness.store.get_complete_heights(), [280; 3]);
+            // A background save of the manifest may make the raised heights durable.
+            continue;
+        }
+        drop(harness);
+        let harness = open_store();
+        assert!(harness.store.read_block(300).is_some());
+        assert_eq!(harness.store.get_complete_heights(), [255; 3]);
+    }
 }
 
 #[test]
