@@ -4,7 +4,7 @@
 
 **Cause.** Only the leaf certificate was parsed.
 
-**Fix.** Every certificate of the chain is parsed. Their signatures are not checked.
+**Fix.** Every certificate of the chain is parsed. Their signatures are not checked. Another tester showed that a certificate with a damaged BEGIN line was skipped, so the END lines are counted too.
 
 **Test.** `test_the_api_serves_tls` fails without the fix. The script that showed the bug passes.
 

@@ -248,5 +248,9 @@ def test_the_api_serves_tls(tmp_path):
         log_path = tmp_path / "bank-0/replica.log"
         wait_until(lambda: log_path.read_text().count("the API's certificate") == 2)
         assert "keeping the API's certificate: certificate 2 of" in log_path.read_text()
+        chain_path.write_text("".join(lines + lines[1:]))
+        os.kill(network.process_ids[0], signal.SIGHUP)
+        wait_until(lambda: log_path.read_text().count("the API's certificate") == 3)
+        assert "keeping the API's certificate: a BEGIN line of" in log_path.read_text()
         chain_path.write_text("".join(lines))
         assert is_certificate_served()

@@ -31,9 +31,20 @@ fn create_acceptor(config: &ApiConfig, address: SocketAddr) -> Result<Option<Tls
         ),
         _ => bail!("api.tls_certificate_file and api.tls_key_file must be set together"),
     };
-    let certificates: Vec<_> = CertificateDer::pem_file_iter(certificate_path)
-        .and_then(Iterator::collect)
-        .with_context(|| format!("cannot read certificates from {}", certificate_path.display()))?;
+    let describe_failure =
+        || format!("cannot read certificates from {}", certificate_path.display());
+    let pem = std::fs::read(certificate_path).with_context(describe_failure)?;
+    let certificates = CertificateDer::pem_slice_iter(&pem)
+        .collect::<Result<Vec<_>, _>>()
+        .with_context(describe_failure)?;
+    // The parser skips a certificate whose BEGIN line it does not recognize.
+    let end_count = memchr::memmem::find_iter(&pem, b"\n-----END CERTIFICATE-----").count();
+    if end_count > certificates.len() {
+        bail!(
+            "a BEGIN line of {} is missing or has a prefix, such as a byte order mark",
+            certificate_path.display()
+        );
+    }
     // `with_single_cert` parses only the leaf, and its parser would refuse an X.509 v1 root.
     for (number, certificate) in (1..).zip(&certificates) {
         RootCertStore::empty().add(certificate.clone()).with_context(|| {
