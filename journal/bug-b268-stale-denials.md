@@ -11,6 +11,9 @@ it was `missing_payloads`, and the margin was 1. Replacing its disk lost the rem
 The first change alone lost the remittances in 2 of 2 runs: the status was right for 24 and 32 s, and then wrong again during the rate-limited rebuild.
 With both changes, the tester's script passed 2 of 2 runs, each with all 1,000 remittances.
 
+Another tester then showed the same loss if the returned source still lacked history of its own, because it did not count as returned. Being heard again now
+suffices. `denied_payload_is_owed_again_although_its_returned_source_lacks_history` fails without that.
+
 **Cost.** A liar that keeps returning, or sending invalid payloads, can make each member that awaits it count as a fault.
 
 **Open.** The margin is still too high during the outage, for up to about 2 s after it, and by the code after a retry that the source refuses entirely.

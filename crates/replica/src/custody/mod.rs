@@ -99,6 +99,8 @@ pub(crate) struct Custody {
     shortfall: Option<Shortfall>,
     /// The peers that were unresponsive or lacked history at the latest assessment.
     unavailable_peers: ReplicaSet,
+    /// Those of them that were unresponsive or had not stated their progress.
+    unheard_peers: ReplicaSet,
     assessment_limit: IntervalLimit,
     holdings_limit: IntervalLimit,
     releases: ReleaseLog,
@@ -159,6 +161,7 @@ impl Custody {
             due_limit: IntervalLimit::default(),
             shortfall: None,
             unavailable_peers: ReplicaSet::default(),
+            unheard_peers: ReplicaSet::default(),
             assessment_limit: IntervalLimit::default(),
             holdings_limit: IntervalLimit::default(),
             releases: ReleaseLog::new(chain.height),

@@ -80,12 +80,17 @@ impl Custody {
 
     /// A peer that has returned may deliver what it could not during its outage, so that is owed again.
     fn remove_stale_denials(&mut self, context: &Context) {
-        let is_unavailable = |&id: &_| {
-            context.peers.get_peer(id).may_lack_history()
+        let is_unheard = |&id: &_| {
+            !context.peers.get_peer(id).is_progress_current
                 || is_unresponsive(context, context.now, id)
         };
-        let peers = context.keyring.get_peers().filter(is_unavailable).collect();
-        let returned_peers = std::mem::replace(&mut self.unavailable_peers, peers).subtract(peers);
+        let unheard_peers: ReplicaSet = context.keyring.get_peers().filter(is_unheard).collect();
+        let unavailable_peers =
+            unheard_peers.unite(context.peers.select_peers(|peer| peer.progress.lacks_history));
+        // A peer delivers what it has as soon as it is heard, and the rest once it is repaired.
+        let returned_peers = (self.unheard_peers.subtract(unheard_peers))
+            .unite(self.unavailable_peers.subtract(unavailable_peers));
+        (self.unheard_peers, self.unavailable_peers) = (unheard_peers, unavailable_peers);
         for peer in returned_peers.list_members() {
             self.queues.iter_mut().for_each(|queue| queue.remove_unconfirmed_denials(peer));
         }

@@ -39,6 +39,20 @@ fn denied_payload_is_owed_again_once_its_only_source_returns() {
     assert_eq!(assess_shortfall(&mut context), (5, 0));
 }
 
+#[test]
+fn denied_payload_is_owed_again_although_its_returned_source_lacks_history() {
+    let (mut custody, mut context, chain) = create_rebuilding_member();
+    let sources = ReplicaSet::from_iter([2]);
+    let denial = Denial { undecided_peers: sources, awaited_peers: sources };
+    custody.get_queue(Duty::LostShare).record_denial(5, denial);
+    for has_returned in [false, true] {
+        let source = context.peers.get_peer_mut(2);
+        (source.is_progress_current, source.progress.lacks_history) = (has_returned, true);
+        custody.assess_shortfall(&mut context, &chain.custody, 10, false);
+        assert_eq!(custody.get_shortfall().unwrap().lacks_history, has_returned);
+    }
+}
+
 /// Shows what remains of B268: only the source counts as a fault, so the margin is too high.
 #[test]
 #[should_panic(expected = "lacks_history is false during the source's outage")]
