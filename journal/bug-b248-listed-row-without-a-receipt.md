@@ -34,7 +34,7 @@ with `DisputedRow`. The client remembers the row, since the other archive may be
 **Cause.** The client replayed the remembered row for a peer that now answered `too_old`, so neither proof could ever follow.
 
 **Fix.** The client forgets the row if the home replica has withheld the leaf proof as `not_authorized`, and the peer later refuses the page of that block as `too_old`.
-A correct peer does so only once it lacks the block, and no longer during an [outage of its archive](bug-B267-archive-outage-is-too-old.md). The home replica then has the only copy, as in B20.
+A correct peer does so only once it lacks the block, and no longer during an [outage of its archive](bug-b267-archive-outage-is-too-old.md). The home replica then has the only copy, as in B20.
 `a_dispute_without_a_leaf_proof_ends_only_if_the_peer_lacks_the_block` shows it.
 
 **Still open.** The read stays stopped while the peer lists the row or is silent. Without a proof, the client cannot tell that from a lying home replica and a correct peer that is busy.

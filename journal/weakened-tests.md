@@ -155,7 +155,7 @@ A model that had written none of these changes read each of them.
 
 | Test | Change | Verdict |
 |---|---|---|
-| `test_a_late_return_does_not_bar_its_id_…` | An expected failure, with 2 attempts instead of 10 | Weaker, because [B281](bug-B281-late-return-bars-its-id.md) is open again. Its assertions are the same, and fewer attempts only make a pass harder. A fix must restore the 10 |
+| `test_a_late_return_does_not_bar_its_id_…` | An expected failure, with 2 attempts instead of 10 | Weaker, because [B281](bug-b281-late-return-bars-its-id.md) is open again. Its assertions are the same, and fewer attempts only make a pass harder. A fix must restore the 10 |
 | `Deliveries.wait_for_expiry` | Takes a bank | As strict: the default is the former value |
 | The plan `run-ends-before-export` | Seed 677 instead of 670 | As strict: the same faults and required mark. `replaced_plans_still_pass` runs an identical copy of the original |
 | `test_the_api_serves_tls` | Also reloads a damaged chain | Stricter. It waits for the reload's log line before it checks the result |

@@ -6,7 +6,7 @@
 
 **Cause.** `apply_other_contents` copied every rejection of a reference to other content, although the ledger records none for a late return.
 
-**Attempt, undone.** Ignoring that rejection let a rerun pay a return with a final `RJCT` ([B287](bug-B287-rerun-pays-rejected-return.md)).
+**Attempt, undone.** Ignoring that rejection let a rerun pay a return with a final `RJCT` ([B287](bug-b287-rerun-pays-rejected-return.md)).
 Other content does not imply another transaction, because the credit that `OrgnlUETR` names can change. The bug is open.
 
 **Meanwhile.** Give the new return a new `RtrId`, as after any `RJCT`. No money moves.

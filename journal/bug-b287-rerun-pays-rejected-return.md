@@ -6,7 +6,7 @@
 A rerun of the unchanged file, with its results, reported `ACSC` and debited the amount.
 
 **Cause.** `OrgnlUETR` now named the newer credit, so the row had another content hash.
-The fix of [B281](bug-B281-late-return-bars-its-id.md) kept `apply_other_contents` from applying the rejection to it.
+The fix of [B281](bug-b281-late-return-bars-its-id.md) kept `apply_other_contents` from applying the rejection to it.
 
 **Fix.** That change is undone.
 
