@@ -24,3 +24,7 @@ Five pairs of simultaneous runs, on a 32-core machine with a load average of 100
 **Cost.** On a host that is over 97% busy, also with other processes, a step of the load starts from a smaller window. Views still fail in such an overload.
 
 **Tests.** `stall_without_cpu_time_refuses_a_flood_within_a_second`, `peers_keep_their_share_of_a_slow_iteration`.
+
+## Still open
+
+At e7544fb, on an otherwise idle machine, the script failed 2 of 4 runs. The longest stalls were 2, 4, 2 and 3 s. The cause is not traced, and no test in CI shows it.
