@@ -19,6 +19,7 @@ mod chunks;
 mod config;
 mod error;
 mod file_check;
+pub mod file_system;
 mod files;
 mod frame;
 mod full_block;
