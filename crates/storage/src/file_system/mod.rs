@@ -1,17 +1,19 @@
 //! The boundary between the storage code and a disk.
 //!
-//! The node passes [`OsFileSystem`], and the simulator a file system in memory that injects faults.
+//! The node passes [`OsFileSystem`], and the simulator a [`SimulatedFileSystem`].
 //! No change is durable before its sync: [`File::sync_data`] covers a file's bytes and length, and
 //! [`FileSystem::sync_directory`] the names in a directory. Every error names its path.
 
 mod operations;
 mod os;
+mod simulated;
 
 use std::io::{self, IoSlice};
 use std::path::{Path, PathBuf};
 
 pub use operations::{AtomicFile, allow_missing, is_space_error};
 pub use os::OsFileSystem;
+pub use simulated::{Damage, SimulatedFileSystem};
 
 /// The alignment of the buffers, offsets and lengths of direct writes.
 pub const PAGE_BYTES: usize = 4096;
