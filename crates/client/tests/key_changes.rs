@@ -307,10 +307,13 @@ fn retired_keys_forge_no_receipt_from_before_their_retirement() {
 #[test]
 fn new_key_is_not_active_because_an_upgrade_has_moved_its_lane() {
     let committee = &create_changes().0[1].committee;
-    let count_active_keys = |position| {
-        committee.list_active_keys(&[Tip { position, ..Tip::default() }; 4], Some(1_000)).len()
-    };
-    assert_eq!([50, 51, 1_000, 1_001].map(count_active_keys), [3, 4, 3, 4]);
+    let count_active_keys =
+        |position| committee.list_active_keys(&[Tip { position, ..Tip::default() }; 4]).len();
+    assert_eq!(
+        [50, 51, wulan_types::UPGRADE_LANE_POSITION, wulan_types::UPGRADE_LANE_POSITION + 1]
+            .map(count_active_keys),
+        [3, 4, 3, 4]
+    );
 }
 
 #[tokio::test]
@@ -356,13 +359,4 @@ async fn a_statement_certificate_has_the_signatures_of_one_committee() {
     let client = Client::new(cluster.clone(), signer, 0, ClientOptions::default());
     let certificate = client.certify_statement(PageScope::Bank(0), Period::Day(9)).await.unwrap();
     assert_eq!(certificate.verify_signatures(&cluster.get_committee()), Ok(()));
-}
-
-/// Known issue. Rules version 3 knows no position of the upgrade.
-#[test]
-#[should_panic(expected = "the unused key is active")]
-fn new_key_is_not_active_after_an_upgrade_under_rules_version_3() {
-    let tips = [Tip { position: 1_000, ..Tip::default() }; 4];
-    let keys = create_changes().0[1].committee.list_active_keys(&tips, None);
-    assert_eq!(keys.len(), 3, "the unused key is active");
 }

@@ -1,12 +1,9 @@
 //! Limits on how often a choice changes. They bound thrashing whatever members report or do.
 
 use std::collections::VecDeque;
-use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wulan_types::{Epoch, Micros, RulesVersion, SECOND};
-
-use crate::extension::{deserialize_extended, serialize_extended};
+use wulan_types::{Epoch, Micros, SECOND};
 
 /// A switch needs gains that add up to this many margins over consecutive decisions. A third of a
 /// margin in each is taken to be noise.
@@ -51,29 +48,11 @@ impl Backoff {
 }
 
 /// How often a choice has changed.
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 struct SwitchRate {
     level: u32,
     /// The epoch by which the switches so far would have happened at `EPOCHS_PER_SWITCH`.
-    /// It stays zero under rules version 3.
     charged_until: Epoch,
-}
-
-impl BorshSerialize for SwitchRate {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        serialize_extended(
-            (self.charged_until > 0).then_some(self.charged_until),
-            self.level,
-            writer,
-        )
-    }
-}
-
-impl BorshDeserialize for SwitchRate {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (charged_until, level) = deserialize_extended(reader)?;
-        Ok(Self { level, charged_until: charged_until.unwrap_or(0) })
-    }
 }
 
 /// The history of one choice, such as the arm or the leader.
@@ -141,10 +120,8 @@ impl<T: Copy + PartialEq> Dwell<T> {
         self.rate.charged_until = charged_until.min(epoch + (1 << MAX_LEVEL));
     }
 
-    pub fn record_switch(&mut self, rules_version: RulesVersion, epoch: Epoch, from: T, to: T) {
-        if rules_version >= 4 {
-            self.charge_switch(epoch);
-        }
+    pub fn record_switch(&mut self, epoch: Epoch, from: T, to: T) {
+        self.charge_switch(epoch);
         self.winner = None;
         if self.abandoned_choices.contains(&to) {
             self.extend_time(epoch);

@@ -28,7 +28,7 @@ impl LeaderSelection {
         let configured_leader = situation.configuration.leader_order[0];
         let is_new_leader = leader != configured_leader;
         // A member can be the best candidate whenever it does not lead, and fail whenever it does.
-        if is_new_leader && situation.configuration.rules_version >= 4 {
+        if is_new_leader {
             self.dwell.record_abandonment(configured_leader);
         }
         let (conditions, epoch) = (situation.model?.conditions, situation.input.epoch);
@@ -53,7 +53,7 @@ impl LeaderSelection {
         if !(is_new_leader || is_confirmed) || self.dwell.exceeds_switch_rate(epoch) {
             return None;
         }
-        self.dwell.record_switch(situation.configuration.rules_version, epoch, leader, candidate);
+        self.dwell.record_switch(epoch, leader, candidate);
         reasons.push(Reason::FasterLeader { leader: candidate, gain_us: gain_us as u64 });
         Some(candidate)
     }

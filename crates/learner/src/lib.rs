@@ -10,7 +10,6 @@ mod capacity;
 mod conditions;
 mod dwell;
 mod explain;
-mod extension;
 mod features;
 mod lanes;
 mod leaders;

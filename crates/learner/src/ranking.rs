@@ -1,18 +1,16 @@
 //! Each member's record as a leader and a voter, and the leader order that follows from it.
 
 use std::cmp::Reverse;
-use std::io;
 use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
     Alarm, DecisionInput, Epoch, EpochConfiguration, LeaderDelay, LeaderFailure, Reason, ReplicaId,
-    RulesVersion, get_fault_bound, get_quorum,
+    get_fault_bound, get_quorum,
 };
 
 use crate::arm::Arm;
 use crate::conditions::Conditions;
-use crate::extension::{deserialize_extended, serialize_extended};
 use crate::model::Model;
 use crate::reports::{MAX_DELAY_US, MAX_EXPLAINED_EXCESS_US, ReportTable};
 use crate::statistics::{Random, compute_median};
@@ -47,26 +45,13 @@ impl EpochBackoff {
 }
 
 /// Limits the replacements of late leaders.
-#[derive(Debug, Clone, Default)]
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 struct ReplacementBackoffs {
     common: EpochBackoff,
-    /// From rules version 4, for delays that faulty members cannot impose on a correct leader. They can
+    /// For delays that faulty members cannot impose on a correct leader. They can
     /// use up `common` in that way, and then lead slowly themselves. Each reporter has its own, so f false
     /// reports and one slow link suspend no other member's reports.
     unexplained: Option<Vec<EpochBackoff>>,
-}
-
-impl BorshSerialize for ReplacementBackoffs {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        serialize_extended(self.unexplained.as_ref(), self.common, writer)
-    }
-}
-
-impl BorshDeserialize for ReplacementBackoffs {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (unexplained, common) = deserialize_extended(reader)?;
-        Ok(Self { common, unexplained })
-    }
 }
 
 #[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
@@ -204,7 +189,7 @@ impl MemberRecords {
         let fault_bound = get_fault_bound(replica_count);
         let (_, delay) = *delays.get(fault_bound)?;
         delays.retain(|(_, delay)| delay.excess_us > MAX_EXPLAINED_EXCESS_US);
-        let is_unexplained = configuration.rules_version >= 4 && delays.len() > fault_bound;
+        let is_unexplained = delays.len() > fault_bound;
         let (mut backoffs, required_count) = if is_unexplained {
             let all_backoffs =
                 unexplained.get_or_insert_with(|| vec![EpochBackoff::default(); replica_count]);
@@ -375,7 +360,7 @@ impl Ranking<'_> {
     /// first quorum is shuffled, so that neither colluders nor one site follow each other as leaders.
     pub fn sample_leader_order(
         &self,
-        rules_version: RulesVersion,
+
         leader: ReplicaId,
         random: &mut Random,
     ) -> (Vec<ReplicaId>, u16) {
@@ -390,7 +375,7 @@ impl Ranking<'_> {
         }
         // A chained commit needs two consecutive leaders among any quorum, and half of a quorum of
         // 3f + 3 members can be down.
-        let min_count = if rules_version >= 4 { 2 * (order.len() - quorum) + 1 } else { 0 };
+        let min_count = 2 * (order.len() - quorum) + 1;
         (order, good_count.max(quorum).max(min_count) as u16)
     }
 }

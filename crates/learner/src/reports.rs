@@ -1,11 +1,7 @@
 //! Each member's latest report, with every field clipped.
 
-use std::io;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{DecisionInput, Epoch, Micros, Report};
-
-use crate::extension::{deserialize_extended, serialize_extended};
 
 /// The clip for every reported duration. It also stands for "unreachable" and "missing".
 pub(crate) const MAX_DELAY_US: u32 = 8_000_000;
@@ -16,58 +12,23 @@ pub(crate) const MAX_REPORT_AGE: Epoch = 4;
 /// For this many epochs reports repeat a blocked view, and the bar for a lost view waits for them.
 pub(crate) const BLOCKED_VIEW_EPOCHS: Epoch = 2;
 
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ReportTable {
     /// By member. Each vector in a report is empty or has one element for each member.
     pub reports: Vec<Option<Report>>,
-    /// `None` under rules version 3.
-    pub latest_epochs: Option<LatestEpochs>,
-}
-
-#[derive(Debug, Clone)]
-pub(crate) struct LatestEpochs {
-    /// The first epoch under rules version 4.
-    pub activation_epoch: Epoch,
     /// The epoch of each member's latest report, however old, or 0 if none is recorded.
-    pub by_member: Vec<Epoch>,
-}
-
-impl BorshSerialize for LatestEpochs {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let activation_epoch = Some(self.activation_epoch).filter(|&epoch| epoch > 0);
-        serialize_extended(activation_epoch, &self.by_member, writer)
-    }
-}
-
-impl BorshDeserialize for LatestEpochs {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (activation_epoch, by_member) = deserialize_extended(reader)?;
-        Ok(Self { activation_epoch: activation_epoch.unwrap_or(0), by_member })
-    }
-}
-
-impl BorshSerialize for ReportTable {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        serialize_extended(self.latest_epochs.as_ref(), &self.reports, writer)
-    }
-}
-
-impl BorshDeserialize for ReportTable {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (latest_epochs, reports) = deserialize_extended(reader)?;
-        Ok(Self { reports, latest_epochs })
-    }
+    pub latest_epochs: Vec<Epoch>,
 }
 
 impl ReportTable {
     pub fn new(replica_count: usize) -> Self {
-        Self { reports: vec![None; replica_count], latest_epochs: None }
+        Self { reports: vec![None; replica_count], latest_epochs: vec![0; replica_count] }
     }
 
     /// Takes one report for each member, whatever their epochs.
     pub fn from_reports(reports: &[Report]) -> Self {
         let clipped = reports.iter().map(|report| Some(clip_report(report, reports.len())));
-        Self { reports: clipped.collect(), latest_epochs: None }
+        Self { reports: clipped.collect(), latest_epochs: vec![0; reports.len()] }
     }
 
     /// Stores the reports of `input`, and returns the members whose report is new.
@@ -91,12 +52,8 @@ impl ReportTable {
         members
     }
 
-    pub fn update_latest_epochs(&mut self, current_epoch: Epoch) {
-        let latest_epochs = self.latest_epochs.get_or_insert_with(|| LatestEpochs {
-            activation_epoch: current_epoch,
-            by_member: vec![0; self.reports.len()],
-        });
-        for (epoch, report) in latest_epochs.by_member.iter_mut().zip(&self.reports) {
+    pub fn update_latest_epochs(&mut self) {
+        for (epoch, report) in self.latest_epochs.iter_mut().zip(&self.reports) {
             *epoch = report.as_ref().map_or(*epoch, |report| report.epoch);
         }
     }

@@ -96,11 +96,6 @@ impl Ledger {
         }
     }
 
-    /// Selects the rules of the following blocks.
-    pub fn set_rules_version(&mut self, version: RulesVersion) {
-        self.state.rules_version = version;
-    }
-
     /// Names the signing keys with which the members' replicas have started, for the next blocks.
     pub fn set_active_keys(&mut self, keys: Vec<PublicKey>) {
         self.state.active_keys = keys;
@@ -240,9 +235,7 @@ impl Ledger {
             return Err(Refusal::TooEarly);
         }
         // Whoever orders a request can withhold the timestamps that would make its block current.
-        if self.state.rules_version >= 4
-            && created_at.saturating_sub(self.state.totals.ledger_time) > MAX_BACKDATING
-        {
+        if created_at.saturating_sub(self.state.totals.ledger_time) > MAX_BACKDATING {
             return Err(Refusal::Busy);
         }
         if self.state.totals.ledger_time > *window.end() {

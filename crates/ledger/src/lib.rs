@@ -11,7 +11,6 @@ mod duplicates;
 mod execution_pages;
 mod hash_index;
 mod ledger;
-mod legacy;
 mod members;
 mod operations;
 mod paged_array;

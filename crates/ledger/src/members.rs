@@ -86,7 +86,7 @@ impl State {
             require_condition(is_unused, Rejection::AlreadyExists)?;
             identity.set_key(role, key);
         }
-        if self.rules_version >= 3 && replacement.replica.is_some() {
+        if replacement.replica.is_some() {
             let fault_bound = get_fault_bound(self.totals.members.len());
             let keeps_quorum = self.count_inactive_replicas(bank) < fault_bound;
             require_condition(keeps_quorum, Rejection::TooManyKeyChanges)?;
@@ -112,14 +112,14 @@ impl State {
     }
 
     /// Counts the members besides `bank` whose replicas have yet to start with their new keys.
-    /// From rules version 4 on, a quorum excludes one that never starts by suspending it.
+    /// A quorum excludes one that never starts by suspending it.
     fn count_inactive_replicas(&self, bank: ReplicaId) -> usize {
         let others = (0..).zip(self.totals.members.iter()).filter(|&(id, _)| bank != id);
         others
             .filter(|(_, member)| {
                 // A block that retires more than f keys at once may never be certified.
                 let is_adopted = self.committee.keys.contains(&member.identity.signing_key);
-                !(self.rules_version >= 4 && member.is_suspended && is_adopted)
+                !(member.is_suspended && is_adopted)
             })
             .filter(|(_, member)| !self.active_keys.contains(&member.identity.signing_key))
             .count()
@@ -141,14 +141,12 @@ impl State {
     }
 
     fn revoke_terminals(&mut self, bank: ReplicaId, enrolled_from: Micros) {
-        // Rules version 1 recorded no time, so any of its enrolments may follow a theft.
-        let unrecorded_time = if self.rules_version >= 3 { Micros::MAX - 1 } else { 1 };
         for row in 0..self.keys.get_row_count() {
             let (key, authority) = self.keys.get_row(row);
             if (authority.bank, authority.role) == (bank, Role::Terminal) {
-                let recorded_time = self.enrolment_times.find_row(&key).map(|(_, time)| time);
-                let default_time = if row < self.genesis_key_count { 0 } else { unrecorded_time };
-                if recorded_time.unwrap_or(default_time) >= enrolled_from {
+                // The terminals of the genesis have no record.
+                let (_, enrolled_at) = self.enrolment_times.find_row(&key).unwrap_or_default();
+                if enrolled_at >= enrolled_from {
                     self.set_authority(key, Authority { role: Role::Revoked, ..authority });
                 }
             }

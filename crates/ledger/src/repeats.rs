@@ -17,9 +17,6 @@ impl State {
         CompactRequest { id, operation, .. }: &CompactRequest,
         prefetched: Option<PaymentDigests>,
     ) -> Option<Outcome> {
-        if self.rules_version < 3 {
-            return None;
-        }
         let is_applied = match operation {
             // Another bank's key must not learn what this bank has paid.
             Operation::ReferencedTransfer(_) | Operation::Return(_) => {
@@ -29,8 +26,8 @@ impl State {
                 let status = self.get_reference_status(payment).ok()?;
                 let ReferenceStatus::Settled(EntryPosition { height, index }) = status else {
                     // Any other rejection would be final, but the first return may have settled.
-                    let is_late = self.rules_version >= 4
-                        && operation.get_return().is_some_and(|own| self.is_late_return(bank, own));
+                    let is_late =
+                        operation.get_return().is_some_and(|own| self.is_late_return(bank, own));
                     return is_late.then_some(Outcome::Rejected(Rejection::ReturnWindowEnded));
                 };
                 return Some(Outcome::AlreadySettled { height, index });
@@ -40,8 +37,7 @@ impl State {
                 if role == Role::Admin && self.is_bank_action_in_effect(bank, action) =>
             {
                 // The admin gets a confirmation, which no older request may undo.
-                _ = self
-                    .write_setting(operation.get_setting_write(id, self.rules_version), |_| Ok(()));
+                _ = self.write_setting(operation.get_setting_write(id), |_| Ok(()));
                 true
             }
             Operation::Consortium(request) => self.is_proposal_applied(&request.proposal),

@@ -39,7 +39,7 @@ impl CreditKey {
 #[derive(Clone, Copy)]
 struct ReturnedAmount {
     total: u64,
-    /// The key that made the credit's first return. Rules version 3 has no shares, and records none.
+    /// The key that made the credit's first return. A migrated total may name none.
     key_row: Option<u32>,
 }
 
@@ -61,15 +61,10 @@ pub(crate) struct ReplacedWindow {
     position: EntryPosition,
 }
 
-/// Rules version 3 orders a replacement after every credit with its ledger time.
-const LAST_POSITION: EntryPosition = EntryPosition { height: u64::MAX, index: u32::MAX };
-
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum ReturnItem {
     ReturnedAmount(CreditKey, u64),
-    /// The window and the time of one at [`LAST_POSITION`].
-    ReplacedWindow((Micros, Micros)),
-    PositionedWindow(ReplacedWindow),
+    ReplacedWindow(ReplacedWindow),
     /// With the row of the key whose share it uses.
     ReturnedAmountOfKey(CreditKey, u64, u32),
 }
@@ -79,12 +74,10 @@ impl ReturnTable {
         self.key_counts.get(&key_row).copied().unwrap_or(0)
     }
 
-    fn has_capacity(&self, key_row: Option<u32>, share_percent: u8) -> bool {
+    fn has_capacity(&self, key_row: u32, share_percent: u8) -> bool {
         let free_count = MAX_RETURNED_CREDITS.saturating_sub(self.returned_amounts.len()) as u32;
-        match key_row.map(|row| self.get_key_count(row)) {
-            Some(key_count) => key_count < compute_share(key_count, free_count, share_percent),
-            None => free_count > 0,
-        }
+        let key_count = self.get_key_count(key_row);
+        key_count < compute_share(key_count, free_count, share_percent)
     }
 
     fn set_amount(&mut self, credit: CreditKey, amount: ReturnedAmount) {
@@ -126,10 +119,7 @@ pub(crate) fn iterate_return_items(
                 Some(row) => ReturnItem::ReturnedAmountOfKey(key, amount.total, row),
                 None => ReturnItem::ReturnedAmount(key, amount.total),
             })
-            .chain(table.replaced_windows.iter().map(|&window| match window.position {
-                LAST_POSITION => ReturnItem::ReplacedWindow((window.window_us, window.replaced_at)),
-                _ => ReturnItem::PositionedWindow(window),
-            }))
+            .chain(table.replaced_windows.iter().map(|&window| ReturnItem::ReplacedWindow(window)))
             .map(move |item| (bank, item))
     })
 }
@@ -172,15 +162,12 @@ impl State {
         let key = CreditKey::from_return(credit_return);
         require_condition(self.is_returnable(bank, &key), Rejection::ReturnWindowEnded)?;
         let stored = table.returned_amounts.get(&key).copied();
-        let mut returned = stored.unwrap_or(ReturnedAmount {
-            total: 0,
-            key_row: (self.rules_version >= 4).then_some(key_row),
-        });
+        let mut returned = stored.unwrap_or(ReturnedAmount { total: 0, key_row: Some(key_row) });
         returned.total = (returned.total.checked_add(payment.amount))
             .filter(|&total| total <= credit_return.get_original_amount())
             .ok_or(Rejection::ReturnExceedsOriginal)?;
-        let has_capacity = stored.is_some()
-            || table.has_capacity(returned.key_row, self.references[bank].share_percent);
+        let has_capacity =
+            stored.is_some() || table.has_capacity(key_row, self.references[bank].share_percent);
         require_condition(has_capacity, Rejection::LimitReached)?;
         let outcome =
             self.apply_referenced_transfer(key_row, &payment, None, max_amount, position)?;
@@ -202,19 +189,14 @@ impl State {
         self.totals.ledger_time <= self.totals.returns[bank].compute_deadline(credit, window_us)
     }
 
-    /// Rules version 2 has no returns, and its snapshots do not record the change.
     pub fn record_replaced_window(
         &mut self,
         bank: ReplicaId,
         window_us: Micros,
         position: EntryPosition,
     ) {
-        if self.rules_version >= 3 {
-            let position = if self.rules_version >= 4 { position } else { LAST_POSITION };
-            let window =
-                ReplacedWindow { window_us, replaced_at: self.totals.ledger_time, position };
-            self.get_return_table_mut(bank.into()).replaced_windows.push(window);
-        }
+        let window = ReplacedWindow { window_us, replaced_at: self.totals.ledger_time, position };
+        self.get_return_table_mut(bank.into()).replaced_windows.push(window);
     }
 
     /// Removes totals whose window has ended. It is part of each block's execution.
@@ -244,11 +226,7 @@ impl State {
             ReturnItem::ReturnedAmountOfKey(key, total, row) => {
                 table.set_amount(key, ReturnedAmount { total, key_row: Some(row) })
             }
-            ReturnItem::ReplacedWindow((window_us, replaced_at)) => {
-                let window = ReplacedWindow { window_us, replaced_at, position: LAST_POSITION };
-                table.replaced_windows.push(window)
-            }
-            ReturnItem::PositionedWindow(window) => table.replaced_windows.push(window),
+            ReturnItem::ReplacedWindow(window) => table.replaced_windows.push(window),
         }
         Ok(())
     }

@@ -104,15 +104,13 @@ pub(crate) struct State {
     pub totals: Totals,
     pub accounts: Accounts,
     pub keys: Registry<PublicKey, Authority>,
-    /// The number of leading rows of `keys` that the genesis lists.
-    pub genesis_key_count: u32,
-    /// The ledger time of each terminal's latest enrolment, unless rules version 1 executed it.
+    /// The ledger time of each terminal's latest enrolment.
     pub enrolment_times: Registry<PublicKey, Micros>,
     /// The digests of consortium proposals that took effect.
     pub applied_proposals: Registry<Digest, ()>,
     /// The time of the latest write of each [`wulan_types::Setting`], by its digest.
     pub setting_times: Registry<Digest, WriteTime>,
-    /// Whether the genesis permits a history of rules versions 1 and 2, which recorded no such times.
+    /// Whether the genesis is so old that some writes may have no such time.
     pub may_have_unrecorded_writes: bool,
     /// An input of each block, and so in no snapshot. See [`crate::Ledger::set_active_keys`].
     pub active_keys: Vec<PublicKey>,
@@ -127,8 +125,6 @@ pub(crate) struct State {
     pub loaded_extents: ReferenceExtents,
     /// What the executing block needs and `loaded_extents` lacks.
     pub missing_reads: ReferenceReads,
-    /// The rules version of the block that is executing.
-    pub rules_version: RulesVersion,
     /// The changes of the block that is executing.
     pub undo_log: Vec<Undo>,
 }
@@ -159,7 +155,6 @@ impl State {
                 returns: vec![ReturnTable::default(); genesis.members.len()].into(),
             },
             accounts: Accounts::from_genesis(genesis),
-            genesis_key_count: keys.get_row_count(),
             keys,
             enrolment_times: Registry::default(),
             applied_proposals: Registry::default(),
@@ -172,7 +167,6 @@ impl State {
             references: (0..genesis.members.len() as ReplicaId)
                 .map(|bank| ReferenceTable::new(bank, genesis.get_reference_limits()))
                 .collect(),
-            rules_version: genesis.parameters.get_initial_rules_version(),
             loaded_extents: ReferenceExtents::default(),
             missing_reads: ReferenceReads::default(),
             undo_log: Vec::new(),

@@ -78,7 +78,6 @@ pub struct Lane {
     pub owner: ReplicaId,
     pub executed: Tip,
     pub is_closed: bool,
-    limits_operations: bool,
     pub owner_key: OwnerKey,
     pub batches: BTreeMap<Tip, PendingBatch>,
     pub missing: BTreeMap<Tip, MissingBatch>,
@@ -161,7 +160,6 @@ impl Lane {
             owner,
             executed: progress.executed,
             is_closed: progress.is_closed,
-            limits_operations: progress.limits_operations,
             owner_key: OwnerKey::Established,
             batches: BTreeMap::new(),
             missing: BTreeMap::new(),
@@ -486,7 +484,6 @@ impl Lane {
     /// Moves the executed prefix, and returns the batches that are no longer pending.
     pub fn advance_prefix(&mut self, progress: LaneProgress) -> Vec<PendingBatch> {
         let position = progress.executed.position;
-        self.limits_operations = progress.limits_operations;
         if position < self.executed.position
             || (progress.executed == self.executed && progress.is_closed == self.is_closed)
         {

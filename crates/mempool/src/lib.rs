@@ -46,8 +46,6 @@ pub use message::{DeliveryTag, FetchRange, LaneStatus, Message, MessageKind};
 pub struct LaneProgress {
     pub executed: Tip,
     pub is_closed: bool,
-    /// Whether a correct owner can have no pending batch with an oversized operation.
-    pub limits_operations: bool,
 }
 
 /// What the mempool asks of its driver.

@@ -24,8 +24,6 @@ pub(crate) struct Context {
     /// The peers' keys in `keyring`, and their incarnations in the executed state.
     pub generations: Generations,
     pub config: ReplicaConfig,
-    /// See [`wulan_types::Store::get_directory_id`].
-    pub directory_id: Option<u64>,
     pub environment: Environment,
     pub peers: Peers,
     pub fetches: FetchScheduler,
@@ -59,7 +57,6 @@ impl Context {
             key_history: Arc::new(history),
             generations: Generations::new(replica_count),
             config: setup.config,
-            directory_id: None,
             environment: Environment {
                 links: vec![Default::default(); replica_count],
                 ..Environment::default()

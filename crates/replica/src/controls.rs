@@ -35,7 +35,7 @@ impl ChainState {
             }
             &Control::SupportedRules(version) => {
                 self.members[usize::from(lane)].advertised_rules_version =
-                    version.max(self.get_min_advertised_version())
+                    version.max(self.configuration.rules_version)
             }
             // A rejoin earlier in this block may have ended the batch's incarnation.
             &Control::CustodyAck(ack) if get_incarnation(batch.position) == incarnation => {

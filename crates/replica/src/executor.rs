@@ -9,12 +9,11 @@ use std::sync::Arc;
 use wulan_ledger::{BlockExecution, Ledger, PrefetchedBatch, ReferenceReads};
 use wulan_types::{
     Batch, BatchId, Block, BlockHeader, Committee, Cut, DecisionRecord, Digest, Genesis,
-    MerkleTree, Parameters, Refusal, RulesVersion, Signable, Slot, Tip, compute_summary_digest,
+    MerkleTree, Parameters, Refusal, Signable, Slot, Tip, compute_summary_digest,
 };
 
 use crate::chain::ChainState;
 use crate::ledger_time::{BlockTime, LaneClocks};
-use crate::replica::upgrade::FIRST_POSITION;
 
 /// A block whose requests have run but that may still be undone.
 struct TentativeBlock {
@@ -34,16 +33,11 @@ struct Frontier {
 }
 
 impl Frontier {
-    fn add_batches(
-        &mut self,
-        committee: &Committee,
-        version: RulesVersion,
-        batches: &[Arc<Batch>],
-    ) {
+    fn add_batches(&mut self, committee: &Committee, batches: &[Arc<Batch>]) {
         for batch in batches {
             self.tips[usize::from(batch.id.lane)] = batch.id.get_tip();
         }
-        self.time = self.clocks.advance_time(committee, version, self.time.ledger_time, batches);
+        self.time = self.clocks.advance_time(committee, self.time.ledger_time, batches);
     }
 }
 
@@ -130,7 +124,7 @@ impl Executor {
                 time: self.state.ledger_time.into(),
             },
         };
-        frontier.add_batches(committee, self.state.configuration.rules_version, &batches);
+        frontier.add_batches(committee, &batches);
         let height = self.state.height + self.tentative_blocks.len() as u64 + 1;
         // While the time is in doubt, requests get no entry. Their terminals send them again.
         let is_time_known = !frontier.time.is_stale
@@ -138,10 +132,7 @@ impl Executor {
         let requests = (batches.iter().filter(|_| is_time_known))
             .map(|batch| (&batch.requests[..], self.prefetched_batches.get(&batch.id)));
         self.ledger.set_committee(committee);
-        self.ledger.set_rules_version(self.state.configuration.rules_version);
-        let upgrade_position =
-            (self.state.configuration.rules_version >= 4).then_some(FIRST_POSITION);
-        self.ledger.set_active_keys(committee.list_active_keys(&frontier.tips, upgrade_position));
+        self.ledger.set_active_keys(committee.list_active_keys(&frontier.tips));
         let execution = self.ledger.execute_batches(height, frontier.time.ledger_time, requests)?;
         let tree = MerkleTree::new(&execution.entries);
         self.tentative_blocks.push_back(TentativeBlock { cut, batches, frontier, execution, tree });

@@ -31,8 +31,6 @@ const STALL_TIMEOUT: Micros = 2 * SECOND;
 
 /// The parts of an answer that carry no proof.
 struct Claims {
-    has_legacy_history: bool,
-    is_upgrading: bool,
     has_lost_batch: bool,
 }
 
@@ -97,23 +95,9 @@ impl Handshake {
         self.first_voting_epoch = self.first_voting_epoch.min(latest_epoch + 1);
     }
 
-    /// Returns whether a correct peer knows the cluster to have begun under legacy rules.
-    pub fn has_legacy_history(&self) -> bool {
-        self.is_confirmed(|claims| claims.has_legacy_history)
-    }
-
-    /// Returns whether a correct peer has yet to finish the upgrade.
-    pub fn is_upgrade_open(&self) -> bool {
-        self.is_confirmed(|claims| claims.is_upgrading)
-    }
-
     /// Returns whether a correct peer has executed an own batch that the disk lacks.
     pub fn has_lost_batch(&self) -> bool {
-        self.is_confirmed(|claims| claims.has_lost_batch)
-    }
-
-    fn is_confirmed(&self, has_claim: impl Fn(&Claims) -> bool) -> bool {
-        (self.answers.select_members(&self.link_generations, has_claim))
+        (self.answers.select_members(&self.link_generations, |claims| claims.has_lost_batch))
             .reaches_threshold(&self.link_generations, Threshold::PeerProgress)
     }
 
@@ -140,11 +124,7 @@ impl Handshake {
                     < context.generations.get_author(author.member).key_generation,
         );
         let author = Author { incarnation: 0, ..author };
-        let claims = Claims {
-            has_legacy_history: answer.has_legacy_history,
-            is_upgrading: answer.is_upgrading,
-            has_lost_batch,
-        };
+        let claims = Claims { has_lost_batch };
         if answer.nonce != self.nonce
             || !self.answers.add_statement(&self.link_generations, author, claims)
         {

@@ -32,7 +32,6 @@ pub(crate) struct HealthInputs<'a> {
     pub certifier: &'a Certifier,
     pub idle: &'a IdleDetector,
     pub own_claim: Progress,
-    pub is_upgrading: bool,
     pub has_pending_requests: bool,
     /// Whether a batch that this process has sealed is certified.
     pub has_caught_up: bool,
@@ -43,16 +42,6 @@ impl HealthInputs<'_> {
     pub fn get_claim(&self, id: ReplicaId) -> Progress {
         let is_own = id == self.context.keyring.own_id;
         if is_own { self.own_claim } else { self.context.peers.get_peer(id).progress }
-    }
-
-    /// Returns an epoch that `id` had reached by its last report. Rules version 3 records none, so there
-    /// it is the epoch of the first key change after the last batch of `id`, or the current one.
-    fn estimate_epoch(&self, id: ReplicaId) -> Epoch {
-        let changes = self.context.key_history.get_changes().iter();
-        let estimate = (changes.map(|change| &change.certificate.header))
-            .find(|header| header.ledger_time > self.state.clocks.get_timestamp(id))
-            .map_or(self.state.configuration.epoch, |header| header.epoch);
-        self.state.learner.find_reached_epoch(id, estimate)
     }
 
     /// Returns the members that are heard, and claim to vote and to store batches.
@@ -93,12 +82,13 @@ impl MemberProgress {
             if is_own { Some(inputs.own_claim.repair_epoch) } else { peer.highest_epoch };
         match claimed_epoch {
             Some(epoch) => self.epoch = epoch,
-            None if !inputs.has_caught_up => self.epoch = inputs.estimate_epoch(id),
+            None if !inputs.has_caught_up => {
+                self.epoch = inputs.state.learner.find_reached_epoch(id)
+            }
             None => {}
         }
         let committee = context.get_committee();
-        let rejoin_epoch = claimed_epoch
-            .unwrap_or(inputs.state.learner.find_reached_epoch(id, peer.last_batch_epoch));
+        let rejoin_epoch = claimed_epoch.unwrap_or(inputs.state.learner.find_reached_epoch(id));
         let known_committee = context.get_epoch_committee(self.epoch);
         self.pending_repairs = ReplicaSet::default();
         for (repaired_id, member) in (0..).zip(&inputs.state.members) {
@@ -219,12 +209,10 @@ impl HealthMonitor {
         let is_lagging = lag_blocks > MAX_LAG_BLOCKS
             || (lag_blocks > 0 && certified_at > member.height_raised_at + STALL_TIMEOUT);
         // Half of the error at which its clock, once it is the median, makes requests too early.
-        let mut max_skew = inputs.context.genesis.parameters.validity_before_us / 2;
-        if inputs.state.configuration.rules_version >= 4 {
-            // A permitted clock can be 2 s ahead of a permitted median, and holds no time back.
-            let is_ahead = clock_offset_us > Some(0);
-            max_skew = max_skew.min(if is_ahead { wulan_ledger::MAX_BACKDATING } else { MAX_SKEW });
-        }
+        let max_skew = inputs.context.genesis.parameters.validity_before_us / 2;
+        // A permitted clock can be 2 s ahead of a permitted median, and holds no time back.
+        let is_ahead = clock_offset_us > Some(0);
+        let max_skew = max_skew.min(if is_ahead { wulan_ledger::MAX_BACKDATING } else { MAX_SKEW });
         let is_skewed = clock_offset_us.is_some_and(|offset| offset.unsigned_abs() > max_skew);
         let custody = &inputs.state.custody;
         let lacks_payloads = claim.lacks_history
@@ -277,7 +265,6 @@ impl HealthMonitor {
             >= inputs.context.get_committee().get_threshold(Threshold::Liveness);
         find_first_condition([
             (inputs.context.keyring.has_retired_key(), Problem::RetiredKey),
-            (inputs.is_upgrading, Problem::Upgrading),
             (!inputs.context.keyring.has_current_key(), Problem::UnknownKey),
             // No start, rejoin or catch-up ends during a stall, so they must not hide it.
             (is_block_overdue && !has_quorum && state.ledger_time > 0, Problem::Stalled),

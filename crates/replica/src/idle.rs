@@ -40,7 +40,7 @@ pub(crate) fn is_behind_idle_peer(context: &Context, ledger_time: Micros) -> boo
 }
 
 fn find_lag_target(state: &ChainState, clock_time: Micros) -> Option<Micros> {
-    state.clocks.find_lag_target(state.configuration.rules_version, state.ledger_time, clock_time)
+    state.clocks.find_lag_target(state.ledger_time, clock_time)
 }
 
 /// A query about a request or a period that has expired by the clock, but not yet by ledger time.

@@ -36,7 +36,7 @@ impl ChainState {
     /// incarnation, which voids the pending batches of that key.
     fn reset_member(&mut self, bank: ReplicaId) -> u64 {
         let next_epoch = self.configuration.epoch + 1;
-        let advertised_rules_version = self.get_min_advertised_version();
+        let advertised_rules_version = self.configuration.rules_version;
         let member = &mut self.members[usize::from(bank)];
         *member = MemberState {
             executed: member.executed,

@@ -11,8 +11,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use wulan_types::{
-    Batch, ClockReading, Committee, Control, MILLISECOND, Micros, ReplicaId, ReplicaSet,
-    RulesVersion, SECOND, Signed, Threshold, get_fault_bound,
+    Batch, ClockReading, Committee, Control, MILLISECOND, Micros, ReplicaId, ReplicaSet, SECOND,
+    Signed, Threshold, get_fault_bound,
 };
 
 /// The largest step that needs no confirmation. It bounds the outage that a wrong one causes.
@@ -133,15 +133,10 @@ impl LaneClocks {
 
     /// Returns the later of `clock_time` and the time that f + 1 lanes have reached, if `ledger_time`
     /// lags behind it. Up to 2f lanes may be down or queue, so the latter can be old too.
-    pub fn find_lag_target(
-        &self,
-        rules_version: RulesVersion,
-        ledger_time: Micros,
-        clock_time: Micros,
-    ) -> Option<Micros> {
+    pub fn find_lag_target(&self, ledger_time: Micros, clock_time: Micros) -> Option<Micros> {
         let time = self.find_reached_time(&[]).max(clock_time);
         let lag = time.saturating_sub(ledger_time);
-        (rules_version >= 4 && ledger_time > 0 && lag > MAX_LANE_LAG).then_some(time)
+        (ledger_time > 0 && lag > MAX_LANE_LAG).then_some(time)
     }
 
     /// Returns the time that f + 1 lanes have reached if the new `readings` count.
@@ -205,7 +200,7 @@ impl LaneClocks {
     fn record_readings(
         &mut self,
         committee: &Committee,
-        rules_version: RulesVersion,
+
         ledger_time: Micros,
         batches: &[Arc<Batch>],
     ) -> bool {
@@ -226,7 +221,7 @@ impl LaneClocks {
                     );
                 }
                 let carrier_time = batch.header.value.timestamp;
-                let lag_target = self.find_lag_target(rules_version, ledger_time, carrier_time);
+                let lag_target = self.find_lag_target(ledger_time, carrier_time);
                 let Some(target_time) = lag_target else { continue };
                 let is_needed = |reading: &&Signed<ClockReading>| {
                     self.is_new(reading, lag_target)
@@ -250,7 +245,7 @@ impl LaneClocks {
     pub fn advance_time(
         &mut self,
         committee: &Committee,
-        rules_version: RulesVersion,
+
         previous: Micros,
         batches: &[Arc<Batch>],
     ) -> BlockTime {
@@ -263,12 +258,11 @@ impl LaneClocks {
         }
         if previous == 0 {
             let first_time = self.find_first_time();
-            let is_confirmed = rules_version < 4
-                || self.count_near_lanes(first_time) == self.0.len()
+            let is_confirmed = self.count_near_lanes(first_time) == self.0.len()
                 || self.has_terminal_near(first_time);
             return if is_confirmed { first_time } else { 0 }.into();
         }
-        let has_readings = self.record_readings(committee, rules_version, previous, batches);
+        let has_readings = self.record_readings(committee, previous, batches);
         let trusted: Vec<_> = (self.0.iter())
             .map(|lane| if self.is_trusted(lane, previous) { lane.timestamp } else { 0 })
             .collect();
@@ -282,10 +276,7 @@ impl LaneClocks {
             .map(|(&time, lead)| if lead <= MAX_WITNESS_LEAD { time } else { 0 });
         let witnessed_end = select_weakly_certified(witness_times.collect());
         // Fast clocks look like the lanes of a stall, and any minority of the clocks may be fast.
-        let stall_end = match rules_version {
-            ..4 => select_weakly_certified(end_times),
-            _ => select_reached_by_half(end_times),
-        };
+        let stall_end = select_reached_by_half(end_times);
         let has_stalled = stall_end.saturating_sub(previous) > MAX_HEARTBEAT_GAP;
         let ledger_time = median_time.max(if has_stalled { stall_end } else { previous });
         let step = ledger_time - previous;

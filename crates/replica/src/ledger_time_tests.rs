@@ -13,24 +13,17 @@ const START_TIME: Micros = 1_800_000_000 * SECOND;
 const DAY: Micros = 86_400 * SECOND;
 const BYZANTINE_COUNT: u16 = 10;
 /// An upgraded cluster runs the first until its members activate the second.
-const RULES_VERSIONS: [RulesVersion; 2] = [BASE_RULES_VERSION, LATEST_RULES_VERSION];
 
 struct Lanes {
     cluster: TestCluster,
     clocks: LaneClocks,
     ledger_time: Micros,
-    rules_version: RulesVersion,
 }
 
 impl Lanes {
     fn new() -> Self {
         let clocks = LaneClocks::new([START_TIME; 31].into_iter());
-        Self {
-            cluster: TestCluster::new(31),
-            clocks,
-            ledger_time: START_TIME,
-            rules_version: LATEST_RULES_VERSION,
-        }
+        Self { cluster: TestCluster::new(31), clocks, ledger_time: START_TIME }
     }
 
     /// Executes one batch of each lane. Lane 0 carries `terminal_time`.
@@ -45,12 +38,7 @@ impl Lanes {
     }
 
     fn execute_batches(&mut self, batches: &[Arc<Batch>]) {
-        let time = self.clocks.advance_time(
-            &self.cluster.committee,
-            self.rules_version,
-            self.ledger_time,
-            batches,
-        );
+        let time = self.clocks.advance_time(&self.cluster.committee, self.ledger_time, batches);
         self.ledger_time = time.ledger_time;
     }
 
@@ -80,76 +68,68 @@ impl Lanes {
 
 #[test]
 fn jump_needs_its_hold_and_a_terminal_that_agrees() {
-    for rules_version in RULES_VERSIONS {
-        let (jumped_time, hold_s) = (START_TIME + 3 * DAY, 18);
-        let mut lanes = Lanes { rules_version, ..Lanes::new() };
-        for second in 0..hold_s {
-            lanes.run_block(|_| jumped_time + second * SECOND, Some(jumped_time));
-            assert_eq!(lanes.ledger_time, START_TIME);
-            assert!(!lanes.clocks.find_pending_jump(START_TIME).unwrap().is_hold_complete);
-        }
-        let time = jumped_time + hold_s * SECOND;
-        lanes.run_block(|_| time, Some(START_TIME + hold_s * SECOND));
-        assert!(lanes.clocks.find_pending_jump(lanes.ledger_time).unwrap().is_hold_complete);
-        lanes.run_block(|_| time, Some(time));
-        assert_eq!((lanes.ledger_time, lanes.clocks.find_pending_jump(time)), (time, None));
+    let (jumped_time, hold_s) = (START_TIME + 3 * DAY, 18);
+    let mut lanes = Lanes::new();
+    for second in 0..hold_s {
+        lanes.run_block(|_| jumped_time + second * SECOND, Some(jumped_time));
+        assert_eq!(lanes.ledger_time, START_TIME);
+        assert!(!lanes.clocks.find_pending_jump(START_TIME).unwrap().is_hold_complete);
     }
+    let time = jumped_time + hold_s * SECOND;
+    lanes.run_block(|_| time, Some(START_TIME + hold_s * SECOND));
+    assert!(lanes.clocks.find_pending_jump(lanes.ledger_time).unwrap().is_hold_complete);
+    lanes.run_block(|_| time, Some(time));
+    assert_eq!((lanes.ledger_time, lanes.clocks.find_pending_jump(time)), (time, None));
 }
 
 #[test]
 fn byzantine_replicas_cannot_shorten_the_hold_of_a_jump() {
-    for rules_version in RULES_VERSIONS {
-        let jumped_time = START_TIME + 3_600 * SECOND;
-        let mut lanes = Lanes { rules_version, ..Lanes::new() };
-        // The Byzantine replicas reach the new time in small steps, and supply the terminal's time too.
-        for minute in 1..=60 {
-            let byzantine_time = START_TIME + minute * 60 * SECOND;
-            lanes.run_block(
-                |lane| if lane < BYZANTINE_COUNT { byzantine_time } else { START_TIME },
-                None,
-            );
-        }
-        for second in 0..5 {
-            lanes.run_block(|_| jumped_time + second * SECOND, Some(jumped_time));
-            assert_eq!(lanes.ledger_time, START_TIME);
-        }
+    let jumped_time = START_TIME + 3_600 * SECOND;
+    let mut lanes = Lanes::new();
+    // The Byzantine replicas reach the new time in small steps, and supply the terminal's time too.
+    for minute in 1..=60 {
+        let byzantine_time = START_TIME + minute * 60 * SECOND;
+        lanes.run_block(
+            |lane| if lane < BYZANTINE_COUNT { byzantine_time } else { START_TIME },
+            None,
+        );
+    }
+    for second in 0..5 {
+        lanes.run_block(|_| jumped_time + second * SECOND, Some(jumped_time));
+        assert_eq!(lanes.ledger_time, START_TIME);
     }
 }
 
 #[test]
 fn byzantine_replicas_and_five_wrong_clocks_neither_move_nor_stop_ledger_time() {
-    for rules_version in RULES_VERSIONS {
-        for byzantine_time in [0, START_TIME + 59 * SECOND, START_TIME + DAY, Micros::MAX] {
-            let mut lanes = Lanes { rules_version, ..Lanes::new() };
-            for time in (1..20).map(|second| START_TIME + second * SECOND) {
-                let get_timestamp = |lane| match lane {
-                    ..BYZANTINE_COUNT => byzantine_time,
-                    BYZANTINE_COUNT..15 => time + DAY,
-                    _ => time,
-                };
-                lanes.run_block(get_timestamp, Some(time + DAY));
-                assert_eq!((lanes.ledger_time, lanes.clocks.find_pending_jump(time)), (time, None));
-            }
+    for byzantine_time in [0, START_TIME + 59 * SECOND, START_TIME + DAY, Micros::MAX] {
+        let mut lanes = Lanes::new();
+        for time in (1..20).map(|second| START_TIME + second * SECOND) {
+            let get_timestamp = |lane| match lane {
+                ..BYZANTINE_COUNT => byzantine_time,
+                BYZANTINE_COUNT..15 => time + DAY,
+                _ => time,
+            };
+            lanes.run_block(get_timestamp, Some(time + DAY));
+            assert_eq!((lanes.ledger_time, lanes.clocks.find_pending_jump(time)), (time, None));
         }
     }
 }
 
 #[test]
 fn only_valid_readings_of_the_latest_batches_advance_ledger_time() {
-    for rules_version in RULES_VERSIONS {
-        let mut lanes = Lanes { rules_version, ..Lanes::new() };
-        let readings = lanes.sign_readings(START_TIME + 20 * SECOND);
-        let later_readings = lanes.sign_readings(START_TIME + 50 * SECOND);
-        let mut forged = readings.clone();
-        forged[20].value.timestamp += 1;
-        assert_eq!(lanes.carry_readings(0, &forged), 0);
-        assert_eq!(lanes.carry_readings(0, &readings), 0);
-        assert_eq!(lanes.carry_readings(1, &lanes.sign_readings(START_TIME + DAY)), 0);
-        assert_eq!(lanes.clocks.find_pending_jump(START_TIME), None);
-        assert_eq!(lanes.carry_readings(1, &readings), 20 * SECOND);
-        lanes.run_block(|_| START_TIME + 21 * SECOND, None);
-        assert_eq!(lanes.carry_readings(1, &later_readings), 0);
-    }
+    let mut lanes = Lanes::new();
+    let readings = lanes.sign_readings(START_TIME + 20 * SECOND);
+    let later_readings = lanes.sign_readings(START_TIME + 50 * SECOND);
+    let mut forged = readings.clone();
+    forged[20].value.timestamp += 1;
+    assert_eq!(lanes.carry_readings(0, &forged), 0);
+    assert_eq!(lanes.carry_readings(0, &readings), 0);
+    assert_eq!(lanes.carry_readings(1, &lanes.sign_readings(START_TIME + DAY)), 0);
+    assert_eq!(lanes.clocks.find_pending_jump(START_TIME), None);
+    assert_eq!(lanes.carry_readings(1, &readings), 20 * SECOND);
+    lanes.run_block(|_| START_TIME + 21 * SECOND, None);
+    assert_eq!(lanes.carry_readings(1, &later_readings), 0);
 }
 
 /// Lanes 0 to 9 are down, and lanes 10 to 15 execute batches that have queued for 8 s.
@@ -175,14 +155,13 @@ fn readings_of_queued_lanes_advance_ledger_time_to_that_of_the_other_lanes() {
 /// A leader chooses the first cut. With 16 of 31 lanes in it, the median is their lowest timestamp.
 #[test]
 fn one_early_timestamp_in_the_first_block_does_not_stop_a_new_cluster() {
-    // From rules version 4 on, the first time needs a terminal unless all clocks agree.
-    for (rules_version, terminal_time) in RULES_VERSIONS.into_iter().zip([None, Some(START_TIME)]) {
-        let clocks = LaneClocks::new([0; 31].into_iter());
-        let mut lanes = Lanes { clocks, ledger_time: 0, rules_version, ..Lanes::new() };
-        lanes.run_block(|lane| [1, START_TIME, 0][usize::from(lane).div_ceil(15)], terminal_time);
-        lanes.run_block(|lane| if lane == 0 { 1 } else { START_TIME + SECOND }, terminal_time);
-        assert_eq!(lanes.ledger_time, START_TIME + SECOND);
-    }
+    // The first time needs a terminal unless all clocks agree.
+    let terminal_time = Some(START_TIME);
+    let clocks = LaneClocks::new([0; 31].into_iter());
+    let mut lanes = Lanes { clocks, ledger_time: 0, ..Lanes::new() };
+    lanes.run_block(|lane| [1, START_TIME, 0][usize::from(lane).div_ceil(15)], terminal_time);
+    lanes.run_block(|lane| if lane == 0 { 1 } else { START_TIME + SECOND }, terminal_time);
+    assert_eq!(lanes.ledger_time, START_TIME + SECOND);
 }
 
 /// Six members lie, and get new keys. Before those seal a batch, ten others lie: 16 of 31 timestamps.
@@ -221,7 +200,7 @@ fn timestamps_of_retired_keys_do_not_move_ledger_time() {
     }
 }
 
-/// An executor of rules version 4 whose lanes are all at `START_TIME`.
+/// An executor whose lanes are all at `START_TIME`.
 struct Chain {
     cluster: TestCluster,
     executor: Executor,
@@ -231,8 +210,7 @@ struct Chain {
 
 impl Chain {
     fn new() -> Self {
-        let mut genesis = Genesis::clone(&TestCluster::new(31).genesis);
-        genesis.parameters.rules_version = Some(4);
+        let genesis = Genesis::clone(&TestCluster::new(31).genesis);
         let cluster = TestCluster::from_genesis(genesis, Arc::new(testing::HashScheme));
         let executor = Executor::from_genesis(&cluster.genesis, cluster.committee.cluster_id);
         let mut chain = Self { cluster, executor, request_lead_us: 0 };

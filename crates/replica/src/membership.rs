@@ -195,7 +195,7 @@ impl Membership {
     }
 
     /// Begins a rejoin if this replica has signed `certificate`, of a block above `state`. It signs
-    /// only blocks that are synced. An upgrade executes them later.
+    /// only blocks that are synced.
     pub fn check_certificate(
         &mut self,
         context: &mut Context,
@@ -204,7 +204,7 @@ impl Membership {
     ) {
         let signer = context.keyring.own_id;
         if certificate.header.height > state.height
-            && !(self.is_rejoining || self.has_rejoined || state.is_legacy())
+            && !(self.is_rejoining || self.has_rejoined)
             && let Some(&(_, signature)) =
                 certificate.signatures.iter().find(|(id, _)| *id == signer)
             && let value = certificate.header.clone()

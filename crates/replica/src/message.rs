@@ -9,7 +9,7 @@ pub use wulan_types::Priority;
 use wulan_types::{
     Batch, BatchHeader, BatchId, BlockCertificate, BlockDecision, BlockHeader, Cut, DecodeError,
     Digest, Epoch, Height, Micros, Outcome, Payload, Rejoin, ReplicaId, Signature, Signed,
-    SnapshotCertificate, Tip, Vote, decode, get_leading_variant,
+    SnapshotCertificate, Vote, decode, get_leading_variant,
 };
 
 use crate::{Holdings, ReplicaState};
@@ -46,7 +46,6 @@ pub enum PeerMessage {
         id: u64,
         response: TransferResponse,
     },
-    Upgrade(UpgradeMessage),
     ClockReading(Signed<wulan_types::ClockReading>),
     /// Answers a `Progress` message with a lower `key_change_count`.
     KeyChanges(Vec<wulan_types::CertifiedChange>),
@@ -106,7 +105,6 @@ impl PeerMessage {
                 Priority::Control
             }
             Self::TransferRequest { request: TransferRequest::Payloads(_), .. }
-            | Self::Upgrade(UpgradeMessage::Block(_) | UpgradeMessage::Batch(_))
             | Self::TransferResponse { .. } => Priority::Bulk,
             _ => Priority::Control,
         }
@@ -165,49 +163,6 @@ pub struct HandshakeAnswer {
     /// The sender's latest certified block, which the asker executes before it signs.
     pub certificate: Option<BlockCertificate>,
     pub key_change_count: u32,
-    pub has_legacy_history: bool,
-    pub is_upgrading: bool,
-}
-
-/// A message of the upgrade from an earlier release.
-#[derive(Debug, Clone, BorshSerialize, BorshDeserialize, EnumDiscriminants)]
-#[strum_discriminants(name(UpgradeMessageKind), derive(strum::EnumIter))]
-pub enum UpgradeMessage {
-    Status(Box<UpgradeStatus>),
-    /// Asks for a block without a certificate. A member that lacks it does not answer.
-    BlockRequest(Tip),
-    /// Its certificate has no signatures.
-    Block(Box<BlockMetadata>),
-    /// Asks for the full forms of batches that no certified block has executed.
-    BatchRequest(Vec<BatchId>),
-    Batch(Arc<Batch>),
-    /// A hash of the sender's index and the id of its data directory.
-    DirectoryDigest(Digest),
-}
-
-/// How far the sender is in the agreement on the last legacy block.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum UpgradeStatus {
-    Voting {
-        /// The latest block that the sender knows to be committed.
-        log_end: Tip,
-        /// False if the log may lack blocks that the sender has signed.
-        is_log_intact: bool,
-        /// True unless the sender cannot have voted for a successor of `log_end`.
-        has_open_votes: bool,
-        ballot: Option<Ballot>,
-    },
-    Accepted(Tip),
-}
-
-/// The sender's votes in its latest round and in the one before.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Ballot {
-    pub round: u32,
-    pub vote: Tip,
-    pub previous_vote: Tip,
-    /// The vote of round 0, if a quorum of logs had shown that no later block was committed.
-    pub final_vote: Option<Tip>,
 }
 
 /// A request for stored data. It gets exactly one response.

@@ -38,7 +38,6 @@ pub(crate) struct Peer {
     pub handshake_limit: IntervalLimit,
     pub sample_limit: IntervalLimit,
     pub resume_limit: IntervalLimit,
-    pub upgrade_limit: IntervalLimit,
     pub rejoin_limit: IntervalLimit,
     pub evidence_limit: IntervalLimit,
     pub handover_limit: IntervalLimit,

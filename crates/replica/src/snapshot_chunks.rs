@@ -8,8 +8,8 @@ use wulan_ledger::{
     ExecutionPages, Ledger, LedgerSnapshot, REFERENCE_PAGE_BYTES, SnapshotChunk, StoredReferences,
 };
 use wulan_types::{
-    Chunk, Digest, Genesis, Height, ReplicaId, RulesVersion, SnapshotCertificate, SnapshotManifest,
-    Store, decode, encode,
+    Chunk, Digest, Genesis, ReplicaId, RulesVersion, SnapshotCertificate, SnapshotManifest, Store,
+    decode, encode,
 };
 
 use crate::SubstituteCopies;
@@ -18,8 +18,6 @@ use crate::executor::Executor;
 
 /// The chunks that are read at once when a snapshot is loaded.
 const READ_GROUP_LENGTH: usize = 64;
-/// Precedes the rules version in chunk 0. Under version 1 the chunk began with its height.
-const VERSION_MARKER: Height = 0;
 
 pub(crate) const DAMAGED_PAGE_MESSAGE: &str = "a page of payment references in the snapshot is \
     unreadable; the next start fetches it from peers";
@@ -33,7 +31,7 @@ pub(crate) struct SnapshotDraft {
 impl SnapshotDraft {
     pub fn write_chunks(&self, store: &dyn Store) -> io::Result<SnapshotManifest> {
         let state = &self.state;
-        let state_chunk = encode(&(VERSION_MARKER, state.configuration.rules_version, state));
+        let state_chunk = encode(&(state.configuration.rules_version, state));
         let mut chunk_digests = Vec::new();
         let chunks =
             std::iter::once(Chunk::new(state_chunk).into()).chain(self.ledger.encode_chunks());
@@ -70,42 +68,30 @@ pub(crate) enum LoadError {
 }
 
 fn decode_state(
-    genesis: &Genesis,
-    certificate: &SnapshotCertificate,
     mut chunk: &[u8],
     supported_version: RulesVersion,
 ) -> Result<ChainState, LoadError> {
-    let header = &certificate.block.header;
-    let state = match <(Height, RulesVersion)>::deserialize(&mut chunk) {
-        Ok((VERSION_MARKER, version)) if version > supported_version => {
-            return Err(LoadError::Unsupported(version));
-        }
-        Ok((VERSION_MARKER, 2)) => ChainState::decode_version_2(genesis, header, chunk),
-        Ok((VERSION_MARKER, _)) => decode(chunk).ok(),
-        _ => Some(ChainState::create_legacy(genesis, Some(header))),
-    };
-    state.ok_or(LoadError::Damaged)
+    let version = RulesVersion::deserialize(&mut chunk).map_err(|_| LoadError::Damaged)?;
+    if version > supported_version {
+        return Err(LoadError::Unsupported(version));
+    }
+    decode(chunk).map_err(|_| LoadError::Damaged)
 }
 
 /// Returns the learner in `chunk`, the first of a snapshot, if this program has its rules.
-pub fn decode_snapshot_learner(
-    genesis: &Genesis,
-    certificate: &SnapshotCertificate,
-    chunk: &[u8],
-) -> Option<wulan_learner::Learner> {
-    let state =
-        decode_state(genesis, certificate, chunk, wulan_types::LATEST_RULES_VERSION).ok()?;
-    (!state.is_legacy()).then_some(state.learner)
+pub fn decode_snapshot_learner(chunk: &[u8]) -> Option<wulan_learner::Learner> {
+    let state = decode_state(chunk, wulan_types::LATEST_RULES_VERSION).ok()?;
+    Some(state.learner)
 }
 
 /// Returns what `member` has acknowledged in `chunk`, the first of a snapshot, if this program has its rules.
 pub fn decode_substitute_copies(
-    genesis: &Genesis,
-    certificate: &SnapshotCertificate,
+    _genesis: &Genesis,
+    _certificate: &SnapshotCertificate,
     chunk: &[u8],
     member: ReplicaId,
 ) -> SubstituteCopies {
-    let state = decode_state(genesis, certificate, chunk, wulan_types::LATEST_RULES_VERSION);
+    let state = decode_state(chunk, wulan_types::LATEST_RULES_VERSION);
     SubstituteCopies(state.ok().map(|state| (state.custody, member)))
 }
 
@@ -134,17 +120,12 @@ pub(crate) fn load_snapshot(
         chunk.filter(|chunk| chunk.digest == *digest).inspect(|_| valid_count += 1)
     });
     let state_chunk = chunks.next().ok_or(LoadError::Damaged)?;
-    let state = decode_state(genesis, certificate, &state_chunk.bytes, supported_version)?;
+    let state = decode_state(&state_chunk.bytes, supported_version)?;
     if state.key_change_count > known_change_count {
         return Err(LoadError::Damaged);
     }
-    // The upgrade executes the blocks of earlier releases without jobs.
-    let ledger = if state.is_legacy() {
-        Ledger::restore(genesis, chunks)
-    } else {
-        Ledger::restore_stored(genesis, known_references, chunks)
-    };
-    let ledger = ledger.map_err(|_| LoadError::Damaged)?;
+    let ledger = Ledger::restore_stored(genesis, known_references, chunks)
+        .map_err(|_| LoadError::Damaged)?;
     let is_complete = valid_count == indexes.len();
     is_complete.then(|| Executor::new(ledger, state)).ok_or(LoadError::Damaged)
 }

@@ -175,19 +175,14 @@ impl Committee {
         earliest.map_or(self, |handover| &handover.predecessor)
     }
 
-    /// Lists the current keys, except a new one whose lane has no batch yet in `tips`. An upgrade
-    /// moves every lane to `upgrade_position` without a batch.
-    pub fn list_active_keys(
-        &self,
-        tips: &[crate::Tip],
-        upgrade_position: Option<u64>,
-    ) -> Vec<PublicKey> {
+    /// Lists the current keys, except a new one whose lane has no batch yet in `tips`.
+    pub fn list_active_keys(&self, tips: &[crate::Tip]) -> Vec<PublicKey> {
         let mut keys: Vec<_> = self.keys.iter().copied().map(Some).collect();
         let changes = self.list_handovers().flat_map(|handover| &handover.change.members);
         for &MemberChange::Update { bank, lane_position, .. } in changes {
             let position = tips[usize::from(bank)].position;
             if lane_position > 0
-                && (position == lane_position || Some(position) == upgrade_position)
+                && (position == lane_position || position == crate::UPGRADE_LANE_POSITION)
             {
                 keys[usize::from(bank)] = None;
             }

@@ -231,9 +231,9 @@ impl Parameters {
         Self { policy, rules_version: Some(LATEST_RULES_VERSION), ..Self::default() }
     }
 
-    /// Returns the rules version of the first epoch.
+    /// Returns the rules version of the first epoch that this program orders.
     pub fn get_initial_rules_version(&self) -> RulesVersion {
-        self.rules_version.unwrap_or(BASE_RULES_VERSION)
+        self.rules_version.unwrap_or(0).max(BASE_RULES_VERSION)
     }
 
     /// Returns the ledger times at which a request created at `created_at` may execute.
@@ -336,9 +336,9 @@ impl Genesis {
             }
         }
         let rules_version = parameters.get_initial_rules_version();
-        if !(BASE_RULES_VERSION..=LATEST_RULES_VERSION).contains(&rules_version) {
+        if rules_version > LATEST_RULES_VERSION {
             return Err(GenesisError(format!(
-                "rules_version is {rules_version}, expected {BASE_RULES_VERSION} to {LATEST_RULES_VERSION}"
+                "rules_version is {rules_version}, expected at most {LATEST_RULES_VERSION}"
             )));
         }
         self.get_reference_limits().validate_ranges().map_err(GenesisError)?;

@@ -42,6 +42,7 @@ mod request;
 mod request_id;
 mod request_record;
 mod returns;
+mod rules;
 mod setting;
 mod shard_record;
 mod signature;
@@ -93,6 +94,7 @@ pub use replica_set::*;
 pub use request::*;
 pub use request_id::*;
 pub use returns::*;
+pub use rules::*;
 pub use setting::{Setting, WriteTime};
 pub use shard_record::*;
 pub use signature::*;
@@ -116,17 +118,6 @@ pub type Slot = u64;
 /// View number in one epoch. The first view is 0.
 pub type View = u64;
 
-/// Numbers the replicated rules: everything that determines a block from its cut.
-pub type RulesVersion = u16;
-
-/// The rules version of a genesis that names none. Earlier ones are *legacy*: this program orders
-/// no such block.
-pub const BASE_RULES_VERSION: RulesVersion = 3;
-/// The latest rules version that this program executes.
-pub const LATEST_RULES_VERSION: RulesVersion = 4;
-/// The first epoch after the upgrade exceeds that of the last legacy block by this much. No legacy
-/// vote has such an epoch, even after a step of [`version_1::EPOCH_GAP`].
-pub const UPGRADE_EPOCH_GAP: Epoch = 2 * version_1::EPOCH_GAP;
 /// One millisecond.
 pub const MILLISECOND: Micros = 1_000;
 /// One second.

@@ -75,7 +75,7 @@ pub fn verify_block(committee: &Committee, stored: &StoredBlock) -> Result<()> {
 
 /// Returns the learner of the certified snapshot at `height`, if its first chunk is stored.
 fn read_learner(
-    genesis: &Genesis,
+    _genesis: &Genesis,
     committee: &Committee,
     reader: &HistoryReader,
     height: Height,
@@ -86,7 +86,7 @@ fn read_learner(
             && snapshot.manifest.chunk_digests.first() == Some(&hash_chunk(&chunk)),
         "the chain state at height {height} lacks a valid certificate"
     );
-    Ok(decode_snapshot_learner(genesis, &snapshot, &chunk))
+    Ok(decode_snapshot_learner(&chunk))
 }
 
 #[derive(Default, Serialize)]

@@ -30,7 +30,6 @@ pub(super) struct AuthorityModel {
     /// Whether the current block has closed `open_day`.
     is_day_ending: bool,
     quorum: usize,
-    pub rules_version: wulan_types::RulesVersion,
     validity_before_us: Micros,
     applied_proposals: Vec<ConsortiumProposal>,
 }
@@ -53,7 +52,6 @@ impl AuthorityModel {
             open_day: 1,
             is_day_ending: false,
             quorum,
-            rules_version: genesis.parameters.get_initial_rules_version(),
             validity_before_us: genesis.parameters.validity_before_us,
             applied_proposals: Vec::new(),
         }
@@ -267,10 +265,7 @@ impl AuthorityModel {
                         known.is_some_and(|&(owner, role)| owner != bank || role == Role::Admin),
                         Rejection::AlreadyExists,
                     ),
-                    (
-                        self.rules_version >= 4 && self.is_in_effect(bank, action),
-                        Rejection::AlreadyExists,
-                    ),
+                    (self.is_in_effect(bank, action), Rejection::AlreadyExists),
                 ]
             }
             BankAction::EnrolPartial { enrolment, update } => {
@@ -305,8 +300,7 @@ impl AuthorityModel {
             (self.applied_proposals.contains(proposal), Rejection::AlreadyExists),
             (ledger_time > proposal.expires_at, Rejection::ProposalExpired),
             (
-                self.rules_version >= 4
-                    && proposal.created_at > Some(ledger_time + self.validity_before_us),
+                proposal.created_at > Some(ledger_time + self.validity_before_us),
                 Rejection::InvalidArgument,
             ),
         ];

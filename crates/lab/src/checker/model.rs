@@ -22,8 +22,6 @@ const MAX_BACKDATING: Micros = 2 * SECOND;
 pub(super) struct LedgerModel<'a> {
     genesis: &'a Genesis,
     authority: AuthorityModel,
-    /// The rules version of the latest decided epoch.
-    decided_rules_version: wulan_types::RulesVersion,
     /// The creation times of the executed requests, by key and nonce.
     executions: HashMap<(PublicKey, u64), Vec<Micros>>,
     /// By bank and account number.
@@ -67,7 +65,6 @@ impl<'a> LedgerModel<'a> {
         Self {
             genesis,
             authority: AuthorityModel::new(genesis),
-            decided_rules_version: genesis.parameters.get_initial_rules_version(),
             executions: HashMap::new(),
             balances,
             opened_balances: HashMap::new(),
@@ -79,16 +76,6 @@ impl<'a> LedgerModel<'a> {
                 .collect(),
             returns: ReturnModel::default(),
             claims: Vec::new(),
-        }
-    }
-
-    /// Selects the rules of the block after `block`.
-    pub fn follow_rules_version(&mut self, block: &crate::records::BlockRecord) {
-        if let Some(record) = block.decision.get_record() {
-            self.decided_rules_version = record.decision.configuration.rules_version;
-        }
-        if block.header.ends_epoch {
-            self.authority.rules_version = self.decided_rules_version;
         }
     }
 
@@ -115,9 +102,8 @@ impl<'a> LedgerModel<'a> {
                 let RequestId { terminal, created_at, nonce } = entry.id;
                 self.executions.entry((terminal, nonce)).or_default().push(created_at);
                 let signer = (bank, self.authority.get_permissions(&terminal));
-                let has_version_4 = self.authority.rules_version >= 4;
                 let final_transfer = (entry.operation.get_referenced_transfer())
-                    .filter(|_| has_version_4 && nonce as u32 == FINAL_NONCE_TAG)
+                    .filter(|_| nonce as u32 == FINAL_NONCE_TAG)
                     .filter(|transfer| is_permitted(signer, transfer.from, true));
                 let recorded_rejection = final_transfer.and_then(|transfer| {
                     let (reason, account) = self.references[usize::from(bank)]
@@ -154,10 +140,8 @@ impl<'a> LedgerModel<'a> {
                 {
                     expected_outcomes = [Some(repeat); OUTCOME_COUNT];
                     if let Operation::Bank(_) = entry.operation {
-                        let write = (entry
-                            .operation
-                            .get_setting_write(&entry.id, self.authority.rules_version))
-                        .filter(|write| !self.authority.is_superseded(write));
+                        let write = (entry.operation.get_setting_write(&entry.id))
+                            .filter(|write| !self.authority.is_superseded(write));
                         self.authority.setting_times.extend(write);
                     }
                 } else if let Some(transfer) = final_transfer {
@@ -179,7 +163,7 @@ impl<'a> LedgerModel<'a> {
                         outcome,
                     );
                 }
-                if has_version_4 && created_at.saturating_sub(ledger_time) > MAX_BACKDATING {
+                if created_at.saturating_sub(ledger_time) > MAX_BACKDATING {
                     return Err(format!(
                         "it executed at {ledger_time}, but was created at {created_at}"
                     ));
@@ -213,8 +197,7 @@ impl<'a> LedgerModel<'a> {
                 let window_us = self.references[usize::from(bank)].limits.window_us;
                 let late_rejection = (operation.get_return())
                     .and_then(|own| self.returns.find_rejection(ledger_time, window_us, own))
-                    .filter(|&reason| reason == Rejection::ReturnWindowEnded)
-                    .filter(|_| self.authority.rules_version >= 4);
+                    .filter(|&reason| reason == Rejection::ReturnWindowEnded);
                 return (outcome
                     .filter(|outcome| matches!(outcome, Outcome::AlreadySettled { .. })))
                 .or(late_rejection.map(Outcome::Rejected));
@@ -264,7 +247,7 @@ impl<'a> LedgerModel<'a> {
             self.authority.list_rejections(ledger_time, signer, operation, |account| {
                 self.get_balance(account)
             });
-        let write = operation.get_setting_write(&entry.id, self.authority.rules_version);
+        let write = operation.get_setting_write(&entry.id);
         if write.is_some_and(|write| self.authority.is_superseded(&write)) {
             rejections.push(Rejection::Superseded);
         }
@@ -315,7 +298,6 @@ impl<'a> LedgerModel<'a> {
                 }
                 ConsortiumAction::SetReferenceLimits { bank, limits } => {
                     let current = &mut self.references.get_mut(usize::from(bank))?.limits;
-                    let position = (self.authority.rules_version >= 4).then_some(position);
                     self.returns.window_changes.push((
                         bank,
                         ledger_time,
@@ -366,10 +348,9 @@ impl<'a> LedgerModel<'a> {
         {
             return [Some(Outcome::Rejected(rejection)); OUTCOME_COUNT];
         }
-        let share_key = (self.authority.rules_version >= 4).then_some(key);
         let references = &mut self.references[usize::from(bank)];
         if (operation.get_return())
-            .is_some_and(|own| self.returns.is_limit_reached(share_key, references, own))
+            .is_some_and(|own| self.returns.is_limit_reached(key, references, own))
         {
             return [Some(Outcome::Rejected(Rejection::LimitReached)); OUTCOME_COUNT];
         }
@@ -380,7 +361,7 @@ impl<'a> LedgerModel<'a> {
         if outcomes[0] == Some(Outcome::Settled) {
             self.references[usize::from(bank)].add_settlement(ledger_time, key, transfer, position);
             if let Some(credit_return) = operation.get_return() {
-                self.returns.add_settlement(share_key, credit_return);
+                self.returns.add_settlement(key, credit_return);
             }
         }
         outcomes

@@ -144,5 +144,4 @@ fn execute_block(model: &mut LedgerModel, block: &BlockRecord, violations: &mut 
         model.check_net_positions(height, net_positions, violations);
     }
     model.finish_block();
-    model.follow_rules_version(block);
 }

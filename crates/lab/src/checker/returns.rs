@@ -18,11 +18,10 @@ type Credit = (Micros, EntryPosition);
 pub(super) struct ReturnModel {
     returned_amounts: HashMap<EntryPosition, u128>,
     /// Each bank's returned credits that count towards its limit, with the key whose share each uses.
-    counted_credits: HashMap<ReplicaId, BTreeMap<Credit, Option<PublicKey>>>,
+    counted_credits: HashMap<ReplicaId, BTreeMap<Credit, PublicKey>>,
     key_counts: HashMap<PublicKey, usize>,
-    /// The bank, the ledger time of the change, its position from rules version 4 on, and the
-    /// reference window before it.
-    pub window_changes: Vec<(ReplicaId, Micros, Option<EntryPosition>, Micros)>,
+    /// The bank, the ledger time of the change, its position, and the reference window before it.
+    pub window_changes: Vec<(ReplicaId, Micros, EntryPosition, Micros)>,
 }
 
 impl ReturnModel {
@@ -61,19 +60,16 @@ impl ReturnModel {
     ) -> bool {
         (self.window_changes.iter())
             .filter(|&&(other_bank, time, ..)| other_bank == bank && time >= credited_at)
-            .filter(|(_, _, position, _)| {
-                position.is_none_or(|position| position > credit_position)
-            })
+            .filter(|&&(_, _, position, _)| position > credit_position)
             .map(|&(.., window_us)| window_us)
             .chain([window_us])
             .any(|window_us| ledger_time.saturating_sub(credited_at) > window_us)
     }
 
     /// Returns whether the bank's limit, or the share of `key`, excludes a credit's first return.
-    /// `key` is `None` before rules version 4.
     pub fn is_limit_reached(
         &self,
-        key: Option<PublicKey>,
+        key: PublicKey,
         references: &ReferenceModel,
         credit_return: &CreditReturn,
     ) -> bool {
@@ -81,7 +77,7 @@ impl ReturnModel {
             return false;
         };
         let free_count = MAX_CREDIT_COUNT.saturating_sub(credits.len());
-        let key_count = key.and_then(|key| self.key_counts.get(&key)).copied().unwrap_or(0);
+        let key_count = self.key_counts.get(&key).copied().unwrap_or(0);
         !credits.contains_key(&get_credit(credit_return))
             && references.has_reached_share(key_count, free_count)
     }
@@ -97,7 +93,7 @@ impl ReturnModel {
                 }) else {
                     break;
                 };
-                if let Some(count) = oldest.remove().and_then(|key| self.key_counts.get_mut(&key)) {
+                if let Some(count) = self.key_counts.get_mut(&oldest.remove()) {
                     *count -= 1;
                 }
             }
@@ -105,13 +101,14 @@ impl ReturnModel {
         self.counted_credits = counted_credits;
     }
 
-    pub fn add_settlement(&mut self, key: Option<PublicKey>, credit_return: &CreditReturn) {
+    pub fn add_settlement(&mut self, key: PublicKey, credit_return: &CreditReturn) {
         *self.returned_amounts.entry(credit_return.get_original_position()).or_default() +=
             u128::from(credit_return.transfer.amount);
         let credits = self.counted_credits.entry(credit_return.transfer.from.bank).or_default();
-        credits
-            .entry(get_credit(credit_return))
-            .or_insert_with(|| key.inspect(|&key| *self.key_counts.entry(key).or_default() += 1));
+        credits.entry(get_credit(credit_return)).or_insert_with(|| {
+            *self.key_counts.entry(key).or_default() += 1;
+            key
+        });
     }
 }
 

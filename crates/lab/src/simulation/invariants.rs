@@ -182,8 +182,7 @@ impl Invariants {
         self.check_successor(block)?;
         check_entry_encoding(block)?;
         self.choices.check_header(header)?;
-        let rules_version = self.configurations[header.epoch as usize].rules_version;
-        self.unused_keys.check_block(block, rules_version, self.committee.get_fault_bound())?;
+        self.unused_keys.check_block(block, self.committee.get_fault_bound())?;
         self.acks.record_execution(&block.batches);
         for (index, entry) in (0..).zip(&block.entries).filter(|(_, entry)| entry.is_execution()) {
             let position = EntryPosition { height: header.height, index };

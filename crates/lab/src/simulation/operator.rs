@@ -5,7 +5,7 @@ use std::sync::Arc;
 use wulan_replica::ReplicaState;
 use wulan_types::{
     Addresses, BankAction, ClientMessage, ConsortiumAction, KeyHistory, MILLISECOND, MemberChange,
-    Micros, Operation, Outcome, Rejection, ReplicaId, ReplicaSet, Request, RulesVersion,
+    Micros, Operation, Outcome, Rejection, ReplicaId, ReplicaSet, Request,
 };
 
 use super::check::{CheckResult, require};
@@ -195,12 +195,7 @@ impl Operator {
         let validity = world.plan.parameters.get_validity_window(request.id.created_at);
         let has_failed = match world.invariants.find_outcome(request) {
             Some(Outcome::Rejected(Rejection::TooManyKeyChanges)) => {
-                let rules_version = world.invariants.get_latest_configuration().rules_version;
-                change.blocking_member = find_blocking_member(world, change.planned, rules_version);
-                // Rules version 3 has no override.
-                if change.blocking_member.is_some() && rules_version < 4 {
-                    return change.state = ChangeState::Complete;
-                }
+                change.blocking_member = find_blocking_member(world, change.planned);
                 true
             }
             // The operator has suspended this bank, which therefore may not move its replica.
@@ -233,13 +228,8 @@ impl Operator {
 
 /// Returns one of f other members with new keys that they may never use, so that the ledger refuses
 /// the rotation `planned` until one is suspended.
-fn find_blocking_member(
-    world: &World,
-    planned: PlannedChange,
-    rules_version: RulesVersion,
-) -> Option<ReplicaId> {
-    let mut members =
-        world.invariants.unused_keys.list_blocking_members(planned.bank, rules_version);
+fn find_blocking_member(world: &World, planned: PlannedChange) -> Option<ReplicaId> {
+    let mut members = world.invariants.unused_keys.list_blocking_members(planned.bank);
     members.retain(|&id| {
         let machine = &world.machines[usize::from(id)];
         machine.is_byzantine || machine.process.is_none()

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use wulan_types::{
-    Block, ConsortiumAction, MemberChange, Operation, Outcome, Rejection, ReplicaId, RulesVersion,
+    Block, ConsortiumAction, MemberChange, Operation, Outcome, Rejection, ReplicaId,
 };
 
 use super::check::{CheckResult, require};
@@ -18,24 +18,15 @@ pub(super) struct UnusedKeys {
 
 impl UnusedKeys {
     /// Lists the members whose unused keys count against a replacement of the keys of `bank`.
-    pub fn list_blocking_members(
-        &self,
-        bank: ReplicaId,
-        rules_version: RulesVersion,
-    ) -> Vec<ReplicaId> {
+    pub fn list_blocking_members(&self, bank: ReplicaId) -> Vec<ReplicaId> {
         // The keys of a suspended bank count until an epoch has adopted them.
         let is_excluded =
             |id| self.is_suspended.get(&id) == Some(&true) && self.lane_positions[&id] != u64::MAX;
-        let is_exempt = |id| id == bank || (rules_version >= 4 && is_excluded(id));
+        let is_exempt = |id| id == bank || is_excluded(id);
         self.lane_positions.keys().copied().filter(|&id| !is_exempt(id)).collect()
     }
 
-    pub fn check_block(
-        &mut self,
-        block: &Block,
-        rules_version: RulesVersion,
-        fault_bound: usize,
-    ) -> CheckResult {
+    pub fn check_block(&mut self, block: &Block, fault_bound: usize) -> CheckResult {
         self.lane_positions.retain(|&bank, &mut position| {
             !block.batches.iter().any(|id| id.lane == bank && id.position > position)
         });
@@ -49,7 +40,7 @@ impl UnusedKeys {
                     if keys.replica.is_some() =>
                 {
                     // An adopted key may have signed a rejoin, which a block does not show.
-                    let mut members = self.list_blocking_members(keys.bank, rules_version);
+                    let mut members = self.list_blocking_members(keys.bank);
                     members.retain(|id| self.lane_positions[id] == u64::MAX);
                     require!(
                         members.len() < fault_bound,
@@ -62,7 +53,7 @@ impl UnusedKeys {
                     ConsortiumAction::ReplaceKeys(keys),
                     Outcome::Rejected(Rejection::TooManyKeyChanges),
                 ) => {
-                    let members = self.list_blocking_members(keys.bank, rules_version);
+                    let members = self.list_blocking_members(keys.bank);
                     wulan_types::mark_coverage(
                         "unadopted_keys_of_suspended_bank_block_replacement",
                         members.iter().any(|id| self.is_suspended.get(id) == Some(&true)),

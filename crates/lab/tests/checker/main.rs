@@ -1,7 +1,7 @@
 //! Generated histories for the tests of the checker and of its summaries.
 
 mod histories;
-mod rules_version_4;
+mod ledger_agreement;
 mod summaries;
 
 use wulan_lab::host_summary::{HostSummary, MAX_HOST_SUMMARY_BYTES};

@@ -6,10 +6,7 @@ use wulan_consensus::Message;
 use wulan_lab::scenario::{FaultKind, Rate};
 use wulan_lab::simulation::{NEVER, Plan, Transit};
 use wulan_replica::PeerMessage;
-use wulan_types::{
-    Epoch, LATEST_RULES_VERSION, MILLISECOND, Micros, Policy, ProtocolKind, Replication,
-    RulesVersion, SECOND, View,
-};
+use wulan_types::{Epoch, MILLISECOND, Micros, Policy, ProtocolKind, Replication, SECOND, View};
 
 use crate::support::{add_disruption, create_fault, create_plan, mark_byzantine, run_scripted};
 
@@ -78,19 +75,9 @@ fn owners_that_crash_during_a_send_cost_at_most_one_view_change() {
 
 #[test]
 fn owners_that_withhold_shards_and_report_false_votes_stop_no_protocol() {
-    check_withheld_shards_and_false_votes(Some(LATEST_RULES_VERSION));
-}
-
-#[test]
-fn owners_that_withhold_shards_stop_no_protocol_under_rules_version_3() {
-    check_withheld_shards_and_false_votes(None);
-}
-
-fn check_withheld_shards_and_false_votes(rules_version: Option<RulesVersion>) {
     let mut marks = BTreeSet::new();
     for protocol in ProtocolKind::ALL {
         let mut plan = create_coded_plan(protocol, 7 * SECOND);
-        plan.parameters.rules_version = rules_version;
         plan.scenario.phases[0].rate = Rate::Constant(50.0);
         let fault = create_fault(FaultKind::WithholdFullForms, &OWNERS);
         add_disruption(&mut plan, 0..NEVER, fault);

@@ -9,11 +9,10 @@ use wulan_lab::simulation::{
 use wulan_replica::MemberHealth::{self, *};
 use wulan_replica::{PeerMessage, Problem, ReplicaStatus, TransferRequest, TransferResponse};
 use wulan_types::{
-    ConsortiumAction, Height, MILLISECOND, Micros, Policy, ProtocolKind, ReplicaId, Replication,
-    SECOND, Signable, encode,
+    Height, MILLISECOND, Micros, Policy, ProtocolKind, ReplicaId, Replication, SECOND, Signable,
+    encode,
 };
 
-use crate::rules_versions::inject_proposal;
 use crate::support::{add_disruption, create_fault, create_partition, create_plan, run_scripted};
 
 const DURATION: Micros = 6 * SECOND;
@@ -282,44 +281,6 @@ fn restart_does_not_forget_repairs_that_a_replica_with_a_fast_clock_has_missed()
         let status = &collect_statuses(&plan, |_| {})[0];
         let health = [RepairPending, RepairPending, Silent];
         assert_eq!((status.fault_margin, &status.member_health[4..]), (0, &health[..]));
-    }
-}
-
-/// Member 6 has no report under rules version 4. It stops after both repairs, or with a fast clock
-/// before the activation and both repairs.
-#[test]
-fn activation_of_rules_version_4_leaves_only_missed_repairs_pending() {
-    for (is_missed, has_key_changes) in [(false, false), (false, true), (true, false), (true, true)]
-    {
-        let (repairs, crash_s, activation_s) =
-            if is_missed { ([(4, 12), (5, 14)], 1, 7) } else { ([(4, 1), (5, 3)], 8, 14) };
-        let mut plan = create_repair_plan(22 * SECOND, &repairs, has_key_changes);
-        plan.parameters.rules_version = None;
-        if is_missed {
-            add_disruption(&mut plan, 0..2 * SECOND, create_skew(6, 30));
-        }
-        add_disruption(
-            &mut plan,
-            crash_s * SECOND..22 * SECOND,
-            create_fault(FaultKind::Crash, &[6]),
-        );
-        add_disruption(
-            &mut plan,
-            17 * SECOND..17 * SECOND + 1,
-            create_fault(FaultKind::Crash, &[0]),
-        );
-        let mut is_proposed = false;
-        let status = &collect_statuses(&plan, |transit| {
-            if transit.time >= activation_s * SECOND && !std::mem::replace(&mut is_proposed, true) {
-                inject_proposal(transit, ConsortiumAction::ActivateRules { version: 4 });
-            }
-        })[0];
-        let health = if is_missed { RepairPending } else { Healthy };
-        assert_eq!(
-            (status.rules_version, &status.member_health[4..]),
-            (4, &[health, health, Silent][..]),
-            "has_key_changes: {has_key_changes}"
-        );
     }
 }
 

@@ -105,8 +105,7 @@ fn assert_no_back_dated_entry(outcome: &RunOutcome, max_lag_us: Micros) {
 fn request_just_after_the_heartbeats_of_some_lanes_gets_the_current_time() {
     let mut plan = create_plan(4, PBFT, SECOND);
     (plan.skips_startup, plan.config.idle_timeout_us) = (true, 2 * SECOND);
-    // Version 4 would order a back-dated request again.
-    (plan.parameters.rules_version, plan.parameters.epoch_duration_us) = (None, 10 * SECOND);
+    plan.parameters.epoch_duration_us = 10 * SECOND;
     add_phase(&mut plan, 29.5, 0.0);
     for _ in 0..60 {
         for (duration_s, rate) in [(22.3, 0.0), (2.0, 1.0), (5.3, 0.0), (0.4, 3.0)] {
@@ -121,7 +120,6 @@ fn request_just_after_the_heartbeats_of_some_lanes_gets_the_current_time() {
 fn requests_get_the_current_time_while_only_some_replicas_are_idle() {
     let mut plan = create_paused_plan(Policy::Learned, 10.0, 0.0);
     add_phase(&mut plan, 120.0, 0.15);
-    plan.parameters.rules_version = Some(4);
     for (sources, targets) in [(&[3][..], &[1, 2][..]), (&[1, 2], &[3])] {
         let partition = create_partition(sources, targets, Traffic::All);
         add_disruption(&mut plan, 3 * SECOND..136 * SECOND, partition);

@@ -174,7 +174,7 @@ fn payments_resume_after_most_clocks_were_ahead_at_the_first_start() {
 #[test]
 fn new_cluster_with_a_member_down_is_ready_and_its_first_request_starts_ledger_time() {
     let mut plan = create_phased_plan(4, &[(5 * SECOND, 0.0), (SECOND, 50.0)]);
-    (plan.skips_startup, plan.parameters.rules_version) = (true, Some(4));
+    plan.skips_startup = true;
     add_disruption(&mut plan, 0..NEVER, create_fault(FaultKind::Crash, &[3]));
     let mut status = None;
     let outcome = run_scripted(&plan, |transit| {
@@ -190,7 +190,6 @@ fn new_cluster_with_a_member_down_is_ready_and_its_first_request_starts_ledger_t
 fn create_wrong_start_plan(replica_count: usize, wrong_count: u16, offset: Micros) -> Plan {
     let mut plan = create_phased_plan(replica_count, &[(4 * SECOND, 10.0), (SECOND, 50.0)]);
     plan.skips_startup = true;
-    plan.parameters.rules_version = Some(4);
     shift_clocks(&mut plan, wrong_count, 0..3 * SECOND, offset);
     plan
 }

@@ -222,8 +222,7 @@ impl Capacity {
     /// Returns whether a change to partial replication would make the links busy, and have no queue to shorten.
     fn is_partial_futile(&self, configuration: &EpochConfiguration) -> bool {
         let work = self.compute_work(Replication::Partial, self.load);
-        configuration.rules_version >= 4
-            && configuration.replication != Replication::Partial
+        configuration.replication != Replication::Partial
             && self.queueing == Queueing::None
             && self.link_cost.predict_permille(work.links) > MAX_PRECAUTION_LINK_PERMILLE
     }

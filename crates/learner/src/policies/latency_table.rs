@@ -2,7 +2,7 @@
 //! each of its factors, which comparisons under equal conditions have measured.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wulan_types::{Leadership, Micros, ProtocolKind, ReplicaId, RulesVersion, SECOND};
+use wulan_types::{Leadership, Micros, ProtocolKind, ReplicaId, SECOND};
 
 use super::Action;
 use super::rewards::Comparison;
@@ -76,9 +76,6 @@ pub(super) struct LatencyTable {
     /// The highest load that keeps recurring. Each decision sets it before it estimates a protocol.
     #[borsh(skip)]
     pub peak_requests_per_s: u32,
-    /// Each decision sets this too.
-    #[borsh(skip)]
-    pub rules_version: RulesVersion,
 }
 
 impl LatencyTable {
@@ -115,10 +112,7 @@ impl LatencyTable {
                 let find_offset = |other| self.find_offset_at(other, &features);
                 // An unmeasured protocol is not credited with another's gain. What a slow member
                 // costs a speculative one must not be its prior, or no charge would cause a switch.
-                let is_shared = |&other: &ProtocolKind| match self.rules_version {
-                    ..4 => other != ProtocolKind::Leaderless,
-                    _ => !Arm::from_protocol(other).is_speculative(),
-                };
+                let is_shared = |&other: &ProtocolKind| !Arm::from_protocol(other).is_speculative();
                 let others = ProtocolKind::ALL.into_iter().filter(is_shared).map(Factor::Protocol);
                 find_offset(factor).or_else(|| others.filter_map(find_offset).max())
             }

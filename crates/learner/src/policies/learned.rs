@@ -64,7 +64,6 @@ impl LearnedPolicy {
             estimate_round_cost(situation),
         );
         self.table.peak_requests_per_s = self.rewards.find_recurring_peak();
-        self.table.rules_version = situation.configuration.rules_version;
     }
 
     /// Returns whether the ending epoch is a sample.
@@ -82,8 +81,7 @@ impl LearnedPolicy {
             && is_significant(rise_us)
         {
             self.table.record_rise(running, rise_us);
-        } else if situation.configuration.rules_version >= 4
-            && running.arm.is_speculative()
+        } else if running.arm.is_speculative()
             && (self.table.has_measured(running) || self.selection.delays_trials(situation))
             && let Some(error_us) = self.rewards.find_stationary_error()
             && let rise_us = self.table.compute_unexplained_error(running, error_us)
@@ -129,9 +127,7 @@ impl Selection {
     /// bounds the switches, since each such departure needs a return, which waits.
     fn permits_switch(&self, situation: &Situation, from: &Candidate, to: &Candidate) -> bool {
         self.dwell.has_passed(situation.input.epoch)
-            || (situation.configuration.rules_version >= 4
-                && from.action.arm.is_speculative()
-                && !to.action.arm.is_speculative())
+            || (from.action.arm.is_speculative() && !to.action.arm.is_speculative())
     }
 
     /// Returns whether the dwell times keep the running speculative arm from getting a trial.
@@ -150,8 +146,7 @@ impl Selection {
         from: &Candidate,
         to: &Candidate,
     ) -> bool {
-        situation.configuration.rules_version >= 4
-            && from.action.arm.is_speculative()
+        from.action.arm.is_speculative()
             && 3 * (from.error_us - to.error_us) > from.predicted_us + from.error_us
             && !self.trial_dwell.exceeds_switch_rate(situation.input.epoch)
     }
@@ -175,12 +170,8 @@ impl Selection {
         let is_best_permitted = is_permitted(best);
         let (epoch, gain_us) = (situation.input.epoch, current.score_us - best.score_us);
         // The load chooses the replication mode, which must not disguise a reversal.
-        let [current_arm, best_arm] = [current.action, best.action].map(|action| {
-            match situation.configuration.rules_version >= 4 {
-                true => action.clear_mode().arm,
-                false => action.arm,
-            }
-        });
+        let [current_arm, best_arm] =
+            [current.action, best.action].map(|action| action.clear_mode().arm);
         let mut reason = Reason::BestRemaining(best.export_score());
         if !is_forced {
             let is_confirmed =
@@ -198,12 +189,7 @@ impl Selection {
                 self.trial_dwell.charge_switch(epoch);
             }
         }
-        self.dwell.record_switch(
-            situation.configuration.rules_version,
-            epoch,
-            current_arm,
-            best_arm,
-        );
+        self.dwell.record_switch(epoch, current_arm, best_arm);
         Some(Choice::new(best.action, reason))
     }
 

@@ -1,9 +1,7 @@
 //! Groups the rewards by load, so that only epochs under equal conditions are compared.
 //!
-//! Faulty banks can change the load in every epoch. So from rules version 4 a change only suspends a
+//! Faulty banks can change the load in every epoch. So a change only suspends a
 //! group, until its load recurs after the same load as before. Its epochs then inherit equal backlogs.
-
-use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::Epoch;
@@ -11,7 +9,6 @@ use wulan_types::Epoch;
 use super::rewards::{Comparison, Rewards};
 use super::ungrouped_rewards::UngroupedRewards;
 use super::{Action, Situation};
-use crate::extension::{deserialize_extended, serialize_extended};
 use crate::features::are_loads_similar;
 use crate::model::Model;
 
@@ -38,29 +35,13 @@ struct LoadGroups {
     suspended: Vec<(LoadPair, Rewards)>,
 }
 
-#[derive(Debug, Clone, Default)]
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct RewardHistory {
     /// The group of the latest epoch.
     pub active: Rewards,
-    /// `None` while a change of the load ends the active group, as it always does under version 3.
+    /// `None` while a change of the load ends the active group.
     groups: Option<LoadGroups>,
-    /// `None` under version 3.
-    ungrouped: Option<UngroupedRewards>,
-}
-
-impl BorshSerialize for RewardHistory {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let extension = self.ungrouped.as_ref().map(|ungrouped| (&self.groups, ungrouped));
-        serialize_extended(extension, &self.active, writer)
-    }
-}
-
-impl BorshDeserialize for RewardHistory {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (extension, active) = deserialize_extended::<(Option<_>, _), _>(reader)?;
-        let (groups, ungrouped) = extension.unzip();
-        Ok(Self { active, groups: groups.flatten(), ungrouped })
-    }
+    ungrouped: UngroupedRewards,
 }
 
 impl RewardHistory {
@@ -68,15 +49,11 @@ impl RewardHistory {
     /// if that epoch is comparable to no other. The set of live members is no condition, because one
     /// faulty member can change it in every epoch.
     pub fn record_epoch(&mut self, situation: &Situation, model: &Model) -> bool {
-        if situation.configuration.rules_version >= 4 {
-            self.ungrouped.get_or_insert_default().record_epoch(situation, model);
-        }
+        self.ungrouped.record_epoch(situation, model);
         let (conditions, epoch) = (model.conditions, situation.input.epoch);
         let loads = LoadPair(situation.previous_requests_per_s, conditions.requests_per_s);
         let is_steady = situation.changes.demand.is_steady();
-        let keeps_groups = situation.configuration.rules_version >= 4
-            && situation.changes.network.is_steady()
-            && !conditions.is_near_overload();
+        let keeps_groups = situation.changes.network.is_steady() && !conditions.is_near_overload();
         let previous = self.groups.take();
         let is_sample = !situation.has_failures && (is_steady || keeps_groups);
         let is_continued =
@@ -102,25 +79,23 @@ impl RewardHistory {
     }
 
     pub fn start_trial(&mut self, situation: &Situation, action: Action) {
-        if let Some(ungrouped) = &mut self.ungrouped {
-            ungrouped.start_trial(situation, action);
-        }
+        self.ungrouped.start_trial(situation, action);
     }
 
     /// Returns the running action's lasting error at the present load, or else at all recent loads.
     pub fn find_stationary_error(&self) -> Option<i64> {
         (self.active.find_stationary_error(STATIONARY_SAMPLE_COUNT))
-            .or_else(|| self.ungrouped.as_ref()?.find_stationary_error())
+            .or_else(|| self.ungrouped.find_stationary_error())
     }
 
     /// Returns the comparison that the latest sample completes, once. One of unequal loads counts
     /// only if the trial's gain over both runs of its baseline `is_significant`.
     pub fn take_comparison(&mut self, is_significant: impl Fn(i64) -> bool) -> Option<Comparison> {
         if let Some(comparison) = self.active.take_comparison() {
-            self.ungrouped.iter_mut().for_each(UngroupedRewards::discard_trial);
+            self.ungrouped.discard_trial();
             return Some(comparison);
         }
-        self.ungrouped.as_mut()?.take_comparison().filter(|comparison| {
+        self.ungrouped.take_comparison().filter(|comparison| {
             comparison.differences_us.iter().all(|difference_us| is_significant(-difference_us))
         })
     }

@@ -137,8 +137,7 @@ impl State {
     ) -> Option<RejectionKey> {
         let key = RejectionKey::from_request(request)?;
         let account = request.operation.get_referenced_transfer()?.from;
-        (self.rules_version >= 4 && authority.get_access().can_debit_account(account))
-            .then_some(key)
+        authority.get_access().can_debit_account(account).then_some(key)
     }
 
     fn find_rejection(&mut self, key: PaymentDigests) -> Result<Option<Record>, Rejection> {

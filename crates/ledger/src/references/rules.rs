@@ -38,7 +38,6 @@ impl State {
         require_condition(has_capacity, Rejection::ReferenceTableFull)
     }
 
-    /// Rules version 2 has no shares, so its references count towards no key.
     pub fn insert_reference(
         &mut self,
         key_row: u32,
@@ -49,12 +48,10 @@ impl State {
             (&mut self.references[usize::from(payment.bank)], self.totals.ledger_time);
         let expires_at = table.insert_payment(payment, position, ledger_time);
         self.undo_log.push(Undo::Reference(payment.bank));
-        if self.rules_version >= 3 {
-            let mut usage = self.key_usages.get_element(key_row as usize);
-            self.undo_log.push(Undo::KeyUsage(key_row, usage));
-            usage.add_reference(ledger_time, expires_at, table.limits.window_us);
-            table.record_key_usage(usage, ledger_time);
-            self.key_usages.set_element(key_row as usize, usage);
-        }
+        let mut usage = self.key_usages.get_element(key_row as usize);
+        self.undo_log.push(Undo::KeyUsage(key_row, usage));
+        usage.add_reference(ledger_time, expires_at, table.limits.window_us);
+        table.record_key_usage(usage, ledger_time);
+        self.key_usages.set_element(key_row as usize, usage);
     }
 }

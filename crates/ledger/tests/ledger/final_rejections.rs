@@ -33,27 +33,22 @@ fn run_final(fixture: &mut Fixture, key: KeyName, amount: u64, reference: &str) 
 }
 
 #[test]
-fn a_final_rejection_lasts_for_a_window_from_rules_version_4_on() {
-    for (rules_version, expected) in [(3, Settled), (4, Rejected(InsufficientFunds))] {
-        let mut fixture = Fixture::with_reference_limits(WINDOW, 100);
-        fixture.ledger.set_rules_version(rules_version);
-        assert_eq!(run_final(&mut fixture, TERMINAL, u64::MAX, "A"), Rejected(InsufficientFunds));
-        fixture.time += WINDOW / 2;
-        assert_eq!(run_final(&mut fixture, TERMINAL, u64::MAX, "A"), Rejected(InsufficientFunds));
-        fixture.ledger =
-            restore_ledger(&fixture.cluster.genesis, encode_ledger(&fixture.ledger)).unwrap();
-        fixture.ledger.set_rules_version(rules_version);
-        fixture.time += WINDOW - 1;
-        assert_eq!(run_final(&mut fixture, ("terminal", 0, 1), 1, "A"), expected);
-        fixture.time += WINDOW;
-        assert_eq!(run_final(&mut fixture, TERMINAL, 1, "A"), Settled);
-    }
+fn a_final_rejection_lasts_for_a_window() {
+    let mut fixture = Fixture::with_reference_limits(WINDOW, 100);
+    assert_eq!(run_final(&mut fixture, TERMINAL, u64::MAX, "A"), Rejected(InsufficientFunds));
+    fixture.time += WINDOW / 2;
+    assert_eq!(run_final(&mut fixture, TERMINAL, u64::MAX, "A"), Rejected(InsufficientFunds));
+    fixture.ledger =
+        restore_ledger(&fixture.cluster.genesis, encode_ledger(&fixture.ledger)).unwrap();
+    fixture.time += WINDOW - 1;
+    assert_eq!(run_final(&mut fixture, ("terminal", 0, 1), 1, "A"), Rejected(InsufficientFunds));
+    fixture.time += WINDOW;
+    assert_eq!(run_final(&mut fixture, TERMINAL, 1, "A"), Settled);
 }
 
 #[test]
 fn a_final_rejection_neither_takes_the_reference_nor_hides_a_settlement() {
     let mut fixture = Fixture::with_reference_limits(WINDOW, 100);
-    fixture.ledger.set_rules_version(4);
     assert_eq!(run_final(&mut fixture, TERMINAL, 0, "A"), Rejected(InvalidAmount));
     assert_eq!(fixture.run_operation(TERMINAL, create_payment(1, "A")), Settled);
     let expected = AlreadySettled { height: fixture.height, index: 0 };
@@ -63,7 +58,6 @@ fn a_final_rejection_neither_takes_the_reference_nor_hides_a_settlement() {
 #[test]
 fn a_rejection_is_recorded_only_with_authority_capacity_and_a_commit() {
     let mut fixture = Fixture::with_reference_limits(WINDOW, 2);
-    fixture.ledger.set_rules_version(4);
     assert_eq!(run_final(&mut fixture, ("terminal", 1, 0), 0, "A"), Rejected(NotAuthorized));
     let request = sign_final(&mut fixture, TERMINAL, 0, "A");
     fixture.ledger.execute_block(fixture.height + 1, fixture.time, [request].iter()).unwrap();
@@ -76,7 +70,6 @@ fn a_rejection_is_recorded_only_with_authority_capacity_and_a_commit() {
 #[test]
 fn repeats_of_a_rejection_add_a_bounded_number_of_records() {
     let mut fixture = Fixture::with_reference_limits(WINDOW, 10_000);
-    fixture.ledger.set_rules_version(4);
     for _ in 0..2_000 {
         fixture.time += WINDOW / 1_000;
         assert_eq!(run_final(&mut fixture, TERMINAL, 0, "A"), Rejected(InvalidAmount));
@@ -96,7 +89,6 @@ fn run_internal(fixture: &mut Fixture, key: KeyName, from: u32, to: u32) -> Outc
 #[test]
 fn a_key_gets_the_rejection_of_another_account_only_if_it_implies_a_settlement() {
     let (mut fixture, desk) = (Fixture::with_reference_limits(WINDOW, 100), ("terminal", 0, 1));
-    fixture.ledger.set_rules_version(4);
     let BankAction::Enrol(enrolment) = fixture.create_enrolment(desk, 0) else { unreachable!() };
     let permissions = Permissions { first_account: 1, last_account: 1, max_amount: u64::MAX };
     let action = BankAction::EnrolRestricted { enrolment, permissions };
@@ -114,14 +106,12 @@ fn a_key_gets_the_rejection_of_another_account_only_if_it_implies_a_settlement()
 
 #[test]
 fn a_request_for_zero_states_the_reason_of_a_new_record() {
-    for (rules_version, amount, stated, expected) in [
-        (4, 0, AccountFrozen, AccountFrozen),
-        (4, 0, Expired, InvalidAmount),
-        (4, u64::MAX, AccountFrozen, InsufficientFunds),
-        (3, 0, AccountFrozen, InvalidAmount),
+    for (amount, stated, expected) in [
+        (0, AccountFrozen, AccountFrozen),
+        (0, Expired, InvalidAmount),
+        (u64::MAX, AccountFrozen, InsufficientFunds),
     ] {
         let mut fixture = Fixture::with_reference_limits(WINDOW, 100);
-        fixture.ledger.set_rules_version(rules_version);
         for reason in [stated, UnknownAccount] {
             let tag = u32::from_le_bytes([b'r', b's', b'n', encode(&reason)[0]]);
             let request = sign_tagged(&mut fixture, TERMINAL, tag, create_payment(amount, "A"));

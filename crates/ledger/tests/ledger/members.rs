@@ -57,27 +57,6 @@ fn replacement_revokes_the_old_admin_key_and_the_terminals_enrolled_since_a_time
 }
 
 #[test]
-fn terminal_without_a_recorded_enrolment_time_counts_as_enrolled_after_any_time() {
-    for (rules_version, revoke_terminals_from, expected_bank) in [
-        (3, START_TIME - SECOND, None),
-        (3, Micros::MAX, Some(VICTIM)),
-        (2, START_TIME - SECOND, Some(VICTIM)),
-    ] {
-        let mut fixture = Fixture::new();
-        let terminal = fixture.get_key(("terminal", VICTIM, 10));
-        let operation = Operation::Bank(BankAction::EnrolTerminal { terminal }.into());
-        fixture.ledger.set_rules_version(1);
-        assert_eq!(fixture.run_operation(("admin", VICTIM, 0), operation), Applied);
-        fixture.ledger.set_rules_version(rules_version);
-
-        let mut replacement = fixture.cluster.create_key_replacement(VICTIM, 1);
-        replacement.admin.as_mut().unwrap().revoke_terminals_from = revoke_terminals_from;
-        assert_eq!(replace_keys(&mut fixture, replacement), Applied);
-        assert_eq!(fixture.ledger.get_bank(&terminal), expected_bank);
-    }
-}
-
-#[test]
 fn approvals_of_a_retired_admin_key_do_not_count() {
     let mut fixture = Fixture::new();
     let replacement = fixture.cluster.create_key_replacement(VICTIM, 1);
@@ -202,48 +181,42 @@ fn address_changes_are_validated_and_limited_for_each_admin_key() {
 
 #[test]
 fn replacement_that_would_cost_the_quorum_waits_until_the_earlier_new_key_is_active() {
-    for (rules_version, expected) in [(2, Applied), (3, Rejected(TooManyKeyChanges))] {
-        let mut fixture = Fixture::new();
-        fixture.ledger.set_rules_version(rules_version);
-        let cluster = fixture.cluster.clone();
-        let replace_replica_keys = |fixture: &mut Fixture, bank, index| {
-            let replacement = cluster.create_key_replacement(bank, index);
-            replace_keys(fixture, KeyReplacement { admin: None, ..replacement })
-        };
-        // Keys that never became active can be replaced, and so can any admin key.
-        assert_eq!([1, 2].map(|index| replace_replica_keys(&mut fixture, 2, index)), [Applied; 2]);
-        let admin_replacement =
-            KeyReplacement { replica: None, ..cluster.create_key_replacement(VICTIM, 1) };
-        assert_eq!(replace_keys(&mut fixture, admin_replacement), Applied);
-        assert_eq!(replace_replica_keys(&mut fixture, VICTIM, 1), expected);
+    let mut fixture = Fixture::new();
+    let cluster = fixture.cluster.clone();
+    let replace_replica_keys = |fixture: &mut Fixture, bank, index| {
+        let replacement = cluster.create_key_replacement(bank, index);
+        replace_keys(fixture, KeyReplacement { admin: None, ..replacement })
+    };
+    // Keys that never became active can be replaced, and so can any admin key.
+    assert_eq!([1, 2].map(|index| replace_replica_keys(&mut fixture, 2, index)), [Applied; 2]);
+    let admin_replacement =
+        KeyReplacement { replica: None, ..cluster.create_key_replacement(VICTIM, 1) };
+    assert_eq!(replace_keys(&mut fixture, admin_replacement), Applied);
+    assert_eq!(replace_replica_keys(&mut fixture, VICTIM, 1), Rejected(TooManyKeyChanges));
 
-        let members = fixture.commit_requests(&[]).members;
-        let signing_keys = members.iter().map(|member| member.identity.signing_key);
-        fixture.ledger.set_active_keys(signing_keys.collect());
-        assert_eq!(replace_replica_keys(&mut fixture, 1, 1), Applied);
-    }
+    let members = fixture.commit_requests(&[]).members;
+    let signing_keys = members.iter().map(|member| member.identity.signing_key);
+    fixture.ledger.set_active_keys(signing_keys.collect());
+    assert_eq!(replace_replica_keys(&mut fixture, 1, 1), Applied);
 }
 
 #[test]
 fn suspended_member_that_never_starts_blocks_no_other_replacement() {
-    for (rules_version, expected) in [(3, Rejected(TooManyKeyChanges)), (4, Applied)] {
-        let mut fixture = Fixture::new();
-        fixture.ledger.set_rules_version(rules_version);
-        let replace_replica_keys = |fixture: &mut Fixture, bank| {
-            let replacement = fixture.cluster.create_key_replacement(bank, 1);
-            replace_keys(fixture, KeyReplacement { admin: None, ..replacement })
-        };
-        assert_eq!(replace_replica_keys(&mut fixture, 2), Applied);
-        assert_eq!(replace_replica_keys(&mut fixture, 1), Rejected(TooManyKeyChanges));
-        let suspension = ConsortiumAction::SetSuspended { bank: 2, is_suspended: true };
-        assert_eq!(fixture.run_consortium_action(suspension), Applied);
-        // One epoch still retires at most f keys.
-        assert_eq!(replace_replica_keys(&mut fixture, 1), Rejected(TooManyKeyChanges));
-        let identity = fixture.commit_requests(&[]).members[2].identity.clone();
-        let members = vec![MemberChange::Update { bank: 2, identity, lane_position: 1 }];
-        let change = KeyChange { number: 1, closed_day_count: 0, members };
-        let header = borsh::BorshDeserialize::deserialize_reader(&mut std::io::repeat(0)).unwrap();
-        fixture.ledger.set_committee(&fixture.cluster.committee.create_successor(&header, &change));
-        assert_eq!(replace_replica_keys(&mut fixture, 1), expected);
-    }
+    let mut fixture = Fixture::new();
+    let replace_replica_keys = |fixture: &mut Fixture, bank| {
+        let replacement = fixture.cluster.create_key_replacement(bank, 1);
+        replace_keys(fixture, KeyReplacement { admin: None, ..replacement })
+    };
+    assert_eq!(replace_replica_keys(&mut fixture, 2), Applied);
+    assert_eq!(replace_replica_keys(&mut fixture, 1), Rejected(TooManyKeyChanges));
+    let suspension = ConsortiumAction::SetSuspended { bank: 2, is_suspended: true };
+    assert_eq!(fixture.run_consortium_action(suspension), Applied);
+    // One epoch still retires at most f keys.
+    assert_eq!(replace_replica_keys(&mut fixture, 1), Rejected(TooManyKeyChanges));
+    let identity = fixture.commit_requests(&[]).members[2].identity.clone();
+    let members = vec![MemberChange::Update { bank: 2, identity, lane_position: 1 }];
+    let change = KeyChange { number: 1, closed_day_count: 0, members };
+    let header = borsh::BorshDeserialize::deserialize_reader(&mut std::io::repeat(0)).unwrap();
+    fixture.ledger.set_committee(&fixture.cluster.committee.create_successor(&header, &change));
+    assert_eq!(replace_replica_keys(&mut fixture, 1), Applied);
 }

@@ -38,8 +38,6 @@ pub struct Model {
     /// Every settled transfer by position: its entry, the end of its return window, and the amount not yet returned.
     credits: BTreeMap<EntryPosition, (Entry, Micros, u64)>,
     block_times: BTreeMap<Height, Micros>,
-    /// By bank, of the reference windows that have applied at the current ledger time.
-    shortest_windows: Vec<Micros>,
     setting_writes: Vec<(Setting, WriteTime)>,
     /// Of the request that is executing.
     max_amount: u64,
@@ -83,9 +81,6 @@ impl Model {
         time: Micros,
         requests: &[Request],
     ) -> BlockExecution {
-        if time > self.time {
-            self.shortest_windows = self.reference_limits.iter().map(|own| own.window_us).collect();
-        }
         self.time = time;
         self.block_times.insert(height, time);
         let (mut entries, mut refusals) = (Vec::new(), Vec::new());
@@ -136,9 +131,7 @@ impl Model {
             Ok(Some(Outcome::Rejected(Conflict)))
         } else if self.time + self.parameters.validity_before_us < id.created_at {
             Err(Refusal::TooEarly)
-        } else if self.parameters.get_initial_rules_version() >= 4
-            && self.time + 2 * SECOND < id.created_at
-        {
+        } else if self.time + 2 * SECOND < id.created_at {
             Err(Refusal::Busy)
         } else if self.time > id.created_at + self.parameters.validity_after_us {
             Ok(Some(Outcome::Rejected(Expired)))
@@ -147,9 +140,7 @@ impl Model {
             let is_bank_action = matches!(request.operation, Operation::Bank(_));
             let repeat_outcome = (self.find_repeat_outcome(bank, &request.operation))
                 .filter(|_| !is_bank_action || self.admins.contains_key(&id.terminal));
-            let write = request
-                .operation
-                .get_setting_write(&id, self.parameters.get_initial_rules_version());
+            let write = request.operation.get_setting_write(&id);
             self.is_superseded = write.is_some_and(|(setting, time)| {
                 self.setting_writes
                     .iter()
@@ -161,11 +152,7 @@ impl Model {
             if let (Outcome::Settled, Some((_, to, amount))) =
                 (outcome, request.operation.get_transfer())
             {
-                let deadline = self.time
-                    + match self.parameters.get_initial_rules_version() {
-                        4.. => self.reference_limits[usize::from(to.bank)].window_us,
-                        _ => self.shortest_windows[usize::from(to.bank)],
-                    };
+                let deadline = self.time + self.reference_limits[usize::from(to.bank)].window_us;
                 self.credits
                     .insert(self.next_position, (Entry::new(request, outcome), deadline, amount));
             }
@@ -195,8 +182,7 @@ impl Model {
                     {
                         return Some(Outcome::AlreadySettled { height, index });
                     }
-                    _ if self.parameters.get_initial_rules_version() >= 4
-                        && operation.get_transfer()?.0.bank == bank
+                    _ if operation.get_transfer()?.0.bank == bank
                         && self.check_credit(operation.get_return()?) == Err(ReturnWindowEnded) =>
                     {
                         return Some(Outcome::Rejected(ReturnWindowEnded));
@@ -417,8 +403,7 @@ impl Model {
             }
             BankAction::EnrolRestricted { enrolment, permissions } => {
                 let terminal = enrolment.terminal;
-                let is_repeat = self.parameters.get_initial_rules_version() >= 4
-                    && self.owners.contains_key(&terminal)
+                let is_repeat = self.owners.contains_key(&terminal)
                     && !self.revoked.contains(&terminal)
                     && self.get_permissions(&terminal) == permissions;
                 find_rejection(&[
@@ -494,8 +479,6 @@ impl Model {
             ConsortiumAction::SetReferenceLimits { bank, limits } => {
                 find_rejection(&[(limits.window_us < SECOND, InvalidArgument)])?;
                 *self.reference_limits.get_mut(usize::from(bank)).ok_or(InvalidArgument)? = limits;
-                let window_us = &mut self.shortest_windows[usize::from(bank)];
-                *window_us = limits.window_us.min(*window_us);
                 for (position, (entry, deadline, _)) in &mut self.credits {
                     if entry.operation.get_transfer().unwrap().1.bank == bank {
                         *deadline =

@@ -233,7 +233,6 @@ fn a_prefetch_that_precedes_an_eviction_or_an_installation_hides_no_reference() 
 #[test]
 fn a_stored_rejection_is_prefetched() {
     let (mut fixture, mut disk) = (Fixture::new(), Disk::default());
-    fixture.ledger.set_rules_version(4);
     let mut requests = create_payments(&fixture, (1..PAGE_LENGTH).map(|number| (number, 1)));
     requests.push(sign_final(&mut fixture, ("terminal", 0, 0), 0, "A"));
     fixture.commit_requests(&requests);
@@ -250,7 +249,6 @@ fn a_stored_rejection_is_prefetched() {
 #[test]
 fn a_lookup_finds_the_latest_record_of_a_rejection_in_memory_and_on_disk() {
     let (mut fixture, mut disk) = (Fixture::new(), Disk::default());
-    fixture.ledger.set_rules_version(4);
     for _ in 0..8 {
         fixture.time += DEFAULT_REFERENCE_WINDOW / 16;
         let request = sign_final(&mut fixture, ("terminal", 0, 0), 0, "A");
@@ -281,7 +279,6 @@ fn a_lookup_finds_the_latest_record_of_a_rejection_in_memory_and_on_disk() {
 #[test]
 fn a_transfer_to_the_same_account_replaces_a_rejection_in_memory_and_on_disk() {
     let (mut fixture, mut disk, key) = (Fixture::new(), Disk::default(), ("terminal", 0, 0));
-    fixture.ledger.set_rules_version(4);
     let references = Vec::from_iter((0..50).map(|number| format!("R{number}")));
     for reference in &references {
         let marker = add_reference(create_transfer((0, 0), (0, 0), 1), reference, b"");

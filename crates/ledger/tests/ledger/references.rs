@@ -122,16 +122,6 @@ fn a_key_holds_at_most_half_of_the_capacity_that_other_keys_leave_free() {
 }
 
 #[test]
-fn rules_version_2_has_no_shares() {
-    let mut fixture = Fixture::with_reference_limits(WINDOW, 2);
-    fixture.ledger.set_rules_version(2);
-    assert_eq!(
-        commit_payments(&mut fixture, 0..3),
-        [Outcome::Settled, Outcome::Settled, TABLE_FULL]
-    );
-}
-
-#[test]
 fn a_full_table_rejects_only_new_references_of_its_bank() {
     let mut fixture = create_fixture_without_shares(2);
     assert_eq!(run_payment(&mut fixture, 0, "A", 1), Outcome::Settled);

@@ -19,41 +19,23 @@ fn create_update(
     PermissionUpdate { accounts, max_amount }.create_action(enrolment)
 }
 
-/// Returns the outcomes of `operation` under rules versions 2 and 3.
-fn run_under_each_version(
-    fixture: &mut Fixture,
-    key: KeyName,
-    operation: &Operation,
-) -> [Outcome; 2] {
-    [2, 3].map(|version| {
-        fixture.ledger.set_rules_version(version);
-        fixture.run_operation(key, operation.clone())
-    })
-}
-
 #[test]
 fn repeat_of_a_payment_names_the_first_whatever_has_changed() {
     let mut fixture = Fixture::with_reference_limits(SECOND, 1);
     let payment = add_reference(create_transfer((0, 0), (1, 0), 9), "INV-1", b"");
     assert_eq!(fixture.run_operation(TERMINAL, payment.clone()), Settled);
     let first = AlreadySettled { height: 1, index: 0 };
-    for (action, version_2_outcome) in [
-        (BankAction::SetFrozen { account: create_account(0, 0), is_frozen: true }, first),
-        (create_update(&fixture, None, Some(1)), first),
-        (create_update(&fixture, None, Some(0)), Rejected(NotAuthorized)),
-        (create_update(&fixture, Some((5, 6)), Some(9)), Rejected(NotAuthorized)),
+    for action in [
+        BankAction::SetFrozen { account: create_account(0, 0), is_frozen: true },
+        create_update(&fixture, None, Some(1)),
+        create_update(&fixture, None, Some(0)),
+        create_update(&fixture, Some((5, 6)), Some(9)),
     ] {
         assert_eq!(fixture.run_bank_action(0, action), Applied);
-        assert_eq!(
-            run_under_each_version(&mut fixture, TERMINAL, &payment),
-            [version_2_outcome, first]
-        );
+        assert_eq!(fixture.run_operation(TERMINAL, payment.clone()), first);
     }
     fixture.run_consortium_action(SUSPENSION);
-    assert_eq!(
-        run_under_each_version(&mut fixture, ADMIN, &payment),
-        [Rejected(BankSuspended), first]
-    );
+    assert_eq!(fixture.run_operation(ADMIN, payment.clone()), first);
     assert_eq!(fixture.run_operation(("terminal", 1, 0), payment), Rejected(NotAuthorized));
     let other_amount = add_reference(create_transfer((0, 0), (1, 0), 8), "INV-1", b"");
     assert_eq!(fixture.run_operation(ADMIN, other_amount), Rejected(BankSuspended));
@@ -105,8 +87,7 @@ fn applied_proposal_is_not_rejected_after_its_approvals_become_void() {
     }
     let balance = fixture.read_balance(0, 0);
     for operation in &operations {
-        let expected = [Rejected(InsufficientApprovals), AlreadyApplied];
-        assert_eq!(run_under_each_version(&mut fixture, ADMIN, operation), expected);
+        assert_eq!(fixture.run_operation(ADMIN, operation.clone()), AlreadyApplied);
     }
     assert_eq!((fixture.read_balance(0, 0), fixture.ledger.count_closed_days()), (balance, 1));
 }
@@ -137,16 +118,13 @@ fn revocation_that_executes_after_its_repeat_is_not_rejected() {
 }
 
 #[test]
-fn repeated_enrolment_with_limits_is_a_repeat_from_version_4() {
+fn repeated_enrolment_with_limits_is_a_repeat() {
     for accounts in [None, Some((1, 2))] {
-        for (version, expected) in [(3, Applied), (4, AlreadyApplied)] {
-            let mut fixture = Fixture::new();
-            fixture.ledger.set_rules_version(version);
-            let outcomes = [5, 5, 6].map(|max_amount| {
-                fixture.run_bank_action(0, create_update(&fixture, accounts, Some(max_amount)))
-            });
-            assert_eq!(outcomes, [Applied, expected, Applied]);
-        }
+        let mut fixture = Fixture::new();
+        let outcomes = [5, 5, 6].map(|max_amount| {
+            fixture.run_bank_action(0, create_update(&fixture, accounts, Some(max_amount)))
+        });
+        assert_eq!(outcomes, [Applied, AlreadyApplied, Applied]);
     }
 }
 

@@ -67,26 +67,20 @@ fn a_repeat_gets_the_first_result_with_another_proof_and_after_the_window() {
 
 #[test]
 fn no_other_rejection_hides_that_a_return_is_late() {
-    for (rules_version, expected) in
-        [(3, [NotAuthorized, BankSuspended]), (4, [ReturnWindowEnded; 2])]
-    {
-        let (mut fixture, credit) = settle_credit();
-        fixture.ledger.set_rules_version(rules_version);
-        assert_eq!(run_return(&mut fixture, &credit, 10, "R1"), Settled);
-        fixture.time += 2 * WINDOW;
-        let BankAction::Enrol(enrolment) = fixture.create_enrolment(("terminal", 1, 0), 1) else {
-            panic!()
-        };
-        let update = PermissionUpdate { accounts: Some((5, 5)), max_amount: None };
-        fixture.run_bank_action(1, update.create_action(enrolment));
-        let narrowed_outcome = run_return(&mut fixture, &credit, 10, "R1");
-        fixture
-            .run_consortium_action(ConsortiumAction::SetSuspended { bank: 1, is_suspended: true });
-        let outcomes = [narrowed_outcome, run_return(&mut fixture, &credit, 10, "R1")];
-        assert_eq!(outcomes, expected.map(Rejected));
-        let repeat = Operation::Return(fixture.create_return(&credit, None, "R1").unwrap().into());
-        assert_eq!(fixture.run_operation(("terminal", 2, 0), repeat), Rejected(NotAuthorized));
-    }
+    let (mut fixture, credit) = settle_credit();
+    assert_eq!(run_return(&mut fixture, &credit, 10, "R1"), Settled);
+    fixture.time += 2 * WINDOW;
+    let BankAction::Enrol(enrolment) = fixture.create_enrolment(("terminal", 1, 0), 1) else {
+        panic!()
+    };
+    let update = PermissionUpdate { accounts: Some((5, 5)), max_amount: None };
+    fixture.run_bank_action(1, update.create_action(enrolment));
+    let narrowed_outcome = run_return(&mut fixture, &credit, 10, "R1");
+    fixture.run_consortium_action(ConsortiumAction::SetSuspended { bank: 1, is_suspended: true });
+    let outcomes = [narrowed_outcome, run_return(&mut fixture, &credit, 10, "R1")];
+    assert_eq!(outcomes, [ReturnWindowEnded; 2].map(Rejected));
+    let repeat = Operation::Return(fixture.create_return(&credit, None, "R1").unwrap().into());
+    assert_eq!(fixture.run_operation(("terminal", 2, 0), repeat), Rejected(NotAuthorized));
 }
 
 #[test]
@@ -116,25 +110,21 @@ fn a_longer_window_applies_only_to_later_credits() {
 
 #[test]
 fn credits_at_the_ledger_time_of_a_change_get_the_window_of_their_position() {
-    for (rules_version, expected) in [(3, Rejected(ReturnWindowEnded)), (4, Settled)] {
-        let (mut fixture, credit) = settle_credit();
-        fixture.ledger.set_rules_version(rules_version);
-        let limits = ReferenceLimits { window_us: 10 * WINDOW, capacity: 100 };
-        fixture.time -= 1;
-        fixture.run_consortium_action(ConsortiumAction::SetReferenceLimits { bank: 1, limits });
-        let request = fixture.sign_request(
-            ("terminal", 0, 0),
-            fixture.time + 1,
-            create_transfer((0, 0), (1, 0), 100),
-        );
-        let entries = fixture.commit_requests(&[request]).entries;
-        let later_credit =
-            fixture.create_receipts(fixture.height, fixture.time, &entries).remove(0);
-        restart_ledger(&mut fixture);
-        fixture.time += WINDOW;
-        assert_eq!(run_return(&mut fixture, &credit, 1, "R1"), Rejected(ReturnWindowEnded));
-        assert_eq!(run_return(&mut fixture, &later_credit, 1, "R2"), expected);
-    }
+    let (mut fixture, credit) = settle_credit();
+    let limits = ReferenceLimits { window_us: 10 * WINDOW, capacity: 100 };
+    fixture.time -= 1;
+    fixture.run_consortium_action(ConsortiumAction::SetReferenceLimits { bank: 1, limits });
+    let request = fixture.sign_request(
+        ("terminal", 0, 0),
+        fixture.time + 1,
+        create_transfer((0, 0), (1, 0), 100),
+    );
+    let entries = fixture.commit_requests(&[request]).entries;
+    let later_credit = fixture.create_receipts(fixture.height, fixture.time, &entries).remove(0);
+    restart_ledger(&mut fixture);
+    fixture.time += WINDOW;
+    assert_eq!(run_return(&mut fixture, &credit, 1, "R1"), Rejected(ReturnWindowEnded));
+    assert_eq!(run_return(&mut fixture, &later_credit, 1, "R2"), Settled);
 }
 
 #[test]
@@ -268,22 +258,17 @@ fn return_new_credits(fixture: &mut Fixture, count: u64) -> (Vec<Receipt>, usize
 #[test]
 fn one_key_holds_only_its_share_of_the_returned_credits() {
     const SHARE: usize = wulan_ledger::MAX_RETURNED_CREDITS / 100;
-    for (rules_version, expected_count) in [(3, SHARE + 2), (4, SHARE)] {
-        let mut fixture = Fixture::with_reference_limits(WINDOW, 100_000_000);
-        fixture.ledger.set_rules_version(rules_version);
-        fixture.run_consortium_action(ConsortiumAction::SetReferenceShare { bank: 1, percent: 1 });
-        let (credits, settled_count) = return_new_credits(&mut fixture, SHARE as u64 + 2);
-        assert_eq!(settled_count, expected_count);
-        restart_ledger(&mut fixture);
-        fixture.ledger.set_rules_version(rules_version);
-        let expected = if rules_version == 4 { Rejected(LimitReached) } else { Settled };
-        assert_eq!(run_return(&mut fixture, &credits[SHARE], 1, "NEW"), expected);
-        assert_eq!(run_return(&mut fixture, &credits[0], 1, "REST"), Settled);
-        let order = fixture.create_return(&credits[SHARE + 1], Some(1), "OTHER").unwrap();
-        let outcome = fixture.run_operation(("terminal", 1, 1), Operation::Return(order.into()));
-        assert_eq!(outcome, Settled);
-        fixture.time += 2 * WINDOW;
-        fixture.commit_requests(&[]);
-        assert_eq!(return_new_credits(&mut fixture, 1).1, 1, "ended windows free the share");
-    }
+    let mut fixture = Fixture::with_reference_limits(WINDOW, 100_000_000);
+    fixture.run_consortium_action(ConsortiumAction::SetReferenceShare { bank: 1, percent: 1 });
+    let (credits, settled_count) = return_new_credits(&mut fixture, SHARE as u64 + 2);
+    assert_eq!(settled_count, SHARE);
+    restart_ledger(&mut fixture);
+    assert_eq!(run_return(&mut fixture, &credits[SHARE], 1, "NEW"), Rejected(LimitReached));
+    assert_eq!(run_return(&mut fixture, &credits[0], 1, "REST"), Settled);
+    let order = fixture.create_return(&credits[SHARE + 1], Some(1), "OTHER").unwrap();
+    let outcome = fixture.run_operation(("terminal", 1, 1), Operation::Return(order.into()));
+    assert_eq!(outcome, Settled);
+    fixture.time += 2 * WINDOW;
+    fixture.commit_requests(&[]);
+    assert_eq!(return_new_credits(&mut fixture, 1).1, 1, "ended windows free the share");
 }

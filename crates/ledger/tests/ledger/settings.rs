@@ -45,19 +45,6 @@ fn delayed_bank_action_undoes_no_later_one() {
 }
 
 #[test]
-fn rules_version_2_applies_changes_in_the_order_of_execution() {
-    let mut fixture = Fixture::new();
-    fixture.ledger.set_rules_version(2);
-    let requests = [(START_TIME, "b"), (START_TIME - 1, "a")].map(|(time, host)| {
-        fixture.sign_request(ADMIN, time, Operation::Bank(create_address_change(host).into()))
-    });
-    assert_eq!(
-        fixture.commit_requests(&requests).members[1].identity.addresses.peer_address,
-        "a:1"
-    );
-}
-
-#[test]
 fn proposal_that_is_submitted_late_undoes_no_later_one() {
     let limits = ReferenceLimits { window_us: SECOND, capacity: 1 };
     for action in [
@@ -144,38 +131,21 @@ fn proposal_without_a_creation_time_undoes_none_that_has_one() {
     }
 }
 
-fn hold_proposal_across_an_upgrade(rules_version: RulesVersion) {
-    let mut fixture = Fixture::new();
-    let [reinstatement, suspension] = [false, true].map(|is_suspended| {
-        let action = ConsortiumAction::SetSuspended { bank: 0, is_suspended };
-        let proposal =
-            ConsortiumProposal { created_at: None, action, nonce: 0, expires_at: Micros::MAX };
-        fixture.approve_proposal(proposal, &[0, 1, 2].map(|bank| ("admin", bank, 0)))
-    });
-    fixture.ledger.set_rules_version(2);
-    assert_eq!(fixture.run_operation(ADMIN, suspension), Applied);
-    fixture.ledger =
-        restore_ledger(&fixture.cluster.genesis, encode_ledger(&fixture.ledger)).unwrap();
-    fixture.ledger.set_rules_version(rules_version);
-    assert_eq!(fixture.run_operation(ADMIN, reinstatement), Rejected(Superseded));
-}
-
+/// The fixture's genesis names no rules version, so earlier decisions may have no recorded time.
 #[test]
 fn held_proposal_undoes_no_decision_of_an_earlier_release() {
-    hold_proposal_across_an_upgrade(4);
-}
-
-/// Known issue. The blocks of version 3 must replay unchanged.
-#[test]
-#[should_panic(expected = "left: Applied")]
-fn held_proposal_undoes_no_decision_before_rules_version_4() {
-    hold_proposal_across_an_upgrade(3);
+    let mut fixture = Fixture::new();
+    let action = ConsortiumAction::SetSuspended { bank: 0, is_suspended: false };
+    let proposal =
+        ConsortiumProposal { created_at: None, action, nonce: 0, expires_at: Micros::MAX };
+    let reinstatement =
+        fixture.approve_proposal(proposal, &[0, 1, 2].map(|bank| ("admin", bank, 0)));
+    assert_eq!(fixture.run_operation(ADMIN, reinstatement), Rejected(Superseded));
 }
 
 #[test]
 fn proposal_with_a_future_creation_time_undoes_no_suspension() {
     let mut fixture = Fixture::new();
-    fixture.ledger.set_rules_version(4);
     for (created_at, is_suspended, expected) in [
         (START_TIME, true, Applied),
         (START_TIME + 11 * SECOND, false, Rejected(Rejection::InvalidArgument)),
@@ -193,7 +163,6 @@ fn proposal_with_a_future_creation_time_undoes_no_suspension() {
 #[test]
 fn back_dated_submission_does_not_lower_the_time_of_a_proposal() {
     let mut fixture = Fixture::new();
-    fixture.ledger.set_rules_version(4);
     for (proposal_age_s, request_age_s, expected) in
         [(0, 25, Applied), (5, 0, Rejected(Superseded))]
     {

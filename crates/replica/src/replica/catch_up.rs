@@ -85,7 +85,7 @@ impl Replica {
             FetchTag::Blocks(Purpose::History, tag) => {
                 self.history_fill.handle_response(context, author, (tag, is_late), response)
             }
-            FetchTag::Blocks(purpose, tag) if purpose == self.downloader.purpose => {
+            FetchTag::Blocks(Purpose::Execution, tag) => {
                 let is_in_mempool = |id: &_| self.mempool.holds_batch(id);
                 self.downloader.handle_response(
                     context,
@@ -95,8 +95,6 @@ impl Replica {
                     is_in_mempool,
                 );
             }
-            // An upgrade has begun or ended since the request.
-            FetchTag::Blocks(..) => {}
             FetchTag::SnapshotCertificate => {
                 if let TransferResponse::SnapshotCertificate(certificate) = &response {
                     self.snapshots.add_certificate(context, certificate);

@@ -217,13 +217,9 @@ impl Replica {
             // prune serves its peers, and fetches damaged blocks into its archive.
             _ if self.membership.is_starting()
                 && !(context.environment.awaits_pruning && is_transfer) => {}
-            PeerMessage::Upgrade(message) => self.handle_upgrade_message(author, message),
-            PeerMessage::HeaderSignature(signature) => match &mut self.upgrade {
-                Some(upgrade) => upgrade.add_signature(from, signature),
-                None => self.certifier.add_signature(author, signature),
-            },
-            // Until the upgrade ends, the lanes and the epochs do not exist.
-            _ if self.upgrade.is_some() && !is_transfer => {}
+            PeerMessage::HeaderSignature(signature) => {
+                self.certifier.add_signature(author, signature)
+            }
             PeerMessage::Batch(batch) => self.mempool.handle_batch(now, author, batch),
             PeerMessage::Mempool(MempoolMessage::Forward { sequence_number, requests }) => {
                 self.handle_forward(author, sequence_number, requests)
@@ -316,7 +312,7 @@ impl Replica {
     }
 
     fn handle_connected(&mut self, peer: ReplicaId) {
-        if self.membership.is_starting() || self.upgrade.is_some() {
+        if self.membership.is_starting() {
             return;
         }
         self.mempool.handle_connected(self.context.now, peer);

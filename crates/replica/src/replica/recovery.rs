@@ -3,9 +3,8 @@
 use std::sync::Arc;
 
 use wulan_ledger::StoredReferences;
-use wulan_types::{Batch, Block, Micros, Record, SnapshotCertificate, Store};
+use wulan_types::{Block, Micros, Record, SnapshotCertificate, Store};
 
-use super::upgrade::LoggedVotes;
 use crate::executor::Executor;
 use crate::snapshot_chunks::{LoadError, load_snapshot};
 use crate::{Action, Event, Replica, Setup};
@@ -17,9 +16,6 @@ pub struct Recovery<'a> {
     is_snapshot_damaged: bool,
     /// Whether a logged block cannot be executed again.
     is_damaged: bool,
-    /// The batches before block 1, which may turn out to be a legacy block.
-    first_batches: Vec<Arc<Batch>>,
-    logged_votes: LoggedVotes,
 }
 
 impl<'a> Recovery<'a> {
@@ -48,21 +44,11 @@ impl<'a> Recovery<'a> {
             Executor::from_genesis(&setup.genesis, setup.keyring.committee.cluster_id)
         });
         let mut replica = Replica::new(setup, executor);
-        replica.context.directory_id = store.get_directory_id();
         if let Some(LoadError::Unsupported(version)) = error {
             replica.context.require_rules_version(version);
-        } else if replica.executor.state.is_legacy() {
-            replica.resume_upgrade(snapshot.as_ref().map(|own| own.block.header.clone()));
         }
         replica.snapshots.committed = snapshot.filter(|_| !is_damaged).map(Arc::new);
-        Self {
-            store,
-            replica,
-            is_snapshot_damaged: is_damaged,
-            is_damaged: false,
-            first_batches: Vec::new(),
-            logged_votes: LoggedVotes::default(),
-        }
+        Self { store, replica, is_snapshot_damaged: is_damaged, is_damaged: false }
     }
 
     /// Applies the next record of the log. Records that the state already covers are ignored.
@@ -72,25 +58,12 @@ impl<'a> Recovery<'a> {
     /// If execution yields another header than the log holds, which means that it is not deterministic.
     pub fn replay_record(&mut self, record: Record) {
         self.is_damaged |= self.is_snapshot_damaged;
-        self.logged_votes.track_record(&record);
         let replica = &mut self.replica;
-        if matches!(&record, Record::Block(block) if block.decision.is_legacy())
-            || matches!(record, Record::Upgrade(..))
-        {
-            replica.begin_upgrade(false);
-        }
-        if let Some(upgrade) = &mut replica.upgrade {
-            self.first_batches.drain(..).for_each(|batch| upgrade.restore_batch(batch));
-        }
         match record {
             // After a gap, the batches of all later blocks would pile up in memory.
             Record::Batch(_) if self.is_damaged => {}
-            Record::Batch(batch) if let Some(upgrade) = &mut replica.upgrade => {
-                upgrade.restore_batch(batch)
-            }
             Record::Batch(batch) => {
                 let state = &replica.executor.state;
-                self.first_batches.extend((state.height == 0).then(|| batch.clone()));
                 let member = state.members.get(usize::from(batch.id.lane));
                 if member.is_some_and(|member| batch.id.position > member.executed.position) {
                     replica.mempool.restore_batch(batch);
@@ -99,18 +72,10 @@ impl<'a> Recovery<'a> {
             Record::Block(block)
                 if block.header.height > replica.executor.state.height && !self.is_damaged =>
             {
-                self.is_damaged = if block.decision.is_legacy() {
-                    !replica.restore_legacy_block(block)
-                } else {
-                    self.replay_block(&block).is_none()
-                };
+                self.is_damaged = self.replay_block(&block).is_none();
             }
             Record::Block(_) => {}
-            Record::Certificate(certificate) if replica.upgrade.is_some() => {
-                replica.apply_legacy_block(&certificate)
-            }
-            Record::Version1Tip(tip) => replica.restore_version_1_tip(tip),
-            Record::Upgrade(step, tip) => replica.restore_upgrade_step(step, tip),
+            Record::Version1Tip(_) | Record::Upgrade(..) => {}
             Record::Certificate(certificate) => {
                 replica.certifier.add_certificate(&mut replica.context, certificate);
                 replica.certify_blocks(true);
@@ -126,7 +91,7 @@ impl<'a> Recovery<'a> {
 
     fn replay_block(&mut self, block: &Block) -> Option<()> {
         let replica = &mut self.replica;
-        if replica.upgrade.is_some() || block.header.height != replica.executor.state.height + 1 {
+        if block.header.height != replica.executor.state.height + 1 {
             return None;
         }
         let cut = Arc::new(block.cut.clone());
@@ -159,11 +124,7 @@ impl<'a> Recovery<'a> {
         let mut replica = self.replica;
         replica.context.now = now;
         replica.certifier.certified_at = now;
-        // No protocol restores the records of a legacy log.
-        match &mut replica.upgrade {
-            Some(upgrade) => upgrade.logged_votes = Some(self.logged_votes),
-            None => replica.epochs.check_records(&mut replica.context),
-        }
+        replica.epochs.check_records(&mut replica.context);
         replica.epochs.finish_replay(&replica.context);
         replica.membership.signed_position = replica.mempool.get_own_tip().position;
         if (is_damaged || self.is_damaged || self.is_snapshot_damaged)

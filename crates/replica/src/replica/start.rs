@@ -35,8 +35,7 @@ impl Replica {
             return;
         }
         let committee = context.get_epoch_committee(state.configuration.epoch);
-        let has_lane =
-            self.upgrade.is_none() && committee.get_key_generation(from) == author.key_generation;
+        let has_lane = committee.get_key_generation(from) == author.key_generation;
         let snapshot_block = self.snapshots.committed.as_ref().map(|snapshot| &snapshot.block);
         let certificates =
             snapshot_block.into_iter().chain(self.transfer_server.get_latest_certificate());
@@ -48,8 +47,6 @@ impl Replica {
             executed_position: if has_lane { state.get_member(from).executed.position } else { 0 },
             certificate: certificates.max_by_key(|certificate| certificate.header.height).cloned(),
             key_change_count: context.key_history.get_change_count(),
-            has_legacy_history: self.upgrade.is_some() || state.configuration.legacy_tip.is_some(),
-            is_upgrading: self.upgrade.is_some(),
         };
         context.send_to_peer(from, PeerMessage::HandshakeAnswer(Box::new(answer)));
     }
@@ -58,16 +55,7 @@ impl Replica {
         let (membership, state) = (&mut self.membership, &self.executor.state);
         let was_starting = membership.is_starting();
         membership.handle_answer(&mut self.context, &self.epochs, state, author, answer);
-        // After a restart, the fetched blocks would otherwise count as an intact log.
-        let is_disk_empty =
-            self.upgrade.as_ref().map_or(state.height == 0, |upgrade| upgrade.was_disk_empty);
-        if is_disk_empty && membership.handshake.is_upgrade_open() {
-            membership.begin_rejoin(&mut self.context, "the disk is empty during an upgrade");
-        }
         if was_starting && !membership.is_starting() {
-            if membership.handshake.has_legacy_history() {
-                self.begin_upgrade(true);
-            }
             self.resume_after_start();
         }
         self.apply_membership();
@@ -104,20 +92,16 @@ impl Replica {
         }
     }
 
-    /// Begins to follow the cluster, once a quorum has answered and any upgrade has ended.
+    /// Begins to follow the cluster, once a quorum has answered.
     pub(super) fn resume_after_start(&mut self) {
-        if self.upgrade.is_none() {
-            self.context.peers.reset_silence(self.context.now);
-            self.context.send_message(Recipients::AllPeers, PeerMessage::Resume);
-            self.apply_membership();
-        }
+        self.context.peers.reset_silence(self.context.now);
+        self.context.send_message(Recipients::AllPeers, PeerMessage::Resume);
+        self.apply_membership();
     }
 
     /// Starts or stops the own lane, and stops the votes, as the membership requires.
     pub(super) fn apply_membership(&mut self) {
-        if self.upgrade.is_none() {
-            self.mempool.set_producing(self.context.now, self.membership.is_admitted());
-        }
+        self.mempool.set_producing(self.context.now, self.membership.is_admitted());
         if self.membership.is_rejoining() {
             self.epochs.stop_protocols();
         }

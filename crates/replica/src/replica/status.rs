@@ -10,7 +10,7 @@ impl Replica {
     pub(super) fn get_replica_state(&self) -> ReplicaState {
         let state = &self.executor.state;
         let voting_epochs = self.membership.get_voting_epochs(&self.context, state);
-        if self.membership.is_starting() || self.upgrade.is_some() {
+        if self.membership.is_starting() {
             ReplicaState::Starting
         } else if self.membership.is_handshake_pending(state.configuration.epoch) {
             if self.is_behind { ReplicaState::CatchingUp } else { ReplicaState::Starting }
@@ -53,7 +53,6 @@ impl Replica {
             certifier: &self.certifier,
             idle: &self.idle,
             own_claim: self.create_progress(),
-            is_upgrading: self.upgrade.is_some(),
             has_pending_requests: self.gateway.get_pending_count() > 0,
             has_caught_up: self.caught_up_at.is_some(),
         }
@@ -97,7 +96,7 @@ impl Replica {
                 is_lane_closed: member.closed_until > state.ledger_time,
                 is_suspended: self.executor.ledger.is_suspended(id),
                 offence_count: member.violation_count,
-                supported_rules_version: member.get_supported_rules_version(),
+                supported_rules_version: member.advertised_rules_version,
                 references: self.executor.ledger.get_reference_usage(id),
             }
         });
@@ -120,7 +119,7 @@ impl Replica {
             rules_version: state.configuration.rules_version,
             pending_rules_version: Some(self.executor.ledger.get_approved_rules_version())
                 .filter(|&version| version > state.configuration.rules_version),
-            upgrade_progress: self.upgrade.as_ref().map(|own| own.describe_progress()),
+            upgrade_progress: None,
             executed_height: state.height,
             certified_height: self.certifier.certified_height,
             snapshot_height: self.snapshots.get_height(),

@@ -44,8 +44,6 @@ pub(crate) enum BlockTag {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Purpose {
     Execution,
-    /// Legacy blocks, which the current rules cannot derive from their cuts.
-    Upgrade,
     /// Blocks below the executed state. The highest comes first, with its results, in the background.
     History,
 }

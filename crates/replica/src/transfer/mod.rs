@@ -18,16 +18,14 @@ mod snapshot;
 pub(crate) mod spare_capacity;
 
 pub(crate) use block::DownloadedBlock;
-pub(crate) use block::{
-    FillResult, find_missing_heights, rebuild_block, rebuild_entries, store_blocks,
-};
+pub(crate) use block::{FillResult, find_missing_heights, store_blocks};
 pub use chunks::StoredChunks;
 pub(crate) use download::{Downloader, Purpose};
 pub(crate) use header_chain::HeaderChain;
 pub(crate) use history::HistoryFill;
 pub(crate) use missing_payload::{FetchedPayload, MissingPayload};
 pub(crate) use payloads::{FetchPolicy, FinishedFetch, PayloadFetcher};
-pub(crate) use responses::{create_metadata, read_response};
+pub(crate) use responses::read_response;
 pub(crate) use scheduler::{
     FetchKind, FetchScheduler, FetchTag, take_expired_requests, take_request,
 };

@@ -12,11 +12,11 @@ use wulan_mempool::{
 use wulan_replica::{
     BlockMetadata, BlockResults, HandshakeAnswer, HeightSignature, PayloadKey, PeerMessage,
     PeerMessageKind, Progress, ReplicaState, TransferRequest, TransferRequestKind,
-    TransferResponse, TransferResponseKind, UpgradeMessage, UpgradeMessageKind, UpgradeStatus,
+    TransferResponse, TransferResponseKind,
 };
 use wulan_types::{
     BatchId, BlockHeader, CertifiedChange, ClockReading, Cut, Digest, KeyChange, Payload, Rejoin,
-    Signable, SnapshotCertificate, SnapshotManifest, Tip, VoteKind,
+    Signable, SnapshotCertificate, SnapshotManifest, VoteKind,
 };
 
 use super::forger::Forger;
@@ -35,7 +35,6 @@ pub(super) enum Kind {
     Consensus(ConsensusKind),
     Request(TransferRequestKind),
     Response(TransferResponseKind),
-    Upgrade(UpgradeMessageKind),
 }
 
 impl Kind {
@@ -50,7 +49,6 @@ impl Kind {
                 PeerMessageKind::TransferResponse => {
                     TransferResponseKind::iter().map(Self::Response).collect()
                 }
-                PeerMessageKind::Upgrade => UpgradeMessageKind::iter().map(Self::Upgrade).collect(),
                 _ => vec![Self::Peer(kind)],
             }
         })
@@ -94,7 +92,6 @@ impl Forger<'_> {
                 epoch: self.subject.epoch,
                 message: self.forge_consensus_message(kind, rng),
             },
-            Kind::Upgrade(kind) => PeerMessage::Upgrade(self.forge_upgrade_message(kind, rng)?),
             Kind::Request(kind) => {
                 PeerMessage::TransferRequest { id, request: self.forge_transfer_request(kind, rng) }
             }
@@ -121,7 +118,6 @@ impl Forger<'_> {
         Some(match kind {
             Variant::Mempool
             | Variant::Consensus
-            | Variant::Upgrade
             | Variant::TransferRequest
             | Variant::TransferResponse => return None,
             Variant::Batch => PeerMessage::Batch(match self.subject.request.as_deref() {
@@ -162,8 +158,6 @@ impl Forger<'_> {
                 retained_statements: Vec::new(),
                 executed_position: u64::MAX,
                 certificate: None,
-                has_legacy_history: rng.random(),
-                is_upgrading: true,
                 key_change_count,
             })),
             Variant::StartMarkerRequest => PeerMessage::StartMarkerRequest { nonce },
@@ -279,31 +273,6 @@ impl Forger<'_> {
             TransferResponseKind::Busy => TransferResponse::Busy,
             TransferResponseKind::SnapshotLease => TransferResponse::SnapshotLease,
         }
-    }
-
-    fn forge_upgrade_message(
-        &self,
-        kind: UpgradeMessageKind,
-        rng: &mut ChaCha8Rng,
-    ) -> Option<UpgradeMessage> {
-        let block = self.forge_metadata(rng).pop()?;
-        let header = &block.certificate.header;
-        let tip = Tip {
-            position: header.height,
-            digest: header.compute_digest(&self.keyring.committee.cluster_id),
-        };
-        Some(match kind {
-            UpgradeMessageKind::Status => {
-                UpgradeMessage::Status(UpgradeStatus::Accepted(tip).into())
-            }
-            UpgradeMessageKind::DirectoryDigest => UpgradeMessage::DirectoryDigest(tip.digest),
-            UpgradeMessageKind::BlockRequest => UpgradeMessage::BlockRequest(tip),
-            UpgradeMessageKind::Block => UpgradeMessage::Block(block.into()),
-            UpgradeMessageKind::BatchRequest => {
-                UpgradeMessage::BatchRequest(self.list_forged_ids(1))
-            }
-            UpgradeMessageKind::Batch => UpgradeMessage::Batch(self.fork_own_lane(rng).into()),
-        })
     }
 
     /// Returns some genuine blocks from the subject's height on, and a forged one after them.

@@ -235,12 +235,8 @@ fn acks_of_later_incarnations_count_before_the_first_block_after_a_start() {
 
 #[test]
 fn batch_with_an_oversized_operation_gets_no_record_ack_or_vote() {
-    for (approval_count, limits_operations, is_accepted) in
-        [(4, true, true), (1_300, false, true), (1_300, true, false)]
-    {
+    for (approval_count, is_accepted) in [(4, true), (1_300, false)] {
         let mut fixture = Fixture::new(MempoolConfig::default());
-        let progress = LaneProgress { limits_operations, ..LaneProgress::default() };
-        fixture.mempool.advance_lanes(fixture.now, &[progress; 4]);
         let (keys, action) = (&fixture.keys, ConsortiumAction::PinReplication(None));
         let admin = keys.create_signer("admin", 0, 0);
         let operation = keys.approve_action(action, 0, vec![admin.clone(); approval_count]);

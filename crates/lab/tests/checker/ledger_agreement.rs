@@ -1,4 +1,4 @@
-//! The checker agrees with the product's ledger on the rules that version 4 adds, and reports a
+//! The checker agrees with the product's ledger on rules that random runs rarely reach, and reports a
 //! history without them.
 
 use rand::{RngExt, SeedableRng};
