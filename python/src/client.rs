@@ -8,7 +8,7 @@ use pyo3::prelude::*;
 use wulan_client::{Client, ClientError, ClientOptions, Lookup, Settlement};
 use wulan_payment_file::{ClusterLedger, RerunOptions, RunError};
 use wulan_types::{
-    BankAction, EntryPosition, Operation, PageScope, Period, PermissionUpdate, Permissions,
+    BankAction, BankId, EntryPosition, Operation, PageScope, Period, PermissionUpdate, Permissions,
     Posting, Reference, Rejection, ReplicaId, ReturnOrder, TableRow,
 };
 
@@ -44,7 +44,7 @@ type RawPage = (Vec<(RawRow, Option<Receipt>, Option<ReturnLink>)>, (u64, u32), 
 
 #[derive(FromPyObject)]
 enum RawScope {
-    Bank(ReplicaId),
+    Bank(u16),
     Account(String),
 }
 
@@ -77,7 +77,7 @@ fn convert_table_row(row: TableRow) -> RawTableRow {
             RawTableRow::Account(account.into(), balance, is_frozen)
         }
         TableRow::Cap { bank, debit_cap, day, net_position } => {
-            RawTableRow::Cap(bank, debit_cap, day, net_position)
+            RawTableRow::Cap(bank.0, debit_cap, day, net_position)
         }
     }
 }
@@ -107,7 +107,7 @@ pub struct Terminal {
     cluster: ProcessOwned<std::sync::Arc<wulan_client::Cluster>>,
     runtime: ProcessRuntime,
     /// The key's bank, if the genesis lists the key.
-    bank: Option<ReplicaId>,
+    bank: Option<BankId>,
     has_token_key: bool,
 }
 
@@ -175,8 +175,9 @@ impl Terminal {
         let cluster = cluster.get_state();
         let genesis = cluster.get_genesis();
         let bank = cluster.find_bank(&key.signer.get_verifying_key());
-        let is_home_arbitrary = replica.or(bank).is_none();
-        let replica = replica.or(bank).unwrap_or(0);
+        let replica = replica.or(bank.and_then(|bank| cluster.get_committee().find_replica(bank)));
+        let is_home_arbitrary = replica.is_none();
+        let replica = replica.unwrap_or(0);
         let replica_count = genesis.members.len();
         if usize::from(replica) >= replica_count {
             return Err(create_value_error(ClientError::UnknownReplica { replica, replica_count }));
@@ -286,7 +287,7 @@ impl Terminal {
         with_remittances: bool,
     ) -> PyResult<Statement> {
         let scope = match scope {
-            RawScope::Bank(bank) => PageScope::Bank(bank),
+            RawScope::Bank(bank) => PageScope::Bank(BankId(bank)),
             RawScope::Account(account) => PageScope::Account(parse_text(&account)?),
         };
         let period = match period {
@@ -343,9 +344,9 @@ impl Terminal {
         &self,
         python: Python<'_>,
         reference: &str,
-        bank: Option<ReplicaId>,
+        bank: Option<u16>,
     ) -> PyResult<Option<Receipt>> {
-        let bank = (bank.or(self.bank)).ok_or_else(|| {
+        let bank = (bank.map(BankId).or(self.bank)).ok_or_else(|| {
             create_value_error("the genesis does not list the key; pass its bank")
         })?;
         let reference = Reference::parse_for_lookup(reference).map_err(create_value_error)?;
@@ -373,12 +374,12 @@ impl Terminal {
     fn read_feed(
         &self,
         python: Python<'_>,
-        bank: ReplicaId,
+        bank: u16,
         start: (u64, u32),
         row_limit: u32,
         with_receipts: bool,
     ) -> PyResult<RawPage> {
-        self.read_page(python, PageScope::Bank(bank), start, row_limit, with_receipts)
+        self.read_page(python, PageScope::Bank(BankId(bank)), start, row_limit, with_receipts)
     }
 
     fn confirm_replacement(

@@ -47,7 +47,7 @@ impl Statement {
 
     #[getter]
     fn get_bank(&self) -> u16 {
-        self.0.certificate.summary.scope.get_bank()
+        self.0.certificate.summary.scope.get_bank().0
     }
 
     #[getter]

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 use wulan_types::{
-    ClientSigner, Ed25519, Enrolment, Genesis, Outcome, Reference, Rejection, ReplicaId,
+    BankId, ClientSigner, Ed25519, Enrolment, Genesis, Outcome, Reference, Rejection,
     SignatureScheme,
 };
 
@@ -150,8 +150,8 @@ impl Key {
         self.signer.get_verifying_key().to_string()
     }
 
-    fn request_enrolment(&self, cluster: &Cluster, bank: ReplicaId) -> PyResult<String> {
-        Ok(Enrolment::sign(&*self.signer, cluster.get_state().get_id(), bank)
+    fn request_enrolment(&self, cluster: &Cluster, bank: u16) -> PyResult<String> {
+        Ok(Enrolment::sign(&*self.signer, cluster.get_state().get_id(), BankId(bank))
             .map_err(create_signer_error)?
             .to_string())
     }

@@ -7,8 +7,8 @@ use clap::{Args, Subcommand};
 use serde_json::json;
 use wulan_client::Cluster;
 use wulan_types::{
-    AccountId, BankAction, Ed25519, Enrolment, Genesis, KeyRole, MemberChange, Operation,
-    PermissionUpdate, PublicKey, ReplicaId, SignatureScheme,
+    AccountId, BankAction, BankId, Ed25519, Enrolment, Genesis, KeyRole, MemberChange, Operation,
+    PermissionUpdate, PublicKey, SignatureScheme,
 };
 
 use crate::files::{GenesisFile, read_key_file};
@@ -70,7 +70,7 @@ pub struct AccountArguments {
 pub struct RequestEnrolmentArguments {
     /// The index of the bank that may enrol the key
     #[arg(long, value_name = "INDEX")]
-    bank: ReplicaId,
+    bank: BankId,
     /// The terminal key
     #[arg(long, env = "WULAN_KEY", value_name = "FILE")]
     key: PathBuf,
@@ -205,15 +205,16 @@ pub async fn submit_admin_operation(
 }
 
 /// Like [`find_admin_bank`], but first asks the cluster about a key that is not known.
-pub async fn resolve_admin_key(terminal: &Terminal, key: PublicKey) -> Result<ReplicaId> {
+pub async fn resolve_admin_key(terminal: &Terminal, key: PublicKey) -> Result<BankId> {
     if terminal.cluster.find_bank(&key).is_none() {
         _ = terminal.client.refresh_key_history().await;
     }
     find_admin_bank(&terminal.cluster, key)
 }
 
-pub fn find_admin_bank(cluster: &Cluster, key: PublicKey) -> Result<ReplicaId> {
-    cluster.get_key_history().find_member(KeyRole::Admin, &key).with_context(|| {
+pub fn find_admin_bank(cluster: &Cluster, key: PublicKey) -> Result<BankId> {
+    let member = cluster.get_key_history().find_member(KeyRole::Admin, &key);
+    member.map(|id| cluster.get_committee().get_bank(id)).with_context(|| {
         format!(
             "key {key} is not the admin key of any bank in cluster {:?}; `wulan members` fetches and lists the current keys",
             cluster.get_genesis().name
@@ -222,9 +223,10 @@ pub fn find_admin_bank(cluster: &Cluster, key: PublicKey) -> Result<ReplicaId> {
 }
 
 /// Returns the bank whose admin key `key` has been at any time.
-pub fn find_former_admin_bank(cluster: &Cluster, key: PublicKey) -> Option<ReplicaId> {
+pub fn find_former_admin_bank(cluster: &Cluster, key: PublicKey) -> Option<BankId> {
     let history = cluster.get_key_history();
-    let first_keys = (0..).zip(cluster.get_genesis().members.iter().map(|member| member.admin_key));
+    let first_keys =
+        BankId::enumerate_rows(cluster.get_genesis().members.iter().map(|member| member.admin_key));
     let later_keys = (history.get_changes().iter().flat_map(|certified| &certified.change.members))
         .map(|MemberChange::Update { bank, identity, .. }| (*bank, identity.admin_key));
     first_keys.chain(later_keys).find_map(|(bank, admin_key)| (admin_key == key).then_some(bank))

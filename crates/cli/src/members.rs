@@ -9,8 +9,8 @@ use clap::{ArgGroup, Args};
 use serde_json::json;
 use wulan_node::ReplicaSecrets;
 use wulan_types::{
-    Addresses, BankAction, ClientSigner, Ed25519, Identity, KeyHistory, KeyReplacement, KeyRole,
-    Micros, NewAdminKey, NewKey, NewReplicaKeys, Operation, ReplicaId, SignatureScheme,
+    Addresses, BankAction, BankId, ClientSigner, Ed25519, Identity, KeyHistory, KeyReplacement,
+    KeyRole, Micros, NewAdminKey, NewKey, NewReplicaKeys, Operation, SignatureScheme,
 };
 
 use crate::files::{create_key_file, read_key_file};
@@ -30,7 +30,7 @@ const CONFIRMATION_ADVICE: &str =
 #[command(group(ArgGroup::new("terminals").requires("new_admin_key")))]
 pub struct ReplacementArguments {
     #[arg(long, value_name = "INDEX")]
-    pub bank: ReplicaId,
+    pub bank: BankId,
     /// The new admin key; created if the file does not exist. It needs one of the options on terminals
     #[arg(long, value_name = "FILE", group = "keys", requires = "terminals")]
     new_admin_key: Option<PathBuf>,
@@ -171,11 +171,12 @@ impl AddressArguments {
 /// Only warns, because a refusal would let a faulty bank reserve another bank's next address.
 pub fn warn_of_shared_addresses(
     history: &KeyHistory,
-    bank: ReplicaId,
+    bank: BankId,
     new: &Addresses,
     printer: Printer,
 ) {
-    for (other_bank, Identity { addresses, .. }) in (0..).zip(history.get_identities()) {
+    for (other_bank, Identity { addresses, .. }) in BankId::enumerate_rows(history.get_identities())
+    {
         for address in [&addresses.peer_address, &addresses.client_address] {
             if other_bank != bank && [&new.peer_address, &new.client_address].contains(&address) {
                 printer.print_note(&format!("warning: bank {other_bank} also has {address:?}"));
@@ -189,7 +190,7 @@ pub fn warn_of_shared_addresses(
 pub async fn wait_for_change(
     terminal: &Terminal,
     arguments: &TerminalArguments,
-    bank: ReplicaId,
+    bank: BankId,
     operation: &Operation,
     printer: Printer,
 ) -> Exit {

@@ -8,10 +8,9 @@ use clap::{Args, Subcommand};
 use serde::{Deserialize, Serialize};
 use wulan_node::get_unix_time;
 use wulan_types::{
-    AccountId, Approval, BASE_RULES_VERSION, ConsortiumAction, ConsortiumProposal,
+    AccountId, Approval, BASE_RULES_VERSION, BankId, ConsortiumAction, ConsortiumProposal,
     ConsortiumRequest, Digest, Ed25519, Genesis, Micros, Operation, ProtocolKind, ProtocolRules,
-    ReferenceLimits, ReplicaId, RulesVersion, SECOND, Signable, SignatureCheck, SignatureScheme,
-    Threshold,
+    ReferenceLimits, RulesVersion, SECOND, Signable, SignatureCheck, SignatureScheme, Threshold,
 };
 
 use crate::admin::{
@@ -43,7 +42,7 @@ pub enum ProposeCommand {
     /// Limit how far a bank's net position may fall below zero during a business day
     DebitCap {
         #[arg(long, value_name = "INDEX")]
-        bank: ReplicaId,
+        bank: BankId,
         /// The limit in minor units
         #[arg(long, value_parser = parse_amount, required_unless_present = "remove")]
         cap: Option<u64>,
@@ -67,7 +66,7 @@ pub enum ProposeCommand {
     /// Set how many payment references a bank holds, and for how long
     ReferenceLimits {
         #[arg(long, value_name = "INDEX")]
-        bank: ReplicaId,
+        bank: BankId,
         /// The most references at a time; each takes about 6 bytes of every replica's memory, and 52 of its disk
         #[arg(long, value_name = "COUNT")]
         capacity: u32,
@@ -80,7 +79,7 @@ pub enum ProposeCommand {
     /// Set how many of a bank's payment references one key may hold
     ReferenceShare {
         #[arg(long, value_name = "INDEX")]
-        bank: ReplicaId,
+        bank: BankId,
         /// The share of the capacity that the other keys leave free; with 100 a key can fill the table
         #[arg(long, value_parser = clap::value_parser!(u8).range(1..=100))]
         percent: u8,
@@ -130,7 +129,7 @@ pub enum ProposeCommand {
 #[derive(Args)]
 pub struct SuspensionArguments {
     #[arg(long, value_name = "INDEX")]
-    bank: ReplicaId,
+    bank: BankId,
     #[command(flatten)]
     proposal: ProposalArguments,
 }

@@ -7,8 +7,8 @@ use clap::Args;
 use serde::Serialize;
 use wulan_client::{ClientError, Lookup};
 use wulan_types::{
-    EntryPosition, MAX_PAGE_ROWS, Page, PageScope, Receipt, Reference, Refusal, Rejection,
-    Remittance, ReplicaId, RequestId, StatementRow,
+    BankId, EntryPosition, MAX_PAGE_ROWS, Page, PageScope, Receipt, Reference, Refusal, Rejection,
+    Remittance, RequestId, StatementRow,
 };
 
 use crate::output::{Exit, Printer, format_table, format_time};
@@ -30,7 +30,7 @@ pub struct LookupArguments {
     reference: Option<Reference>,
     /// The index of the key's bank, if the key was enrolled after the genesis
     #[arg(long, value_name = "INDEX")]
-    bank: Option<ReplicaId>,
+    bank: Option<BankId>,
     #[command(flatten)]
     submission: SubmissionArguments,
 }
@@ -73,7 +73,7 @@ pub struct StatementArguments {
 #[derive(Args)]
 pub struct FeedArguments {
     /// The index of the key's bank
-    bank: ReplicaId,
+    bank: BankId,
     #[command(flatten)]
     page: PageArguments,
 }

@@ -10,7 +10,7 @@ use jiff::civil::{Date, Time};
 use jiff::tz::TimeZone;
 use serde::Serialize;
 use wulan_storage::ReferenceSearch;
-use wulan_types::{Height, Micros, Receipt, Reference, ReplicaId};
+use wulan_types::{BankId, Height, Micros, Receipt, Reference};
 
 use crate::audit::{AuditArguments, verify_block};
 use crate::files::write_json_file;
@@ -24,7 +24,7 @@ pub struct FindPaymentArguments {
     reference: Reference,
     /// The payer's bank
     #[arg(long, value_name = "INDEX")]
-    bank: ReplicaId,
+    bank: BankId,
     /// The first day to search, in UTC [default: that of the first block]
     #[arg(long, value_name = "YYYY-MM-DD")]
     since: Option<Date>,

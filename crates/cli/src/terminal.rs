@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::Args;
 use wulan_client::{Client, ClientOptions, Cluster, Settlement};
-use wulan_types::{Genesis, Operation, PublicKey, ReplicaId};
+use wulan_types::{BankId, Genesis, Operation, PublicKey, ReplicaId};
 
 use crate::files::{GenesisFile, read_key_file, write_json_file};
 use crate::output::{Exit, Printer};
@@ -54,22 +54,24 @@ pub struct Terminal {
 
 impl TerminalArguments {
     /// Creates the client. `likely_bank` chooses the replica if the genesis does not list the key.
-    pub fn create_terminal(&self, likely_bank: Option<ReplicaId>) -> Result<Terminal> {
+    pub fn create_terminal(&self, likely_bank: Option<BankId>) -> Result<Terminal> {
         let cluster = self.genesis.open_cluster()?;
         let genesis = cluster.get_genesis().clone();
         let signer = read_key_file(&self.key)?;
         let public_key = signer.get_verifying_key();
-        for bank in self.replica.into_iter().chain(likely_bank) {
+        let committee = cluster.get_committee();
+        for bank in self.replica.map(|id| committee.get_bank(id)).into_iter().chain(likely_bank) {
             check_bank(&genesis, bank)?;
         }
-        let replica = self.replica.or(cluster.find_bank(&public_key)).or(likely_bank);
+        let bank = cluster.find_bank(&public_key).or(likely_bank);
+        let replica = self.replica.or(bank.and_then(|bank| committee.find_replica(bank)));
         let options = ClientOptions { timeout: self.timeout, ..ClientOptions::default() };
         let client = Client::new(cluster.clone(), signer, replica.unwrap_or(0), options);
         Ok(Terminal { client, cluster, genesis, public_key })
     }
 }
 
-pub fn check_bank(genesis: &Genesis, bank: ReplicaId) -> Result<()> {
+pub fn check_bank(genesis: &Genesis, bank: BankId) -> Result<()> {
     let bank_count = genesis.members.len();
     ensure!(
         usize::from(bank) < bank_count,

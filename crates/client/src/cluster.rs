@@ -8,8 +8,8 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
 use wulan_types::{
-    CertifiedChange, CertifiedCurrency, Committee, Currency, Digest, Ed25519, Genesis, Identity,
-    KeyHistory, KeyRole, Micros, PublicKey, Receipt, ReplicaId, SignatureScheme,
+    BankId, CertifiedChange, CertifiedCurrency, Committee, Currency, Digest, Ed25519, Genesis,
+    Identity, KeyHistory, KeyRole, Micros, PublicKey, Receipt, ReplicaId, SignatureScheme,
 };
 
 use crate::connection::ConnectionPool;
@@ -128,8 +128,9 @@ impl Cluster {
     }
 
     /// Returns the bank of an admin key, or of a terminal that the genesis lists.
-    pub fn find_bank(&self, key: &PublicKey) -> Option<ReplicaId> {
-        (self.get_key_history().find_member(KeyRole::Admin, key)).or(self.genesis.find_bank(key))
+    pub fn find_bank(&self, key: &PublicKey) -> Option<BankId> {
+        let member = self.get_key_history().find_member(KeyRole::Admin, key);
+        member.map(|id| self.get_committee().get_bank(id)).or(self.genesis.find_bank(key))
     }
 
     /// Loads the changes in `file`, asks for later ones with the next request, and stores those

@@ -280,8 +280,9 @@ impl Client {
         start: EntryPosition,
         row_limit: u32,
     ) -> ReplicaPoll<'_> {
-        let is_member = |bank: &ReplicaId| self.0.cluster.get_committee().get_ids().contains(bank);
-        let bank = self.0.options.is_home_arbitrary.then(|| scope.get_bank()).filter(is_member);
+        let find_replica = |bank| self.0.cluster.get_committee().find_replica(bank);
+        let bank =
+            self.0.options.is_home_arbitrary.then(|| scope.get_bank()).and_then(find_replica);
         let home_replica = bank.unwrap_or(self.0.home_replica);
         ReplicaPoll::with_home(self, scope.create_query(start, row_limit), home_replica)
     }

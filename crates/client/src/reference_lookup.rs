@@ -3,8 +3,7 @@
 use std::collections::BTreeSet;
 
 use wulan_types::{
-    Micros, QueryAnswer, QueryKind, Receipt, Reference, ReferenceStatus, Refusal, ReplicaId,
-    Request,
+    BankId, Micros, QueryAnswer, QueryKind, Receipt, Reference, ReferenceStatus, Refusal, Request,
 };
 
 use crate::agreement::ReplicaPoll;
@@ -21,7 +20,7 @@ impl Client {
     /// After `None`, such a transfer may still settle.
     pub async fn look_up_reference(
         &self,
-        bank: ReplicaId,
+        bank: BankId,
         reference: Reference,
     ) -> Result<Option<Box<Receipt>>, ClientError> {
         for form in reference.list_unicode_forms() {
@@ -35,7 +34,7 @@ impl Client {
 
     async fn find_holder(
         &self,
-        bank: ReplicaId,
+        bank: BankId,
         reference: Reference,
     ) -> Result<Option<Receipt>, ClientError> {
         let mut poll = ReplicaPoll::new(self, QueryKind::Reference { bank, reference });

@@ -10,8 +10,8 @@ use servers::{certify_row, create_client, create_provable_row, start_refusing_se
 use wulan_client::{ClientError, Settlement};
 use wulan_types::*;
 
-const PAYER: AccountId = AccountId { bank: 0, number: 0 };
-const PAYEE: AccountId = AccountId { bank: 1, number: 0 };
+const PAYER: AccountId = AccountId { bank: BankId(0), number: 0 };
+const PAYEE: AccountId = AccountId { bank: BankId(1), number: 0 };
 const DAY: Micros = 86_400 * SECOND;
 const TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -105,7 +105,7 @@ async fn a_page_with_a_wrong_outcome_scope_or_order_causes_a_failover() {
         |page, _| page.rows[0].entry.outcome = Outcome::Rejected(Rejection::InsufficientFunds),
         |page, _| page.rows[1].entry.outcome = Outcome::AlreadySettled { height: 3, index: 0 },
         |page, _| {
-            let to = AccountId { bank: 2, number: 0 };
+            let to = AccountId { bank: BankId(2), number: 0 };
             page.rows[0].entry.operation = Operation::Transfer { from: PAYEE, to, amount: 1 }
         },
         |page, _| page.rows.push(create_row(5)),
@@ -117,7 +117,7 @@ async fn a_page_with_a_wrong_outcome_scope_or_order_causes_a_failover() {
     for (index, alter_page) in alterations.into_iter().enumerate() {
         let start = create_position(2);
         let client = start_feed_servers(0, alter_page).await;
-        let answer = client.send_query(PageScope::Bank(0).create_query(start, 100)).await;
+        let answer = client.send_query(PageScope::Bank(BankId(0)).create_query(start, 100)).await;
         assert_eq!(answer.unwrap(), QueryAnswer::Page(create_page(start)), "{index}");
     }
 }
@@ -127,7 +127,7 @@ async fn a_page_with_a_wrong_outcome_scope_or_order_causes_a_failover() {
 async fn a_page_with_a_row_at_height_0_causes_a_failover() {
     let client = start_feed_servers(0, |page, _| page.rows.insert(0, create_row(0))).await;
     let start = create_position(0);
-    let answer = client.send_query(PageScope::Bank(0).create_query(start, 100)).await;
+    let answer = client.send_query(PageScope::Bank(BankId(0)).create_query(start, 100)).await;
     assert_eq!(answer.unwrap(), QueryAnswer::Page(create_page(start)));
 }
 
@@ -147,9 +147,10 @@ async fn one_replica_cannot_omit_invent_skip_or_stall_rows() {
     for (index, alter_page) in alterations.into_iter().enumerate() {
         for liar in [0, 1] {
             let (client, start) = (start_feed_servers(liar, alter_page).await, create_position(1));
-            let oldest = client.read_page(PageScope::Bank(0), EntryPosition::OLDEST_RETAINED, 1);
+            let oldest =
+                client.read_page(PageScope::Bank(BankId(0)), EntryPosition::OLDEST_RETAINED, 1);
             assert_eq!(oldest.await.unwrap().next, start, "{index}");
-            let page = client.read_page(PageScope::Bank(0), start, 100).await;
+            let page = client.read_page(PageScope::Bank(BankId(0)), start, 100).await;
             assert_eq!(page.unwrap(), create_page(start), "{index}");
         }
     }
@@ -173,7 +174,8 @@ async fn a_page_completes_while_rows_keep_arriving() {
         })
         .await;
         let client = create_client(&keys, TIMEOUT);
-        let page = client.read_page(PageScope::Bank(0), create_position(1), 1_000).await.unwrap();
+        let page =
+            client.read_page(PageScope::Bank(BankId(0)), create_position(1), 1_000).await.unwrap();
         let row_count = page.rows.len();
         assert!(page.is_complete && (5..500).contains(&row_count), "{liar:?}: {row_count} rows");
     }
@@ -191,7 +193,7 @@ async fn a_page_is_too_old_only_if_the_home_replica_lacks_it_too() {
         .await;
         let timeout = if home_refusal.is_some() { Duration::from_secs(1) } else { TIMEOUT };
         let client = create_client(&keys, timeout);
-        let (scope, start) = (PageScope::Bank(0), create_position(1));
+        let (scope, start) = (PageScope::Bank(BankId(0)), create_position(1));
         let result = match holder {
             Some(3) => client.search_page(scope, start, 2).await,
             _ => client.read_page(scope, start, 2).await,
@@ -339,8 +341,8 @@ async fn one_archive_cannot_skip_blocks_that_others_retain() {
         .await;
         let (client, start) = (create_client(&keys, TIMEOUT), create_position(1));
         let result = match liar {
-            0 => client.read_page(PageScope::Bank(0), start, 100).await,
-            _ => client.search_page(PageScope::Bank(0), start, 100).await,
+            0 => client.read_page(PageScope::Bank(BankId(0)), start, 100).await,
+            _ => client.search_page(PageScope::Bank(BankId(0)), start, 100).await,
         };
         assert_eq!(result.unwrap(), create_page(start));
     }
@@ -363,7 +365,7 @@ async fn a_poll_asks_a_substitute_for_a_replica_that_was_late() {
     .await;
     let client = create_client(&keys, TIMEOUT);
     for height in [1, 2] {
-        client.read_page(PageScope::Bank(0), create_position(height), 100).await.unwrap();
+        client.read_page(PageScope::Bank(BankId(0)), create_position(height), 100).await.unwrap();
     }
     let substitute_query = async { while queries.recv().await != Some((2, 2)) {} };
     tokio::time::timeout(TIMEOUT, substitute_query).await.unwrap();
@@ -381,7 +383,7 @@ async fn an_empty_page_of_one_archive_must_finish_a_block() {
         })
         .await;
         let client = create_client(&keys, TIMEOUT);
-        let (scope, start) = (PageScope::Bank(0), create_position(1));
+        let (scope, start) = (PageScope::Bank(BankId(0)), create_position(1));
         for result in
             [client.read_page(scope, start, 1).await, client.search_page(scope, start, 1).await]
         {
@@ -428,7 +430,7 @@ async fn read_from_two_archives(
     })
     .await;
     let client = create_client(&keys, TIMEOUT);
-    let page = client.read_page(PageScope::Bank(0), create_position(1), 100).await.unwrap();
+    let page = client.read_page(PageScope::Bank(BankId(0)), create_position(1), 100).await.unwrap();
     let expected = [3, 5].map(|height| create_provable_row(&keys.committee, height));
     let expected = Vec::from_iter(expected.into_iter().filter(|row| row.position < page.next));
     assert_eq!(page.rows, expected, "the page is not a prefix of the correct rows");
@@ -495,7 +497,7 @@ async fn neither_a_false_leaf_proof_nor_a_retry_skips_a_disputed_row() {
         .await;
         let client = create_client(&keys, TIMEOUT);
         for _ in 0..2 {
-            let result = client.read_page(PageScope::Bank(0), create_position(3), 1).await;
+            let result = client.read_page(PageScope::Bank(BankId(0)), create_position(3), 1).await;
             let is_disputed = matches!(result, Err(ClientError::DisputedRow { replica: 3, .. }));
             assert!(is_disputed, "{index}: {result:?}");
         }
@@ -531,7 +533,7 @@ async fn a_dispute_without_a_leaf_proof_ends_only_if_the_peer_lacks_the_block() 
         })
         .await;
         let client = create_client(&keys, TIMEOUT);
-        let read_page = || client.read_page(PageScope::Bank(0), create_position(3), 1);
+        let read_page = || client.read_page(PageScope::Bank(BankId(0)), create_position(3), 1);
         assert!(matches!(read_page().await, Err(ClientError::DisputedRow { replica: 3, .. })));
         match (reason, read_page().await) {
             (Refusal::TooOld, Ok(page)) => assert_eq!(page.next, create_position(4)),
@@ -564,8 +566,9 @@ async fn check_omission_of_pruned_rows(liar: ReplicaId) {
         _ => Err(Refusal::TooOld),
     })
     .await;
-    let result =
-        create_client(&keys, TIMEOUT).read_page(PageScope::Bank(0), create_position(1), 1).await;
+    let result = create_client(&keys, TIMEOUT)
+        .read_page(PageScope::Bank(BankId(0)), create_position(1), 1)
+        .await;
     assert!(result.is_err(), "pruned rows are skipped");
 }
 
@@ -596,7 +599,8 @@ async fn check_search_with_silent_replica(query_timeout: Duration) {
     .await;
     let client = create_client(&keys, query_timeout);
     for height in [1, 2] {
-        let result = client.search_page(PageScope::Bank(0), create_position(height), 2).await;
+        let result =
+            client.search_page(PageScope::Bank(BankId(0)), create_position(height), 2).await;
         assert!(matches!(result, Err(ClientError::Refused(Refusal::TooOld))), "{query_timeout:?}");
     }
 }

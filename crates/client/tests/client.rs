@@ -222,7 +222,7 @@ async fn timeout_is_unknown() {
 #[tokio::test]
 async fn expiry_is_final_only_for_an_operation_that_is_not_idempotent() {
     let (client, _) = start_servers([Expire; 4], ClientOptions::default());
-    let [from, to] = [0, 1].map(|bank| AccountId { bank, number: 0 });
+    let [from, to] = [0, 1].map(|bank| AccountId { bank: BankId(bank), number: 0 });
     for (operation, is_final) in [
         (Operation::create_transfer(from, to, 1, None, &[]), true),
         (Operation::create_transfer(from, to, 1, "INV-1".parse().ok(), &[]), false),

@@ -18,7 +18,7 @@ fn ids_follow_a_corrected_clock_and_stay_distinct() {
     let keys = TestCluster::new(4);
     let mut terminal =
         Terminal::new(create_cluster(&keys), keys.create_signer("terminal", 0, 0), 0);
-    let read = Operation::Balance { account: AccountId { bank: 0, number: 0 } };
+    let read = Operation::Balance { account: AccountId { bank: BankId(0), number: 0 } };
     let ids = [SECOND, SECOND, 3_600 * SECOND, SECOND, SECOND - 5]
         .map(|unix_time| terminal.sign_request(unix_time, read.clone(), b"").unwrap().id);
     assert_eq!(

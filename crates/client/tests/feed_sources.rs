@@ -37,7 +37,11 @@ async fn read_oldest_height(
     })
     .await;
     let client = create_client(&keys, timeout);
-    Ok(client.read_page(PageScope::Bank(0), EntryPosition::OLDEST_RETAINED, 1).await?.next.height)
+    Ok(client
+        .read_page(PageScope::Bank(BankId(0)), EntryPosition::OLDEST_RETAINED, 1)
+        .await?
+        .next
+        .height)
 }
 
 #[tokio::test]
@@ -67,7 +71,7 @@ async fn the_home_replica_cannot_name_an_oldest_block_that_it_refuses() {
         start => Ok(create_empty_page(start.height + 1)),
     })
     .await;
-    let (client, scope) = (create_client(&keys, TIMEOUT), PageScope::Bank(0));
+    let (client, scope) = (create_client(&keys, TIMEOUT), PageScope::Bank(BankId(0)));
     let start = client.read_page(scope, EntryPosition::OLDEST_RETAINED, 1).await.unwrap().next;
     client.read_page(scope, start, 1).await.expect("the oldest block is refused");
 }
@@ -85,7 +89,7 @@ fn create_empty_page(next_height: Height) -> QueryAnswer {
 
 /// Returns a page with the only row of the block at `start`, a credit of bank 2 from bank 0.
 fn create_page(start: EntryPosition) -> QueryAnswer {
-    let [from, to] = [0, 2].map(|bank| AccountId { bank, number: 0 });
+    let [from, to] = [0, 2].map(|bank| AccountId { bank: BankId(bank), number: 0 });
     let entry = Entry {
         id: RequestId::new(PublicKey::default(), start.height),
         request_digest: Digest::default(),
@@ -113,7 +117,7 @@ async fn a_client_of_an_unknown_bank_trusts_only_the_archive_of_the_feeds_bank()
             ClientOptions { timeout: Some(TIMEOUT), is_home_arbitrary: true, ..Default::default() };
         let cluster = Cluster::new(keys.genesis.clone()).unwrap();
         let client = Client::new(cluster, keys.create_signer("terminal", 2, 0), 0, options);
-        let read_page = |start| client.read_page(PageScope::Bank(2), start, 1);
+        let read_page = |start| client.read_page(PageScope::Bank(BankId(2)), start, 1);
         match read_page(create_position(1)).await {
             Ok(page) if has_own_archive => assert_eq!(page.rows.len(), 1),
             Err(ClientError::Refused(Refusal::TooOld)) if !has_own_archive => {}
@@ -146,7 +150,8 @@ async fn the_home_archive_cannot_skip_blocks_that_follow_another_replicas_oldest
         })
         .await;
         let client = create_client(&keys, TIMEOUT);
-        let page = client.read_page(PageScope::Bank(0), create_position(1), 1).await.unwrap();
+        let page =
+            client.read_page(PageScope::Bank(BankId(0)), create_position(1), 1).await.unwrap();
         let first_position = page.rows.first().map_or(page.next, |row| row.position);
         assert_eq!(first_position, create_position(80), "{holders:?}");
     }
@@ -163,7 +168,7 @@ async fn the_home_archive_cannot_skip_the_blocks_of_a_replica_that_fetches_earli
     })
     .await;
     let client = create_client(&keys, TIMEOUT / 15);
-    let page = client.read_page(PageScope::Bank(0), create_position(1), 1).await.unwrap();
+    let page = client.read_page(PageScope::Bank(BankId(0)), create_position(1), 1).await.unwrap();
     assert_eq!(page.next, create_position(80));
 }
 
@@ -182,7 +187,7 @@ async fn a_block_is_not_too_old_while_enough_holders_may_return() {
         })
         .await;
         let client = create_client(&keys, TIMEOUT);
-        let result = client.read_page(PageScope::Bank(0), create_position(1), 1).await;
+        let result = client.read_page(PageScope::Bank(BankId(0)), create_position(1), 1).await;
         assert!(
             matches!(result, Err(ClientError::Refused(reason)) if reason == expected),
             "{results:?}: {result:?}"
@@ -198,7 +203,7 @@ async fn a_statement_is_not_too_old_while_enough_signers_may_return() {
         })
         .await;
         let client = create_client(&keys, Duration::from_secs(3));
-        let result = client.certify_statement(PageScope::Bank(0), Period::Day(1)).await;
+        let result = client.certify_statement(PageScope::Bank(BankId(0)), Period::Day(1)).await;
         assert!(
             matches!(result, Err(ClientError::Refused(reason)) if reason == expected),
             "{result:?}"
@@ -231,7 +236,7 @@ async fn start_sole_archive(
 async fn a_busy_replica_delays_only_the_first_page_of_the_home_archive() {
     let (client, query_count) = start_sole_archive(Some(Refusal::Busy), TIMEOUT / 15).await;
     for height in [1, 2] {
-        let page = client.read_page(PageScope::Bank(0), create_position(height), 1).await;
+        let page = client.read_page(PageScope::Bank(BankId(0)), create_position(height), 1).await;
         assert_eq!(page.unwrap().rows.len(), 1);
     }
     assert!(query_count.load(Ordering::Relaxed) < 8, "{query_count:?}");
@@ -243,7 +248,7 @@ async fn a_busy_replica_delays_only_the_first_page_of_the_home_archive() {
 async fn a_silent_replica_does_not_delay_the_home_archive() {
     let (timeout, started_at) = (Duration::from_secs(8), std::time::Instant::now());
     let (client, _) = start_sole_archive(None, timeout).await;
-    client.read_page(PageScope::Bank(0), create_position(1), 1).await.unwrap();
+    client.read_page(PageScope::Bank(BankId(0)), create_position(1), 1).await.unwrap();
     assert!(started_at.elapsed() < timeout, "the page waits for the query timeout");
 }
 
@@ -286,7 +291,7 @@ async fn check_slow_home_replica(
             positions.truncate(1);
             std::thread::sleep(Duration::from_millis(50));
         }
-        let [from, to] = [0, 1].map(|bank| AccountId { bank, number: 0 });
+        let [from, to] = [0, 1].map(|bank| AccountId { bank: BankId(bank), number: 0 });
         let operation = Operation::Transfer { from, to, amount: 1 };
         let (signer, cluster_id) = (Ed25519.create_signer(&[1; 32]), &keyring.committee.cluster_id);
         let request = Request::sign(&*signer, cluster_id, 1, operation.clone(), b"").unwrap();

@@ -48,7 +48,8 @@ fn create_changes_from(genesis_keys: TestCluster) -> (Vec<TestCluster>, Vec<Cert
         let keys = generations.last().unwrap().clone();
         let mut identity = keys.genesis.list_identities().remove(bank.into());
         identity.signing_key = keys.create_signer("signing", bank, 1).get_public_key();
-        let members = vec![MemberChange::Update { bank, identity, lane_position: 50 }];
+        let members =
+            vec![MemberChange::Update { bank: BankId(bank), identity, lane_position: 50 }];
         let (change, record_digest) = (
             KeyChange { number: u32::from(bank) + 1, closed_day_count: CLOSED_DAY_COUNT, members },
             Digest([1; 32]),
@@ -109,7 +110,8 @@ fn retired_keys_certify_no_later_period() {
         (Period::Time { from: 0, until: time }, 1, true),
         (Period::Time { from: 0, until: time + 1 }, 1, false),
     ] {
-        let summary = StatementSummary::new(PageScope::Bank(0), period, (0, closing_height), 0);
+        let summary =
+            StatementSummary::new(PageScope::Bank(BankId(0)), period, (0, closing_height), 0);
         let sign = |id| (id, keys.create_keyring(id).sign_value(summary.clone()).signature);
         let certificate = StatementCertificate { signatures: vec![sign(0), sign(1)], summary };
         assert_eq!(certificate.verify_signatures(committee).is_ok(), expected, "{period:?}");
@@ -287,7 +289,7 @@ async fn change_is_confirmed_by_a_weak_quorum_without_its_own_bank() {
     let signer = keys.create_signer("terminal", 0, 0);
     let client = Client::new(cluster, signer, 0, ClientOptions::default());
     let timeout = std::time::Duration::from_secs(90);
-    tokio::time::timeout(timeout, client.confirm_key_change(1)).await.unwrap();
+    tokio::time::timeout(timeout, client.confirm_key_change(BankId(1))).await.unwrap();
     assert!(QUERY_COUNT.load(Ordering::Relaxed) >= 4);
 }
 
@@ -357,6 +359,7 @@ async fn a_statement_certificate_has_the_signatures_of_one_committee() {
         STATE.get_or_init(|| (create_cluster(&keys, &[]), create_changes_from(keys.clone()).1));
     let signer = keys.create_signer("terminal", 0, 0);
     let client = Client::new(cluster.clone(), signer, 0, ClientOptions::default());
-    let certificate = client.certify_statement(PageScope::Bank(0), Period::Day(9)).await.unwrap();
+    let certificate =
+        client.certify_statement(PageScope::Bank(BankId(0)), Period::Day(9)).await.unwrap();
     assert_eq!(certificate.verify_signatures(&cluster.get_committee()), Ok(()));
 }

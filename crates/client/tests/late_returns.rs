@@ -21,7 +21,7 @@ const END: EntryPosition = EntryPosition { height: 500, index: 0 };
 
 fn create_return(keyring: &Keyring, height: Height) -> CreditReturn {
     let mut row = create_provable_row(&keyring.committee, height);
-    let [from, to] = [1, 0].map(|bank| AccountId { bank, number: 0 });
+    let [from, to] = [1, 0].map(|bank| AccountId { bank: BankId(bank), number: 0 });
     row.entry.operation = Operation::Transfer { from, to, amount: 1 };
     let (reason, reference) = ("AC04".parse().unwrap(), height.to_string().parse().unwrap());
     let order = ReturnOrder { amount: None, reason, reference };

@@ -27,7 +27,7 @@ async fn the_home_replica_alone_changes_neither_the_window_nor_a_status() {
             QueryAnswer::ReferenceStatuses { height: 1, window_us, statuses: statuses.collect() }
         })
         .await;
-        let account = AccountId { bank: 0, number: 0 };
+        let account = AccountId { bank: BankId(0), number: 0 };
         let transfers = (0..750).map(|amount| {
             ReferencedTransfer::new(account, account, amount, "a".parse().unwrap(), &[])
         });
@@ -51,7 +51,7 @@ async fn a_pruned_holder_is_confirmed_by_replicas_that_state_different_windows()
             statuses: vec![ReferenceStatus::Settled(position)],
         }),
         QueryKind::Reference { reference, .. } if keyring.own_id == 0 => {
-            let [from, to] = [0, 1].map(|bank| AccountId { bank, number: 0 });
+            let [from, to] = [0, 1].map(|bank| AccountId { bank: BankId(bank), number: 0 });
             let entry = Entry {
                 id: RequestId::new(PublicKey::default(), 1),
                 request_digest: Digest::default(),
@@ -65,6 +65,6 @@ async fn a_pruned_holder_is_confirmed_by_replicas_that_state_different_windows()
     })
     .await;
     let client = create_client(&keys, Duration::from_secs(20));
-    let receipt = client.look_up_reference(0, "RENT".parse().unwrap()).await.unwrap();
+    let receipt = client.look_up_reference(BankId(0), "RENT".parse().unwrap()).await.unwrap();
     assert_eq!(receipt.unwrap().get_position(), position);
 }

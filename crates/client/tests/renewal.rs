@@ -28,7 +28,7 @@ fn is_renewed(operation: Operation, age_us: Micros) -> bool {
 
 #[test]
 fn a_request_is_renewed_only_if_a_later_creation_time_keeps_its_meaning() {
-    let [from, to] = [0, 1].map(|bank| AccountId { bank, number: 0 });
+    let [from, to] = [0, 1].map(|bank| AccountId { bank: BankId(bank), number: 0 });
     let create_transfer = |reference| Operation::create_transfer(from, to, 1, reference, b"");
     assert!(is_renewed(create_transfer(None), 2 * DEFAULT_REFERENCE_WINDOW));
     assert!(is_renewed(create_transfer("RENT".parse().ok()), DAY));
@@ -43,7 +43,9 @@ fn a_request_is_renewed_only_if_a_later_creation_time_keeps_its_meaning() {
 #[test]
 #[should_panic(expected = "the waiting request expires")]
 fn a_waiting_administrative_request_is_renewed() {
-    let action =
-        BankAction::SetFrozen { account: AccountId { bank: 0, number: 7 }, is_frozen: true };
+    let action = BankAction::SetFrozen {
+        account: AccountId { bank: BankId(0), number: 7 },
+        is_frozen: true,
+    };
     assert!(is_renewed(Operation::Bank(action.into()), 10 * SECOND), "the waiting request expires");
 }

@@ -10,7 +10,7 @@ use servers::start_servers;
 use wulan_client::{Client, ClientOptions, Cluster};
 use wulan_types::*;
 
-const ACCOUNT: AccountId = AccountId { bank: 0, number: 0 };
+const ACCOUNT: AccountId = AccountId { bank: BankId(0), number: 0 };
 
 #[derive(Debug, Clone, Copy, PartialEq)]
 enum Fault {
@@ -26,7 +26,7 @@ enum Fault {
 
 /// A debit and a credit that cancel.
 fn create_rows() -> Vec<StatementRow> {
-    let other = AccountId { bank: 1, number: 0 };
+    let other = AccountId { bank: BankId(1), number: 0 };
     let rows = (0..).zip([(ACCOUNT, other), (other, ACCOUNT)]).map(|(index, (from, to))| {
         let entry = Entry {
             id: RequestId::new(PublicKey::default(), index.into()),

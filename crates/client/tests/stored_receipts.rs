@@ -18,7 +18,7 @@ async fn fetch_heights(reason: Refusal, timeout: Duration) -> Result<Vec<Height>
         if positions.iter().any(|position| position.height == 3) {
             return Err(reason);
         }
-        let [from, to] = [0, 1].map(|bank| AccountId { bank, number: 0 });
+        let [from, to] = [0, 1].map(|bank| AccountId { bank: BankId(bank), number: 0 });
         let signer = Ed25519.create_signer(&[1; 32]);
         let operation = Operation::Transfer { from, to, amount: 1 };
         let request =

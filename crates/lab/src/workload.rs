@@ -9,8 +9,8 @@ use rand_distr::{Exp1, Zipf};
 use rayon::prelude::*;
 use wulan_types::testing::{create_member, derive_seed};
 use wulan_types::{
-    AccountId, Genesis, Micros, Operation, Parameters, Policy, ReplicaId, SECOND, SignatureScheme,
-    Signer, TRANSFER_OVERHEAD_BYTES, hash_value,
+    AccountId, BankId, Genesis, Micros, Operation, Parameters, Policy, ReplicaId, SECOND,
+    SignatureScheme, Signer, TRANSFER_OVERHEAD_BYTES, hash_value,
 };
 
 use crate::scenario::Scenario;
@@ -169,7 +169,7 @@ impl Workload {
 
     fn sample_account(&self, rng: &mut ChaCha8Rng, bank: ReplicaId) -> AccountId {
         let rank = rng.sample(self.banks[usize::from(bank)].account_distribution);
-        AccountId { bank, number: rank as u32 - 1 }
+        AccountId { bank: BankId(bank), number: rank as u32 - 1 }
     }
 
     fn sample_operation(&self, rng: &mut ChaCha8Rng, bank: ReplicaId) -> Operation {

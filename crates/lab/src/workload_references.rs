@@ -59,9 +59,9 @@ impl ReferenceSource {
         }
         let bank = transfer.0.bank;
         let Payment { transfer: (from, to, amount), reference, remittance } =
-            (self.late_repeats.get_mut(&bank))
+            (self.late_repeats.get_mut(&bank.0))
                 .and_then(|repeats| Some(repeats.pop_front_if(|repeat| repeat.0 <= due)?.1))
-                .or_else(|| self.sample_reuse(bank))
+                .or_else(|| self.sample_reuse(bank.0))
                 .unwrap_or_else(|| self.sample_payment(due, transfer));
         let operation = Operation::create_transfer(from, to, amount, Some(reference), &remittance);
         Some((operation, remittance))
@@ -73,7 +73,7 @@ impl ReferenceSource {
         self.rng.fill_bytes(&mut remittance);
         let reference = text.parse().expect("32 digits are a valid reference");
         let payment = Payment { transfer, reference, remittance };
-        let recent_payments = self.recent_payments.entry(transfer.0.bank).or_default();
+        let recent_payments = self.recent_payments.entry(transfer.0.bank.0).or_default();
         if recent_payments.len() == RECENT_PAYMENT_COUNT {
             // A random eviction lets some payments outlast a fault or the window.
             recent_payments.swap_remove(self.rng.random_range(0..RECENT_PAYMENT_COUNT));
@@ -82,7 +82,7 @@ impl ReferenceSource {
         // Without late repeats nothing is drawn, so that stored plans keep their workloads.
         let fraction = self.mix.reference_late_repeat_fraction;
         if fraction > 0.0 && self.rng.random_bool(fraction) {
-            let repeats = self.late_repeats.entry(transfer.0.bank).or_default();
+            let repeats = self.late_repeats.entry(transfer.0.bank.0).or_default();
             repeats.push_back((due + LATE_REPEAT_DELAY, payment.clone()));
         }
         payment

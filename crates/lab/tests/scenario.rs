@@ -5,7 +5,7 @@ use std::path::Path;
 use wulan_lab::scenario::{FaultTargets, Scenario, ScenarioOptions};
 use wulan_lab::workload::Workload;
 use wulan_types::testing::HashScheme;
-use wulan_types::{Operation, Policy, SECOND};
+use wulan_types::{BankId, Operation, Policy, SECOND};
 
 const SCENARIO: &str = r#"
 name = "test"
@@ -116,7 +116,7 @@ fn partitioned_arrivals_have_the_scenario_rate_and_mix() {
     assert_count(60_000.0 * 0.385, &|arrival| workload.get_bank(arrival.terminal) == 0);
     for arrival in &arrivals {
         if let Operation::Transfer { from, to, .. } = arrival.operation {
-            assert!(from != to && from.bank == workload.get_bank(arrival.terminal));
+            assert!(from != to && from.bank == BankId(workload.get_bank(arrival.terminal)));
         }
     }
 }

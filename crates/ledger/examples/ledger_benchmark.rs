@@ -11,7 +11,7 @@ use rand::{RngExt, SeedableRng};
 use wulan_ledger::Ledger;
 use wulan_types::testing::{HashScheme, TestCluster, create_member};
 use wulan_types::{
-    AccountId, Chunk, Genesis, MILLISECOND, Operation, Parameters, Policy, Request, SECOND,
+    AccountId, BankId, Chunk, Genesis, MILLISECOND, Operation, Parameters, Policy, Request, SECOND,
 };
 
 const BANK_COUNT: u16 = 31;
@@ -43,11 +43,11 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let mut requests = Vec::new();
         for index in 0..BLOCK_REQUEST_COUNT {
             let [from, to] = [(); 2].map(|()| AccountId {
-                bank: random.random_range(0..BANK_COUNT),
+                bank: BankId(random.random_range(0..BANK_COUNT)),
                 number: random.random_range(0..accounts_per_bank),
             });
             let terminal = random.random_range(0..TERMINALS_PER_BANK);
-            let signer = cluster.create_signer("terminal", from.bank, terminal);
+            let signer = cluster.create_signer("terminal", from.bank.0, terminal);
             let has_reference = reference_count > 0;
             let reference =
                 has_reference.then(|| format!("{height}-{index}").parse()).transpose()?;

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use wulan_types::{AccountId, AccountRange, Genesis, ReplicaId};
+use wulan_types::{AccountId, AccountRange, BankId, Genesis};
 
 use crate::paged_array::PagedArray;
 use crate::registry::Registry;
@@ -11,11 +11,11 @@ use crate::registry::Registry;
 pub(crate) type AccountKey = u64;
 
 pub(crate) fn pack_account(account: AccountId) -> AccountKey {
-    u64::from(account.bank) << 32 | u64::from(account.number)
+    u64::from(account.bank.0) << 32 | u64::from(account.number)
 }
 
 fn unpack_account(key: AccountKey) -> AccountId {
-    AccountId { bank: (key >> 32) as ReplicaId, number: key as u32 }
+    AccountId { bank: BankId((key >> 32) as u16), number: key as u32 }
 }
 
 /// An existing account, as it was when it was looked up.
@@ -103,7 +103,7 @@ impl Accounts {
     }
 
     /// Returns the lowest index from `start` on that an account of `bank` may have.
-    pub fn find_next_index(&self, bank: ReplicaId, start: usize) -> usize {
+    pub fn find_next_index(&self, bank: BankId, start: usize) -> usize {
         (self.genesis_ranges.get(usize::from(bank)).into_iter().flatten())
             .filter(|(range, first_index)| first_index + range.count as usize > start)
             .map(|&(_, first_index)| first_index)
@@ -114,7 +114,7 @@ impl Accounts {
     /// Returns the accounts of `bank` at `indexes`, which are below [`Self::count_accounts`].
     pub fn iterate_accounts(
         &self,
-        bank: ReplicaId,
+        bank: BankId,
         indexes: Range<usize>,
     ) -> impl Iterator<Item = AccountId> {
         let Range { start, end } = indexes;

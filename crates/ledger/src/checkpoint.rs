@@ -49,7 +49,7 @@ impl Ledger {
     /// Returns where every checkpoint holds the balance of `scope`.
     pub fn find_checkpoint_key(&self, scope: PageScope) -> Option<CheckpointKey> {
         match scope {
-            PageScope::Bank(bank) => Some(CheckpointKey { index: bank.into(), base: 0 }),
+            PageScope::Bank(bank) => Some(CheckpointKey { index: bank.0.into(), base: 0 }),
             PageScope::Account(account) => {
                 self.state.accounts.find_account(account).map(|account| CheckpointKey {
                     index: (PAGE_LENGTH + account.index) as u64,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::hash::Hash;
 use std::ops::Range;
 
-use wulan_types::{AccountId, Day, Height, LedgerTable, PageScope, ReplicaId, TablePage, TableRow};
+use wulan_types::{AccountId, BankId, Day, Height, LedgerTable, PageScope, TablePage, TableRow};
 
 use crate::accounts::pack_account;
 use crate::registry::{Change, Registry};
@@ -94,7 +94,7 @@ impl<'a> CommittedView<'a> {
     }
 
     /// Lists the rows of `table` that the admin key of `bank` may read, from `start` on.
-    pub fn list_rows(&self, table: LedgerTable, bank: ReplicaId, start: u64) -> TablePage {
+    pub fn list_rows(&self, table: LedgerTable, bank: BankId, start: u64) -> TablePage {
         let row_count = match table {
             LedgerTable::Terminals => self.state.keys.get_row_count() as usize,
             LedgerTable::Accounts => self.state.accounts.count_accounts(),
@@ -113,7 +113,7 @@ impl<'a> CommittedView<'a> {
         TablePage { rows, next: (end < row_count).then_some(end as u64) }
     }
 
-    fn list_terminals(&self, bank: ReplicaId, indexes: Range<usize>) -> Vec<TableRow> {
+    fn list_terminals(&self, bank: BankId, indexes: Range<usize>) -> Vec<TableRow> {
         let keys = self.view_registry(&self.state.keys, |undo| match undo {
             Undo::Key(change) => Some(change),
             _ => None,
@@ -128,7 +128,7 @@ impl<'a> CommittedView<'a> {
             .collect()
     }
 
-    fn list_accounts(&self, bank: ReplicaId, indexes: Range<usize>) -> Vec<TableRow> {
+    fn list_accounts(&self, bank: BankId, indexes: Range<usize>) -> Vec<TableRow> {
         let accounts = &self.state.accounts;
         let frozen = self.view_registry(&accounts.frozen, |undo| match undo {
             Undo::Frozen(change) => Some(change),
@@ -154,7 +154,7 @@ impl<'a> CommittedView<'a> {
             self.iterate_changes().filter(|undo| matches!(undo, Undo::ClosedDay(_))).count();
         let day = self.state.closed_days.get_row_count() + 1 - uncommitted_count as Day;
         let create_row = |index: usize| TableRow::Cap {
-            bank: index as ReplicaId,
+            bank: BankId(index as u16),
             debit_cap: self.totals.banks[index].debit_cap,
             day,
             net_position: self.totals.banks[index].net_position,

@@ -4,9 +4,9 @@ use std::borrow::Borrow;
 use std::collections::VecDeque;
 
 use wulan_types::{
-    Access, AccountId, CompactRequest, Day, Digest, Entry, EntryPosition, Genesis, Height, Micros,
-    Outcome, Parameters, ProtocolRules, PublicKey, Reference, ReferenceUsage, Refusal, Rejection,
-    ReplicaId, RequestId, RulesVersion,
+    Access, AccountId, BankId, CompactRequest, Day, Digest, Entry, EntryPosition, Genesis, Height,
+    Micros, Outcome, Parameters, ProtocolRules, PublicKey, Reference, ReferenceUsage, Refusal,
+    Rejection, RequestId, RulesVersion,
 };
 
 use crate::duplicates::{DuplicateTable, Execution, get_fingerprint};
@@ -340,13 +340,13 @@ impl Ledger {
     }
 
     /// Starts the lookup of `reference` in the table of the member `bank`.
-    pub fn look_up_reference(&self, bank: ReplicaId, reference: &Reference) -> ReferenceLookup {
+    pub fn look_up_reference(&self, bank: BankId, reference: &Reference) -> ReferenceLookup {
         let table = &self.state.references[usize::from(bank)];
         table.look_up_key(compute_key(reference), true, self.state.totals.ledger_time)
     }
 
     /// Returns the limits and the occupancy of the reference table of the member `bank`.
-    pub fn get_reference_usage(&self, bank: ReplicaId) -> ReferenceUsage {
+    pub fn get_reference_usage(&self, bank: BankId) -> ReferenceUsage {
         self.state.references[usize::from(bank)].get_usage(self.state.totals.ledger_time)
     }
 
@@ -367,7 +367,7 @@ impl Ledger {
     }
 
     /// Returns whether the consortium has suspended `bank`.
-    pub fn is_suspended(&self, bank: ReplicaId) -> bool {
+    pub fn is_suspended(&self, bank: BankId) -> bool {
         self.state.require_active_bank(bank).is_err()
     }
 
@@ -402,7 +402,7 @@ impl Ledger {
     }
 
     /// Returns the bank of an enrolled terminal or an admin key.
-    pub fn get_bank(&self, key: &PublicKey) -> Option<ReplicaId> {
+    pub fn get_bank(&self, key: &PublicKey) -> Option<BankId> {
         self.get_access(key).map(|access| access.bank)
     }
 
@@ -413,7 +413,7 @@ impl Ledger {
     }
 
     /// Returns the bank of a key, also after its revocation.
-    pub fn get_owner(&self, key: &PublicKey) -> Option<ReplicaId> {
+    pub fn get_owner(&self, key: &PublicKey) -> Option<BankId> {
         self.state.find_authority(key).map(|authority| authority.bank)
     }
 }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
-    Addresses, Genesis, Identity, KeyReplacement, KeyRole, Micros, NewKey, PublicKey, Rejection,
-    ReplicaId, get_fault_bound, parse_address,
+    Addresses, BankId, Genesis, Identity, KeyReplacement, KeyRole, Micros, NewKey, PublicKey,
+    Rejection, get_fault_bound, parse_address,
 };
 
 use crate::operations::{increment_count, require_condition};
@@ -32,13 +32,13 @@ impl MemberRecord {
 }
 
 impl State {
-    pub fn get_member_mut(&mut self, bank: ReplicaId) -> Result<&mut MemberRecord, Rejection> {
+    pub fn get_member_mut(&mut self, bank: BankId) -> Result<&mut MemberRecord, Rejection> {
         let members = Arc::make_mut(&mut self.totals.members);
         members.get_mut(usize::from(bank)).ok_or(Rejection::InvalidArgument)
     }
 
     #[inline]
-    pub fn require_active_bank(&self, bank: ReplicaId) -> Result<(), Rejection> {
+    pub fn require_active_bank(&self, bank: BankId) -> Result<(), Rejection> {
         let member = self.totals.members.get(usize::from(bank));
         require_condition(
             member.is_none_or(|member| !member.is_suspended),
@@ -46,11 +46,7 @@ impl State {
         )
     }
 
-    pub fn set_addresses(
-        &mut self,
-        bank: ReplicaId,
-        addresses: &Addresses,
-    ) -> Result<(), Rejection> {
+    pub fn set_addresses(&mut self, bank: BankId, addresses: &Addresses) -> Result<(), Rejection> {
         let Addresses { peer_address, client_address } = addresses;
         (parse_address(peer_address).and(parse_address(client_address)))
             .ok_or(Rejection::InvalidArgument)?;
@@ -63,12 +59,12 @@ impl State {
     }
 
     /// Returns the current admin key of `bank`, and its rights.
-    pub fn get_admin(&self, bank: ReplicaId) -> (PublicKey, Authority) {
+    pub fn get_admin(&self, bank: BankId) -> (PublicKey, Authority) {
         let key = self.totals.members[usize::from(bank)].identity.admin_key;
         (key, self.find_authority(&key).unwrap_or_default())
     }
 
-    pub fn bar_admin_payments(&mut self, bank: ReplicaId) -> Undo {
+    pub fn bar_admin_payments(&mut self, bank: BankId) -> Undo {
         let (key, mut authority) = self.get_admin(bank);
         authority.permissions.max_amount = 0;
         Undo::Key(self.keys.set_value(key, authority))
@@ -113,8 +109,8 @@ impl State {
 
     /// Counts the members besides `bank` whose replicas have yet to start with their new keys.
     /// A quorum excludes one that never starts by suspending it.
-    fn count_inactive_replicas(&self, bank: ReplicaId) -> usize {
-        let others = (0..).zip(self.totals.members.iter()).filter(|&(id, _)| bank != id);
+    fn count_inactive_replicas(&self, bank: BankId) -> usize {
+        let others = (0..).zip(self.totals.members.iter()).filter(|&(id, _)| bank != BankId(id));
         others
             .filter(|(_, member)| {
                 // A block that retires more than f keys at once may never be certified.
@@ -140,7 +136,7 @@ impl State {
         self.undo_log.push(Undo::EnrolmentTime(change));
     }
 
-    fn revoke_terminals(&mut self, bank: ReplicaId, enrolled_from: Micros) {
+    fn revoke_terminals(&mut self, bank: BankId, enrolled_from: Micros) {
         for row in 0..self.keys.get_row_count() {
             let (key, authority) = self.keys.get_row(row);
             if (authority.bank, authority.role) == (bank, Role::Terminal) {

@@ -1,8 +1,8 @@
 //! An operation that has taken effect is never rejected, whatever has changed since.
 
 use wulan_types::{
-    BankAction, CompactRequest, ConsortiumAction, ConsortiumProposal, Enrolment, EntryPosition,
-    Operation, Outcome, Permissions, ReferenceStatus, Rejection, ReplicaId, Signable,
+    BankAction, BankId, CompactRequest, ConsortiumAction, ConsortiumProposal, Enrolment,
+    EntryPosition, Operation, Outcome, Permissions, ReferenceStatus, Rejection, Signable,
 };
 
 use crate::accounts::pack_account;
@@ -46,7 +46,7 @@ impl State {
         is_applied.then_some(Outcome::AlreadyApplied)
     }
 
-    fn is_bank_action_in_effect(&self, bank: ReplicaId, action: &BankAction) -> bool {
+    fn is_bank_action_in_effect(&self, bank: BankId, action: &BankAction) -> bool {
         let find_permissions = |enrolment: Enrolment| {
             let authority = self.find_authority(&enrolment.terminal)?;
             ((enrolment.bank, authority.bank, authority.role) == (bank, bank, Role::Terminal))

@@ -4,9 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use immutable_chunkmap::map::MapS;
-use wulan_types::{
-    CreditReturn, DecodeError, EntryPosition, Micros, Outcome, Rejection, ReplicaId,
-};
+use wulan_types::{BankId, CreditReturn, DecodeError, EntryPosition, Micros, Outcome, Rejection};
 
 use crate::Ledger;
 use crate::operations::{compute_share, require_condition};
@@ -112,7 +110,7 @@ impl ReturnTable {
 
 pub(crate) fn iterate_return_items(
     tables: &[ReturnTable],
-) -> impl Iterator<Item = (ReplicaId, ReturnItem)> {
+) -> impl Iterator<Item = (BankId, ReturnItem)> {
     (0..).zip(tables).flat_map(|(bank, table)| {
         (table.returned_amounts.into_iter())
             .map(|(&key, amount)| match amount.key_row {
@@ -120,13 +118,13 @@ pub(crate) fn iterate_return_items(
                 None => ReturnItem::ReturnedAmount(key, amount.total),
             })
             .chain(table.replaced_windows.iter().map(|&window| ReturnItem::ReplacedWindow(window)))
-            .map(move |item| (bank, item))
+            .map(move |item| (BankId(bank), item))
     })
 }
 
 impl Ledger {
     /// Returns the time after a settlement of `bank` for which it surely holds the reference.
-    pub fn compute_assured_window(&self, bank: ReplicaId) -> Micros {
+    pub fn compute_assured_window(&self, bank: BankId) -> Micros {
         let (state, bank) = (&self.state, usize::from(bank));
         let replaced_windows = state.totals.returns[bank]
             .replaced_windows
@@ -178,7 +176,7 @@ impl State {
     }
 
     /// Returns whether `credit_return` is a valid return of `bank` whose window has ended.
-    pub fn is_late_return(&self, bank: ReplicaId, credit_return: &CreditReturn) -> bool {
+    pub fn is_late_return(&self, bank: BankId, credit_return: &CreditReturn) -> bool {
         credit_return.transfer.from.bank == bank
             && !self.is_returnable(bank.into(), &CreditKey::from_return(credit_return))
             && credit_return.verify_original(&self.committee)
@@ -191,7 +189,7 @@ impl State {
 
     pub fn record_replaced_window(
         &mut self,
-        bank: ReplicaId,
+        bank: BankId,
         window_us: Micros,
         position: EntryPosition,
     ) {
@@ -212,7 +210,7 @@ impl State {
 
     pub fn restore_return_item(
         &mut self,
-        bank: ReplicaId,
+        bank: BankId,
         item: ReturnItem,
     ) -> Result<(), DecodeError> {
         if usize::from(bank) >= self.totals.returns.len() {

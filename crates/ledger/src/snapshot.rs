@@ -5,8 +5,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use wulan_types::{
-    Chunk, DEFAULT_REFERENCE_SHARE_PERCENT, Day, DecodeError, Digest, Genesis, Height, Micros,
-    Permissions, PublicKey, ReferenceLimits, ReplicaId, RulesVersion, WriteTime, encode_into,
+    BankId, Chunk, DEFAULT_REFERENCE_SHARE_PERCENT, Day, DecodeError, Digest, Genesis, Height,
+    Micros, Permissions, PublicKey, ReferenceLimits, RulesVersion, WriteTime, encode_into,
 };
 
 use crate::Ledger;
@@ -41,20 +41,20 @@ enum Item {
     /// Only earlier releases write this and `ExecutionWithNonce`.
     Execution(Execution),
     End(Totals),
-    ReferenceLimits(ReplicaId, ReferenceLimits),
+    ReferenceLimits(BankId, ReferenceLimits),
     ApprovedRulesVersion(RulesVersion),
     ExecutionWithNonce(Execution, u64),
     PinnedReplication(wulan_types::Replication),
     RestrictedKey(PublicKey, Authority, Permissions),
     ClosedDay(Day, Height),
     EnrolmentTime(PublicKey, Micros),
-    Member(ReplicaId, crate::MemberRecord),
-    ReferenceShare(ReplicaId, u8),
+    Member(BankId, crate::MemberRecord),
+    ReferenceShare(BankId, u8),
     /// With the row of its key.
     KeyUsage(u32, KeyUsage),
     SettingTime(Digest, WriteTime),
     Currency(wulan_types::Currency),
-    Return((ReplicaId, ReturnItem)),
+    Return((BankId, ReturnItem)),
 }
 
 /// One chunk of a snapshot that is being written.
@@ -127,7 +127,7 @@ impl LedgerSnapshot {
         let shares = (0..).zip(&self.references).filter_map(|(bank, table)| {
             let percent = table.share_percent;
             (percent != DEFAULT_REFERENCE_SHARE_PERCENT)
-                .then_some(Item::ReferenceShare(bank, percent))
+                .then_some(Item::ReferenceShare(BankId(bank), percent))
         });
         let key_usages = (self.key_usages.iterate_pages())
             .flat_map(|(first_row, page)| (first_row as u32..).zip(page))
@@ -143,14 +143,14 @@ impl LedgerSnapshot {
             .chain(
                 (0..)
                     .zip(self.totals.members.iter().cloned())
-                    .map(|row| Item::Member(row.0, row.1)),
+                    .map(|row| Item::Member(BankId(row.0), row.1)),
             )
             .chain(self.setting_times.iterate_rows().map(|row| Item::SettingTime(row.0, row.1)))
             .chain(balances)
             .chain(
                 (0..)
                     .zip(&self.references)
-                    .map(|(bank, table)| Item::ReferenceLimits(bank, table.limits)),
+                    .map(|(bank, table)| Item::ReferenceLimits(BankId(bank), table.limits)),
             )
             .chain(shares)
             .chain(key_usages)
@@ -267,7 +267,7 @@ impl Ledger {
         }
     }
 
-    fn get_reference_table(&mut self, bank: ReplicaId) -> Result<&mut ReferenceTable, DecodeError> {
+    fn get_reference_table(&mut self, bank: BankId) -> Result<&mut ReferenceTable, DecodeError> {
         let bank_count = self.state.references.len();
         (self.state.references.get_mut(usize::from(bank)))
             .ok_or_else(|| DecodeError(format!("bank is {bank}, expected less than {bank_count}")))

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
-    Access, Day, Digest, Genesis, Height, Micros, Permissions, ProtocolRules, PublicKey,
-    ReferenceLimits, ReplicaId, RulesVersion, WriteTime,
+    Access, BankId, Day, Digest, Genesis, Height, Micros, Permissions, ProtocolRules, PublicKey,
+    ReferenceLimits, RulesVersion, WriteTime,
 };
 
 use crate::accounts::{Account, Accounts};
@@ -26,7 +26,7 @@ pub(crate) enum Role {
 /// What a key may do. Its bank never changes, so no other bank can read its history.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Authority {
-    pub bank: ReplicaId,
+    pub bank: BankId,
     pub role: Role,
     /// A snapshot item of its own, which version 1 lacks.
     #[borsh(skip)]
@@ -34,7 +34,7 @@ pub(crate) struct Authority {
 }
 
 impl Authority {
-    pub fn new(bank: ReplicaId, role: Role) -> Self {
+    pub fn new(bank: BankId, role: Role) -> Self {
         Self { bank, role, permissions: Permissions::UNRESTRICTED }
     }
 
@@ -93,9 +93,9 @@ pub(crate) enum Undo {
     Proposal(Change<()>),
     SettingTime(Change<WriteTime>),
     ClosedDay(Change<Height>),
-    Reference(ReplicaId),
-    ReferenceLimits(ReplicaId, ReferenceLimits),
-    ReferenceShare(ReplicaId, u8),
+    Reference(BankId),
+    ReferenceLimits(BankId, ReferenceLimits),
+    ReferenceShare(BankId, u8),
     KeyUsage(u32, KeyUsage),
 }
 
@@ -133,9 +133,9 @@ impl State {
     pub fn from_genesis(genesis: &Genesis) -> Self {
         let mut keys = Registry::default();
         for (bank, member) in (0..).zip(&genesis.members) {
-            keys.set_value(member.admin_key, Authority::new(bank, Role::Admin));
+            keys.set_value(member.admin_key, Authority::new(BankId(bank), Role::Admin));
             for terminal in &member.terminals {
-                keys.set_value(*terminal, Authority::new(bank, Role::Terminal));
+                keys.set_value(*terminal, Authority::new(BankId(bank), Role::Terminal));
             }
         }
         let supply = (genesis.members.iter().flat_map(|member| &member.accounts))
@@ -164,7 +164,7 @@ impl State {
             committee: genesis.create_committee(Arc::new(wulan_types::Ed25519)),
             closed_days: Registry::default(),
             key_usages: PagedArray::default(),
-            references: (0..genesis.members.len() as ReplicaId)
+            references: BankId::list_first(genesis.members.len())
                 .map(|bank| ReferenceTable::new(bank, genesis.get_reference_limits()))
                 .collect(),
             loaded_extents: ReferenceExtents::default(),

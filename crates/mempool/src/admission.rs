@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 
 use foldhash::HashSet;
 use wulan_types::{
-    Batch, ClientMessage, Digest, MILLISECOND, Micros, Nanos, Operation, Refusal, ReplicaId,
+    BankId, Batch, ClientMessage, Digest, MILLISECOND, Micros, Nanos, Operation, Refusal,
     ReplicaSet, Request, SECOND,
 };
 
@@ -46,7 +46,7 @@ impl AdmissionState {
             Operation::Balance { account } => Some(account),
             _ => request.operation.get_transfer().map(|(from, ..)| from),
         };
-        account.is_some_and(|account| self.refused_banks.contains(account.bank))
+        account.is_some_and(|account| self.refused_banks.contains(account.bank.0))
     }
 }
 
@@ -82,7 +82,7 @@ impl BankQueue {
 pub struct EntryQueue {
     banks: Vec<BankQueue>,
     /// The banks that have requests, in the order in which they are served.
-    schedule: VecDeque<ReplicaId>,
+    schedule: VecDeque<BankId>,
     /// How many requests of the first scheduled bank have been served in this round.
     served_count: usize,
     /// The queued requests that have not executed through another replica meanwhile.
@@ -131,7 +131,7 @@ impl EntryQueue {
     pub fn push_request(
         &mut self,
         context: &Context,
-        bank: ReplicaId,
+        bank: BankId,
         request: Request,
     ) -> Result<(), Refusal> {
         if self.banks.get(usize::from(bank)).is_none_or(|queue| self.is_full(context, queue)) {
@@ -178,7 +178,7 @@ impl EntryQueue {
     fn pop_scheduled(&mut self, context: &Context) -> Option<Request> {
         let bank = *self.schedule.front()?;
         let (queue, bank_count) = (&self.banks[usize::from(bank)], self.banks.len());
-        let mut quantum = if bank == context.keyring.own_id { bank_count } else { 1 };
+        let mut quantum = if bank == context.keyring.get_own_bank() { bank_count } else { 1 };
         if context.progress.get_time() >= queue.overloaded_until {
             quantum += bank_count * queue.memory_bytes / self.memory_bytes;
         }
@@ -193,7 +193,7 @@ impl EntryQueue {
         Some(request)
     }
 
-    fn remove_oldest(&mut self, bank: ReplicaId) -> Option<Request> {
+    fn remove_oldest(&mut self, bank: BankId) -> Option<Request> {
         let queue = &mut self.banks[usize::from(bank)];
         let QueuedRequest { request, cost, .. } = queue.requests.pop_front()?;
         queue.cost -= cost;
@@ -226,7 +226,14 @@ impl EntryQueue {
         let delay_percent = if has_outage { OUTAGE_DELAY_PERCENT } else { 100 };
         let max_delay = context.config.max_queueing_delay_us.saturating_mul(delay_percent) / 100;
         let (mut refused_banks, mut expired) = (ReplicaSet::default(), Vec::new());
-        for bank in self.schedule.iter().copied().collect::<ReplicaSet>().list_members() {
+        for bank in self
+            .schedule
+            .iter()
+            .map(|bank| bank.0)
+            .collect::<ReplicaSet>()
+            .list_members()
+            .map(BankId)
+        {
             let index = usize::from(bank);
             while let Some(oldest) = self.banks[index].requests.front() {
                 if self.cost > min_cost && time - oldest.arrived_at > max_delay {
@@ -248,9 +255,9 @@ impl EntryQueue {
                     && queue.is_longer_than(context.now, max_delay));
             if is_overloaded && queue.is_longer_than(context.now, OVERLOAD_QUEUEING_DELAY) {
                 queue.overloaded_until = time + OVERLOAD_TIMEOUT;
-                refused_banks.insert(bank);
+                refused_banks.insert(bank.0);
             } else if self.is_full(context, &self.banks[index]) {
-                refused_banks.insert(bank);
+                refused_banks.insert(bank.0);
             }
         }
         (refused_banks, expired)

@@ -1,7 +1,7 @@
 //! Moves requests from the entry queue to the own lane or to another, as far as lanes have capacity.
 
 use wulan_types::{
-    Digest, EpochConfiguration, Leadership, MILLISECOND, Micros, NANOS_PER_SECOND, Refusal,
+    BankId, Digest, EpochConfiguration, Leadership, MILLISECOND, Micros, NANOS_PER_SECOND, Refusal,
     ReplicaId, ReplicaSet, Request, SECOND, Tip,
 };
 
@@ -77,7 +77,7 @@ impl Router {
     pub fn submit_request(
         &mut self,
         context: &Context,
-        bank: ReplicaId,
+        bank: BankId,
         request: Request,
     ) -> Result<(), Refusal> {
         self.entry_queue.push_request(context, bank, request)

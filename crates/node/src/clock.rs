@@ -97,7 +97,11 @@ mod tests {
     #[test]
     fn step_of_the_wall_clock_precedes_the_first_query_after_it() {
         let terminal = TestCluster::new(4).create_signer("terminal", 0, 0).get_public_key();
-        let kind = QueryKind::Feed { bank: 0, start: Default::default(), row_limit: 1 };
+        let kind = QueryKind::Feed {
+            bank: wulan_types::BankId(0),
+            start: Default::default(),
+            row_limit: 1,
+        };
         let query = Query { terminal, created_at: 0, kind };
         let query = Event::Query { connection: 0, digest: Default::default(), query };
         let mut detector = ClockStepDetector::default();

@@ -9,7 +9,9 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use wulan_client::ChangeFile;
-use wulan_types::{Ed25519, Genesis, KeyHistory, Keyring, PublicKey, ReplicaId, SignatureScheme};
+use wulan_types::{
+    BankId, Ed25519, Genesis, KeyHistory, Keyring, PublicKey, ReplicaId, SignatureScheme,
+};
 
 use crate::NodeConfig;
 
@@ -28,12 +30,12 @@ pub struct ReplicaSecrets {
     pub transport_seed: [u8; 32],
     /// The owner of keys that replace those of the genesis.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub bank: Option<ReplicaId>,
+    pub bank: Option<BankId>,
 }
 
 impl ReplicaSecrets {
     /// Creates random keys.
-    pub fn generate_keys(bank: Option<ReplicaId>) -> Self {
+    pub fn generate_keys(bank: Option<BankId>) -> Self {
         Self { signing_seed: rand::random(), transport_seed: rand::random(), bank }
     }
 

@@ -7,9 +7,8 @@ use std::str::FromStr;
 use anyhow::{Context, Result, bail, ensure};
 use csv::StringRecord;
 use wulan_types::{
-    AccountId, CreditReturn, Digest, MAX_REMITTANCE_BYTES, Operation, PublicKey, Reference,
-    ReferencedTransfer, Rejection, ReplicaId, Request, RequestId, Signature, hash_bytes,
-    hash_value,
+    AccountId, BankId, CreditReturn, Digest, MAX_REMITTANCE_BYTES, Operation, PublicKey, Reference,
+    ReferencedTransfer, Rejection, Request, RequestId, Signature, hash_bytes, hash_value,
 };
 
 use crate::amount::DeclaredCurrency;
@@ -149,7 +148,7 @@ impl PaymentList {
         &self.rows
     }
 
-    pub fn get_bank(&self) -> ReplicaId {
+    pub fn get_bank(&self) -> BankId {
         self.rows[0].payment.from.bank
     }
 

@@ -76,7 +76,8 @@ impl Chain {
     }
 
     fn sign_transfer(&self, amount: u64) -> Request {
-        let (from, to) = (AccountId { bank: 0, number: 0 }, AccountId { bank: 1, number: 0 });
+        let (from, to) =
+            (AccountId { bank: BankId(0), number: 0 }, AccountId { bank: BankId(1), number: 0 });
         let signer = self.cluster.create_signer("terminal", 0, 0);
         Request::sign(
             &*signer,
@@ -258,7 +259,7 @@ fn rejoined_member_is_overdue_for_every_block_in_which_its_old_votes_count() {
     let rejoin = Rejoin { incarnation: 0, nonce: Digest([7; 32]) };
     let rejoin = Control::Rejoin(chain.cluster.create_keyring(3).sign_value(rejoin));
     chain.run_block(&[(0, rejoin)], false);
-    let operation = Operation::Balance { account: AccountId { bank: 0, number: 0 } };
+    let operation = Operation::Balance { account: AccountId { bank: BankId(0), number: 0 } };
     let (keyring, signer) =
         (chain.cluster.create_keyring(0), chain.cluster.create_signer("terminal", 0, 0));
     let request =

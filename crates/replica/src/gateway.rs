@@ -11,7 +11,7 @@ use foldhash::HashMap;
 use wulan_ledger::{Admission, Ledger, MAX_BACKDATING};
 use wulan_mempool::{AdmissionState, Mempool};
 use wulan_types::{
-    CertifiedBlock, Digest, Height, MILLISECOND, Micros, Observation, Query, Refusal, ReplicaId,
+    BankId, CertifiedBlock, Digest, Height, MILLISECOND, Micros, Observation, Query, Refusal,
     Request, RequestId, SECOND,
 };
 
@@ -215,7 +215,7 @@ impl Gateway {
         let (mut arrived_at, mut copy, mut is_copy_deferred) = (None, None, false);
         if is_needed {
             let bank = find_bank()?;
-            arrived_at = (bank == context.keyring.own_id).then_some(now);
+            arrived_at = (bank == context.keyring.get_own_bank()).then_some(now);
             copy = self.copy_early_request(context, inputs, &request);
             let can_execute =
                 unix_time <= *validity.end() && inputs.ledger.find_execution(&id).is_none();
@@ -366,7 +366,7 @@ impl Gateway {
         &mut self,
         context: &Context,
         connection: ConnectionId,
-        bank: ReplicaId,
+        bank: BankId,
         query: &Query,
     ) -> Result<(), Refusal> {
         let terminal = query.terminal;
@@ -405,7 +405,7 @@ impl Gateway {
         digest: Digest,
         height: Height,
         id: RequestId,
-        bank: ReplicaId,
+        bank: BankId,
     ) -> Result<(), Refusal> {
         let Some(block) = self.find_recent_block(height) else {
             return self.reads.submit_read(

@@ -1,7 +1,7 @@
 //! The replicated rule that carries the ledger's keys and addresses into the next epoch.
 
 use wulan_ledger::{BlockExecution, MemberRecord};
-use wulan_types::{KeyChange, MemberChange, ReplicaId};
+use wulan_types::{BankId, KeyChange, MemberChange, ReplicaId};
 
 use crate::chain::{ChainState, MemberState};
 
@@ -19,7 +19,7 @@ impl ChainState {
                 let previous = std::mem::replace(&mut self.identities[index], identity.clone());
                 let has_new_key = previous.signing_key != identity.signing_key;
                 let lane_position = if has_new_key { self.reset_member(bank) } else { 0 };
-                members.push(MemberChange::Update { bank, identity, lane_position });
+                members.push(MemberChange::Update { bank: BankId(bank), identity, lane_position });
             }
         }
         if !members.is_empty() {

@@ -222,7 +222,7 @@ impl Chain {
     fn run_block(&mut self, batches: impl Iterator<Item = (ReplicaId, Micros)>) -> Arc<Block> {
         let Self { cluster, executor, request_lead_us } = self;
         let (committee, state) = (&cluster.committee, &executor.state);
-        let operation = Operation::Balance { account: AccountId { bank: 0, number: 0 } };
+        let operation = Operation::Balance { account: AccountId { bank: BankId(0), number: 0 } };
         let signer = cluster.create_signer("terminal", 0, 0);
         let created_at = state.ledger_time + state.height + *request_lead_us;
         let request = Request::sign(&*signer, &committee.cluster_id, created_at, operation, &[]);

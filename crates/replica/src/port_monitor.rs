@@ -147,7 +147,8 @@ mod tests {
     /// Offers 1,000 requests in the second from `start`, and counts those without a notice.
     fn count_kept_requests(monitor: &mut PortMonitor, start: Micros) -> usize {
         let signer = TestCluster::new(4).create_signer("terminal", 0, 0);
-        let operation = Operation::Balance { account: AccountId { bank: 0, number: 0 } };
+        let operation =
+            Operation::Balance { account: AccountId { bank: wulan_types::BankId(0), number: 0 } };
         let request = Request::sign(&*signer, &Digest::default(), 1, operation, &[]);
         let message = ClientMessage::Request(request.unwrap());
         let times = (start..start + SECOND).step_by(MILLISECOND as usize);

@@ -7,8 +7,8 @@ pub(crate) mod statements;
 use std::ops::RangeInclusive;
 
 use wulan_types::{
-    Absence, Access, Block, CertifiedBlock, ClosedDay, Digest, EntryPosition, Height, Keyring,
-    LEGACY_UNDISCLOSED_POSITION, Micros, Page, PageScope, QueryAnswer, Receipt, Refusal, ReplicaId,
+    Absence, Access, BankId, Block, CertifiedBlock, ClosedDay, Digest, EntryPosition, Height,
+    Keyring, LEGACY_UNDISCLOSED_POSITION, Micros, Page, PageScope, QueryAnswer, Receipt, Refusal,
     RequestId, RequestSearch, ServerMessage, Store,
 };
 
@@ -100,16 +100,16 @@ fn create_row_answer(
 pub(crate) struct PositionsRead {
     pub height: Height,
     /// Hides the other banks' positions, whose differences between blocks are their payments.
-    pub only_bank: Option<ReplicaId>,
+    pub only_bank: Option<BankId>,
     pub is_legacy: bool,
 }
 
 impl PositionsRead {
     pub fn create_answer(self, block: &Block) -> QueryAnswer {
         let Self { height, only_bank, is_legacy } = self;
-        let positions = (0..)
-            .zip(&block.net_positions)
-            .map(|(bank, &position)| only_bank.is_none_or(|own| own == bank).then_some(position));
+        let positions = (0..).zip(&block.net_positions).map(|(bank, &position)| {
+            only_bank.is_none_or(|own| own == BankId(bank)).then_some(position)
+        });
         if is_legacy {
             let positions =
                 positions.map(|position| position.unwrap_or(LEGACY_UNDISCLOSED_POSITION));
@@ -306,7 +306,7 @@ mod tests {
                 net_positions: Default::default(),
                 decision: Default::default(),
             };
-            let access = Access { bank: 0, is_admin, permissions: Default::default() };
+            let access = Access { bank: BankId(0), is_admin, permissions: Default::default() };
             let answer =
                 create_row_answer(&CertifiedBlock::new(block.into(), certificate), 0, access);
             assert_eq!(answer.is_some(), is_answered);

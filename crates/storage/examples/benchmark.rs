@@ -19,9 +19,9 @@ use rand::RngExt;
 use wulan_storage::{Log, Recovery, Storage, StorageConfig};
 use wulan_types::testing::TestCluster;
 use wulan_types::{
-    AccountId, Batch, Chunk, Digest, Entry, EntryPosition, Height, Operation, Outcome, PageScope,
-    PublicKey, Record, Request, RequestId, RequestSearch, Store, TRANSFER_OVERHEAD_BYTES, Tip,
-    encode_into,
+    AccountId, BankId, Batch, Chunk, Digest, Entry, EntryPosition, Height, Operation, Outcome,
+    PageScope, PublicKey, Record, Request, RequestId, RequestSearch, Store,
+    TRANSFER_OVERHEAD_BYTES, Tip, encode_into,
 };
 
 type Result<T> = std::result::Result<T, Box<dyn Error + Send + Sync>>;
@@ -59,7 +59,7 @@ fn create_request_id(serial: u64) -> RequestId {
 /// Low account numbers are much more frequent than high ones.
 fn sample_account(random: &mut impl RngExt) -> AccountId {
     AccountId {
-        bank: random.random_range(0..BANK_COUNT),
+        bank: BankId(random.random_range(0..BANK_COUNT)),
         number: 300_000f64.powf(random.random()) as u32,
     }
 }
@@ -82,7 +82,7 @@ fn create_entries(height: Height, entry_count: u64) -> Vec<Entry> {
 /// Every block executes these same batches. Storage neither compresses nor deduplicates.
 fn create_batches(request_count: u64) -> Result<Vec<Arc<Batch>>> {
     let keyring = TestCluster::new(4).create_keyring(0);
-    let operation = Operation::Balance { account: AccountId { bank: 0, number: 0 } };
+    let operation = Operation::Balance { account: AccountId { bank: BankId(0), number: 0 } };
     let remittance: Vec<u8> =
         (TRANSFER_OVERHEAD_BYTES..1024 + 14).map(|_| rand::random()).collect();
     let request = Request::sign(&*keyring.signer, &CLUSTER_ID, 0, operation, &remittance)?;
@@ -206,11 +206,11 @@ fn time_queries(store: &Storage, entry_count: u64) {
         let search = store.find_request(&create_request_id(height * entry_count + 1), window);
         assert_eq!(search, RequestSearch::Executed(EntryPosition { height, index: 1 }));
     });
-    let create_scope = |number| PageScope::Account(AccountId { bank: 3, number });
+    let create_scope = |number| PageScope::Account(AccountId { bank: BankId(3), number });
     for (label, scope) in [
         ("page of a hot account", create_scope(1)),
         ("page of a rare account", create_scope(5000)),
-        ("page of a bank", PageScope::Bank(3)),
+        ("page of a bank", PageScope::Bank(BankId(3))),
     ] {
         time_query(label, &|height| {
             assert!(store.read_page(scope, EntryPosition { height, index: 0 }, 1000).is_some())

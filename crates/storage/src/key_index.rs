@@ -116,9 +116,9 @@ impl KeyIndex {
     pub fn hash_scope(&self, scope: PageScope) -> Key {
         match scope {
             PageScope::Account(AccountId { bank, number }) => {
-                self.hash_key(&(u64::from(bank) << 32 | u64::from(number)).to_le_bytes())
+                self.hash_key(&(u64::from(bank.0) << 32 | u64::from(number)).to_le_bytes())
             }
-            PageScope::Bank(bank) => self.hash_key(&bank.to_le_bytes()),
+            PageScope::Bank(bank) => self.hash_key(&bank.0.to_le_bytes()),
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use wulan_types::{CertifiedBlock, Entry, Height, Micros, Receipt, Reference, ReplicaId};
+use wulan_types::{BankId, CertifiedBlock, Entry, Height, Micros, Receipt, Reference};
 
 use crate::{HistoryReader, StorageError, StoredBlock};
 
@@ -20,7 +20,7 @@ impl HistoryReader {
     /// that settled with one of `references`. A block that fails `is_valid` counts as missing.
     pub fn search_reference(
         &mut self,
-        bank: ReplicaId,
+        bank: BankId,
         references: &[Reference],
         interval: RangeInclusive<Micros>,
         is_valid: impl Fn(&StoredBlock) -> bool,

@@ -460,7 +460,8 @@ impl Store for Storage {
                     collect_archived_page(archive, scope, start, row_limit)
                 })
             })?;
-        if start == EntryPosition::OLDEST_WITH_REMITTANCES && self.owner.0 == Some(scope.get_bank())
+        if start == EntryPosition::OLDEST_WITH_REMITTANCES
+            && self.owner.0 == Some(scope.get_bank().0)
         {
             let manifest = self.manifest.get_manifest();
             // The restore may yet give up further requests whose shares are released.

@@ -31,7 +31,10 @@ fn measure_roles(request_count: u32) {
     let remittance: [u8; 854] = rand::random();
     let signers = (0..request_count).map(|index| cluster.create_signer("terminal", 0, index));
     let signers = Vec::from_iter(signers);
-    let (from, to) = (AccountId { bank: 0, number: 30_000 }, AccountId { bank: 9, number: 20_000 });
+    let (from, to) = (
+        AccountId { bank: BankId(0), number: 30_000 },
+        AccountId { bank: BankId(9), number: 20_000 },
+    );
     let sign_request = |signer: &Arc<dyn Signer>| {
         let operation = Operation::Transfer { from, to, amount: 100_000 };
         Request::sign_for_committee(&**signer, committee, NOW - 10_000, 1, operation, &remittance)

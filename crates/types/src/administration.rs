@@ -8,8 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, ClientSigner, DecodeError, Digest, Micros, ProtocolKind, PublicKey, ReferenceLimits,
-    ReplicaId, Signable, Signature, SignatureCheck, SignerError, hash_value,
+    AccountId, BankId, ClientSigner, DecodeError, Digest, Micros, ProtocolKind, PublicKey,
+    ReferenceLimits, Signable, Signature, SignatureCheck, SignerError, hash_value,
 };
 
 /// What one bank may do alone, to its own accounts and terminals.
@@ -51,7 +51,7 @@ pub enum BankAction {
     Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
 pub struct Enrolment {
-    pub bank: ReplicaId,
+    pub bank: BankId,
     pub terminal: PublicKey,
     /// The proof of possession: the signature of `terminal` on the cluster id, `bank` and `terminal`.
     pub proof: Signature,
@@ -62,7 +62,7 @@ impl Enrolment {
     pub fn sign(
         signer: &dyn ClientSigner,
         cluster_id: &Digest,
-        bank: ReplicaId,
+        bank: BankId,
     ) -> Result<Self, SignerError> {
         let terminal = signer.get_verifying_key();
         let proof = signer.request_signature(&Self::compute_digest(cluster_id, bank, terminal))?;
@@ -75,7 +75,7 @@ impl Enrolment {
         SignatureCheck { key: self.terminal, digest, signature: self.proof }
     }
 
-    fn compute_digest(cluster_id: &Digest, bank: ReplicaId, terminal: PublicKey) -> Digest {
+    fn compute_digest(cluster_id: &Digest, bank: BankId, terminal: PublicKey) -> Digest {
         hash_value("enrolment", &(cluster_id, bank, terminal))
     }
 }
@@ -122,14 +122,14 @@ pub enum ConsortiumAction {
     },
     /// Limits how far the bank's net position may fall below zero. `None` removes the limit.
     SetDebitCap {
-        bank: ReplicaId,
+        bank: BankId,
         #[serde(with = "crate::decimal::optional")]
         cap: Option<u64>,
     },
     SetProtocolRules(ProtocolRules),
     /// The references that the bank already holds stay until they expire.
     SetReferenceLimits {
-        bank: ReplicaId,
+        bank: BankId,
         limits: ReferenceLimits,
     },
     /// Activates `version` at the first epoch boundary at which a quorum supports it. It replaces
@@ -148,12 +148,12 @@ pub enum ConsortiumAction {
     ReplaceKeys(Box<crate::KeyReplacement>),
     /// A suspended bank neither pays nor is paid. Its replica and its approvals still count.
     SetSuspended {
-        bank: ReplicaId,
+        bank: BankId,
         is_suspended: bool,
     },
     /// Lets one key hold `percent`, from 1 to 100, of the capacity that the bank's other keys leave free.
     SetReferenceShare {
-        bank: ReplicaId,
+        bank: BankId,
         percent: u8,
     },
     /// Names the currency of a ledger that has none. Nothing changes it afterwards.

@@ -155,7 +155,8 @@ mod tests {
     fn hedge_of_the_largest_request_is_the_largest_message() {
         let signer = TestCluster::new(4).create_signer("terminal", 0, 0);
         let sign_request = |remittance_bytes| {
-            let read = Operation::Balance { account: AccountId { bank: 0, number: 0 } };
+            let read =
+                Operation::Balance { account: AccountId { bank: crate::BankId(0), number: 0 } };
             Request::sign(&*signer, &Digest::default(), 1, read, &vec![0; remittance_bytes])
                 .unwrap()
         };

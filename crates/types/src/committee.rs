@@ -6,9 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlockHeader, Digest, Entry, Epoch, Hasher, Height, KeyChange, KeyGeneration, MemberChange,
-    Micros, Period, PublicKey, ReplicaId, Signature, SignatureCheck, SignatureScheme, Signer,
-    Threshold,
+    BankId, BlockHeader, Digest, Entry, Epoch, Hasher, Height, KeyChange, KeyGeneration,
+    MemberChange, Micros, Period, PublicKey, ReplicaId, Signature, SignatureCheck, SignatureScheme,
+    Signer, Threshold,
 };
 
 /// A value that is signed under its own domain tag.
@@ -83,6 +83,16 @@ impl Committee {
         successor.handover =
             Some(Handover { predecessor: self.clone(), last_header, change }.into());
         successor
+    }
+
+    /// Returns the bank that runs replica `member`.
+    pub fn get_bank(&self, member: ReplicaId) -> BankId {
+        BankId(member)
+    }
+
+    /// Returns the replica that `bank` runs, if it has one.
+    pub fn find_replica(&self, bank: BankId) -> Option<ReplicaId> {
+        (usize::from(bank) < self.keys.len()).then_some(bank.0)
     }
 
     /// Lists the handovers, latest first.
@@ -167,7 +177,7 @@ impl Committee {
         let follows_batch = |handover: &&Handover| {
             handover.change.members.iter().any(
                 |MemberChange::Update { bank, lane_position, .. }| {
-                    *bank == lane && position < *lane_position
+                    *bank == BankId(lane) && position < *lane_position
                 },
             )
         };
@@ -305,6 +315,11 @@ pub struct Keyring {
 }
 
 impl Keyring {
+    /// Returns the bank that runs this replica.
+    pub fn get_own_bank(&self) -> BankId {
+        self.committee.get_bank(self.own_id)
+    }
+
     /// Signs `value` as this member.
     pub fn sign_value<T: Signable>(&self, value: T) -> Signed<T> {
         let signature = self.signer.sign_digest(&value.compute_digest(&self.committee.cluster_id));

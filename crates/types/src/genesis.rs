@@ -9,8 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BASE_RULES_VERSION, Committee, DecodeError, Digest, Hasher, LATEST_RULES_VERSION, Micros,
-    ProtocolKind, PublicKey, ReferenceLimits, ReplicaId, Replication, RulesVersion, SECOND,
+    BASE_RULES_VERSION, BankId, Committee, DecodeError, Digest, Hasher, LATEST_RULES_VERSION,
+    Micros, ProtocolKind, PublicKey, ReferenceLimits, Replication, RulesVersion, SECOND,
     SignatureScheme,
 };
 
@@ -294,9 +294,9 @@ impl Genesis {
     }
 
     /// Returns the bank that lists `key` as its admin key or as one of its terminals.
-    pub fn find_bank(&self, key: &PublicKey) -> Option<ReplicaId> {
+    pub fn find_bank(&self, key: &PublicKey) -> Option<BankId> {
         let is_owner = |member: &Member| member.admin_key == *key || member.terminals.contains(key);
-        self.members.iter().position(is_owner).map(|index| index as ReplicaId)
+        self.members.iter().position(is_owner).map(|index| BankId(index as u16))
     }
 
     /// Returns the verifier for the members' signatures.

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClientSigner, Digest, Genesis, Member, Micros, PublicKey, ReplicaId, Signature, SignatureCheck,
+    BankId, ClientSigner, Digest, Genesis, Member, Micros, PublicKey, Signature, SignatureCheck,
     SignerError, hash_value,
 };
 
@@ -109,7 +109,7 @@ impl NewKey {
     pub fn sign(
         signer: &dyn ClientSigner,
         cluster_id: &Digest,
-        bank: ReplicaId,
+        bank: BankId,
         role: KeyRole,
         old_key: PublicKey,
     ) -> Result<Self, SignerError> {
@@ -119,7 +119,7 @@ impl NewKey {
         Ok(Self { proof: signer.request_signature(&digest)?, ..unsigned })
     }
 
-    fn create_check(&self, cluster_id: &Digest, bank: ReplicaId, role: KeyRole) -> SignatureCheck {
+    fn create_check(&self, cluster_id: &Digest, bank: BankId, role: KeyRole) -> SignatureCheck {
         let digest = hash_value("new-key", &(cluster_id, bank, role, self.old_key, self.key));
         SignatureCheck { key: self.key, digest, signature: self.proof }
     }
@@ -148,7 +148,7 @@ pub struct NewReplicaKeys {
 /// Replaces a member's admin key, its replica's keys, or all three.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct KeyReplacement {
-    pub bank: ReplicaId,
+    pub bank: BankId,
     pub admin: Option<NewAdminKey>,
     pub replica: Option<NewReplicaKeys>,
 }

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Block, BlockCertificate, BlockHeader, Committee, Digest, Genesis, Height, Identity,
+    BankId, Block, BlockCertificate, BlockHeader, Committee, Digest, Genesis, Height, Identity,
     KeyReplacement, KeyRole, PublicKey, ReplicaId, SignatureScheme, hash_value,
 };
 
@@ -21,7 +21,7 @@ const CHANGE_PAGE_BYTES: usize = 64 * 1024;
 #[serde(rename_all = "snake_case")]
 pub enum MemberChange {
     Update {
-        bank: ReplicaId,
+        bank: BankId,
         identity: Identity,
         /// `identity.signing_key` signs the batches above this position of the member's lane. It is
         /// 0 if that key stays.

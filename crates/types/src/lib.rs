@@ -3,6 +3,7 @@
 //! Everything that is hashed or signed is encoded with Borsh. `docs/wire-format.md` has the layouts.
 
 mod administration;
+mod bank;
 mod batch;
 mod batch_header;
 mod batch_verification;
@@ -57,6 +58,7 @@ pub mod version_1;
 pub mod version_2;
 
 pub use administration::*;
+pub use bank::BankId;
 pub use batch::*;
 pub use batch_header::*;
 pub use batch_verification::{verify_batch_with_avx2, verify_batch_with_ifma};
@@ -105,7 +107,7 @@ pub use store::*;
 pub use tally::*;
 pub use threshold::*;
 
-/// Index of a member in the genesis. It also names the member's bank and lane.
+/// Index of a member in its committee. It also names the member's lane and shard.
 pub type ReplicaId = u16;
 /// A duration or a point in time, in microseconds.
 pub type Micros = u64;

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Day, Permissions, PublicKey, ReplicaId};
+use crate::{AccountId, BankId, Day, Permissions, PublicKey};
 
 #[derive(
     Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
@@ -36,7 +36,7 @@ pub enum TableRow {
         is_frozen: bool,
     },
     Cap {
-        bank: ReplicaId,
+        bank: BankId,
         #[serde(with = "crate::decimal::optional")]
         debit_cap: Option<u64>,
         /// The open business day, during which `net_position` has accrued.

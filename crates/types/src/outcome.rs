@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{CompactRequest, Digest, Height, Operation, Reference, ReplicaId, RequestId};
+use crate::{BankId, CompactRequest, Digest, Height, Operation, Reference, RequestId};
 
 /// What every interface says of an [inconclusive rejection](Entry::get_inconclusive_rejection).
 pub const INCONCLUSIVE_MESSAGE: &str = "this request will never execute, but another request for the same operation may have; sign the operation again to get its result";
@@ -239,7 +239,7 @@ impl Entry {
     }
 
     /// Returns whether this entry settled a transfer or a return of `bank` with `reference`.
-    pub fn is_settlement_of(&self, bank: ReplicaId, reference: &Reference) -> bool {
+    pub fn is_settlement_of(&self, bank: BankId, reference: &Reference) -> bool {
         self.outcome == Outcome::Settled
             && matches!(self.operation.get_referenced_transfer(), Some(transfer)
                 if transfer.from.bank == bank && transfer.reference == *reference)

@@ -15,7 +15,7 @@ use crate::coding::{Branch, Salt, ShardRoot, compute_salt};
 use crate::request::check_size;
 use crate::request_record::{Content, RequestFields, RequestRecord, split_field};
 use crate::{
-    AccountId, CompactRequest, DecodeError, Digest, Micros, Operation, PublicKey,
+    AccountId, BankId, CompactRequest, DecodeError, Digest, Micros, Operation, PublicKey,
     ReferencedTransfer, RequestId, ShardCode, Signature, encode_into,
 };
 
@@ -51,7 +51,7 @@ pub fn parse_varint<T: VarInt>(rest: &mut &[u8]) -> Result<T, DecodeError> {
 }
 
 fn parse_account(rest: &mut &[u8]) -> Result<AccountId, DecodeError> {
-    Ok(AccountId { bank: parse_varint(rest)?, number: parse_varint(rest)? })
+    Ok(AccountId { bank: BankId(parse_varint(rest)?), number: parse_varint(rest)? })
 }
 
 /// Returns the salt if `operation` determines it. A record then omits it.
@@ -98,7 +98,7 @@ impl RecordWriter {
         }
         let mut append_transfer = |from: AccountId, to: AccountId, amount: u64| {
             for account in [from, to] {
-                append_varint(bytes, account.bank);
+                append_varint(bytes, account.bank.0);
                 append_varint(bytes, account.number);
             }
             append_varint(bytes, amount);

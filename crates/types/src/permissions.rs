@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, BankAction, Enrolment, Entry, PageScope, ReplicaId};
+use crate::{AccountId, BankAction, BankId, Enrolment, Entry, PageScope};
 
 /// Which accounts of its bank a key may read and debit, and by how much.
 #[derive(
@@ -66,7 +66,7 @@ impl PermissionUpdate {
 /// The bank and the rights of a key that is not revoked.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Access {
-    pub bank: ReplicaId,
+    pub bank: BankId,
     pub is_admin: bool,
     pub permissions: Permissions,
 }

@@ -4,9 +4,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, BlockReceipts, ClientSigner, ClosedDay, Day, Digest, Entry, Height, LedgerTable,
-    Micros, PageScope, Period, PublicKey, Receipt, Reference, ReferenceStatus, ReferencedTransfer,
-    ReplicaId, RequestId, Signable, Signature, SignatureCheck, Signed, SignerError,
+    AccountId, BankId, BlockReceipts, ClientSigner, ClosedDay, Day, Digest, Entry, Height,
+    LedgerTable, Micros, PageScope, Period, PublicKey, Receipt, Reference, ReferenceStatus,
+    ReferencedTransfer, RequestId, Signable, Signature, SignatureCheck, Signed, SignerError,
     StatementProgress, StatementSummary, TablePage,
 };
 
@@ -47,12 +47,12 @@ pub enum QueryKind {
     /// The debits and credits of an account, from `start` on.
     Statement { account: AccountId, start: EntryPosition, row_limit: u32 },
     /// The debits and credits of all accounts of a bank, from `start` on.
-    Feed { bank: ReplicaId, start: EntryPosition, row_limit: u32 },
+    Feed { bank: BankId, start: EntryPosition, row_limit: u32 },
     /// `NetPositions`, as terminals of versions 1 and 2 send it.
     #[doc(hidden)]
     LegacyNetPositions { height: Option<Height> },
     /// The receipt of the transfer that holds `reference` in `bank`, or `UnusedReference`.
-    Reference { bank: ReplicaId, reference: Reference },
+    Reference { bank: BankId, reference: Reference },
     /// How each transfer relates to the reference table. It needs no history.
     ReferenceStatuses { transfers: Vec<ReferencedTransfer> },
     /// The receipts and remittances of up to [`MAX_PAGE_ROWS`] of the bank's debits and credits.

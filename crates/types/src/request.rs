@@ -14,8 +14,8 @@ use crate::coding::TreeCache;
 use crate::encoding::implement_borsh_as_bytes;
 use crate::request_record::{Content, RequestRecord};
 use crate::{
-    BankAction, Committee, ConsortiumRequest, CreditReturn, DecodeError, Digest,
-    MAX_REFERENCE_BYTES, Micros, NONCE_BYTES, Reference, ReferencedTransfer, ReplicaId, RequestId,
+    BankAction, BankId, Committee, ConsortiumRequest, CreditReturn, DecodeError, Digest,
+    MAX_REFERENCE_BYTES, Micros, NONCE_BYTES, Reference, ReferencedTransfer, RequestId,
     SHARD_ROOT_BYTES, ShardCode, Signable, Signature, SignatureCheck, Signer,
 };
 
@@ -50,7 +50,7 @@ const CLUSTER_ID_RANGE: std::ops::Range<usize> = 1..33;
 )]
 #[serde(try_from = "String", into = "String")]
 pub struct AccountId {
-    pub bank: ReplicaId,
+    pub bank: BankId,
     pub number: u32,
 }
 

@@ -1,8 +1,8 @@
 //! Which entries a statement or a feed lists.
 
 use crate::{
-    AccountId, BankAction, Block, ConsortiumAction, Entry, EntryPosition, Operation, Outcome, Page,
-    PageScope, Posting, QueryKind, ReplicaId, StatementRow,
+    AccountId, BankAction, BankId, Block, ConsortiumAction, Entry, EntryPosition, Operation,
+    Outcome, Page, PageScope, Posting, QueryKind, StatementRow,
 };
 
 /// A page ends with the row that reaches this size, so that it fits one server message.
@@ -34,7 +34,7 @@ impl PageScope {
         }
     }
 
-    pub fn get_bank(self) -> ReplicaId {
+    pub fn get_bank(self) -> BankId {
         match self {
             Self::Account(AccountId { bank, .. }) | Self::Bank(bank) => bank,
         }
@@ -101,7 +101,7 @@ impl Entry {
     }
 
     /// Returns whether this entry debited or credited an account of `bank`.
-    pub fn has_party(&self, bank: ReplicaId) -> bool {
+    pub fn has_party(&self, bank: BankId) -> bool {
         self.is_in_scope(PageScope::Bank(bank))
     }
 
@@ -193,7 +193,7 @@ mod tests {
 
     #[test]
     fn pages_of_the_largest_entries_fit_a_server_message() {
-        let (keys, account) = (TestCluster::new(4), AccountId { bank: 1, number: 0 });
+        let (keys, account) = (TestCluster::new(4), AccountId { bank: BankId(1), number: 0 });
         let admins = std::iter::repeat_n(keys.create_signer("admin", 0, 0), 1_360);
         let entry = Entry {
             id: RequestId::new(PublicKey::default(), 1),
@@ -217,7 +217,11 @@ mod tests {
         while next.height <= 10 {
             let mut page = Page { next, ..Page::default() };
             while page.next.height <= 10
-                && page.append_rows(&create_block(page.next.height), PageScope::Bank(1), 1_000)
+                && page.append_rows(
+                    &create_block(page.next.height),
+                    PageScope::Bank(BankId(1)),
+                    1_000,
+                )
             {
                 page.next = EntryPosition { height: page.next.height + 1, index: 0 };
             }

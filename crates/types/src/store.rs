@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Batch, BatchId, Block, BlockCertificate, BlockInventory, Chunk, Digest,
+    AccountId, BankId, Batch, BatchId, Block, BlockCertificate, BlockInventory, Chunk, Digest,
     EntryPosition, Epoch, Height, Micros, Page, Payload, ReplicaId, Request, RequestId,
     SnapshotCertificate, SnapshotManifest, Tip,
 };
@@ -73,7 +73,7 @@ impl Record {
 #[serde(rename_all = "snake_case")]
 pub enum PageScope {
     Account(AccountId),
-    Bank(ReplicaId),
+    Bank(BankId),
 }
 
 /// The values in one page of a balance checkpoint.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use crate::coding::{Branch, ShardTree};
 use crate::request_record::{Content, RequestRecord};
 use crate::{
-    AccountRange, Approval, Batch, BatchForm, BlockHeader, Committee, ConsortiumAction,
+    AccountRange, Approval, BankId, Batch, BatchForm, BlockHeader, Committee, ConsortiumAction,
     ConsortiumProposal, ConsortiumRequest, Digest, Entry, Genesis, Hasher, Height, KeyReplacement,
     KeyRole, Keyring, Member, MerkleTree, Micros, NewAdminKey, NewKey, NewReplicaKeys, Operation,
     Parameters, ProtocolKind, PublicKey, ReplicaId, Request, Signable, Signature, SignatureCheck,
@@ -109,13 +109,19 @@ impl TestCluster {
         let create_key = |role: KeyRole| {
             let [old, new] =
                 [index - 1, index].map(|index| self.create_signer(&role.to_string(), bank, index));
-            NewKey::sign(&*new, &self.committee.cluster_id, bank, role, old.get_public_key())
-                .expect("a key in memory always signs")
+            NewKey::sign(
+                &*new,
+                &self.committee.cluster_id,
+                BankId(bank),
+                role,
+                old.get_public_key(),
+            )
+            .expect("a key in memory always signs")
         };
         let [admin_key, signing_key, transport_key] =
             [KeyRole::Admin, KeyRole::Signing, KeyRole::Transport].map(create_key);
         KeyReplacement {
-            bank,
+            bank: BankId(bank),
             admin: Some(NewAdminKey { admin_key, revoke_terminals_from: 1 }),
             replica: Some(NewReplicaKeys { signing_key, transport_key }),
         }

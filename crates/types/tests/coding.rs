@@ -10,7 +10,8 @@ use wulan_types::*;
 
 fn sign_transfer(cluster: &TestCluster, length: usize, reference: Option<Reference>) -> Request {
     let remittance = Vec::from_iter((0..length).map(|index| (index % 251) as u8));
-    let (from, to) = (AccountId { bank: 0, number: 1 }, AccountId { bank: 1, number: u32::MAX });
+    let (from, to) =
+        (AccountId { bank: BankId(0), number: 1 }, AccountId { bank: BankId(1), number: u32::MAX });
     let operation = Operation::create_transfer(from, to, 100, reference, &remittance);
     let signer = cluster.create_signer("terminal", 0, length as u32 % 2);
     let nonce = length as u64 % 3;
@@ -267,7 +268,7 @@ fn coded_batch_must_have_room_for_proofs() {
 fn recovered_form_of_the_largest_batch_decodes_if_packing_lengthens_every_record() {
     let cluster = TestCluster::new(4);
     let (committee, signer) = (&cluster.committee, cluster.create_signer("terminal", 0, 0));
-    let account = AccountId { bank: ReplicaId::MAX, number: u32::MAX };
+    let account = AccountId { bank: BankId(ReplicaId::MAX), number: u32::MAX };
     // Each varint has its greatest length, and no field repeats that of the previous record.
     let sign_request = |(index, length): (u8, usize)| {
         let operation = Operation::Transfer { from: account, to: account, amount: u64::MAX };

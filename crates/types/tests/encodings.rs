@@ -9,7 +9,8 @@ fn sign_transfer(
     created_at: Micros,
     remittance: &[u8],
 ) -> Result<Request, DecodeError> {
-    let (from, to) = (AccountId { bank: 0, number: 1 }, AccountId { bank: 1, number: 2 });
+    let (from, to) =
+        (AccountId { bank: BankId(0), number: 1 }, AccountId { bank: BankId(1), number: 2 });
     let signer = cluster.create_signer("terminal", 0, 0);
     Request::sign(
         &*signer,
@@ -68,7 +69,7 @@ fn an_id_with_a_nonce_has_one_encoding_in_each_form() {
 fn the_largest_remittance_fits_the_largest_transfer() {
     let cluster = TestCluster::new(4);
     let (signer, account) =
-        (cluster.create_signer("terminal", 0, 0), AccountId { bank: 0, number: 1 });
+        (cluster.create_signer("terminal", 0, 0), AccountId { bank: BankId(0), number: 1 });
     let (reference, remittance) = ("𝄞".repeat(35).parse().ok(), vec![0; MAX_REMITTANCE_BYTES]);
     let operation = Operation::create_transfer(account, account, 1, reference, &remittance);
     let request =
@@ -151,7 +152,7 @@ fn full_form_that_disagrees_with_its_signed_compact_form_does_not_decode() {
 /// top byte of its `created_at` equals the nonce flag.
 fn sign_ambiguous_request(cluster: &TestCluster) -> Option<Request> {
     let (signer, account) =
-        (cluster.create_signer("terminal", 0, 0), AccountId { bank: 0, number: 1 });
+        (cluster.create_signer("terminal", 0, 0), AccountId { bank: BankId(0), number: 1 });
     let sign_candidate = |index: u32| {
         let (reference, remittance) = (("é".repeat(25) + "a").parse().ok(), index.to_le_bytes());
         let operation = Operation::create_transfer(account, account, 1, reference, &remittance);

@@ -12,11 +12,11 @@ fn enrolment_is_valid_only_for_the_signed_cluster_bank_and_key() {
         assert_eq!(checks.len(), request.count_signatures());
         Ed25519.verify_all(&checks)
     };
-    let enrolment = Enrolment::sign(&*terminal, &cluster_id, 4).unwrap();
+    let enrolment = Enrolment::sign(&*terminal, &cluster_id, BankId(4)).unwrap();
     assert!(is_valid(enrolment.to_string().parse().unwrap()));
-    assert!(!is_valid(Enrolment { bank: 5, ..enrolment }));
+    assert!(!is_valid(Enrolment { bank: BankId(5), ..enrolment }));
     assert!(!is_valid(Enrolment { terminal: other.get_public_key(), ..enrolment }));
-    assert!(!is_valid(Enrolment::sign(&*terminal, &Digest([8; 32]), 4).unwrap()));
+    assert!(!is_valid(Enrolment::sign(&*terminal, &Digest([8; 32]), BankId(4)).unwrap()));
 }
 
 #[test]
@@ -41,7 +41,7 @@ fn key_replacement_needs_a_proof_of_possession_for_its_bank_roles_and_old_keys()
         cluster.committee.scheme.verify_all(&checks)
     };
     assert!(is_valid(|_| {}));
-    assert!(!is_valid(|keys| keys.bank = 2));
+    assert!(!is_valid(|keys| keys.bank = BankId(2)));
     assert!(!is_valid(|keys| keys.admin.as_mut().unwrap().admin_key.old_key.0[0] ^= 1));
     assert!(!is_valid(|keys| keys.replica.as_mut().unwrap().transport_key.key.0[0] ^= 1));
     assert!(!is_valid(|keys| {

@@ -27,7 +27,8 @@ fn text_json_and_borsh_accept_the_same_references() {
 
 #[test]
 fn a_request_whose_remittance_differs_from_its_digest_is_malformed() {
-    let (signer, account) = (Ed25519.create_signer(&[1; 32]), AccountId { bank: 0, number: 1 });
+    let (signer, account) =
+        (Ed25519.create_signer(&[1; 32]), AccountId { bank: BankId(0), number: 1 });
     let operation = Operation::create_transfer(account, account, 1, "A".parse().ok(), b"rent");
     let sign_request =
         |remittance| Request::sign(&*signer, &Digest::default(), 1, operation.clone(), remittance);

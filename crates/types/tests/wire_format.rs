@@ -20,8 +20,8 @@ fn create_vectors() -> Vec<(&'static str, String)> {
     let terminal = cluster.create_signer("terminal", 0, 0);
     let created_at = 1_800_000_000 * SECOND;
     let transfer = Operation::Transfer {
-        from: AccountId { bank: 0, number: 1 },
-        to: AccountId { bank: 2, number: 0 },
+        from: AccountId { bank: BankId(0), number: 1 },
+        to: AccountId { bank: BankId(2), number: 0 },
         amount: 250,
     };
     let sign_request = |offset| {
@@ -107,7 +107,7 @@ fn stored_proofs_of_inconsistent_encodings_match_the_code() {
     let (committee, keyring) = (&cluster.committee, cluster.create_keyring(1));
     let signer = cluster.create_signer("terminal", 0, 0);
     let ([from, to], remittance) =
-        ([0, 2].map(|bank| AccountId { bank, number: 300 }), b"invoice 7");
+        ([0, 2].map(|bank| AccountId { bank: BankId(bank), number: 300 }), b"invoice 7");
     let mut expected = String::new();
     for (nonce, reference) in [(0, None), (1, "rent".parse().ok())] {
         let operation = Operation::create_transfer(from, to, 250, reference, remittance);

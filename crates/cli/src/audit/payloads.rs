@@ -10,7 +10,8 @@ use serde::Serialize;
 use wulan_replica::SubstituteCopies;
 use wulan_storage::{CopyDuty, HistoryReader, StoredBlock};
 use wulan_types::{
-    Batch, Committee, CompactRequest, Micros, Request, RequestId, SECOND, Signature, SignatureCheck,
+    BankId, Batch, Committee, CompactRequest, Micros, Request, RequestId, SECOND, Signature,
+    SignatureCheck,
 };
 
 const SIGNATURES_PER_THREAD: usize = 128;
@@ -109,7 +110,7 @@ impl PayloadTotals {
                 || substitute_copies.contains_batch(committee, height, batch)
         };
         let batch_count = list_batches().filter(lacks_share).count();
-        let own_entries = block.entries.iter().filter(|entry| entry.has_party(owner));
+        let own_entries = block.entries.iter().filter(|entry| entry.has_party(BankId(owner)));
         let own_count = own_entries.filter(|entry| digests.contains(&entry.request_digest)).count();
         let [copy_count, queued_count] = [CopyDuty::Due, CopyDuty::Queued].map(|duty| {
             list_batches()
@@ -165,7 +166,7 @@ mod tests {
         let cluster = TestCluster::new(4);
         let (committee, signer) = (&cluster.committee, cluster.create_signer("terminal", 0, 0));
         let [valid, original] = [1, 2].map(|nonce| {
-            let read = Operation::Balance { account: AccountId { bank: 0, number: 0 } };
+            let read = Operation::Balance { account: AccountId { bank: BankId(0), number: 0 } };
             Request::sign_for_committee(&*signer, committee, 1 << 50, nonce, read, &[7; 900])
                 .unwrap()
         });

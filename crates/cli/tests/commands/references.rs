@@ -44,7 +44,10 @@ impl Payer {
     }
 
     fn look_up(&self, bank: ReplicaId, reference: &str) -> Result<QueryAnswer, ClientError> {
-        self.send_query(QueryKind::Reference { bank, reference: reference.parse().unwrap() })
+        self.send_query(QueryKind::Reference {
+            bank: BankId(bank),
+            reference: reference.parse().unwrap(),
+        })
     }
 }
 

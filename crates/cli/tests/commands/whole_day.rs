@@ -47,7 +47,10 @@ async fn send_payments(
     books: Sender<(EntryPosition, Operation)>,
 ) {
     for number in (0u32..).take_while(|_| !is_stopped.load(Relaxed)) {
-        let to = AccountId { bank: rand::random_range(0..BANK_COUNT), number: 100 + number % 10 };
+        let to = AccountId {
+            bank: BankId(rand::random_range(0..BANK_COUNT)),
+            number: 100 + number % 10,
+        };
         let (text, amount) = (format!("{from}/{number}"), rand::random_range(1..1_000));
         let operation =
             Operation::create_transfer(from, to, amount, text.parse().ok(), text.as_bytes());
@@ -61,7 +64,9 @@ async fn send_payments(
         let position = match receipt.proof.entry.outcome {
             Outcome::Settled => receipt.get_position(),
             Outcome::AlreadySettled { height, index } => EntryPosition { height, index },
-            Outcome::Rejected(Rejection::BankSuspended) if from.bank == 3 || to.bank == 3 => {
+            Outcome::Rejected(Rejection::BankSuspended)
+                if from.bank == BankId(3) || to.bank == BankId(3) =>
+            {
                 continue;
             }
             outcome => panic!("{operation:?} has the outcome {outcome:?}"),
@@ -117,7 +122,7 @@ fn reconcile_statement(
     for (position @ &EntryPosition { height, index }, operation) in books.range(..end) {
         let (from, to, amount) = operation.get_transfer().unwrap();
         let [debit, credit] =
-            [from, to].map(|account| if account.bank == bank { amount } else { 0 });
+            [from, to].map(|account| if account.bank == BankId(bank) { amount } else { 0 });
         let reference = format!("'{}", operation.get_reference().unwrap());
         let expected = BookedPayment {
             height,
@@ -146,7 +151,7 @@ fn seven_banks_reconcile_a_day_with_stolen_keys_and_a_moved_replica() {
         let seed = fs::read_to_string(path.join(format!("bank-{bank}/terminal.key"))).unwrap();
         let cluster = Cluster::new(genesis.clone()).unwrap();
         let client = Client::new(cluster, create_signer(&seed), bank, ClientOptions::default());
-        for from in (0..WORKERS_PER_BANK).map(|number| AccountId { bank, number }) {
+        for from in (0..WORKERS_PER_BANK).map(|number| AccountId { bank: BankId(bank), number }) {
             workers.push(runtime.spawn(send_payments(
                 client.clone(),
                 from,

@@ -3,7 +3,8 @@
 use wulan_types::testing::{TestCluster, create_header};
 use wulan_types::*;
 
-pub const READ: Operation = Operation::Balance { account: AccountId { bank: 0, number: 0 } };
+pub const READ: Operation =
+    Operation::Balance { account: AccountId { bank: BankId(0), number: 0 } };
 
 /// Returns the receipt of a block that holds only `request`, signed by the first f + 1 members.
 pub fn create_receipt(cluster: &TestCluster, request: &Request) -> Box<Receipt> {

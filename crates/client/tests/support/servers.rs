@@ -106,7 +106,7 @@ pub fn certify_row(keyring: &Keyring, row: StatementRow) -> Receipt {
 
 /// Returns a debit of bank 0 whose request has an empty remittance.
 pub fn create_provable_row(committee: &Committee, height: Height) -> StatementRow {
-    let [from, to] = [0, 1].map(|bank| AccountId { bank, number: 0 });
+    let [from, to] = [0, 1].map(|bank| AccountId { bank: BankId(bank), number: 0 });
     let (signer, operation) =
         (Ed25519.create_signer(&[1; 32]), Operation::Transfer { from, to, amount: 900 });
     let request = Request::sign(&*signer, &committee.cluster_id, height, operation, b"").unwrap();

@@ -9,8 +9,8 @@ use wulan_consensus::{
 };
 use wulan_replica::{Action, PeerMessage};
 use wulan_types::{
-    AccountId, Batch, Control, Cut, Digest, Keyring, Micros, Operation, Recipients, ReplicaId,
-    Request, Signed, Tip, Vote,
+    AccountId, BankId, Batch, Control, Cut, Digest, Keyring, Micros, Operation, Recipients,
+    ReplicaId, Request, Signed, Tip, Vote,
 };
 
 use super::FaultSet;
@@ -58,7 +58,7 @@ impl Attacker {
     /// Returns a request under the replica's own key, which is no terminal's. Its signature is
     /// valid if `is_valid`.
     pub fn create_request(&mut self, remittance_length: usize, is_valid: bool) -> Request {
-        let operation = Operation::Balance { account: AccountId { bank: 0, number: 0 } };
+        let operation = Operation::Balance { account: AccountId { bank: BankId(0), number: 0 } };
         let (signer, cluster_id) = (&*self.keyring.signer, &self.keyring.committee.cluster_id);
         let request = Request::sign(
             signer,

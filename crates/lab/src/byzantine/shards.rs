@@ -8,8 +8,8 @@ use wulan_consensus::{Message, Proposal, ViewChange};
 use wulan_replica::{Action, PeerMessage};
 use wulan_types::testing::{create_inconsistent_forms, sign_inconsistent_request};
 use wulan_types::{
-    AccountId, Batch, BatchId, Epoch, MILLISECOND, Micros, Operation, Recipients, Record, Request,
-    Slot, Vote, VoteKind, get_data_shard_count,
+    AccountId, BankId, Batch, BatchId, Epoch, MILLISECOND, Micros, Operation, Recipients, Record,
+    Request, Slot, Vote, VoteKind, get_data_shard_count,
 };
 
 use super::attacker::Attacker;
@@ -39,7 +39,7 @@ impl ShardWithholder {
             return None;
         }
         let (signer, committee) = (&*attacker.keyring.signer, &attacker.keyring.committee);
-        let operation = Operation::Balance { account: AccountId { bank: 0, number: 0 } };
+        let operation = Operation::Balance { account: AccountId { bank: BankId(0), number: 0 } };
         let created_at = request.id.created_at;
         let consistent =
             Request::sign_for_committee(signer, committee, created_at, 1, operation, &[1; 900]);

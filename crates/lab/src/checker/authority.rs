@@ -3,9 +3,9 @@
 use std::collections::{HashMap, HashSet};
 
 use wulan_types::{
-    AccountId, BankAction, ConsortiumAction, ConsortiumProposal, ConsortiumRequest, Day, Genesis,
-    KeyReplacement, Micros, Operation, PermissionUpdate, Permissions, PublicKey, Rejection,
-    ReplicaId, Setting, WriteTime, get_quorum,
+    AccountId, BankAction, BankId, ConsortiumAction, ConsortiumProposal, ConsortiumRequest, Day,
+    Genesis, KeyReplacement, Micros, Operation, PermissionUpdate, Permissions, PublicKey,
+    Rejection, Setting, WriteTime, get_quorum,
 };
 
 use super::members::MemberModel;
@@ -18,10 +18,10 @@ enum Role {
 }
 
 pub(super) struct AuthorityModel {
-    keys: HashMap<PublicKey, (ReplicaId, Role)>,
+    keys: HashMap<PublicKey, (BankId, Role)>,
     restrictions: HashMap<PublicKey, Permissions>,
     /// The banks whose admin keys may not pay.
-    barred_banks: HashSet<ReplicaId>,
+    barred_banks: HashSet<BankId>,
     enrolment_times: HashMap<PublicKey, Micros>,
     pub setting_times: HashMap<Setting, WriteTime>,
     pub members: MemberModel,
@@ -36,7 +36,7 @@ pub(super) struct AuthorityModel {
 
 impl AuthorityModel {
     pub fn new(genesis: &Genesis) -> Self {
-        let keys = (0..).zip(&genesis.members).flat_map(|(bank, member)| {
+        let keys = BankId::enumerate_rows(&genesis.members).flat_map(|(bank, member)| {
             let terminals = member.terminals.iter().map(move |&key| (key, (bank, Role::Terminal)));
             terminals.chain([(member.admin_key, (bank, Role::Admin))])
         });
@@ -58,7 +58,7 @@ impl AuthorityModel {
     }
 
     /// Returns the bank of `key`, unless the key is unknown or revoked.
-    pub fn get_bank(&self, key: &PublicKey) -> Option<ReplicaId> {
+    pub fn get_bank(&self, key: &PublicKey) -> Option<BankId> {
         self.keys.get(key).filter(|(_, role)| *role != Role::Revoked).map(|&(bank, _)| bank)
     }
 
@@ -70,12 +70,12 @@ impl AuthorityModel {
         self.setting_times.get(setting).is_some_and(|&latest| time.is_superseded_by(latest))
     }
 
-    pub fn is_suspended(&self, bank: ReplicaId) -> bool {
+    pub fn is_suspended(&self, bank: BankId) -> bool {
         self.members.suspended_banks.contains(&bank)
     }
 
     /// Returns whether the suspension of `bank` forbids its `operation`.
-    pub fn is_forbidden(&self, bank: ReplicaId, operation: &Operation) -> bool {
+    pub fn is_forbidden(&self, bank: BankId, operation: &Operation) -> bool {
         use BankAction::{RevokeTerminal, SetFrozen};
         self.is_suspended(bank)
             && match operation {
@@ -101,7 +101,7 @@ impl AuthorityModel {
     }
 
     /// Returns whether the keys and addresses of `bank` are already as `action` asks.
-    pub fn is_in_effect(&self, bank: ReplicaId, action: &BankAction) -> bool {
+    pub fn is_in_effect(&self, bank: BankId, action: &BankAction) -> bool {
         let (enrolment, permissions) = match *action {
             BankAction::Enrol(enrolment) => (enrolment, Permissions::UNRESTRICTED),
             BankAction::EnrolRestricted { enrolment, permissions } => (enrolment, permissions),
@@ -227,7 +227,7 @@ impl AuthorityModel {
 
     fn list_bank_defects(
         &self,
-        bank: ReplicaId,
+        bank: BankId,
         action: &BankAction,
         get_balance: impl Fn(AccountId) -> Option<u64>,
     ) -> Vec<(bool, Rejection)> {

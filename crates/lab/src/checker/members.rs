@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use wulan_types::{
-    Addresses, Genesis, Identity, KeyReplacement, PublicKey, Rejection, ReplicaId, parse_address,
+    Addresses, BankId, Genesis, Identity, KeyReplacement, PublicKey, Rejection, parse_address,
 };
 
 const MAX_ADDRESS_CHANGES: u32 = 32;
@@ -11,9 +11,9 @@ const MAX_ADDRESS_CHANGES: u32 = 32;
 pub(super) struct MemberModel {
     /// Each member, with the address changes of its admin key.
     members: Vec<(Identity, u32)>,
-    pub suspended_banks: HashSet<ReplicaId>,
+    pub suspended_banks: HashSet<BankId>,
     /// The banks that have ever replaced their replica keys.
-    replaced_replicas: HashSet<ReplicaId>,
+    replaced_replicas: HashSet<BankId>,
 }
 
 impl MemberModel {
@@ -26,15 +26,15 @@ impl MemberModel {
         }
     }
 
-    pub fn has_bank(&self, bank: ReplicaId) -> bool {
+    pub fn has_bank(&self, bank: BankId) -> bool {
         usize::from(bank) < self.members.len()
     }
 
-    pub fn has_addresses(&self, bank: ReplicaId, addresses: &Addresses) -> bool {
+    pub fn has_addresses(&self, bank: BankId, addresses: &Addresses) -> bool {
         self.members[usize::from(bank)].0.addresses == *addresses
     }
 
-    pub fn list_address_defects(&self, bank: ReplicaId, new: &Addresses) -> Vec<(bool, Rejection)> {
+    pub fn list_address_defects(&self, bank: BankId, new: &Addresses) -> Vec<(bool, Rejection)> {
         let (identity, change_count) = &self.members[usize::from(bank)];
         let texts = [&new.peer_address, &new.client_address];
         vec![
@@ -46,7 +46,7 @@ impl MemberModel {
         ]
     }
 
-    pub fn set_addresses(&mut self, bank: ReplicaId, new: &Addresses) {
+    pub fn set_addresses(&mut self, bank: BankId, new: &Addresses) {
         let (identity, change_count) = &mut self.members[usize::from(bank)];
         *change_count += u32::from(std::mem::replace(&mut identity.addresses, new.clone()) != *new);
     }

@@ -4,8 +4,8 @@ use std::collections::HashMap;
 
 use rayon::prelude::*;
 use wulan_types::{
-    AccountId, BankAction, ConsortiumAction, Entry, EntryPosition, FINAL_NONCE_TAG, Genesis,
-    Height, Micros, Operation, Outcome, Permissions, PublicKey, Rejection, ReplicaId, RequestId,
+    AccountId, BankAction, BankId, ConsortiumAction, Entry, EntryPosition, FINAL_NONCE_TAG,
+    Genesis, Height, Micros, Operation, Outcome, Permissions, PublicKey, Rejection, RequestId,
     SECOND,
 };
 
@@ -39,7 +39,7 @@ pub(super) struct LedgerModel<'a> {
 }
 
 fn is_permitted(
-    (bank, permissions): (ReplicaId, Permissions),
+    (bank, permissions): (BankId, Permissions),
     account: AccountId,
     is_debit: bool,
 ) -> bool {
@@ -184,7 +184,7 @@ impl<'a> LedgerModel<'a> {
     fn find_repeat_outcome(
         &mut self,
         key: PublicKey,
-        bank: ReplicaId,
+        bank: BankId,
         ledger_time: Micros,
         operation: &Operation,
     ) -> Option<Outcome> {
@@ -332,7 +332,7 @@ impl<'a> LedgerModel<'a> {
     fn execute_referenced_operation(
         &mut self,
         key: PublicKey,
-        signer @ (bank, _): (ReplicaId, Permissions),
+        signer @ (bank, _): (BankId, Permissions),
         ledger_time: Micros,
         position: EntryPosition,
         operation: &Operation,
@@ -370,7 +370,7 @@ impl<'a> LedgerModel<'a> {
     /// Returns every outcome that is right: a request with several defects may be rejected for any.
     fn execute_operation(
         &mut self,
-        signer @ (bank, permissions): (ReplicaId, Permissions),
+        signer @ (bank, permissions): (BankId, Permissions),
         operation: &Operation,
     ) -> [Option<Outcome>; OUTCOME_COUNT] {
         let (from, transfer) = match *operation {

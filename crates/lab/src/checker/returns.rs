@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use wulan_types::{CreditReturn, EntryPosition, Micros, Outcome, PublicKey, Rejection, ReplicaId};
+use wulan_types::{BankId, CreditReturn, EntryPosition, Micros, Outcome, PublicKey, Rejection};
 
 use super::references::ReferenceModel;
 
@@ -18,10 +18,10 @@ type Credit = (Micros, EntryPosition);
 pub(super) struct ReturnModel {
     returned_amounts: HashMap<EntryPosition, u128>,
     /// Each bank's returned credits that count towards its limit, with the key whose share each uses.
-    counted_credits: HashMap<ReplicaId, BTreeMap<Credit, PublicKey>>,
+    counted_credits: HashMap<BankId, BTreeMap<Credit, PublicKey>>,
     key_counts: HashMap<PublicKey, usize>,
     /// The bank, the ledger time of the change, its position, and the reference window before it.
-    pub window_changes: Vec<(ReplicaId, Micros, EntryPosition, Micros)>,
+    pub window_changes: Vec<(BankId, Micros, EntryPosition, Micros)>,
 }
 
 impl ReturnModel {
@@ -55,7 +55,7 @@ impl ReturnModel {
         &self,
         ledger_time: Micros,
         window_us: Micros,
-        bank: ReplicaId,
+        bank: BankId,
         (credited_at, credit_position): Credit,
     ) -> bool {
         (self.window_changes.iter())

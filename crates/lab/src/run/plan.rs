@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use wulan_node::{NodeConfig, ReplicaSecrets};
 use wulan_types::testing::derive_seed;
-use wulan_types::{Ed25519, Genesis, Micros, ReplicaId, SECOND};
+use wulan_types::{BankId, Ed25519, Genesis, Micros, ReplicaId, SECOND};
 
 use super::arguments::{RunArguments, apply_setting};
 use super::files::{empty_directory, has_extension, remove_directory, remove_file};
@@ -230,7 +230,7 @@ impl Plan {
 /// Returns the keys of a replica after `replacement_count` replacements.
 pub(super) fn derive_secrets(replica_id: ReplicaId, replacement_count: u32) -> ReplicaSecrets {
     ReplicaSecrets {
-        bank: (replacement_count > 0).then_some(replica_id),
+        bank: (replacement_count > 0).then_some(BankId(replica_id)),
         signing_seed: derive_seed("signing", replica_id, replacement_count),
         transport_seed: derive_seed("transport", replica_id, replacement_count),
     }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use wulan_replica::MemberHealth;
 use wulan_types::{
-    Batch, BatchForm, BatchId, Committee, Control, Height, Micros, ReplicaSet, Request, SECOND,
-    Store,
+    BankId, Batch, BatchForm, BatchId, Committee, Control, Height, Micros, ReplicaSet, Request,
+    SECOND, Store,
 };
 
 use super::check::{CheckResult, require};
@@ -193,7 +193,7 @@ impl CustodyCheck {
                     let entries = block
                         .entries
                         .iter()
-                        .filter(|entry| is_pinned || entry.has_party(machine.id));
+                        .filter(|entry| is_pinned || entry.has_party(BankId(machine.id)));
                     let mut digests: Vec<_> = entries.map(|entry| entry.request_digest).collect();
                     digests.retain(|digest| {
                         batch.requests.iter().any(|request| request.digest == *digest)

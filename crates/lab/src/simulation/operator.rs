@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use wulan_replica::ReplicaState;
 use wulan_types::{
-    Addresses, BankAction, ClientMessage, ConsortiumAction, KeyHistory, MILLISECOND, MemberChange,
-    Micros, Operation, Outcome, Rejection, ReplicaId, ReplicaSet, Request,
+    Addresses, BankAction, BankId, ClientMessage, ConsortiumAction, KeyHistory, MILLISECOND,
+    MemberChange, Micros, Operation, Outcome, Rejection, ReplicaId, ReplicaSet, Request,
 };
 
 use super::check::{CheckResult, require};
@@ -65,7 +65,7 @@ impl Change {
         let operation = if kind == ChangeKind::Addresses {
             Operation::Bank(Box::new(BankAction::SetAddresses(self.create_addresses())))
         } else if let Some(bank) = self.blocking_member {
-            let action = ConsortiumAction::SetSuspended { bank, is_suspended: true };
+            let action = ConsortiumAction::SetSuspended { bank: BankId(bank), is_suspended: true };
             keys.approve_action(action, 0, admins)
         } else {
             let replacement = keys.create_key_replacement(bank, self.key_index);
@@ -144,9 +144,9 @@ impl Operator {
             self.matched_count += 1;
             for MemberChange::Update { bank, identity, .. } in &executed.members {
                 let requested = self.changes.iter_mut().find(|change| {
-                    let signer = world.keys.create_signer("signing", *bank, change.key_index);
+                    let signer = world.keys.create_signer("signing", bank.0, change.key_index);
                     matches!(change.state, ChangeState::Submitted { .. })
-                        && change.planned.bank == *bank
+                        && change.planned.bank == bank.0
                         && identity.signing_key == signer.get_public_key()
                         && (change.planned.kind != ChangeKind::Addresses
                             || identity.addresses == change.create_addresses())

@@ -2,7 +2,7 @@
 
 use rand::RngExt;
 use wulan_types::{
-    AccountId, Approval, ConsortiumAction, ConsortiumProposal, ConsortiumRequest, Micros,
+    AccountId, Approval, BankId, ConsortiumAction, ConsortiumProposal, ConsortiumRequest, Micros,
     Operation, PageScope, Period, QueryKind, ReplicaId, Request, SECOND, Signable,
     StatementSummary,
 };
@@ -37,8 +37,8 @@ pub(super) fn sample_close(world: &mut World) -> Option<Request> {
 pub(super) fn sample_query(world: &mut World, bank: ReplicaId) -> QueryKind {
     let rng = &mut world.rng;
     let scope = match rng.random() {
-        true => PageScope::Bank(bank),
-        false => PageScope::Account(AccountId { bank, number: 0 }),
+        true => PageScope::Bank(BankId(bank)),
+        false => PageScope::Account(AccountId { bank: BankId(bank), number: 0 }),
     };
     let until = UNIX_START + world.queue.now - rng.random_range(0..SECOND);
     let period = match rng.random_range(0..4) {

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use wulan_client::{Cluster, Completion, Output, Terminal, Ticket};
 use wulan_types::testing::{HashScheme, TestCluster};
 use wulan_types::{
-    AccountId, ClientMessage, EntryPosition, Micros, Operation, QueryAnswer, QueryKind, ReplicaId,
-    Request, RequestId, SECOND,
+    AccountId, BankId, ClientMessage, EntryPosition, Micros, Operation, QueryAnswer, QueryKind,
+    ReplicaId, Request, RequestId, SECOND,
 };
 
 use super::check::{CheckResult, require};
@@ -203,7 +203,7 @@ impl Terminals {
 
     /// Submits a read to `replica`.
     pub fn submit_probe(&mut self, world: &mut World, replica: ReplicaId) -> CheckResult {
-        let account = AccountId { bank: world.workload.get_bank(0), number: 0 };
+        let account = AccountId { bank: BankId(world.workload.get_bank(0)), number: 0 };
         self.submit_operation(world, 0, Operation::Balance { account }, Some(replica))
     }
 
@@ -215,7 +215,7 @@ impl Terminals {
         replica: Option<ReplicaId>,
     ) -> CheckResult {
         let banks = [bank, (bank + 1) % world.plan.scenario.replicas as ReplicaId];
-        let [from, to] = banks.map(|bank| AccountId { bank, number: 0 });
+        let [from, to] = banks.map(|bank| AccountId { bank: BankId(bank), number: 0 });
         let terminal = world.workload.get_terminals(bank).start;
         self.submit_operation(world, terminal, Operation::Transfer { from, to, amount: 1 }, replica)
     }

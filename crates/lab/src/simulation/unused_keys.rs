@@ -34,26 +34,26 @@ impl UnusedKeys {
             let Operation::Consortium(request) = &entry.operation else { continue };
             match (&request.proposal.action, entry.outcome) {
                 (&ConsortiumAction::SetSuspended { bank, is_suspended }, Outcome::Applied) => {
-                    self.is_suspended.insert(bank, is_suspended);
+                    self.is_suspended.insert(bank.0, is_suspended);
                 }
                 (ConsortiumAction::ReplaceKeys(keys), Outcome::Applied)
                     if keys.replica.is_some() =>
                 {
                     // An adopted key may have signed a rejoin, which a block does not show.
-                    let mut members = self.list_blocking_members(keys.bank);
+                    let mut members = self.list_blocking_members(keys.bank.0);
                     members.retain(|id| self.lane_positions[id] == u64::MAX);
                     require!(
                         members.len() < fault_bound,
                         "applied new keys of {} before the adoption of those of {members:?}",
                         keys.bank
                     );
-                    self.lane_positions.insert(keys.bank, u64::MAX);
+                    self.lane_positions.insert(keys.bank.0, u64::MAX);
                 }
                 (
                     ConsortiumAction::ReplaceKeys(keys),
                     Outcome::Rejected(Rejection::TooManyKeyChanges),
                 ) => {
-                    let members = self.list_blocking_members(keys.bank);
+                    let members = self.list_blocking_members(keys.bank.0);
                     wulan_types::mark_coverage(
                         "unadopted_keys_of_suspended_bank_block_replacement",
                         members.iter().any(|id| self.is_suspended.get(id) == Some(&true)),
@@ -69,7 +69,7 @@ impl UnusedKeys {
         }
         if let Some(change) = block.decision.get_key_change() {
             for &MemberChange::Update { bank, lane_position, .. } in &change.members {
-                self.lane_positions.extend((lane_position > 0).then_some((bank, lane_position)));
+                self.lane_positions.extend((lane_position > 0).then_some((bank.0, lane_position)));
             }
         }
         Ok(())

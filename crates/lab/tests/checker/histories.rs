@@ -204,7 +204,7 @@ fn a_return_beyond_its_credit_or_by_a_barred_key_is_reported() {
     let entries = block.entries.unwrap();
     let (index, entry) =
         (0..).zip(entries.clone()).find(|(_, entry)| entry.outcome == Outcome::Settled).unwrap();
-    let admin = keys.create_signer("admin", entry.operation.get_transfer().unwrap().1.bank, 0);
+    let admin = keys.create_signer("admin", entry.operation.get_transfer().unwrap().1.bank.0, 0);
     let proof = EntryProof { entry, index, path: MerkleTree::new(&entries).create_path(index) };
     let signatures = vec![(0, Signature::default()), (1, Signature::default())];
     let credit = Receipt::new(proof, BlockCertificate { header: block.header, signatures });

@@ -3,6 +3,7 @@
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use wulan_types::BankId;
 use wulan_types::testing::TestCluster;
 
 use super::*;
@@ -78,7 +79,7 @@ impl Script {
 }
 
 fn create_transfer(amount: u64, reference_number: Option<u32>) -> Operation {
-    let [from, to] = [0, 1].map(|bank| AccountId { bank, number: 0 });
+    let [from, to] = [0, 1].map(|bank| AccountId { bank: BankId(bank), number: 0 });
     let reference =
         reference_number.map(|number| number.to_string().parse().expect("the text is valid"));
     Operation::create_transfer(from, to, amount, reference, &[])
@@ -112,7 +113,7 @@ fn a_final_rejection_must_be_repeated_and_uses_capacity() {
 
 #[test]
 fn a_stated_reason_is_recorded_until_a_transfer_to_the_same_account_replaces_it() {
-    let (mut script, account) = (Script::new(60), AccountId { bank: 0, number: 0 });
+    let (mut script, account) = (Script::new(60), AccountId { bank: BankId(0), number: 0 });
     let tag = Rejection::AccountFrozen.encode_renewal_tag();
     let marker = Operation::create_transfer(account, account, 1, "0".parse().ok(), &[]);
     let payment = create_transfer(1, Some(0));
@@ -138,7 +139,7 @@ fn a_request_must_not_execute_over_two_seconds_before_its_creation() {
 #[test]
 fn a_key_must_not_return_more_credits_than_its_share() {
     let mut script = Script::new(10_000_000);
-    let action = ConsortiumAction::SetReferenceShare { bank: 1, percent: 1 };
+    let action = ConsortiumAction::SetReferenceShare { bank: BankId(1), percent: 1 };
     let admins = (0..4).map(|bank| script.keys.create_signer("admin", bank, 0));
     script.add_request(1, 0, 0, script.keys.approve_action(action, 0, admins));
     script.add_returned_credits(2, 10_001);

@@ -37,7 +37,8 @@ impl Takeover<'_, '_> {
     /// Signs a batch of the leader's lane. Its one transfer has a valid signature if `is_valid`.
     fn create_batch(&self, parent: Tip, amount: u64, is_valid: bool) -> Arc<Batch> {
         let (keys, time) = (self.transit.keys, self.transit.unix_time);
-        let (from, to) = (AccountId { bank: 0, number: 0 }, AccountId { bank: 1, number: 0 });
+        let (from, to) =
+            (AccountId { bank: BankId(0), number: 0 }, AccountId { bank: BankId(1), number: 0 });
         let (signer, transfer) =
             (keys.create_signer("terminal", 0, 0), Operation::Transfer { from, to, amount });
         let request =

@@ -481,7 +481,7 @@ fn rotating_leaders_that_censor_delay_no_request_for_a_censorship_timeout() {
         // A censor also ignores its own bank's terminals, which then fail over.
         let requests = requests.iter().filter(|request| {
             let transfer = request.operation.get_transfer().filter(|_| !request.is_retry);
-            transfer.is_some_and(|(from, ..)| !byzantine.contains(&from.bank))
+            transfer.is_some_and(|(from, ..)| !byzantine.contains(&from.bank.0))
         });
         let latency = requests.map(|request| request.answered_at - request.sent_at).max().unwrap();
         assert!(latency < 500 * MILLISECOND, "{byzantine:?}: {latency} us");

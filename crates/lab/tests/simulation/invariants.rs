@@ -5,7 +5,8 @@ use wulan_lab::scenario::FaultKind;
 use wulan_lab::simulation::{Bounds, NEVER, Plan, Transit, run_scripted_plan};
 use wulan_replica::PeerMessage;
 use wulan_types::{
-    AccountId, Batch, Digest, MILLISECOND, Operation, Policy, ProtocolKind, Request, SECOND, Tip,
+    AccountId, BankId, Batch, Digest, MILLISECOND, Operation, Policy, ProtocolKind, Request,
+    SECOND, Tip,
 };
 
 use crate::support::{
@@ -103,7 +104,8 @@ fn crash_drops_the_messages_in_the_egress_queue() {
                 return;
             }
             let signer = transit.keys.create_signer("terminal", 3, 0);
-            let operation = Operation::Balance { account: AccountId { bank: 3, number: 0 } };
+            let operation =
+                Operation::Balance { account: AccountId { bank: BankId(3), number: 0 } };
             let wrong_cluster_id = Digest::default();
             let request = Request::sign(&*signer, &wrong_cluster_id, 1, operation, &[0; 850]);
             let requests = vec![request.unwrap(); 64];

@@ -17,7 +17,7 @@ const OWNER: ReplicaId = 3;
 /// Sends each peer its shard of a transfer within the owner's bank, in a child of `parent`.
 fn inject_coded_batch(transit: &mut Transit, parent: Tip) {
     let (keys, time) = (transit.keys, transit.unix_time);
-    let [from, to] = [0, 1].map(|number| AccountId { bank: OWNER, number });
+    let [from, to] = [0, 1].map(|number| AccountId { bank: BankId(OWNER), number });
     let (signer, transfer) =
         (keys.create_signer("admin", OWNER, 0), Operation::Transfer { from, to, amount: 1 });
     let request =

@@ -19,7 +19,7 @@ fn add_restart(plan: &mut Plan, start: Micros, replicas: Vec<ReplicaId>) {
 /// A valid batch names exactly f + 3 holders: here its owner, and the first f + 2 correct members.
 fn create_partial_batch(transit: &Transit, parent: Tip) -> Batch {
     let (keys, time) = (transit.keys, transit.unix_time);
-    let operation = Operation::Balance { account: AccountId { bank: 0, number: 0 } };
+    let operation = Operation::Balance { account: AccountId { bank: BankId(0), number: 0 } };
     let terminal = keys.create_signer("terminal", 0, 0);
     let request = Request::sign(&*terminal, &keys.committee.cluster_id, time, operation, &[]);
     let correct_members = keys.committee.get_ids().skip(keys.committee.get_fault_bound());

@@ -9,8 +9,8 @@ use wulan_lab::simulation::{
 };
 use wulan_replica::PeerMessage;
 use wulan_types::{
-    AccountId, Batch, BatchId, BlockHeader, Cut, Keyring, MILLISECOND, Micros, Operation, Policy,
-    ReplicaId, Request, SECOND, Tip, Vote, get_fault_bound,
+    AccountId, BankId, Batch, BatchId, BlockHeader, Cut, Keyring, MILLISECOND, Micros, Operation,
+    Policy, ReplicaId, Request, SECOND, Tip, Vote, get_fault_bound,
 };
 
 /// No transfer of the workload has this amount.
@@ -98,7 +98,7 @@ pub fn list_byzantine_members(replica_count: usize) -> Vec<ReplicaId> {
 /// header is signed with the genesis key of member 1.
 pub fn create_forged_batch(transit: &Transit, parent: Tip) -> Arc<Batch> {
     let (keys, time) = (transit.keys, transit.unix_time);
-    let [from, to] = [2, 0].map(|bank| AccountId { bank, number: 0 });
+    let [from, to] = [2, 0].map(|bank| AccountId { bank: BankId(bank), number: 0 });
     let transfer = Operation::Transfer { from, to, amount: FORGED_AMOUNT };
     let terminal = keys.create_signer("terminal", 2, 0);
     let request = Request::sign(&*terminal, &keys.committee.cluster_id, time, transfer, &[]);

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use wulan_types::{
-    Chunk, DecodeError, Digest, EntryPosition, Micros, ReplicaId, decode, encode_into, hash_chunk,
+    BankId, Chunk, DecodeError, Digest, EntryPosition, Micros, decode, encode_into, hash_chunk,
 };
 
 use crate::duplicates::Fingerprint;
@@ -69,7 +69,7 @@ pub(crate) struct Page {
 }
 
 impl Page {
-    pub fn encode_records(bank: ReplicaId, records: impl ExactSizeIterator<Item = Record>) -> Self {
+    pub fn encode_records(bank: BankId, records: impl ExactSizeIterator<Item = Record>) -> Self {
         let mut bytes = Vec::with_capacity(HEADER_BYTES + records.len() * RECORD_BYTES);
         encode_into(&mut bytes, &(REFERENCE_PAGE_TAG, bank));
         records.for_each(|record| encode_into(&mut bytes, &record));
@@ -77,9 +77,9 @@ impl Page {
     }
 
     /// Returns the page in `chunk`, and its bank.
-    pub fn decode_chunk(chunk: &Chunk) -> Result<(ReplicaId, Self), DecodeError> {
+    pub fn decode_chunk(chunk: &Chunk) -> Result<(BankId, Self), DecodeError> {
         let bytes = chunk.bytes.clone();
-        let (_tag, bank) = <(u8, ReplicaId)>::deserialize(&mut &bytes[..])?;
+        let (_tag, bank) = <(u8, BankId)>::deserialize(&mut &bytes[..])?;
         let byte_count = bytes.len() - HEADER_BYTES;
         if !byte_count.is_multiple_of(RECORD_BYTES)
             || byte_count > REFERENCE_PAGE_LENGTH * RECORD_BYTES
@@ -117,7 +117,7 @@ impl Page {
 /// The records that are in memory. Some may have expired.
 #[derive(Clone, Default)]
 pub(crate) struct ReferenceLog {
-    pub bank: ReplicaId,
+    pub bank: BankId,
     pub full_pages: VecDeque<Arc<Page>>,
     /// Copy-on-write, so that a snapshot copies no record on the core thread.
     open_page: PagedArray<Record>,
@@ -125,7 +125,7 @@ pub(crate) struct ReferenceLog {
 }
 
 impl ReferenceLog {
-    pub fn new(bank: ReplicaId) -> Self {
+    pub fn new(bank: BankId) -> Self {
         Self { bank, ..Self::default() }
     }
 

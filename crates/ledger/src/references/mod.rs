@@ -15,8 +15,8 @@ mod synthetic;
 use std::sync::Arc;
 
 use wulan_types::{
-    DEFAULT_REFERENCE_SHARE_PERCENT, EntryPosition, Micros, Reference, ReferenceLimits,
-    ReferenceUsage, ReferencedTransfer, ReplicaId, hash_value,
+    BankId, DEFAULT_REFERENCE_SHARE_PERCENT, EntryPosition, Micros, Reference, ReferenceLimits,
+    ReferenceUsage, ReferencedTransfer, hash_value,
 };
 
 pub(crate) use self::key_usage::KeyUsage;
@@ -37,7 +37,7 @@ use crate::operations::compute_share;
 /// All that the table needs to know of a transfer.
 #[derive(Clone, Copy)]
 pub(crate) struct PaymentDigests {
-    pub bank: ReplicaId,
+    pub bank: BankId,
     key: ReferenceKey,
     content: Fingerprint,
     /// False if a prefetch has found that the table's current stored pages lack `key`.
@@ -76,7 +76,7 @@ pub(crate) struct ReferenceTable {
 }
 
 impl ReferenceTable {
-    pub fn new(bank: ReplicaId, limits: ReferenceLimits) -> Self {
+    pub fn new(bank: BankId, limits: ReferenceLimits) -> Self {
         Self {
             limits,
             share_percent: DEFAULT_REFERENCE_SHARE_PERCENT,

@@ -4,7 +4,7 @@
 //! gets a provisional rejection, and `Ledger::execute_block` undoes the whole block. So one attempt
 //! finds the reads of all requests, and no outcome depends on what is loaded.
 
-use wulan_types::{EntryPosition, ReferenceStatus, Rejection, ReplicaId};
+use wulan_types::{BankId, EntryPosition, ReferenceStatus, Rejection};
 
 use super::{PaymentDigests, ReferenceReads};
 use crate::operations::require_condition;
@@ -28,7 +28,7 @@ impl State {
 
     pub fn require_reference_capacity(
         &mut self,
-        bank: ReplicaId,
+        bank: BankId,
         key_row: u32,
     ) -> Result<(), Rejection> {
         let (table, ledger_time) = (&self.references[usize::from(bank)], self.totals.ledger_time);

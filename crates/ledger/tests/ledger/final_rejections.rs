@@ -73,7 +73,7 @@ fn repeats_of_a_rejection_add_a_bounded_number_of_records() {
     for _ in 0..2_000 {
         fixture.time += WINDOW / 1_000;
         assert_eq!(run_final(&mut fixture, TERMINAL, 0, "A"), Rejected(InvalidAmount));
-        assert!(fixture.ledger.get_reference_usage(0).held_count <= 32);
+        assert!(fixture.ledger.get_reference_usage(BankId(0)).held_count <= 32);
     }
     fixture.time += WINDOW - WINDOW / 32 - 1;
     assert_eq!(run_final(&mut fixture, TERMINAL, 1, "A"), Rejected(InvalidAmount));

@@ -11,7 +11,7 @@ pub const START_TIME: Micros = 1_000 * SECOND;
 pub type KeyName = (&'static str, ReplicaId, u32);
 
 pub fn create_account(bank: ReplicaId, number: u32) -> AccountId {
-    AccountId { bank, number }
+    AccountId { bank: BankId(bank), number }
 }
 
 pub fn create_transfer(from: (ReplicaId, u32), to: (ReplicaId, u32), amount: u64) -> Operation {
@@ -72,7 +72,7 @@ impl Fixture {
     pub fn create_enrolment(&self, key: KeyName, bank: ReplicaId) -> BankAction {
         let signer = self.cluster.create_signer(key.0, key.1, key.2);
         BankAction::Enrol(
-            Enrolment::sign(&*signer, &self.cluster.committee.cluster_id, bank).unwrap(),
+            Enrolment::sign(&*signer, &self.cluster.committee.cluster_id, BankId(bank)).unwrap(),
         )
     }
 

@@ -80,9 +80,9 @@ fn replacement_cannot_be_undone_or_use_a_known_key() {
         let (signer, cluster_id) =
             (cluster.create_signer(role, bank, index), cluster.committee.cluster_id);
         let admin_key =
-            NewKey::sign(&*signer, &cluster_id, VICTIM, KeyRole::Admin, old_key).unwrap();
+            NewKey::sign(&*signer, &cluster_id, BankId(VICTIM), KeyRole::Admin, old_key).unwrap();
         let admin = Some(NewAdminKey { admin_key, revoke_terminals_from: 0 });
-        KeyReplacement { bank: VICTIM, admin, replica: None }
+        KeyReplacement { bank: BankId(VICTIM), admin, replica: None }
     };
     let members = fixture.commit_requests(&[]).members;
     for (replacement, expected) in [
@@ -91,7 +91,7 @@ fn replacement_cannot_be_undone_or_use_a_known_key() {
         (create_replacement(1, ("signing", VICTIM, 0)), AlreadyExists),
         (create_replacement(1, ("transport", 0, 0)), AlreadyExists),
         (create_replacement(1, ("terminal", VICTIM, 0)), AlreadyExists),
-        (KeyReplacement { bank: VICTIM, admin: None, replica: None }, InvalidArgument),
+        (KeyReplacement { bank: BankId(VICTIM), admin: None, replica: None }, InvalidArgument),
         (cluster.create_key_replacement(BANK_COUNT, 1), InvalidArgument),
     ] {
         assert_eq!(replace_keys(&mut fixture, replacement), Rejected(expected));
@@ -104,7 +104,7 @@ fn replacement_cannot_be_undone_or_use_a_known_key() {
 fn rollback_undoes_every_change_of_a_member() {
     let mut fixture = Fixture::new();
     let replacement = fixture.cluster.create_key_replacement(VICTIM, 1);
-    let suspension = ConsortiumAction::SetSuspended { bank: 1, is_suspended: true };
+    let suspension = ConsortiumAction::SetSuspended { bank: BankId(1), is_suspended: true };
     let operations = [
         Operation::Bank(fixture.create_enrolment(("terminal", VICTIM, 10), VICTIM).into()),
         create_address_change(1),
@@ -130,7 +130,8 @@ fn rollback_undoes_every_change_of_a_member() {
 #[test]
 fn suspended_bank_only_reads_and_restricts_until_it_is_reinstated() {
     let mut fixture = Fixture::new();
-    let set_suspended = |is_suspended| ConsortiumAction::SetSuspended { bank: 1, is_suspended };
+    let set_suspended =
+        |is_suspended| ConsortiumAction::SetSuspended { bank: BankId(1), is_suspended };
     let set_frozen = |is_frozen| BankAction::SetFrozen { account: create_account(1, 5), is_frozen };
     assert_eq!(fixture.run_consortium_action(set_suspended(true)), Applied);
     for (from, to) in [((1, 0), (0, 0)), ((0, 0), (1, 0)), ((1, 0), (1, 1))] {
@@ -155,7 +156,7 @@ fn suspension_of_every_bank_can_end() {
     let mut fixture = Fixture::new();
     for is_suspended in [true, false] {
         for bank in 0..BANK_COUNT {
-            let action = ConsortiumAction::SetSuspended { bank, is_suspended };
+            let action = ConsortiumAction::SetSuspended { bank: BankId(bank), is_suspended };
             assert_eq!(fixture.run_consortium_action(action), Applied);
         }
     }
@@ -209,12 +210,12 @@ fn suspended_member_that_never_starts_blocks_no_other_replacement() {
     };
     assert_eq!(replace_replica_keys(&mut fixture, 2), Applied);
     assert_eq!(replace_replica_keys(&mut fixture, 1), Rejected(TooManyKeyChanges));
-    let suspension = ConsortiumAction::SetSuspended { bank: 2, is_suspended: true };
+    let suspension = ConsortiumAction::SetSuspended { bank: BankId(2), is_suspended: true };
     assert_eq!(fixture.run_consortium_action(suspension), Applied);
     // One epoch still retires at most f keys.
     assert_eq!(replace_replica_keys(&mut fixture, 1), Rejected(TooManyKeyChanges));
     let identity = fixture.commit_requests(&[]).members[2].identity.clone();
-    let members = vec![MemberChange::Update { bank: 2, identity, lane_position: 1 }];
+    let members = vec![MemberChange::Update { bank: BankId(2), identity, lane_position: 1 }];
     let change = KeyChange { number: 1, closed_day_count: 0, members };
     let header = borsh::BorshDeserialize::deserialize_reader(&mut std::io::repeat(0)).unwrap();
     fixture.ledger.set_committee(&fixture.cluster.committee.create_successor(&header, &change));

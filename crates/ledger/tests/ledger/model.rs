@@ -13,13 +13,13 @@ pub struct Model {
     pub frozen: BTreeSet<AccountId>,
     opened: BTreeSet<AccountId>,
     latest_freezes: BTreeMap<AccountId, bool>,
-    pub admins: BTreeMap<PublicKey, ReplicaId>,
-    pub owners: BTreeMap<PublicKey, ReplicaId>,
+    pub admins: BTreeMap<PublicKey, BankId>,
+    pub owners: BTreeMap<PublicKey, BankId>,
     pub revoked: BTreeSet<PublicKey>,
     pub permissions: BTreeMap<PublicKey, Permissions>,
     pub day_ends: Vec<Height>,
     pub net_positions: Vec<i128>,
-    pub caps: BTreeMap<ReplicaId, Option<u64>>,
+    pub caps: BTreeMap<BankId, Option<u64>>,
     proposals: Vec<ConsortiumProposal>,
     members: std::sync::Arc<[MemberRecord]>,
     rules: ProtocolRules,
@@ -57,13 +57,15 @@ impl Model {
             model.net_positions.push(0);
             model.reference_limits.push(genesis.get_reference_limits());
             model.share_percents.push(50);
-            model.admins.insert(member.admin_key, bank);
-            model
-                .owners
-                .extend(member.terminals.iter().chain([&member.admin_key]).map(|key| (*key, bank)));
+            model.admins.insert(member.admin_key, BankId(bank));
+            model.owners.extend(
+                member.terminals.iter().chain([&member.admin_key]).map(|key| (*key, BankId(bank))),
+            );
             for range in &member.accounts {
-                let accounts = (0..range.count)
-                    .map(|offset| AccountId { bank, number: range.first_number + offset });
+                let accounts = (0..range.count).map(|offset| AccountId {
+                    bank: BankId(bank),
+                    number: range.first_number + offset,
+                });
                 model.balances.extend(accounts.map(|account| (account, range.balance)));
             }
         }
@@ -167,7 +169,7 @@ impl Model {
         self.permissions.get(key).copied().unwrap_or_default()
     }
 
-    fn find_repeat_outcome(&self, bank: ReplicaId, operation: &Operation) -> Option<Outcome> {
+    fn find_repeat_outcome(&self, bank: BankId, operation: &Operation) -> Option<Outcome> {
         let current = (operation.get_enrolment())
             .filter(|enrolment| enrolment.bank == bank)
             .map(|enrolment| &enrolment.terminal)
@@ -223,7 +225,7 @@ impl Model {
         is_applied.then_some(Outcome::AlreadyApplied)
     }
 
-    fn apply_request(&mut self, bank: ReplicaId, request: &Request) -> Result<Outcome, Rejection> {
+    fn apply_request(&mut self, bank: BankId, request: &Request) -> Result<Outcome, Rejection> {
         let permissions = self.get_permissions(&request.id.terminal);
         let numbers = permissions.first_account..=permissions.last_account;
         self.max_amount = permissions.max_amount;
@@ -260,7 +262,7 @@ impl Model {
 
     fn apply_transfer(
         &mut self,
-        bank: ReplicaId,
+        bank: BankId,
         from: AccountId,
         to: AccountId,
         amount: u64,
@@ -288,7 +290,7 @@ impl Model {
 
     fn list_retained_payments(
         &self,
-        bank: ReplicaId,
+        bank: BankId,
     ) -> Vec<&(ReferencedTransfer, EntryPosition, Micros)> {
         self.payments.iter().filter(|row| row.0.from.bank == bank && row.2 >= self.time).collect()
     }
@@ -304,7 +306,7 @@ impl Model {
 
     fn apply_referenced_transfer(
         &mut self,
-        bank: ReplicaId,
+        bank: BankId,
         key: PublicKey,
         transfer: &ReferencedTransfer,
     ) -> Result<Outcome, Rejection> {
@@ -367,7 +369,7 @@ impl Model {
         Ok(outcome)
     }
 
-    fn apply_bank_action(&mut self, bank: ReplicaId, action: &BankAction) -> Result<(), Rejection> {
+    fn apply_bank_action(&mut self, bank: BankId, action: &BankAction) -> Result<(), Rejection> {
         find_rejection(&[(self.is_superseded, Superseded)])?;
         match *action {
             BankAction::SetAddresses(_) => unreachable!("only members.rs creates {action:?}"),

@@ -152,7 +152,7 @@ impl Generator<'_> {
             1 => credit_return.original.entry.request_digest.0[0] ^= 1,
             _ => {}
         }
-        let bank = self.sample_bank(credit_return.transfer.from.bank);
+        let bank = self.sample_bank(credit_return.transfer.from.bank.0);
         let (key, created_at) = (self.sample_key(bank), time + self.random.random_range(0..99));
         Some(self.fixture.sign_request(key, created_at, Operation::Return(credit_return.into())))
     }
@@ -184,7 +184,7 @@ struct ModelBlock {
 fn assert_same_reads(ledger: &Ledger, model: &Model, requests: &[Request]) {
     for request in requests {
         if let Operation::ReferencedTransfer(transfer) = &request.operation
-            && transfer.from.bank < BANK_COUNT
+            && transfer.from.bank < BankId(BANK_COUNT)
         {
             let lookup = ledger.look_up_reference(transfer.from.bank, &transfer.reference);
             assert_eq!(
@@ -211,21 +211,21 @@ fn assert_same_committed_state(ledger: &Ledger, model: &Model) {
     assert_eq!(day_ends, model.day_ends);
     for bank in 0..BANK_COUNT {
         let assert_rows = |table, expected: Vec<TableRow>| {
-            let rows = view.list_rows(table, bank, 0).rows;
+            let rows = view.list_rows(table, BankId(bank), 0).rows;
             let is_equal =
                 rows.len() == expected.len() && expected.iter().all(|row| rows.contains(row));
             assert!(is_equal, "the rows are {rows:?}, expected {expected:?}");
         };
-        let balances = model.balances.iter().filter(|(account, _)| account.bank == bank);
+        let balances = model.balances.iter().filter(|(account, _)| account.bank == BankId(bank));
         let total = balances.clone().map(|(_, balance)| balance).sum();
-        assert_eq!(view.find_balance(PageScope::Bank(bank)), Some(total));
+        assert_eq!(view.find_balance(PageScope::Bank(BankId(bank))), Some(total));
         let accounts = balances.map(|(&account, &balance)| {
             assert_eq!(view.find_balance(PageScope::Account(account)), Some(balance));
             TableRow::Account { account, balance, is_frozen: model.frozen.contains(&account) }
         });
         assert_rows(LedgerTable::Accounts, accounts.collect());
         let terminals = (model.owners.iter())
-            .filter(|&(key, &owner)| owner == bank && !model.admins.contains_key(key))
+            .filter(|&(key, &owner)| owner == BankId(bank) && !model.admins.contains_key(key))
             .map(|(&key, _)| TableRow::Terminal {
                 key,
                 is_revoked: model.revoked.contains(&key),
@@ -233,8 +233,8 @@ fn assert_same_committed_state(ledger: &Ledger, model: &Model) {
             });
         assert_rows(LedgerTable::Terminals, terminals.collect());
         let caps = (0..).zip(&model.net_positions).map(|(bank, &net_position)| TableRow::Cap {
-            bank,
-            debit_cap: model.caps.get(&bank).copied().flatten(),
+            bank: BankId(bank),
+            debit_cap: model.caps.get(&BankId(bank)).copied().flatten(),
             day: day_ends.len() as Day + 1,
             net_position,
         });

@@ -161,7 +161,7 @@ fn a_repeat_does_not_execute_until_its_extent_is_read_intact() {
     let (mut fixture, disk) = create_evicted_page("A");
     let requests = create_payments(&fixture, [("B", 1), ("A", 1)]);
     let reads = fixture.ledger.execute_block(3, fixture.time, requests.iter()).unwrap_err();
-    let lookup = fixture.ledger.look_up_reference(0, &"A".parse().unwrap());
+    let lookup = fixture.ledger.look_up_reference(BankId(0), &"A".parse().unwrap());
     assert_eq!(lookup.find_position(&ReferenceExtents::default()), Err(reads.clone()));
     let mut bytes = disk.0[0].bytes.to_vec();
     bytes[10] ^= 1;
@@ -243,7 +243,7 @@ fn a_stored_rejection_is_prefetched() {
     let batches = [(&requests[..], Some(&prefetched))].into_iter();
     let entries = fixture.ledger.execute_batches(3, fixture.time, batches).unwrap().entries;
     assert_eq!(entries[0].outcome, Outcome::Rejected(Rejection::InvalidAmount));
-    assert_eq!(fixture.ledger.get_reference_usage(0).held_count, PAGE_LENGTH);
+    assert_eq!(fixture.ledger.get_reference_usage(BankId(0)).held_count, PAGE_LENGTH);
 }
 
 #[test]
@@ -261,7 +261,8 @@ fn a_lookup_finds_the_latest_record_of_a_rejection_in_memory_and_on_disk() {
         window_us: DEFAULT_REFERENCE_WINDOW,
     });
     let reference = "A".parse().unwrap();
-    let access = Access { bank: 0, is_admin: false, permissions: Permissions::UNRESTRICTED };
+    let access =
+        Access { bank: BankId(0), is_admin: false, permissions: Permissions::UNRESTRICTED };
     let permissions = Permissions { first_account: 1, ..access.permissions };
     let lookup = fixture.ledger.look_up_rejection(Access { permissions, ..access }, &reference);
     assert_eq!(lookup.find_rejection(&ReferenceExtents::default()), Ok(None));

@@ -16,7 +16,7 @@ const TABLE_FULL: Outcome = Outcome::Rejected(Rejection::ReferenceTableFull);
 /// One key may fill the table of bank 0.
 pub fn create_fixture_without_shares(capacity: u32) -> Fixture {
     let mut fixture = Fixture::with_reference_limits(WINDOW, capacity);
-    let action = ConsortiumAction::SetReferenceShare { bank: 0, percent: 100 };
+    let action = ConsortiumAction::SetReferenceShare { bank: BankId(0), percent: 100 };
     assert_eq!(fixture.run_consortium_action(action), Outcome::Applied);
     fixture
 }
@@ -42,7 +42,7 @@ fn commit_payments(fixture: &mut Fixture, numbers: Range<u32>) -> Vec<Outcome> {
 
 fn list_retained_numbers(ledger: &Ledger, end: u32) -> Vec<u32> {
     let is_held = |number: &u32| {
-        let lookup = ledger.look_up_reference(0, &number.to_string().parse().unwrap());
+        let lookup = ledger.look_up_reference(BankId(0), &number.to_string().parse().unwrap());
         lookup.find_position(&Default::default()).unwrap().is_some()
     };
     (0..end).filter(is_held).collect()
@@ -115,7 +115,7 @@ fn a_key_holds_at_most_half_of_the_capacity_that_other_keys_leave_free() {
         key_count: 20,
         key_limit: 20,
     };
-    assert_eq!(fixture.ledger.get_reference_usage(0), expected);
+    assert_eq!(fixture.ledger.get_reference_usage(BankId(0)), expected);
     assert_eq!(keys.map(|key| fill_share(&mut fixture, key)), [0, 10, 5]);
     fixture.time += WINDOW + WINDOW / 3;
     assert_eq!(keys.map(|key| fill_share(&mut fixture, key)), [20, 10, 5]);
@@ -144,7 +144,7 @@ fn lower_limits_forget_no_reference_early() {
     let mut fixture = create_fixture_without_shares(2);
     assert_eq!(commit_payments(&mut fixture, 0..2), [Outcome::Settled; 2]);
     let limits = ReferenceLimits { window_us: SECOND, capacity: 1 };
-    let action = ConsortiumAction::SetReferenceLimits { bank: 0, limits };
+    let action = ConsortiumAction::SetReferenceLimits { bank: BankId(0), limits };
     assert_eq!(fixture.run_consortium_action(action), Outcome::Applied);
     fixture.time += WINDOW - SECOND;
     assert_eq!(commit_payments(&mut fixture, 2..3), [TABLE_FULL]);

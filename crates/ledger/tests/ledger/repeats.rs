@@ -8,7 +8,8 @@ use crate::fixture::*;
 
 const TERMINAL: KeyName = ("terminal", 0, 0);
 const ADMIN: KeyName = ("admin", 0, 0);
-const SUSPENSION: ConsortiumAction = ConsortiumAction::SetSuspended { bank: 0, is_suspended: true };
+const SUSPENSION: ConsortiumAction =
+    ConsortiumAction::SetSuspended { bank: BankId(0), is_suspended: true };
 
 fn create_update(
     fixture: &Fixture,

@@ -76,7 +76,10 @@ fn no_other_rejection_hides_that_a_return_is_late() {
     let update = PermissionUpdate { accounts: Some((5, 5)), max_amount: None };
     fixture.run_bank_action(1, update.create_action(enrolment));
     let narrowed_outcome = run_return(&mut fixture, &credit, 10, "R1");
-    fixture.run_consortium_action(ConsortiumAction::SetSuspended { bank: 1, is_suspended: true });
+    fixture.run_consortium_action(ConsortiumAction::SetSuspended {
+        bank: BankId(1),
+        is_suspended: true,
+    });
     let outcomes = [narrowed_outcome, run_return(&mut fixture, &credit, 10, "R1")];
     assert_eq!(outcomes, [ReturnWindowEnded; 2].map(Rejected));
     let repeat = Operation::Return(fixture.create_return(&credit, None, "R1").unwrap().into());
@@ -98,7 +101,7 @@ fn a_longer_window_applies_only_to_later_credits() {
     let (mut fixture, credit) = settle_credit();
     let deadline = fixture.time + WINDOW;
     let limits = ReferenceLimits { window_us: 10 * WINDOW, capacity: 100 };
-    fixture.run_consortium_action(ConsortiumAction::SetReferenceLimits { bank: 1, limits });
+    fixture.run_consortium_action(ConsortiumAction::SetReferenceLimits { bank: BankId(1), limits });
     let later_credit = add_credit(&mut fixture);
     restart_ledger(&mut fixture);
     fixture.time = deadline - 1;
@@ -113,7 +116,7 @@ fn credits_at_the_ledger_time_of_a_change_get_the_window_of_their_position() {
     let (mut fixture, credit) = settle_credit();
     let limits = ReferenceLimits { window_us: 10 * WINDOW, capacity: 100 };
     fixture.time -= 1;
-    fixture.run_consortium_action(ConsortiumAction::SetReferenceLimits { bank: 1, limits });
+    fixture.run_consortium_action(ConsortiumAction::SetReferenceLimits { bank: BankId(1), limits });
     let request = fixture.sign_request(
         ("terminal", 0, 0),
         fixture.time + 1,
@@ -131,14 +134,14 @@ fn credits_at_the_ledger_time_of_a_change_get_the_window_of_their_position() {
 fn the_assured_window_grows_only_as_fast_as_references_are_held() {
     let (mut fixture, _) = settle_credit();
     let limits = ReferenceLimits { window_us: 10 * WINDOW, capacity: 100 };
-    fixture.run_consortium_action(ConsortiumAction::SetReferenceLimits { bank: 1, limits });
+    fixture.run_consortium_action(ConsortiumAction::SetReferenceLimits { bank: BankId(1), limits });
     let changed_at = fixture.time;
     for (age, expected) in
         [(WINDOW / 2, WINDOW), (3 * WINDOW, 3 * WINDOW), (20 * WINDOW, 10 * WINDOW)]
     {
         fixture.time = changed_at + age - 1;
         add_credit(&mut fixture);
-        assert_eq!(fixture.ledger.compute_assured_window(1), expected);
+        assert_eq!(fixture.ledger.compute_assured_window(BankId(1)), expected);
     }
 }
 
@@ -197,8 +200,11 @@ fn retired_keys_prove_only_credits_from_before_their_change() {
     let (mut fixture, credit) = settle_credit();
     let mut identity = fixture.cluster.genesis.list_identities().remove(0);
     identity.signing_key = fixture.get_key(("signing", 0, 1));
-    let members =
-        vec![MemberChange::Update { bank: 0, identity: identity.clone(), lane_position: 1 }];
+    let members = vec![MemberChange::Update {
+        bank: BankId(0),
+        identity: identity.clone(),
+        lane_position: 1,
+    }];
     let change = KeyChange { number: 1, closed_day_count: 0, members };
     fixture.ledger.set_committee(
         &fixture.cluster.committee.create_successor(&credit.certificate.header, &change),
@@ -259,7 +265,8 @@ fn return_new_credits(fixture: &mut Fixture, count: u64) -> (Vec<Receipt>, usize
 fn one_key_holds_only_its_share_of_the_returned_credits() {
     const SHARE: usize = wulan_ledger::MAX_RETURNED_CREDITS / 100;
     let mut fixture = Fixture::with_reference_limits(WINDOW, 100_000_000);
-    fixture.run_consortium_action(ConsortiumAction::SetReferenceShare { bank: 1, percent: 1 });
+    fixture
+        .run_consortium_action(ConsortiumAction::SetReferenceShare { bank: BankId(1), percent: 1 });
     let (credits, settled_count) = return_new_credits(&mut fixture, SHARE as u64 + 2);
     assert_eq!(settled_count, SHARE);
     restart_ledger(&mut fixture);

@@ -48,10 +48,10 @@ fn delayed_bank_action_undoes_no_later_one() {
 fn proposal_that_is_submitted_late_undoes_no_later_one() {
     let limits = ReferenceLimits { window_us: SECOND, capacity: 1 };
     for action in [
-        ConsortiumAction::SetDebitCap { bank: 0, cap: None },
-        ConsortiumAction::SetReferenceLimits { bank: 0, limits },
-        ConsortiumAction::SetReferenceShare { bank: 0, percent: 50 },
-        ConsortiumAction::SetSuspended { bank: 0, is_suspended: false },
+        ConsortiumAction::SetDebitCap { bank: BankId(0), cap: None },
+        ConsortiumAction::SetReferenceLimits { bank: BankId(0), limits },
+        ConsortiumAction::SetReferenceShare { bank: BankId(0), percent: 50 },
+        ConsortiumAction::SetSuspended { bank: BankId(0), is_suspended: false },
         ConsortiumAction::SetProtocolRules(ProtocolRules::default()),
         ConsortiumAction::ActivateRules { version: LATEST_RULES_VERSION },
         ConsortiumAction::PinReplication(None),
@@ -122,7 +122,8 @@ fn proposal_without_a_creation_time_undoes_none_that_has_one() {
         (None, Rejected(Superseded)),
     ];
     for (nonce, (created_at, expected)) in (0..).zip(steps) {
-        let action = ConsortiumAction::SetSuspended { bank: 0, is_suspended: created_at.is_some() };
+        let action =
+            ConsortiumAction::SetSuspended { bank: BankId(0), is_suspended: created_at.is_some() };
         let proposal = ConsortiumProposal { created_at, action, nonce, expires_at: Micros::MAX };
         let operation =
             fixture.approve_proposal(proposal, &[0, 1, 2].map(|bank| ("admin", bank, 0)));
@@ -135,7 +136,7 @@ fn proposal_without_a_creation_time_undoes_none_that_has_one() {
 #[test]
 fn held_proposal_undoes_no_decision_of_an_earlier_release() {
     let mut fixture = Fixture::new();
-    let action = ConsortiumAction::SetSuspended { bank: 0, is_suspended: false };
+    let action = ConsortiumAction::SetSuspended { bank: BankId(0), is_suspended: false };
     let proposal =
         ConsortiumProposal { created_at: None, action, nonce: 0, expires_at: Micros::MAX };
     let reinstatement =
@@ -151,7 +152,7 @@ fn proposal_with_a_future_creation_time_undoes_no_suspension() {
         (START_TIME + 11 * SECOND, false, Rejected(Rejection::InvalidArgument)),
         (START_TIME + 10 * SECOND, false, Applied),
     ] {
-        let action = ConsortiumAction::SetSuspended { bank: 0, is_suspended };
+        let action = ConsortiumAction::SetSuspended { bank: BankId(0), is_suspended };
         let (created_at, expires_at) = (Some(created_at), Micros::MAX);
         let proposal = ConsortiumProposal { created_at, action, nonce: 0, expires_at };
         let operation =
@@ -166,7 +167,8 @@ fn back_dated_submission_does_not_lower_the_time_of_a_proposal() {
     for (proposal_age_s, request_age_s, expected) in
         [(0, 25, Applied), (5, 0, Rejected(Superseded))]
     {
-        let action = ConsortiumAction::SetSuspended { bank: 1, is_suspended: expected == Applied };
+        let action =
+            ConsortiumAction::SetSuspended { bank: BankId(1), is_suspended: expected == Applied };
         let (created_at, expires_at) = (Some(START_TIME - proposal_age_s * SECOND), Micros::MAX);
         let proposal = ConsortiumProposal { created_at, action, nonce: 0, expires_at };
         let operation =

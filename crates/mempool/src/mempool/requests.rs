@@ -1,6 +1,6 @@
 //! How requests, forwards and controls enter the mempool.
 
-use wulan_types::{Control, Digest, Micros, Refusal, ReplicaId, Request};
+use wulan_types::{BankId, Control, Digest, Micros, Refusal, ReplicaId, Request};
 
 use super::Mempool;
 use crate::forwarder::has_valid_size;
@@ -11,7 +11,7 @@ impl Mempool {
     pub fn submit_request(
         &mut self,
         now: Micros,
-        bank: ReplicaId,
+        bank: BankId,
         request: Request,
     ) -> Result<(), Refusal> {
         self.context.set_time(now);

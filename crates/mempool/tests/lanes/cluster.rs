@@ -12,9 +12,9 @@ use wulan_mempool::{
 };
 use wulan_types::testing::TestCluster;
 use wulan_types::{
-    AccountId, Batch, BatchForm, BatchId, Cut, Digest, Environment, EpochConfiguration, Evidence,
-    LinkMeasurement, MILLISECOND, Micros, Observation, Operation, ProtocolKind, ReplicaId,
-    Replication, Request, SECOND, Signer, Tip, TipMode,
+    AccountId, BankId, Batch, BatchForm, BatchId, Cut, Digest, Environment, EpochConfiguration,
+    Evidence, LinkMeasurement, MILLISECOND, Micros, Observation, Operation, ProtocolKind,
+    ReplicaId, Replication, Request, SECOND, Signer, Tip, TipMode,
 };
 
 const TICK: Micros = MILLISECOND;
@@ -203,7 +203,7 @@ impl Cluster {
     /// Creates a distinct 1 KB request.
     pub fn create_request(&mut self) -> Request {
         self.sequence_number += 1;
-        let operation = Operation::Balance { account: AccountId { bank: 0, number: 0 } };
+        let operation = Operation::Balance { account: AccountId { bank: BankId(0), number: 0 } };
         let (terminal, committee) = (&*self.terminal, &self.keys.committee);
         let (created_at, remittance) = (self.sequence_number, &[0; 876]);
         let request = match self.replication {
@@ -346,7 +346,9 @@ impl Cluster {
         let mut has_work = !requests.is_empty() || replica.mempool.get_deadline() <= Some(now);
         for request in requests {
             let key = request.digest;
-            if !replica.is_refusing && replica.mempool.submit_request(now, id, request).is_ok() {
+            if !replica.is_refusing
+                && replica.mempool.submit_request(now, BankId(id), request).is_ok()
+            {
                 self.outstanding.insert(key, now);
             } else {
                 self.results.refused_count += 1;

@@ -72,7 +72,7 @@ fn handshake_needs_the_secret_and_a_datagram_as_large_as_its_response() {
 
 /// Returns a 1 KB request with the longest reference.
 fn create_request(cluster: &TestCluster, created_at: Micros) -> Request {
-    let [from, to] = [0, 1].map(|bank| AccountId { bank, number: 0 });
+    let [from, to] = [0, 1].map(|bank| AccountId { bank: BankId(bank), number: 0 });
     let operation = Operation::create_transfer(from, to, 1, "7".repeat(36).parse().ok(), &[7; 900]);
     let signer = cluster.create_signer("terminal", 0, 0);
     Request::sign(&*signer, &cluster.committee.cluster_id, created_at, operation, &[7; 900])

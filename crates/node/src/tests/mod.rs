@@ -42,7 +42,7 @@ impl Fixture {
 
     fn sign_request(&self, created_at: Micros, remittance_bytes: usize) -> Request {
         let signer = self.cluster.create_signer("terminal", 0, 0);
-        let operation = Operation::Balance { account: AccountId { bank: 0, number: 0 } };
+        let operation = Operation::Balance { account: AccountId { bank: BankId(0), number: 0 } };
         let cluster_id = &self.cluster.committee.cluster_id;
         Request::sign(&*signer, cluster_id, created_at, operation, &vec![7; remittance_bytes])
             .unwrap()

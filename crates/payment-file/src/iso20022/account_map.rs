@@ -5,7 +5,7 @@ use std::fs::File;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use wulan_types::{AccountId, ReplicaId};
+use wulan_types::{AccountId, BankId};
 
 use crate::csv_reader::parse_account;
 use crate::sheet::{Sheet, SheetRow, count_accounts, find_columns};
@@ -56,7 +56,7 @@ pub struct AccountMap {
     /// `None` for an account with several IBANs.
     ibans: HashMap<AccountId, Option<String>>,
     /// `None` for a bank with several BICs.
-    bics: HashMap<ReplicaId, Option<String>>,
+    bics: HashMap<BankId, Option<String>>,
 }
 
 impl AccountMap {
@@ -112,7 +112,7 @@ impl AccountMap {
     }
 
     /// Returns the BIC of `bank`, if it has exactly one.
-    pub fn find_bic(&self, bank: ReplicaId) -> Option<&str> {
+    pub fn find_bic(&self, bank: BankId) -> Option<&str> {
         self.bics.get(&bank)?.as_deref()
     }
 }

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use jiff::civil::{Date, DateTime};
 use jiff::{Timestamp, Zoned};
-use wulan_types::{Currency, Micros, ReplicaId};
+use wulan_types::{BankId, Currency, Micros};
 
 use super::account_map::normalize_identifier;
 use super::xml_reader::{MessageReader, Record};
@@ -42,7 +42,7 @@ pub struct Transaction<'a> {
 #[derive(Clone, PartialEq)]
 pub enum Agent {
     /// The map has its BIC.
-    Bank(ReplicaId),
+    Bank(BankId),
     /// With its branch code.
     UnmappedBic(String),
     /// The [`Record::list_fields`] of an agent that has another identifier, such as an LEI.

@@ -6,8 +6,8 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::StringRecord;
 use wulan_client::{Client, ClientError};
 use wulan_types::{
-    Committee, CreditReturn, Currency, EntryPosition, Operation, Page, PageScope, Receipt,
-    Reference, Refusal, ReplicaId, ReturnOrder,
+    BankId, Committee, CreditReturn, Currency, EntryPosition, Operation, Page, PageScope, Receipt,
+    Reference, Refusal, ReturnOrder,
 };
 
 use super::feed_scan::scan_feed;
@@ -29,8 +29,8 @@ const MAX_RETURN_COUNT: usize = 100_000;
 /// Identifies a credit. A reference is unique only among those of the paying bank.
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct CreditKey {
-    payer_bank: ReplicaId,
-    payee_bank: ReplicaId,
+    payer_bank: BankId,
+    payee_bank: BankId,
     uetr: Option<Reference>,
 }
 

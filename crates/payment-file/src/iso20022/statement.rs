@@ -6,7 +6,7 @@ use anyhow::{Result, bail};
 use jiff::Timestamp;
 use jiff::civil::Date;
 use wulan_types::{
-    AccountId, Currency, Micros, PageScope, Period, Posting, Reference, ReplicaId, Statement,
+    AccountId, BankId, Currency, Micros, PageScope, Period, Posting, Reference, Statement,
     StatementSummary, hash_value,
 };
 
@@ -111,7 +111,7 @@ impl<W: Write> CamtWriter<W> {
         self.writer.close_path()
     }
 
-    fn write_bic(&mut self, path: &'static str, bank: ReplicaId) -> Result<()> {
+    fn write_bic(&mut self, path: &'static str, bank: BankId) -> Result<()> {
         self.writer.write_text(path, self.account_map.find_bic(bank).unwrap_or_default())
     }
 

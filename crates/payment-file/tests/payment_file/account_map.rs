@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use wulan_payment_file::iso20022::AccountMap;
+use wulan_types::BankId;
 
 const CLEAN_MAP: &str = "identifier,account\nAAAADEFF,0-1\nDE89370400440532013000,0-2\n";
 
@@ -22,8 +23,8 @@ fn a_spreadsheet_export_equals_the_clean_map() {
 
 #[test]
 fn a_bank_with_several_bics_has_no_reverse_mapping() {
-    assert_eq!(read_map(CLEAN_MAP).unwrap().find_bic(0), Some("AAAADEFFXXX"));
-    assert_eq!(read_map(&format!("{CLEAN_MAP}AAAADEFF100,0-3")).unwrap().find_bic(0), None);
+    assert_eq!(read_map(CLEAN_MAP).unwrap().find_bic(BankId(0)), Some("AAAADEFFXXX"));
+    assert_eq!(read_map(&format!("{CLEAN_MAP}AAAADEFF100,0-3")).unwrap().find_bic(BankId(0)), None);
 }
 
 #[test]

@@ -11,7 +11,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::time::{advance, sleep, timeout};
 use wulan_payment_file::{Payment, Report, RowStatus, RunError, StopReason};
-use wulan_types::{AccountId, RequestId};
+use wulan_types::{AccountId, BankId, RequestId};
 
 use crate::harness::{Harness, RESULTS_NAME, create_list_options, format_results};
 use crate::model_ledger::{ModelLedger, WINDOW};
@@ -70,8 +70,8 @@ impl Scenario {
     fn add_rows(&mut self) {
         let (random, payment_index) = (&mut self.random, self.intended_counts.len());
         let payment = Payment {
-            from: AccountId { bank: 0, number: 11 },
-            to: AccountId { bank: 1, number: random.random_range(10..12) },
+            from: AccountId { bank: BankId(0), number: 11 },
+            to: AccountId { bank: BankId(1), number: random.random_range(10..12) },
             amount: *[125, 125, 9_000].choose(random).unwrap(),
             remittance: ["", "", "rent, \"é\"; 1|2"].choose(random).unwrap().to_string(),
         };

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use wulan_types::{
-    Batch, BatchForm, Block, Digest, Height, Keyring, Payload, ReplicaId, Request, ServerMessage,
-    Store,
+    BankId, Batch, BatchForm, Block, Digest, Height, Keyring, Payload, ReplicaId, Request,
+    ServerMessage, Store,
 };
 
 use super::pin::PinnedEpochs;
@@ -151,9 +151,12 @@ impl Scan {
                 digests.extend(
                     entries
                         .filter(|entry| match self.duty {
-                            Duty::AbsentParty => (self.held_heights.iter())
-                                .any(|&(bank, first)| first <= height && entry.has_party(bank)),
-                            _ => is_pinned || entry.has_party(keyring.own_id),
+                            Duty::AbsentParty => {
+                                (self.held_heights.iter()).any(|&(bank, first)| {
+                                    first <= height && entry.has_party(BankId(bank))
+                                })
+                            }
+                            _ => is_pinned || entry.has_party(BankId(keyring.own_id)),
                         })
                         .map(|entry| entry.request_digest)
                         .filter(|digest| !stored.contains_key(digest)),

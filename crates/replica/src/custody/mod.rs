@@ -30,8 +30,8 @@ use std::sync::Arc;
 
 use rangemap::RangeInclusiveSet;
 use wulan_types::{
-    Batch, Block, Control, CustodyAck, Digest, Height, IntervalLimit, Keyring, MILLISECOND, Micros,
-    ReplicaId, ReplicaSet, Request, SECOND, hash_value,
+    BankId, Batch, Block, Control, CustodyAck, Digest, Height, IntervalLimit, Keyring, MILLISECOND,
+    Micros, ReplicaId, ReplicaSet, Request, SECOND, hash_value,
 };
 
 use self::holds::Holds;
@@ -217,7 +217,7 @@ impl Custody {
     ) {
         let (height, own_id) = (block.header.height, context.keyring.own_id);
         self.follow_state(own_id, state);
-        let submitted_requests = self.submitted_requests.take_requests(block, own_id);
+        let submitted_requests = self.submitted_requests.take_requests(block, BankId(own_id));
         let list_incomplete = || batches.iter().filter(|batch| !batch.is_full());
         let get_substitutes =
             |batch| self.replacements.get_substitutes(context.get_committee(), height, batch);
@@ -234,7 +234,7 @@ impl Custody {
                 Duty::Party,
                 list_incomplete().next().is_some()
                     && (self.is_full_pinned
-                        || block.entries.iter().any(|entry| entry.has_party(own_id))),
+                        || block.entries.iter().any(|entry| entry.has_party(BankId(own_id)))),
             ),
         ];
         for (duty, _) in duties.into_iter().filter(|&(_, is_due)| is_due) {

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use wulan_types::{
-    Batch, BatchId, Block, BlockInventory, Digest, Height, IntervalLimit, Micros, ReplicaId,
-    Request, SECOND,
+    BankId, Batch, BatchId, Block, BlockInventory, Digest, Height, IntervalLimit, Micros, Request,
+    SECOND,
 };
 
 const RETENTION: Micros = 3 * SECOND;
@@ -113,7 +113,7 @@ impl SubmittedRequests {
     }
 
     /// Removes and returns the transfers from `bank` that `block` executed.
-    pub fn take_requests(&mut self, block: &Block, bank: ReplicaId) -> Vec<Request> {
+    pub fn take_requests(&mut self, block: &Block, bank: BankId) -> Vec<Request> {
         let entries = block.entries.iter();
         let debits = entries.filter(|entry| {
             entry.operation.get_transfer().is_some_and(|(from, ..)| from.bank == bank)

@@ -1,7 +1,7 @@
 use wulan_types::testing::TestCluster;
 use wulan_types::{
-    AccountId, BASE_RULES_VERSION, Batch, CustodyAck, Height, LATEST_RULES_VERSION, Operation,
-    ReplicaId, ReplicaSet, Request, RulesVersion, SECOND, Tip,
+    AccountId, BASE_RULES_VERSION, BankId, Batch, CustodyAck, Height, LATEST_RULES_VERSION,
+    Operation, ReplicaId, ReplicaSet, Request, RulesVersion, SECOND, Tip,
 };
 
 use super::state::{ACCUSATION_LIFETIME, CustodyState};
@@ -60,7 +60,7 @@ impl Fixture {
     fn get_substitutes(&self, position: u64) -> ReplicaSet {
         let (committee, signer) =
             (&self.cluster.committee, self.cluster.create_signer("terminal", 0, 0));
-        let operation = Operation::Balance { account: AccountId { bank: 0, number: 0 } };
+        let operation = Operation::Balance { account: AccountId { bank: BankId(0), number: 0 } };
         let request = Request::sign(&*signer, &committee.cluster_id, 1, operation, &[]).unwrap();
         let (keyring, parent) =
             (self.cluster.create_keyring(0), Tip { position, ..Tip::default() });

@@ -5,7 +5,7 @@
 
 use foldhash::HashMap;
 use wulan_types::{
-    IntervalLimit, Micros, PublicKey, Query, RateLimiter, Refusal, ReplicaId, SECOND, compute_cost,
+    BankId, IntervalLimit, Micros, PublicKey, Query, RateLimiter, Refusal, SECOND, compute_cost,
 };
 
 use crate::ConnectionId;
@@ -17,7 +17,7 @@ const REVOKED_KEY_QUERIES_PER_S: u64 = 20;
 #[derive(Clone, Copy)]
 pub(super) struct Signer {
     pub terminal: PublicKey,
-    pub bank: ReplicaId,
+    pub bank: BankId,
     /// Whether the message is a request that no lane has ordered in time. What a member relays from
     /// a lane is not, so such requests have priority within their bank's rate.
     pub is_overdue: bool,
@@ -39,7 +39,7 @@ impl BankQuota {
 #[derive(Default)]
 pub(super) struct SignerQuotas {
     terminals: HashMap<PublicKey, RateLimiter>,
-    banks: HashMap<ReplicaId, BankQuota>,
+    banks: HashMap<BankId, BankQuota>,
 }
 
 impl SignerQuotas {
@@ -63,7 +63,7 @@ impl SignerQuotas {
     ) -> Result<(), Refusal> {
         let (now, config) = (context.now, &context.config);
         let terminal = self.terminals.entry(signer.terminal).or_default();
-        let bank = (signer.bank != context.keyring.own_id)
+        let bank = (signer.bank != context.keyring.get_own_bank())
             .then(|| self.banks.entry(signer.bank).or_default());
         if !terminal.is_ready(now)
             || bank.as_ref().is_some_and(|bank| !bank.is_ready(now, signer.is_overdue))

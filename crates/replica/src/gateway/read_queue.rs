@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use wulan_types::{Refusal, ReplicaId};
+use wulan_types::{BankId, Refusal};
 
 use crate::context::Context;
 use crate::job::Task;
@@ -15,7 +15,7 @@ const WAITING_CAPACITY: usize = 128;
 /// Whose share a read uses.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Reader {
-    pub bank: ReplicaId,
+    pub bank: BankId,
     /// Any member can replay a bank's messages, so repeats have a queue of their own.
     pub is_repeat: bool,
 }

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use wulan_types::{
-    Access, BlockCertificate, BlockReceipts, CertifiedBlock, Digest, EntryPosition, EntryProof,
-    InconsistencyProof, InvalidRemittance, MAX_SERVER_MESSAGE_BYTES, QueryAnswer, Receipt, Refusal,
-    Remittance, ReplicaId, Request, ServerMessage, Store,
+    Access, BankId, BlockCertificate, BlockReceipts, CertifiedBlock, Digest, EntryPosition,
+    EntryProof, InconsistencyProof, InvalidRemittance, MAX_SERVER_MESSAGE_BYTES, QueryAnswer,
+    Receipt, Refusal, Remittance, Request, ServerMessage, Store,
 };
 
 use crate::ConnectionId;
@@ -25,7 +25,7 @@ const MAX_PROOF_BYTES: usize = MAX_SERVER_MESSAGE_BYTES / 4;
 /// The answer to a `Receipts` query, while other replicas may have some of its remittances.
 pub(crate) struct IncompleteReceipts {
     pub connection: ConnectionId,
-    pub bank: ReplicaId,
+    pub bank: BankId,
     digest: Digest,
     blocks: Vec<(BlockCertificate, Vec<EntryProof>)>,
     /// By request digest.
@@ -34,7 +34,7 @@ pub(crate) struct IncompleteReceipts {
 }
 
 impl IncompleteReceipts {
-    pub fn new(connection: ConnectionId, bank: ReplicaId, digest: Digest) -> Self {
+    pub fn new(connection: ConnectionId, bank: BankId, digest: Digest) -> Self {
         Self {
             connection,
             bank,
@@ -182,7 +182,7 @@ mod tests {
     fn request_with_a_wrong_root_is_answered_with_its_proof() {
         let cluster = TestCluster::new(4);
         let (signer, committee) = (cluster.create_signer("terminal", 0, 0), &cluster.committee);
-        let operation = Operation::Balance { account: AccountId { bank: 0, number: 0 } };
+        let operation = Operation::Balance { account: AccountId { bank: BankId(0), number: 0 } };
         let request =
             Request::sign_for_committee(&*signer, committee, 1 << 50, 1, operation, &[7; 900]);
         let request = sign_inconsistent_request(&*signer, committee, &request.unwrap());
@@ -199,7 +199,7 @@ mod tests {
             decision: Default::default(),
         };
         let proof = CertifiedBlock::new(block.into(), certificate.clone()).create_proof(0).unwrap();
-        let mut receipts = IncompleteReceipts::new(0, 0, Digest::default());
+        let mut receipts = IncompleteReceipts::new(0, BankId(0), Digest::default());
         receipts.blocks.push((certificate, vec![proof]));
         receipts.add_requests([Ok(request.clone())]);
         let reply = receipts.create_reply(false);
@@ -223,7 +223,7 @@ mod tests {
         let mut context = Context::new(Setup { genesis, keyring, key_changes, config, nonce });
         let waiting_counts = [1, 2].map(|bank| {
             for _ in 0..100 {
-                let receipts = IncompleteReceipts::new(0, bank, Digest::default());
+                let receipts = IncompleteReceipts::new(0, BankId(bank), Digest::default());
                 custody.complete_receipts(&mut context, receipts.into());
             }
             let refusal_count = context.actions.drain(..).count();

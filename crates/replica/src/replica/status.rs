@@ -94,10 +94,16 @@ impl Replica {
                 link: context.environment.links.get(usize::from(id)).copied().unwrap_or_default(),
                 lane_position: member.executed.position,
                 is_lane_closed: member.closed_until > state.ledger_time,
-                is_suspended: self.executor.ledger.is_suspended(id),
+                is_suspended: self
+                    .executor
+                    .ledger
+                    .is_suspended(self.context.keyring.committee.get_bank(id)),
                 offence_count: member.violation_count,
                 supported_rules_version: member.advertised_rules_version,
-                references: self.executor.ledger.get_reference_usage(id),
+                references: self
+                    .executor
+                    .ledger
+                    .get_reference_usage(self.context.keyring.committee.get_bank(id)),
             }
         });
         let oldest_height =

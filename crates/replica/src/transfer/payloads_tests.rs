@@ -3,8 +3,8 @@ use std::sync::Arc;
 
 use wulan_types::testing::TestCluster;
 use wulan_types::{
-    AccountId, Batch, Height, MILLISECOND, Micros, Operation, Payload, Recipients, ReplicaId,
-    Request, SECOND, Tip,
+    AccountId, BankId, Batch, Height, MILLISECOND, Micros, Operation, Payload, Recipients,
+    ReplicaId, Request, SECOND, Tip,
 };
 
 use super::download_tests::create_context;
@@ -16,7 +16,7 @@ const OWNER: ReplicaId = 1;
 /// The batches of all lanes have the same request.
 pub(crate) fn create_coded_batch(cluster: &TestCluster, lane: ReplicaId) -> Arc<Batch> {
     let signer = cluster.create_signer("terminal", 0, 0);
-    let read = Operation::Balance { account: AccountId { bank: 0, number: 0 } };
+    let read = Operation::Balance { account: AccountId { bank: BankId(0), number: 0 } };
     let request =
         Request::sign_for_committee(&*signer, &cluster.committee, 1 << 50, 1, read, &[7; 900]);
     let requests = vec![request.unwrap()];

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use tempfile::tempdir;
 use wulan_storage::{HistoryReader, Recovery, StorageConfig};
-use wulan_types::{Payload, Store};
+use wulan_types::{BankId, Payload, Store};
 
 use crate::archive::{create_archiving_config, create_copying_config};
 use crate::chain::{CLUSTER_ID, Chain, TestBlock, create_test_block};
@@ -181,7 +181,10 @@ fn a_reference_search_reports_that_the_archive_is_ahead_of_the_data_directory() 
     let list_gaps = |directory: &Path, end_time| {
         let mut reader = HistoryReader::open(directory, Some(archive.path())).unwrap();
         let reference = wulan_types::Reference::parse_for_lookup("INV-1").unwrap();
-        reader.search_reference(0, &[reference], 0..=end_time, |_| true).unwrap().missing_heights
+        reader
+            .search_reference(BankId(0), &[reference], 0..=end_time, |_| true)
+            .unwrap()
+            .missing_heights
     };
     assert_eq!(list_gaps(lost_directory.path(), u64::MAX), []);
     assert_eq!(list_gaps(directory.path(), u64::MAX), [256..=256]);

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use wulan_types::testing::{HashScheme, TestCluster};
 use wulan_types::{
-    AccountId, Batch, Block, BlockCertificate, BlockHeader, Committee, Cut, Digest, Entry, Height,
-    Micros, Operation, Outcome, ProtocolKind, Record, Rejection, ReplicaSet, Request,
+    AccountId, BankId, Batch, Block, BlockCertificate, BlockHeader, Committee, Cut, Digest, Entry,
+    Height, Micros, Operation, Outcome, ProtocolKind, Record, Rejection, ReplicaSet, Request,
     SnapshotCertificate, SnapshotManifest, Tip, hash_chunk,
 };
 
@@ -73,9 +73,9 @@ impl Chain {
         let requests = (0..REQUESTS_PER_BATCH).map(|index| {
             let serial = position * REQUESTS_PER_BATCH + index;
             let operation = Operation::Transfer {
-                from: AccountId { bank: lane, number: (serial % 7) as u32 },
+                from: AccountId { bank: BankId(lane), number: (serial % 7) as u32 },
                 to: AccountId {
-                    bank: 2 + u16::from(serial.is_multiple_of(300)),
+                    bank: BankId(2 + u16::from(serial.is_multiple_of(300))),
                     number: (serial % 101) as u32,
                 },
                 amount: serial,

@@ -2,7 +2,7 @@
 
 use tempfile::tempdir;
 use wulan_storage::{HistoryReader, StorageError};
-use wulan_types::{Digest, Reference, RequestSearch, Store, encode};
+use wulan_types::{BankId, Digest, Reference, RequestSearch, Store, encode};
 
 use crate::chain::Chain;
 use crate::harness::{
@@ -160,7 +160,8 @@ fn a_reference_search_reports_a_lost_end_of_the_log() {
     let check_history = || {
         let mut reader = HistoryReader::open(directory.path(), None).unwrap();
         let reference = Reference::parse_for_lookup("INV-1").unwrap();
-        let search = reader.search_reference(0, &[reference], 0..=u64::MAX, |_| true).unwrap();
+        let search =
+            reader.search_reference(BankId(0), &[reference], 0..=u64::MAX, |_| true).unwrap();
         (search.missing_heights, reader.verify_recent_log().is_ok())
     };
     assert_eq!(check_history(), (vec![], true));

@@ -5,19 +5,19 @@ use std::ops::RangeInclusive;
 
 use tempfile::tempdir;
 use wulan_types::{
-    AccountId, ConsortiumAction, ConsortiumProposal, ConsortiumRequest, EntryPosition, Height,
-    Operation, Outcome, PageScope, RequestId, RequestSearch, StatementRow, Store,
+    AccountId, BankId, ConsortiumAction, ConsortiumProposal, ConsortiumRequest, EntryPosition,
+    Height, Operation, Outcome, PageScope, RequestId, RequestSearch, StatementRow, Store,
 };
 
 use crate::chain::{Chain, create_test_block, get_ledger_time};
 use crate::harness::{Harness, create_config, find_files, wait_until};
 
 const SCOPES: [PageScope; 5] = [
-    PageScope::Account(AccountId { bank: 0, number: 3 }),
-    PageScope::Account(AccountId { bank: 2, number: 77 }),
-    PageScope::Account(AccountId { bank: 2, number: 5000 }),
-    PageScope::Bank(2),
-    PageScope::Bank(3),
+    PageScope::Account(AccountId { bank: BankId(0), number: 3 }),
+    PageScope::Account(AccountId { bank: BankId(2), number: 77 }),
+    PageScope::Account(AccountId { bank: BankId(2), number: 5000 }),
+    PageScope::Bank(BankId(2)),
+    PageScope::Bank(BankId(3)),
 ];
 
 fn scan_rows(
@@ -159,7 +159,7 @@ fn absence_needs_the_whole_window_and_pages_stop_at_a_gap() {
 fn a_statement_lists_issued_funds() {
     let directory = tempdir().unwrap();
     let mut harness = Harness::open(directory.path(), &create_config(1 << 20));
-    let account = AccountId { bank: 1, number: 2 };
+    let account = AccountId { bank: BankId(1), number: 2 };
     let proposal = ConsortiumProposal {
         created_at: None,
         action: ConsortiumAction::Issue { account, amount: 5 },

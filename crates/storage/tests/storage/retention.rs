@@ -6,7 +6,9 @@ use std::path::Path;
 
 use tempfile::tempdir;
 use wulan_storage::StorageConfig;
-use wulan_types::{EntryPosition, Height, PageScope, Record, ReplicaId, RequestSearch, Store};
+use wulan_types::{
+    BankId, EntryPosition, Height, PageScope, Record, ReplicaId, RequestSearch, Store,
+};
 
 use crate::chain::Chain;
 use crate::harness::{Harness, create_config, find_files, wait_until};
@@ -52,12 +54,12 @@ fn only_requests_that_a_restore_finds_pruned_raise_the_oldest_position_with_remi
     drop(harness);
     let harness = Harness::open(directory.path(), &config);
     [50, 150].into_iter().for_each(|height| harness.store.record_pruned_request(height));
-    assert_eq!([0, 1].map(|bank| read_heights(&harness, bank)), [[1, 41], [1, 1]]);
+    assert_eq!([0, 1].map(|bank| read_heights(&harness, BankId(bank))), [[1, 41], [1, 1]]);
 }
 
 fn read_oldest_height(harness: &Harness, bank: ReplicaId) -> Option<Height> {
     let start = EntryPosition::OLDEST_WITH_REMITTANCES;
-    Some(harness.store.read_page(PageScope::Bank(bank), start, 1)?.next.height)
+    Some(harness.store.read_page(PageScope::Bank(BankId(bank)), start, 1)?.next.height)
 }
 
 /// Returns the oldest height after a snapshot at height 100 and the loss of a request at height 40.
@@ -142,10 +144,10 @@ fn prunes_to_the_retention_and_keeps_an_unexecuted_batch() {
     let pruned_id = chain.create_block(10).block.entries[0].id;
     assert_eq!(store.find_request(&pruned_id, 0..=1_195_000), RequestSearch::NotCovered);
     assert_eq!(
-        store.read_page(PageScope::Bank(0), EntryPosition { height: 10, index: 0 }, 1),
+        store.read_page(PageScope::Bank(BankId(0)), EntryPosition { height: 10, index: 0 }, 1),
         None
     );
-    let read_page = |start| store.read_page(PageScope::Bank(0), start, 1);
+    let read_page = |start| store.read_page(PageScope::Bank(BankId(0)), start, 1);
     assert_eq!(read_page(EntryPosition::default()), None);
     let start = read_page(EntryPosition::OLDEST_RETAINED).unwrap().next;
     assert_eq!(start, EntryPosition { height: oldest_height, index: 0 });

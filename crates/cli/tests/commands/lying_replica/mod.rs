@@ -22,7 +22,7 @@ use crate::history::edit_config;
 /// The variants of [`QueryAnswer`].
 const ANSWER_KIND_COUNT: u8 = 15;
 const TIMEOUT: Duration = Duration::from_secs(60);
-const ACCOUNT: PageScope = PageScope::Account(AccountId { bank: 0, number: 1 });
+const ACCOUNT: PageScope = PageScope::Account(AccountId { bank: BankId(0), number: 1 });
 
 #[derive(Debug, Clone, Copy)]
 enum Call {
@@ -117,7 +117,7 @@ async fn run_call(path: &Path, call: Call, payment_count: &Cell<u64>) -> anyhow:
             lookup => format!("{:?}", std::mem::discriminant(&lookup)),
         },
         Call::LookUpReference(reference) => {
-            let receipt = client.look_up_reference(0, reference.parse()?).await?;
+            let receipt = client.look_up_reference(BankId(0), reference.parse()?).await?;
             format!("{:?}", receipt.as_deref().map(describe_receipt))
         }
         Call::ReadRows => {
@@ -132,7 +132,7 @@ async fn run_call(path: &Path, call: Call, payment_count: &Cell<u64>) -> anyhow:
         }
         Call::ExportStatement => {
             let statement =
-                client.export_statement(PageScope::Bank(0), Period::Day(1), true).await?;
+                client.export_statement(PageScope::Bank(BankId(0)), Period::Day(1), true).await?;
             statement.verify_proof(client.refresh_key_history().await?.get_committee())?;
             let currency = statement.currency.map(|currency| currency.value);
             format!("{:?} {:?} {currency:?}", statement.certificate.summary, statement.rows)
@@ -172,7 +172,7 @@ fn create_rare_answer(home: &Home, answer: &QueryAnswer) -> Option<QueryAnswer> 
         QueryAnswer::Receipts(blocks) => {
             let receipt = blocks[0].clone().into_receipts().next()?;
             let signer = Ed25519.create_signer(&[1; 32]);
-            let read = Operation::Balance { account: AccountId { bank: 0, number: 1 } };
+            let read = Operation::Balance { account: AccountId { bank: BankId(0), number: 1 } };
             let request =
                 Request::sign_for_committee(&*signer, &keyring.committee, 1, 1, read, &[7; 900]);
             let forms = testing::sign_inconsistent_batch(

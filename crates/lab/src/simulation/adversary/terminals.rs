@@ -7,9 +7,9 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use wulan_replica::PeerMessage;
 use wulan_types::{
-    AccountId, Approval, BankAction, ConsortiumAction, ConsortiumProposal, ConsortiumRequest,
-    Enrolment, Micros, Operation, Permissions, ProtocolKind, ProtocolRules, Reference, ReplicaId,
-    Request, SECOND, Signable, Signer, Threshold,
+    AccountId, Approval, BankAction, BankId, ConsortiumAction, ConsortiumProposal,
+    ConsortiumRequest, Enrolment, Micros, Operation, Permissions, ProtocolKind, ProtocolRules,
+    Reference, ReplicaId, Request, SECOND, Signable, Signer, Threshold,
 };
 
 use super::context::Context;
@@ -107,7 +107,7 @@ impl Sampler<'_, '_> {
     }
 
     fn sample_account(&mut self, bank: ReplicaId) -> AccountId {
-        AccountId { bank, number: self.choose_item(&[0, 0, 1, u32::MAX]) }
+        AccountId { bank: BankId(bank), number: self.choose_item(&[0, 0, 1, u32::MAX]) }
     }
 
     /// Returns the present, or a time near an edge of the validity window.
@@ -173,7 +173,7 @@ impl Sampler<'_, '_> {
 
     fn sample_bank_action(&mut self, account: AccountId) -> BankAction {
         let (keys, owner) = (self.context.keys, account.bank);
-        let signer = self.sample_extra_signer(owner);
+        let signer = self.sample_extra_signer(owner.0);
         let enrolment = Enrolment::sign(&*signer, &keys.committee.cluster_id, owner)
             .expect("a key in memory always signs");
         match self.context.rng.random_range(0..7) {
@@ -190,9 +190,9 @@ impl Sampler<'_, '_> {
             }
             5 => BankAction::RevokeTerminal { terminal: signer.get_public_key() },
             _ => {
-                let role = if owner == self.bank { "admin" } else { "terminal" };
+                let role = if owner == BankId(self.bank) { "admin" } else { "terminal" };
                 BankAction::RevokeTerminal {
-                    terminal: keys.create_signer(role, owner, 0).get_public_key(),
+                    terminal: keys.create_signer(role, owner.0, 0).get_public_key(),
                 }
             }
         }
@@ -204,7 +204,7 @@ impl Sampler<'_, '_> {
         let action = match self.context.rng.random_range(0..7) {
             0 => ConsortiumAction::Issue { account, amount },
             1 => ConsortiumAction::Withdraw { account, amount },
-            2 => ConsortiumAction::SetDebitCap { bank: self.bank, cap: Some(amount) },
+            2 => ConsortiumAction::SetDebitCap { bank: BankId(self.bank), cap: Some(amount) },
             3 | 4 => {
                 let not_before = self.choose_item(&[0, 0, 0, Micros::MAX]);
                 ConsortiumAction::CloseDay { day: self.choose_item(&[1, 1, 2, 3]), not_before }

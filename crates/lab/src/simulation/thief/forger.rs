@@ -8,8 +8,8 @@ use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use wulan_replica::{PeerMessage, TransferRequest};
 use wulan_types::{
-    AccountId, Batch, BatchId, BlockCertificate, BlockHeader, Cut, Digest, Epoch, Height, Keyring,
-    Operation, ReplicaId, Request, SEQUENCE_BITS, Signable, SignatureSet, Slot, Tip, View,
+    AccountId, BankId, Batch, BatchId, BlockCertificate, BlockHeader, Cut, Digest, Epoch, Height,
+    Keyring, Operation, ReplicaId, Request, SEQUENCE_BITS, Signable, SignatureSet, Slot, Tip, View,
     compute_summary_digest, get_incarnation, testing,
 };
 
@@ -147,7 +147,7 @@ impl<'a> Forger<'a> {
 
     /// Returns a transfer whose terminal signature is zero.
     pub fn forge_request(&self) -> Request {
-        let [from, to] = [0, 1].map(|bank| AccountId { bank, number: 0 });
+        let [from, to] = [0, 1].map(|bank| AccountId { bank: BankId(bank), number: 0 });
         let request = self.sign_request(0, Operation::Transfer { from, to, amount: 1 });
         let mut bytes = request.get_bytes().to_vec();
         bytes.last_chunk_mut::<64>().expect("a request ends with its signature").fill(0);

@@ -8,7 +8,8 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use wulan_replica::PeerMessage;
 use wulan_types::{
-    AccountId, Batch, Control, Digest, Evidence, MemberChange, Operation, Tip, Vote, VoteKind,
+    AccountId, BankId, Batch, Control, Digest, Evidence, MemberChange, Operation, Tip, Vote,
+    VoteKind,
 };
 
 use super::forger::{FORGED_POSITION_STRIDE, Forger, Subject, create_keyring};
@@ -96,7 +97,7 @@ impl Thief {
 
 fn create_valid_batch(forger: &Forger, rng: &mut ChaCha8Rng, parent: Tip) -> Batch {
     let (keyring, bank) = (&forger.keyring, forger.keyring.own_id);
-    let read = Operation::Balance { account: AccountId { bank, number: 0 } };
+    let read = Operation::Balance { account: AccountId { bank: BankId(bank), number: 0 } };
     let evidence = rng.random_bool(EVIDENCE_PROBABILITY).then(|| forge_evidence(forger, rng));
     Batch::sign_with_holders(
         keyring,
@@ -113,8 +114,8 @@ fn forge_evidence(forger: &Forger, rng: &mut ChaCha8Rng) -> Option<Evidence> {
     let invariants = &forger.world.invariants;
     let (_, change) = invariants.key_changes.choose(rng)?;
     let &MemberChange::Update { bank: member, lane_position, .. } = change.members.choose(rng)?;
-    let index = invariants.get_key_index(member, change.number as usize).checked_sub(1)?;
-    let key = Some(MemberKey { member, index }).filter(|&key| forger.holds_key(key))?;
+    let index = invariants.get_key_index(member.0, change.number as usize).checked_sub(1)?;
+    let key = Some(MemberKey { member: member.0, index }).filter(|&key| forger.holds_key(key))?;
     let keyring = create_keyring(forger.world, key);
     let position = lane_position.checked_sub(1)? + rng.random_range(0..2);
     let [first, second] = [1, 2].map(|byte| Digest([byte; 32]));

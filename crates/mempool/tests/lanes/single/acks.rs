@@ -1,6 +1,7 @@
 //! When a batch is acked, and what the acks of peers allow.
 
 use super::*;
+use wulan_types::BankId;
 
 #[test]
 fn ack_waits_for_sync_and_verification_of_all_ancestors() {
@@ -194,7 +195,7 @@ fn child_of_an_invalid_fork_is_acked_only_after_the_block_that_replaces_the_fork
 fn approvals_count_against_the_request_rate_of_a_lane() {
     let config = MempoolConfig { cluster_requests_per_s: 4_000, ..MempoolConfig::default() };
     let mut fixture = Fixture::new(config);
-    let action = ConsortiumAction::SetDebitCap { bank: 0, cap: None };
+    let action = ConsortiumAction::SetDebitCap { bank: BankId(0), cap: None };
     let approval = Approval { key: Default::default(), signature: Default::default() };
     let operation = Operation::Consortium(Box::new(ConsortiumRequest {
         proposal: ConsortiumProposal { created_at: None, action, nonce: 0, expires_at: 0 },

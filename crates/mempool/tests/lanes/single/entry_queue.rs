@@ -1,20 +1,21 @@
 //! Which requests the entry queue drops.
 
 use super::*;
+use wulan_types::BankId;
 
 #[test]
 fn few_requests_with_many_approvals_wait_no_longer_than_the_maximum_delay() {
     // Each request occupies the lane for a second, and all 20 are far below 64 KiB.
     let config = MempoolConfig { cluster_requests_per_s: 40, ..MempoolConfig::default() };
     let mut fixture = Fixture::new(config);
-    let action = ConsortiumAction::SetDebitCap { bank: 0, cap: None };
+    let action = ConsortiumAction::SetDebitCap { bank: BankId(0), cap: None };
     let admin = fixture.keys.create_signer("admin", 0, 0);
     let operation = fixture.keys.approve_action(action, 0, vec![admin.clone(); 9]);
     fixture.mempool.set_producing(fixture.now, true);
     for created_at in 0..20 {
         let request =
             Request::sign(&*admin, &Digest::default(), created_at, operation.clone(), &[]);
-        fixture.mempool.submit_request(fixture.now, 0, request.unwrap()).unwrap();
+        fixture.mempool.submit_request(fixture.now, BankId(0), request.unwrap()).unwrap();
     }
     let mut dropped_counts = Vec::new();
     for _ in 0..12 {
@@ -32,11 +33,11 @@ fn request_is_dropped_only_if_it_expires_while_it_waits() {
     fixture.mempool.set_producing(fixture.now, true);
     let [old, new] = [fixture.create_request(), fixture.create_request()];
     for request in [&old, &new] {
-        fixture.mempool.submit_request(fixture.now, 0, request.clone()).unwrap();
+        fixture.mempool.submit_request(fixture.now, BankId(0), request.clone()).unwrap();
     }
     assert_eq!(fixture.mempool.update_admission(old.id.created_at).1, []);
     assert_eq!(fixture.mempool.update_admission(new.id.created_at).1, [old.digest]);
-    fixture.mempool.submit_request(fixture.now, 1, old).unwrap();
+    fixture.mempool.submit_request(fixture.now, BankId(1), old).unwrap();
     assert_eq!(fixture.mempool.update_admission(new.id.created_at).1, []);
 }
 
@@ -50,7 +51,7 @@ fn stall_without_cpu_time_refuses_a_flood_within_a_second() {
         for _ in 0..100 {
             for _ in 0..80 {
                 let request = fixture.create_request();
-                fixture.mempool.submit_request(fixture.now, 0, request).unwrap();
+                fixture.mempool.submit_request(fixture.now, BankId(0), request).unwrap();
             }
             for batch in fixture.run_iteration(10 * MILLISECOND).sealed {
                 fixture.mempool.handle_batch_synced(fixture.now, batch.id);

@@ -1,6 +1,6 @@
 //! A member whose keys are replaced while the old key's link is still open.
 
-use wulan_types::{BlockHeader, KeyChange, Keyring, MemberChange, ProtocolKind};
+use wulan_types::{BankId, BlockHeader, KeyChange, Keyring, MemberChange, ProtocolKind};
 
 use super::*;
 
@@ -9,7 +9,8 @@ fn replace_key(fixture: &mut Fixture, bank: ReplicaId, start: Tip) -> Keyring {
     let (signer, digest) = (fixture.keys.create_signer("signing", bank, 1), Digest::default());
     let mut identity = fixture.keys.genesis.list_identities().remove(bank.into());
     identity.signing_key = signer.get_public_key();
-    let members = vec![MemberChange::Update { bank, identity, lane_position: start.position }];
+    let members =
+        vec![MemberChange::Update { bank: BankId(bank), identity, lane_position: start.position }];
     let header = BlockHeader {
         height: 1,
         epoch: 0,

@@ -15,7 +15,7 @@ use wulan_mempool::{
 };
 use wulan_types::testing::TestCluster;
 use wulan_types::{
-    AccountId, Approval, Author, Availability, Batch, BatchId, ConsortiumAction,
+    AccountId, Approval, Author, Availability, BankId, Batch, BatchId, ConsortiumAction,
     ConsortiumProposal, ConsortiumRequest, Control, Cut, Digest, Environment, EpochConfiguration,
     LinkMeasurement, MILLISECOND, Micros, Operation, Recipients, Refusal, ReplicaId, Request,
     SECOND, SEQUENCE_BITS, Tip, TipMode,
@@ -58,7 +58,7 @@ impl Fixture {
 
     fn create_request(&mut self) -> Request {
         self.request_count += 1;
-        let operation = Operation::Balance { account: AccountId { bank: 0, number: 0 } };
+        let operation = Operation::Balance { account: AccountId { bank: BankId(0), number: 0 } };
         let signer = self.keys.create_signer("terminal", 0, 0);
         Request::sign(
             &*signer,

@@ -1,6 +1,7 @@
 //! Sealing own batches, and forwarding requests.
 
 use super::*;
+use wulan_types::BankId;
 
 #[test]
 fn requests_without_a_backlog_do_not_wait_for_the_batch_interval() {
@@ -8,7 +9,7 @@ fn requests_without_a_backlog_do_not_wait_for_the_batch_interval() {
     fixture.mempool.set_producing(fixture.now, true);
     for gap in [[10 * MILLISECOND; 8], [MILLISECOND / 2; 8]].concat() {
         let request = fixture.create_request();
-        fixture.mempool.submit_request(fixture.now, 0, request).unwrap();
+        fixture.mempool.submit_request(fixture.now, BankId(0), request).unwrap();
         assert_eq!(fixture.run_iteration(gap).sealed[0].requests.len(), 1);
     }
 }
@@ -18,11 +19,11 @@ fn own_batch_is_paced_and_leaves_only_after_its_sync() {
     let mut fixture = Fixture::new(MempoolConfig::default());
     let request = fixture.create_request();
     assert_eq!(
-        fixture.mempool.submit_request(fixture.now, 0, request.clone()),
+        fixture.mempool.submit_request(fixture.now, BankId(0), request.clone()),
         Err(Refusal::NotReady)
     );
     fixture.mempool.set_producing(fixture.now, true);
-    fixture.mempool.submit_request(fixture.now, 0, request.clone()).unwrap();
+    fixture.mempool.submit_request(fixture.now, BankId(0), request.clone()).unwrap();
     let outputs = fixture.run_iteration(0);
     let id = outputs.sealed[0].id;
     assert_eq!((outputs.persisted, outputs.verified, outputs.sent), (vec![id], vec![], vec![]));
@@ -46,7 +47,10 @@ fn full_disk_refuses_requests_and_forwards() {
     fixture.mempool.set_producing(fixture.now, true);
     fixture.mempool.set_environment(&Environment { is_disk_full: true, ..Environment::default() });
     let request = fixture.create_request();
-    assert_eq!(fixture.mempool.submit_request(fixture.now, 0, request.clone()), Err(Refusal::Busy));
+    assert_eq!(
+        fixture.mempool.submit_request(fixture.now, BankId(0), request.clone()),
+        Err(Refusal::Busy)
+    );
     fixture.mempool.handle_message(
         fixture.now,
         1.into(),
@@ -84,7 +88,7 @@ fn forwarded_request_returns_unless_its_batch_executes() {
         fixture.run_iteration(0);
         for _ in 0..2 {
             let request = fixture.create_request();
-            fixture.mempool.submit_request(fixture.now, 0, request).unwrap();
+            fixture.mempool.submit_request(fixture.now, BankId(0), request).unwrap();
         }
         let (to, requests) = fixture.run_iteration(0).forwards.remove(0);
         assert_eq!(to, Recipients::One(1));

@@ -1,6 +1,6 @@
 //! Coded batches, of which any 2 shards decode.
 
-use wulan_types::{BatchForm, ReplicaSet};
+use wulan_types::{BankId, BatchForm, ReplicaSet};
 
 use super::*;
 
@@ -10,7 +10,7 @@ fn create_forms(fixture: &Fixture, parent: Tip) -> Vec<Arc<Batch>> {
 }
 
 fn create_lane_forms(fixture: &Fixture, lane: ReplicaId, parent: Tip) -> Vec<Arc<Batch>> {
-    let operation = Operation::Balance { account: AccountId { bank: 0, number: 0 } };
+    let operation = Operation::Balance { account: AccountId { bank: BankId(0), number: 0 } };
     let (signer, committee) =
         (fixture.keys.create_signer("terminal", 0, 0), &fixture.keys.committee);
     let request = Request::sign_for_committee(&*signer, committee, 1, 1, operation, &[7; 900]);
