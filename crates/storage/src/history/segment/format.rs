@@ -1,0 +1,238 @@
+//! The byte layout of segment files. Values are encoded with Borsh.
+//!
+//! ```text
+//! file    = items | footer | trailer
+//! trailer = extent of the footer | version: u32 | "WULANSEG"
+//! ```
+//!
+//! Every byte before the trailer belongs to one [`Extent`], whose checksum is stored with its
+//! address. So a read also detects intact bytes at a wrong offset or from another file.
+
+use std::io::{self, Write};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use wulan_types::{
+    BlockCertificate, Digest, Height, InconsistencyProof, Micros, ReplicaId, Request, encode,
+    encode_into,
+};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::name::SegmentFile;
+use super::source::SegmentSource;
+use crate::error::create_data_error;
+use crate::history::stored_block::BatchLabel;
+
+const MAGIC: [u8; 8] = *b"WULANSEG";
+const VERSION: u32 = 5;
+const TRAILER_BYTES: usize = 32;
+/// The first read of a file. It covers the footer of a segment of 256 MiB.
+const SUFFIX_BYTES: u64 = 32 * 1024;
+const READ_AHEAD_BYTES: u64 = 4 * 1024 * 1024;
+const WRITE_BUFFER_BYTES: usize = 512 * 1024;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Extent {
+    pub offset: u64,
+    pub length: u32,
+    /// XXH3.
+    pub checksum: u64,
+}
+
+impl Extent {
+    pub fn new(offset: u64, bytes: &[u8]) -> io::Result<Self> {
+        let length = bytes.len().try_into().map_err(io::Error::other)?;
+        Ok(Self { offset, length, checksum: xxh3_64(bytes) })
+    }
+
+    pub fn get_end(&self) -> u64 {
+        self.offset.saturating_add(self.length.into())
+    }
+}
+
+/// What all files of a segment state about it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SegmentDescription {
+    pub cluster_id: Digest,
+    pub first_height: Height,
+    pub last_height: Height,
+    /// The digest of the last header.
+    pub id: Digest,
+    /// The parent of the first header, which is the id of the previous segment.
+    pub parent: Digest,
+    pub first_time: Micros,
+    pub last_time: Micros,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct Footer {
+    pub file: SegmentFile,
+    pub description: SegmentDescription,
+    /// Each holds the [`Row`]s of [`ROWS_PER_PAGE`] heights, except the last.
+    pub table_pages: Vec<Extent>,
+    pub details: FileDetails,
+}
+
+/// The fields of a footer that only one kind of file fills.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct FileDetails {
+    /// With each page's highest key hash.
+    pub index_pages: Vec<(u32, Extent)>,
+    /// Whose share this is.
+    pub member: Option<ReplicaId>,
+    /// The heights with a batch whose stored form lacks the assigned one.
+    pub missing_shares: Vec<RangeInclusive<Height>>,
+}
+
+pub(super) const ROWS_PER_PAGE: usize = 512;
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(super) struct Row {
+    pub ledger_time: Micros,
+    pub header_digest: Digest,
+    /// Of a `Block`, a [`ShareRecord`] or [`BlockRemittances`].
+    pub extent: Extent,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct ShareRecord {
+    pub certificate: BlockCertificate,
+    /// The batches follow the record, so their stored offsets are relative to its end.
+    pub batches: Vec<(BatchLabel, Extent)>,
+    /// A `Vec<Request>` after the batches, with such an offset too.
+    pub requests: Option<Extent>,
+}
+
+/// One bank's requests in a block.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BlockRemittances {
+    pub requests: Vec<Request>,
+    /// For requests whose shards encode no remittance.
+    pub proofs: Vec<InconsistencyProof>,
+}
+
+pub(crate) struct ItemWriter<W> {
+    output: W,
+    buffer: Vec<u8>,
+    written_bytes: u64,
+}
+
+impl<W: Write> ItemWriter<W> {
+    pub fn new(output: W) -> Self {
+        Self { output, buffer: Vec::new(), written_bytes: 0 }
+    }
+
+    pub fn append_bytes(&mut self, bytes: &[u8]) -> io::Result<Extent> {
+        self.append_item(|buffer| buffer.extend_from_slice(bytes))
+    }
+
+    pub fn append_value(&mut self, value: &(impl BorshSerialize + ?Sized)) -> io::Result<Extent> {
+        self.append_item(|buffer| encode_into(buffer, value))
+    }
+
+    fn append_item(&mut self, fill_buffer: impl FnOnce(&mut Vec<u8>)) -> io::Result<Extent> {
+        if self.buffer.len() >= WRITE_BUFFER_BYTES {
+            self.output.write_all(&self.buffer)?;
+            self.written_bytes += self.buffer.len() as u64;
+            self.buffer.clear();
+        }
+        let start = self.buffer.len();
+        fill_buffer(&mut self.buffer);
+        Extent::new(self.written_bytes + start as u64, &self.buffer[start..])
+    }
+
+    pub fn write_footer(mut self, footer: &impl BorshSerialize) -> io::Result<W> {
+        let extent = self.append_value(footer)?;
+        self.buffer.extend(encode(&(extent, VERSION, MAGIC)));
+        self.output.write_all(&self.buffer).map(|()| self.output)
+    }
+}
+
+/// Bytes of a file, with the offset of the first.
+#[derive(Default)]
+struct Window(u64, Bytes);
+
+impl Window {
+    fn slice_extent(&self, extent: Extent) -> Option<Bytes> {
+        let start = extent.offset.checked_sub(self.0)? as usize;
+        Some(self.1.slice_ref(self.1.get(start..)?.get(..extent.length as usize)?))
+    }
+}
+
+pub(crate) struct ItemReader {
+    source: Arc<dyn SegmentSource>,
+    file: SegmentFile,
+    pub file_length: u64,
+    suffix: Window,
+    read_ahead: Option<Mutex<Window>>,
+}
+
+impl ItemReader {
+    /// Reads the end of `file`, and returns its footer too.
+    pub fn open_file<F: BorshDeserialize>(
+        source: Arc<dyn SegmentSource>,
+        file: SegmentFile,
+        reads_ahead: bool,
+    ) -> io::Result<(Self, F)> {
+        let (file_length, suffix) = source.read_suffix(file, SUFFIX_BYTES)?;
+        let trailer = suffix.last_chunk::<TRAILER_BYTES>().map(|bytes| borsh::from_slice(bytes));
+        let Some(Ok((extent, VERSION, MAGIC))) = trailer else {
+            return Err(create_data_error(format!(
+                "the .{} file of {file_length} bytes has no trailer of version {VERSION}",
+                file.get_extension()
+            )));
+        };
+        let suffix = Window(file_length.saturating_sub(suffix.len() as u64), suffix);
+        let read_ahead = reads_ahead.then(Mutex::default);
+        let reader = Self { source, file, file_length, suffix, read_ahead };
+        reader.read_value(extent).map(|footer| (reader, footer))
+    }
+
+    pub fn read_value<T: BorshDeserialize>(&self, extent: Extent) -> io::Result<T> {
+        let bytes = self.read_bytes(extent)?;
+        borsh::from_slice(&bytes).map_err(|error| self.create_error(extent, &error.to_string()))
+    }
+
+    pub fn read_bytes(&self, extent: Extent) -> io::Result<Bytes> {
+        if extent.length == 0 || extent.get_end() > self.file_length {
+            return Err(self.create_error(extent, "the extent is empty or exceeds the file"));
+        }
+        let bytes = match self.suffix.slice_extent(extent) {
+            None => self.fetch_bytes(extent)?,
+            bytes => bytes,
+        };
+        (bytes.filter(|bytes| xxh3_64(bytes) == extent.checksum))
+            .ok_or_else(|| self.create_error(extent, "invalid checksum"))
+    }
+
+    fn fetch_bytes(&self, extent: Extent) -> io::Result<Option<Bytes>> {
+        let read_window = |end| {
+            let bytes = self.source.read_range(self.file, extent.offset..end)?;
+            io::Result::Ok(Window(extent.offset, bytes))
+        };
+        let Some(mut window) = self.read_ahead.as_ref().map(Mutex::lock) else {
+            return Ok(read_window(extent.get_end())?.slice_extent(extent));
+        };
+        if window.slice_extent(extent).is_none() {
+            let end = extent.offset.saturating_add(READ_AHEAD_BYTES);
+            *window = read_window(end.clamp(extent.get_end(), self.file_length))?;
+        }
+        Ok(window.slice_extent(extent))
+    }
+
+    /// Returns a reader for items outside a scan, which must not replace the scan's window.
+    pub fn clone_without_read_ahead(&self) -> Self {
+        let suffix = Window(self.suffix.0, self.suffix.1.clone());
+        Self { source: self.source.clone(), suffix, read_ahead: None, ..*self }
+    }
+
+    fn create_error(&self, Extent { offset, length, .. }: Extent, cause: &str) -> io::Error {
+        let extension = self.file.get_extension();
+        create_data_error(format!(
+            "{length} bytes at offset {offset} of the .{extension} file: {cause}"
+        ))
+    }
+}

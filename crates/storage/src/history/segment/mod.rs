@@ -1,0 +1,22 @@
+//! The immutable files of a range of blocks, on a disk or in any other source of byte ranges.
+
+mod format;
+mod index;
+mod name;
+mod reader;
+mod source;
+mod table;
+mod verifier;
+mod writer;
+
+pub use format::{BlockRemittances, SegmentDescription};
+pub(crate) use format::{Extent, ItemReader, ItemWriter};
+pub use index::IndexKey;
+pub(crate) use index::{KeyHash, list_key_hashes};
+pub use name::{Segment, SegmentFile};
+pub use reader::SegmentReader;
+pub(crate) use source::DiskSource;
+pub use source::{MemorySource, SegmentSource};
+pub(crate) use verifier::SegmentVerifier;
+pub use verifier::{SegmentReport, verify_segment, verify_segment_with};
+pub use writer::{SegmentWriter, write_remittances};
