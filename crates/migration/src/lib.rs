@@ -1,3 +1,5 @@
 //! All code for the rules and disk formats of versions 1 to 4, which `docs/upgrades.md` describes.
 //!
 //! Only the start of a replica, the audit and the readers of old data call it.
+
+mod disk;
