@@ -8,8 +8,8 @@ use pyo3::prelude::*;
 use wulan_client::{Client, ClientError, ClientOptions, Lookup, Settlement};
 use wulan_payment_file::{ClusterLedger, RerunOptions, RunError};
 use wulan_types::{
-    BankAction, BankId, EntryPosition, Operation, PageScope, Period, PermissionUpdate, Permissions,
-    Posting, Reference, Rejection, ReplicaId, ReturnOrder, TableRow,
+    BankAction, BankId, EntryPosition, Operation, PageScope, PaymentStatus, Period,
+    PermissionUpdate, Permissions, Posting, Reference, Rejection, ReplicaId, ReturnOrder, TableRow,
 };
 
 use crate::messages::{RawReport, pay_message};
@@ -106,8 +106,6 @@ pub struct Terminal {
     client: ProcessOwned<Client>,
     cluster: ProcessOwned<std::sync::Arc<wulan_client::Cluster>>,
     runtime: ProcessRuntime,
-    /// The key's bank, if the genesis lists the key.
-    bank: Option<BankId>,
     has_token_key: bool,
 }
 
@@ -194,7 +192,6 @@ impl Terminal {
             cluster: ProcessOwned::new(cluster),
             runtime: ProcessRuntime::get_current()?,
             has_token_key: key.is_in_token,
-            bank,
         })
     }
 
@@ -333,6 +330,7 @@ impl Terminal {
             Ok(Lookup::Executed(receipt)) => Settlement::Saved(receipt),
             Ok(Lookup::NeverExecuted(_)) => Settlement::NeverExecuted,
             Ok(Lookup::Inconclusive(_)) => Settlement::Inconclusive(Rejection::Expired),
+            Ok(Lookup::NoVerdict(reason)) => Settlement::Inconclusive(reason),
             Err(ClientError::Refused(reason)) => Settlement::Refused(reason),
             Err(error) if !error.is_transient() => return Err(convert_client_error(error)),
             Ok(Lookup::Undecided) | Err(_) => Settlement::Unknown,
@@ -340,18 +338,23 @@ impl Terminal {
         Ok((id.to_string(), convert_settlement(settlement)))
     }
 
+    /// Also returns the position of the verdict.
     fn look_up_reference(
         &self,
         python: Python<'_>,
         reference: &str,
-        bank: Option<u16>,
-    ) -> PyResult<Option<Receipt>> {
-        let bank = (bank.map(BankId).or(self.bank)).ok_or_else(|| {
-            create_value_error("the genesis does not list the key; pass its bank")
-        })?;
+    ) -> PyResult<(RawResult, Option<(u64, u32)>)> {
         let reference = Reference::parse_for_lookup(reference).map_err(create_value_error)?;
-        let lookup = self.client.look_up_reference(bank, reference);
-        Ok(self.run_read(python, lookup)?.map(Receipt))
+        let lookup = self.run_read(python, self.client.look_up_reference(reference))?;
+        let (status, code) = match lookup.status {
+            PaymentStatus::Settled(_) => ("settled", None),
+            PaymentStatus::Rejected { reason, .. } => ("rejected", Some(format_code(reason))),
+            PaymentStatus::Unused => ("unknown", Some("unused_reference".into())),
+            _ => ("unknown", Some(format_code(Rejection::ContentNotComparable))),
+        };
+        let position =
+            lookup.status.get_position().map(|position| (position.height, position.index));
+        Ok(((status, code, lookup.receipt.map(Receipt)), position))
     }
 
     fn read_statement(

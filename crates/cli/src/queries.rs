@@ -25,10 +25,10 @@ pub struct LookupArguments {
     /// The id that `transfer` printed: of this bank's request, or of a credit to this bank
     #[arg(required_unless_present = "reference")]
     request_id: Option<RequestId>,
-    /// Find the transfer that this bank settled under a reference
+    /// Find this bank's settlement or final rejection under a reference
     #[arg(long, value_name = "TEXT", value_parser = Reference::parse_for_lookup, conflicts_with = "request_id")]
     reference: Option<Reference>,
-    /// The index of the key's bank, if the key was enrolled after the genesis
+    /// The key's bank, whose replica is asked first [default: that of the genesis]
     #[arg(long, value_name = "INDEX")]
     bank: Option<BankId>,
     #[command(flatten)]
@@ -87,16 +87,10 @@ pub async fn run_lookup(arguments: LookupArguments, printer: Printer) -> Result<
     submission.check_receipt_path()?;
     let terminal = submission.terminal.create_terminal(bank)?;
     let result = match reference {
-        Some(reference) => {
-            let bank = bank.or(terminal.cluster.find_bank(&terminal.public_key));
-            let bank =
-                bank.context("the genesis does not list the key; name its bank with --bank")?;
-            match terminal.client.look_up_reference(bank, reference.clone()).await {
-                Ok(Some(receipt)) => RequestResult::from_receipt(*receipt),
-                Ok(None) => RequestResult::from_unused_reference(reference),
-                Err(error) => RequestResult::from_error(None, error),
-            }
-        }
+        Some(reference) => match terminal.client.look_up_reference(reference.clone()).await {
+            Ok(lookup) => RequestResult::from_lookup(reference, lookup),
+            Err(error) => RequestResult::from_error(None, error),
+        },
         None => look_up_request(&terminal, request_id.context("REQUEST_ID is required")?).await,
     };
     Ok(submission.report_result(&terminal, result, "", printer).await)
@@ -117,6 +111,7 @@ async fn look_up_request(terminal: &Terminal, id: RequestId) -> RequestResult {
             result.absences = absences;
             result
         }
+        Ok(Lookup::NoVerdict(reason)) => RequestResult::from_inconclusive(id, reason),
         Ok(Lookup::Undecided) => {
             let message = "the request may still execute; repeat the lookup until it is final";
             RequestResult::new(Status::Unknown, Some(id), message)

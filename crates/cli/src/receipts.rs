@@ -6,11 +6,12 @@ use anyhow::{Context, Result};
 use clap::Args;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use wulan_client::{ClientError, ProofJsonError, parse_proof_json};
+use wulan_client::{ClientError, ProofJsonError, ReferenceLookup, parse_proof_json};
 use wulan_types::{
     Absence, BankAction, BlockCertificate, ConsortiumAction, Currency, Enrolment, EntryPosition,
-    Operation, Outcome, PermissionUpdate, Permissions, Receipt, Reference, ReferencedTransfer,
-    Refusal, Rejection, Remittance, RequestId, ReturnLink, Signed, Threshold,
+    Operation, Outcome, PaymentDate, PaymentStatus, PaymentTerms, PermissionUpdate, Permissions,
+    Receipt, Reference, ReferencedTransfer, Refusal, Rejection, Remittance, RequestId, ReturnLink,
+    Signed, Threshold,
 };
 
 use crate::currency::{describe_amount, describe_currency};
@@ -124,13 +125,47 @@ impl RequestResult {
         }
     }
 
-    pub fn from_unused_reference(reference: Reference) -> Self {
-        let message = format!(
-            "the replicas know no settled transfer with reference {:?} in the reference window; one may still settle, and `wulan find-payment` searches older history",
-            reference.as_str()
-        );
-        let (code, reference) = (Some("unused_reference".into()), Some(reference));
-        Self { code, reference, ..Self::new(Status::Unknown, None, message) }
+    pub fn from_lookup(reference: Reference, lookup: ReferenceLookup) -> Self {
+        if let Some(receipt) = lookup.receipt {
+            return Self::from_receipt(*receipt);
+        }
+        let (text, encode_code) =
+            (reference.as_str(), |reason: Rejection| serde_json::to_value(reason).ok());
+        let (status, code, message) = match lookup.status {
+            PaymentStatus::Settled(position) => (
+                Status::Settled,
+                None,
+                format!(
+                    "reference {text:?} settled at {position}; the replicas have pruned its receipt"
+                ),
+            ),
+            PaymentStatus::Rejected { reason, .. } => (
+                Status::Rejected,
+                encode_code(reason),
+                format!("the payment with reference {text:?}: {reason}"),
+            ),
+            PaymentStatus::Unused => (
+                Status::Unknown,
+                Some("unused_reference".into()),
+                format!(
+                    "the retained history has no settlement or final rejection with reference {text:?}; one may still settle, and `wulan find-payment` searches archives"
+                ),
+            ),
+            _ => (
+                Status::Unknown,
+                encode_code(Rejection::ContentNotComparable),
+                format!(
+                    "the bank has used reference {text:?}, but the replicas cannot show the result; a statement does"
+                ),
+            ),
+        };
+        let first_position = lookup.status.get_position().filter(|_| status == Status::Settled);
+        Self {
+            code,
+            first_position,
+            reference: Some(reference),
+            ..Self::new(status, None, message)
+        }
     }
 
     /// Marks the result as a repeat if its receipt is that of another request than `id`.
@@ -223,22 +258,37 @@ pub fn describe_remittance(remittance: &Remittance) -> String {
     }
 }
 
+fn describe_terms(terms: PaymentTerms) -> String {
+    let date = terms.date.map(|date| match date {
+        PaymentDate::Day(day) => format!(", dated {day}"),
+        PaymentDate::AcceptedAt(time) => format!(", accepted at {}", format_time(time)),
+    });
+    date.into_iter()
+        .chain(terms.deadline.map(|time| format!(", due by {}", format_time(time))))
+        .collect()
+}
+
 pub fn describe_operation(operation: &Operation) -> String {
+    let terms = describe_terms(operation.get_terms());
     match operation {
+        Operation::DeclareList(list) => format!("declare a payment list dated {}", list.date),
+        Operation::ImportVerdict(import) => {
+            format!("import the verdict on reference {:?}", import.reference.as_str())
+        }
         Operation::Transfer { from, to, amount } => {
             format!("transfer of {amount} from {from} to {to}")
         }
         Operation::ReferencedTransfer(transfer) => {
             let ReferencedTransfer { from, to, amount, reference, .. } = &**transfer;
             format!(
-                "transfer of {amount} from {from} to {to} with reference {:?}",
+                "transfer of {amount} from {from} to {to} with reference {:?}{terms}",
                 reference.as_str()
             )
         }
         Operation::Return(credit_return) => {
             let ReferencedTransfer { from, to, amount, reference, .. } = &credit_return.transfer;
             format!(
-                "return of {amount} from {from} to {to} with reference {:?}, of the credit at {}, for reason {}",
+                "return of {amount} from {from} to {to} with reference {:?}, of the credit at {}, for reason {}{terms}",
                 reference.as_str(),
                 credit_return.get_original_position(),
                 credit_return.reason
@@ -306,6 +356,14 @@ pub fn describe_consortium_action(action: &ConsortiumAction) -> String {
             limits.capacity,
             limits.window_us as f64 / 3.6e9
         ),
+        ConsortiumAction::SetInstantReferenceLimits { bank, limits } => format!(
+            "let bank {bank} hold {} references of instant payments, each for {} minutes",
+            limits.capacity,
+            limits.window_us as f64 / 6e7
+        ),
+        ConsortiumAction::SetTimeZone(zone) => {
+            format!("date payments in the time zone {zone}, from the next day on")
+        }
         ConsortiumAction::SetReferenceShare { bank, percent } => {
             format!("let one key of bank {bank} hold {percent}% of the free reference capacity")
         }

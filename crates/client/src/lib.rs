@@ -13,8 +13,8 @@ mod pages;
 mod payments;
 mod positions;
 mod proof_json;
-mod reference_lookup;
 mod reference_statuses;
+mod references;
 mod return_cache;
 mod returns;
 mod selector;
@@ -29,6 +29,7 @@ pub use cluster::Cluster;
 pub use payments::FetchedReceipts;
 pub use proof_json::{ProofJsonError, ProofPart, parse_proof_json};
 pub use reference_statuses::ReferenceStatuses;
+pub use references::ReferenceLookup;
 pub use settlement::{SETTLEMENT_WINDOW, Settlement};
 pub use terminal::{Completion, ConnectionFailure, Output, Terminal, Ticket};
 use wulan_types::{
@@ -58,6 +59,8 @@ pub enum Lookup {
     /// Like `NeverExecuted`, but not final: the id belongs to an idempotent operation, which another
     /// request may have carried out. Sign the operation again.
     Inconclusive(Vec<Signed<Absence>>),
+    /// The request was rejected for a reason that leaves the result of its payment open.
+    NoVerdict(wulan_types::Rejection),
     /// The id has not executed and has not expired.
     Undecided,
 }

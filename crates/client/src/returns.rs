@@ -44,21 +44,6 @@ impl Client {
         self.sign_request(self.0.cluster.create_return(credit, order, remittance)?, remittance)
     }
 
-    /// Returns the receipt that proves the result of the operation of `receipt`. A return's reference
-    /// expires, so for one that came too late, the account's rows show whether it settled before.
-    pub(crate) async fn resolve_late_return(
-        &self,
-        receipt: Box<Receipt>,
-    ) -> Result<Box<Receipt>, ClientError> {
-        let Some(late_return) = receipt.proof.entry.get_late_return() else { return Ok(receipt) };
-        let payment = late_return.create_payment();
-        let is_equal = |other: &CreditReturn| {
-            other.transfer.reference == payment.reference && other.create_payment() == payment
-        };
-        let first = self.find_earlier_return(late_return, receipt.get_position(), is_equal).await?;
-        Ok(first.map_or(receipt, Box::new))
-    }
-
     /// Finds the first return that `is_match` accepts among those that settled from the account of
     /// `late_return`, between its credit and `end`. `None` means that f + 1 replicas show none.
     pub async fn find_earlier_return(

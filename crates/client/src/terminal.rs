@@ -516,32 +516,6 @@ impl Terminal {
                 self.end_attempt(now, ticket, replica, AttemptState::Absent(Box::new(absence)));
                 return true;
             }
-            (QueryKind::Reference { bank, reference }, QueryAnswer::Receipt(receipt))
-                if receipt.proof.entry.is_settlement_of(*bank, reference)
-                    && self.verify_receipt(&receipt) =>
-            {
-                Completion::Receipt(receipt)
-            }
-            (QueryKind::Reference { .. }, unused @ QueryAnswer::UnusedReference { .. }) => {
-                Completion::Answer(Box::new(unused))
-            }
-            (
-                QueryKind::ReferenceStatuses { transfers },
-                QueryAnswer::ReferenceStatuses { height, window_us, statuses },
-            ) if statuses.len() == transfers.len() => {
-                Completion::Answer(Box::new(QueryAnswer::ReferenceStatuses {
-                    height,
-                    window_us,
-                    statuses,
-                }))
-            }
-            (
-                QueryKind::TransactionStatuses { transfers },
-                QueryAnswer::TransactionStatuses { height, window_us, statuses },
-            ) if statuses.len() == transfers.len() => {
-                let answer = QueryAnswer::TransactionStatuses { height, window_us, statuses };
-                Completion::Answer(Box::new(answer))
-            }
             (QueryKind::Receipts { positions }, QueryAnswer::Receipts(answer))
                 if cluster.verifier.verify_answer(&answer, positions) =>
             {

@@ -136,6 +136,14 @@ impl Verifier {
             (QueryKind::NextStoredBlock { height }, QueryAnswer::Page(page)) => {
                 page.rows.is_empty() && page.next.index == 0 && page.next.height > *height
             }
+            (QueryKind::PaymentReceipt { position }, QueryAnswer::Receipt(receipt)) => {
+                receipt.get_position() == *position && self.verify_receipt(receipt)
+            }
+            (
+                QueryKind::PaymentStatuses { subjects },
+                QueryAnswer::PaymentStatuses { statuses, .. },
+            ) => (1..=subjects.len()).contains(&statuses.len()),
+            (QueryKind::ReferenceRules, QueryAnswer::ReferenceRules(_)) => true,
             (QueryKind::Currency, QueryAnswer::Currency(signed)) => signed
                 .as_ref()
                 .is_none_or(|signed| signed.signer == replica && self.verify_signed(signed)),

@@ -2,17 +2,17 @@
 
 use std::borrow::Borrow;
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use wulan_types::{
     Access, AccountId, BankId, CompactRequest, Day, Digest, Entry, EntryPosition, Genesis, Height,
-    Micros, Outcome, Parameters, ProtocolRules, PublicKey, Reference, ReferenceUsage, Refusal,
-    Rejection, RequestId, RulesVersion,
+    Lifetime, Micros, Outcome, Parameters, ProtocolRules, PublicKey, Refusal, Rejection, RequestId,
+    RulesVersion,
 };
 
 use crate::duplicates::{DuplicateTable, Execution, get_fingerprint};
 use crate::references::{
-    PaymentDigests, PrefetchedBatch, ReferenceEviction, ReferenceExtents, ReferenceLookup,
-    ReferenceReads, compute_key,
+    ClaimDigests, PrefetchedBatch, ReferenceEviction, ReferenceExtents, ReferenceReads, TableId,
 };
 use crate::state::{Authority, Role, State, Totals, Undo};
 use crate::{BalanceCheckpoint, CommittedView};
@@ -34,7 +34,7 @@ pub struct BlockExecution {
     /// The rules version that the latest proposal names, or zero.
     pub approved_rules_version: RulesVersion,
     pub pinned_replication: Option<wulan_types::Replication>,
-    pub members: std::sync::Arc<[crate::MemberRecord]>,
+    pub members: Arc<[crate::MemberRecord]>,
     pub closed_day_count: Day,
 }
 
@@ -81,7 +81,14 @@ impl Ledger {
     pub fn from_genesis(genesis: &Genesis) -> Self {
         let mut ledger = Self::create_without_references(genesis);
         let count = genesis.parameters.synthetic_reference_count / genesis.members.len() as u32;
-        ledger.state.references.iter_mut().for_each(|table| table.add_synthetic_references(count));
+        let State { totals, references, .. } = &mut ledger.state;
+        for (bank, policy) in
+            BankId::enumerate_rows(&mut Arc::make_mut(&mut totals.reference_policy).banks)
+        {
+            let limits = &mut policy.lifetimes[Lifetime::Standard as usize].limits;
+            limits.capacity = limits.capacity.saturating_add(count);
+            references[TableId { bank, lifetime: Lifetime::Standard }].add_synthetic_records(count);
+        }
         ledger
     }
 
@@ -131,8 +138,8 @@ impl Ledger {
     ) -> Result<BlockExecution, ReferenceReads> {
         let mut requests = Vec::new();
         for (batch, prefetched) in batches {
-            let get_payment = |index| prefetched?.get_payment(index, &self.state.references);
-            requests.extend(batch.iter().zip((0..batch.len()).map(get_payment)));
+            let get_digests = |index| prefetched?.get_digests(index, &self.state.references);
+            requests.extend(batch.iter().zip((0..batch.len()).map(get_digests)));
         }
         self.execute_requests(height, ledger_time, &requests)
     }
@@ -141,7 +148,7 @@ impl Ledger {
         &mut self,
         height: Height,
         ledger_time: Micros,
-        requests: &[(&CompactRequest, Option<PaymentDigests>)],
+        requests: &[(&CompactRequest, Option<ClaimDigests>)],
     ) -> Result<BlockExecution, ReferenceReads> {
         let previous_totals = self.state.totals.clone();
         let ledger_time = ledger_time.max(previous_totals.ledger_time);
@@ -150,12 +157,12 @@ impl Ledger {
         self.state.undo_log.reserve(2 * requests.len());
         let mut entries = Vec::with_capacity(requests.len());
         let mut refusals = Vec::new();
-        for (index, &(request, payment)) in requests.iter().enumerate() {
+        for (index, &(request, digests)) in requests.iter().enumerate() {
             if index % PREFETCH_LENGTH == 0 {
                 self.prefetch_state(&requests[index..requests.len().min(index + PREFETCH_LENGTH)]);
             }
             let position = EntryPosition { height, index: entries.len() as u32 };
-            match self.execute_request(position, request, payment) {
+            match self.execute_request(position, request, digests) {
                 Ok(Some(outcome)) => entries.push(Entry {
                     id: request.id,
                     request_digest: request.digest,
@@ -199,7 +206,7 @@ impl Ledger {
     }
 
     /// Reads what `requests` will need in short independent loops, so that cache misses overlap.
-    fn prefetch_state(&self, requests: &[(&CompactRequest, Option<PaymentDigests>)]) {
+    fn prefetch_state(&self, requests: &[(&CompactRequest, Option<ClaimDigests>)]) {
         let key_rows =
             self.state.keys.prefetch_rows(requests.iter().map(|(request, _)| &request.id.terminal));
         for ((request, _), key_row) in requests.iter().zip(&key_rows) {
@@ -207,10 +214,9 @@ impl Ledger {
                 key_row.map(|row| self.duplicates.find_execution(row, &request.id)),
             );
         }
-        for ((_, payment), key_row) in requests.iter().zip(key_rows) {
-            if let (Some(payment), Some(key_row)) = (payment, key_row) {
-                self.state.references[usize::from(payment.bank)].prefetch_index(payment);
-                self.state.key_usages.prefetch_element(key_row as usize);
+        for ((_, digests), key_row) in requests.iter().zip(key_rows) {
+            if let (Some(digests), Some(key_row)) = (digests, key_row) {
+                self.state.prefetch_claim(digests, key_row);
             }
         }
         let transfers = requests.iter().filter_map(|(request, _)| request.operation.get_transfer());
@@ -222,7 +228,7 @@ impl Ledger {
         &mut self,
         position: EntryPosition,
         request: &CompactRequest,
-        payment: Option<PaymentDigests>,
+        digests: Option<ClaimDigests>,
     ) -> Result<Option<Outcome>, Refusal> {
         let (key_row, authority) = match self.classify_request(request)? {
             IdStatus::Unused { key_row, authority } => (key_row, authority),
@@ -250,18 +256,9 @@ impl Ledger {
             nonce,
         });
         let state = &mut self.state;
-        let rejection_key = state.find_rejection_key(authority, request);
-        let result = (rejection_key
-            .map_or(Ok(()), |key| state.require_no_rejection(authority, key)))
-        .and_then(|()| state.apply_operation(key_row, authority, request, payment, position));
+        let result = state.apply_operation(key_row, authority, request, digests, position);
         Ok(Some(result.unwrap_or_else(|reason| {
-            state.apply_repeat(authority, request, payment).unwrap_or_else(|| {
-                Outcome::Rejected(
-                    rejection_key.map_or(reason, |key| {
-                        state.record_rejection(key_row, key, reason, position)
-                    }),
-                )
-            })
+            state.apply_repeat(authority, request).unwrap_or(Outcome::Rejected(reason))
         })))
     }
 
@@ -277,6 +274,7 @@ impl Ledger {
                 Ok(IdStatus::Executed { height: execution.height })
             }
             _ if authority.role == Role::Revoked => Err(Refusal::UnknownTerminal),
+            _ if request.id.has_retired_tag(&request.operation) => Err(Refusal::Malformed),
             Some(_) => Ok(IdStatus::Conflict),
             None => Ok(IdStatus::Unused { key_row, authority }),
         }
@@ -288,9 +286,9 @@ impl Ledger {
             self.checkpoint = block.checkpoint.or(self.checkpoint.take());
             let horizon = self.compute_horizon(block.ledger_time);
             self.duplicates.prune_executions(horizon, block.entry_count);
-            // One bank for each block bounds the work of a commit.
+            // One table for each block bounds the work of a commit.
             if let Some(eviction) = self.evictions.pop() {
-                self.state.references[eviction.bank].apply_eviction(eviction);
+                self.state.references.apply_eviction(eviction);
             }
         }
     }
@@ -337,17 +335,6 @@ impl Ledger {
         let (key_row, _) = self.state.keys.find_row(&id.terminal)?;
         let execution = self.duplicates.find_execution(key_row, id)?;
         (id.created_at >= self.get_horizon()).then_some(execution.height)
-    }
-
-    /// Starts the lookup of `reference` in the table of the member `bank`.
-    pub fn look_up_reference(&self, bank: BankId, reference: &Reference) -> ReferenceLookup {
-        let table = &self.state.references[usize::from(bank)];
-        table.look_up_key(compute_key(reference), true, self.state.totals.ledger_time)
-    }
-
-    /// Returns the limits and the occupancy of the reference table of the member `bank`.
-    pub fn get_reference_usage(&self, bank: BankId) -> ReferenceUsage {
-        self.state.references[usize::from(bank)].get_usage(self.state.totals.ledger_time)
     }
 
     /// Returns the ledger time of the latest block, committed or not.

@@ -28,9 +28,10 @@ pub use ledger::{Admission, BlockExecution, Ledger, MAX_BACKDATING};
 pub use members::{MAX_ADDRESS_CHANGES, MemberRecord};
 pub use operations::{MAX_ENROLLED_KEYS, MAX_OPENED_ACCOUNTS};
 pub use references::{
-    PrefetchedBatch, REFERENCE_PAGE_BYTES, REFERENCE_PAGE_LENGTH, ReferenceEviction,
-    ReferenceExtents, ReferenceLookup, ReferencePrefetch, ReferenceReads, RejectionLookup,
-    StoredReferences,
+    BankPolicy, EarlierRecords, KeyUsage, LifetimePolicy, PrefetchedBatch, REFERENCE_PAGE_BYTES,
+    REFERENCE_PAGE_LENGTH, RecordStatus, ReferenceEviction, ReferenceExtents, ReferenceItem,
+    ReferencePrefetch, ReferenceReads, ReferenceRecord, StatusLookup, StoredReferences, Verdict,
+    encode_reference_pages,
 };
-pub use returns::MAX_RETURNED_CREDITS;
+pub use returns::{CreditKey, MAX_RETURNED_CREDITS, ReturnItem, ReturnedAmount};
 pub use snapshot::{LedgerSnapshot, SnapshotChunk};

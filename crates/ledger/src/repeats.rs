@@ -1,12 +1,11 @@
-//! An operation that has taken effect is never rejected, whatever has changed since.
+//! An administrative action that has taken effect is never rejected, whatever has changed since.
 
 use wulan_types::{
-    BankAction, BankId, CompactRequest, ConsortiumAction, ConsortiumProposal, Enrolment,
-    EntryPosition, Operation, Outcome, Permissions, ReferenceStatus, Rejection, Signable,
+    BankAction, BankId, CompactRequest, ConsortiumAction, ConsortiumProposal, Enrolment, Operation,
+    Outcome, Permissions, Signable,
 };
 
 use crate::accounts::pack_account;
-use crate::references::PaymentDigests;
 use crate::state::{Authority, Role, State};
 
 impl State {
@@ -15,23 +14,8 @@ impl State {
         &mut self,
         Authority { bank, role, .. }: Authority,
         CompactRequest { id, operation, .. }: &CompactRequest,
-        prefetched: Option<PaymentDigests>,
     ) -> Option<Outcome> {
         let is_applied = match operation {
-            // Another bank's key must not learn what this bank has paid.
-            Operation::ReferencedTransfer(_) | Operation::Return(_) => {
-                let transfer =
-                    &operation.get_payment().filter(|payment| payment.from.bank == bank)?;
-                let payment = prefetched.unwrap_or_else(|| PaymentDigests::new(transfer));
-                let status = self.get_reference_status(payment).ok()?;
-                let ReferenceStatus::Settled(EntryPosition { height, index }) = status else {
-                    // Any other rejection would be final, but the first return may have settled.
-                    let is_late =
-                        operation.get_return().is_some_and(|own| self.is_late_return(bank, own));
-                    return is_late.then_some(Outcome::Rejected(Rejection::ReturnWindowEnded));
-                };
-                return Some(Outcome::AlreadySettled { height, index });
-            }
             // A terminal must not learn the state of accounts that it may not read.
             Operation::Bank(action)
                 if role == Role::Admin && self.is_bank_action_in_effect(bank, action) =>
@@ -41,7 +25,7 @@ impl State {
                 true
             }
             Operation::Consortium(request) => self.is_proposal_applied(&request.proposal),
-            Operation::Bank(_) | Operation::Transfer { .. } | Operation::Balance { .. } => false,
+            _ => false,
         };
         is_applied.then_some(Outcome::AlreadyApplied)
     }

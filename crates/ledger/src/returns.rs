@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use immutable_chunkmap::map::MapS;
-use wulan_types::{BankId, CreditReturn, DecodeError, EntryPosition, Micros, Outcome, Rejection};
+use wulan_types::{BankId, CreditReturn, DecodeError, EntryPosition, Lifetime, Micros, Rejection};
 
-use crate::Ledger;
 use crate::operations::{compute_share, require_condition};
+use crate::references::TableId;
 use crate::state::State;
 
 /// The most credits of one bank that have a return and an open window. It bounds every member's memory.
@@ -18,10 +18,10 @@ const MAX_PRUNED_CREDITS: usize = 1_024;
 /// Windows end in the order of this key. With the account, a forged original cannot use up another
 /// account's credit.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub(crate) struct CreditKey {
-    credited_at: Micros,
-    position: EntryPosition,
-    account_number: u32,
+pub struct CreditKey {
+    pub credited_at: Micros,
+    pub position: EntryPosition,
+    pub account_number: u32,
 }
 
 impl CreditKey {
@@ -34,12 +34,15 @@ impl CreditKey {
     }
 }
 
-#[derive(Clone, Copy)]
-struct ReturnedAmount {
-    total: u64,
-    /// The key that made the credit's first return. A migrated total may name none.
-    key_row: Option<u32>,
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct ReturnedAmount {
+    pub total: u64,
+    /// The key that made the credit's first return, unless a converted table does not name it.
+    pub key_row: Option<u32>,
 }
+
+/// One returned credit in a snapshot.
+pub type ReturnItem = (BankId, CreditKey, ReturnedAmount);
 
 /// One bank's returns. A clone shares the map's nodes, so a snapshot or a rollback copies none.
 #[derive(Clone, Default)]
@@ -47,24 +50,6 @@ pub(crate) struct ReturnTable {
     returned_amounts: MapS<CreditKey, ReturnedAmount>,
     /// How many of those name each key row. No count is zero.
     key_counts: MapS<u32, u32>,
-    replaced_windows: Vec<ReplacedWindow>,
-}
-
-/// An earlier reference window.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(crate) struct ReplacedWindow {
-    window_us: Micros,
-    replaced_at: Micros,
-    /// That of the replacement. Consecutive blocks can have the same ledger time.
-    position: EntryPosition,
-}
-
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) enum ReturnItem {
-    ReturnedAmount(CreditKey, u64),
-    ReplacedWindow(ReplacedWindow),
-    /// With the row of the key whose share it uses.
-    ReturnedAmountOfKey(CreditKey, u64, u32),
 }
 
 impl ReturnTable {
@@ -94,114 +79,65 @@ impl ReturnTable {
             };
         }
     }
-
-    /// A credit has the shortest reference window that has applied since it settled. So a window
-    /// never reopens, and the reference of a return outlasts it.
-    fn compute_deadline(&self, credit: &CreditKey, current_window_us: Micros) -> Micros {
-        let window_us = (self.replaced_windows.iter())
-            .filter(|window| {
-                (window.replaced_at, window.position) >= (credit.credited_at, credit.position)
-            })
-            .map(|window| window.window_us)
-            .fold(current_window_us, Micros::min);
-        credit.credited_at.saturating_add(window_us)
-    }
 }
 
-pub(crate) fn iterate_return_items(
-    tables: &[ReturnTable],
-) -> impl Iterator<Item = (BankId, ReturnItem)> {
-    (0..).zip(tables).flat_map(|(bank, table)| {
-        (table.returned_amounts.into_iter())
-            .map(|(&key, amount)| match amount.key_row {
-                Some(row) => ReturnItem::ReturnedAmountOfKey(key, amount.total, row),
-                None => ReturnItem::ReturnedAmount(key, amount.total),
-            })
-            .chain(table.replaced_windows.iter().map(|&window| ReturnItem::ReplacedWindow(window)))
-            .map(move |item| (BankId(bank), item))
+pub(crate) fn iterate_return_items(tables: &[ReturnTable]) -> impl Iterator<Item = ReturnItem> {
+    BankId::enumerate_rows(tables).flat_map(|(bank, table)| {
+        table.returned_amounts.into_iter().map(move |(&key, &amount)| (bank, key, amount))
     })
 }
 
-impl Ledger {
-    /// Returns the time after a settlement of `bank` for which it surely holds the reference.
-    pub fn compute_assured_window(&self, bank: BankId) -> Micros {
-        let (state, bank) = (&self.state, usize::from(bank));
-        let replaced_windows = state.totals.returns[bank]
-            .replaced_windows
-            .iter()
-            .map(|window| (window.window_us, window.replaced_at));
-        state.references[bank]
-            .limits
-            .compute_assured_window(replaced_windows, state.totals.ledger_time)
-    }
-}
-
 impl State {
-    fn get_return_table_mut(&mut self, bank: usize) -> &mut ReturnTable {
-        &mut Arc::make_mut(&mut self.totals.returns)[bank]
+    fn get_return_table_mut(&mut self, bank: BankId) -> &mut ReturnTable {
+        &mut Arc::make_mut(&mut self.totals.returns)[usize::from(bank)]
     }
 
-    /// The key may debit the account. A repeat that these checks reject gets its first result from
-    /// [`Self::find_repeat_outcome`].
+    /// The key may debit the account, and the reference has no record.
     pub fn apply_return(
         &mut self,
         key_row: u32,
         credit_return: &CreditReturn,
         max_amount: u64,
-        position: EntryPosition,
-    ) -> Result<Outcome, Rejection> {
+    ) -> Result<(), Rejection> {
         require_condition(
             credit_return.verify_original(&self.committee),
             Rejection::InvalidOriginal,
         )?;
-        let payment = credit_return.create_payment();
-        let bank = usize::from(payment.from.bank);
-        let table = &self.totals.returns[bank];
-        let key = CreditKey::from_return(credit_return);
-        require_condition(self.is_returnable(bank, &key), Rejection::ReturnWindowEnded)?;
+        let (transfer, key) = (&credit_return.transfer, CreditKey::from_return(credit_return));
+        let bank = transfer.from.bank;
+        require_condition(self.is_returnable(bank, key.credited_at), Rejection::ReturnWindowEnded)?;
+        let table = &self.totals.returns[usize::from(bank)];
         let stored = table.returned_amounts.get(&key).copied();
         let mut returned = stored.unwrap_or(ReturnedAmount { total: 0, key_row: Some(key_row) });
-        returned.total = (returned.total.checked_add(payment.amount))
+        returned.total = (returned.total.checked_add(transfer.amount))
             .filter(|&total| total <= credit_return.get_original_amount())
             .ok_or(Rejection::ReturnExceedsOriginal)?;
-        let has_capacity =
-            stored.is_some() || table.has_capacity(key_row, self.references[bank].share_percent);
-        require_condition(has_capacity, Rejection::LimitReached)?;
-        let outcome =
-            self.apply_referenced_transfer(key_row, &payment, None, max_amount, position)?;
-        if outcome == Outcome::Settled {
-            self.get_return_table_mut(bank).set_amount(key, returned);
-        }
-        Ok(outcome)
+        let share_percent = self.totals.reference_policy.get_bank(bank).share_percent;
+        require_condition(
+            stored.is_some() || table.has_capacity(key_row, share_percent),
+            Rejection::LimitReached,
+        )?;
+        self.apply_transfer(transfer.from, transfer.to, transfer.amount, max_amount)?;
+        self.get_return_table_mut(bank).set_amount(key, returned);
+        Ok(())
     }
 
-    /// Returns whether `credit_return` is a valid return of `bank` whose window has ended.
-    pub fn is_late_return(&self, bank: BankId, credit_return: &CreditReturn) -> bool {
-        credit_return.transfer.from.bank == bank
-            && !self.is_returnable(bank.into(), &CreditKey::from_return(credit_return))
-            && credit_return.verify_original(&self.committee)
-    }
-
-    fn is_returnable(&self, bank: usize, credit: &CreditKey) -> bool {
-        let window_us = self.references[bank].limits.window_us;
-        self.totals.ledger_time <= self.totals.returns[bank].compute_deadline(credit, window_us)
-    }
-
-    pub fn record_replaced_window(
-        &mut self,
-        bank: BankId,
-        window_us: Micros,
-        position: EntryPosition,
-    ) {
-        let window = ReplacedWindow { window_us, replaced_at: self.totals.ledger_time, position };
-        self.get_return_table_mut(bank.into()).replaced_windows.push(window);
+    /// A credit expires like a record of the standard lifetime. So its window never reopens, and the
+    /// record of each of its returns outlasts it.
+    pub fn is_returnable(&self, bank: BankId, credited_at: Micros) -> bool {
+        let policy =
+            self.totals.reference_policy.get_table(TableId { bank, lifetime: Lifetime::Standard });
+        credited_at >= policy.get_payment_horizon(self.totals.ledger_time)
     }
 
     /// Removes totals whose window has ended. It is part of each block's execution.
     pub fn prune_returned_amounts(&mut self) {
-        for bank in 0..self.totals.returns.len() {
-            let keys = self.totals.returns[bank].returned_amounts.into_iter().map(|(key, _)| *key);
-            let ended_keys = keys.take_while(|key| !self.is_returnable(bank, key));
+        for bank in BankId::list_first(self.totals.returns.len()) {
+            let keys = self.totals.returns[usize::from(bank)]
+                .returned_amounts
+                .into_iter()
+                .map(|(key, _)| *key);
+            let ended_keys = keys.take_while(|key| !self.is_returnable(bank, key.credited_at));
             for key in ended_keys.take(MAX_PRUNED_CREDITS).collect::<Vec<_>>() {
                 self.get_return_table_mut(bank).remove_amount(&key);
             }
@@ -210,22 +146,12 @@ impl State {
 
     pub fn restore_return_item(
         &mut self,
-        bank: BankId,
-        item: ReturnItem,
+        (bank, key, amount): ReturnItem,
     ) -> Result<(), DecodeError> {
         if usize::from(bank) >= self.totals.returns.len() {
-            return Err(DecodeError(format!("member {bank} does not exist")));
+            return Err(DecodeError(format!("bank {bank} does not exist")));
         }
-        let table = self.get_return_table_mut(bank.into());
-        match item {
-            ReturnItem::ReturnedAmount(key, total) => {
-                table.set_amount(key, ReturnedAmount { total, key_row: None })
-            }
-            ReturnItem::ReturnedAmountOfKey(key, total, row) => {
-                table.set_amount(key, ReturnedAmount { total, key_row: Some(row) })
-            }
-            ReturnItem::ReplacedWindow(window) => table.replaced_windows.push(window),
-        }
+        self.get_return_table_mut(bank).set_amount(key, amount);
         Ok(())
     }
 }

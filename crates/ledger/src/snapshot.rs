@@ -5,8 +5,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use wulan_types::{
-    BankId, Chunk, DEFAULT_REFERENCE_SHARE_PERCENT, Day, DecodeError, Digest, Genesis, Height,
-    Micros, Permissions, PublicKey, ReferenceLimits, RulesVersion, WriteTime, encode_into,
+    BankId, Chunk, Day, DecodeError, Digest, Genesis, Height, Micros, Permissions, PublicKey,
+    RulesVersion, WriteTime, encode_into,
 };
 
 use crate::Ledger;
@@ -14,9 +14,8 @@ use crate::accounts::AccountKey;
 use crate::duplicates::Execution;
 use crate::execution_pages::{EXECUTION_PAGE_TAG, ExecutionPages, restore_page};
 use crate::paged_array::PagedArray;
-use crate::references::log::{Page, REFERENCE_PAGE_TAG};
 use crate::references::{
-    KeyUsage, ReferenceEviction, ReferenceTable, StoredReferences, TableSnapshot,
+    REFERENCE_PAGE_TAG, ReferenceEviction, ReferenceItem, ReferenceSnapshot, StoredReferences,
 };
 use crate::registry::Rows;
 use crate::returns::{ReturnItem, iterate_return_items};
@@ -41,7 +40,7 @@ enum Item {
     /// Only earlier releases write this and `ExecutionWithNonce`.
     Execution(Execution),
     End(Totals),
-    ReferenceLimits(BankId, ReferenceLimits),
+    Reference(ReferenceItem),
     ApprovedRulesVersion(RulesVersion),
     ExecutionWithNonce(Execution, u64),
     PinnedReplication(wulan_types::Replication),
@@ -49,12 +48,9 @@ enum Item {
     ClosedDay(Day, Height),
     EnrolmentTime(PublicKey, Micros),
     Member(BankId, crate::MemberRecord),
-    ReferenceShare(BankId, u8),
-    /// With the row of its key.
-    KeyUsage(u32, KeyUsage),
     SettingTime(Digest, WriteTime),
     Currency(wulan_types::Currency),
-    Return((BankId, ReturnItem)),
+    Return(ReturnItem),
 }
 
 /// One chunk of a snapshot that is being written.
@@ -82,21 +78,20 @@ pub struct LedgerSnapshot {
     closed_days: Rows<Day, Height>,
     balance_offsets: PagedArray<u64>,
     executions: ExecutionPages,
-    references: Vec<TableSnapshot>,
-    key_usages: PagedArray<KeyUsage>,
+    references: ReferenceSnapshot,
 }
 
 impl LedgerSnapshot {
     /// Encodes lazily. The bytes depend only on the committed blocks.
     pub fn encode_chunks(&self) -> impl Iterator<Item = SnapshotChunk> {
-        (self.references.iter().flat_map(TableSnapshot::encode_chunks))
+        (self.references.tables.iter().flat_map(|table| table.encode_chunks()))
             .chain(self.executions.encode_chunks().map(SnapshotChunk::from))
             .chain(self.encode_items().map(|bytes| Chunk::new(bytes).into()))
     }
 
     /// Adds the new full reference pages to copies of the filters, for [`Ledger::evict_references`].
     pub fn prepare_evictions(&self) -> Vec<ReferenceEviction> {
-        self.references.iter().filter_map(TableSnapshot::prepare_eviction).collect()
+        self.references.tables.iter().filter_map(|table| table.prepare_eviction()).collect()
     }
 
     fn encode_items(&self) -> impl Iterator<Item = Vec<u8>> {
@@ -112,7 +107,7 @@ impl LedgerSnapshot {
         })
     }
 
-    /// Omits zero offsets and expired counters, whose presence in memory depends on local history.
+    /// Omits zero offsets, whose presence in memory depends on local history.
     fn iterate_items(&self) -> impl Iterator<Item = Item> {
         let balances = self.balance_offsets.iterate_pages().filter_map(|(first_index, page)| {
             let offsets: Vec<_> =
@@ -124,15 +119,6 @@ impl LedgerSnapshot {
             Permissions::UNRESTRICTED => Item::Key(key, authority),
             permissions => Item::RestrictedKey(key, authority, permissions),
         });
-        let shares = (0..).zip(&self.references).filter_map(|(bank, table)| {
-            let percent = table.share_percent;
-            (percent != DEFAULT_REFERENCE_SHARE_PERCENT)
-                .then_some(Item::ReferenceShare(BankId(bank), percent))
-        });
-        let key_usages = (self.key_usages.iterate_pages())
-            .flat_map(|(first_row, page)| (first_row as u32..).zip(page))
-            .filter(|(_, usage)| usage.count_references(self.totals.ledger_time) > 0)
-            .map(|(row, usage)| Item::KeyUsage(row, *usage));
         keys.chain(self.opened.iterate_rows().map(|(key, ())| Item::OpenedAccount(key)))
             .chain(self.frozen.iterate_rows().map(|(key, is_frozen)| Item::Frozen(key, is_frozen)))
             .chain(self.applied_proposals.iterate_rows().map(|row| Item::AppliedProposal(row.0)))
@@ -147,13 +133,7 @@ impl LedgerSnapshot {
             )
             .chain(self.setting_times.iterate_rows().map(|row| Item::SettingTime(row.0, row.1)))
             .chain(balances)
-            .chain(
-                (0..)
-                    .zip(&self.references)
-                    .map(|(bank, table)| Item::ReferenceLimits(BankId(bank), table.limits)),
-            )
-            .chain(shares)
-            .chain(key_usages)
+            .chain(self.references.iterate_items(&self.totals, &self.keys).map(Item::Reference))
             .chain([Item::ApprovedRulesVersion(self.totals.approved_rules_version)])
             .chain(self.totals.pinned_replication.map(Item::PinnedReplication))
             .chain(self.totals.currency.map(Item::Currency))
@@ -177,10 +157,7 @@ impl Ledger {
             closed_days: state.closed_days.share_rows(),
             balance_offsets: state.accounts.balance_offsets.clone(),
             executions: self.share_execution_pages(state.totals.ledger_time),
-            key_usages: state.key_usages.clone(),
-            references: (state.references.iter())
-                .map(|table| table.create_snapshot(state.totals.ledger_time))
-                .collect(),
+            references: state.share_references(),
         }
     }
 
@@ -194,7 +171,7 @@ impl Ledger {
 
     /// Returns what [`Self::restore_stored`] can reuse for a later snapshot.
     pub fn share_stored_references(&self) -> StoredReferences {
-        StoredReferences(self.state.references.iter().map(|table| table.stored.clone()).collect())
+        self.state.references.share_stored_pages()
     }
 
     /// Rebuilds a ledger from the chunks of a certified snapshot. It reads no chunk after the last.
@@ -214,12 +191,7 @@ impl Ledger {
         chunks: impl Iterator<Item = Chunk>,
     ) -> Result<Self, DecodeError> {
         let mut ledger = Self::create_without_references(genesis);
-        ledger
-            .state
-            .references
-            .iter_mut()
-            .zip(known.0)
-            .for_each(|(table, pages)| table.stored = pages);
+        ledger.state.references.restore_stored_pages(known);
         Self::restore_chunks(ledger, chunks, true)
     }
 
@@ -230,8 +202,7 @@ impl Ledger {
     ) -> Result<Self, DecodeError> {
         for chunk in chunks {
             if chunk.bytes.starts_with(&[REFERENCE_PAGE_TAG]) {
-                let (bank, page) = Page::decode_chunk(&chunk)?;
-                ledger.get_reference_table(bank)?.restore_page(page, is_stored)?;
+                ledger.state.references.restore_page(&chunk, is_stored)?;
                 continue;
             }
             if let [EXECUTION_PAGE_TAG, page @ ..] = &chunk.bytes[..] {
@@ -244,33 +215,13 @@ impl Ledger {
                 let is_last = matches!(item, Item::End(_));
                 ledger.restore_item(item)?;
                 if is_last {
-                    ledger.state.references.iter_mut().for_each(ReferenceTable::finish_restore);
+                    ledger.state.references.finish_restore();
                     ledger.state.derive_base_balances();
-                    ledger.record_key_usages();
                     return Ok(ledger);
                 }
             }
         }
         Err(DecodeError("the ledger snapshot lacks its last chunk".into()))
-    }
-
-    fn record_key_usages(&mut self) {
-        let state = &mut self.state;
-        for row in 0..state.keys.get_row_count() {
-            let (_, authority) = state.keys.get_row(row);
-            if let Some(table) = state.references.get_mut(usize::from(authority.bank)) {
-                table.record_key_usage(
-                    state.key_usages.get_element(row as usize),
-                    state.totals.ledger_time,
-                );
-            }
-        }
-    }
-
-    fn get_reference_table(&mut self, bank: BankId) -> Result<&mut ReferenceTable, DecodeError> {
-        let bank_count = self.state.references.len();
-        (self.state.references.get_mut(usize::from(bank)))
-            .ok_or_else(|| DecodeError(format!("bank is {bank}, expected less than {bank_count}")))
     }
 
     fn restore_item(&mut self, item: Item) -> Result<(), DecodeError> {
@@ -306,23 +257,11 @@ impl Ledger {
             Item::ExecutionWithNonce(execution, nonce) => {
                 self.duplicates.insert_execution(Execution { nonce, ..execution });
             }
-            Item::ReferenceLimits(bank, limits) => self.get_reference_table(bank)?.limits = limits,
-            Item::ReferenceShare(bank, percent) => {
-                self.get_reference_table(bank)?.share_percent = percent
-            }
-            Item::KeyUsage(row, usage) => {
-                let row_count = state.keys.get_row_count();
-                if row >= row_count {
-                    return Err(DecodeError(format!(
-                        "key row is {row}, expected less than {row_count}"
-                    )));
-                }
-                state.key_usages.set_element(row as usize, usage);
-            }
+            Item::Reference(item) => state.restore_reference_item(item)?,
             Item::ApprovedRulesVersion(version) => state.totals.approved_rules_version = version,
             Item::PinnedReplication(mode) => state.totals.pinned_replication = Some(mode),
             Item::Currency(currency) => state.totals.currency = Some(currency),
-            Item::Return((bank, item)) => state.restore_return_item(bank, item)?,
+            Item::Return(item) => state.restore_return_item(item)?,
             Item::End(totals) => {
                 let (bank_count, expected_count) = (totals.banks.len(), state.totals.banks.len());
                 if bank_count != expected_count {

@@ -5,13 +5,15 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
     Access, BankId, Day, Digest, Genesis, Height, Micros, Permissions, ProtocolRules, PublicKey,
-    ReferenceLimits, RulesVersion, WriteTime,
+    RulesVersion, WriteTime,
 };
 
 use crate::accounts::{Account, Accounts};
 use crate::members::MemberRecord;
 use crate::paged_array::PagedArray;
-use crate::references::{KeyUsage, ReferenceExtents, ReferenceReads, ReferenceTable};
+use crate::references::{
+    KeyUsage, ReferenceExtents, ReferencePolicy, ReferenceReads, ReferenceTables, TableId,
+};
 use crate::registry::{Change, Registry};
 use crate::returns::ReturnTable;
 
@@ -82,6 +84,8 @@ pub(crate) struct Totals {
     /// One table for each bank.
     #[borsh(skip)]
     pub returns: Arc<[ReturnTable]>,
+    #[borsh(skip)]
+    pub reference_policy: Arc<ReferencePolicy>,
 }
 
 pub(crate) enum Undo {
@@ -93,10 +97,12 @@ pub(crate) enum Undo {
     Proposal(Change<()>),
     SettingTime(Change<WriteTime>),
     ClosedDay(Change<Height>),
-    Reference(BankId),
-    ReferenceLimits(BankId, ReferenceLimits),
-    ReferenceShare(BankId, u8),
-    KeyUsage(u32, KeyUsage),
+    /// With the previous counter of the key that added it.
+    Record {
+        id: TableId,
+        key_row: u32,
+        usage: KeyUsage,
+    },
 }
 
 pub(crate) struct State {
@@ -118,10 +124,9 @@ pub(crate) struct State {
     pub committee: wulan_types::Committee,
     /// The last block of each closed business day.
     pub closed_days: Registry<Day, Height>,
-    /// By row of `keys`.
-    pub key_usages: PagedArray<KeyUsage>,
-    /// One table for each bank.
-    pub references: Vec<ReferenceTable>,
+    /// By lifetime, and by row of `keys`.
+    pub key_usages: [PagedArray<KeyUsage>; 2],
+    pub references: ReferenceTables,
     pub loaded_extents: ReferenceExtents,
     /// What the executing block needs and `loaded_extents` lacks.
     pub missing_reads: ReferenceReads,
@@ -153,6 +158,7 @@ impl State {
                 members: MemberRecord::list_initial(genesis),
                 currency: genesis.parameters.currency,
                 returns: vec![ReturnTable::default(); genesis.members.len()].into(),
+                reference_policy: ReferencePolicy::from_genesis(genesis).into(),
             },
             accounts: Accounts::from_genesis(genesis),
             keys,
@@ -163,10 +169,8 @@ impl State {
             active_keys: genesis.members.iter().map(|member| member.signing_key).collect(),
             committee: genesis.create_committee(Arc::new(wulan_types::Ed25519)),
             closed_days: Registry::default(),
-            key_usages: PagedArray::default(),
-            references: BankId::list_first(genesis.members.len())
-                .map(|bank| ReferenceTable::new(bank, genesis.get_reference_limits()))
-                .collect(),
+            key_usages: Default::default(),
+            references: ReferenceTables::new(genesis.members.len()),
             loaded_extents: ReferenceExtents::default(),
             missing_reads: ReferenceReads::default(),
             undo_log: Vec::new(),
@@ -210,13 +214,9 @@ impl State {
                 Undo::Proposal(change) => self.applied_proposals.revert_change(change),
                 Undo::SettingTime(change) => self.setting_times.revert_change(change),
                 Undo::ClosedDay(change) => self.closed_days.revert_change(change),
-                Undo::Reference(bank) => self.references[usize::from(bank)].revert_insertion(),
-                Undo::KeyUsage(row, usage) => self.key_usages.set_element(row as usize, usage),
-                Undo::ReferenceShare(bank, percent) => {
-                    self.references[usize::from(bank)].share_percent = percent;
-                }
-                Undo::ReferenceLimits(bank, limits) => {
-                    self.references[usize::from(bank)].limits = limits;
+                Undo::Record { id, key_row, usage } => {
+                    self.references[id].revert_insertion();
+                    self.key_usages[id.lifetime as usize].set_element(key_row as usize, usage);
                 }
             }
         }

@@ -13,7 +13,7 @@ use wulan_types::{
 };
 
 pub(crate) use self::receipts::IncompleteReceipts;
-use self::references::ReferenceRead;
+use self::references::StatusQuery;
 use self::statements::SummaryRead;
 use crate::ConnectionId;
 
@@ -43,7 +43,10 @@ pub(crate) enum ReadKind {
         id: RequestId,
         is_query: bool,
     },
-    ReceiptAt(EntryPosition),
+    PaymentReceipt {
+        access: Access,
+        position: EntryPosition,
+    },
     Search {
         id: RequestId,
         window: RangeInclusive<Micros>,
@@ -74,10 +77,22 @@ pub(crate) enum ReadKind {
     },
     ClosedDay(Height),
     Summary(SummaryRead),
-    References(Box<ReferenceRead>),
+    PaymentStatuses(Box<StatusQuery>),
 }
 
-pub(crate) fn create_receipt_answer(block: &CertifiedBlock, index: u32) -> Option<QueryAnswer> {
+/// Returns the receipt of entry `index`, if `access` may read it as a payment.
+pub(crate) fn create_payment_answer(
+    certified: &CertifiedBlock,
+    index: u32,
+    access: Access,
+) -> Result<QueryAnswer, Refusal> {
+    let receipt = certified
+        .create_receipt(index)
+        .filter(|receipt| access.can_read_payment(&receipt.proof.entry));
+    Ok(QueryAnswer::Receipt(receipt.ok_or(Refusal::NotAuthorized)?.into()))
+}
+
+fn create_receipt_answer(block: &CertifiedBlock, index: u32) -> Option<QueryAnswer> {
     block.create_receipt(index).map(Box::new).map(QueryAnswer::Receipt)
 }
 
@@ -178,12 +193,16 @@ impl Read {
             ReadKind::Receipt { height, id, is_query: true } => {
                 read_receipt(height, id).map(QueryAnswer::Receipt).map(create_answer)
             }
-            ReadKind::ReceiptAt(EntryPosition { height, index }) => store
-                .read_block(height)
-                .and_then(|(block, certificate)| {
-                    create_receipt_answer(&CertifiedBlock::new(block, certificate), index)
+            ReadKind::PaymentReceipt { access, position } => {
+                store.read_block(position.height).map(|(block, certificate)| {
+                    create_payment_answer(
+                        &CertifiedBlock::new(block, certificate),
+                        position.index,
+                        access,
+                    )
+                    .map_or_else(|reason| ServerMessage::Refusal { digest, reason }, create_answer)
                 })
-                .map(create_answer),
+            }
             ReadKind::Search { id, window } => match store.find_request(&id, window) {
                 RequestSearch::Executed(position) => {
                     read_receipt(position.height, id).map(QueryAnswer::Receipt)
@@ -233,9 +252,8 @@ impl Read {
                 Ok(answer) => create_answer(answer),
                 Err(reason) => ServerMessage::Refusal { digest, reason },
             }),
-            ReadKind::References(read) => Some(match read.read_references(store) {
-                Ok(Plan::Answer(answer)) => create_answer(answer),
-                Ok(Plan::Read(kind)) => return Self { kind, ..self }.run_read(store, keyring),
+            ReadKind::PaymentStatuses(query) => Some(match query.read_answer(store) {
+                Ok(answer) => create_answer(answer),
                 Err(reason) => ServerMessage::Refusal { digest, reason },
             }),
             ReadKind::Receipts { access, positions } => {

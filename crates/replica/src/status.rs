@@ -52,6 +52,7 @@ pub struct MemberStatus {
     /// The latest rules version that it has advertised in its lane.
     pub supported_rules_version: RulesVersion,
     pub references: ReferenceUsage,
+    pub instant_references: ReferenceUsage,
 }
 
 impl MemberStatus {

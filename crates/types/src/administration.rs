@@ -127,7 +127,7 @@ pub enum ConsortiumAction {
         cap: Option<u64>,
     },
     SetProtocolRules(ProtocolRules),
-    /// The references that the bank already holds stay until they expire.
+    /// Those of the standard lifetime. A longer one revives no payment that has expired.
     SetReferenceLimits {
         bank: BankId,
         limits: ReferenceLimits,
@@ -158,6 +158,13 @@ pub enum ConsortiumAction {
     },
     /// Names the currency of a ledger that has none. Nothing changes it afterwards.
     SetCurrency(crate::Currency),
+    /// Like `SetReferenceLimits`, for instant payments.
+    SetInstantReferenceLimits {
+        bank: BankId,
+        limits: ReferenceLimits,
+    },
+    /// Applies to the days that have not begun.
+    SetTimeZone(crate::TimeZone),
 }
 
 /// The consortium's limits on the learner's choice.

@@ -9,9 +9,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BASE_RULES_VERSION, BankId, Committee, DecodeError, Digest, Hasher, LATEST_RULES_VERSION,
-    Micros, ProtocolKind, PublicKey, ReferenceLimits, Replication, RulesVersion, SECOND,
-    SignatureScheme,
+    BASE_RULES_VERSION, BankCapacity, BankId, Committee, DecodeError, Digest, Hasher,
+    LATEST_RULES_VERSION, Lifetime, Micros, ProtocolKind, PublicKey, ReferenceLimits, Replication,
+    RulesVersion, SECOND, SignatureScheme, TimeZone,
 };
 
 /// The fewest members that tolerate a fault.
@@ -171,10 +171,22 @@ pub struct Parameters {
     pub snapshot_interval_us: Micros,
     /// The ledger time for which an equivocating member's lane stays closed.
     pub lane_closure_us: Micros,
-    /// Every bank's initial limits. Only if they are present does the cluster id cover them.
+    /// Every bank's initial standard limits. Only if they are present does the cluster id cover them.
     #[borsh(skip)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub references: Option<ReferenceLimits>,
+    /// The same for instant payments.
+    #[borsh(skip)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub instant_references: Option<ReferenceLimits>,
+    /// Replace the capacities of those limits for single banks. The cluster id covers them too.
+    #[borsh(skip)]
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub reference_capacities: Vec<BankCapacity>,
+    /// That of payments' dates, by default UTC. Only if it is present does the cluster id cover it.
+    #[borsh(skip)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub time_zone: Option<TimeZone>,
     /// Only if it is present does the cluster id cover it. Otherwise a quorum can set it once.
     #[borsh(skip)]
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -211,6 +223,9 @@ impl Default for Parameters {
             lane_closure_us: 30 * SECOND,
             currency: None,
             references: None,
+            instant_references: None,
+            reference_capacities: Vec::new(),
+            time_zone: None,
             synthetic_reference_count: 0,
             rules_version: None,
             request_weight: None,
@@ -283,14 +298,49 @@ impl Genesis {
         if let Some(version) = self.parameters.rules_version {
             hasher.add_value(&("rules", version));
         }
+        if let Some(limits) = &self.parameters.instant_references {
+            hasher.add_value(&("instant-references", limits));
+        }
+        if !self.parameters.reference_capacities.is_empty() {
+            hasher.add_value(&("reference-capacities", &self.parameters.reference_capacities));
+        }
+        if let Some(time_zone) = &self.parameters.time_zone {
+            hasher.add_value(&("time-zone", time_zone));
+        }
         hasher.finish()
     }
 
-    /// Returns the limits with which every bank's reference table starts.
-    pub fn get_reference_limits(&self) -> ReferenceLimits {
-        (self.parameters.references).unwrap_or_else(|| {
-            ReferenceLimits::divide_capacity(IMPLICIT_REFERENCE_CAPACITY, self.members.len())
-        })
+    /// Returns the limits with which a reference table of `bank` starts.
+    pub fn get_reference_limits(&self, bank: BankId, lifetime: Lifetime) -> ReferenceLimits {
+        let Parameters { references, instant_references, reference_capacities, .. } =
+            &self.parameters;
+        let limits = match lifetime {
+            Lifetime::Standard => references.unwrap_or_else(|| {
+                ReferenceLimits::divide_capacity(IMPLICIT_REFERENCE_CAPACITY, self.members.len())
+            }),
+            Lifetime::Instant => instant_references.unwrap_or(ReferenceLimits::DEFAULT_INSTANT),
+        };
+        (reference_capacities.iter().find(|own| (own.bank, own.lifetime) == (bank, lifetime)))
+            .map_or(limits, |own| ReferenceLimits { capacity: own.capacity, ..limits })
+    }
+
+    fn validate_reference_limits(&self) -> Result<(), String> {
+        let (bank_count, mut tables) = (self.members.len(), BTreeSet::new());
+        for &BankCapacity { bank, lifetime, .. } in &self.parameters.reference_capacities {
+            if usize::from(bank) >= bank_count {
+                return Err(format!(
+                    "a reference capacity names bank {bank}, expected less than {bank_count}"
+                ));
+            }
+            if !tables.insert((bank, lifetime)) {
+                return Err(format!("bank {bank} has two {lifetime} reference capacities"));
+            }
+        }
+        (0..bank_count as u16)
+            .flat_map(|bank| {
+                Lifetime::ALL.map(|lifetime| self.get_reference_limits(BankId(bank), lifetime))
+            })
+            .try_for_each(|limits| limits.validate_ranges())
     }
 
     /// Returns the bank that lists `key` as its admin key or as one of its terminals.
@@ -341,7 +391,7 @@ impl Genesis {
                 "rules_version is {rules_version}, expected at most {LATEST_RULES_VERSION}"
             )));
         }
-        self.get_reference_limits().validate_ranges().map_err(GenesisError)?;
+        self.validate_reference_limits().map_err(GenesisError)?;
         let mut keys = BTreeSet::new();
         let mut supply = 0u128;
         for member in &self.members {

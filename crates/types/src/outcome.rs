@@ -79,7 +79,7 @@ pub enum Rejection {
     LimitReached,
     #[error("an enrolment needs the terminal key's proof of possession")]
     ProofRequired,
-    #[error("the bank has settled a different payment under this reference")]
+    #[error("the bank has used this reference for a different payment")]
     ReferenceConflict,
     #[error(
         "the bank's reference table, or this key's share of it, is full until references expire"
@@ -105,13 +105,37 @@ pub enum Rejection {
     ReturnWindowEnded,
     #[error("the returns of the credit would total more than its amount")]
     ReturnExceedsOriginal,
+    #[error("the payment's deadline has passed")]
+    DeadlinePassed,
+    #[error("the payment's lifetime has ended")]
+    PaymentExpired,
+    #[error("the payment's date is in the ledger's future")]
+    PaymentPostdated,
+    #[error("the reference has a record that cannot be compared with this payment")]
+    ContentNotComparable,
+    #[error("the reference has a record that could not be renewed for this payment's date")]
+    RecordNotRenewed,
 }
 
 impl Rejection {
-    /// Returns whether the ledger records it for a request with [`crate::FINAL_NONCE_TAG`]. The
-    /// others may mean that the key cannot add to its bank's reference table.
+    /// Returns whether it leaves open what became of the payment, whatever its terms.
+    pub fn is_inconclusive(self) -> bool {
+        matches!(
+            self,
+            Self::Conflict
+                | Self::Expired
+                | Self::PaymentExpired
+                | Self::PaymentPostdated
+                | Self::ContentNotComparable
+                | Self::RecordNotRenewed
+        )
+    }
+
+    /// Returns whether the ledger records it for a payment whose rejection is final. The others are no
+    /// verdict, or may mean that the key cannot add to its bank's table.
     pub fn is_recordable(self) -> bool {
-        !matches!(self, Self::NotAuthorized | Self::BankSuspended | Self::ReferenceTableFull)
+        !self.is_inconclusive()
+            && !matches!(self, Self::NotAuthorized | Self::BankSuspended | Self::ReferenceTableFull)
     }
 
     /// Returns whether a record with this reason was made because a payment had settled under its
@@ -146,6 +170,21 @@ impl Rejection {
         match self {
             Self::ReturnWindowEnded => {
                 "the return window has ended, so this request moved nothing, but the same return may have settled earlier; a statement or `wulan find-payment` shows it"
+            }
+            Self::PaymentExpired => {
+                "the payment has expired, so this request moved nothing and no later one will, but it may have settled earlier; a statement or `wulan find-payment` shows it"
+            }
+            Self::PaymentPostdated => {
+                "the payment's date is in the ledger's future, so this request moved nothing; send it again on that date"
+            }
+            Self::ContentNotComparable => {
+                "this request moved nothing, because its reference has a record of a payment that may be the same; `wulan lookup --reference` shows it"
+            }
+            Self::RecordNotRenewed => {
+                "this request moved nothing, because its reference has a record that does not cover its date, and the table is full or the key may not pay; `wulan lookup --reference` shows it"
+            }
+            Self::NotAuthorized | Self::BankSuspended | Self::ReferenceTableFull => {
+                "this request moved nothing, but the ledger could not record its rejection, so the payment may still settle if it is sent again"
             }
             _ => INCONCLUSIVE_MESSAGE,
         }
@@ -223,14 +262,32 @@ impl Entry {
     /// the same operation, so no interface reports it as final.
     pub fn get_inconclusive_rejection(&self) -> Option<Rejection> {
         let Outcome::Rejected(reason) = self.outcome else { return None };
-        (!self.is_execution() && self.operation.is_idempotent()).then_some(reason)
+        let is_unrecorded =
+            self.operation.get_terms().is_rejection_final && !reason.is_recordable();
+        (is_unrecorded || (reason.is_inconclusive() && self.operation.is_idempotent()))
+            .then_some(reason)
     }
 
-    /// Returns a return that was rejected as too late. It may repeat one that settled, whose
-    /// reference has expired since, so this entry alone is no final result.
+    /// Returns an undated return that was rejected as too late. It may repeat one that settled, whose
+    /// record has expired since, so this entry alone is no final result.
     pub fn get_late_return(&self) -> Option<&crate::CreditReturn> {
         let is_late = self.outcome == Outcome::Rejected(Rejection::ReturnWindowEnded);
-        self.operation.get_return().filter(|_| is_late)
+        self.operation.get_return().filter(|own| is_late && own.transfer.terms.date.is_none())
+    }
+
+    /// Returns whether this entry shows a payment's settlement or its final rejection.
+    pub fn is_verdict(&self) -> bool {
+        match self.outcome {
+            Outcome::Settled | Outcome::AlreadySettled { .. } => true,
+            Outcome::Rejected(reason) => {
+                // Requests with the retired tag also stated settlements, as transfers to the same account.
+                let is_final = self.operation.get_terms().is_rejection_final
+                    || (self.id.has_retired_tag(&self.operation)
+                        && reason != Rejection::SameAccount);
+                is_final && reason.is_recordable() && self.get_late_return().is_none()
+            }
+            Outcome::Balance(_) | Outcome::Applied | Outcome::AlreadyApplied => false,
+        }
     }
 
     /// Returns whether an earlier entry carried out the operation, and this one changed nothing.

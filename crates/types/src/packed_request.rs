@@ -15,8 +15,8 @@ use crate::coding::{Branch, Salt, ShardRoot, compute_salt};
 use crate::request::check_size;
 use crate::request_record::{Content, RequestFields, RequestRecord, split_field};
 use crate::{
-    AccountId, BankId, CompactRequest, DecodeError, Digest, Micros, Operation, PublicKey,
-    ReferencedTransfer, RequestId, ShardCode, Signature, encode_into,
+    AccountId, BankId, CompactRequest, DecodeError, Digest, Micros, Operation, PaymentTerms,
+    PublicKey, ReferencedTransfer, RequestId, ShardCode, Signature, encode_into,
 };
 
 const CONTENT_MASK: u8 = 3;
@@ -30,9 +30,11 @@ const REPEATS_TERMINAL: u8 = 1 << 3;
 /// The field is omitted, and has the value of the previous record.
 const REPEATS_CLUSTER_ID: u8 = 1 << 4;
 const REPEATS_LENGTH: u8 = 1 << 5;
-/// The accounts and the amount are varints.
-const IS_TRANSFER: u8 = 1 << 6;
-const HAS_REFERENCE: u8 = 1 << 7;
+/// Zero stands for an operation in its own encoding. A transfer's accounts and amount are varints.
+const OPERATION_MASK: u8 = 3 << 6;
+const PLAIN_TRANSFER: u8 = 1 << 6;
+const TRANSFER_WITH_TERMS: u8 = 2 << 6;
+const REFERENCED_TRANSFER: u8 = 3 << 6;
 
 /// Appends `value` as LEB128, after the zigzag mapping if it is signed.
 pub fn append_varint(bytes: &mut Vec<u8>, value: impl VarInt) {
@@ -105,13 +107,18 @@ impl RecordWriter {
         };
         match operation {
             &Operation::Transfer { from, to, amount } => {
-                flags |= IS_TRANSFER;
+                flags |= PLAIN_TRANSFER;
                 append_transfer(from, to, amount);
             }
             Operation::ReferencedTransfer(transfer) => {
-                flags |= IS_TRANSFER | HAS_REFERENCE;
                 append_transfer(transfer.from, transfer.to, transfer.amount);
                 encode_into(bytes, &(&transfer.reference, transfer.remittance_digest));
+                if transfer.terms.is_default() {
+                    flags |= REFERENCED_TRANSFER;
+                } else {
+                    flags |= TRANSFER_WITH_TERMS;
+                    encode_into(bytes, &transfer.terms);
+                }
             }
             _ => encode_into(bytes, operation),
         }
@@ -199,18 +206,24 @@ impl RecordReader {
             _ => std::num::NonZeroU64::deserialize(rest)?.get(),
         };
         let id = RequestId { terminal, created_at, nonce };
-        let operation = match flags & (IS_TRANSFER | HAS_REFERENCE) {
+        let operation = match flags & OPERATION_MASK {
             0 => Operation::deserialize(rest)?,
-            HAS_REFERENCE => return Err(DecodeError(format!("record flags {flags} are invalid"))),
             kind => {
                 let (from, to) = (parse_account(rest)?, parse_account(rest)?);
                 let amount = parse_varint(rest)?;
-                if kind == IS_TRANSFER {
+                if kind == PLAIN_TRANSFER {
                     Operation::Transfer { from, to, amount }
                 } else {
                     let (reference, remittance_digest) = BorshDeserialize::deserialize(rest)?;
-                    let transfer =
-                        ReferencedTransfer { from, to, amount, reference, remittance_digest };
+                    let terms = PaymentTerms::read_optional(rest, kind == TRANSFER_WITH_TERMS)?;
+                    let transfer = ReferencedTransfer {
+                        from,
+                        to,
+                        amount,
+                        reference,
+                        remittance_digest,
+                        terms,
+                    };
                     Operation::ReferencedTransfer(transfer.into())
                 }
             }

@@ -88,6 +88,12 @@ impl Access {
         }
     }
 
+    /// Like [`Self::can_read_entry`], but also for a payment that has moved nothing.
+    pub fn can_read_payment(&self, entry: &Entry) -> bool {
+        self.can_read_entry(entry)
+            || entry.operation.get_payer().is_some_and(|payer| self.can_read_account(payer))
+    }
+
     /// Returns whether `entry` debited or credited an account that the key may read.
     pub fn can_read_entry(&self, entry: &Entry) -> bool {
         entry.get_moved_accounts().any(|account| self.can_read_account(account))

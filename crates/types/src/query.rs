@@ -16,6 +16,8 @@ pub const MAX_PAGE_ROWS: u32 = 1_000;
 pub const LEGACY_UNDISCLOSED_POSITION: i128 = i128::MIN;
 /// The most transfers in one [`QueryKind::ReferenceStatuses`] or [`QueryKind::TransactionStatuses`].
 pub const MAX_STATUS_TRANSFERS: usize = 100;
+/// The most subjects in one [`QueryKind::PaymentStatuses`].
+pub const MAX_STATUS_SUBJECTS: usize = 100;
 
 /// The position of an entry in the ledger.
 #[derive(
@@ -82,6 +84,12 @@ pub enum QueryKind {
     /// An empty page whose `next` is the first block above `height` that the replica has neither
     /// pruned nor missed. Any key may ask.
     NextStoredBlock { height: Height },
+    /// What the records of the key's bank, or else the retained history, show of each subject.
+    PaymentStatuses { subjects: Vec<crate::StatusSubject> },
+    /// The receipt of a payment that a status names, whatever its outcome, without its remittance.
+    PaymentReceipt { position: EntryPosition },
+    /// The time zone, and the lifetimes of the key's bank.
+    ReferenceRules,
 }
 
 /// The signed part of a query.
@@ -205,4 +213,10 @@ pub enum QueryAnswer {
         statuses: Vec<crate::TransactionStatus>,
     },
     LeafProof(Box<crate::LeafProof>),
+    /// The statuses of the query's first subjects after block `height`. Ask again for the others.
+    PaymentStatuses {
+        height: Height,
+        statuses: Vec<crate::PaymentStatus>,
+    },
+    ReferenceRules(crate::ReferenceRules),
 }

@@ -8,7 +8,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
 
-use crate::{AccountId, DecodeError, Digest, EntryPosition, Micros, Rejection, SECOND, hash_bytes};
+use crate::{
+    AccountId, DecodeError, Digest, EntryPosition, Micros, PaymentTerms, Rejection, hash_bytes,
+};
 
 pub(crate) const REMITTANCE_DOMAIN: &str = "remittance";
 
@@ -16,15 +18,6 @@ pub(crate) const REMITTANCE_DOMAIN: &str = "remittance";
 pub const MAX_REFERENCE_CHARACTERS: usize = 36;
 /// The most UTF-8 bytes in a reference. Any `Max35Text` of ISO 20022 fits.
 pub const MAX_REFERENCE_BYTES: usize = 140;
-/// The longest reference window.
-pub const MAX_REFERENCE_WINDOW: Micros = 400 * DAY;
-/// The largest reference capacity of one bank.
-pub const MAX_REFERENCE_CAPACITY: u32 = 250_000_000;
-/// The share that one key may hold of the capacity that the other keys of its bank leave free.
-pub const DEFAULT_REFERENCE_SHARE_PERCENT: u8 = 50;
-
-/// One day.
-pub const DAY: Micros = 86_400 * SECOND;
 
 /// The payer's name for a payment. References are compared byte for byte, so the text has no
 /// control character and no white space at either end, which a reader would not see.
@@ -129,8 +122,7 @@ impl fmt::Display for Reference {
     }
 }
 
-/// A transfer that settles at most once for its reference and the bank of `from`. Two of them are
-/// the same payment if all fields are equal.
+/// A transfer that settles at most once for its reference and the bank of `from`.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct ReferencedTransfer {
     pub from: AccountId,
@@ -140,6 +132,10 @@ pub struct ReferencedTransfer {
     pub reference: Reference,
     /// [`hash_remittance`] of the request's remittance. A request with another value is malformed.
     pub remittance_digest: Digest,
+    /// The operation's encoding has them, unless they are the default.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "PaymentTerms::is_default")]
+    pub terms: PaymentTerms,
 }
 
 impl ReferencedTransfer {
@@ -151,7 +147,8 @@ impl ReferencedTransfer {
         reference: Reference,
         remittance: &[u8],
     ) -> Self {
-        Self { from, to, amount, reference, remittance_digest: hash_remittance(remittance) }
+        let remittance_digest = hash_remittance(remittance);
+        Self { from, to, amount, reference, remittance_digest, terms: PaymentTerms::default() }
     }
 }
 
@@ -195,82 +192,4 @@ pub struct RecordedRejection {
 pub struct TransactionStatus {
     pub settlement: ReferenceStatus,
     pub rejection: Option<RecordedRejection>,
-}
-
-/// The reference window of a genesis that names none.
-pub const DEFAULT_REFERENCE_WINDOW: Micros = 7 * DAY;
-
-/// The limits of one bank's reference table.
-#[derive(
-    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
-#[serde(deny_unknown_fields)]
-pub struct ReferenceLimits {
-    /// The least ledger time for which a settled transfer keeps its reference.
-    pub window_us: Micros,
-    /// The most references that the bank holds at a time.
-    pub capacity: u32,
-}
-
-impl ReferenceLimits {
-    /// Returns a window of 7 days and an equal share of `total_capacity`, which bounds the memory
-    /// and the disk of a cluster of any size.
-    pub(crate) fn divide_capacity(total_capacity: u32, bank_count: usize) -> Self {
-        Self {
-            window_us: DEFAULT_REFERENCE_WINDOW,
-            capacity: total_capacity / bank_count.max(1) as u32,
-        }
-    }
-
-    /// Returns a window that holds for earlier settlements too, although no change of the limits
-    /// extends their references: one that settled at time t is held from `now` until t plus this
-    /// window. Each of `replaced_windows` comes with the time of its replacement.
-    pub fn compute_assured_window(
-        &self,
-        replaced_windows: impl Iterator<Item = (Micros, Micros)>,
-        now: Micros,
-    ) -> Micros {
-        replaced_windows
-            .map(|(window_us, replaced_at)| window_us.max(now.saturating_sub(replaced_at)))
-            .fold(self.window_us, Micros::min)
-    }
-
-    /// Checks the range of each value.
-    pub fn validate_ranges(&self) -> Result<(), String> {
-        let Self { window_us, capacity } = *self;
-        if !(SECOND..=MAX_REFERENCE_WINDOW).contains(&window_us) {
-            return Err(format!(
-                "the reference window is {window_us} µs, expected 1 s to 400 days"
-            ));
-        }
-        if capacity > MAX_REFERENCE_CAPACITY {
-            return Err(format!(
-                "the reference capacity is {capacity}, the limit is {MAX_REFERENCE_CAPACITY}"
-            ));
-        }
-        Ok(())
-    }
-}
-
-/// The occupancy of one bank's reference table.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ReferenceUsage {
-    pub window_us: Micros,
-    pub capacity: u32,
-    /// It may include up to 63 expired references.
-    pub held_count: u32,
-    /// The highest count of one key.
-    pub key_count: u32,
-    /// The count at which that key's new references are rejected.
-    pub key_limit: u32,
-}
-
-impl ReferenceUsage {
-    /// Returns the higher of the bank's and the key's utilisation. Rejections begin at 1.
-    pub fn compute_ratio(&self) -> f64 {
-        let divide = |count: u32, limit: u32| {
-            if count >= limit { 1.0 } else { f64::from(count) / f64::from(limit) }
-        };
-        divide(self.held_count, self.capacity).max(divide(self.key_count, self.key_limit))
-    }
 }

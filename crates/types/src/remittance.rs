@@ -116,7 +116,10 @@ impl Receipt {
 
     /// Adds the remittance of `request`, if it is a transfer and this is its result.
     pub fn attach_remittance(&mut self, request: &Request) {
-        if self.is_result_of(request) && request.operation.get_transfer().is_some() {
+        // With a content tag, a repeat can have another remittance.
+        let is_equal = self.proof.entry.operation.get_remittance_digest()
+            == request.operation.get_remittance_digest();
+        if is_equal && self.is_result_of(request) && request.operation.get_transfer().is_some() {
             self.remittance = Some(Remittance(request.get_remittance().to_vec()));
         }
     }
@@ -128,12 +131,12 @@ impl Receipt {
                 .is_none_or(|remittance| self.proof.verify_remittance(committee, remittance))
     }
 
-    /// Returns whether this is the receipt of `request`, or of the settlement that it repeats.
+    /// Returns whether this is the receipt of `request`, or of the verdict on the payment that it repeats.
     pub fn is_result_of(&self, request: &Request) -> bool {
         let entry = &self.proof.entry;
         entry.request_digest == request.digest
-            || (entry.outcome == Outcome::Settled
-                && entry.operation.get_reference().is_some()
-                && entry.operation.get_payment() == request.operation.get_payment())
+            || (entry.is_verdict()
+                && (request.operation.view_payment().zip(entry.operation.view_payment()))
+                    .is_some_and(|(payment, first)| payment.is_repeat_of(&first)))
     }
 }

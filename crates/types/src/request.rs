@@ -2,6 +2,7 @@
 
 use std::borrow::{Borrow, Cow};
 use std::fmt;
+use std::io;
 use std::ops::Deref;
 use std::str::FromStr;
 use std::sync::Arc;
@@ -15,17 +16,20 @@ use crate::encoding::implement_borsh_as_bytes;
 use crate::request_record::{Content, RequestRecord};
 use crate::{
     BankAction, BankId, Committee, ConsortiumRequest, CreditReturn, DecodeError, Digest,
-    MAX_REFERENCE_BYTES, Micros, NONCE_BYTES, Reference, ReferencedTransfer, RequestId,
-    SHARD_ROOT_BYTES, ShardCode, Signable, Signature, SignatureCheck, Signer,
+    ListDeclaration, MAX_REFERENCE_BYTES, MAX_TERMS_BYTES, Micros, NONCE_BYTES, PaymentTerms,
+    PaymentView, Reference, ReferencedTransfer, RequestId, SHARD_ROOT_BYTES, ShardCode, Signable,
+    Signature, SignatureCheck, Signer, VerdictImport,
 };
 
 /// The largest encoded request.
 pub const MAX_REQUEST_BYTES: usize = 128 * 1024;
 /// The encoded size of a transfer without a nonce, a reference and remittance bytes.
 pub const TRANSFER_OVERHEAD_BYTES: usize = 162;
-/// The remittance that fits any transfer. A reference adds a length, its text and a digest.
-pub const MAX_REMITTANCE_BYTES: usize =
-    MAX_REQUEST_BYTES - TRANSFER_OVERHEAD_BYTES - NONCE_BYTES - (4 + MAX_REFERENCE_BYTES + 32);
+/// The remittance that fits any transfer. A reference adds a length, its text, a digest and terms.
+pub const MAX_REMITTANCE_BYTES: usize = MAX_REQUEST_BYTES
+    - TRANSFER_OVERHEAD_BYTES
+    - NONCE_BYTES
+    - (4 + MAX_REFERENCE_BYTES + 32 + MAX_TERMS_BYTES);
 
 /// Exceeds every operation that can take effect, without its approvals or a return's signatures.
 const MAX_UNSIGNED_OPERATION_BYTES: usize = 2_048;
@@ -91,7 +95,7 @@ impl From<AccountId> for String {
 }
 
 /// What a request asks the ledger to do. Amounts are in minor units.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Operation {
     Transfer {
@@ -110,6 +114,71 @@ pub enum Operation {
     /// Shared, so that the core thread allocates nothing when it copies a request.
     ReferencedTransfer(Arc<ReferencedTransfer>),
     Return(Box<CreditReturn>),
+    DeclareList(Box<ListDeclaration>),
+    ImportVerdict(Box<VerdictImport>),
+}
+
+/// The numbers of a referenced transfer and a return that are followed by their terms.
+pub(crate) const TRANSFER_WITH_TERMS_TAG: u8 = 6;
+const RETURN_WITH_TERMS_TAG: u8 = 7;
+
+impl BorshSerialize for Operation {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        fn write_variant(
+            writer: &mut impl io::Write,
+            tag: u8,
+            fields: impl BorshSerialize,
+        ) -> io::Result<()> {
+            BorshSerialize::serialize(&(tag, fields), writer)
+        }
+        match self {
+            Self::Transfer { from, to, amount } => write_variant(writer, 0, (from, to, amount)),
+            Self::Balance { account } => write_variant(writer, 1, account),
+            Self::Bank(action) => write_variant(writer, 2, action),
+            Self::Consortium(request) => write_variant(writer, 3, request),
+            Self::ReferencedTransfer(own) if own.terms.is_default() => {
+                write_variant(writer, 4, own)
+            }
+            Self::Return(own) if own.transfer.terms.is_default() => write_variant(writer, 5, own),
+            Self::ReferencedTransfer(own) => {
+                write_variant(writer, TRANSFER_WITH_TERMS_TAG, (own, &own.terms))
+            }
+            Self::Return(own) => {
+                write_variant(writer, RETURN_WITH_TERMS_TAG, (own, &own.transfer.terms))
+            }
+            Self::DeclareList(list) => write_variant(writer, 8, list),
+            Self::ImportVerdict(import) => write_variant(writer, 9, import),
+        }
+    }
+}
+
+impl BorshDeserialize for Operation {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Ok(match u8::deserialize_reader(reader)? {
+            0 => {
+                let (from, to, amount) = <_>::deserialize_reader(reader)?;
+                Self::Transfer { from, to, amount }
+            }
+            1 => Self::Balance { account: <_>::deserialize_reader(reader)? },
+            2 => Self::Bank(<_>::deserialize_reader(reader)?),
+            3 => Self::Consortium(<_>::deserialize_reader(reader)?),
+            tag @ (4 | TRANSFER_WITH_TERMS_TAG) => {
+                let mut transfer = ReferencedTransfer::deserialize_reader(reader)?;
+                transfer.terms =
+                    PaymentTerms::read_optional(reader, tag == TRANSFER_WITH_TERMS_TAG)?;
+                Self::ReferencedTransfer(transfer.into())
+            }
+            tag @ (5 | RETURN_WITH_TERMS_TAG) => {
+                let mut own = CreditReturn::deserialize_reader(reader)?;
+                own.transfer.terms =
+                    PaymentTerms::read_optional(reader, tag == RETURN_WITH_TERMS_TAG)?;
+                Self::Return(own.into())
+            }
+            8 => Self::DeclareList(<_>::deserialize_reader(reader)?),
+            9 => Self::ImportVerdict(<_>::deserialize_reader(reader)?),
+            tag => return Err(io::Error::other(format!("operation {tag} does not exist"))),
+        })
+    }
 }
 
 impl Operation {
@@ -129,6 +198,31 @@ impl Operation {
         }
     }
 
+    /// Sets the terms of a referenced transfer or a return.
+    ///
+    /// # Panics
+    /// If the operation is neither and `terms` are not the default, since it would ignore them.
+    #[must_use]
+    pub fn with_terms(mut self, terms: PaymentTerms) -> Self {
+        match &mut self {
+            Self::ReferencedTransfer(transfer) => Arc::make_mut(transfer).terms = terms,
+            Self::Return(credit_return) => credit_return.transfer.terms = terms,
+            _ => assert!(terms.is_default(), "only a payment with a reference has terms"),
+        }
+        self
+    }
+
+    /// Returns the default for any operation but a referenced transfer or a return.
+    pub fn get_terms(&self) -> PaymentTerms {
+        self.get_referenced_transfer().map(|transfer| transfer.terms).unwrap_or_default()
+    }
+
+    /// Returns what the ledger's records compare of a referenced transfer or a return.
+    pub fn view_payment(&self) -> Option<PaymentView<'_>> {
+        let credit = self.get_return().map(CreditReturn::get_credit);
+        Some(PaymentView { transfer: self.get_referenced_transfer()?, credit })
+    }
+
     /// Returns the memory outside the enum itself, which only the size of a request limits.
     pub fn estimate_heap_bytes(&self) -> usize {
         match self {
@@ -137,9 +231,11 @@ impl Operation {
             Self::ReferencedTransfer(_) => {
                 size_of::<ReferencedTransfer>() + MAX_REFERENCE_BYTES / 2
             }
-            Self::Bank(_) | Self::Consortium(_) | Self::Return(_) => {
-                borsh::object_length(self).unwrap_or(MAX_REQUEST_BYTES)
-            }
+            Self::Bank(_)
+            | Self::Consortium(_)
+            | Self::Return(_)
+            | Self::DeclareList(_)
+            | Self::ImportVerdict(_) => borsh::object_length(self).unwrap_or(MAX_REQUEST_BYTES),
         }
     }
 
@@ -157,7 +253,19 @@ impl Operation {
             Self::ReferencedTransfer(_) | Self::Return(_) => self
                 .get_referenced_transfer()
                 .map(|transfer| (transfer.from, transfer.to, transfer.amount)),
-            Self::Balance { .. } | Self::Bank(_) | Self::Consortium(_) => None,
+            Self::Balance { .. }
+            | Self::Bank(_)
+            | Self::Consortium(_)
+            | Self::DeclareList(_)
+            | Self::ImportVerdict(_) => None,
+        }
+    }
+
+    /// Returns the debited account of a transfer, a return or an import.
+    pub fn get_payer(&self) -> Option<AccountId> {
+        match self {
+            Self::ImportVerdict(import) => Some(import.from),
+            _ => self.get_transfer().map(|(from, ..)| from),
         }
     }
 
@@ -182,17 +290,23 @@ impl Operation {
         Some(credit_return)
     }
 
-    /// Returns the reference of a return, or of a transfer that has one.
+    /// Returns the reference of a return or an import, or of a transfer that has one.
     pub fn get_reference(&self) -> Option<&Reference> {
-        Some(&self.get_referenced_transfer()?.reference)
+        match self {
+            Self::ImportVerdict(import) => Some(&import.reference),
+            _ => Some(&self.get_referenced_transfer()?.reference),
+        }
     }
 
     /// Returns whether this is a change that takes effect once, however many requests carry it.
     pub fn is_idempotent(&self) -> bool {
         match self {
-            Self::ReferencedTransfer(_) | Self::Return(_) | Self::Bank(_) | Self::Consortium(_) => {
-                true
-            }
+            Self::ReferencedTransfer(_)
+            | Self::Return(_)
+            | Self::Bank(_)
+            | Self::Consortium(_)
+            | Self::DeclareList(_)
+            | Self::ImportVerdict(_) => true,
             Self::Transfer { .. } | Self::Balance { .. } => false,
         }
     }

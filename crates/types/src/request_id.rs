@@ -62,6 +62,13 @@ impl RequestId {
         Self { terminal, created_at, nonce: 0 }
     }
 
+    /// Returns whether the nonce starts with `last`, which once asked for a final rejection of a
+    /// referenced `operation`. Such a request is refused, because its terminal would misread the result.
+    pub fn has_retired_tag(&self, operation: &crate::Operation) -> bool {
+        self.nonce.to_le_bytes().starts_with(b"last")
+            && operation.get_referenced_transfer().is_some()
+    }
+
     /// Returns whether its binary form decodes to this id. It does not for a version 1 request whose
     /// `created_at` starts with the nonce flag.
     pub(crate) fn has_unambiguous_encoding(&self) -> bool {

@@ -9,12 +9,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Approval, BlockCertificate, BlockHeader, Committee, DecodeError, Digest, EntryPosition,
-    EntryProof, Outcome, Receipt, Reference, ReferencedTransfer, RequestId, Signable,
-    SignatureCheck, Threshold, encode, hash_value,
+    EntryProof, Outcome, Receipt, Reference, ReferencedTransfer, RequestId, ReturnedCredit,
+    Signable, SignatureCheck, Threshold, encode, hash_value,
 };
 
 /// The numbers of `Operation::Transfer` and `Operation::ReferencedTransfer`.
-const RETURNABLE_OPERATION_TAGS: [u8; 2] = [0, 4];
+const RETURNABLE_OPERATION_TAGS: [u8; 3] = [0, 4, crate::request::TRANSFER_WITH_TERMS_TAG];
 
 /// Four capital letters or digits: an external return reason code of ISO 20022, such as `AC04`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
@@ -143,6 +143,11 @@ impl CreditReturn {
 
     pub fn get_original_position(&self) -> EntryPosition {
         EntryPosition { height: self.header.height, index: self.original.index }
+    }
+
+    pub fn get_credit(&self) -> ReturnedCredit {
+        let (position, ledger_time) = (self.get_original_position(), self.header.ledger_time);
+        ReturnedCredit { position, ledger_time, reason: self.reason }
     }
 
     pub fn get_original_amount(&self) -> u64 {

@@ -63,7 +63,9 @@ impl Entry {
                 let (from, to, amount) = self.operation.get_transfer()?;
                 (Some(from), Some(to), amount)
             }
-            Operation::Balance { .. } => return None,
+            Operation::Balance { .. } | Operation::DeclareList(_) | Operation::ImportVerdict(_) => {
+                return None;
+            }
             Operation::Bank(action) => match **action {
                 BankAction::OpenAccount { .. }
                 | BankAction::SetFrozen { .. }
@@ -87,6 +89,8 @@ impl Entry {
                 | ConsortiumAction::SetSuspended { .. }
                 | ConsortiumAction::ActivateRules { .. }
                 | ConsortiumAction::SetReferenceShare { .. }
+                | ConsortiumAction::SetInstantReferenceLimits { .. }
+                | ConsortiumAction::SetTimeZone(_)
                 | ConsortiumAction::SetReferenceLimits { .. } => return None,
             },
         };

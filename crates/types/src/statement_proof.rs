@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, CertifiedCurrency, Committee, Day, Digest, EntryPosition, Height, Micros, Movement,
-    Operation, PageScope, Reference, Remittance, RequestId, ReturnLink, Signable, SignatureSet,
-    StatementRow, Threshold, hash_remittance, hash_value,
+    Operation, PageScope, PaymentTerms, Reference, Remittance, RequestId, ReturnLink, Signable,
+    SignatureSet, StatementRow, Threshold, hash_remittance, hash_value,
 };
 
 /// Selects consecutive blocks.
@@ -45,6 +45,18 @@ pub struct Posting {
     #[borsh(serialize_with = "serialize_if_present")]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub return_link: Option<Box<ReturnLink>>,
+    #[borsh(serialize_with = "serialize_terms")]
+    #[serde(default, skip_serializing_if = "PaymentTerms::is_default")]
+    pub terms: PaymentTerms,
+}
+
+/// Default terms add nothing. Others follow a marker, with which no return link starts.
+fn serialize_terms<W: std::io::Write>(terms: &PaymentTerms, writer: &mut W) -> std::io::Result<()> {
+    if terms.is_default() {
+        Ok(())
+    } else {
+        BorshSerialize::serialize(&(Height::MAX, terms), writer)
+    }
 }
 
 /// Writes no tag, so that every other row keeps the encoding of version 2.
@@ -70,6 +82,7 @@ impl Posting {
             reference: row.entry.operation.get_reference().cloned(),
             remittance: None,
             return_link: row.entry.operation.get_return().map(|own| own.create_link().into()),
+            terms: row.entry.operation.get_terms(),
         })
     }
 
@@ -95,7 +108,13 @@ impl Posting {
         let Some((from, to)) = self.from.zip(self.to) else { return false };
         let operation =
             Operation::create_transfer(from, to, self.amount, self.reference.clone(), bytes);
-        remittance.matches_request(committee, self.request_id, &operation, self.request_digest)
+        (self.reference.is_some() || self.terms.is_default())
+            && remittance.matches_request(
+                committee,
+                self.request_id,
+                &operation.with_terms(self.terms),
+                self.request_digest,
+            )
     }
 }
 

@@ -1,7 +1,10 @@
 //! Reproducible clusters for tests and the lab. Their keys are public, so they protect nothing.
 
+mod references;
+
 use std::sync::Arc;
 
+pub use self::references::{ModelRequest, ReferenceModel};
 use crate::coding::{Branch, ShardTree};
 use crate::request_record::{Content, RequestRecord};
 use crate::{

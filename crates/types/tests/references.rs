@@ -45,7 +45,7 @@ fn the_cluster_id_covers_reference_limits_only_if_the_genesis_names_them() {
     assert!(!serde_json::to_string(&genesis).unwrap().contains("references"));
     let mut ids = vec![genesis.compute_cluster_id()];
     assert_eq!(ids[0], hash_value("genesis", &genesis));
-    assert_eq!(genesis.get_reference_limits().capacity, 16_000_000);
+    assert_eq!(genesis.get_reference_limits(BankId(0), Lifetime::Standard).capacity, 16_000_000);
     for capacity in [1, 2] {
         genesis.parameters.references = Some(ReferenceLimits { window_us: SECOND, capacity });
         let parsed = Genesis::parse_json(&serde_json::to_string(&genesis).unwrap()).unwrap();

@@ -12,8 +12,8 @@ use wulan_payment_file::spreadsheet::{
     BYTE_ORDER_MARK, DELIMITERS, decode_text_cell, encode_text_cell,
 };
 use wulan_types::{
-    AccountId, CertifiedCurrency, EntryPosition, Genesis, Posting, Reference, Remittance,
-    StatementCertificate, StatementSummary, decode, encode,
+    AccountId, CertifiedCurrency, EntryPosition, Genesis, PaymentTerms, Posting, Reference,
+    Remittance, ReturnLink, StatementCertificate, StatementSummary, decode, encode,
 };
 
 use super::check::{StatementCheck, describe_subject};
@@ -47,6 +47,7 @@ const HEADER: [&str; 22] = [
 const REQUIRED_COLUMN_COUNT: usize = 16;
 /// Marks a remittance that is not UTF-8.
 const HEX_PREFIX: &str = "hex:";
+const TERMS_PREFIX: &str = "terms:";
 
 type Cells<T> = [T; HEADER.len()];
 
@@ -73,6 +74,21 @@ fn parse_opening_proof(cell: &str) -> Option<(StatementCertificate, Option<Certi
     let mut rest = &parse_hex(cell)?[..];
     let certificate = StatementCertificate::deserialize(&mut rest).ok()?;
     Some((certificate, (!rest.is_empty()).then(|| decode(rest)).transpose().ok()?))
+}
+
+/// Formats the row's return link and then its terms, each if it has them.
+fn format_posting_proof(Posting { return_link, terms, .. }: &Posting) -> String {
+    let terms =
+        (!terms.is_default()).then(|| format!("{TERMS_PREFIX}{}", hex::encode(encode(terms))));
+    return_link.iter().map(|link| format_hex(&encode(link))).chain(terms).collect()
+}
+
+fn parse_posting_proof(cell: &str) -> Option<(Option<Box<ReturnLink>>, PaymentTerms)> {
+    let (link, terms) = match cell.split_once(TERMS_PREFIX) {
+        Some((link, terms)) => (link, decode(&hex::decode(terms).ok()?).ok()?),
+        None => (cell, PaymentTerms::default()),
+    };
+    Some((if link.is_empty() { None } else { Some(decode(&parse_hex(link)?).ok()?) }, terms))
 }
 
 impl RowFormatter {
@@ -143,7 +159,7 @@ impl RowFormatter {
             remittance.unwrap_or_default(),
             posting.request_id.to_string(),
             posting.request_digest.to_string(),
-            format_optional(link.map(|link| format_hex(&encode(link)))),
+            format_posting_proof(posting),
             self.format_currency_code(),
             self.format_exponent(),
             format_optional(link.map(|link| encode_text_cell(link.reason.as_str()))),
@@ -255,6 +271,7 @@ impl Row {
 
     fn parse_posting(&self) -> Result<Posting> {
         let (height, index) = (self.parse_cell("height")?, self.parse_cell("index")?);
+        let (return_link, terms) = self.decode_cell("proof", parse_posting_proof)?;
         Ok(Posting {
             position: EntryPosition { height, index },
             ledger_time: self.decode_cell("ledger_time", |cell| parse_time(cell).ok())?,
@@ -265,7 +282,8 @@ impl Row {
             amount: u64::max(self.parse_cell("debit")?, self.parse_cell("credit")?),
             reference: self
                 .decode_optional("reference", |cell| decode_text_cell(cell)?.try_into().ok())?,
-            return_link: self.decode_optional("proof", |cell| decode(&parse_hex(cell)?).ok())?,
+            return_link,
+            terms,
             remittance: self.decode_optional("remittance", |cell| {
                 decode_text_cell(cell)
                     .map(String::into_bytes)

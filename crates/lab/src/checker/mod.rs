@@ -10,7 +10,6 @@ mod chain;
 mod members;
 mod model;
 mod receipts;
-mod references;
 mod replay;
 mod returns;
 mod tables;

@@ -3,14 +3,13 @@
 use std::collections::HashMap;
 
 use rayon::prelude::*;
+use wulan_types::testing::{ModelRequest, ReferenceModel};
 use wulan_types::{
-    AccountId, BankAction, BankId, ConsortiumAction, Entry, EntryPosition, FINAL_NONCE_TAG,
-    Genesis, Height, Micros, Operation, Outcome, Permissions, PublicKey, Rejection, RequestId,
-    SECOND,
+    Access, AccountId, BankAction, BankId, ConsortiumAction, Entry, EntryPosition, Genesis, Height,
+    Micros, Operation, Outcome, Permissions, PublicKey, Rejection, RequestId, SECOND,
 };
 
 use super::authority::AuthorityModel;
-use super::references::ReferenceModel;
 use super::returns::ReturnModel;
 use super::{ViolationKind, Violations};
 
@@ -31,8 +30,7 @@ pub(super) struct LedgerModel<'a> {
     latest_freezes: HashMap<AccountId, bool>,
     net_positions: Vec<i128>,
     debit_caps: Vec<Option<u64>>,
-    /// By bank.
-    references: Vec<ReferenceModel>,
+    references: ReferenceModel,
     returns: ReturnModel,
     /// Conflicts and expiries, each with whether its id must have executed.
     claims: Vec<(RequestId, bool)>,
@@ -71,16 +69,15 @@ impl<'a> LedgerModel<'a> {
             latest_freezes: HashMap::new(),
             net_positions,
             debit_caps: vec![None; genesis.members.len()],
-            references: (genesis.members.iter())
-                .map(|_| ReferenceModel::new(genesis.get_reference_limits()))
-                .collect(),
+            references: ReferenceModel::new(genesis),
             returns: ReturnModel::default(),
             claims: Vec::new(),
         }
     }
 
     pub fn start_block(&mut self, ledger_time: Micros) {
-        self.returns.remove_ended_credits(ledger_time, &self.references);
+        self.references.start_block(ledger_time);
+        self.returns.remove_ended_credits(&self.references);
     }
 
     /// Executes `entry`, and compares the outcomes.
@@ -102,41 +99,24 @@ impl<'a> LedgerModel<'a> {
                 let RequestId { terminal, created_at, nonce } = entry.id;
                 self.executions.entry((terminal, nonce)).or_default().push(created_at);
                 let signer = (bank, self.authority.get_permissions(&terminal));
-                let final_transfer = (entry.operation.get_referenced_transfer())
-                    .filter(|_| nonce as u32 == FINAL_NONCE_TAG)
-                    .filter(|transfer| is_permitted(signer, transfer.from, true));
-                let recorded_rejection = final_transfer.and_then(|transfer| {
-                    let (reason, account) = self.references[usize::from(bank)]
-                        .find_rejection(ledger_time, &transfer.reference)?;
-                    Some(match reason {
-                        Rejection::ReferenceConflict | Rejection::SameAccount => reason,
-                        _ if transfer.from == transfer.to => Rejection::SameAccount,
-                        _ if is_permitted(signer, account, false) => reason,
-                        _ => Rejection::NotAuthorized,
-                    })
-                });
                 let mut expected_outcomes = match &entry.operation {
-                    _ if recorded_rejection.is_some() => {
-                        [recorded_rejection.map(Outcome::Rejected); OUTCOME_COUNT]
+                    Operation::ReferencedTransfer(_)
+                    | Operation::Return(_)
+                    | Operation::DeclareList(_)
+                    | Operation::ImportVerdict(_) => {
+                        self.execute_recorded_operation(signer, position, entry)
                     }
                     operation if self.authority.is_forbidden(bank, operation) => {
                         [Some(Outcome::Rejected(Rejection::BankSuspended)); OUTCOME_COUNT]
                     }
                     Operation::Bank(_) | Operation::Consortium(_) => {
-                        self.execute_administration(ledger_time, position, entry)
+                        self.execute_administration(ledger_time, entry)
                     }
-                    operation => self.execute_referenced_operation(
-                        terminal,
-                        signer,
-                        ledger_time,
-                        position,
-                        operation,
-                    ),
+                    operation => self.execute_operation(signer, operation),
                 };
                 let is_rejected = |outcome: &Outcome| matches!(outcome, Outcome::Rejected(_));
                 if expected_outcomes.iter().flatten().any(is_rejected)
-                    && let Some(repeat) =
-                        self.find_repeat_outcome(terminal, bank, ledger_time, &entry.operation)
+                    && let Some(repeat) = self.find_repeat_outcome(terminal, bank, &entry.operation)
                 {
                     expected_outcomes = [Some(repeat); OUTCOME_COUNT];
                     if let Operation::Bank(_) = entry.operation {
@@ -144,24 +124,6 @@ impl<'a> LedgerModel<'a> {
                             .filter(|write| !self.authority.is_superseded(write));
                         self.authority.setting_times.extend(write);
                     }
-                } else if let Some(transfer) = final_transfer {
-                    if let Some(reason) = Rejection::decode_renewal_tag((nonce >> u32::BITS) as u32)
-                        && transfer.amount == 0
-                        && recorded_rejection.is_none()
-                    {
-                        (expected_outcomes.iter_mut().flatten())
-                            .filter(|outcome| {
-                                **outcome == Outcome::Rejected(Rejection::InvalidAmount)
-                            })
-                            .for_each(|outcome| *outcome = Outcome::Rejected(reason));
-                    }
-                    self.references[usize::from(bank)].record_rejection(
-                        ledger_time,
-                        terminal,
-                        transfer,
-                        &mut expected_outcomes,
-                        outcome,
-                    );
                 }
                 if created_at.saturating_sub(ledger_time) > MAX_BACKDATING {
                     return Err(format!(
@@ -182,26 +144,12 @@ impl<'a> LedgerModel<'a> {
 
     /// Returns the outcome that must replace a rejection, if `operation` has taken effect before.
     fn find_repeat_outcome(
-        &mut self,
+        &self,
         key: PublicKey,
         bank: BankId,
-        ledger_time: Micros,
         operation: &Operation,
     ) -> Option<Outcome> {
         let is_applied = match operation {
-            Operation::ReferencedTransfer(_) | Operation::Return(_) => {
-                let transfer =
-                    &operation.get_payment().filter(|payment| payment.from.bank == bank)?;
-                let outcome =
-                    self.references[usize::from(bank)].find_outcome(ledger_time, key, transfer);
-                let window_us = self.references[usize::from(bank)].limits.window_us;
-                let late_rejection = (operation.get_return())
-                    .and_then(|own| self.returns.find_rejection(ledger_time, window_us, own))
-                    .filter(|&reason| reason == Rejection::ReturnWindowEnded);
-                return (outcome
-                    .filter(|outcome| matches!(outcome, Outcome::AlreadySettled { .. })))
-                .or(late_rejection.map(Outcome::Rejected));
-            }
             Operation::Bank(_) if !self.authority.is_admin(&key) => false,
             Operation::Bank(action) => match **action {
                 BankAction::OpenAccount { account } => {
@@ -239,7 +187,6 @@ impl<'a> LedgerModel<'a> {
     fn execute_administration(
         &mut self,
         ledger_time: Micros,
-        position: EntryPosition,
         entry: &Entry,
     ) -> [Option<Outcome>; OUTCOME_COUNT] {
         let (signer, operation) = (&entry.id.terminal, &entry.operation);
@@ -261,18 +208,13 @@ impl<'a> LedgerModel<'a> {
         if rejections.is_empty() {
             self.authority.setting_times.extend(write);
             self.authority.apply_operation(ledger_time, signer, operation);
-            return [self.apply_administration(ledger_time, position, operation); OUTCOME_COUNT];
+            return [self.apply_administration(operation); OUTCOME_COUNT];
         }
         std::array::from_fn(|index| rejections.get(index).copied().map(Outcome::Rejected))
     }
 
     /// Applies a valid operation to the accounts. `None` if the model lacks its rule.
-    fn apply_administration(
-        &mut self,
-        ledger_time: Micros,
-        position: EntryPosition,
-        operation: &Operation,
-    ) -> Option<Outcome> {
+    fn apply_administration(&mut self, operation: &Operation) -> Option<Outcome> {
         match operation {
             Operation::Bank(action) => match **action {
                 BankAction::OpenAccount { account } => {
@@ -296,18 +238,11 @@ impl<'a> LedgerModel<'a> {
                 ConsortiumAction::Withdraw { account, amount } => {
                     self.change_balance(account, -i128::from(amount))
                 }
-                ConsortiumAction::SetReferenceLimits { bank, limits } => {
-                    let current = &mut self.references.get_mut(usize::from(bank))?.limits;
-                    self.returns.window_changes.push((
-                        bank,
-                        ledger_time,
-                        position,
-                        current.window_us,
-                    ));
-                    *current = limits;
-                }
-                ConsortiumAction::SetReferenceShare { bank, percent } => {
-                    self.references.get_mut(usize::from(bank))?.share_percent = percent;
+                ConsortiumAction::SetReferenceLimits { .. }
+                | ConsortiumAction::SetInstantReferenceLimits { .. }
+                | ConsortiumAction::SetReferenceShare { .. }
+                | ConsortiumAction::SetTimeZone(_) => {
+                    self.references.apply_action(&request.proposal.action)
                 }
                 ConsortiumAction::SetDebitCap { bank, cap } => {
                     *self.debit_caps.get_mut(usize::from(bank))? = cap;
@@ -323,46 +258,45 @@ impl<'a> LedgerModel<'a> {
             Operation::Transfer { .. }
             | Operation::ReferencedTransfer(_)
             | Operation::Return(_)
+            | Operation::DeclareList(_)
+            | Operation::ImportVerdict(_)
             | Operation::Balance { .. } => return None,
         }
         Some(Outcome::Applied)
     }
 
     /// Applies the rules of references and returns around [`Self::execute_operation`].
-    fn execute_referenced_operation(
+    fn execute_recorded_operation(
         &mut self,
-        key: PublicKey,
-        signer @ (bank, _): (BankId, Permissions),
-        ledger_time: Micros,
+        signer @ (bank, permissions): (BankId, Permissions),
         position: EntryPosition,
-        operation: &Operation,
+        entry: &Entry,
     ) -> [Option<Outcome>; OUTCOME_COUNT] {
-        let transfer = &match operation.get_payment() {
-            Some(transfer) if is_permitted(signer, transfer.from, true) => transfer,
-            _ => return self.execute_operation(signer, operation),
+        let (key, operation) = (entry.id.terminal, &entry.operation);
+        let request = ModelRequest {
+            signer: key,
+            access: Access { bank, is_admin: false, permissions },
+            is_bank_suspended: self.authority.is_suspended(bank),
+            operation,
+            position,
         };
-        let window_us = self.references[usize::from(bank)].limits.window_us;
-        if let Some(credit_return) = operation.get_return()
-            && let Some(rejection) =
-                self.returns.find_rejection(ledger_time, window_us, credit_return)
-        {
-            return [Some(Outcome::Rejected(rejection)); OUTCOME_COUNT];
-        }
-        let references = &mut self.references[usize::from(bank)];
-        if (operation.get_return())
-            .is_some_and(|own| self.returns.is_limit_reached(key, references, own))
-        {
-            return [Some(Outcome::Rejected(Rejection::LimitReached)); OUTCOME_COUNT];
-        }
-        if let Some(outcome) = references.find_outcome(ledger_time, key, transfer) {
+        let return_rejection = operation
+            .get_return()
+            .and_then(|own| self.returns.find_rejection(key, &self.references, own));
+        let is_late_return = return_rejection == Some(Rejection::ReturnWindowEnded);
+        if let Some(outcome) = self.references.execute_request(&request, is_late_return) {
             return [Some(outcome); OUTCOME_COUNT];
         }
-        let outcomes = self.execute_operation(signer, operation);
-        if outcomes[0] == Some(Outcome::Settled) {
-            self.references[usize::from(bank)].add_settlement(ledger_time, key, transfer, position);
-            if let Some(credit_return) = operation.get_return() {
-                self.returns.add_settlement(key, credit_return);
-            }
+        let outcomes = match return_rejection {
+            Some(reason) => [Some(Outcome::Rejected(reason)); OUTCOME_COUNT],
+            None => self.execute_operation(signer, operation),
+        };
+        if outcomes.contains(&Some(entry.outcome)) {
+            self.references.record_outcome(&request, entry.outcome);
+        }
+        if let (Some(Outcome::Settled), Some(credit_return)) = (outcomes[0], operation.get_return())
+        {
+            self.returns.add_settlement(key, credit_return);
         }
         outcomes
     }
@@ -382,7 +316,10 @@ impl<'a> LedgerModel<'a> {
                 (own.transfer.from, Some((own.transfer.to, own.transfer.amount)))
             }
             Operation::Balance { account } => (account, None),
-            Operation::Bank(_) | Operation::Consortium(_) => return [None; OUTCOME_COUNT],
+            Operation::Bank(_)
+            | Operation::Consortium(_)
+            | Operation::DeclareList(_)
+            | Operation::ImportVerdict(_) => return [None; OUTCOME_COUNT],
         };
         let balance = self.get_balance(from);
         let (to, amount) = transfer.unzip();

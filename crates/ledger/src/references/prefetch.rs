@@ -1,43 +1,50 @@
 //! Hashes and looks up the references of batches while they are being ordered, off the core thread.
 //!
-//! The result only saves work. Without it, execution hashes, probes the filter and asks for the reads.
+//! The result only saves work. Without it, execution hashes, probes the filters and asks for the reads.
 
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use itertools::Itertools;
-use wulan_types::{ChunkRange, CompactRequest, Micros};
+use wulan_types::{ChunkRange, CompactRequest, Lifetime, Micros};
 
-use super::rejections::RejectionKey;
-use super::stored::StoredPages;
-use super::{PaymentDigests, ReferenceExtents, ReferenceReads, ReferenceTable, StoredReferences};
+use super::claim::{Claim, ClaimDigests};
+use super::table::StoredPages;
+use super::{
+    ReferenceExtents, ReferencePolicy, ReferenceReads, ReferenceTables, StoredReferences, TableId,
+};
 use crate::Ledger;
+use crate::state::State;
 
 /// What a job needs of the ledger.
 pub struct ReferencePrefetch {
     stored: StoredReferences,
+    policy: Arc<ReferencePolicy>,
     ledger_time: Micros,
 }
 
 /// The lookups of one batch.
 pub struct PrefetchedBatch {
     /// Weak, so that a batch that never executes retains no replaced filter.
-    stored: Vec<Weak<StoredPages>>,
+    stored: Arc<[Weak<StoredPages>]>,
     /// One for each request.
-    payments: Vec<Option<PaymentDigests>>,
+    digests: Vec<Option<ClaimDigests>>,
 }
 
 impl PrefetchedBatch {
-    pub(crate) fn get_payment(
+    pub(crate) fn get_digests(
         &self,
         index: usize,
-        tables: &[ReferenceTable],
-    ) -> Option<PaymentDigests> {
-        let mut payment = self.payments[index]?;
-        let bank = usize::from(payment.bank);
-        // An eviction or an installation since the job began may have stored the key.
-        payment.may_be_stored |= self.stored[bank].as_ptr() != Arc::as_ptr(&tables[bank].stored);
-        Some(payment)
+        tables: &ReferenceTables,
+    ) -> Option<ClaimDigests> {
+        let mut digests = self.digests[index]?;
+        for (lifetime, may_be_stored) in Lifetime::ALL.into_iter().zip(&mut digests.may_be_stored) {
+            let id = TableId { bank: digests.bank, lifetime };
+            // An eviction or an installation since the job began may have stored the key.
+            *may_be_stored |=
+                self.stored[id.get_index()].as_ptr() != Arc::as_ptr(&tables[id].stored);
+        }
+        Some(digests)
     }
 }
 
@@ -50,50 +57,69 @@ impl ReferencePrefetch {
         read_ranges: impl FnOnce(&[ChunkRange]) -> Vec<Option<Bytes>>,
     ) -> (Vec<PrefetchedBatch>, ReferenceExtents) {
         let mut reads = ReferenceReads::default();
-        let batches = batches.map(|requests| self.look_up_batch(requests, &mut reads)).collect();
+        let stored: Arc<[_]> = self.stored.0.iter().map(Arc::downgrade).collect();
+        let create_batch = |requests| PrefetchedBatch {
+            stored: stored.clone(),
+            digests: self.look_up_requests(requests, &mut reads),
+        };
+        let batches = batches.map(create_batch).collect();
         (batches, reads.load_extents(read_ranges).unwrap_or_default())
     }
 
-    fn look_up_batch(
+    fn look_up_requests(
         &self,
         requests: &[CompactRequest],
         reads: &mut ReferenceReads,
-    ) -> PrefetchedBatch {
-        let hash_payment = |request: &CompactRequest| {
-            Some(PaymentDigests::new(&*request.operation.get_payment()?))
-                .filter(|payment| usize::from(payment.bank) < self.stored.0.len())
+    ) -> Vec<Option<ClaimDigests>> {
+        let hash_claim = |request: &CompactRequest| {
+            let claim = Claim::from_operation(&request.operation)?;
+            let bank = claim.get_account()?.bank;
+            (usize::from(bank) < self.policy.banks.len()).then(|| claim.compute_digests(bank))
         };
-        let mut payments = Vec::from_iter(requests.iter().map(hash_payment));
-        let mut sorted_payments =
-            payments.iter_mut().flatten().sorted_by_key(|payment| payment.bank).collect_vec();
-        for group in sorted_payments.chunk_by_mut(|left, right| left.bank == right.bank) {
-            let pages = &self.stored.0[usize::from(group[0].bank)];
-            pages.filter.prefetch_buckets(&group.iter().map(|payment| payment.key).collect_vec());
-            for payment in group {
-                // A rollback can lower the ledger time, so an expired record is not absent.
-                payment.may_be_stored = !pages.list_candidates(&payment.key, 0).is_empty();
-                if payment.may_be_stored {
-                    reads.0.extend(pages.list_candidates(&payment.key, self.ledger_time));
+        let mut claims = Vec::from_iter(requests.iter().map(hash_claim));
+        let mut sorted_claims =
+            claims.iter_mut().flatten().sorted_by_key(|claim| claim.bank).collect_vec();
+        for group in sorted_claims.chunk_by_mut(|left, right| left.bank == right.bank) {
+            let keys = group.iter().map(|claim| claim.key).collect_vec();
+            for lifetime in Lifetime::ALL {
+                let id = TableId { bank: group[0].bank, lifetime };
+                let pages = &self.stored.0[id.get_index()];
+                let horizon = self.policy.get_table(id).get_horizon(self.ledger_time);
+                pages.prefetch_keys(&keys);
+                for claim in group.iter_mut() {
+                    // A rollback can lower the horizon, so an expired record is not absent.
+                    let may_be_stored = !pages.list_candidates(&claim.key, 0).is_empty();
+                    claim.may_be_stored[lifetime as usize] = may_be_stored;
+                    if may_be_stored {
+                        reads.0.extend(pages.list_candidates(&claim.key, horizon));
+                    }
                 }
             }
         }
-        for RejectionKey { digests: rejection, .. } in
-            requests.iter().filter_map(RejectionKey::from_request)
-        {
-            if let Some(pages) = self.stored.0.get(usize::from(rejection.bank)) {
-                reads.0.extend(pages.list_candidates(&rejection.key, self.ledger_time));
-            }
+        claims
+    }
+}
+
+impl State {
+    /// Loads what the execution of a claim reads into the CPU's cache.
+    pub fn prefetch_claim(&self, digests: &ClaimDigests, key_row: u32) {
+        for lifetime in Lifetime::ALL {
+            self.references[TableId { bank: digests.bank, lifetime }].prefetch_key(digests.key);
+            self.key_usages[lifetime as usize].prefetch_element(key_row as usize);
         }
-        PrefetchedBatch { stored: self.stored.0.iter().map(Arc::downgrade).collect(), payments }
     }
 }
 
 impl Ledger {
-    /// Returns `None` while all references are in memory.
+    /// Returns `None` while all records are in memory.
     pub fn create_prefetch(&self) -> Option<ReferencePrefetch> {
-        let is_needed = self.state.references.iter().any(|table| table.stored.count_extents() > 0);
-        let ledger_time = self.state.totals.ledger_time;
-        is_needed.then(|| ReferencePrefetch { stored: self.share_stored_references(), ledger_time })
+        let State { references, totals, .. } = &self.state;
+        let is_needed = references.iterate_tables().any(|table| table.stored.count_extents() > 0);
+        is_needed.then(|| ReferencePrefetch {
+            stored: references.share_stored_pages(),
+            policy: totals.reference_policy.clone(),
+            ledger_time: totals.ledger_time,
+        })
     }
 
     /// Like [`Self::add_extents`], but drops `extents` if the cache is full.

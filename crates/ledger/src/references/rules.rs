@@ -1,57 +1,192 @@
-//! What execution asks of the reference tables.
+//! The execution of every operation that reads or writes a record.
 //!
 //! An answer may need an extent that is not loaded. It is then added to `missing_reads`, the request
 //! gets a provisional rejection, and `Ledger::execute_block` undoes the whole block. So one attempt
 //! finds the reads of all requests, and no outcome depends on what is loaded.
 
-use wulan_types::{BankId, EntryPosition, ReferenceStatus, Rejection};
+use wulan_types::{
+    Access, EntryPosition, Micros, Operation, Outcome, PaymentDate, PaymentStatus,
+    RENEWALS_PER_LIFETIME, ReferencedTransfer, Rejection,
+};
 
-use super::{PaymentDigests, ReferenceReads};
-use crate::operations::require_condition;
+use super::claim::{Claim, ClaimDigests};
+use super::record::{ReferenceRecord, Verdict};
+use super::table::{ReferenceReads, TableId};
+use crate::operations::{compute_share, require_condition};
 use crate::state::{State, Undo};
 
+/// Returns the outcome of a request whose key has a record with `status`.
+fn convert_status(claim: &Claim, status: PaymentStatus) -> Result<Outcome, Rejection> {
+    match (claim, status) {
+        (Claim::Import(_), _) | (Claim::List(_), PaymentStatus::Settled(_)) => {
+            Ok(Outcome::AlreadyApplied)
+        }
+        (_, PaymentStatus::Settled(EntryPosition { height, index })) => {
+            Ok(Outcome::AlreadySettled { height, index })
+        }
+        (_, PaymentStatus::Rejected { reason, .. }) => Err(reason),
+        (_, PaymentStatus::Conflict { .. }) => Err(Rejection::ReferenceConflict),
+        _ => Err(Rejection::ContentNotComparable),
+    }
+}
+
 impl State {
-    pub(super) fn defer_block(&mut self, reads: ReferenceReads) -> Rejection {
+    /// Executes a referenced transfer, a return, a list declaration or an import.
+    pub fn apply_recorded_operation(
+        &mut self,
+        key_row: u32,
+        access: Access,
+        operation: &Operation,
+        prefetched: Option<ClaimDigests>,
+        position: EntryPosition,
+    ) -> Result<Outcome, Rejection> {
+        let claim = Claim::from_operation(operation).ok_or(Rejection::InvalidArgument)?;
+        let account = claim.get_account();
+        let can_read = account.is_none_or(|account| access.can_read_account(account));
+        let can_pay = can_read && access.permissions.max_amount > 0;
+        let permission = (self.require_active_bank(access.bank))
+            .and(require_condition(can_pay, Rejection::NotAuthorized));
+        // Another bank's key must not learn what this bank has paid.
+        if account.is_some_and(|account| account.bank != access.bank) {
+            permission?;
+        }
+        let id = TableId { bank: access.bank, lifetime: claim.get_lifetime() };
+        let (policy, ledger_time) = (&self.totals.reference_policy, self.totals.ledger_time);
+        // An undated payment ends with its request, so any held record of its lifetime outlives it.
+        let last_time =
+            claim.get_date().map_or(Ok(0), |date| policy.check_date(id, date, ledger_time))?;
+        let digests = prefetched.unwrap_or_else(|| claim.compute_digests(id.bank));
+        let held = (self.look_up_claim(&claim, &digests).find_records(&self.loaded_extents))
+            .map_err(|reads| self.defer_block(reads))?;
+        let status = held.as_ref().map(|held| claim.compare_record(&digests, &held.record, access));
+        // The first record of this return may have expired, so any other rejection could be wrong.
+        if !matches!(status, Some(PaymentStatus::Settled(_)))
+            && self.is_late_undated_return(&claim)
+            && operation.get_return().is_some_and(|own| own.verify_original(&self.committee))
+        {
+            return Err(Rejection::ReturnWindowEnded);
+        }
+        if let Some((held, status)) = held.zip(status) {
+            // A payment that has or may have settled is never rejected, whatever the key may do now.
+            match status {
+                PaymentStatus::Settled(_) | PaymentStatus::NotComparable => {}
+                PaymentStatus::Rejected { .. } if can_read => {}
+                _ => permission?,
+            }
+            if held.last_times[id.lifetime as usize] < Some(last_time) {
+                (permission.and_then(|()| self.require_capacity(id, key_row)))
+                    .or(Err(Rejection::RecordNotRenewed))?;
+                let last_time = self.compute_renewed_time(id, claim.get_date()).max(last_time);
+                self.insert_record(
+                    id,
+                    key_row,
+                    ReferenceRecord { key: digests.key, last_time, ..held.record },
+                );
+            }
+            return convert_status(&claim, status);
+        }
+        permission?;
+        self.require_capacity(id, key_row)?;
+        let (verdict, result) = match claim {
+            Claim::Payment(payment) => {
+                match self.apply_payment(key_row, access, operation, payment.transfer) {
+                    Ok(()) => (Verdict::Settled, Ok(Outcome::Settled)),
+                    Err(reason)
+                        if payment.transfer.terms.is_rejection_final && reason.is_recordable() =>
+                    {
+                        (Verdict::Rejected(reason), Err(reason))
+                    }
+                    Err(reason) => return Err(reason),
+                }
+            }
+            Claim::Import(import) => {
+                let is_valid = import.rejection.is_none_or(Rejection::is_recordable);
+                require_condition(is_valid, Rejection::InvalidArgument)?;
+                (
+                    import.rejection.map_or(Verdict::UnverifiedSettlement, Verdict::Rejected),
+                    Ok(Outcome::Applied),
+                )
+            }
+            Claim::List(_) | Claim::Reference(_) => (Verdict::Settled, Ok(Outcome::Applied)),
+        };
+        let ClaimDigests { key, rule, content, .. } = digests;
+        self.insert_record(
+            id,
+            key_row,
+            ReferenceRecord { key, rule, content, verdict, position, last_time },
+        );
+        result
+    }
+
+    fn apply_payment(
+        &mut self,
+        key_row: u32,
+        access: Access,
+        operation: &Operation,
+        transfer: &ReferencedTransfer,
+    ) -> Result<(), Rejection> {
+        let is_timely =
+            transfer.terms.deadline.is_none_or(|deadline| self.totals.ledger_time <= deadline);
+        require_condition(is_timely, Rejection::DeadlinePassed)?;
+        let max_amount = access.permissions.max_amount;
+        match operation.get_return() {
+            Some(credit_return) => self.apply_return(key_row, credit_return, max_amount),
+            None => self.apply_transfer(transfer.from, transfer.to, transfer.amount, max_amount),
+        }
+    }
+
+    /// An undated return has the date of its credit. The claim's bank exists.
+    pub(super) fn is_late_undated_return(&self, claim: &Claim) -> bool {
+        let Claim::Payment(payment) = claim else { return false };
+        payment.credit.is_some_and(|credit| {
+            claim.get_date().is_none()
+                && !self.is_returnable(payment.transfer.from.bank, credit.ledger_time)
+        })
+    }
+
+    /// See [`RENEWALS_PER_LIFETIME`]. Days need no margin, as each renews a record at most once.
+    fn compute_renewed_time(&self, id: TableId, date: Option<PaymentDate>) -> Micros {
+        let Some(PaymentDate::AcceptedAt(accepted_at)) = date else { return 0 };
+        let window_us = self.totals.reference_policy.get_table(id).limits.window_us;
+        accepted_at.max(self.totals.ledger_time).saturating_add(window_us / RENEWALS_PER_LIFETIME)
+    }
+
+    fn defer_block(&mut self, reads: ReferenceReads) -> Rejection {
         self.missing_reads.add_reads(reads);
         Rejection::ReferenceTableFull
     }
 
-    pub fn get_reference_status(
-        &mut self,
-        payment: PaymentDigests,
-    ) -> Result<ReferenceStatus, Rejection> {
-        self.references[usize::from(payment.bank)]
-            .look_up_key(payment.key, payment.may_be_stored, self.totals.ledger_time)
-            .compare_content(payment.content, &self.loaded_extents)
-            .map_err(|reads| self.defer_block(reads))
+    /// Returns the most records that a key may hold, if it has `key_count` of the table's `held_count`.
+    pub(super) fn compute_key_limit(&self, id: TableId, key_count: u32, held_count: usize) -> u32 {
+        let policy = &self.totals.reference_policy;
+        let free_count = policy.get_table(id).limits.capacity.saturating_sub(held_count as u32);
+        compute_share(key_count, free_count, policy.get_bank(id.bank).share_percent)
     }
 
-    pub fn require_reference_capacity(
-        &mut self,
-        bank: BankId,
-        key_row: u32,
-    ) -> Result<(), Rejection> {
-        let (table, ledger_time) = (&self.references[usize::from(bank)], self.totals.ledger_time);
-        let key_count = self.key_usages.get_element(key_row as usize).count_references(ledger_time);
-        let has_capacity = (table.has_capacity(key_count, ledger_time, &self.loaded_extents))
+    fn require_capacity(&mut self, id: TableId, key_row: u32) -> Result<(), Rejection> {
+        let horizon = self.get_horizon(id);
+        let usage = self.key_usages[id.lifetime as usize].get_element(key_row as usize);
+        let key_count = usage.count_records(horizon);
+        let is_below_limit =
+            |held_count| key_count < self.compute_key_limit(id, key_count, held_count);
+        let has_capacity = self.references[id]
+            .test_held_count(horizon, &self.loaded_extents, is_below_limit)
             .map_err(|reads| self.defer_block(reads))?;
         require_condition(has_capacity, Rejection::ReferenceTableFull)
     }
 
-    pub fn insert_reference(
-        &mut self,
-        key_row: u32,
-        payment: PaymentDigests,
-        position: EntryPosition,
-    ) {
-        let (table, ledger_time) =
-            (&mut self.references[usize::from(payment.bank)], self.totals.ledger_time);
-        let expires_at = table.insert_payment(payment, position, ledger_time);
-        self.undo_log.push(Undo::Reference(payment.bank));
-        let mut usage = self.key_usages.get_element(key_row as usize);
-        self.undo_log.push(Undo::KeyUsage(key_row, usage));
-        usage.add_reference(ledger_time, expires_at, table.limits.window_us);
-        table.record_key_usage(usage, ledger_time);
-        self.key_usages.set_element(key_row as usize, usage);
+    /// Appends `record`, for at least one lifetime from now.
+    fn insert_record(&mut self, id: TableId, key_row: u32, mut record: ReferenceRecord) {
+        let (horizon, window_us) =
+            (self.get_horizon(id), self.totals.reference_policy.get_table(id).limits.window_us);
+        let (table, usages) =
+            (&mut self.references[id], &mut self.key_usages[id.lifetime as usize]);
+        record.last_time = record.last_time.max(self.totals.ledger_time).max(table.get_last_time());
+        table.push_record(record);
+        let mut usage = usages.get_element(key_row as usize);
+        self.undo_log.push(Undo::Record { id, key_row, usage });
+        usage.add_records(1, record.last_time, horizon, window_us);
+        table.record_key_usage(usage, horizon);
+        usages.set_element(key_row as usize, usage);
     }
 }

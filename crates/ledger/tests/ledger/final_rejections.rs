@@ -1,121 +1,108 @@
-//! Requests whose rejection is final for their reference.
+//! Payments whose rejection is final, and imported verdicts.
 
-use wulan_types::Outcome::{AlreadySettled, Rejected, Settled};
+use wulan_types::Outcome::{AlreadyApplied, Applied, Rejected, Settled};
 use wulan_types::Rejection::*;
 use wulan_types::*;
 
 use crate::fixture::*;
 
 const WINDOW: Micros = 100 * SECOND;
-const TERMINAL: KeyName = ("terminal", 0, 0);
-
-fn create_payment(amount: u64, reference: &str) -> Operation {
-    add_reference(create_transfer((0, 0), (1, 0), amount), reference, b"")
-}
-
-pub fn sign_final(fixture: &mut Fixture, key: KeyName, amount: u64, reference: &str) -> Request {
-    sign_tagged(fixture, key, 0, create_payment(amount, reference))
-}
-
-/// `tag` is the upper half of the nonce.
-pub fn sign_tagged(fixture: &mut Fixture, key: KeyName, tag: u32, payment: Operation) -> Request {
-    fixture.time += 1;
-    let (created_at, nonce) = (fixture.time, u64::from(tag) << 32 | u64::from(FINAL_NONCE_TAG));
-    let id = RequestId { terminal: fixture.get_key(key), created_at, nonce };
-    let cluster_id = fixture.cluster.committee.cluster_id;
-    let create_signature = |_: &Digest| Ok::<_, DecodeError>(Signature::default());
-    Request::create_signed(&cluster_id, None, id, payment, b"", create_signature).unwrap()
-}
+const DESK: KeyName = ("terminal", 0, 1);
 
 fn run_final(fixture: &mut Fixture, key: KeyName, amount: u64, reference: &str) -> Outcome {
-    let request = sign_final(fixture, key, amount, reference);
-    fixture.commit_requests(&[request]).entries[0].outcome
+    fixture.run_operation(key, create_payment(amount, reference, FINAL_TERMS))
+}
+
+fn set_frozen(fixture: &mut Fixture, is_frozen: bool) {
+    let action = BankAction::SetFrozen { account: create_account(0, 0), is_frozen };
+    assert_eq!(fixture.run_bank_action(0, action), Applied);
 }
 
 #[test]
-fn a_final_rejection_lasts_for_a_window() {
+fn a_final_rejection_outlasts_its_cause_and_takes_the_reference() {
     let mut fixture = Fixture::with_reference_limits(WINDOW, 100);
-    assert_eq!(run_final(&mut fixture, TERMINAL, u64::MAX, "A"), Rejected(InsufficientFunds));
-    fixture.time += WINDOW / 2;
-    assert_eq!(run_final(&mut fixture, TERMINAL, u64::MAX, "A"), Rejected(InsufficientFunds));
-    fixture.ledger =
-        restore_ledger(&fixture.cluster.genesis, encode_ledger(&fixture.ledger)).unwrap();
-    fixture.time += WINDOW - 1;
-    assert_eq!(run_final(&mut fixture, ("terminal", 0, 1), 1, "A"), Rejected(InsufficientFunds));
-    fixture.time += WINDOW;
-    assert_eq!(run_final(&mut fixture, TERMINAL, 1, "A"), Settled);
-}
-
-#[test]
-fn a_final_rejection_neither_takes_the_reference_nor_hides_a_settlement() {
-    let mut fixture = Fixture::with_reference_limits(WINDOW, 100);
-    assert_eq!(run_final(&mut fixture, TERMINAL, 0, "A"), Rejected(InvalidAmount));
-    assert_eq!(fixture.run_operation(TERMINAL, create_payment(1, "A")), Settled);
-    let expected = AlreadySettled { height: fixture.height, index: 0 };
-    assert_eq!(run_final(&mut fixture, TERMINAL, 1, "A"), expected);
+    set_frozen(&mut fixture, true);
+    assert_eq!(run_final(&mut fixture, TERMINAL, 1, "A"), Rejected(AccountFrozen));
+    let expires_at = fixture.time + WINDOW;
+    set_frozen(&mut fixture, false);
+    fixture.restart_ledger();
+    assert_eq!(run_final(&mut fixture, DESK, 1, "A"), Rejected(AccountFrozen));
+    assert_eq!(run_final(&mut fixture, DESK, 2, "A"), Rejected(ReferenceConflict));
+    let payment = create_payment(1, "A", PaymentTerms::default());
+    assert_eq!(fixture.run_at(expires_at, &payment), Rejected(AccountFrozen));
+    assert_eq!(fixture.run_at(expires_at + 1, &payment), Settled);
 }
 
 #[test]
 fn a_rejection_is_recorded_only_with_authority_capacity_and_a_commit() {
     let mut fixture = Fixture::with_reference_limits(WINDOW, 2);
     assert_eq!(run_final(&mut fixture, ("terminal", 1, 0), 0, "A"), Rejected(NotAuthorized));
-    let request = sign_final(&mut fixture, TERMINAL, 0, "A");
-    fixture.ledger.execute_block(fixture.height + 1, fixture.time, [request].iter()).unwrap();
+    let request = fixture.sign_request(TERMINAL, fixture.time, create_payment(0, "A", FINAL_TERMS));
+    fixture.ledger.execute_block(fixture.height + 1, fixture.time, [&request].into_iter()).unwrap();
     fixture.ledger.roll_back();
     assert_eq!(run_final(&mut fixture, TERMINAL, 1, "A"), Settled);
     assert_eq!(run_final(&mut fixture, TERMINAL, 0, "B"), Rejected(ReferenceTableFull));
-}
-
-/// Every lookup of a key visits all of its records.
-#[test]
-fn repeats_of_a_rejection_add_a_bounded_number_of_records() {
-    let mut fixture = Fixture::with_reference_limits(WINDOW, 10_000);
-    for _ in 0..2_000 {
-        fixture.time += WINDOW / 1_000;
-        assert_eq!(run_final(&mut fixture, TERMINAL, 0, "A"), Rejected(InvalidAmount));
-        assert!(fixture.ledger.get_reference_usage(BankId(0)).held_count <= 32);
+    for reason in [NotAuthorized, ReferenceTableFull] {
+        assert_eq!(
+            Entry::new(&request, Rejected(reason)).get_inconclusive_rejection(),
+            Some(reason)
+        );
     }
-    fixture.time += WINDOW - WINDOW / 32 - 1;
-    assert_eq!(run_final(&mut fixture, TERMINAL, 1, "A"), Rejected(InvalidAmount));
 }
 
-/// Runs a transfer between two accounts of bank 0, under the reference `A`.
-fn run_internal(fixture: &mut Fixture, key: KeyName, from: u32, to: u32) -> Outcome {
-    let payment = add_reference(create_transfer((0, from), (0, to), 1), "A", b"");
-    let request = sign_tagged(fixture, key, 0, payment);
-    fixture.commit_requests(&[request]).entries[0].outcome
+fn run_import(fixture: &mut Fixture, reference: &str, rejection: Option<Rejection>) -> Outcome {
+    let (from, reference) = (create_account(0, 0), reference.parse().unwrap());
+    let import = VerdictImport { from, reference, date: None, rejection };
+    fixture.run_operation(TERMINAL, Operation::ImportVerdict(import.into()))
 }
 
 #[test]
-fn a_key_gets_the_rejection_of_another_account_only_if_it_implies_a_settlement() {
-    let (mut fixture, desk) = (Fixture::with_reference_limits(WINDOW, 100), ("terminal", 0, 1));
-    let BankAction::Enrol(enrolment) = fixture.create_enrolment(desk, 0) else { unreachable!() };
-    let permissions = Permissions { first_account: 1, last_account: 1, max_amount: u64::MAX };
-    let action = BankAction::EnrolRestricted { enrolment, permissions };
-    assert_eq!(fixture.run_bank_action(0, action), Outcome::Applied);
+fn a_key_does_not_learn_why_a_payment_of_another_account_was_rejected() {
+    let mut fixture = Fixture::new();
+    fixture.restrict_key(DESK);
     assert_eq!(run_final(&mut fixture, TERMINAL, u64::MAX, "A"), Rejected(InsufficientFunds));
-    // A renewal from the desk's account keeps the account of the first record.
-    for _ in 0..3 {
-        assert_eq!(run_internal(&mut fixture, desk, 1, 0), Rejected(NotAuthorized));
-        fixture.time += WINDOW * 2 / 3;
-        assert_eq!(run_internal(&mut fixture, TERMINAL, 1, 0), Rejected(InsufficientFunds));
+    assert_eq!(run_import(&mut fixture, "B", Some(InsufficientFunds)), Applied);
+    assert_eq!(run_final(&mut fixture, DESK, u64::MAX, "A"), Rejected(NotAuthorized));
+    for (reference, expected) in [("A", ReferenceConflict), ("B", ContentNotComparable)] {
+        let own_payment = add_reference(create_transfer((0, 1), (1, 0), 1), reference, b"");
+        assert_eq!(fixture.run_operation(DESK, own_payment), Rejected(expected));
     }
-    assert_eq!(run_internal(&mut fixture, TERMINAL, 0, 0), Rejected(SameAccount));
-    assert_eq!(run_internal(&mut fixture, desk, 1, 0), Rejected(SameAccount));
 }
 
 #[test]
-fn a_request_for_zero_states_the_reason_of_a_new_record() {
-    for (amount, stated, expected) in [
-        (0, AccountFrozen, AccountFrozen),
-        (0, Expired, InvalidAmount),
-        (u64::MAX, AccountFrozen, InsufficientFunds),
+fn an_import_bars_its_reference_but_replaces_no_record_and_confirms_no_settlement() {
+    let mut fixture = Fixture::new();
+    assert_eq!(run_final(&mut fixture, TERMINAL, 1, "PAID"), Settled);
+    for (reference, rejection, import_outcome, payment_outcome) in [
+        ("A", Some(AccountFrozen), Applied, Rejected(AccountFrozen)),
+        ("A", None, AlreadyApplied, Rejected(AccountFrozen)),
+        ("B", None, Applied, Rejected(ContentNotComparable)),
+        ("C", Some(PaymentExpired), Rejected(InvalidArgument), Settled),
+        (
+            "PAID",
+            Some(AccountFrozen),
+            AlreadyApplied,
+            Outcome::AlreadySettled { height: 1, index: 0 },
+        ),
     ] {
-        let mut fixture = Fixture::with_reference_limits(WINDOW, 100);
-        for reason in [stated, UnknownAccount] {
-            let tag = u32::from_le_bytes([b'r', b's', b'n', encode(&reason)[0]]);
-            let request = sign_tagged(&mut fixture, TERMINAL, tag, create_payment(amount, "A"));
-            assert_eq!(fixture.commit_requests(&[request]).entries[0].outcome, Rejected(expected));
-        }
+        assert_eq!(run_import(&mut fixture, reference, rejection), import_outcome);
+        assert_eq!(run_final(&mut fixture, TERMINAL, 1, reference), payment_outcome);
     }
+}
+
+#[test]
+fn a_request_with_the_retired_tag_is_refused() {
+    let mut fixture = Fixture::new();
+    let payment = create_payment(1, "A", PaymentTerms::default());
+    let mut request = CompactRequest::clone(&fixture.sign_request(TERMINAL, fixture.time, payment));
+    request.id.nonce = u64::from_le_bytes(*b"lastrsn\0");
+    let execution = fixture.ledger.execute_block(1, fixture.time, [&request].into_iter()).unwrap();
+    assert_eq!(
+        (execution.entries, execution.refusals),
+        (vec![], vec![(request.digest, Refusal::Malformed)])
+    );
+    assert_eq!(
+        fixture.ledger.check_admission(&request),
+        wulan_ledger::Admission::Refused(Refusal::Malformed)
+    );
 }

@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-use wulan_ledger::{BlockExecution, Ledger};
+use wulan_ledger::{BlockExecution, Ledger, RecordStatus, StatusLookup};
 use wulan_types::testing::{HashScheme, TestCluster};
 use wulan_types::*;
 
@@ -22,6 +22,27 @@ pub fn create_transfer(from: (ReplicaId, u32), to: (ReplicaId, u32), amount: u64
 pub fn add_reference(transfer: Operation, reference: &str, remittance: &[u8]) -> Operation {
     let (from, to, amount) = transfer.get_transfer().unwrap();
     Operation::create_transfer(from, to, amount, Some(reference.parse().unwrap()), remittance)
+}
+
+/// Creates a payment from account 0-0.
+pub fn create_payment(amount: u64, reference: &str, terms: PaymentTerms) -> Operation {
+    add_reference(create_transfer((0, 0), (1, 0), amount), reference, b"").with_terms(terms)
+}
+
+pub const FINAL_TERMS: PaymentTerms =
+    PaymentTerms { date: None, deadline: None, is_rejection_final: true, content_tag: None };
+pub const TERMINAL: KeyName = ("terminal", 0, 0);
+pub const ACCESS: Access =
+    Access { bank: BankId(0), is_admin: false, permissions: Permissions::UNRESTRICTED };
+
+pub fn look_up_reference(ledger: &Ledger, reference: &str) -> StatusLookup {
+    ledger.look_up_status(ACCESS, StatusSubject::Reference(reference.parse().unwrap()), 0).unwrap()
+}
+
+/// All records are in memory.
+pub fn find_status(ledger: &Ledger, access: Access, operation: &Operation) -> Option<RecordStatus> {
+    let lookup = ledger.look_up_status(access, StatusSubject::from_operation(operation)?, 0)?;
+    Some(lookup.find_status(&Default::default()).unwrap())
 }
 
 pub fn encode_ledger(ledger: &Ledger) -> Vec<Vec<u8>> {
@@ -134,6 +155,28 @@ impl Fixture {
         self.time += 1;
         let request = self.sign_request(key, self.time, operation);
         self.commit_requests(&[request]).entries[0].outcome
+    }
+
+    /// Runs `operation` with [`TERMINAL`], at the ledger time `time`.
+    pub fn run_at(&mut self, time: Micros, operation: &Operation) -> Outcome {
+        self.time = time - 1;
+        self.run_operation(TERMINAL, operation.clone())
+    }
+
+    pub fn restart_ledger(&mut self) {
+        self.ledger = restore_ledger(&self.cluster.genesis, encode_ledger(&self.ledger)).unwrap();
+    }
+
+    pub fn count_records(&self) -> [u32; 2] {
+        Lifetime::ALL
+            .map(|lifetime| self.ledger.get_reference_usage(BankId(0), lifetime).held_count)
+    }
+
+    /// Limits `key` of bank 0 to account 0-1.
+    pub fn restrict_key(&mut self, key: KeyName) {
+        let BankAction::Enrol(enrolment) = self.create_enrolment(key, 0) else { unreachable!() };
+        let update = PermissionUpdate { accounts: Some((1, 1)), max_amount: None };
+        assert_eq!(self.run_bank_action(0, update.create_action(enrolment)), Outcome::Applied);
     }
 
     pub fn run_transfer(

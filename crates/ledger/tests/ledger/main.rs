@@ -2,8 +2,10 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod contents;
 mod final_rejections;
 mod fixture;
+mod lifetimes;
 mod members;
 mod model;
 mod properties;

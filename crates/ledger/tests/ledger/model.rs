@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use wulan_ledger::{BlockExecution, MemberRecord};
 use wulan_types::Rejection::*;
+use wulan_types::testing::{ModelRequest, ReferenceModel};
 use wulan_types::*;
 
 #[derive(Clone, Default)]
@@ -27,17 +28,11 @@ pub struct Model {
     pinned_replication: Option<Replication>,
     pub executions: BTreeMap<RequestId, (Digest, Height)>,
     time: Micros,
-    reference_limits: Vec<ReferenceLimits>,
-    share_percents: Vec<u8>,
-    /// For each settlement, its key and the last time at which it counts towards the key's share.
-    key_expiries: Vec<(PublicKey, Micros)>,
-    /// Each settled transfer with its position and its expiry.
-    payments: Vec<(ReferencedTransfer, EntryPosition, Micros)>,
+    pub references: ReferenceModel,
     next_position: EntryPosition,
     currency: Option<Currency>,
-    /// Every settled transfer by position: its entry, the end of its return window, and the amount not yet returned.
+    /// Every settled transfer by position: its entry, its ledger time, and the amount not yet returned.
     credits: BTreeMap<EntryPosition, (Entry, Micros, u64)>,
-    block_times: BTreeMap<Height, Micros>,
     setting_writes: Vec<(Setting, WriteTime)>,
     /// Of the request that is executing.
     max_amount: u64,
@@ -52,11 +47,10 @@ impl Model {
     pub fn new(genesis: &Genesis) -> Self {
         let mut model = Self { parameters: genesis.parameters.clone(), ..Self::default() };
         model.currency = genesis.parameters.currency;
+        model.references = ReferenceModel::new(genesis);
         model.members = MemberRecord::list_initial(genesis);
         for (bank, member) in (0..).zip(&genesis.members) {
             model.net_positions.push(0);
-            model.reference_limits.push(genesis.get_reference_limits());
-            model.share_percents.push(50);
             model.admins.insert(member.admin_key, BankId(bank));
             model.owners.extend(
                 member.terminals.iter().chain([&member.admin_key]).map(|key| (*key, BankId(bank))),
@@ -84,7 +78,7 @@ impl Model {
         requests: &[Request],
     ) -> BlockExecution {
         self.time = time;
-        self.block_times.insert(height, time);
+        self.references.start_block(time);
         let (mut entries, mut refusals) = (Vec::new(), Vec::new());
         for request in requests {
             self.next_position = EntryPosition { height, index: entries.len() as u32 };
@@ -151,12 +145,11 @@ impl Model {
             let outcome = self
                 .apply_request(bank, request)
                 .unwrap_or_else(|reason| repeat_outcome.unwrap_or(Outcome::Rejected(reason)));
-            if let (Outcome::Settled, Some((_, to, amount))) =
+            if let (Outcome::Settled, Some((.., amount))) =
                 (outcome, request.operation.get_transfer())
             {
-                let deadline = self.time + self.reference_limits[usize::from(to.bank)].window_us;
                 self.credits
-                    .insert(self.next_position, (Entry::new(request, outcome), deadline, amount));
+                    .insert(self.next_position, (Entry::new(request, outcome), self.time, amount));
             }
             let is_written = outcome == Outcome::Applied
                 || (is_bank_action && outcome == Outcome::AlreadyApplied);
@@ -177,21 +170,6 @@ impl Model {
             .filter(|key| !self.revoked.contains(key) && !self.admins.contains_key(key))
             .map(|key| self.get_permissions(key));
         let is_applied = match operation {
-            Operation::ReferencedTransfer(_) | Operation::Return(_) => {
-                match self.get_reference_status(&*operation.get_payment()?) {
-                    ReferenceStatus::Settled(EntryPosition { height, index })
-                        if operation.get_transfer()?.0.bank == bank =>
-                    {
-                        return Some(Outcome::AlreadySettled { height, index });
-                    }
-                    _ if operation.get_transfer()?.0.bank == bank
-                        && self.check_credit(operation.get_return()?) == Err(ReturnWindowEnded) =>
-                    {
-                        return Some(Outcome::Rejected(ReturnWindowEnded));
-                    }
-                    _ => false,
-                }
-            }
             Operation::Bank(action) => match **action {
                 BankAction::OpenAccount { account } => {
                     account.bank == bank && self.opened.contains(&account)
@@ -229,6 +207,10 @@ impl Model {
         let permissions = self.get_permissions(&request.id.terminal);
         let numbers = permissions.first_account..=permissions.last_account;
         self.max_amount = permissions.max_amount;
+        if StatusSubject::from_operation(&request.operation).is_some() {
+            return Ok(self
+                .apply_recorded_operation(Access { bank, is_admin: false, permissions }, request));
+        }
         if let Some((from, ..)) = request.operation.get_transfer() {
             find_rejection(&[(
                 !numbers.contains(&from.number) || self.max_amount == 0,
@@ -238,12 +220,6 @@ impl Model {
         match &request.operation {
             &Operation::Transfer { from, to, amount } => {
                 self.apply_transfer(bank, from, to, amount)
-            }
-            Operation::ReferencedTransfer(transfer) if transfer.from.bank == bank => {
-                self.apply_referenced_transfer(bank, request.id.terminal, transfer)
-            }
-            Operation::Return(credit_return) if credit_return.transfer.from.bank == bank => {
-                self.apply_return(request.id.terminal, credit_return)
             }
             Operation::Balance { account }
                 if account.bank == bank && numbers.contains(&account.number) =>
@@ -288,85 +264,40 @@ impl Model {
         Ok(Outcome::Settled)
     }
 
-    fn list_retained_payments(
-        &self,
-        bank: BankId,
-    ) -> Vec<&(ReferencedTransfer, EntryPosition, Micros)> {
-        self.payments.iter().filter(|row| row.0.from.bank == bank && row.2 >= self.time).collect()
-    }
-
-    pub fn get_reference_status(&self, transfer: &ReferencedTransfer) -> ReferenceStatus {
-        let payments = self.list_retained_payments(transfer.from.bank);
-        match payments.iter().find(|row| row.0.reference == transfer.reference) {
-            Some(row) if row.0 == *transfer => ReferenceStatus::Settled(row.1),
-            Some(row) => ReferenceStatus::Conflict(row.1),
-            None => ReferenceStatus::Unused,
+    fn apply_recorded_operation(&mut self, access: Access, request: &Request) -> Outcome {
+        let (signer, operation, position) =
+            (request.id.terminal, &request.operation, self.next_position);
+        let request =
+            ModelRequest { signer, access, is_bank_suspended: false, operation, position };
+        let credit_check = operation.get_return().map_or(Ok(()), |own| self.check_credit(own));
+        if let Some(outcome) =
+            self.references.execute_request(&request, credit_check == Err(ReturnWindowEnded))
+        {
+            return outcome;
         }
-    }
-
-    fn apply_referenced_transfer(
-        &mut self,
-        bank: BankId,
-        key: PublicKey,
-        transfer: &ReferencedTransfer,
-    ) -> Result<Outcome, Rejection> {
-        let status = self.get_reference_status(transfer);
-        if let ReferenceStatus::Settled(EntryPosition { height, index }) = status {
-            return Ok(Outcome::AlreadySettled { height, index });
+        let (from, to, amount) = operation.get_transfer().unwrap();
+        let outcome = credit_check
+            .and_then(|()| self.apply_transfer(access.bank, from, to, amount))
+            .unwrap_or_else(Outcome::Rejected);
+        self.references.record_outcome(&request, outcome);
+        if let (Outcome::Settled, Some(own)) = (outcome, operation.get_return()) {
+            self.credits.get_mut(&own.get_original_position()).unwrap().2 -= amount;
         }
-        let (limits, payments) =
-            (self.reference_limits[usize::from(bank)], self.list_retained_payments(bank));
-        let key_rows = self.key_expiries.iter().filter(|row| row.0 == key && row.1 >= self.time);
-        let key_count = key_rows.clone().count();
-        let bucket_ends: BTreeSet<_> = key_rows.map(|row| row.1).collect();
-        let available_count = key_count + (limits.capacity as usize).saturating_sub(payments.len());
-        let share_percent = usize::from(self.share_percents[usize::from(bank)]);
-        find_rejection(&[
-            (status != ReferenceStatus::Unused, ReferenceConflict),
-            (payments.len() >= limits.capacity as usize, ReferenceTableFull),
-            (100 * key_count >= share_percent * available_count, ReferenceTableFull),
-        ])?;
-        let expires_at =
-            payments.iter().map(|row| row.2).fold(self.time + limits.window_us, Micros::max);
-        self.apply_transfer(bank, transfer.from, transfer.to, transfer.amount)?;
-        let last_end = bucket_ends.last().copied().unwrap_or(0);
-        let end = if last_end >= expires_at { last_end } else { expires_at + limits.window_us / 3 };
-        if bucket_ends.len() == 4 {
-            let last_rows = self.key_expiries.iter_mut().filter(|row| **row == (key, last_end));
-            last_rows.for_each(|row| row.1 = end);
-        }
-        self.key_expiries.push((key, end));
-        self.payments.push((transfer.clone(), self.next_position, expires_at));
-        Ok(Outcome::Settled)
+        outcome
     }
 
     /// It compares the original with its own history, and reads no proof.
     fn check_credit(&self, credit_return: &CreditReturn) -> Result<(), Rejection> {
         let (position, payment) = (credit_return.get_original_position(), &credit_return.transfer);
-        let (entry, deadline, remaining_amount) =
+        let (entry, credited_at, remaining_amount) =
             self.credits.get(&position).ok_or(InvalidOriginal)?;
         let (payer, payee, _) = entry.operation.get_transfer().unwrap();
         find_rejection(&[
             (*entry != credit_return.original.entry, InvalidOriginal),
             ((payee, payer) != (payment.from, payment.to), InvalidOriginal),
-            (self.time > *deadline, ReturnWindowEnded),
+            (self.references.has_return_window_ended(payee.bank, *credited_at), ReturnWindowEnded),
             (payment.amount > *remaining_amount, ReturnExceedsOriginal),
         ])
-    }
-
-    fn apply_return(
-        &mut self,
-        key: PublicKey,
-        credit_return: &CreditReturn,
-    ) -> Result<Outcome, Rejection> {
-        self.check_credit(credit_return)?;
-        let (position, payment) =
-            (credit_return.get_original_position(), credit_return.create_payment());
-        let outcome = self.apply_referenced_transfer(payment.from.bank, key, &payment)?;
-        if outcome == Outcome::Settled {
-            self.credits.get_mut(&position).unwrap().2 -= payment.amount;
-        }
-        Ok(outcome)
     }
 
     fn apply_bank_action(&mut self, bank: BankId, action: &BankAction) -> Result<(), Rejection> {
@@ -478,20 +409,20 @@ impl Model {
                 find_rejection(&[(usize::from(bank) >= self.admins.len(), InvalidArgument)])?;
                 self.caps.insert(bank, cap);
             }
-            ConsortiumAction::SetReferenceLimits { bank, limits } => {
-                find_rejection(&[(limits.window_us < SECOND, InvalidArgument)])?;
-                *self.reference_limits.get_mut(usize::from(bank)).ok_or(InvalidArgument)? = limits;
-                for (position, (entry, deadline, _)) in &mut self.credits {
-                    if entry.operation.get_transfer().unwrap().1.bank == bank {
-                        *deadline =
-                            (self.block_times[&position.height] + limits.window_us).min(*deadline);
-                    }
-                }
+            ConsortiumAction::SetReferenceLimits { bank, limits }
+            | ConsortiumAction::SetInstantReferenceLimits { bank, limits } => {
+                find_rejection(&[(
+                    limits.window_us < SECOND || usize::from(bank) >= self.admins.len(),
+                    InvalidArgument,
+                )])?;
             }
             ConsortiumAction::SetReferenceShare { bank, percent } => {
-                find_rejection(&[(percent == 0 || percent > 100, InvalidArgument)])?;
-                *self.share_percents.get_mut(usize::from(bank)).ok_or(InvalidArgument)? = percent;
+                find_rejection(&[(
+                    percent == 0 || percent > 100 || usize::from(bank) >= self.admins.len(),
+                    InvalidArgument,
+                )])?;
             }
+            ConsortiumAction::SetTimeZone(_) => {}
             ConsortiumAction::SetCurrency(currency) => {
                 find_rejection(&[(self.currency.is_some(), AlreadyExists)])?;
                 self.currency = Some(currency);
@@ -507,6 +438,7 @@ impl Model {
                 self.rules = rules;
             }
         }
+        self.references.apply_action(&request.proposal.action);
         self.proposals.push(request.proposal.clone());
         Ok(())
     }

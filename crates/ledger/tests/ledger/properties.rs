@@ -6,7 +6,7 @@ use proptest::prelude::*;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use wulan_ledger::Ledger;
+use wulan_ledger::{Ledger, RecordStatus};
 use wulan_types::testing::TestCluster;
 use wulan_types::*;
 
@@ -15,6 +15,8 @@ use crate::model::Model;
 
 const AMOUNTS: [u64; 8] =
     [0, 1, 999, 400_000, TestCluster::BALANCE, TestCluster::BALANCE + 1, 1 << 63, u64::MAX];
+/// A history starts shortly before midnight, so that days begin and expire in it.
+const START_TIME: Micros = 2 * DAY - 80 * SECOND;
 
 /// Samples from small ranges, so that keys, accounts, ids and proposals collide.
 struct Generator<'a> {
@@ -48,7 +50,61 @@ impl Generator<'_> {
         create_account(self.sample_bank(usual_bank), self.sample_item(&[0, 1, 7, 7, 8, u32::MAX]))
     }
 
-    fn sample_operation(&mut self, bank: ReplicaId) -> Operation {
+    fn sample_day(&mut self) -> Date {
+        Date::MIN.add_days(self.sample_item(&[0, 1, 1, 1, 1, 2, 3]))
+    }
+
+    fn sample_tag(&mut self) -> ContentTag {
+        ContentTag {
+            rule: ContentRule(self.sample_item(&[2, 2, 3])),
+            digest: Digest([self.sample_item(&[0, 0, 1]); 32]),
+        }
+    }
+
+    fn sample_terms(&mut self, time: Micros) -> PaymentTerms {
+        let near_time = time + 12 * SECOND - self.random.random_range(0..25) * SECOND;
+        let (day, instant) =
+            (PaymentDate::Day(self.sample_day()), PaymentDate::AcceptedAt(near_time));
+        PaymentTerms {
+            date: self.sample_item(&[None, None, Some(day), Some(instant), Some(instant)]),
+            deadline: self.random.random_bool(0.1).then_some(near_time),
+            is_rejection_final: self.random.random_bool(0.4),
+            content_tag: self.random.random_bool(0.3).then(|| self.sample_tag()),
+        }
+    }
+
+    fn sample_recorded_operation(&mut self, bank: ReplicaId, time: Micros) -> Operation {
+        let (from, terms) =
+            ((self.sample_bank(bank), self.sample_item(&[0, 0, 0, 7])), self.sample_terms(time));
+        let reference = self.sample_item(&["A", "A", "B", "C", "D"]);
+        match self.random.random_range(0..12) {
+            0 => Operation::DeclareList(
+                ListDeclaration {
+                    list_id: Digest::default(),
+                    date: self.sample_day(),
+                    rows: self.sample_tag(),
+                }
+                .into(),
+            ),
+            1 => Operation::ImportVerdict(Box::new(VerdictImport {
+                from: create_account(from.0, from.1),
+                reference: reference.parse().unwrap(),
+                date: terms.date,
+                rejection: self.sample_item(&[
+                    None,
+                    Some(Rejection::AccountFrozen),
+                    Some(Rejection::Expired),
+                ]),
+            })),
+            _ => {
+                let transfer =
+                    create_transfer(from, (0, 1), self.sample_item(&[1, 1, 1, 2, u64::MAX]));
+                add_reference(transfer, reference, &[]).with_terms(terms)
+            }
+        }
+    }
+
+    fn sample_operation(&mut self, bank: ReplicaId, time: Micros) -> Operation {
         let (account, amount) = (self.sample_account(bank), self.sample_item(&AMOUNTS));
         let key_bank = self.sample_bank(bank);
         let key = self.sample_key(key_bank);
@@ -84,12 +140,7 @@ impl Generator<'_> {
             4 => BankAction::RevokeTerminal { terminal },
             5..8 => return self.sample_consortium_request(account, amount),
             8 => return Operation::Balance { account },
-            9..15 => {
-                let from = (self.sample_bank(bank), 0);
-                let transfer =
-                    create_transfer(from, (0, 1), self.sample_item(&[1, 1, 1, 2, u64::MAX]));
-                return add_reference(transfer, self.sample_item(&["A", "B", "C", "D", "E"]), &[]);
-            }
+            9..16 => return self.sample_recorded_operation(bank, time),
             _ => {
                 let other_bank = self.random.random_range(0..BANK_COUNT);
                 return Operation::Transfer {
@@ -116,7 +167,10 @@ impl Generator<'_> {
         let percent = self.sample_item(&[0, 1, 80, 100, 100, 101]);
         let not_before = self.sample_item(&[0, START_TIME + 40 * SECOND]);
         let day = self.random.random_range(0..4);
+        let zone = self.sample_item(&["UTC0", "AAA0:00:40", "AAA-0:00:40"]);
         let action = self.sample_item(&[
+            ConsortiumAction::SetInstantReferenceLimits { bank: account.bank, limits },
+            ConsortiumAction::SetTimeZone(zone.parse().unwrap()),
             ConsortiumAction::CloseDay { day, not_before },
             ConsortiumAction::CloseDay { day: day + 1, not_before },
             ConsortiumAction::SetReferenceLimits { bank: account.bank, limits },
@@ -150,6 +204,7 @@ impl Generator<'_> {
         match self.random.random_range(0..12) {
             0 => credit_return.transfer.to.number ^= 1,
             1 => credit_return.original.entry.request_digest.0[0] ^= 1,
+            2..7 => credit_return.transfer.terms = self.sample_terms(time),
             _ => {}
         }
         let bank = self.sample_bank(credit_return.transfer.from.bank.0);
@@ -166,7 +221,7 @@ impl Generator<'_> {
         let bank = self.random.random_range(0..BANK_COUNT);
         // Whole seconds meet the edges of the validity window exactly.
         let created_at = time + 12 * SECOND - self.random.random_range(0..50) * SECOND;
-        let (key, operation) = (self.sample_key(bank), self.sample_operation(bank));
+        let (key, operation) = (self.sample_key(bank), self.sample_operation(bank, time));
         let request = self.fixture.sign_request(key, created_at, operation);
         self.earlier_requests.push(request.clone());
         request
@@ -181,17 +236,46 @@ struct ModelBlock {
     model: Model,
 }
 
-fn assert_same_reads(ledger: &Ledger, model: &Model, requests: &[Request]) {
-    for request in requests {
-        if let Operation::ReferencedTransfer(transfer) = &request.operation
-            && transfer.from.bank < BankId(BANK_COUNT)
-        {
-            let lookup = ledger.look_up_reference(transfer.from.bank, &transfer.reference);
-            assert_eq!(
-                lookup.get_status(transfer, &Default::default()),
-                Ok(model.get_reference_status(transfer))
-            );
+/// Compares the status of a referenced transfer with what the model makes of its execution.
+fn assert_status_matches_outcome(ledger: &Ledger, model: &Model, request: &Request) {
+    let Operation::ReferencedTransfer(transfer) = &request.operation else { return };
+    let access = Access { bank: transfer.from.bank, ..ACCESS };
+    if access.bank.0 >= BANK_COUNT {
+        return;
+    }
+    let status = find_status(ledger, access, &request.operation).unwrap();
+    let expected = match status {
+        RecordStatus::Known(PaymentStatus::Unused) => None,
+        RecordStatus::Known(PaymentStatus::Settled(EntryPosition { height, index })) => {
+            Some(Outcome::AlreadySettled { height, index })
         }
+        _ => Some(Outcome::Rejected(match status {
+            RecordStatus::Known(PaymentStatus::Rejected { reason, .. }) => reason,
+            RecordStatus::Known(PaymentStatus::Conflict { .. }) => Rejection::ReferenceConflict,
+            RecordStatus::Known(PaymentStatus::Postdated) => Rejection::PaymentPostdated,
+            RecordStatus::Known(_) => Rejection::ContentNotComparable,
+            RecordStatus::Expired(_) => Rejection::PaymentExpired,
+        })),
+    };
+    let operation =
+        &request.operation.clone().with_terms(PaymentTerms { deadline: None, ..transfer.terms });
+    let request = testing::ModelRequest {
+        signer: PublicKey::default(),
+        access,
+        is_bank_suspended: false,
+        operation,
+        position: EntryPosition::default(),
+    };
+    match model.references.clone().execute_request(&request, false) {
+        Some(Outcome::Rejected(Rejection::ReferenceTableFull)) => assert_eq!(expected, None),
+        Some(Outcome::Rejected(Rejection::RecordNotRenewed)) => assert_ne!(expected, None),
+        outcome => assert_eq!(outcome, expected),
+    }
+}
+
+fn assert_same_reads(ledger: &Ledger, model: &Model, requests: &[Request]) {
+    for request in requests.iter().rev().take(40) {
+        assert_status_matches_outcome(ledger, model, request);
     }
     for id in requests.iter().map(|request| request.id) {
         let execution = model.executions.get(&id).filter(|_| model.is_covered(&id));
@@ -242,12 +326,15 @@ fn assert_same_committed_state(ledger: &Ledger, model: &Model) {
     }
 }
 
-fn run_history(seed: u64, rules_version: Option<RulesVersion>) {
+fn run_history(seed: u64) {
     let mut genesis =
-        Genesis::clone(&Fixture::with_reference_limits(30 * SECOND, 3).cluster.genesis);
-    genesis.parameters.rules_version = rules_version;
-    let scheme = std::sync::Arc::new(testing::HashScheme);
-    let fixture = Fixture::from_cluster(testing::TestCluster::from_genesis(genesis, scheme));
+        Genesis::clone(&Fixture::with_reference_limits(30 * SECOND, 5).cluster.genesis);
+    genesis.parameters.instant_references =
+        Some(ReferenceLimits { window_us: 8 * SECOND, capacity: 3 });
+    let fixture = Fixture::from_cluster(TestCluster::from_genesis(
+        genesis,
+        std::sync::Arc::new(testing::HashScheme),
+    ));
     let genesis = &fixture.cluster.genesis;
     let random = ChaCha8Rng::seed_from_u64(seed);
     let mut generator =
@@ -319,7 +406,7 @@ proptest! {
 
     #[test]
     fn ledger_matches_the_model(seed: u64) {
-        run_history(seed, None);
-        run_history(seed, Some(LATEST_RULES_VERSION));
+
+        run_history(seed);
     }
 }

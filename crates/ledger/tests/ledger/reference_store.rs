@@ -10,7 +10,6 @@ use wulan_ledger::{
 };
 use wulan_types::*;
 
-use crate::final_rejections::{sign_final, sign_tagged};
 use crate::fixture::*;
 use crate::references::create_fixture_without_shares;
 
@@ -161,10 +160,10 @@ fn a_repeat_does_not_execute_until_its_extent_is_read_intact() {
     let (mut fixture, disk) = create_evicted_page("A");
     let requests = create_payments(&fixture, [("B", 1), ("A", 1)]);
     let reads = fixture.ledger.execute_block(3, fixture.time, requests.iter()).unwrap_err();
-    let lookup = fixture.ledger.look_up_reference(BankId(0), &"A".parse().unwrap());
-    assert_eq!(lookup.find_position(&ReferenceExtents::default()), Err(reads.clone()));
+    let lookup = look_up_reference(&fixture.ledger, "A");
+    assert_eq!(lookup.find_status(&ReferenceExtents::default()), Err(reads.clone()));
     let mut bytes = disk.0[0].bytes.to_vec();
-    bytes[10] ^= 1;
+    bytes[wulan_ledger::REFERENCE_PAGE_BYTES - 55 * REFERENCE_PAGE_LENGTH] ^= 1;
     let damaged_disk = Disk(vec![Chunk { bytes: Bytes::from(bytes), digest: disk.0[0].digest }]);
     assert!(damaged_disk.load_extents(reads.clone()).is_none());
     assert!(Disk::default().load_extents(reads).is_none());
@@ -231,77 +230,40 @@ fn a_prefetch_that_precedes_an_eviction_or_an_installation_hides_no_reference() 
 }
 
 #[test]
-fn a_stored_rejection_is_prefetched() {
+fn the_latest_copy_of_a_stored_rejection_is_prefetched_in_both_lifetimes() {
     let (mut fixture, mut disk) = (Fixture::new(), Disk::default());
-    let mut requests = create_payments(&fixture, (1..PAGE_LENGTH).map(|number| (number, 1)));
-    requests.push(sign_final(&mut fixture, ("terminal", 0, 0), 0, "A"));
-    fixture.commit_requests(&requests);
+    let mut terms = FINAL_TERMS;
+    for time in (0..8).map(|minute| DAY + minute * 60 * SECOND) {
+        terms.date = Some(PaymentDate::AcceptedAt(time));
+        fixture.run_at(time, &create_payment(0, "A", terms));
+    }
+    let sign_payment = |number: u32| {
+        fixture.sign_request(
+            TERMINAL,
+            fixture.time + u64::from(number),
+            create_payment(1, &number.to_string(), terms),
+        )
+    };
+    fixture.commit_requests(&Vec::from_iter((8..PAGE_LENGTH).map(sign_payment)));
     disk.write_snapshot(&mut fixture.ledger);
+    fixture.time += SECOND;
     fixture.commit_requests(&[]);
-    let requests = [(*sign_final(&mut fixture, ("terminal", 0, 0), 1, "A")).clone()];
+    let requests = [(0, terms), (1, FINAL_TERMS)].map(|(offset, terms)| {
+        CompactRequest::clone(&fixture.sign_request(
+            TERMINAL,
+            fixture.time + offset,
+            create_payment(0, "A", terms),
+        ))
+    });
+    assert!(fixture.ledger.execute_block(11, fixture.time, requests.iter()).is_err());
     let prefetched = disk.prefetch_requests(&mut fixture.ledger, &requests);
     let batches = [(&requests[..], Some(&prefetched))].into_iter();
-    let entries = fixture.ledger.execute_batches(3, fixture.time, batches).unwrap().entries;
-    assert_eq!(entries[0].outcome, Outcome::Rejected(Rejection::InvalidAmount));
-    assert_eq!(fixture.ledger.get_reference_usage(BankId(0)).held_count, PAGE_LENGTH);
-}
-
-#[test]
-fn a_lookup_finds_the_latest_record_of_a_rejection_in_memory_and_on_disk() {
-    let (mut fixture, mut disk) = (Fixture::new(), Disk::default());
-    for _ in 0..8 {
-        fixture.time += DEFAULT_REFERENCE_WINDOW / 16;
-        let request = sign_final(&mut fixture, ("terminal", 0, 0), 0, "A");
-        fixture.commit_requests(&[request]);
-    }
-    let expected = Some(RecordedRejection {
-        reason: Rejection::InvalidAmount,
-        position: EntryPosition { height: fixture.height, index: 0 },
-        expires_at: fixture.ledger.get_ledger_time() + DEFAULT_REFERENCE_WINDOW,
-        window_us: DEFAULT_REFERENCE_WINDOW,
-    });
-    let reference = "A".parse().unwrap();
-    let access =
-        Access { bank: BankId(0), is_admin: false, permissions: Permissions::UNRESTRICTED };
-    let permissions = Permissions { first_account: 1, ..access.permissions };
-    let lookup = fixture.ledger.look_up_rejection(Access { permissions, ..access }, &reference);
-    assert_eq!(lookup.find_rejection(&ReferenceExtents::default()), Ok(None));
-    let lookup = fixture.ledger.look_up_rejection(access, &reference);
-    assert_eq!(lookup.find_rejection(&ReferenceExtents::default()), Ok(expected));
-    fixture.commit_requests(&create_payments(&fixture, (1..PAGE_LENGTH).map(|number| (number, 1))));
-    disk.write_snapshot(&mut fixture.ledger);
-    fixture.commit_requests(&[]);
-    let lookup = fixture.ledger.look_up_rejection(access, &reference);
-    let reads = lookup.find_rejection(&ReferenceExtents::default()).unwrap_err();
-    assert_eq!(lookup.find_rejection(&disk.load_extents(reads).unwrap()), Ok(expected));
-}
-
-/// Both records of a reference are made in one block, so they have the same expiry.
-#[test]
-fn a_transfer_to_the_same_account_replaces_a_rejection_in_memory_and_on_disk() {
-    let (mut fixture, mut disk, key) = (Fixture::new(), Disk::default(), ("terminal", 0, 0));
-    let references = Vec::from_iter((0..50).map(|number| format!("R{number}")));
-    for reference in &references {
-        let marker = add_reference(create_transfer((0, 0), (0, 0), 1), reference, b"");
-        let requests = [
-            sign_final(&mut fixture, key, u64::MAX, reference),
-            sign_tagged(&mut fixture, key, 0, marker),
-        ];
-        fixture.commit_requests(&requests);
-    }
-    for is_stored in [false, true] {
-        let sign_payment =
-            |reference: &String| (*sign_final(&mut fixture, key, 1, reference)).clone();
-        let requests = Vec::from_iter(references.iter().map(sign_payment));
-        let prefetched = is_stored.then(|| disk.prefetch_requests(&mut fixture.ledger, &requests));
-        let batches = [(&requests[..], prefetched.as_ref())].into_iter();
-        let block = fixture.ledger.execute_batches(fixture.height + 1, fixture.time, batches);
-        let outcomes = Vec::from_iter(block.unwrap().entries.iter().map(|entry| entry.outcome));
-        assert_eq!(outcomes, [Outcome::Rejected(Rejection::SameAccount); 50]);
-        fixture.ledger.roll_back();
-        let payments = create_payments(&fixture, (1..PAGE_LENGTH).map(|number| (number, 1)));
-        fixture.commit_requests(&payments);
-        disk.write_snapshot(&mut fixture.ledger);
-        fixture.commit_requests(&[]);
-    }
+    let entries = fixture.ledger.execute_batches(11, fixture.time, batches).unwrap().entries;
+    assert!(
+        entries
+            .iter()
+            .map(|entry| entry.outcome)
+            .eq([Outcome::Rejected(Rejection::InvalidAmount); 2])
+    );
+    assert_eq!(fixture.count_records(), [1, PAGE_LENGTH]);
 }

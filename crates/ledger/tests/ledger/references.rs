@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use wulan_ledger::{Ledger, REFERENCE_PAGE_LENGTH};
+use wulan_ledger::{Ledger, REFERENCE_PAGE_LENGTH, RecordStatus};
 use wulan_types::testing::TestCluster;
 use wulan_types::*;
 
@@ -42,8 +42,9 @@ fn commit_payments(fixture: &mut Fixture, numbers: Range<u32>) -> Vec<Outcome> {
 
 fn list_retained_numbers(ledger: &Ledger, end: u32) -> Vec<u32> {
     let is_held = |number: &u32| {
-        let lookup = ledger.look_up_reference(BankId(0), &number.to_string().parse().unwrap());
-        lookup.find_position(&Default::default()).unwrap().is_some()
+        let status =
+            look_up_reference(ledger, &number.to_string()).find_status(&Default::default());
+        status.unwrap() != RecordStatus::Known(PaymentStatus::Unused)
     };
     (0..end).filter(is_held).collect()
 }
@@ -114,8 +115,9 @@ fn a_key_holds_at_most_half_of_the_capacity_that_other_keys_leave_free() {
         held_count: 20,
         key_count: 20,
         key_limit: 20,
+        sustainable_rate: SustainableRate::default(),
     };
-    assert_eq!(fixture.ledger.get_reference_usage(BankId(0)), expected);
+    assert_eq!(fixture.ledger.get_reference_usage(BankId(0), Lifetime::Standard), expected);
     assert_eq!(keys.map(|key| fill_share(&mut fixture, key)), [0, 10, 5]);
     fixture.time += WINDOW + WINDOW / 3;
     assert_eq!(keys.map(|key| fill_share(&mut fixture, key)), [20, 10, 5]);
@@ -189,10 +191,11 @@ fn snapshots_share_full_pages_and_do_not_depend_on_restores_or_pruning() {
         }
         let chunks = encode_ledger(&fixtures[0].ledger);
         assert!(chunks == encode_ledger(&fixtures[1].ledger), "step {step}");
-        // The last two chunks have the other tables. At most one page is new, and one is open.
-        let pages = &chunks[..chunks.len() - 2];
-        assert!(pages.iter().filter(|page| !previous_chunks.contains(*page)).count() <= 2);
-        assert!(step < 3 || pages.len() == 3, "step {step} has {} pages", pages.len());
+        let pages = Vec::from_iter(
+            chunks.iter().filter(|chunk| chunk.len() == wulan_ledger::REFERENCE_PAGE_BYTES),
+        );
+        assert!(pages.iter().filter(|page| !previous_chunks.contains(**page)).count() <= 1);
+        assert!(step < 3 || pages.len() == 2, "step {step} has {} full pages", pages.len());
         fixtures[1].ledger = restore_ledger(&fixtures[1].cluster.genesis, chunks.clone()).unwrap();
         previous_chunks = chunks;
     }
@@ -219,11 +222,21 @@ fn a_malformed_page_is_an_error() {
     for pages in [
         vec![page[..2].to_vec()],
         vec![page[..page.len() - 1].to_vec()],
-        vec![page.clone(), page.clone()],
+        vec![[&page[..4], &vec![0; wulan_ledger::REFERENCE_PAGE_BYTES - 4]].concat()],
         vec![unknown_bank],
         vec![page.clone(), ids[..ids.len() - 1].to_vec()],
     ] {
         let chunks = [pages, vec![items.clone()]].concat();
         assert!(restore_ledger(&fixture.cluster.genesis, chunks).is_err());
     }
+}
+
+#[test]
+fn a_snapshot_rewrites_only_the_end_of_an_open_page() {
+    let mut fixture = Fixture::new();
+    let [first, second] = [0..PAGE_LENGTH - 2, PAGE_LENGTH..PAGE_LENGTH + 1].map(|numbers| {
+        commit_payments(&mut fixture, numbers);
+        encode_ledger(&fixture.ledger)
+    });
+    assert!(first[..3] == second[..3] && first[3] != second[3]);
 }

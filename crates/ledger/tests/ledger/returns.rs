@@ -35,16 +35,11 @@ fn run_return(fixture: &mut Fixture, credit: &Receipt, amount: u64, reference: &
     submit_return(fixture, fixture.create_return(credit, Some(amount), reference).unwrap())
 }
 
-fn restart_ledger(fixture: &mut Fixture) {
-    fixture.ledger =
-        restore_ledger(&fixture.cluster.genesis, encode_ledger(&fixture.ledger)).unwrap();
-}
-
 #[test]
 fn returns_total_at_most_the_credit_across_a_restart() {
     let (mut fixture, credit) = settle_credit();
     assert_eq!(run_return(&mut fixture, &credit, 60, "R1"), Settled);
-    restart_ledger(&mut fixture);
+    fixture.restart_ledger();
     assert_eq!(run_return(&mut fixture, &credit, 41, "R2"), Rejected(ReturnExceedsOriginal));
     assert_eq!(run_return(&mut fixture, &credit, 40, "R2"), Settled);
     assert_eq!(run_return(&mut fixture, &credit, 1, "R3"), Rejected(ReturnExceedsOriginal));
@@ -97,51 +92,46 @@ fn a_reference_identifies_the_return_of_one_credit() {
 }
 
 #[test]
-fn a_longer_window_applies_only_to_later_credits() {
+fn a_longer_window_reopens_none_and_extends_the_records_of_open_ones() {
     let (mut fixture, credit) = settle_credit();
-    let deadline = fixture.time + WINDOW;
-    let limits = ReferenceLimits { window_us: 10 * WINDOW, capacity: 100 };
-    fixture.run_consortium_action(ConsortiumAction::SetReferenceLimits { bank: BankId(1), limits });
+    fixture.time += WINDOW / 2;
     let later_credit = add_credit(&mut fixture);
-    restart_ledger(&mut fixture);
-    fixture.time = deadline - 1;
-    assert_eq!(run_return(&mut fixture, &credit, 1, "R1"), Settled);
+    let deadline = fixture.time + 10 * WINDOW;
+    assert_eq!(run_return(&mut fixture, &later_credit, 1, "R1"), Settled);
+    let repeat = AlreadySettled { height: fixture.height, index: 0 };
+    fixture.time += WINDOW / 2;
+    let limits = ReferenceLimits { window_us: 10 * WINDOW, capacity: 100 };
+    fixture.run_consortium_action(ConsortiumAction::SetReferenceLimits { bank: BankId(1), limits });
+    fixture.restart_ledger();
     assert_eq!(run_return(&mut fixture, &credit, 1, "R2"), Rejected(ReturnWindowEnded));
-    fixture.time += WINDOW;
+    fixture.time = deadline - 2;
+    assert_eq!(run_return(&mut fixture, &later_credit, 1, "R1"), repeat);
     assert_eq!(run_return(&mut fixture, &later_credit, 1, "R2"), Settled);
+    assert_eq!(run_return(&mut fixture, &later_credit, 1, "R3"), Rejected(ReturnWindowEnded));
 }
 
 #[test]
-fn credits_at_the_ledger_time_of_a_change_get_the_window_of_their_position() {
+fn the_record_of_a_return_with_an_acceptance_time_lasts_for_the_return_window() {
+    let mut fixture = Fixture::new();
+    let credit = add_credit(&mut fixture);
+    let mut credit_return = fixture.create_return(&credit, Some(1), "R1").unwrap();
+    for expected in [Settled, AlreadySettled { height: 2, index: 0 }] {
+        credit_return.transfer.terms.date = Some(PaymentDate::AcceptedAt(fixture.time));
+        assert_eq!(submit_return(&mut fixture, credit_return.clone()), expected);
+        fixture.time += DEFAULT_REFERENCE_WINDOW - 2;
+    }
+}
+
+#[test]
+fn a_dated_return_that_is_finally_rejected_as_late_returns_no_later_credit() {
     let (mut fixture, credit) = settle_credit();
-    let limits = ReferenceLimits { window_us: 10 * WINDOW, capacity: 100 };
-    fixture.time -= 1;
-    fixture.run_consortium_action(ConsortiumAction::SetReferenceLimits { bank: BankId(1), limits });
-    let request = fixture.sign_request(
-        ("terminal", 0, 0),
-        fixture.time + 1,
-        create_transfer((0, 0), (1, 0), 100),
-    );
-    let entries = fixture.commit_requests(&[request]).entries;
-    let later_credit = fixture.create_receipts(fixture.height, fixture.time, &entries).remove(0);
-    restart_ledger(&mut fixture);
-    fixture.time += WINDOW;
-    assert_eq!(run_return(&mut fixture, &credit, 1, "R1"), Rejected(ReturnWindowEnded));
-    assert_eq!(run_return(&mut fixture, &later_credit, 1, "R2"), Settled);
-}
-
-#[test]
-fn the_assured_window_grows_only_as_fast_as_references_are_held() {
-    let (mut fixture, _) = settle_credit();
-    let limits = ReferenceLimits { window_us: 10 * WINDOW, capacity: 100 };
-    fixture.run_consortium_action(ConsortiumAction::SetReferenceLimits { bank: BankId(1), limits });
-    let changed_at = fixture.time;
-    for (age, expected) in
-        [(WINDOW / 2, WINDOW), (3 * WINDOW, 3 * WINDOW), (20 * WINDOW, 10 * WINDOW)]
-    {
-        fixture.time = changed_at + age - 1;
-        add_credit(&mut fixture);
-        assert_eq!(fixture.ledger.compute_assured_window(BankId(1)), expected);
+    fixture.time += 2 * WINDOW;
+    let later_credit = add_credit(&mut fixture);
+    for (credit, expected) in [(&credit, ReturnWindowEnded), (&later_credit, ReferenceConflict)] {
+        let mut credit_return = fixture.create_return(credit, None, "R1").unwrap();
+        credit_return.transfer.terms =
+            PaymentTerms { date: Some(PaymentDate::Day(Date::MIN)), ..FINAL_TERMS };
+        assert_eq!(submit_return(&mut fixture, credit_return), Rejected(expected));
     }
 }
 
@@ -269,7 +259,7 @@ fn one_key_holds_only_its_share_of_the_returned_credits() {
         .run_consortium_action(ConsortiumAction::SetReferenceShare { bank: BankId(1), percent: 1 });
     let (credits, settled_count) = return_new_credits(&mut fixture, SHARE as u64 + 2);
     assert_eq!(settled_count, SHARE);
-    restart_ledger(&mut fixture);
+    fixture.restart_ledger();
     assert_eq!(run_return(&mut fixture, &credits[SHARE], 1, "NEW"), Rejected(LimitReached));
     assert_eq!(run_return(&mut fixture, &credits[0], 1, "REST"), Settled);
     let order = fixture.create_return(&credits[SHARE + 1], Some(1), "OTHER").unwrap();

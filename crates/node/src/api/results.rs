@@ -55,6 +55,11 @@ pub(super) enum ApiResult {
         window_us: Micros,
         statuses: Vec<wulan_types::TransactionStatus>,
     },
+    PaymentStatuses {
+        height: Height,
+        statuses: Vec<wulan_types::PaymentStatus>,
+    },
+    ReferenceRules(wulan_types::ReferenceRules),
     Receipts {
         receipts: Vec<Receipt>,
     },
@@ -129,6 +134,10 @@ impl ApiResult {
             QueryAnswer::TransactionStatuses { height, window_us, statuses } => {
                 Self::TransactionStatuses { height, window_us, statuses }
             }
+            QueryAnswer::PaymentStatuses { height, statuses } => {
+                Self::PaymentStatuses { height, statuses }
+            }
+            QueryAnswer::ReferenceRules(rules) => Self::ReferenceRules(rules),
             QueryAnswer::Receipts(blocks) => Self::Receipts {
                 receipts: blocks.into_iter().flat_map(BlockReceipts::into_receipts).collect(),
             },

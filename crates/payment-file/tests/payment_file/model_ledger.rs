@@ -267,7 +267,9 @@ impl Ledger for ModelLedger {
             return Err(ClientError::Timeout);
         }
         let replaced_windows = state.replaced_windows.iter().copied();
-        let window_us = state.limits.compute_assured_window(replaced_windows, state.get_time());
+        let window_us = replaced_windows
+            .map(|(window_us, time)| window_us.max(state.get_time().saturating_sub(time)))
+            .fold(state.limits.window_us, u64::min);
         // Replicas that lag report a used reference as unused.
         let is_false = state.draw_fault(0.3);
         let get_status =

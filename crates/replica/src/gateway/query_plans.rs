@@ -11,9 +11,9 @@ use crate::ConnectionId;
 use crate::context::Context;
 use crate::gateway::read_queue::Reader;
 use crate::gateway::{Gateway, GatewayInputs, ServiceLevel};
-use crate::queries::references::ReferenceQuery;
+use crate::queries::references::StatusQuery;
 use crate::queries::statements::{Bounds, SummaryRead};
-use crate::queries::{Plan, PositionsRead, Read, ReadKind, create_receipt_answer, find_receipt};
+use crate::queries::{Plan, PositionsRead, Read, ReadKind, create_payment_answer, find_receipt};
 
 /// A period that ends at most this long after the replica's clock is refused as `Undecided`.
 const CLOCK_TOLERANCE: Micros = 2 * SECOND;
@@ -71,9 +71,12 @@ impl Gateway {
             ReadKind::Receipt { height, id, .. } => {
                 find_receipt(self.find_recent_block(height)?, &id).map(QueryAnswer::Receipt)
             }
-            ReadKind::ReceiptAt(EntryPosition { height, index }) => {
-                create_receipt_answer(self.find_recent_block(height)?, index)
-            }
+            ReadKind::PaymentReceipt { access, position } => create_payment_answer(
+                self.find_recent_block(position.height)?,
+                position.index,
+                access,
+            )
+            .ok(),
             ReadKind::NetPositions(read) => {
                 Some(read.create_answer(&self.find_recent_block(read.height)?.block))
             }
@@ -84,7 +87,7 @@ impl Gateway {
             | ReadKind::NextStoredBlock(_)
             | ReadKind::ClosedDay(_)
             | ReadKind::Summary(_)
-            | ReadKind::References(_)
+            | ReadKind::PaymentStatuses(_)
             | ReadKind::Filtered { .. } => None,
         }
     }
@@ -192,41 +195,29 @@ impl Gateway {
                     })),
                 }
             }
-            QueryKind::Reference { bank: payer_bank, ref reference } if payer_bank == bank => {
-                // A receipt is permanent, but its hold on the reference ends.
+            QueryKind::PaymentStatuses { ref subjects } => {
                 inputs.require_current_state()?;
-                let lookup = inputs.ledger.look_up_reference(bank, reference);
-                return ReferenceQuery::Receipt {
-                    height: inputs.certified_height,
-                    unix_time,
-                    access,
-                    lookup,
-                }
-                .create_plan();
+                let (ledger, height) = (inputs.ledger, inputs.certified_height);
+                return StatusQuery::create_plan(ledger, height, unix_time, access, subjects);
             }
-            QueryKind::ReferenceStatuses { ref transfers }
-            | QueryKind::TransactionStatuses { ref transfers }
-                if transfers.iter().all(|transfer| access.can_read_account(transfer.from)) =>
-            {
-                inputs.require_current_state()?;
-                return ReferenceQuery::from_transfers(
-                    inputs.ledger,
-                    inputs.certified_height,
-                    unix_time,
-                    access,
-                    transfers,
-                    matches!(query.kind, QueryKind::TransactionStatuses { .. }),
-                )?
-                .create_plan();
+            QueryKind::PaymentReceipt { position } if position.height > inputs.certified_height => {
+                Err(Refusal::Undecided)
             }
+            QueryKind::PaymentReceipt { position } => {
+                Ok(ReadKind::PaymentReceipt { access, position })
+            }
+            QueryKind::ReferenceRules => {
+                let rules = inputs.ledger.get_reference_rules(bank);
+                return Ok(Plan::Answer(QueryAnswer::ReferenceRules(rules)));
+            }
+            QueryKind::Reference { .. }
+            | QueryKind::ReferenceStatuses { .. }
+            | QueryKind::TransactionStatuses { .. } => Err(Refusal::Malformed),
             QueryKind::Statement { .. }
             | QueryKind::Feed { .. }
             | QueryKind::StatementSummary { .. }
             | QueryKind::ClosedDay { .. }
-            | QueryKind::Table { .. }
-            | QueryKind::Reference { .. }
-            | QueryKind::ReferenceStatuses { .. }
-            | QueryKind::TransactionStatuses { .. } => Err(Refusal::NotAuthorized),
+            | QueryKind::Table { .. } => Err(Refusal::NotAuthorized),
         }?;
         Ok(self.answer_from_memory(&kind).map_or(Plan::Read(kind), Plan::Answer))
     }

@@ -1,6 +1,6 @@
 //! Collects the status of a replica's parts.
 
-use wulan_types::{Height, Micros, TipMode};
+use wulan_types::{Height, Lifetime, Micros, TipMode};
 
 use crate::gateway::ServiceLevel;
 use crate::health::{HealthInputs, compute_clock_offsets};
@@ -100,10 +100,14 @@ impl Replica {
                     .is_suspended(self.context.keyring.committee.get_bank(id)),
                 offence_count: member.violation_count,
                 supported_rules_version: member.advertised_rules_version,
-                references: self
-                    .executor
-                    .ledger
-                    .get_reference_usage(self.context.keyring.committee.get_bank(id)),
+                references: self.executor.ledger.get_reference_usage(
+                    self.context.keyring.committee.get_bank(id),
+                    Lifetime::Standard,
+                ),
+                instant_references: self.executor.ledger.get_reference_usage(
+                    self.context.keyring.committee.get_bank(id),
+                    Lifetime::Instant,
+                ),
             }
         });
         let oldest_height =

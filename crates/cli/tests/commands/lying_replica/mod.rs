@@ -29,6 +29,7 @@ enum Call {
     Pay,
     PayFile,
     ReadStatuses,
+    ReadReferenceRules,
     SettleExpiredRepeat,
     LookUp(RequestId),
     LookUpReference(&'static str),
@@ -100,8 +101,8 @@ async fn run_call(path: &Path, call: Call, payment_count: &Cell<u64>) -> anyhow:
         Call::ReadStatuses => {
             let operations = [("0-1", "A"), ("0-2", "B"), ("0-1", "D")]
                 .map(|(from, reference)| create_transfer(from, reference));
-            let transfers = operations.iter().filter_map(Operation::get_referenced_transfer);
-            format!("{:?}", client.read_reference_statuses(transfers.cloned()).await?)
+            let subjects = operations.iter().filter_map(StatusSubject::from_operation);
+            format!("{:?}", client.read_payment_statuses(subjects, 0).await?)
         }
         Call::SettleExpiredRepeat => {
             let genesis = read_genesis_file(&path.join("genesis.json"))?;
@@ -117,8 +118,8 @@ async fn run_call(path: &Path, call: Call, payment_count: &Cell<u64>) -> anyhow:
             lookup => format!("{:?}", std::mem::discriminant(&lookup)),
         },
         Call::LookUpReference(reference) => {
-            let receipt = client.look_up_reference(BankId(0), reference.parse()?).await?;
-            format!("{:?}", receipt.as_deref().map(describe_receipt))
+            let lookup = client.look_up_reference(reference.parse()?).await?;
+            format!("{:?} {:?}", lookup.status, lookup.receipt.as_deref().map(describe_receipt))
         }
         Call::ReadRows => {
             let start = client.read_page(ACCOUNT, EntryPosition::OLDEST_RETAINED, 1).await?.next;
@@ -149,6 +150,7 @@ async fn run_call(path: &Path, call: Call, payment_count: &Cell<u64>) -> anyhow:
             }
         }
         Call::ListTerminals => format!("{:?}", client.list_table(LedgerTable::Terminals).await?),
+        Call::ReadReferenceRules => format!("{:?}", client.read_reference_rules().await?),
         Call::ReadCurrency => format!("{:?}", client.read_currency().await?),
         Call::RefreshKeys => client.refresh_key_history().await?.get_change_count().to_string(),
     })
@@ -253,6 +255,7 @@ fn no_altered_or_replayed_answer_of_one_replica_changes_a_result() {
         LookUp(id),
         LookUp(absent_id),
         LookUpReference("D"),
+        ReadReferenceRules,
         ReadClosedDay,
         ReadNetPositions(None),
         ReadNetPositions(Some(1)),

@@ -7,8 +7,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::log::ReferenceKey;
-use super::reads::EXTENT_LENGTH;
+use super::page::{EXTENT_LENGTH, KeyPrefix};
+use crate::references::record::ReferenceKey;
 
 /// An unused key matches one of n keys with a probability of n / 2^42.
 const PREFIX_BITS: u32 = 42;
@@ -20,12 +20,14 @@ const MAX_RUN_EXTENTS: u64 = 1 << MAX_INDEX_BITS;
 /// A run is merged with its successor unless it is more than this many times as long.
 const MERGE_RATIO: u64 = 4;
 
-/// The position of an extent among all that its bank has stored. It is local.
+/// The position of an extent among all that its table has stored. It is local.
 pub(super) type ExtentNumber = u64;
 
 /// The key is a digest. A payer who searches for equal prefixes causes only a read, as with a repeat.
-fn get_prefix(key: &ReferenceKey) -> u64 {
-    u64::from_be_bytes(std::array::from_fn(|index| key[index])) >> (u64::BITS - PREFIX_BITS)
+fn get_prefix(key: &[u8]) -> u64 {
+    let mut bytes = [0; 8];
+    bytes[..size_of::<KeyPrefix>()].copy_from_slice(&key[..size_of::<KeyPrefix>()]);
+    u64::from_be_bytes(bytes) >> (u64::BITS - PREFIX_BITS)
 }
 
 fn split_bits(value: u64, low_bit_count: u32) -> (u64, u64) {
@@ -117,17 +119,20 @@ impl Filter {
     /// a loaded value, so their cache misses overlap.
     pub fn prefetch_buckets(&self, keys: &[ReferenceKey]) {
         for run in &self.runs {
-            let get_bucket = |key| run.get_bucket(get_prefix(key) << run.index_bits >> ENTRY_BITS);
+            let get_bucket = |key: &ReferenceKey| {
+                run.get_bucket(get_prefix(key) << run.index_bits >> ENTRY_BITS)
+            };
             for entries in Vec::from_iter(keys.iter().map(get_bucket)) {
                 std::hint::black_box((entries.first().copied(), entries.last().copied()));
             }
         }
     }
 
-    /// Adds the keys of the next extent.
-    pub fn add_extent(&mut self, keys: impl Iterator<Item = ReferenceKey>) {
+    /// Adds the keys, or their prefixes, of the next extent.
+    pub fn add_extent(&mut self, keys: impl Iterator<Item = impl AsRef<[u8]>>) {
         let index = self.pending_extents.end - self.pending_extents.start;
-        self.pending_elements.extend(keys.map(|key| get_prefix(&key) << MAX_INDEX_BITS | index));
+        self.pending_elements
+            .extend(keys.map(|key| get_prefix(key.as_ref()) << MAX_INDEX_BITS | index));
         self.pending_extents.end += 1;
         if index + 1 == MAX_RUN_EXTENTS {
             self.flush_extents();

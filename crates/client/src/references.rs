@@ -1,0 +1,218 @@
+//! What became of a payment, as f + 1 replicas state it. A status carries no proof.
+
+use futures_util::future::try_join_all;
+use tokio::time::Instant;
+use wulan_types::{
+    EntryPosition, Height, MAX_STATUS_SUBJECTS, Operation, PaymentStatus, QueryAnswer, QueryKind,
+    Receipt, Reference, ReferenceRules, Refusal, Rejection, Request, StatusSubject, Threshold,
+};
+
+use crate::agreement::ReplicaPoll;
+use crate::{Client, ClientError};
+
+/// The most polls of one call that are in flight.
+const MAX_POLL_COUNT: usize = 64;
+
+/// What [`Client::look_up_reference`] found.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ReferenceLookup {
+    pub status: PaymentStatus,
+    /// The verified receipt of the settlement or the rejection, unless it is pruned or was imported.
+    pub receipt: Option<Box<Receipt>>,
+}
+
+/// Returns statuses each of which `threshold` of `answers` state. Only answers of one length count
+/// together, so that a faulty replica cannot shorten the result.
+fn combine_answers(answers: &[&[PaymentStatus]], threshold: usize) -> Option<Vec<PaymentStatus>> {
+    answers.iter().find_map(|first| {
+        let find_status = |index| {
+            let equally_long = answers.iter().filter(|other| other.len() == first.len());
+            let statuses = equally_long.map(move |statuses| statuses[index]);
+            statuses.clone().find(|&status| {
+                statuses.clone().filter(|&other| other == status).count() >= threshold
+            })
+        };
+        (0..first.len()).map(find_status).collect()
+    })
+}
+
+impl Client {
+    /// Reads the status of each of `subjects` from replicas that have certified block `min_height`.
+    /// That of an expired payment is its first result in the retained history.
+    pub async fn read_payment_statuses(
+        &self,
+        mut subjects: impl Iterator<Item = StatusSubject>,
+        min_height: Height,
+    ) -> Result<Vec<PaymentStatus>, ClientError> {
+        let (mut statuses, mut poll_count) = (Vec::new(), 1);
+        loop {
+            let group = Vec::from_iter(subjects.by_ref().take(poll_count * MAX_STATUS_SUBJECTS));
+            if group.is_empty() {
+                return Ok(statuses);
+            }
+            let started_at = Instant::now();
+            let chunks = group.chunks(MAX_STATUS_SUBJECTS);
+            let polls = Vec::from_iter(chunks.map(|chunk| self.poll_subjects(chunk, min_height)));
+            statuses.extend(try_join_all(polls).await?.concat());
+            // A slow signer or a rate limit must not make concurrent polls time out.
+            let is_prompt = started_at.elapsed() < self.get_query_timeout() / 5;
+            poll_count =
+                if is_prompt { 2 * poll_count } else { poll_count / 2 }.clamp(1, MAX_POLL_COUNT);
+        }
+    }
+
+    async fn poll_subjects(
+        &self,
+        subjects: &[StatusSubject],
+        min_height: Height,
+    ) -> Result<Vec<PaymentStatus>, ClientError> {
+        let mut result = Vec::new();
+        // No valid answer is empty, so the loop ends.
+        while result.len() < subjects.len() {
+            let subjects = subjects[result.len()..].to_vec();
+            let mut poll = ReplicaPoll::new(self, QueryKind::PaymentStatuses { subjects });
+            let threshold = poll.get_threshold(Threshold::ExecutionResult);
+            result.extend(loop {
+                poll.receive_result().await?;
+                let answers = poll.list_answers().into_iter().filter_map(|answer| match answer {
+                    QueryAnswer::PaymentStatuses { height, statuses } if *height >= min_height => {
+                        Some(&statuses[..])
+                    }
+                    _ => None,
+                });
+                if let Some(statuses) = combine_answers(&Vec::from_iter(answers), threshold) {
+                    break statuses;
+                }
+            });
+        }
+        Ok(result)
+    }
+
+    /// Reads the ledger's time zone and the lifetimes of this client's bank.
+    pub async fn read_reference_rules(&self) -> Result<ReferenceRules, ClientError> {
+        let mut poll = ReplicaPoll::new(self, QueryKind::ReferenceRules);
+        loop {
+            poll.receive_result().await?;
+            if let Some(QueryAnswer::ReferenceRules(rules)) = poll.find_agreed_answer(Clone::clone)
+            {
+                return Ok(rules.clone());
+            }
+        }
+    }
+
+    /// Finds the latest settlement or final rejection of this client's bank under `reference`, or else
+    /// under another Unicode form of it, in the records or the retained history.
+    pub async fn look_up_reference(
+        &self,
+        reference: Reference,
+    ) -> Result<ReferenceLookup, ClientError> {
+        let forms = reference.list_unicode_forms().into_iter().map(StatusSubject::Reference);
+        let statuses = self.read_payment_statuses(forms, 0).await?;
+        let status = statuses.into_iter().find(|&status| status != PaymentStatus::Unused);
+        let mut lookup =
+            ReferenceLookup { status: status.unwrap_or(PaymentStatus::Unused), receipt: None };
+        if let Some(position) = lookup.status.get_position()
+            && let Some(mut receipt) = self.fetch_verdict(position).await?
+        {
+            self.complete_receipt(&mut receipt).await;
+            lookup.receipt = Some(receipt);
+        }
+        Ok(lookup)
+    }
+
+    /// Returns `None` if the entry is pruned, or is an import.
+    async fn fetch_verdict(
+        &self,
+        position: EntryPosition,
+    ) -> Result<Option<Box<Receipt>>, ClientError> {
+        match self.repeat_query(QueryKind::PaymentReceipt { position }).await {
+            Ok(QueryAnswer::Receipt(receipt)) if receipt.proof.entry.is_verdict() => {
+                Ok(Some(receipt))
+            }
+            Ok(_) | Err(ClientError::Refused(Refusal::TooOld)) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    async fn look_up_payment(
+        &self,
+        operation: &Operation,
+        min_height: Height,
+    ) -> Option<ReferenceLookup> {
+        let subject = operation.view_payment().and(StatusSubject::from_operation(operation))?;
+        let status = self.poll_subjects(&[subject], min_height).await.ok()?.pop()?;
+        let receipt = match status {
+            PaymentStatus::Settled(position)
+            | PaymentStatus::Rejected { position: Some(position), .. } => {
+                self.fetch_verdict(position).await.ok()?
+            }
+            _ => None,
+        };
+        Some(ReferenceLookup { status, receipt })
+    }
+
+    /// Returns the receipt that proves the result of the executed operation of `receipt`: for a payment
+    /// that came too late, that of its first result. Fails with the rejection if that is no verdict.
+    pub(crate) async fn find_verdict(
+        &self,
+        receipt: Box<Receipt>,
+    ) -> Result<Box<Receipt>, Rejection> {
+        let entry = &receipt.proof.entry;
+        let reason = match entry.get_inconclusive_rejection() {
+            Some(Rejection::PaymentExpired) => Rejection::PaymentExpired,
+            Some(reason) => return Err(reason),
+            None if entry.get_late_return().is_some() => Rejection::ReturnWindowEnded,
+            None => return Ok(receipt),
+        };
+        // Boxed, so that the futures of all other requests stay small.
+        let lookup =
+            Box::pin(self.look_up_payment(&entry.operation, receipt.get_position().height)).await;
+        let lookup = lookup.ok_or(reason)?;
+        let is_confirmed = lookup.status == PaymentStatus::Rejected { reason, position: None };
+        lookup.receipt.or(is_confirmed.then_some(receipt)).ok_or(reason)
+    }
+
+    /// Finds the verdict on the payment of `request`, which has expired without executing. An equal
+    /// undated transfer in a later lifetime is another payment.
+    pub(crate) async fn find_equal_verdict(&self, request: &Request) -> Option<Box<Receipt>> {
+        let receipt = self.look_up_payment(&request.operation, 0).await?.receipt?;
+        let (genesis, transfer) =
+            (self.0.cluster.get_genesis(), request.operation.get_referenced_transfer()?);
+        let expires_at = *genesis.parameters.get_validity_window(request.id.created_at).end();
+        if let Some(delay_us) = receipt.certificate.header.ledger_time.checked_sub(expires_at)
+            && transfer.terms.date.is_none()
+        {
+            // A quorum may have lengthened the lifetime since the request.
+            let initial =
+                genesis.get_reference_limits(transfer.from.bank, wulan_types::Lifetime::Standard);
+            if delay_us
+                > self
+                    .read_reference_rules()
+                    .await
+                    .ok()?
+                    .standard_lifetime_us
+                    .min(initial.window_us)
+            {
+                return None;
+            }
+        }
+        Some(receipt)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use PaymentStatus::{Expired, Postdated, Unused};
+
+    use super::*;
+
+    #[test]
+    fn each_status_and_the_length_need_the_threshold() {
+        let answers: [&[_]; 4] =
+            [&[Unused], &[Unused, Expired], &[Unused, Unused], &[Postdated, Expired]];
+        for count in 0..answers.len() {
+            assert_eq!(combine_answers(&answers[..count], 2), None);
+        }
+        assert_eq!(combine_answers(&answers, 2), Some(vec![Unused, Expired]));
+    }
+}

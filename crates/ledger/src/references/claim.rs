@@ -1,0 +1,204 @@
+//! An operation's claim to a key, and its comparison with the record that holds the key.
+
+use wulan_types::{
+    Access, AccountId, BankId, ContentRule, Lifetime, ListDeclaration, Micros, Operation,
+    PaymentDate, PaymentStatus, PaymentView, Reference, StatusSubject, VerdictImport,
+};
+
+use super::record::{ReferenceKey, ReferenceRecord, Verdict, compute_key};
+use super::table::{ReferenceExtents, ReferenceReads, TableId, TableLookup};
+use crate::duplicates::{Fingerprint, get_fingerprint};
+use crate::state::State;
+
+/// What is looked up.
+#[derive(Clone, Copy)]
+pub(super) enum Claim<'a> {
+    Payment(PaymentView<'a>),
+    List(&'a ListDeclaration),
+    Import(&'a VerdictImport),
+    /// A query for a payment of any content.
+    Reference(&'a Reference),
+}
+
+/// The hashes of a claim, which a job can compute before execution.
+#[derive(Clone, Copy)]
+pub(crate) struct ClaimDigests {
+    pub bank: BankId,
+    pub(super) key: ReferenceKey,
+    pub(super) rule: ContentRule,
+    pub(super) content: Fingerprint,
+    /// By lifetime. False if a prefetch has found that the table's current stored pages lack `key`.
+    pub(super) may_be_stored: [bool; 2],
+}
+
+impl<'a> Claim<'a> {
+    pub fn from_operation(operation: &'a Operation) -> Option<Self> {
+        match operation {
+            Operation::DeclareList(list) => Some(Self::List(list)),
+            Operation::ImportVerdict(import) => Some(Self::Import(import)),
+            _ => operation.view_payment().map(Self::Payment),
+        }
+    }
+
+    pub fn from_subject(subject: &'a StatusSubject) -> Self {
+        match subject {
+            StatusSubject::Reference(reference) => Self::Reference(reference),
+            StatusSubject::List(list) => Self::List(list),
+            StatusSubject::Payment { transfer, credit } => {
+                Self::Payment(PaymentView { transfer, credit: *credit })
+            }
+        }
+    }
+
+    pub fn get_account(&self) -> Option<AccountId> {
+        match self {
+            Self::Payment(payment) => Some(payment.transfer.from),
+            Self::Import(import) => Some(import.from),
+            Self::List(_) | Self::Reference(_) => None,
+        }
+    }
+
+    pub fn get_date(&self) -> Option<PaymentDate> {
+        match self {
+            Self::Payment(payment) => payment.transfer.terms.date,
+            Self::List(list) => Some(PaymentDate::Day(list.date)),
+            Self::Import(import) => import.date,
+            Self::Reference(_) => None,
+        }
+    }
+
+    pub fn get_lifetime(&self) -> Lifetime {
+        let Self::Payment(payment) = self else { return Lifetime::Standard };
+        payment.get_lifetime()
+    }
+
+    /// Returns the reference, unless a converted rejection does not bind this claim.
+    fn get_final_reference(&self) -> Option<&Reference> {
+        match self {
+            Self::Payment(PaymentView { transfer, .. }) => {
+                transfer.terms.is_rejection_final.then_some(&transfer.reference)
+            }
+            Self::Import(import) => Some(&import.reference),
+            Self::Reference(reference) => Some(reference),
+            Self::List(_) => None,
+        }
+    }
+
+    pub fn compute_digests(&self, bank: BankId) -> ClaimDigests {
+        let hash_reference = |reference| compute_key("reference", reference);
+        let (key, rule, content) = match *self {
+            Self::Payment(payment) => {
+                let rule = payment.get_content_rule();
+                let content = payment.compute_content(rule).expect("a payment has its own rule");
+                (hash_reference(&payment.transfer.reference), rule, get_fingerprint(&content))
+            }
+            Self::List(ListDeclaration { list_id, date, rows }) => {
+                (compute_key("list", &(list_id, date)), rows.rule, get_fingerprint(&rows.digest))
+            }
+            Self::Import(VerdictImport { reference, .. }) | Self::Reference(reference) => {
+                let number = self.get_account().map_or(0, |account| account.number);
+                let content = ReferenceRecord::encode_account_number(number);
+                (hash_reference(reference), ContentRule::REFERENCE_ONLY, content)
+            }
+        };
+        ClaimDigests { bank, key, rule, content, may_be_stored: [true; 2] }
+    }
+
+    /// Returns whether `record` is of this content, under its own rule. `None` if that is unknown.
+    fn is_content_equal(&self, digests: &ClaimDigests, record: &ReferenceRecord) -> Option<bool> {
+        match self {
+            Self::Import(_) | Self::Reference(_) => Some(true),
+            _ if record.rule == digests.rule => Some(record.content == digests.content),
+            // A tag may describe the same payment with another remittance.
+            Self::Payment(payment) => (get_fingerprint(&payment.compute_content(record.rule)?)
+                == record.content)
+                .then_some(true),
+            Self::List(_) => None,
+        }
+    }
+
+    /// Returns what `record` says of this claim to a key with `access`.
+    pub fn compare_record(
+        &self,
+        digests: &ClaimDigests,
+        record: &ReferenceRecord,
+        access: Access,
+    ) -> PaymentStatus {
+        let is_equal = if record.rule == ContentRule::REFERENCE_ONLY {
+            let account = AccountId { bank: digests.bank, number: record.decode_account_number() };
+            access.can_read_account(account).then_some(true)
+        } else {
+            self.is_content_equal(digests, record)
+        };
+        let position = record.position;
+        match (is_equal, record.verdict) {
+            (None, _) | (_, Verdict::UnverifiedSettlement) => PaymentStatus::NotComparable,
+            (Some(true), Verdict::Settled) => PaymentStatus::Settled(position),
+            (Some(true), Verdict::Rejected(reason)) => {
+                PaymentStatus::Rejected { reason, position: Some(position) }
+            }
+            (Some(false), verdict) => {
+                PaymentStatus::Conflict { is_settled: verdict == Verdict::Settled, position }
+            }
+        }
+    }
+}
+
+/// One claim in both tables of its bank, as of one ledger state. It completes without the ledger.
+pub(super) struct ClaimLookup {
+    /// By lifetime.
+    tables: [TableLookup; 2],
+    converted_rejection: Option<Box<TableLookup>>,
+}
+
+/// The held records of one key.
+pub(super) struct HeldRecords {
+    /// The one with the latest verdict.
+    pub record: ReferenceRecord,
+    /// The latest `last_time` under the claim's own key, by lifetime.
+    pub last_times: [Option<Micros>; 2],
+}
+
+impl ClaimLookup {
+    #[inline]
+    pub fn find_records(
+        &self,
+        extents: &ReferenceExtents,
+    ) -> Result<Option<HeldRecords>, ReferenceReads> {
+        let lookups = || self.tables.iter().chain(self.converted_rejection.as_deref());
+        if lookups().all(TableLookup::is_empty) {
+            return Ok(None);
+        }
+        extents.require_extents(lookups().flat_map(|lookup| &lookup.candidates))?;
+        let records = self.tables.each_ref().map(|lookup| lookup.find_latest_record(extents));
+        let record = (records.into_iter().flatten().max_by_key(|record| record.position))
+            .or_else(|| self.converted_rejection.as_ref()?.find_latest_record(extents));
+        let last_times = records.map(|record| Some(record?.last_time));
+        Ok(record.map(|record| HeldRecords { record, last_times }))
+    }
+}
+
+impl State {
+    pub(crate) fn get_horizon(&self, id: TableId) -> Micros {
+        self.totals.reference_policy.get_table(id).get_horizon(self.totals.ledger_time)
+    }
+
+    /// `digests.bank` exists.
+    #[inline]
+    pub(super) fn look_up_claim(&self, claim: &Claim, digests: &ClaimDigests) -> ClaimLookup {
+        let bank = digests.bank;
+        let look_up_key = |lifetime, key, may_be_stored| {
+            let id = TableId { bank, lifetime };
+            self.references[id].look_up_key(key, may_be_stored, self.get_horizon(id))
+        };
+        let tables = Lifetime::ALL.map(|lifetime| {
+            look_up_key(lifetime, digests.key, digests.may_be_stored[lifetime as usize])
+        });
+        let converted_time = self.totals.reference_policy.get_bank(bank).converted_rejection_time;
+        let converted_rejection = (claim.get_final_reference())
+            .filter(|_| converted_time >= Some(tables[Lifetime::Standard as usize].horizon))
+            .map(|reference| compute_key("rejected-reference", reference))
+            .map(|key| look_up_key(Lifetime::Standard, key, true).into());
+        ClaimLookup { tables, converted_rejection }
+    }
+}

@@ -1,0 +1,111 @@
+//! Reads of the records for queries and for the replica's status.
+
+use std::ops::RangeInclusive;
+
+use wulan_types::{
+    Access, BankId, Lifetime, Micros, PaymentDate, PaymentStatus, ReferenceRules, ReferenceUsage,
+    Rejection, StatusSubject,
+};
+
+use super::claim::{Claim, ClaimDigests, ClaimLookup};
+use super::policy::is_postdated;
+use super::table::{ReferenceExtents, ReferenceReads, TableId};
+use crate::Ledger;
+
+/// What the records say of a subject.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum RecordStatus {
+    Known(PaymentStatus),
+    /// Only the history can show the result. The range is from the payment's date to its expiry.
+    Expired(RangeInclusive<Micros>),
+}
+
+/// One subject as of one ledger state. It completes without the ledger.
+pub struct StatusLookup {
+    pub subject: StatusSubject,
+    access: Access,
+    digests: ClaimDigests,
+    lookup: ClaimLookup,
+    status_without_record: RecordStatus,
+}
+
+impl StatusLookup {
+    /// Returns the status, or the reads that it needs.
+    pub fn find_status(&self, extents: &ReferenceExtents) -> Result<RecordStatus, ReferenceReads> {
+        let claim = Claim::from_subject(&self.subject);
+        let is_accepted = self.status_without_record == RecordStatus::Known(PaymentStatus::Unused);
+        // A record of equal content may be that of a later payment.
+        if !is_accepted && claim.get_date().is_some() {
+            return Ok(self.status_without_record.clone());
+        }
+        let status = (self.lookup.find_records(extents)?)
+            .map(|held| claim.compare_record(&self.digests, &held.record, self.access))
+            .filter(|status| is_accepted || matches!(status, PaymentStatus::Settled(_)));
+        Ok(status.map_or_else(|| self.status_without_record.clone(), RecordStatus::Known))
+    }
+}
+
+impl Ledger {
+    /// Starts a lookup in the bank of `access`. Returns `None` if the key may not read the debited
+    /// account. A date is postdated only if it is also after `unix_time`, since ledger time can lag.
+    pub fn look_up_status(
+        &self,
+        access: Access,
+        subject: StatusSubject,
+        unix_time: Micros,
+    ) -> Option<StatusLookup> {
+        let (state, claim) = (&self.state, Claim::from_subject(&subject));
+        if claim.get_account().is_some_and(|account| !access.can_read_account(account)) {
+            return None;
+        }
+        let (policy, ledger_time) = (&state.totals.reference_policy, state.totals.ledger_time);
+        let id = TableId { bank: access.bank, lifetime: claim.get_lifetime() };
+        let create_expired = |date| {
+            let (first_time, last_time) = policy.convert_date(date).into_inner();
+            RecordStatus::Expired(
+                first_time..=last_time.saturating_add(policy.get_table(id).limits.window_us),
+            )
+        };
+        let status_without_record = match (claim.get_date(), &subject) {
+            (Some(date), _) => match policy.check_date(id, date, ledger_time) {
+                Err(Rejection::PaymentExpired) => create_expired(date),
+                Err(_) if is_postdated(*policy.convert_date(date).start(), unix_time) => {
+                    RecordStatus::Known(PaymentStatus::Postdated)
+                }
+                _ => RecordStatus::Known(PaymentStatus::Unused),
+            },
+            (None, StatusSubject::Payment { credit: Some(credit), .. })
+                if state.is_late_undated_return(&claim) =>
+            {
+                create_expired(PaymentDate::AcceptedAt(credit.ledger_time))
+            }
+            (None, _) => RecordStatus::Known(PaymentStatus::Unused),
+        };
+        let digests = claim.compute_digests(access.bank);
+        let lookup = state.look_up_claim(&claim, &digests);
+        Some(StatusLookup { subject, access, digests, lookup, status_without_record })
+    }
+
+    /// Returns the time zone and the lifetimes of the existing `bank`.
+    pub fn get_reference_rules(&self, bank: BankId) -> ReferenceRules {
+        self.view_committed().totals.reference_policy.get_rules(bank)
+    }
+
+    /// Returns the limits and the occupancy of a table of the existing `bank`.
+    pub fn get_reference_usage(&self, bank: BankId, lifetime: Lifetime) -> ReferenceUsage {
+        let (state, id) = (&self.state, TableId { bank, lifetime });
+        let (policy, table) = (&state.totals.reference_policy, &state.references[id]);
+        let (limits, horizon) = (policy.get_table(id).limits, state.get_horizon(id));
+        let held_count = table.estimate_held_count(horizon);
+        let key_count = table.highest_key_usage.count_records(horizon);
+        ReferenceUsage {
+            window_us: limits.window_us,
+            capacity: limits.capacity,
+            held_count: held_count as u32,
+            key_count,
+            key_limit: state.compute_key_limit(id, key_count, held_count),
+            sustainable_rate: limits
+                .compute_sustainable_rate(lifetime, policy.get_bank(bank).share_percent),
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! The records of one bank and lifetime: a log in order of expiry, in pages. The full pages that a
+//! snapshot has written are only on disk, behind a filter. The rest has a hash index in memory.
+
+mod filter;
+mod log;
+mod page;
+mod reads;
+mod snapshot;
+mod stored;
+mod synthetic;
+
+use std::ops::{Index, IndexMut};
+use std::sync::Arc;
+
+use itertools::Itertools;
+use wulan_types::{BankId, Lifetime, Micros};
+
+use self::log::RecordLog;
+use self::page::EXTENT_LENGTH;
+pub use self::page::{REFERENCE_PAGE_BYTES, REFERENCE_PAGE_LENGTH, encode_reference_pages};
+pub(crate) use self::page::{REFERENCE_PAGE_TAG, TableId};
+pub(super) use self::reads::TableLookup;
+pub use self::reads::{ReferenceExtents, ReferenceReads};
+pub use self::snapshot::ReferenceEviction;
+pub(super) use self::snapshot::TableSnapshot;
+pub(super) use self::stored::StoredPages;
+pub use self::stored::StoredReferences;
+use super::key_usage::KeyUsage;
+use super::record::{ReferenceKey, ReferenceRecord};
+use crate::hash_index::HashIndex;
+
+/// The tables of all banks, by [`TableId::get_index`].
+pub(crate) struct ReferenceTables(Vec<ReferenceTable>);
+
+impl ReferenceTables {
+    pub fn new(bank_count: usize) -> Self {
+        let ids = BankId::list_first(bank_count).cartesian_product(Lifetime::ALL);
+        Self(ids.map(|(bank, lifetime)| ReferenceTable::new(TableId { bank, lifetime })).collect())
+    }
+
+    pub fn iterate_tables(&self) -> impl Iterator<Item = &ReferenceTable> {
+        self.0.iter()
+    }
+}
+
+impl Index<TableId> for ReferenceTables {
+    type Output = ReferenceTable;
+
+    fn index(&self, id: TableId) -> &ReferenceTable {
+        &self.0[id.get_index()]
+    }
+}
+
+impl IndexMut<TableId> for ReferenceTables {
+    fn index_mut(&mut self, id: TableId) -> &mut ReferenceTable {
+        &mut self.0[id.get_index()]
+    }
+}
+
+pub(crate) struct ReferenceTable {
+    /// The highest counter of one key. It is local, and only reported: no rollback reverts it.
+    pub highest_key_usage: KeyUsage,
+    /// The full pages of synthetic records, until the first snapshot creates and stores them.
+    synthetic_page_count: usize,
+    pub stored: Arc<StoredPages>,
+    /// The records after `stored`.
+    log: RecordLog,
+    /// Each eviction rebuilds it, so removals leave no tombstones that would make it grow.
+    index: HashIndex,
+    hasher: ahash::RandomState,
+}
+
+impl ReferenceTable {
+    fn new(id: TableId) -> Self {
+        Self {
+            highest_key_usage: KeyUsage::default(),
+            synthetic_page_count: 0,
+            stored: Arc::default(),
+            log: RecordLog::new(id),
+            index: HashIndex::default(),
+            hasher: ahash::RandomState::new(),
+        }
+    }
+
+    pub fn get_id(&self) -> TableId {
+        self.log.id
+    }
+
+    /// Adds `count` records to an empty table.
+    pub fn add_synthetic_records(&mut self, count: u32) {
+        self.synthetic_page_count = count as usize / REFERENCE_PAGE_LENGTH;
+        for number in self.synthetic_page_count * REFERENCE_PAGE_LENGTH..count as usize {
+            self.push_record(synthetic::create_record(self.log.id, number));
+        }
+    }
+
+    /// Loads the part of the index that a lookup of `key` reads into the CPU's cache.
+    pub(super) fn prefetch_key(&self, key: ReferenceKey) {
+        if self.log.count_records() > 0 {
+            self.index.prefetch_hash(self.hasher.hash_one(key));
+        }
+    }
+
+    #[inline]
+    pub(super) fn look_up_key(
+        &self,
+        key: ReferenceKey,
+        may_be_stored: bool,
+        horizon: Micros,
+    ) -> TableLookup {
+        let mut lookup = TableLookup { key, horizon, record: None, candidates: Vec::new() };
+        if self.log.count_records() > 0 {
+            let rows = self.index.iterate_rows(self.hasher.hash_one(key));
+            lookup.record = lookup.select_latest(rows.map(|row| self.log.get_record(row as usize)));
+        }
+        if may_be_stored && lookup.record.is_none() {
+            lookup.candidates = self.stored.list_candidates(&key, horizon);
+        }
+        lookup
+    }
+
+    /// The held records are the latest, as they expire in order. The count includes the expired
+    /// records of the first held extent, which are fewer than [`EXTENT_LENGTH`].
+    pub(super) fn estimate_held_count(&self, horizon: Micros) -> usize {
+        let first_extent = self.stored.find_first_held_extent(horizon);
+        self.synthetic_page_count * REFERENCE_PAGE_LENGTH
+            + first_extent.map_or(0, |(_, record_count)| record_count)
+            + (self.log.count_records() - self.log.count_expired_records(horizon))
+    }
+
+    /// Applies the monotonic `is_below_limit` to the exact count. It needs a read only near the limit.
+    pub(super) fn test_held_count(
+        &self,
+        horizon: Micros,
+        extents: &ReferenceExtents,
+        is_below_limit: impl Fn(usize) -> bool,
+    ) -> Result<bool, ReferenceReads> {
+        let total_count = self.synthetic_page_count * REFERENCE_PAGE_LENGTH
+            + self.stored.count_extents() * EXTENT_LENGTH
+            + self.log.count_records();
+        if is_below_limit(total_count) {
+            return Ok(true);
+        }
+        let mut held_count = self.estimate_held_count(horizon);
+        if !is_below_limit(held_count)
+            && let Some((address, _)) = self.stored.find_first_held_extent(horizon)
+            && is_below_limit(held_count - EXTENT_LENGTH)
+        {
+            let addresses = [address];
+            extents.require_extents(addresses.iter())?;
+            held_count -= extents
+                .iterate_records(&addresses)
+                .take_while(|record| record.last_time < horizon)
+                .count();
+        }
+        Ok(is_below_limit(held_count))
+    }
+
+    pub(super) fn record_key_usage(&mut self, usage: KeyUsage, horizon: Micros) {
+        if usage.count_records(horizon) >= self.highest_key_usage.count_records(horizon) {
+            self.highest_key_usage = usage;
+        }
+    }
+
+    pub(super) fn get_last_time(&self) -> Micros {
+        match self.log.count_records() {
+            0 if self.synthetic_page_count > 0 => Micros::MAX,
+            0 => self.stored.get_last_time().unwrap_or(0),
+            record_count => self.log.get_record(record_count - 1).last_time,
+        }
+    }
+
+    /// `record.last_time` is at least [`Self::get_last_time`].
+    pub(super) fn push_record(&mut self, record: ReferenceRecord) {
+        self.index.insert_row(self.hasher.hash_one(record.key), self.log.count_records() as u32);
+        self.log.push_record(record);
+    }
+
+    /// Reverts the latest insertion that is not yet reverted.
+    pub fn revert_insertion(&mut self) {
+        if let Some(record) = self.log.pop_record() {
+            self.index
+                .remove_row(self.hasher.hash_one(record.key), self.log.count_records() as u32);
+        }
+    }
+
+    fn rebuild_index(&mut self) {
+        let hashes = self.log.iterate_keys().map(|key| self.hasher.hash_one(key));
+        self.index = HashIndex::from_hashes(self.log.count_records(), hashes);
+    }
+}

@@ -1,0 +1,171 @@
+//! The two lifetimes of references, their quotas, and the rates that those sustain.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{BankId, Micros, SECOND};
+
+/// One day.
+pub const DAY: Micros = 86_400 * SECOND;
+/// The standard lifetime of a genesis that names none.
+pub const DEFAULT_REFERENCE_WINDOW: Micros = 7 * DAY;
+/// The longest lifetime.
+pub const MAX_REFERENCE_WINDOW: Micros = 400 * DAY;
+/// The largest capacity of one bank for one lifetime.
+pub const MAX_REFERENCE_CAPACITY: u32 = 2_000_000_000;
+/// The share that one key may hold of the capacity that the other keys of its bank leave free.
+pub const DEFAULT_REFERENCE_SHARE_PERCENT: u8 = 50;
+/// How far a payment's date may be ahead of ledger time, which lags the payer's clock.
+pub const MAX_DATE_LEAD: Micros = 10 * SECOND;
+/// A record that is renewed for a later acceptance time also covers this fraction of a lifetime beyond
+/// it. That bounds the copies of one record, all of which a lookup visits.
+pub const RENEWALS_PER_LIFETIME: u64 = 32;
+/// A record counts towards its key's share for up to this fraction of a lifetime after its expiry.
+pub const KEY_BUCKETS_PER_LIFETIME: u64 = 3;
+
+/// Selects how long the ledger accepts a payment, and the table and quota that its record uses.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    strum::Display,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Lifetime {
+    #[default]
+    Standard,
+    /// That of a transfer with an acceptance time.
+    Instant,
+}
+
+impl Lifetime {
+    pub const ALL: [Self; 2] = [Self::Standard, Self::Instant];
+
+    /// Returns the longest time for which a record counts towards its bank's capacity.
+    fn compute_retention(self, window_us: Micros) -> Micros {
+        let renewal_us = window_us / RENEWALS_PER_LIFETIME;
+        let excess_us = if self == Self::Standard { renewal_us.max(DAY) } else { renewal_us };
+        window_us + excess_us + MAX_DATE_LEAD
+    }
+
+    fn compute_key_retention(self, window_us: Micros) -> u128 {
+        (self.compute_retention(window_us) + window_us / KEY_BUCKETS_PER_LIFETIME).into()
+    }
+
+    /// Returns the capacity with which one key with the default share sustains `rate` records a second.
+    pub fn compute_capacity(self, window_us: Micros, rate: u32) -> u64 {
+        let divisor = u128::from(SECOND) * u128::from(DEFAULT_REFERENCE_SHARE_PERCENT);
+        (100 * u128::from(rate) * self.compute_key_retention(window_us)).div_ceil(divisor) as u64
+    }
+}
+
+/// The limits of one bank's table for one [`Lifetime`].
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct ReferenceLimits {
+    /// The lifetime: how long after its date a payment is accepted.
+    pub window_us: Micros,
+    /// The most records that the table holds at a time.
+    pub capacity: u32,
+}
+
+impl ReferenceLimits {
+    /// One key sustains 120,000 payments a second with it. It need not shrink with the number of banks,
+    /// because the ledger's throughput bounds the records of all banks together.
+    pub const DEFAULT_INSTANT: Self = Self { window_us: 900 * SECOND, capacity: 300_000_000 };
+
+    /// Returns a window of 7 days and an equal share of `total_capacity`, which bounds the memory
+    /// and the disk of a cluster of any size.
+    pub(crate) fn divide_capacity(total_capacity: u32, bank_count: usize) -> Self {
+        Self {
+            window_us: DEFAULT_REFERENCE_WINDOW,
+            capacity: total_capacity / bank_count.max(1) as u32,
+        }
+    }
+
+    /// Checks the range of each value.
+    pub fn validate_ranges(&self) -> Result<(), String> {
+        let Self { window_us, capacity } = *self;
+        if !(SECOND..=MAX_REFERENCE_WINDOW).contains(&window_us) {
+            return Err(format!(
+                "the reference window is {window_us} µs, expected 1 s to 400 days"
+            ));
+        }
+        if capacity > MAX_REFERENCE_CAPACITY {
+            return Err(format!(
+                "the reference capacity is {capacity}, the limit is {MAX_REFERENCE_CAPACITY}"
+            ));
+        }
+        Ok(())
+    }
+
+    /// Returns the records a second that never fill the table.
+    pub fn compute_sustainable_rate(
+        &self,
+        lifetime: Lifetime,
+        share_percent: u8,
+    ) -> SustainableRate {
+        let capacity = u64::from(self.capacity) * SECOND;
+        let key_capacity = u128::from(capacity) * u128::from(share_percent) / 100;
+        SustainableRate {
+            bank_per_s: capacity / lifetime.compute_retention(self.window_us),
+            key_per_s: (key_capacity / lifetime.compute_key_retention(self.window_us)) as u64,
+        }
+    }
+}
+
+/// One bank's initial capacity for one lifetime, if it differs from that of the other banks.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BankCapacity {
+    pub bank: BankId,
+    pub lifetime: Lifetime,
+    pub capacity: u32,
+}
+
+/// The payments a second that one table takes for ever.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SustainableRate {
+    /// From many keys.
+    pub bank_per_s: u64,
+    /// From one key alone.
+    pub key_per_s: u64,
+}
+
+/// The occupancy of one bank's table for one lifetime.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReferenceUsage {
+    pub window_us: Micros,
+    pub capacity: u32,
+    /// It may include up to 63 expired references.
+    pub held_count: u32,
+    /// The highest count of one key.
+    pub key_count: u32,
+    /// The count at which that key's new references are rejected.
+    pub key_limit: u32,
+    #[serde(default)]
+    pub sustainable_rate: SustainableRate,
+}
+
+impl ReferenceUsage {
+    /// Returns the higher of the bank's and the key's utilisation. Rejections begin at 1.
+    pub fn compute_ratio(&self) -> f64 {
+        let divide = |count: u32, limit: u32| {
+            if count >= limit { 1.0 } else { f64::from(count) / f64::from(limit) }
+        };
+        divide(self.held_count, self.capacity).max(divide(self.key_count, self.key_limit))
+    }
+}

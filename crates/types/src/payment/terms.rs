@@ -1,0 +1,101 @@
+//! What a referenced payment signs besides its content, and the other operations that write a record.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use super::{ContentTag, Date};
+use crate::{AccountId, Digest, Micros, Reference, Rejection};
+
+/// The encoded size of [`PaymentTerms`] with every field.
+pub const MAX_TERMS_BYTES: usize = 55;
+
+/// When a payment was made. It is equal in every retry, so the ledger can refuse the payment before it
+/// drops the record.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum PaymentDate {
+    /// A day in the ledger's time zone. The standard lifetime counts from its end.
+    Day(Date),
+    /// The time at which the payer's bank accepted an instant payment.
+    AcceptedAt(Micros),
+}
+
+/// The default terms are those of an undated payment, whose reference is held for the standard
+/// lifetime from its settlement.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    Default,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(default)]
+pub struct PaymentTerms {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub date: Option<PaymentDate>,
+    /// The last ledger time at which the payment may settle. It does not shorten the record.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub deadline: Option<Micros>,
+    /// Records a rejection like a settlement, so that every retry gets it too.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_rejection_final: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub content_tag: Option<ContentTag>,
+}
+
+impl PaymentTerms {
+    /// Returns terms that have only `date`.
+    pub fn from_date(date: PaymentDate) -> Self {
+        Self { date: Some(date), ..Self::default() }
+    }
+
+    pub fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+
+    /// Refuses explicit default terms, so that a payment has one encoding.
+    pub(crate) fn read_optional(reader: &mut impl io::Read, is_present: bool) -> io::Result<Self> {
+        if !is_present {
+            return Ok(Self::default());
+        }
+        (Some(Self::deserialize_reader(reader)?).filter(|terms| !terms.is_default()))
+            .ok_or_else(|| io::Error::other("the terms are empty; use the operation without terms"))
+    }
+}
+
+/// Binds a bank's list id and date to the list's rows, so that an edited copy conflicts before it pays.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct ListDeclaration {
+    pub list_id: Digest,
+    pub date: Date,
+    pub rows: ContentTag,
+}
+
+/// Records a verdict that a bank has reported and that the ledger lacks, so that no payment settles
+/// under its reference. An existing record prevails.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct VerdictImport {
+    pub from: AccountId,
+    pub reference: Reference,
+    pub date: Option<PaymentDate>,
+    /// `None` if the payment settled. The ledger cannot verify that, so it confirms it to nobody.
+    pub rejection: Option<Rejection>,
+}

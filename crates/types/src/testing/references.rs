@@ -1,0 +1,340 @@
+//! The rule of references in plain maps, for the ledger's property test and the lab's checker. It shares
+//! no code with the ledger, and compares whole payments instead of digests.
+
+use std::collections::{HashMap, VecDeque};
+
+use crate::Rejection::{
+    BankSuspended, ContentNotComparable, DeadlinePassed, InvalidArgument, NotAuthorized,
+    PaymentExpired, PaymentPostdated, RecordNotRenewed, ReferenceConflict, ReferenceTableFull,
+    ReturnWindowEnded,
+};
+use crate::{
+    Access, BankId, ConsortiumAction, Date, Digest, EntryPosition, Genesis, Lifetime, Micros,
+    Operation, Outcome, PaymentDate, PublicKey, Reference, ReferenceLimits, SECOND, TimeZone,
+};
+
+const MAX_LEAD: Micros = 10 * SECOND;
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+enum Key {
+    Reference(Reference),
+    List(Digest, Date),
+}
+
+/// The entry that decided a key.
+#[derive(Clone)]
+struct Record {
+    operation: Operation,
+    position: EntryPosition,
+    outcome: Outcome,
+}
+
+#[derive(Clone)]
+struct Table {
+    limits: ReferenceLimits,
+    payment_horizon: Micros,
+    record_horizon: Micros,
+    /// The lifetime and the last time of the records from before a change of the limits.
+    earlier_records: Option<(Micros, Micros)>,
+    /// Each key's record, with the last time of its latest copy.
+    records: HashMap<Key, (Record, Micros)>,
+    /// Every copy, in order of expiry.
+    queue: VecDeque<(Micros, Key)>,
+    /// Each signer's counts of copies, by the last time of their bucket.
+    buckets: HashMap<PublicKey, Vec<(Micros, usize)>>,
+}
+
+impl Table {
+    fn advance_time(&mut self, time: Micros) {
+        self.payment_horizon = self.payment_horizon.max(time.saturating_sub(self.limits.window_us));
+        self.earlier_records.take_if(|(window_us, last_time)| time > *last_time + *window_us);
+        let limit =
+            self.earlier_records.map_or(time, |(window_us, _)| time.saturating_sub(window_us));
+        let horizon = self.record_horizon.max(self.payment_horizon.min(limit));
+        self.record_horizon = horizon;
+        while let Some((_, key)) = self.queue.pop_front_if(|(last_time, _)| *last_time < horizon) {
+            if self.records.get(&key).is_some_and(|&(_, last_time)| last_time < horizon) {
+                self.records.remove(&key);
+            }
+        }
+    }
+
+    fn set_limits(&mut self, limits: ReferenceLimits, time: Micros) {
+        let window_us =
+            self.earlier_records.map_or(0, |earlier| earlier.0).max(self.limits.window_us);
+        self.earlier_records = self.queue.back().map(|&(last_time, _)| (window_us, last_time));
+        self.limits = limits;
+        self.advance_time(time);
+    }
+
+    fn get_buckets(&mut self, signer: PublicKey) -> &mut Vec<(Micros, usize)> {
+        let buckets = self.buckets.entry(signer).or_default();
+        buckets.retain(|&(last_time, _)| last_time >= self.record_horizon);
+        buckets
+    }
+
+    fn add_record(&mut self, signer: PublicKey, key: Key, record: Record, last_time: Micros) {
+        let last_time = last_time.max(self.queue.back().map_or(0, |latest| latest.0));
+        let bucket_end = last_time + self.limits.window_us / 3;
+        let buckets = self.get_buckets(signer);
+        match &mut buckets[..] {
+            [.., (end, count)] if *end >= last_time => *count += 1,
+            [_, _, _, _, latest] => *latest = (bucket_end, latest.1 + 1),
+            _ => buckets.push((bucket_end, 1)),
+        }
+        self.queue.push_back((last_time, key.clone()));
+        self.records.insert(key, (record, last_time));
+    }
+}
+
+/// A request that reads or writes a record.
+pub struct ModelRequest<'a> {
+    pub signer: PublicKey,
+    pub access: Access,
+    pub is_bank_suspended: bool,
+    pub operation: &'a Operation,
+    pub position: EntryPosition,
+}
+
+impl ModelRequest<'_> {
+    fn get_key_and_date(&self) -> Option<(Key, Option<PaymentDate>)> {
+        let date = match self.operation {
+            Operation::DeclareList(list) => {
+                return Some((
+                    Key::List(list.list_id, list.date),
+                    Some(PaymentDate::Day(list.date)),
+                ));
+            }
+            Operation::ImportVerdict(import) => import.date,
+            operation => operation.get_terms().date,
+        };
+        Some((Key::Reference(self.operation.get_reference()?.clone()), date))
+    }
+
+    fn get_table_index(&self) -> usize {
+        let has_time = matches!(self.operation.get_terms().date, Some(PaymentDate::AcceptedAt(_)));
+        usize::from(has_time && self.operation.get_return().is_none())
+    }
+
+    /// Returns whether it has the content of `first`, or `None` if the two cannot be compared.
+    fn has_content_of(&self, first: &Operation) -> Option<bool> {
+        let get_fields = |operation: &Operation| {
+            let credit =
+                operation.get_return().map(|own| (own.get_original_position(), own.reason));
+            (operation.get_transfer(), credit)
+        };
+        let has_equal_fields = get_fields(first) == get_fields(self.operation);
+        match (first, self.operation) {
+            (Operation::ImportVerdict(import), _) => (import.rejection.is_some()
+                && self.access.can_read_account(import.from))
+            .then_some(true),
+            (_, Operation::ImportVerdict(_)) => Some(true),
+            (Operation::DeclareList(first), Operation::DeclareList(own)) => {
+                (first.rows.rule == own.rows.rule).then_some(first == own)
+            }
+            (first, own) => match (first.get_terms().content_tag, own.get_terms().content_tag) {
+                (Some(first_tag), tag) => tag
+                    .filter(|tag| tag.rule == first_tag.rule)
+                    .map(|tag| has_equal_fields && tag == first_tag),
+                (None, tag) => {
+                    let is_equal = has_equal_fields
+                        && first.get_remittance_digest() == own.get_remittance_digest();
+                    (is_equal || tag.is_none()).then_some(is_equal)
+                }
+            },
+        }
+    }
+}
+
+/// The references of all banks.
+#[derive(Clone, Default)]
+pub struct ReferenceModel {
+    time: Micros,
+    /// By bank, the standard and the instant one.
+    tables: Vec<[Table; 2]>,
+    share_percents: Vec<u8>,
+    time_zone: TimeZone,
+    /// The earlier zones, each with the time of its replacement.
+    replaced_zones: Vec<(TimeZone, Micros)>,
+}
+
+impl ReferenceModel {
+    pub fn new(genesis: &Genesis) -> Self {
+        let create_table = |bank, lifetime| Table {
+            limits: genesis.get_reference_limits(BankId(bank), lifetime),
+            payment_horizon: 0,
+            record_horizon: 0,
+            earlier_records: None,
+            records: HashMap::new(),
+            queue: VecDeque::new(),
+            buckets: HashMap::new(),
+        };
+        let banks = 0..genesis.members.len() as u16;
+        Self {
+            tables: banks
+                .map(|bank| Lifetime::ALL.map(|lifetime| create_table(bank, lifetime)))
+                .collect(),
+            share_percents: vec![50; genesis.members.len()],
+            time_zone: genesis.parameters.time_zone.clone().unwrap_or_default(),
+            ..Self::default()
+        }
+    }
+
+    pub fn start_block(&mut self, ledger_time: Micros) {
+        self.time = ledger_time;
+        self.tables.iter_mut().flatten().for_each(|table| table.advance_time(ledger_time));
+    }
+
+    /// Applies a valid action, if it concerns references.
+    pub fn apply_action(&mut self, action: &ConsortiumAction) {
+        match *action {
+            ConsortiumAction::SetReferenceLimits { bank, limits } => {
+                self.tables[usize::from(bank)][0].set_limits(limits, self.time)
+            }
+            ConsortiumAction::SetInstantReferenceLimits { bank, limits } => {
+                self.tables[usize::from(bank)][1].set_limits(limits, self.time)
+            }
+            ConsortiumAction::SetReferenceShare { bank, percent } => {
+                self.share_percents[usize::from(bank)] = percent
+            }
+            ConsortiumAction::SetTimeZone(ref zone) => {
+                self.replaced_zones
+                    .push((std::mem::replace(&mut self.time_zone, zone.clone()), self.time));
+            }
+            _ => {}
+        }
+    }
+
+    pub fn has_return_window_ended(&self, bank: BankId, credited_at: Micros) -> bool {
+        credited_at < self.tables[usize::from(bank)][0].payment_horizon
+    }
+
+    pub fn has_reached_share(&self, bank: BankId, key_count: usize, free_count: usize) -> bool {
+        100 * key_count
+            >= usize::from(self.share_percents[usize::from(bank)]) * (key_count + free_count)
+    }
+
+    /// Returns the first and the last time of `date`. A day has the zone in which it began.
+    fn convert_date(&self, date: Option<PaymentDate>) -> Option<(Micros, Micros)> {
+        Some(match date? {
+            PaymentDate::AcceptedAt(time) => (time, time),
+            PaymentDate::Day(day) => {
+                let zone = (self.replaced_zones.iter())
+                    .find(|(zone, replaced_at)| zone.get_day_start(day) <= replaced_at + MAX_LEAD)
+                    .map_or(&self.time_zone, |(zone, _)| zone);
+                (zone.get_day_start(day), zone.get_day_end(day).saturating_sub(1))
+            }
+        })
+    }
+
+    fn get_table(&mut self, request: &ModelRequest) -> &mut Table {
+        &mut self.tables[usize::from(request.access.bank)][request.get_table_index()]
+    }
+
+    fn is_full(&mut self, request: &ModelRequest) -> bool {
+        let table = self.get_table(request);
+        let key_count = table.get_buckets(request.signer).iter().map(|bucket| bucket.1).sum();
+        let free_count = (table.limits.capacity as usize).saturating_sub(table.queue.len());
+        self.has_reached_share(request.access.bank, key_count, free_count)
+    }
+
+    /// Returns the outcome if the references decide it. After `None` the accounts do, and
+    /// [`Self::record_outcome`] follows. `is_late_return` holds for a valid return whose window has ended.
+    pub fn execute_request(
+        &mut self,
+        request: &ModelRequest,
+        is_late_return: bool,
+    ) -> Option<Outcome> {
+        let (&ModelRequest { access, operation, .. }, (key, date)) =
+            (request, request.get_key_and_date()?);
+        let can_read = operation.get_payer().is_none_or(|payer| access.can_read_account(payer));
+        let denial = (request.is_bank_suspended.then_some(BankSuspended))
+            .or((!can_read || access.permissions.max_amount == 0).then_some(NotAuthorized));
+        if operation.get_payer().is_some_and(|payer| payer.bank != access.bank) {
+            return denial.map(Outcome::Rejected);
+        }
+        let times = self.convert_date(date);
+        match times {
+            Some((_, last)) if last < self.get_table(request).payment_horizon => {
+                return Some(Outcome::Rejected(PaymentExpired));
+            }
+            Some((first, _)) if first > self.time + MAX_LEAD => {
+                return Some(Outcome::Rejected(PaymentPostdated));
+            }
+            _ => {}
+        }
+        let late_reason = (is_late_return && date.is_none()).then_some(ReturnWindowEnded);
+        let mut tables = self.tables[usize::from(access.bank)].iter();
+        let Some((first, _)) = tables.find_map(|table| table.records.get(&key)).cloned() else {
+            if let Some(reason) =
+                late_reason.or(denial).or(self.is_full(request).then_some(ReferenceTableFull))
+            {
+                return Some(Outcome::Rejected(reason));
+            }
+            let outcome = match operation {
+                Operation::ImportVerdict(import)
+                    if import.rejection.is_some_and(|reason| !reason.is_recordable()) =>
+                {
+                    Outcome::Rejected(InvalidArgument)
+                }
+                Operation::ImportVerdict(_) | Operation::DeclareList(_) => Outcome::Applied,
+                _ if operation.get_terms().deadline? < self.time => {
+                    Outcome::Rejected(DeadlinePassed)
+                }
+                _ => return None,
+            };
+            self.record_outcome(request, outcome);
+            return Some(outcome);
+        };
+        let EntryPosition { height, index } = first.position;
+        let (outcome, overriding_reason) =
+            match (request.has_content_of(&first.operation), first.outcome) {
+                (None, _) => (Outcome::Rejected(ContentNotComparable), late_reason),
+                (Some(false), _) => (Outcome::Rejected(ReferenceConflict), late_reason.or(denial)),
+                (_, Outcome::Rejected(_)) => {
+                    (first.outcome, late_reason.or(denial.filter(|_| !can_read)))
+                }
+                _ => (Outcome::AlreadySettled { height, index }, None),
+            };
+        if let Some(reason) = overriding_reason {
+            return Some(Outcome::Rejected(reason));
+        }
+        let last_time = times.map_or(0, |(_, last)| last);
+        if self.get_table(request).records.get(&key).is_none_or(|own| own.1 < last_time) {
+            if denial.is_some() || self.is_full(request) {
+                return Some(Outcome::Rejected(RecordNotRenewed));
+            }
+            let (last_time, table) = (last_time.max(self.time), self.get_table(request));
+            let has_margin = matches!(date, Some(PaymentDate::AcceptedAt(_)));
+            let margin_us = if has_margin { table.limits.window_us / 32 } else { 0 };
+            table.add_record(request.signer, key, first, last_time + margin_us);
+        }
+        Some(match (operation, outcome) {
+            (Operation::ImportVerdict(_), _)
+            | (Operation::DeclareList(_), Outcome::AlreadySettled { .. }) => {
+                Outcome::AlreadyApplied
+            }
+            _ => outcome,
+        })
+    }
+
+    /// Records the outcome of a request whose key has no record, unless a retry may get another.
+    pub fn record_outcome(&mut self, request: &ModelRequest, outcome: Outcome) {
+        let &ModelRequest { signer, operation, position, .. } = request;
+        let Some((key, date)) = request.get_key_and_date() else { return };
+        let outcome = match (outcome, operation) {
+            (Outcome::Rejected(reason), _)
+                if reason == BankSuspended || !operation.get_terms().is_rejection_final =>
+            {
+                return;
+            }
+            (_, Operation::ImportVerdict(import)) => {
+                import.rejection.map_or(outcome, Outcome::Rejected)
+            }
+            _ => outcome,
+        };
+        let last_time = self.convert_date(date).map_or(0, |(_, last)| last).max(self.time);
+        let record = Record { operation: operation.clone(), position, outcome };
+        self.get_table(request).add_record(signer, key, record, last_time);
+    }
+}
