@@ -1,10 +1,11 @@
-//! Stateright models of replication and consensus under a faulty set that moves.
+//! Stateright models of replication and consensus under a faulty set that moves, and of payment references.
 //!
 //! Each model has the product's rules, and takes at most one [`Defect`], which the search must find.
 //! `docs/model-checking.md` lists the abstractions and the bounds.
 
 pub mod lane;
 mod membership;
+pub mod references;
 mod safe_value;
 pub mod shards;
 pub mod slot;
@@ -60,4 +61,25 @@ pub enum Defect {
     PruningAfterQuorum,
     /// Coded: a member that finds an encoding inconsistent acknowledges it without the proof.
     DiscardedProof,
+
+    /// References: the ledger accepts a payment of any age.
+    PaymentNeverExpires,
+    /// References: a record's lifetime counts from its execution, even before the end of its date.
+    RecordDatedByExecution,
+    /// References: a repeat with a later date does not renew the record.
+    NoRenewal,
+    /// References: only equal content renews the record.
+    NoRenewalAfterConflict,
+    /// References: a longer lifetime also applies to payments that have expired.
+    DecreasingHorizon,
+    /// References: a payment is looked up only in the table of its own lifetime.
+    LookupInOwnTable,
+    /// References: a record of the other lifetime makes a renewal unnecessary.
+    CoveredByOtherLifetime,
+    /// References: a repeat gets its verdict although the table has no capacity for the renewal.
+    AnswerInFullTable,
+    /// References: a repeat gets its verdict although its key may not renew the record.
+    AnswerToRestrictedKey,
+    /// References: a rejection counts as final although it could not be recorded.
+    UnrecordedFinalRejection,
 }

@@ -4,6 +4,7 @@
 
 mod coded;
 mod lane;
+mod references;
 mod slot;
 
 use std::fmt::Debug;
