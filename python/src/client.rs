@@ -8,8 +8,9 @@ use pyo3::prelude::*;
 use wulan_client::{Client, ClientError, ClientOptions, Lookup, Settlement};
 use wulan_payment_file::{ClusterLedger, RerunOptions, RunError};
 use wulan_types::{
-    BankAction, BankId, EntryPosition, Operation, PageScope, PaymentStatus, Period,
-    PermissionUpdate, Permissions, Posting, Reference, Rejection, ReplicaId, ReturnOrder, TableRow,
+    BankAction, BankId, EntryPosition, Operation, PageScope, PaymentDate, PaymentStatus,
+    PaymentTerms, Period, PermissionUpdate, Permissions, Posting, Reference, Rejection, ReplicaId,
+    ReturnOrder, TableRow,
 };
 
 use crate::messages::{RawReport, pay_message};
@@ -52,6 +53,17 @@ enum RawScope {
 enum RawPeriod {
     Day(u32),
     Time((u64, u64)),
+}
+
+/// The date, the acceptance time, the deadline and `is_rejection_final`.
+type RawTerms = (Option<String>, Option<u64>, Option<u64>, bool);
+
+fn parse_terms(
+    (day, accepted_at, deadline, is_rejection_final): RawTerms,
+) -> PyResult<PaymentTerms> {
+    let day = day.as_deref().map(parse_text).transpose()?.map(PaymentDate::Day);
+    let date = day.or(accepted_at.map(PaymentDate::AcceptedAt));
+    Ok(PaymentTerms { date, deadline, is_rejection_final, content_tag: None })
 }
 
 /// The fields of `wulan.TerminalRow`, `AccountRow` or `CapRow`.
@@ -202,11 +214,18 @@ impl Terminal {
         amount: u64,
         remittance: &[u8],
         reference: Option<&str>,
+        terms: RawTerms,
     ) -> PyResult<Request> {
+        let terms = parse_terms(terms)?;
+        if reference.is_none() && !terms.is_default() {
+            return Err(create_value_error(
+                "date, accepted_at, deadline and is_rejection_final need a reference",
+            ));
+        }
         let reference = reference.map(parse_text).transpose()?;
         let (from, to) = (parse_text(from_account)?, parse_text(to_account)?);
         self.sign_operation(
-            Operation::create_transfer(from, to, amount, reference, remittance),
+            Operation::create_transfer(from, to, amount, reference, remittance).with_terms(terms),
             remittance,
         )
     }
@@ -218,11 +237,15 @@ impl Terminal {
         reason: &str,
         reference: &str,
         remittance: &[u8],
+        terms: RawTerms,
     ) -> PyResult<Request> {
         let order =
             ReturnOrder { amount, reason: parse_text(reason)?, reference: parse_text(reference)? };
         let operation = self.cluster.create_return(&credit.0, order, remittance);
-        self.sign_operation(operation.map_err(create_value_error)?, remittance)
+        self.sign_operation(
+            operation.map_err(create_value_error)?.with_terms(parse_terms(terms)?),
+            remittance,
+        )
     }
 
     fn pay_message(
@@ -241,6 +264,11 @@ impl Terminal {
             RunError::Query(error) => convert_client_error(error),
             error => create_value_error(format!("cannot pay {}: {error:#}", path.display())),
         })
+    }
+
+    fn read_reference_rules(&self, python: Python<'_>) -> PyResult<(String, u64, u64)> {
+        let rules = self.run_read(python, self.client.read_reference_rules())?;
+        Ok((rules.time_zone.into(), rules.standard_lifetime_us, rules.instant_lifetime_us))
     }
 
     fn read_currency(&self, python: Python<'_>) -> PyResult<Option<Currency>> {

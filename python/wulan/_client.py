@@ -3,7 +3,7 @@
 import json
 import os
 from collections.abc import Iterable
-from datetime import datetime, timedelta, timezone
+from datetime import date, datetime, timedelta, timezone
 
 from wulan._fork import close_lock_after_forks
 from wulan._native import (
@@ -12,6 +12,7 @@ from wulan._native import (
     Currency,
     Key,
     Receipt,
+    RefusedError,
     Request,
     Statement,
     Terminal,
@@ -23,6 +24,8 @@ from wulan._results import (
     MessageReport,
     NetPositions,
     Page,
+    ReferenceResult,
+    ReferenceRules,
     Result,
     Status,
     TerminalRow,
@@ -37,9 +40,27 @@ os.register_at_fork(before=record_fork)
 
 
 def _convert_time(time: datetime) -> int:
+    if not isinstance(time, datetime):
+        raise TypeError(f"the time is {time!r}, expected a datetime.datetime")
     if time.utcoffset() is None:
         raise ValueError(f"the time {time} has no time zone")
     return max(0, (time - _UNIX_EPOCH) // timedelta(microseconds=1))
+
+
+def _convert_terms(
+    day: date | None,
+    accepted_at: datetime | None,
+    deadline: datetime | None,
+    is_rejection_final: bool,
+) -> tuple[str | None, int | None, int | None, bool]:
+    if day is not None and (isinstance(day, datetime) or not isinstance(day, date)):
+        raise TypeError(f"date is {day!r}, expected a datetime.date without a time")
+    if day and accepted_at:
+        raise ValueError("pass either date or accepted_at")
+    accepted_us, deadline_us = (
+        None if time is None else _convert_time(time) for time in (accepted_at, deadline)
+    )
+    return day.isoformat() if day else None, accepted_us, deadline_us, is_rejection_final
 
 
 def _check_amount(amount: int) -> None:
@@ -79,16 +100,25 @@ class Client:
         remittance: str | bytes = b"",
         *,
         reference: str | None = None,
+        date: date | None = None,
+        accepted_at: datetime | None = None,
+        deadline: datetime | None = None,
+        is_rejection_final: bool = False,
     ) -> Request:
         """Sign a transfer of `amount` minor units.
 
         With a `reference`, the same payment settles once, however often and with whichever of the
-        bank's keys it is signed within the reference window. Without one, store the request before
-        submitting it, and never sign the payment again while its result is not final.
+        bank's keys it is signed. That holds for ever if each retry has the same `date`, or the same
+        `accepted_at`, which makes it an instant payment; otherwise for 7 days by default. It does
+        not settle after `deadline`. With `is_rejection_final`, retries get the first rejection.
+
+        Without a reference, store the request before submitting it, and never sign the payment
+        again while its result is not final.
         """
         _check_amount(amount)
         data = _encode_remittance(remittance)
-        return self._terminal.sign_transfer(from_account, to_account, amount, data, reference)
+        terms = _convert_terms(date, accepted_at, deadline, is_rejection_final)
+        return self._terminal.sign_transfer(from_account, to_account, amount, data, reference, terms)
 
     def sign_return(
         self,
@@ -98,16 +128,21 @@ class Client:
         reference: str,
         amount: int | None = None,
         remittance: str | bytes = b"",
+        date: date | None = None,
+        accepted_at: datetime | None = None,
+        deadline: datetime | None = None,
+        is_rejection_final: bool = False,
     ) -> Request:
         """Sign the return of `amount` minor units of `credit`, or of its whole amount.
 
         `reason` is an ISO 20022 code such as "AC04". `reference` is the return's own: the same
-        return settles once, however often it is signed.
+        return settles once, however often it is signed. `sign_transfer` describes the rest.
         """
         if amount is not None:
             _check_amount(amount)
         data = _encode_remittance(remittance)
-        return self._terminal.sign_return(credit, amount, reason, reference, data)
+        terms = _convert_terms(date, accepted_at, deadline, is_rejection_final)
+        return self._terminal.sign_return(credit, amount, reason, reference, data, terms)
 
     def read_currency(self) -> Currency | None:
         """Read the ledger's verified currency. None means that f + 1 replicas have none yet."""
@@ -143,13 +178,29 @@ class Client:
         canonical_id, (status, code, receipt) = self._terminal.look_up(request_id)
         return Result(canonical_id, Status(status), code, receipt)
 
-    def look_up_reference(self, reference: str, *, bank: int | None = None) -> Receipt | None:
-        """Find the transfer that this bank settled under `reference` in the reference window.
+    def read_reference_result(self, reference: str) -> ReferenceResult:
+        """Find this bank's settlement or final rejection under `reference` in the retained history.
 
-        f + 1 replicas agree on the result. After None, such a transfer may still settle. `bank` is
-        needed if the genesis does not list the key. It raises RefusedError or TimeoutError.
+        f + 1 replicas agree on the result. It raises RefusedError or TimeoutError.
         """
-        return self._terminal.look_up_reference(reference, bank)
+        (status, code, receipt), position = self._terminal.look_up_reference(reference)
+        return ReferenceResult(Status(status), code, receipt, position)
+
+    def look_up_reference(self, reference: str) -> Receipt | None:
+        """Like `read_reference_result`, but return only the receipt of a settlement.
+
+        After None, a payment may still settle. It raises RefusedError if the receipt is pruned.
+        """
+        result = self.read_reference_result(reference)
+        if result.status == Status.REJECTED or result.code == "unused_reference":
+            return None
+        if result.receipt is None:
+            raise RefusedError("too_old", f"no replica has the receipt of reference {reference!r}")
+        return result.receipt
+
+    def read_reference_rules(self) -> ReferenceRules:
+        """Read the ledger's time zone and this bank's lifetimes, on which f + 1 replicas agree."""
+        return ReferenceRules(*self._terminal.read_reference_rules())
 
     def read_statement(
         self,

@@ -21,8 +21,8 @@ class Status(str, Enum):
     REFUSED = "refused"
     """Not final: it may have executed, or may later, so it is not safe to pay again."""
     UNKNOWN = "unknown"
-    """Not final: no receipt arrived before the timeout. With a `code`, the request will never
-    execute, but another may have carried out its operation: sign the operation again."""
+    """Not final: no receipt arrived before the timeout. With a `code`, the request has no effect,
+    but another may have carried out its operation. Signing the same operation again is safe."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -49,6 +49,30 @@ class Result:
 
     def __bool__(self) -> bool:
         raise TypeError("a Result is neither true nor false, because it may be unknown; use status")
+
+
+@dataclass(frozen=True, slots=True)
+class ReferenceResult:
+    """The latest settlement or final rejection under a reference, or else `Status.UNKNOWN`."""
+
+    status: Status
+    code: str | None
+    """The rejection. With "unused_reference", a payment may still settle under the reference."""
+    receipt: Receipt | None
+    """None if the replicas have pruned it, or the verdict was imported."""
+    position: tuple[int, int] | None
+
+    def __bool__(self) -> bool:
+        raise TypeError("a ReferenceResult is neither true nor false; use status")
+
+
+@dataclass(frozen=True, slots=True)
+class ReferenceRules:
+    """How the ledger reads the dates of a bank's payments. `time_zone` is a POSIX rule."""
+
+    time_zone: str
+    standard_lifetime_us: int
+    instant_lifetime_us: int
 
 
 @dataclass(frozen=True, slots=True)
