@@ -9,8 +9,8 @@ use rand_distr::{Exp1, Zipf};
 use rayon::prelude::*;
 use wulan_types::testing::{create_member, derive_seed};
 use wulan_types::{
-    AccountId, BankId, Genesis, Micros, Operation, Parameters, Policy, ReplicaId, SECOND,
-    SignatureScheme, Signer, TRANSFER_OVERHEAD_BYTES, hash_value,
+    AccountId, BankId, Genesis, Micros, Operation, Parameters, Policy, ReferenceLimits, ReplicaId,
+    SECOND, SignatureScheme, Signer, TRANSFER_OVERHEAD_BYTES, hash_value,
 };
 
 use crate::scenario::Scenario;
@@ -140,9 +140,17 @@ impl Workload {
             let terminal_count = bank.terminals.len() as u32;
             create_member(scheme, id as ReplicaId, terminal_count, bank.account_count, self.balance)
         });
+        let instant_references =
+            self.scenario.workload.reference_lifetime_s.map(|lifetime_s| ReferenceLimits {
+                window_us: (lifetime_s * SECOND as f64) as Micros,
+                ..ReferenceLimits::DEFAULT_INSTANT
+            });
         Genesis {
             name: format!("lab-{}-{}", self.scenario.name, self.scenario.seed),
-            parameters: Parameters::create_with_latest_rules(policy),
+            parameters: Parameters {
+                instant_references,
+                ..Parameters::create_with_latest_rules(policy)
+            },
             members: members.collect(),
         }
     }
@@ -213,6 +221,11 @@ pub struct Arrivals {
 }
 
 impl Arrivals {
+    /// Names the Unix time at which the first phase starts, from which payments are dated.
+    pub fn set_start_time(&mut self, started_at: Micros) {
+        self.references.started_at = started_at;
+    }
+
     // Thinning: sample at the phase's peak rate, and keep each sample in proportion to the current rate.
     fn sample_due_time(&mut self) -> Option<Micros> {
         loop {

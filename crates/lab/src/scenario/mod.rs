@@ -50,6 +50,11 @@ pub struct WorkloadMix {
     pub reference_reuse_fraction: f64,
     /// The share of the new references that are paid again once replicas hold them only on disk.
     pub reference_late_repeat_fraction: f64,
+    /// The share of the referenced transfers that get random terms. The others are instant payments.
+    pub reference_terms_fraction: f64,
+    /// The lifetime of instant payments, if it is not the ledger's default.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reference_lifetime_s: Option<f64>,
 }
 
 /// An interval with one arrival rate or ramp, and one set of links.

@@ -53,6 +53,11 @@ impl Scenario {
             mix.reference_late_repeat_fraction,
             0.0..=1.0,
         )?;
+        check_range("reference_terms_fraction", mix.reference_terms_fraction, 0.0..=1.0)?;
+        if let Some(lifetime_s) = mix.reference_lifetime_s {
+            let max_lifetime_s = (wulan_types::MAX_REFERENCE_WINDOW / wulan_types::SECOND) as f64;
+            check_range("reference_lifetime_s", lifetime_s, 1.0..=max_lifetime_s)?;
+        }
         let special_fraction = mix.read_fraction + mix.overdraft_fraction;
         check_range("read_fraction + overdraft_fraction", special_fraction, 0.0..=1.0)?;
         self.check_replica_ids(self.sites.values().flatten()).context("in [sites]")?;

@@ -121,6 +121,7 @@ pub fn sample_plan(seed: u64, options: SampleOptions) -> Plan {
     // Two seeds in three have references that expire, and one of them fills its tables.
     parameters.references = [None, Some(2), Some(100)][(seed % 3) as usize]
         .map(|capacity| ReferenceLimits { window_us: SECOND, capacity });
+    parameters.instant_references = parameters.references;
     // Some tables nearly fill a page from the start, so that repeats are read from the disk.
     if seed.is_multiple_of(15) && scenario.replicas == 4 {
         parameters.synthetic_reference_count = 4 * (wulan_ledger::REFERENCE_PAGE_LENGTH as u32 - 3);
@@ -238,6 +239,8 @@ impl PlanSampler {
                 reference_fraction: 0.5,
                 reference_reuse_fraction: 0.4,
                 reference_late_repeat_fraction: 0.0,
+                reference_terms_fraction: 0.6,
+                reference_lifetime_s: None,
             },
             sites: [("near".into(), near), ("far".into(), far)].into(),
             phases,

@@ -79,6 +79,7 @@ impl Terminals {
     }
 
     pub fn schedule_next_arrival(&mut self, world: &mut World) {
+        self.arrivals.set_start_time(UNIX_START + world.started_at);
         // Arrivals of one tick are scheduled together, since an event cannot join the current tick.
         let tick = world.plan.noise.tick_us;
         for arrival in self.arrivals.by_ref() {

@@ -83,7 +83,10 @@ impl<'a> World<'a> {
     pub fn new(plan: &'a Plan, is_traced: bool) -> Self {
         let workload = Workload::new(&plan.scenario);
         let mut genesis = workload.create_genesis(&HashScheme, plan.parameters.policy);
-        genesis.parameters = plan.parameters.clone();
+        let instant_references =
+            plan.parameters.instant_references.or(genesis.parameters.instant_references);
+        genesis.parameters =
+            wulan_types::Parameters { instant_references, ..plan.parameters.clone() };
         genesis.parameters.request_weight =
             (plan.hardware.request_weight.round() as u64).try_into().ok();
         let keys = TestCluster::from_genesis(genesis, Arc::new(HashScheme));

@@ -56,7 +56,9 @@ impl Fixture {
         let genesis = workload.create_genesis(&HashScheme, Policy::Rotate);
         let cluster_id = genesis.compute_cluster_id();
         let mut order = vec![Vec::new(); BLOCK_COUNT];
-        for arrival in workload.create_arrivals((0..scenario.terminals).collect()) {
+        let mut arrivals = workload.create_arrivals((0..scenario.terminals).collect());
+        arrivals.set_start_time(STARTED_AT);
+        for arrival in arrivals {
             let signer = workload.create_signer(&HashScheme, arrival.terminal);
             let (created_at, operation) = (STARTED_AT + arrival.due, arrival.operation.clone());
             let remittance = arrival.remittance.as_deref().unwrap_or_default();

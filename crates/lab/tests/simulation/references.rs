@@ -3,7 +3,7 @@
 use wulan_lab::scenario::FaultKind;
 use wulan_lab::simulation::DisruptionKind;
 use wulan_ledger::REFERENCE_PAGE_LENGTH;
-use wulan_types::{MILLISECOND, Outcome, Policy, SECOND};
+use wulan_types::{MILLISECOND, Outcome, Policy, ReferenceLimits, Rejection, SECOND};
 
 use crate::support::*;
 
@@ -31,4 +31,29 @@ fn fetched_and_restarted_replicas_hold_the_earlier_references() {
     assert!(late_blocks.flat_map(|block| &block.entries).any(
         |entry| matches!(entry.outcome, Outcome::AlreadySettled { height, .. } if is_early(height))
     ));
+}
+
+#[test]
+fn payments_with_random_terms_meet_every_rule_across_a_power_loss() {
+    let mut plan = create_plan(4, Policy::Rotate, 5 * SECOND);
+    plan.parameters.snapshot_interval_us = 300 * MILLISECOND;
+    plan.parameters.references = Some(ReferenceLimits { window_us: 2 * SECOND, capacity: 20 });
+    plan.scenario.phases[0].rate = wulan_lab::scenario::Rate::Constant(300.0);
+    let mix = &mut plan.scenario.workload;
+    (mix.reference_fraction, mix.reference_reuse_fraction) = (1.0, 0.8);
+    (mix.reference_terms_fraction, mix.reference_lifetime_s) = (0.7, Some(1.0));
+    let power_loss = DisruptionKind::PowerLoss { replicas: vec![0, 1, 2, 3] };
+    add_disruption(&mut plan, 2 * SECOND..2 * SECOND + 1, power_loss);
+    let chain = run_checked(&plan).chain;
+    for reason in [
+        Rejection::PaymentExpired,
+        Rejection::PaymentPostdated,
+        Rejection::DeadlinePassed,
+        Rejection::ContentNotComparable,
+        Rejection::RecordNotRenewed,
+        Rejection::ReferenceTableFull,
+    ] {
+        let mut entries = chain.iter().flat_map(|block| &block.entries);
+        assert!(entries.any(|entry| entry.outcome == Outcome::Rejected(reason)), "{reason:?}");
+    }
 }

@@ -8,8 +8,9 @@ use rand::seq::IndexedRandom;
 use wulan_replica::PeerMessage;
 use wulan_types::{
     AccountId, Approval, BankAction, BankId, ConsortiumAction, ConsortiumProposal,
-    ConsortiumRequest, Enrolment, Micros, Operation, Permissions, ProtocolKind, ProtocolRules,
-    Reference, ReplicaId, Request, SECOND, Signable, Signer, Threshold,
+    ConsortiumRequest, ContentRule, ContentTag, Date, Digest, Enrolment, ListDeclaration, Micros,
+    Operation, PaymentDate, PaymentTerms, Permissions, ProtocolKind, ProtocolRules, Reference,
+    Rejection, ReplicaId, Request, SECOND, Signable, Signer, Threshold, TimeZone, VerdictImport,
 };
 
 use super::context::Context;
@@ -164,10 +165,57 @@ impl Sampler<'_, '_> {
                 let amount = self.choose_item(&[0, 1, 1, 2, u64::MAX]);
                 let reference = self.choose_item(&[None, Some("first"), Some("second")]);
                 let reference = reference.and_then(|text| text.parse::<Reference>().ok());
-                Operation::create_transfer(from, to, amount, reference, &[])
+                let transfer = Operation::create_transfer(from, to, amount, reference.clone(), &[]);
+                match reference {
+                    Some(reference) => self.sample_recorded_operation(transfer, from, reference),
+                    None => transfer,
+                }
             }
             3..6 => Operation::Bank(Box::new(self.sample_bank_action(from))),
             _ => Operation::Consortium(Box::new(self.sample_consortium_request(to))),
+        }
+    }
+
+    fn sample_recorded_operation(
+        &mut self,
+        transfer: Operation,
+        from: AccountId,
+        reference: Reference,
+    ) -> Operation {
+        let now = UNIX_START + self.context.now;
+        let (today, time) = (
+            TimeZone::default().get_date(now),
+            self.choose_item(&[0, now, now + 9 * SECOND, Micros::MAX]),
+        );
+        let day = self.choose_item(&[Date::MIN, today, today, Date::MAX]);
+        let date = self.choose_item(&[
+            None,
+            Some(PaymentDate::Day(day)),
+            Some(PaymentDate::AcceptedAt(time)),
+        ]);
+        match self.context.rng.random_range(0..5) {
+            0 => {
+                let rows = ContentTag {
+                    rule: ContentRule::LIST_ROWS,
+                    digest: Digest([self.choose_item(&[0, 1]); 32]),
+                };
+                Operation::DeclareList(
+                    ListDeclaration { list_id: Digest::default(), date: day, rows }.into(),
+                )
+            }
+            1 => {
+                let rejection = self.choose_item(&[
+                    None,
+                    Some(Rejection::AccountFrozen),
+                    Some(Rejection::Expired),
+                ]);
+                Operation::ImportVerdict(VerdictImport { from, reference, date, rejection }.into())
+            }
+            _ => transfer.with_terms(PaymentTerms {
+                date,
+                is_rejection_final: self.context.rng.random(),
+                ..PaymentTerms::default()
+            }),
         }
     }
 
