@@ -20,6 +20,7 @@ use crate::files::{GenesisFile, read_json_file, read_key_file, write_json_file};
 use crate::members::{ReplacementArguments, check_replacement, confirm_replacement};
 use crate::output::{Exit, Printer, format_time};
 use crate::receipts::{RequestResult, Status, describe_consortium_action};
+use crate::retention::ProposedRetentionArguments;
 use crate::terminal::{SubmissionArguments, TerminalArguments, check_bank};
 use crate::transfer::parse_amount;
 
@@ -99,9 +100,24 @@ pub enum ProposeCommand {
     },
     /// Limit the choice of replication mode; without --pin, remove the limit
     Replication {
-        /// Use only this mode: full or partial
+        /// Use only this mode: full or coded
         #[arg(long, value_name = "MODE")]
         pin: Option<wulan_types::Replication>,
+        #[command(flatten)]
+        proposal: ProposalArguments,
+    },
+    /// Replace the rules by which members delete history
+    Retention {
+        #[command(flatten)]
+        retention: ProposedRetentionArguments,
+        #[command(flatten)]
+        proposal: ProposalArguments,
+    },
+    /// Replace the list of lost blocks, which no member has to store or to archive
+    ExcludeHistory {
+        /// The heights, as `wulan status` lists them; without any, every block is required again
+        #[arg(value_name = "FIRST-LAST", num_args = 1..=wulan_types::MAX_EXCLUDED_RANGES)]
+        heights: Vec<wulan_types::HeightRange>,
         #[command(flatten)]
         proposal: ProposalArguments,
     },
@@ -290,6 +306,12 @@ pub fn run_propose(command: ProposeCommand, printer: Printer) -> Result<Exit> {
         }
         ProposeCommand::Replication { pin, proposal } => {
             (ConsortiumAction::PinReplication(pin), None, proposal)
+        }
+        ProposeCommand::Retention { retention, proposal } => {
+            (ConsortiumAction::SetRetention(retention.create_policy()?), None, proposal)
+        }
+        ProposeCommand::ExcludeHistory { heights, proposal } => {
+            (ConsortiumAction::ExcludeHistory(heights), None, proposal)
         }
         ProposeCommand::Protocols { pin, bar, proposal } => {
             let rules = ProtocolRules { pinned: pin, barred: bar };

@@ -383,6 +383,14 @@ pub fn describe_consortium_action(action: &ConsortiumAction) -> String {
         ConsortiumAction::SetSuspended { bank, .. } => format!("reinstate bank {bank}"),
         ConsortiumAction::ActivateRules { version } => format!("activate rules version {version}"),
         ConsortiumAction::PinReplication(Some(mode)) => format!("pin {mode} replication"),
+        ConsortiumAction::SetRetention(policy) => policy.to_string(),
+        ConsortiumAction::ExcludeHistory(ranges) => {
+            let ranges: Vec<_> = ranges.iter().map(ToString::to_string).collect();
+            format!(
+                "set the blocks that need neither a copy nor an archive to [{}]",
+                ranges.join(", ")
+            )
+        }
         ConsortiumAction::PinReplication(None) => "unpin the replication mode".into(),
         ConsortiumAction::SetProtocolRules(rules) => {
             let pinned = rules.pinned.map_or("none".into(), |protocol| protocol.to_string());

@@ -50,12 +50,14 @@ pub struct GenesisArguments {
     /// The cluster's name
     #[arg(long)]
     name: String,
-    /// How protocols are chosen: learned, model, forest, rotate or fixed:PROTOCOL[:full|:partial|:coded|:auto]
+    /// How protocols are chosen: learned, model, forest, rotate or fixed:PROTOCOL[:full|:coded|:auto]
     #[arg(long, default_value_t = Policy::DEFAULT)]
     policy: Policy,
     /// The ISO 4217 code and the decimal places of a minor unit, such as EUR:2 [default: a quorum sets it later]
     #[arg(long, value_name = "CODE:EXPONENT")]
     currency: Option<wulan_types::Currency>,
+    #[command(flatten)]
+    retention: crate::retention::InitialRetentionArguments,
     #[arg(long, value_name = "FILE", default_value = "genesis.json")]
     output: PathBuf,
     /// Every bank's member.json, in any order
@@ -188,6 +190,7 @@ pub fn run_genesis(arguments: GenesisArguments, printer: Printer) -> Result<Exit
     members.sort_by(|left, right| left.name.cmp(&right.name));
     let parameters = Parameters {
         currency: arguments.currency,
+        retention: arguments.retention.create_policy()?,
         ..Parameters::new(arguments.policy, members.len())
     };
     let genesis = Genesis { name: arguments.name, parameters, members };

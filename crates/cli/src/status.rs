@@ -157,11 +157,13 @@ fn format_status(status: &NodeStatus, address: SocketAddr) -> String {
                 .pending_rules_version
                 .map_or(String::new(), |version| format!(", {version} is pending"))
         ),
+        format!("  retention  {}", replica.history.retention),
+        format!("  history    {}", describe_history(&replica.history)),
         format!(
-            "  payloads   replicated up to height {}; {} blocks to check or fetch here",
-            replica.replicated_height, replica.payload_backlog_blocks
+            "  faults     {} more tolerated, as of a scrub {} s ago",
+            replica.fault_margin.max(0),
+            replica.scrub_age_s
         ),
-        format!("  faults     {} more tolerated", replica.fault_margin.max(0)),
         format!(
             "  terminals  {} connected, {} requests pending",
             status.connection_count, replica.pending_request_count
@@ -181,4 +183,21 @@ fn format_status(status: &NodeStatus, address: SocketAddr) -> String {
         ),
     ];
     lines.join("\n")
+}
+
+fn describe_history(history: &wulan_replica::HistoryStatus) -> String {
+    fn describe_list(label: &str, items: &[impl ToString]) -> Option<String> {
+        let items: Vec<_> = items.iter().map(ToString::to_string).collect();
+        (!items.is_empty()).then(|| format!("\n             {label} {}", items.join(", ")))
+    }
+    let summary = format!(
+        "from block {}; closed up to {}, archived by a quorum up to {}, expired up to {}",
+        history.watermark, history.closed_height, history.archived_height, history.expired_height
+    );
+    let details = [
+        describe_list("this replica has yet to repair blocks", &history.incomplete_heights),
+        describe_list("the consortium has excluded blocks", &history.excluded_heights),
+        describe_list("the quota refuses banks", &history.refused_banks),
+    ];
+    std::iter::once(summary).chain(details.into_iter().flatten()).collect()
 }

@@ -41,12 +41,14 @@ pub struct TestnetArguments {
     /// The size of a new cluster [default: 4]
     #[arg(long, value_name = "COUNT")]
     replicas: Option<usize>,
-    /// The policy of a new cluster: learned, model, forest, rotate or fixed:PROTOCOL[:full|:partial|:coded|:auto]
+    /// The policy of a new cluster: learned, model, forest, rotate or fixed:PROTOCOL[:full|:coded|:auto]
     #[arg(long)]
     policy: Option<Policy>,
     /// The currency of a new cluster, such as EUR:2 [default: none]
     #[arg(long, value_name = "CODE:EXPONENT")]
     currency: Option<Currency>,
+    #[command(flatten)]
+    retention: crate::retention::InitialRetentionArguments,
     /// The first port of a new cluster; bank B listens on the four from PORT + 4 B: peers,
     /// terminals, dashboard and HTTP API [default: free ports]
     #[arg(long, value_name = "PORT")]
@@ -81,6 +83,7 @@ pub async fn run_testnet(arguments: TestnetArguments, printer: Printer) -> Resul
 
 fn open_cluster(directory: &Path, arguments: &TestnetArguments) -> Result<Genesis> {
     let genesis_path = directory.join("genesis.json");
+    let retention = arguments.retention.create_policy()?;
     if !genesis_path.exists() {
         let policy = arguments.policy.unwrap_or(Policy::DEFAULT);
         let genesis = create_cluster(
@@ -88,6 +91,7 @@ fn open_cluster(directory: &Path, arguments: &TestnetArguments) -> Result<Genesi
             arguments.replicas.unwrap_or(MIN_REPLICAS),
             policy,
             arguments.currency,
+            retention,
             arguments.base_port,
         )?;
         write_json_file(&genesis_path, &genesis)?;
@@ -97,6 +101,11 @@ fn open_cluster(directory: &Path, arguments: &TestnetArguments) -> Result<Genesi
     ensure!(
         arguments.currency.is_none() || arguments.currency == genesis.parameters.currency,
         "the genesis in {} has another --currency, or none; choose another directory to change it",
+        directory.display()
+    );
+    ensure!(
+        retention.is_none() || retention == genesis.parameters.retention,
+        "the genesis in {} has another retention; change it with `wulan admin propose retention`",
         directory.display()
     );
     let first_address = &genesis.members[0].peer_address;
@@ -116,6 +125,7 @@ fn create_cluster(
     replica_count: usize,
     policy: Policy,
     currency: Option<Currency>,
+    retention: Option<wulan_types::RetentionPolicy>,
     base_port: Option<u16>,
 ) -> Result<Genesis> {
     ensure!(
@@ -152,7 +162,7 @@ fn create_cluster(
         };
         homes.push((home_directory, secrets, config));
     }
-    let parameters = Parameters { currency, ..Parameters::new(policy, members.len()) };
+    let parameters = Parameters { currency, retention, ..Parameters::new(policy, members.len()) };
     let genesis = Genesis { name: "testnet".into(), parameters, members };
     for (home_directory, secrets, config) in &homes {
         create_home(home_directory, &genesis, secrets, config)?;

@@ -26,7 +26,7 @@ pub struct DemoArguments {
     /// The replica count [default: 31, or as many as the machine can hold]
     #[arg(long, value_name = "N")]
     pub replicas: Option<usize>,
-    /// learned, model, forest, rotate or fixed:<protocol>[:full|:partial|:coded|:auto]
+    /// learned, model, forest, rotate or fixed:<protocol>[:full|:coded|:auto]
     #[arg(long, default_value_t = Policy::DEFAULT)]
     pub policy: Policy,
     /// The first port; replica R listens on the three from PORT + 3 R [default: free ports]

@@ -98,7 +98,10 @@ impl Arm {
             Some(&protocol) if !protocols.contains(&self.protocol) => Self::from_protocol(protocol),
             _ => self,
         };
-        Self { replication: input.pinned_replication.unwrap_or(self.replication), ..arm }
+        Self {
+            replication: input.pinned_replication.unwrap_or(self.replication).get_effective_mode(),
+            ..arm
+        }
     }
 
     /// Returns whether a leader stays until it loses its view.

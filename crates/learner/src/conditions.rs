@@ -47,8 +47,6 @@ pub(crate) struct Conditions {
     /// From the log, not from reports.
     pub requests_per_s: u32,
     pub lane_request_counts: Vec<u64>,
-    /// Whether most bytes were in partial batches, which `coded` seals for short requests.
-    pub are_batches_partial: bool,
     /// Whether each member has executed batches and reaches a quorum.
     pub is_live: Vec<bool>,
     /// Lanes that f + 1 members had to fetch regularly.
@@ -133,7 +131,6 @@ impl Conditions {
             lane_request_counts: (0..replica_count)
                 .map(|lane| input.lane_request_counts.get(lane).copied().unwrap_or(0).into())
                 .collect(),
-            are_batches_partial: input.partial_request_bytes > input.request_bytes / 2,
             is_live,
             fetched_lanes: (0..replica_count)
                 .filter(|&lane| has_witnesses(&|report| is_fetched(report, lane)))
@@ -157,13 +154,6 @@ impl Conditions {
     /// Returns whether a change of the ordered load may be a stall, whose backlog lasts for epochs.
     pub fn is_near_overload(&self) -> bool {
         self.is_saturated() || self.cpu_permille >= CPU_PRESSURE_PERMILLE
-    }
-
-    /// Returns whether too many members are absent for partial replication, under which each of
-    /// them adds to the share of all others.
-    pub fn lacks_holders(&self) -> bool {
-        let absent_count = self.is_live.iter().filter(|&&is_live| !is_live).count();
-        2 * absent_count > get_fault_bound(self.is_live.len())
     }
 
     /// Returns the gain that justifies leaving a choice with an estimated latency of `estimate_us`.

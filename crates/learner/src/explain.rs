@@ -215,10 +215,6 @@ fn describe_configuration(configuration: &EpochConfiguration) -> Vec<String> {
             "  full load limit {}",
             configuration.full_load_limit.map_or("none".into(), format_load)
         ),
-        format!(
-            "  partial above   {}",
-            configuration.partial_load_threshold.map_or("none".into(), format_load)
-        ),
         format!("  block interval  {}", format_duration(configuration.block_interval_us)),
         format!("  batch interval  {}", format_duration(configuration.batch_interval_us)),
         format!("  fast path wait  {}", format_duration(configuration.fast_path_wait_us)),

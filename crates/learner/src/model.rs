@@ -3,8 +3,8 @@
 //! It knows nothing of queues. Rewards supply the rest.
 
 use wulan_types::{
-    DecisionInput, EpochConfiguration, Leadership, Micros, ProtocolKind, ReplicaId, Replication,
-    Report, TipMode, get_fault_bound, get_quorum,
+    DecisionInput, EpochConfiguration, Micros, ProtocolKind, ReplicaId, Report, TipMode,
+    get_fault_bound, get_quorum,
 };
 
 use crate::arm::Arm;
@@ -15,11 +15,6 @@ use crate::statistics::select_rank;
 
 /// Decoding, verifying and signing in one protocol step.
 const STEP_PROCESSING_US: u32 = 300;
-
-/// The leader is taken to be a holder of every batch from this round trip on, or up to this
-/// utilisation of the links. That approximates the mempool's local rule.
-const HOLDING_LEADER_ROUND_TRIP_US: u32 = 120_000;
-const HOLDING_LEADER_PERMILLE: u32 = 400;
 
 /// A time for each member, in microseconds. No sum of clipped delays overflows it.
 pub(crate) type Times = Vec<u32>;
@@ -198,7 +193,7 @@ impl Model<'_> {
         let committed_at = self.predict_commits(arm, round);
         let signed_at = self.gather_everywhere(&committed_at, get_fault_bound(self.get_size()) + 1);
         // The owner, each voter twice and the signers each sync once.
-        let shared_us = 4 * self.get_step_time() + self.predict_holder_wait(arm);
+        let shared_us = 4 * self.get_step_time();
         (0..self.get_size())
             .map(|bank| {
                 let ordered_at = self.predict_inclusion(arm, bank, round.leader_order[0]);
@@ -217,27 +212,6 @@ impl Model<'_> {
             self.block_interval_us
         } else {
             self.delays.compute_quorum_round_trip(lane) + 2 * self.block_interval_us
-        }
-    }
-
-    /// Returns the wait for the holders' acks, without which nobody acks a compact batch.
-    pub fn predict_holder_wait(&self, arm: Arm) -> u32 {
-        let processing_us = self.get_step_time() + self.block_interval_us / 2;
-        let is_leader_holder = self.conditions.least_round_trip_us >= HOLDING_LEADER_ROUND_TRIP_US
-            || self.conditions.egress_permille <= HOLDING_LEADER_PERMILLE;
-        match (arm.replication, arm.tip_mode) {
-            (Replication::Full, _) => 0,
-            // Each member verifies its own shard, and the owner encodes during its sync.
-            (Replication::Coded, _) if !self.conditions.are_batches_partial => 0,
-            // The acks travel while the proposal does.
-            (Replication::Partial | Replication::Coded, TipMode::Optimistic)
-                if arm.protocol.get_leadership() == Leadership::Stable && is_leader_holder =>
-            {
-                processing_us
-            }
-            (Replication::Partial | Replication::Coded, _) => {
-                processing_us + self.conditions.least_round_trip_us / 2
-            }
         }
     }
 

@@ -39,12 +39,6 @@ pub struct MempoolConfig {
     pub lane_batches_per_s: u64,
     /// How long a request may wait for a lane while blocks execute. Then its bank is overloaded.
     pub max_queueing_delay_us: Micros,
-    /// Below this load of the whole cluster, an optimistic leader holds every partially replicated
-    /// batch. That saves one message delay, but gives the leader 2.2 times the batch bytes of the
-    /// others. Above it, the leader proposes weakly certified tips.
-    pub holding_leader_bytes_per_s: usize,
-    /// From this round trip on, `holding_leader_bytes_per_s` does not apply.
-    pub holding_leader_round_trip_us: Micros,
     /// Whether a replica passes requests above its share to other lanes.
     pub is_forwarding_enabled: bool,
     /// A replica forwards once its egress exceeds this share of the mean over all live lanes.
@@ -70,8 +64,6 @@ impl Default for MempoolConfig {
             cluster_window_bytes: 372 * MEBIBYTE,
             lane_batches_per_s: 500,
             max_queueing_delay_us: SECOND,
-            holding_leader_bytes_per_s: 100_000_000,
-            holding_leader_round_trip_us: 120 * MILLISECOND,
             is_forwarding_enabled: true,
             egress_share_percent: 110,
             min_egress_bytes_per_s: 50_000_000,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use wulan_types::{
     Batch, Environment, Generations, Keyring, LinkLoad, MILLISECOND, Micros, Recipients, ReplicaId,
-    ReplicaSet, Threshold, Tip,
+    Threshold, Tip,
 };
 
 use crate::ack_queue::AckQueue;
@@ -34,8 +34,6 @@ pub struct Context {
     pub total_load: u64,
     pub ack_queue: AckQueue,
     pub replication: ReplicationSelector,
-    /// The holders of the next own batch, or `None` under full replication.
-    pub holders: Option<ReplicaSet>,
     /// The member that proposes next.
     pub leader: Option<ReplicaId>,
     /// Whether that member stays the leader, and proposes uncertified tips.
@@ -67,7 +65,6 @@ impl Context {
             total_load: 0,
             ack_queue: AckQueue::default(),
             replication: ReplicationSelector::default(),
-            holders: None,
             leader: None,
             mean_egress_permille: 0,
             mean_egress_delay: 0,
@@ -108,17 +105,6 @@ impl Context {
     /// Returns whether the links hold batches for so long that their receivers fetch them.
     pub fn is_egress_queueing(&self) -> bool {
         self.environment.egress_queue_us > self.timing.get_fetch_delay()
-    }
-
-    /// Returns the leader, if it saves a message delay by receiving every batch in full.
-    pub fn get_verifying_leader(&self) -> Option<ReplicaId> {
-        let is_delay_long = self.timing.base_round_trip >= self.config.holding_leader_round_trip_us;
-        let has_capacity = self.get_mean_link_load() <= LinkLoad::Moderate
-            && !self.is_egress_queueing()
-            && !self.timing.is_cpu_saturated();
-        let max_load = self.limits.compute_payload_cost(self.config.holding_leader_bytes_per_s, 0);
-        let is_faster = is_delay_long || self.total_load < max_load;
-        self.leader.filter(|_| self.has_optimistic_leader && is_faster && has_capacity)
     }
 
     pub fn get_replica_count(&self) -> usize {

@@ -100,20 +100,12 @@ impl BatchSources<'_> {
         if id.lane == context.keyring.own_id && !pending.is_acked {
             return None;
         }
-        // The acks of f + 1 correct replicas are on their way to `peer`. That lasts only until the
-        // ackers restart: they cannot repeat the ack of a compact form without f + 1 others.
-        let timeout = context.timing.get_fetch_timeout(0);
-        let has_acks_in_flight =
-            pending.certified_at.is_some_and(|time| context.now < time + timeout);
         let batch = &pending.batch;
-        let is_holder = batch.get_assigned_form(peer) == BatchForm::Full;
         let response = match needs_full_form {
             _ if batch.is_coded() && id.lane == context.keyring.own_id => {
                 self.sender.find_share(batch, peer)?
             }
-            true if has_acks_in_flight && !batch.is_coded() => return None,
             true => batch.clone(),
-            false if is_holder && !pending.is_weakly_certified => batch.clone(),
             false => convert_to_compact(batch),
         };
         Some((response, pending.stored_at))

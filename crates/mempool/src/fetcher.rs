@@ -6,13 +6,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use wulan_types::{
-    Batch, BatchId, MILLISECOND, Micros, Observation, PeerTable, RateLimiter, ReplicaId,
-    ReplicaSet, SECOND, Tally, Threshold, Tip, compute_cost,
+    Batch, BatchId, MILLISECOND, Micros, Observation, PeerTable, RateLimiter, ReplicaId, SECOND,
+    Tally, Threshold, Tip, compute_cost,
 };
 
 use crate::config::MAX_RESPONSE_MEMORY;
 use crate::context::Context;
-use crate::lane::{FetchAttempts, Lane, Need, Response, is_partial};
+use crate::lane::{FetchAttempts, Lane, Need, Response};
 use crate::recent_batches::RecentBatches;
 use crate::{FetchRange, Message, Output};
 
@@ -40,7 +40,7 @@ struct Source {
 
 pub struct Fetcher {
     /// Whether this replica is far behind. Catch-up then downloads the batches that it lacks, and
-    /// custody rebuilds their shards later.
+    /// the repair rebuilds their shards later.
     pub is_catching_up: bool,
     sources: Vec<Source>,
     requests: BTreeMap<ReplicaId, Vec<FetchRange>>,
@@ -132,43 +132,9 @@ impl Fetcher {
             });
             self.update_missing(context, peer_table, lane, tip, range);
         }
-        let payload_at = self
-            .request_full_forms(context, peer_table, lane)
-            .min(self.request_shards(context, peer_table, lane));
+        let payload_at = self.request_shards(context, peer_table, lane);
         lane.fetch_at =
             lane.missing.values().map(|entry| entry.fetch.due_at).fold(payload_at, Micros::min);
-    }
-
-    /// Fetches the full forms that are needed. Returns when the next is due.
-    fn request_full_forms(
-        &mut self,
-        context: &Context,
-        peer_table: &mut PeerTable,
-        lane: &mut Lane,
-    ) -> Micros {
-        let mut next_due_at = Micros::MAX;
-        let partial_batches =
-            lane.batches.values_mut().filter(|pending| is_partial(&pending.batch));
-        for pending in partial_batches.filter(|pending| pending.needs_payload(context)) {
-            let (id, fetch) = (pending.batch.id, &mut pending.payload_fetch);
-            if fetch.due_at <= context.now {
-                let holders = pending.batch.header.value.partial.map(|partial| partial.holders);
-                let holders = holders.unwrap_or_default();
-                // All others wait one attempt for the acks of these, or every delay of a holder
-                // would cost a full broadcast.
-                let missing_ack_count =
-                    pending.acks.count_missing(&context.generations, Threshold::BatchValidity);
-                let is_selected = fetch.attempt_count > 0
-                    || compute_standby_rank(context, id.lane, holders) <= missing_ack_count;
-                let sources = match is_selected {
-                    true => self.choose_sources(context, peer_table, id.lane, &pending.acks, fetch),
-                    false => Vec::new(),
-                };
-                self.start_attempt(context, peer_table, fetch, sources, create_payload_range(id));
-            }
-            next_due_at = next_due_at.min(fetch.due_at);
-        }
-        next_due_at
     }
 
     fn update_missing(
@@ -279,16 +245,4 @@ impl Fetcher {
 
 fn create_payload_range(id: BatchId) -> FetchRange {
     FetchRange { tip: id, above_position: id.position - 1, needs_full_form: true }
-}
-
-/// Returns how many members outside `holders` lie between `owner` and this replica in the ring of
-/// members, or zero if this replica is a holder.
-fn compute_standby_rank(context: &Context, owner: ReplicaId, holders: ReplicaSet) -> usize {
-    let own_id = context.keyring.own_id;
-    if holders.contains(own_id) {
-        return 0;
-    }
-    let ring = (owner..context.get_replica_count() as ReplicaId).chain(0..owner);
-    let predecessors = ring.take_while(|&member| member != own_id);
-    predecessors.filter(|&member| !holders.contains(member) && context.is_connected(member)).count()
 }

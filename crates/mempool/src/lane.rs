@@ -51,10 +51,8 @@ pub struct PendingBatch {
     pub is_admitted: bool,
     /// Whether a vote waits for it.
     pub is_awaited: bool,
-    /// Whether a member has lost its disk since the batch was weakly certified.
-    has_outlived_disk: bool,
     has_oversized_operation: bool,
-    /// Runs while [`Self::needs_payload`] holds. For a coded batch it asks only the owner.
+    /// Asks the owner for the own shard, while that is missing.
     pub payload_fetch: FetchAttempts,
     /// Asks for other members' shards, until k have arrived.
     pub shard_fetch: FetchAttempts,
@@ -113,11 +111,6 @@ pub fn has_payload(batch: &Batch) -> bool {
     !batch.requests.is_empty() || !batch.controls.is_empty()
 }
 
-/// Returns whether only the holders that `batch` names can verify it.
-pub fn is_partial(batch: &Batch) -> bool {
-    batch.header.value.partial.is_some() && !batch.is_coded()
-}
-
 /// Returns whether `batch` is the full form, or the shard form of `member`.
 pub fn contains_share(batch: &Batch, member: ReplicaId) -> bool {
     batch.contains_form(BatchForm::Shard(member as u8))
@@ -125,7 +118,7 @@ pub fn contains_share(batch: &Batch, member: ReplicaId) -> bool {
 
 /// Returns whether `batch` is the compact form of a coded batch, which no acks make votable.
 pub fn lacks_shard(batch: &Batch) -> bool {
-    batch.get_form() == BatchForm::Compact && batch.is_coded()
+    batch.get_form() == BatchForm::Compact
 }
 
 /// Returns the compact form of `batch`, or `batch` if it is fully replicated.
@@ -268,7 +261,6 @@ impl Lane {
             is_acked: false,
             is_admitted: false,
             is_awaited: false,
-            has_outlived_disk: false,
             payload_fetch: FetchAttempts::default(),
             shard_fetch: FetchAttempts { due_at: now, ..FetchAttempts::default() },
             has_enough_shards: false,
@@ -347,9 +339,6 @@ impl Lane {
     /// Revises what rested on the acks of `acker`, which are void. A held batch that they proved
     /// valid stays so, but a tip that has lost its quorum is no longer due.
     pub fn handle_void_acks(&mut self, context: &Context, acker: ReplicaId) {
-        for pending in self.batches.values_mut() {
-            self.fetch_at = self.fetch_at.min(pending.record_disk_loss(context));
-        }
         self.revise_missing_batches(context, acker);
         self.ordering.retain_certified(|tip| {
             find_acks(&self.batches, &self.missing, tip)
@@ -389,20 +378,6 @@ impl Lane {
             .filter_map(|pending| pending.acked_at)
             .min()
             .map_or(0, |time| now.saturating_sub(time))
-    }
-
-    /// Returns the highest batch, up to the acked `tip`, for which no peer needs a further ack.
-    pub fn find_votable_ancestor(&self, mut tip: Tip) -> Tip {
-        let mut next = tip;
-        while let Some(pending) =
-            self.batches.get(&next).filter(|pending| !pending.is_weakly_certified)
-        {
-            next = get_parent_tip(&pending.batch);
-            if is_partial(&pending.batch) {
-                tip = next;
-            }
-        }
-        tip
     }
 
     /// Lists the held batches from `tip` down to the first certified one, without that.

@@ -27,17 +27,17 @@ const MIN_SHARE_DIVISOR: u64 = 16;
 /// Serving a request takes about as many packets as sending it to this many peers: the request,
 /// the receipt, the forward, and the acks of terminals that use TCP.
 const TERMINAL_COPY_COUNT: u64 = 6;
-/// How many compact copies of a usual request have the size of a full one.
-const COMPACT_COPIES_PER_COPY: usize = 10;
+/// The egress of a usual request's shard form, with its packets, as a share of the full form's.
+const SHARD_EGRESS_PERCENT: u64 = 45;
 
 /// Returns the egress of a request in the own lane, in multiples of its size.
 fn count_copies(context: &Context) -> u64 {
-    let replica_count = context.get_replica_count();
-    let holder_count = match context.replication.get_mode() {
-        Replication::Full => replica_count,
-        Replication::Partial | Replication::Coded => context.keyring.committee.get_holder_count(),
-    };
-    (holder_count - 1 + (replica_count - holder_count).div_ceil(COMPACT_COPIES_PER_COPY)) as u64
+    let peer_count = context.get_replica_count() as u64 - 1;
+    match context.replication.get_mode() {
+        Replication::Full => peer_count,
+        // The shards of a small committee are hardly shorter than the request.
+        _ => (peer_count * SHARD_EGRESS_PERCENT).div_ceil(100).max(peer_count.min(5)),
+    }
 }
 
 /// An *egress* is a load times its number of copies.

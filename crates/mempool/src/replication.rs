@@ -16,7 +16,6 @@ const FALLBACK_DURATION: Micros = 2 * SECOND;
 pub struct ReplicationSelector {
     configured_mode: Replication,
     full_load_limit: Option<u64>,
-    partial_load_threshold: Option<u64>,
     /// The bytes of all lanes, which are seen here a commit before they are in the log.
     load: RateMeter<{ 100 * MILLISECOND }>,
     measured_load: u64,
@@ -28,7 +27,6 @@ impl ReplicationSelector {
     pub fn set_configuration(&mut self, configuration: &EpochConfiguration) {
         self.configured_mode = configuration.replication;
         self.full_load_limit = configuration.full_load_limit;
-        self.partial_load_threshold = configuration.partial_load_threshold;
     }
 
     /// Counts a weakly certified batch. Others would let one peer feign a load.
@@ -46,9 +44,6 @@ impl ReplicationSelector {
 
     pub fn get_mode(&self) -> Replication {
         let is_exceeded = |limit| self.measured_load > limit;
-        if self.partial_load_threshold.is_some_and(is_exceeded) && !self.are_links_saturated {
-            return Replication::Partial;
-        }
         match self.full_load_limit {
             Some(limit) if is_exceeded(limit) || self.are_links_saturated => Replication::Coded,
             _ => self.configured_mode,
@@ -75,24 +70,6 @@ mod tests {
             }
             selector.set_environment(now, &Environment::default());
             assert_eq!(selector.get_mode(), expected, "{megabytes_per_s} MB/s");
-        }
-    }
-
-    #[test]
-    fn load_above_the_threshold_selects_partial_unless_the_links_are_saturated() {
-        for (measured_load, are_links_saturated, expected) in [
-            (50, false, Replication::Full),
-            (80, false, Replication::Coded),
-            (120, false, Replication::Partial),
-            (120, true, Replication::Coded),
-        ] {
-            let selector = ReplicationSelector {
-                partial_load_threshold: Some(100),
-                measured_load,
-                are_links_saturated,
-                ..create_selector(Some(70))
-            };
-            assert_eq!(selector.get_mode(), expected, "{measured_load}");
         }
     }
 

@@ -181,12 +181,6 @@ impl Router {
         self.forwarder.record_status(now, peer, status);
     }
 
-    /// Lists the peers that accept no forwards.
-    pub fn list_busy_peers(&self, context: &Context) -> ReplicaSet {
-        let peers = context.keyring.get_peers();
-        peers.filter(|&peer| self.forwarder.get_status(peer).spare_percent == 0).collect()
-    }
-
     pub fn handle_decline(&mut self, now: Micros, peer: ReplicaId, sequence_number: u64) {
         self.forwarder.handle_decline(now, peer, sequence_number);
     }

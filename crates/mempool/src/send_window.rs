@@ -27,36 +27,22 @@ pub struct SendWindow {
     in_flight: VecDeque<InFlight>,
     byte_count: usize,
     probe_at: Micros,
-    reported_at: Micros,
     delivered_at: Micros,
 }
 
 impl SendWindow {
     pub fn new(peer: ReplicaId) -> Self {
-        Self {
-            peer,
-            in_flight: VecDeque::new(),
-            byte_count: 0,
-            probe_at: 0,
-            reported_at: 0,
-            delivered_at: 0,
-        }
+        Self { peer, in_flight: VecDeque::new(), byte_count: 0, probe_at: 0, delivered_at: 0 }
     }
 
     /// Frees the batches with `tags` and all earlier ones, which have left the queue or are lost.
     pub fn record_deliveries(&mut self, now: Micros, tags: impl Iterator<Item = DeliveryTag>) {
-        self.reported_at = now;
         for tag in tags {
             if let Some(index) = self.in_flight.iter().position(|entry| entry.tag == tag) {
                 self.free_oldest(index + 1);
                 self.delivered_at = now;
             }
         }
-    }
-
-    /// Returns the age of the peer's latest ack message, whichever lanes it concerned.
-    pub fn get_report_age(&self, now: Micros) -> Micros {
-        now - self.reported_at
     }
 
     fn free_oldest(&mut self, count: usize) {

@@ -1,79 +1,25 @@
-//! Sends batches through the peers' windows, and replaces the late holders of own batches.
+//! Sends batches through the peers' windows.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
-use wulan_types::{Batch, Micros, Recipients, ReplicaId, ReplicaSet, Threshold, Tip};
+use wulan_types::{Batch, Micros, Recipients, ReplicaId, ReplicaSet, Tip};
 
 use crate::context::Context;
-use crate::holders::HolderSelector;
-use crate::lane::{Lane, PendingBatch, convert_to_compact, get_tip_range};
+use crate::lane::{Lane, PendingBatch, get_tip_range};
 use crate::message::DeliveryTag;
 use crate::send_window::SendWindow;
 use crate::{CodingTask, Output};
-
-/// After how many holder timeouts an uncertified batch is hedged although its holders are alive.
-/// They may be congested, and more copies would then congest the others.
-const CERTIFICATION_TIMEOUT_FACTOR: u64 = 4;
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum HedgeTimer {
-    /// More than f recipients of the full form have not acked. One of them is correct, so the delay
-    /// is the network's or the owner's, and more copies would only add to it.
-    Suspended,
-    AwaitingHolders {
-        timeout: Micros,
-    },
-    AwaitingCertification {
-        timeout: Micros,
-    },
-    Stopped,
-}
 
 /// A pending own batch that is synced.
 struct OwnBatch {
     batch: Arc<Batch>,
     /// The peers whose windows have had no capacity for it.
     unsent: ReplicaSet,
-    /// The holders and their replacements, without this replica.
-    full_recipients: ReplicaSet,
-    /// When the latest of them was sent the batch.
-    sent_at: Micros,
-    timer: HedgeTimer,
 }
 
 impl OwnBatch {
-    fn get_deadline(&self) -> Micros {
-        match self.timer {
-            HedgeTimer::AwaitingHolders { timeout }
-            | HedgeTimer::AwaitingCertification { timeout } => self.sent_at + timeout,
-            HedgeTimer::Suspended | HedgeTimer::Stopped => Micros::MAX,
-        }
-    }
-
-    /// Sends the full form to `copy_count` more peers, and restarts the timer.
-    fn send_hedges(
-        &mut self,
-        context: &mut Context,
-        windows: &mut [SendWindow],
-        selector: &HolderSelector,
-        acks: ReplicaSet,
-        copy_count: usize,
-    ) {
-        let recipients = (selector.get_ranking().iter().copied())
-            .filter(|&peer| !self.full_recipients.unite(acks).contains(peer))
-            .filter(|&peer| {
-                windows[usize::from(peer)].try_reserve_redundant(context, &self.batch, self.sent_at)
-            })
-            .take(copy_count)
-            .collect();
-        self.full_recipients = self.full_recipients.unite(recipients);
-        self.unsent = self.unsent.subtract(recipients);
-        (self.sent_at, self.timer) = (context.now, HedgeTimer::Suspended);
-        send_batch(context, recipients, self.batch.clone());
-    }
-
     /// Sends each of `peers` that still lacks it its form, if its window allows.
     fn send_copies(
         &mut self,
@@ -98,11 +44,7 @@ impl OwnBatch {
             }
             return;
         }
-        send_form(peers.intersect(self.full_recipients), self.batch.clone());
-        let compact_recipients = peers.subtract(self.full_recipients);
-        if !compact_recipients.is_empty() {
-            send_form(compact_recipients, convert_to_compact(&self.batch));
-        }
+        send_form(peers, self.batch.clone());
     }
 }
 
@@ -129,42 +71,23 @@ fn send_batch(context: &mut Context, recipients: ReplicaSet, batch: Arc<Batch>) 
 
 pub struct Sender {
     windows: Vec<SendWindow>,
-    selector: HolderSelector,
     own_batches: BTreeMap<Tip, OwnBatch>,
     shard_forms: ShardForms,
     /// Includes every peer for which an own batch is unsent, unless that is being encoded.
     waiting_peers: ReplicaSet,
     /// The peers that are too far behind to store a shard form.
     paused_peers: ReplicaSet,
-    /// When [`Self::check_holders`] has work.
-    check_at: Micros,
 }
 
 impl Sender {
     pub fn new(context: &Context) -> Self {
         Self {
             windows: context.keyring.committee.get_ids().map(SendWindow::new).collect(),
-            selector: HolderSelector::new(context.get_replica_count()),
             own_batches: BTreeMap::new(),
             shard_forms: ShardForms::default(),
             waiting_peers: ReplicaSet::default(),
             paused_peers: ReplicaSet::default(),
-            check_at: Micros::MAX,
         }
-    }
-
-    pub fn set_excluded_holders(&mut self, members: ReplicaSet) {
-        self.selector.set_excluded(members);
-    }
-
-    /// Samples how late each peer reports deliveries. Call it at a constant interval.
-    pub fn measure_peer_lags(&mut self, context: &Context, busy_peers: ReplicaSet) {
-        self.selector.measure_lags(context, &self.windows, busy_peers);
-    }
-
-    /// Sets [`Context::holders`].
-    pub fn select_holders(&mut self, context: &mut Context) {
-        self.selector.select_holders(context, &self.windows);
     }
 
     /// Starts to encode an own batch, unless it needs no shard forms or has them.
@@ -196,18 +119,9 @@ impl Sender {
         let batch = pending.batch.clone();
         self.start_encoding(context, &batch);
         let peers: ReplicaSet = context.keyring.get_peers().collect();
-        let (full_recipients, timer) = match batch.header.value.partial {
-            Some(partial) if batch.is_full() && !batch.is_coded() => {
-                (partial.holders.intersect(peers), HedgeTimer::Suspended)
-            }
-            _ => (peers, HedgeTimer::Stopped),
-        };
         let unsent = peers.subtract(self.paused_peers).subtract(pending.get_ackers(context));
         self.waiting_peers = self.waiting_peers.unite(unsent);
-        self.own_batches.insert(
-            batch.id.get_tip(),
-            OwnBatch { batch, unsent, full_recipients, sent_at: context.now, timer },
-        );
+        self.own_batches.insert(batch.id.get_tip(), OwnBatch { batch, unsent });
     }
 
     /// Queues again what `peer` has not acked, because its link has dropped what was in flight.
@@ -249,15 +163,6 @@ impl Sender {
         self.windows[usize::from(peer)].record_deliveries(now, tags);
     }
 
-    pub fn clear_holder_timeouts(&mut self) {
-        self.selector.clear_timeouts();
-    }
-
-    /// Notes that a peer has acked an own batch.
-    pub fn record_ack(&mut self) {
-        self.check_at = 0;
-    }
-
     pub fn is_window_closed(&self, context: &Context, peer: ReplicaId) -> bool {
         self.windows[usize::from(peer)].is_closed(context)
     }
@@ -281,10 +186,10 @@ impl Sender {
     pub fn get_deadline(&self, context: &Context) -> Micros {
         (self.waiting_peers.list_members())
             .map(|peer| self.windows[usize::from(peer)].get_ready_at(context))
-            .fold(self.check_at, Micros::min)
+            .fold(Micros::MAX, Micros::min)
     }
 
-    /// Sends the queued own batches that the windows allow, and replaces late holders.
+    /// Sends the queued own batches that the windows allow.
     pub fn send_own_batches(&mut self, context: &mut Context, own_lane: &Lane) {
         let executed = get_tip_range(0, own_lane.executed.position);
         self.own_batches.extract_if(executed.clone(), |_, _| true).for_each(drop);
@@ -308,114 +213,6 @@ impl Sender {
                 }
                 own.send_copies(context, &mut self.windows, &self.shard_forms, ready_peers);
                 self.waiting_peers = self.waiting_peers.unite(own.unsent);
-            }
-        }
-        if self.check_at <= context.now {
-            self.check_holders(context, own_lane);
-        }
-    }
-
-    /// Runs the hedge timers. A late holder is avoided for the next batches. It is replaced for an
-    /// uncertified batch (under f + 1 acks) at once if it has crashed, and otherwise after a longer timeout.
-    fn check_holders(&mut self, context: &mut Context, own_lane: &Lane) {
-        let now = context.now;
-        let (mut late_holders, mut failed_holders) = (ReplicaSet::default(), ReplicaSet::default());
-        self.check_at = Micros::MAX;
-        for (tip, own) in
-            self.own_batches.iter_mut().filter(|(_, own)| own.timer != HedgeTimer::Stopped)
-        {
-            let Some(pending) = own_lane.batches.get(tip) else { continue };
-            let awaited = own.full_recipients.subtract(pending.get_ackers(context));
-            let missing_ack_count =
-                pending.acks.count_missing(&context.generations, Threshold::BatchAvailability);
-            if own.timer == HedgeTimer::Suspended
-                && awaited.list_members().filter(|&peer| context.is_connected(peer)).count()
-                    < context.get_threshold(Threshold::BatchValidity)
-            {
-                let timeout = context.timing.get_holder_timeout(now - own.sent_at);
-                own.timer = HedgeTimer::AwaitingHolders { timeout };
-            }
-            match own.timer {
-                _ if awaited.is_empty() && missing_ack_count == 0 => {
-                    own.timer = HedgeTimer::Stopped
-                }
-                HedgeTimer::AwaitingCertification { .. } if missing_ack_count == 0 => {
-                    own.timer = HedgeTimer::Stopped;
-                }
-                HedgeTimer::AwaitingHolders { timeout } if now >= own.get_deadline() => {
-                    own.timer = HedgeTimer::AwaitingCertification {
-                        timeout: CERTIFICATION_TIMEOUT_FACTOR * timeout,
-                    };
-                    late_holders = late_holders.unite(awaited);
-                    let silence_timeout = context.timing.get_holder_silence_timeout();
-                    let is_unresponsive = |&peer: &ReplicaId| {
-                        self.windows[usize::from(peer)].get_report_age(now) > silence_timeout
-                    };
-                    let unresponsive: ReplicaSet =
-                        context.keyring.get_peers().filter(is_unresponsive).collect();
-                    // An unresponsive quorum shows a jump of the round trip, in which hedges only add load.
-                    if !pending.is_weakly_certified
-                        && unresponsive.get_count() < context.get_threshold(Threshold::Liveness)
-                    {
-                        failed_holders = failed_holders.unite(awaited.intersect(unresponsive));
-                    }
-                }
-                HedgeTimer::AwaitingCertification { .. } if now >= own.get_deadline() => {
-                    // If it is weakly certified, faulty holders have acked only to this replica.
-                    let copy_count =
-                        if pending.is_weakly_certified { missing_ack_count } else { 0 };
-                    failed_holders = failed_holders.unite(awaited);
-                    own.send_hedges(
-                        context,
-                        &mut self.windows,
-                        &self.selector,
-                        pending.get_ackers(context),
-                        copy_count,
-                    );
-                    self.check_at = 0;
-                }
-                _ => {}
-            }
-            self.check_at = self.check_at.min(own.get_deadline());
-        }
-        if !late_holders.unite(failed_holders).is_empty() {
-            self.selector.record_timeout(now, late_holders.unite(failed_holders), false);
-            self.select_holders(context);
-            self.replace_holders(context, own_lane, failed_holders);
-        }
-    }
-
-    /// Hedges each batch that cannot become weakly certified without `failed_holders`.
-    fn replace_holders(
-        &mut self,
-        context: &mut Context,
-        own_lane: &Lane,
-        failed_holders: ReplicaSet,
-    ) {
-        for (tip, own) in
-            self.own_batches.iter_mut().filter(|(_, own)| own.timer != HedgeTimer::Stopped)
-        {
-            let Some(pending) =
-                own_lane.batches.get(tip).filter(|pending| !pending.is_weakly_certified)
-            else {
-                continue;
-            };
-            let expected_ack_count = own
-                .full_recipients
-                .subtract(failed_holders)
-                .unite(pending.get_ackers(context))
-                .get_count();
-            if expected_ack_count < context.get_threshold(Threshold::BatchValidity) {
-                let copy_count = context.keyring.committee.get_holder_count() - expected_ack_count;
-                own.send_hedges(
-                    context,
-                    &mut self.windows,
-                    &self.selector,
-                    pending.get_ackers(context),
-                    copy_count,
-                );
-                self.selector.record_timeout(context.now, failed_holders, true);
-                self.check_at = 0;
             }
         }
     }

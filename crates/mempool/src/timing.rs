@@ -125,16 +125,6 @@ impl Timing {
             + self.sync_duration.max(self.verification_duration)
     }
 
-    /// Returns how long an owner waits for a holder's ack if the first holders took `fastest_delay`.
-    /// A new holder needs 1.5 round trips, because it has only the compact form of the parent.
-    pub fn get_holder_timeout(&self, fastest_delay: Micros) -> Micros {
-        fastest_delay.max(self.round_trip) * 3 / 2 + 2 * self.get_ack_delay() + JITTER_MARGIN
-    }
-
-    pub fn is_cpu_saturated(&self) -> bool {
-        self.batch_interval > SATURATED_BATCH_INTERVAL
-    }
-
     /// Returns whether the load or a queue has lengthened the batch interval.
     pub fn is_interval_stretched(&self) -> bool {
         self.batch_interval > UNSTRETCHED_BATCH_INTERVAL
@@ -153,21 +143,6 @@ impl Timing {
     /// Returns how long a spare verifier waits for the other verifiers' acks.
     pub fn get_spare_verifier_delay(&self) -> Micros {
         self.round_trip + 2 * (self.get_processing_delay() + self.ack_interval) + JITTER_MARGIN
-    }
-
-    /// Returns the time without a message after which a late holder counts as crashed.
-    pub fn get_holder_silence_timeout(&self) -> Micros {
-        self.get_ack_delay() + DEFERRED_ACK_DELAY
-    }
-
-    /// Returns how long a vote waits for the acks that weakly certify a compact form.
-    pub fn get_weak_certification_timeout(&self) -> Micros {
-        self.round_trip / 4 + 2 * self.get_fetch_delay()
-    }
-
-    /// Returns the same if no vote waits. The owner has hedged by then, so its copies were lost.
-    pub fn get_hedge_loss_timeout(&self) -> Micros {
-        SECOND + 8 * self.get_holder_timeout(0)
     }
 
     /// Returns how long a needed batch may still be on its way from its owner.

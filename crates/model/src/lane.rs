@@ -1,12 +1,12 @@
-//! One batch under `partial` replication at n = 4: its forms, its acks and their retraction.
+//! One batch under `full` replication at n = 4: its copies, its acks and their retraction.
 //!
-//! Any replica may receive either form at any time, which covers every owner and choice of holders.
+//! Any replica may receive the batch at any time, which covers every owner.
 
 use std::sync::Arc;
 
 use itertools::Itertools;
 use stateright::{Model, Property};
-use wulan_types::{Author, BatchForm, ReplicaId, Tally, Threshold};
+use wulan_types::{Author, ReplicaId, Tally, Threshold};
 
 use crate::Defect;
 use crate::membership::{Membership, RepairKind, RepairStep};
@@ -14,7 +14,7 @@ use crate::membership::{Membership, RepairKind, RepairStep};
 const REPLICA_COUNT: usize = 4;
 
 pub const VALIDITY: &str = "no forged batch commits";
-pub const DURABILITY: &str = "a correct replica has the full form of a committed batch";
+pub const DURABILITY: &str = "a correct replica has a committed batch";
 pub const PROGRESS: &str = "a batch that one correct replica sees certified gets every correct ack";
 
 #[derive(Debug, Clone, Copy)]
@@ -27,7 +27,6 @@ pub struct LaneModel {
 pub enum Action {
     StoreBatch {
         replica: ReplicaId,
-        form: BatchForm,
     },
     DeliverAck {
         from: ReplicaId,
@@ -48,13 +47,11 @@ pub enum Action {
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
 struct Replica {
     /// The only field on disk.
-    form: Option<BatchForm>,
+    has_batch: bool,
     acks: Tally,
     is_weakly_certified: bool,
     /// Whether its ack may be in the network, even from before a restart.
     has_sent_ack: bool,
-    /// Whether it has the compact form, and has executed a repair since its ack, or has restarted.
-    is_at_risk: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -75,7 +72,7 @@ impl State {
     /// Returns whether `id` repeats its ack, and may vote for the batch.
     fn is_acked(&self, id: ReplicaId) -> bool {
         let replica = self.get_replica(id);
-        replica.is_weakly_certified || (replica.form == Some(BatchForm::Full) && !self.is_forged)
+        replica.is_weakly_certified || (replica.has_batch && !self.is_forged)
     }
 
     fn reaches_threshold(&self, id: ReplicaId, threshold: Threshold) -> bool {
@@ -87,8 +84,8 @@ impl State {
             .any(|id| self.reaches_threshold(id, Threshold::BatchAvailability))
     }
 
-    fn has_full_form(&self) -> bool {
-        self.replicas.iter().any(|replica| replica.form == Some(BatchForm::Full))
+    fn has_copy(&self) -> bool {
+        self.replicas.iter().any(|replica| replica.has_batch)
     }
 
     fn has_repaired_acker(&self, kind: RepairKind) -> bool {
@@ -96,10 +93,8 @@ impl State {
             .any(|id| self.membership.is_repaired(id, kind) && self.is_acked(id))
     }
 
-    fn store_batch(&mut self, id: ReplicaId, form: BatchForm) {
-        let replica = &mut self.replicas[usize::from(id)];
-        replica.form = replica.form.filter(|stored| stored.contains_form(form)).or(Some(form));
-        replica.is_at_risk &= form == BatchForm::Compact;
+    fn store_batch(&mut self, id: ReplicaId) {
+        self.replicas[usize::from(id)].has_batch = true;
         self.process_batch(id);
     }
 
@@ -117,7 +112,7 @@ impl State {
     fn process_batch(&mut self, id: ReplicaId) {
         let is_proven = self.reaches_threshold(id, Threshold::BatchValidity);
         let replica = &mut self.replicas[usize::from(id)];
-        replica.is_weakly_certified |= is_proven && replica.form.is_some();
+        replica.is_weakly_certified |= is_proven && replica.has_batch;
         if self.is_acked(id) {
             self.replicas[usize::from(id)].has_sent_ack = true;
             self.deliver_ack(id, id);
@@ -125,17 +120,12 @@ impl State {
     }
 
     fn apply_repair_step(&mut self, step: RepairStep) {
-        // Custody rebuilds the member's share before it stops counting as faulty.
+        // The member fetches the history before it stops counting as faulty.
         if let RepairStep::Complete { member, .. } = step
             && self.is_committed
-            && self.has_full_form()
+            && self.has_copy()
         {
-            self.replicas[usize::from(member)].form = Some(BatchForm::Full);
-        }
-        if let RepairStep::Execute { replica: id } = step {
-            let replica = &mut self.replicas[usize::from(id)];
-            replica.is_at_risk |=
-                replica.is_weakly_certified && replica.form == Some(BatchForm::Compact);
+            self.replicas[usize::from(member)].has_batch = true;
         }
         self.membership = self.membership.apply_step(step, &mut self.replicas);
         // A tally drops void statements lazily. Doing it now merges equivalent states.
@@ -172,14 +162,10 @@ impl LaneModel {
                 if state.is_acked(from) {
                     state.deliver_ack(from, to);
                 }
-                let Some(form) = state.get_replica(from).form else { continue };
-                if state.reaches_threshold(to, Threshold::BatchValidity) {
-                    state.store_batch(to, BatchForm::Compact);
-                }
-                let is_refused = self.defect == Some(Defect::RefusedFullForm)
-                    && state.reaches_threshold(from, Threshold::BatchAvailability);
-                if state.get_replica(to).form.is_some() && !state.is_acked(to) && !is_refused {
-                    state.store_batch(to, form);
+                if state.get_replica(from).has_batch
+                    && state.reaches_threshold(to, Threshold::BatchValidity)
+                {
+                    state.store_batch(to);
                 }
             }
             if state.replicas == previous_replicas {
@@ -215,18 +201,13 @@ impl Model for LaneModel {
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         let membership = &state.membership;
-        let is_completion_delayed = state.replicas.iter().any(|replica| replica.is_at_risk)
-            && self.defect != Some(Defect::RepairIgnoresPendingBatch);
-        let mut steps = membership.list_steps(self.repair_count, self.defect);
-        steps
-            .retain(|step| !(is_completion_delayed && matches!(step, RepairStep::Complete { .. })));
+        let steps = membership.list_steps(self.repair_count, self.defect);
         actions.extend(steps.into_iter().map(Action::Repair));
         if state.is_committed {
             return;
         }
         for to in membership.list_correct() {
-            let forms = [BatchForm::Compact, BatchForm::Full];
-            actions.extend(forms.map(|form| Action::StoreBatch { replica: to, form }));
+            actions.push(Action::StoreBatch { replica: to });
             let ackers = membership.list_correct().filter(|&id| state.get_replica(id).has_sent_ack);
             actions
                 .extend(ackers.filter(|&id| id != to).map(|from| Action::DeliverAck { from, to }));
@@ -244,7 +225,7 @@ impl Model for LaneModel {
     fn next_state(&self, previous: &State, action: Action) -> Option<State> {
         let mut state = previous.clone();
         match action {
-            Action::StoreBatch { replica, form } => state.store_batch(replica, form),
+            Action::StoreBatch { replica } => state.store_batch(replica),
             Action::DeliverAck { from, to } => state.deliver_ack(from, to),
             Action::DeliverForgedAck { author, to } => state.record_ack(author, to),
             Action::Restart { replica: id } => {
@@ -252,13 +233,12 @@ impl Model for LaneModel {
                 let generations = state.membership.get_generations(id);
                 replica.acks = replica.acks.select_members(generations, |_| false);
                 replica.is_weakly_certified = false;
-                replica.is_at_risk = replica.form == Some(BatchForm::Compact);
                 state.process_batch(id);
             }
             Action::Commit => {
                 state.is_committed = true;
                 for replica in &mut state.replicas {
-                    *replica = Replica { form: replica.form, ..Replica::default() };
+                    *replica = Replica { has_batch: replica.has_batch, ..Replica::default() };
                 }
             }
             Action::Repair(step) => state.apply_repair_step(step),
@@ -271,13 +251,10 @@ impl Model for LaneModel {
         vec![
             always(VALIDITY, |_, state| !(state.is_committed && state.is_forged)),
             always(DURABILITY, |_, state| {
-                !state.is_committed || state.is_forged || state.has_full_form()
+                !state.is_committed || state.is_forged || state.has_copy()
             }),
             always(PROGRESS, |model, state| state.is_forged || model.can_progress(state)),
-            sometimes("a batch commits with one correct copy of its full form", |_, state| {
-                let forms = state.replicas.iter().filter_map(|replica| replica.form);
-                state.is_committed && forms.filter(|&form| form == BatchForm::Full).count() == 1
-            }),
+            sometimes("a batch commits", |_, state| state.is_committed),
             sometimes("a stored forged batch has an ack", |_, state| {
                 let count_acks = |id| {
                     let generations = state.membership.get_generations(id);
@@ -285,12 +262,7 @@ impl Model for LaneModel {
                 };
                 state.is_forged
                     && (state.membership.list_correct())
-                        .any(|id| state.get_replica(id).form.is_some() && count_acks(id) > 0)
-            }),
-            sometimes("a restart withdraws an ack of a certified batch", |_, state| {
-                (state.membership.list_correct())
-                    .any(|id| state.get_replica(id).has_sent_ack && !state.is_acked(id))
-                    && state.is_certified()
+                        .any(|id| state.get_replica(id).has_batch && count_acks(id) > 0)
             }),
             sometimes("a member acks after its rejoin", |_, state| {
                 state.has_repaired_acker(RepairKind::Rejoin)

@@ -17,8 +17,6 @@ pub enum Defect {
     BufferedDecisionClaims,
     /// Version 2: until its link closes, any key's ack counts if it claims a high enough incarnation.
     UntaggedAcks,
-    /// Version 2: a holder that has counted a quorum of acks refuses to serve the full form.
-    RefusedFullForm,
 
     /// A rejoin also repairs a member that has sent acks for its next incarnation.
     PredictableIncarnation,
@@ -26,8 +24,6 @@ pub enum Defect {
     RepairEndsBeforeExecution,
     /// A member stops counting as faulty while an epoch that accepts its old votes is open.
     RepairEndsInOldEpoch,
-    /// A member stops counting as faulty while a pending batch may rely on its lost copy.
-    RepairIgnoresPendingBatch,
 
     /// The safe-value rule ignores votes, as if there were no fast path.
     IgnoredVotes,
@@ -47,7 +43,7 @@ pub enum Defect {
     /// A restart returns to the view of the latest prepare vote.
     VolatileView,
 
-    /// Coded: f + 1 acks let a replica vote without its shard, as they do with a compact form.
+    /// Coded: f + 1 acks let a replica vote without its shard.
     WeakAvailability,
     /// Coded: a leader proposes a forced cut that is not certified, without its own shard.
     UncheckedForcedProposal,

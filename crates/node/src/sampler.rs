@@ -45,6 +45,8 @@ impl Sampler {
             sync_us: statistics.sync_us,
             clock_offset_us: self.clock.measure_unix_offset(),
             is_disk_full: statistics.is_disk_full,
+            scrub_age_s: 0,
+            archived_heights: Vec::new(),
             awaits_pruning: self.storage.awaits_pruning(),
         })]);
     }

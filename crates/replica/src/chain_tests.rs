@@ -240,46 +240,6 @@ fn rejoin_bars_every_decided_epoch_and_cannot_be_replayed_or_forged() {
 }
 
 #[test]
-fn rejoin_voids_an_ack_of_the_lost_disk_that_executes_after_it() {
-    let mut chain = Chain::new();
-    chain.executor.state.custody.begin_block(1, 0, true);
-    let rejoin = Rejoin { incarnation: 0, nonce: Digest([7; 32]) };
-    let rejoin = Control::Rejoin(chain.cluster.create_keyring(3).sign_value(rejoin));
-    let ack = Control::CustodyAck(CustodyAck { named_height: 1, ..CustodyAck::default() });
-    chain.run_block(&[(0, rejoin), (2, ack.clone()), (3, ack)], false);
-    let custody = &chain.executor.state.custody;
-    assert_eq!([2, 3].map(|member| custody.get_ack(member).named_height), [1, 0]);
-    assert!(custody.is_overdue(3));
-}
-
-#[test]
-fn rejoined_member_is_overdue_for_every_block_in_which_its_old_votes_count() {
-    let mut chain = Chain::new();
-    chain.run_until_decision();
-    let rejoin = Rejoin { incarnation: 0, nonce: Digest([7; 32]) };
-    let rejoin = Control::Rejoin(chain.cluster.create_keyring(3).sign_value(rejoin));
-    chain.run_block(&[(0, rejoin)], false);
-    let operation = Operation::Balance { account: AccountId { bank: BankId(0), number: 0 } };
-    let (keyring, signer) =
-        (chain.cluster.create_keyring(0), chain.cluster.create_signer("terminal", 0, 0));
-    let request =
-        Request::sign(&*signer, &keyring.committee.cluster_id, 1, operation, &[]).unwrap();
-    let batches =
-        [Arc::new(Batch::sign_coded(&keyring, Default::default(), 0, Vec::new(), vec![request]))];
-    let state = &mut chain.executor.state;
-    for (epoch, expected) in [(0, true), (1, true), (2, false)] {
-        Arc::make_mut(&mut state.configuration).epoch = epoch;
-        let time = crate::ledger_time::BlockTime::from(state.ledger_time);
-        state.begin_block(&Cut::default(), &batches, time);
-        assert_eq!(state.custody.is_overdue(3), expected, "epoch {epoch}");
-        state
-            .custody
-            .apply_ack(3, CustodyAck { named_height: state.height, ..CustodyAck::default() });
-        assert!(!state.custody.is_overdue(3));
-    }
-}
-
-#[test]
 fn decision_uses_one_verified_report_of_each_lane() {
     let mut chain = Chain::new();
     let sign = |signer, sync_us| {

@@ -38,14 +38,14 @@ impl ChainState {
                     version.max(self.configuration.rules_version)
             }
             // A rejoin earlier in this block may have ended the batch's incarnation.
-            &Control::CustodyAck(ack) if get_incarnation(batch.position) == incarnation => {
-                self.custody.apply_ack(lane, ack)
+            &Control::ArchivedHeight(height) if get_incarnation(batch.position) == incarnation => {
+                self.history.set_archived_height(lane, height)
             }
-            &Control::CustodyAccusation { holder } => {
-                self.custody.apply_accusation(lane, holder, self.ledger_time)
-            }
+            Control::LaneUsage(report) => self.history.add_usage_report(lane, report),
             Control::Report(_)
+            | Control::ArchivedHeight(_)
             | Control::CustodyAck(_)
+            | Control::CustodyAccusation { .. }
             | Control::Version1Report(_)
             | Control::Version2Report(_)
             | Control::TerminalTime(_)
@@ -139,8 +139,7 @@ impl ChainState {
         member.barred_until = self.ledger_time.saturating_add(parameters.lane_closure_us);
         match evidence {
             Evidence::Batches(..) | Evidence::Version1Batches(..) => {
-                member.closed_until = member.barred_until;
-                member.start_incarnation();
+                member.close_lane(member.barred_until);
             }
             Evidence::Votes(first, _) => {
                 member.first_unpunished_epoch = latest.epoch + 1;
@@ -165,6 +164,7 @@ impl ChainState {
         // No epoch decided after a fresh nonce was ordered can hold a forgotten vote.
         member.first_voting_epoch = latest_epoch + 1;
         member.rejoin_nonce = rejoin.value.nonce;
-        self.custody.apply_rejoin(rejoin.signer);
+        // The archive may have been on the lost disk.
+        self.history.set_archived_height(rejoin.signer, 0);
     }
 }

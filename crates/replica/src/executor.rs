@@ -75,10 +75,6 @@ impl Executor {
         Self::new(Ledger::from_genesis(genesis), ChainState::new(genesis, cluster_id))
     }
 
-    pub fn is_full_pinned(&self) -> bool {
-        self.ledger.get_pinned_replication() == Some(wulan_types::Replication::Full)
-    }
-
     /// Returns the slot of the next tentative block, in the current epoch.
     pub fn get_tentative_slot(&self) -> Slot {
         self.state.slot + self.tentative_blocks.len() as Slot + 1
@@ -129,8 +125,12 @@ impl Executor {
         // While the time is in doubt, requests get no entry. Their terminals send them again.
         let is_time_known = !frontier.time.is_stale
             && frontier.clocks.find_pending_jump(frontier.time.ledger_time).is_none();
-        let requests = (batches.iter().filter(|_| is_time_known))
-            .map(|batch| (&batch.requests[..], self.prefetched_batches.get(&batch.id)));
+        // The same holds for the requests of an owner that ignores the pin of full replication.
+        let permits_coding = !self.state.requires_full_batches
+            || self.ledger.get_pinned_replication() != Some(wulan_types::Replication::Full);
+        let requests =
+            (batches.iter().filter(|batch| is_time_known && (permits_coding || !batch.is_coded())))
+                .map(|batch| (&batch.requests[..], self.prefetched_batches.get(&batch.id)));
         self.ledger.set_committee(committee);
         self.ledger.set_active_keys(committee.list_active_keys(&frontier.tips));
         let execution = self.ledger.execute_batches(height, frontier.time.ledger_time, requests)?;
@@ -150,6 +150,7 @@ impl Executor {
         self.ledger.commit_block();
         let state = &mut self.state;
         state.clocks = frontier.clocks;
+        let time_step = frontier.time.ledger_time - state.ledger_time;
         state.begin_block(&cut, &batches, frontier.time);
         for batch in &batches {
             let first_id = BatchId { position: 0, ..batch.id };
@@ -159,11 +160,6 @@ impl Executor {
                 .iter()
                 .for_each(|control| state.apply_control(committee, parameters, &batch.id, control));
         }
-        state.custody.review_holders(
-            committee,
-            state.ledger_time,
-            state.configuration.rules_version,
-        );
         state.input.rules_version = state.select_rules_version(execution.approved_rules_version);
         state.input.pinned_replication = execution.pinned_replication;
         state.adopt_identities(&execution);
@@ -186,11 +182,6 @@ impl Executor {
         };
         let header_digest = header.compute_digest(&committee.cluster_id);
         state.header_digest = header_digest;
-        let is_snapshot_due = ends_epoch && state.enter_next_epoch(parameters);
-        // Later speculation assumed that the epoch goes on and that no lane starts an incarnation.
-        if ends_epoch || state.get_executed_tips() != frontier.tips {
-            self.roll_back();
-        }
         let block = Block {
             header,
             cut: Arc::unwrap_or_clone(cut),
@@ -199,6 +190,17 @@ impl Executor {
             net_positions: execution.net_positions,
             decision: decision.into(),
         };
+        for lane in
+            state.history.add_block(&block, header_digest, &batches, time_step).list_members()
+        {
+            state.members[usize::from(lane)]
+                .close_lane(state.ledger_time.saturating_add(parameters.lane_closure_us));
+        }
+        let is_snapshot_due = ends_epoch && state.enter_next_epoch(parameters);
+        // Later speculation assumed that the epoch goes on and that no lane starts an incarnation.
+        if ends_epoch || state.get_executed_tips() != frontier.tips {
+            self.roll_back();
+        }
         Some(ExecutedBlock {
             block: Arc::new(block),
             batches,

@@ -187,13 +187,7 @@ impl HealthMonitor {
         clock_offsets: &[Option<i64>],
     ) -> Vec<MemberHealth> {
         let assess_member = |(id, &offset)| self.assess_member(inputs, now, id, offset);
-        let mut health: Vec<_> = (0..).zip(clock_offsets).map(assess_member).collect();
-        let ids = inputs.context.get_committee().get_ids();
-        let awaited_peers: Vec<_> = ids.map(|id| inputs.get_claim(id).awaited_peers).collect();
-        while let Some(id) = find_most_disputed(&awaited_peers, list_faulty_members(&health)) {
-            health[usize::from(id)] = MemberHealth::MissingPayloads;
-        }
-        health
+        (0..).zip(clock_offsets).map(assess_member).collect()
     }
 
     fn assess_member(
@@ -214,11 +208,6 @@ impl HealthMonitor {
         let is_ahead = clock_offset_us > Some(0);
         let max_skew = max_skew.min(if is_ahead { wulan_ledger::MAX_BACKDATING } else { MAX_SKEW });
         let is_skewed = clock_offset_us.is_some_and(|offset| offset.unsigned_abs() > max_skew);
-        let custody = &inputs.state.custody;
-        let lacks_payloads = claim.lacks_history
-            || custody.is_overdue(id)
-            || custody.is_replaced_substitute(id)
-            || custody.has_failed_spot_checks(inputs.context.get_committee(), id);
         let has_claim = id == inputs.context.keyring.own_id
             || inputs.context.peers.get_peer(id).is_progress_current;
         let conditions = [
@@ -235,7 +224,7 @@ impl HealthMonitor {
             ),
             (is_lagging, MemberHealth::Lagging),
             (certified_at > member.lane_advanced_at + STALL_TIMEOUT, MemberHealth::LaneStalled),
-            (lacks_payloads, MemberHealth::MissingPayloads),
+            (claim.lacks_history, MemberHealth::MissingHistory),
             (
                 self.members.iter().any(|observer| observer.pending_repairs.contains(id)),
                 MemberHealth::RepairPending,
@@ -296,27 +285,6 @@ impl HealthMonitor {
 fn list_faulty_members(health: &[MemberHealth]) -> ReplicaSet {
     let is_faulty = |health| !matches!(health, MemberHealth::Healthy | MemberHealth::RepairPending);
     (0..).zip(health).filter(|&(_, &health)| is_faulty(health)).map(|(id, _)| id).collect()
-}
-
-/// A member that awaits a peer in vain and that peer are not both sound, but either may lie. Returns
-/// the member that is in most such pairs without `faulty_members`, so that one liar counts once.
-fn find_most_disputed(
-    awaited_peers: &[ReplicaSet],
-    faulty_members: ReplicaSet,
-) -> Option<ReplicaId> {
-    let members =
-        (0..awaited_peers.len() as ReplicaId).collect::<ReplicaSet>().subtract(faulty_members);
-    let get_awaited = |id: ReplicaId| awaited_peers[usize::from(id)].intersect(members);
-    let rank_member = |id| {
-        let waiting: ReplicaSet =
-            members.list_members().filter(|&other| get_awaited(other).contains(id)).collect();
-        (waiting.unite(get_awaited(id)).get_count(), get_awaited(id).get_count(), id)
-    };
-    members
-        .list_members()
-        .map(rank_member)
-        .max()
-        .and_then(|(count, _, id)| (count > 0).then_some(id))
 }
 
 fn find_first_condition<T>(conditions: impl IntoIterator<Item = (bool, T)>) -> Option<T> {

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use wulan_ledger::{
@@ -15,15 +14,14 @@ use wulan_types::{
     SnapshotCertificate, SnapshotManifest, Store,
 };
 
-use crate::custody::jobs::{CustodyResult, CustodyTask};
-use crate::custody::recent::RecentBlocks;
+use crate::epoch_search::EpochSearch;
 use crate::executor::Executor;
 use crate::handover::SignatureRequest;
+use crate::history::recent::RecentBlocks;
+use crate::history::{HistoryResult, HistoryTask};
 use crate::queries::{IncompleteReceipts, Read};
 use crate::snapshot_chunks::{LoadError, SnapshotDraft, link_chunks, load_snapshot, store_pages};
-use crate::transfer::{
-    DownloadedBlock, FillResult, find_missing_heights, read_response, store_blocks,
-};
+use crate::transfer::{DownloadedBlock, FillResult, read_response, store_blocks};
 use crate::{ConnectionId, HeightSignature, TransferRequest, TransferResponse};
 
 /// Background work. The driver returns its result as `Event::JobFinished`.
@@ -58,10 +56,9 @@ pub(crate) enum Task {
     LinkChunks(Arc<SnapshotCertificate>),
     /// With the indexes of the missing chunks.
     StorePages(Arc<SnapshotCertificate>, BTreeSet<u32>, ExecutionPages),
-    /// Holds the heights to skip.
-    FindMissingHeights(Option<RangeInclusive<Height>>),
+    FindEpochs(EpochSearch),
     FillHistory(Vec<DownloadedBlock>, Arc<wulan_types::Committee>),
-    Custody(Box<CustodyTask>, Keyring),
+    History(Box<HistoryTask>, Keyring),
     Code(CodingTask),
     SignHeaders(ReplicaId, Box<SignatureRequest>),
 }
@@ -78,10 +75,10 @@ pub(crate) enum TaskResult {
     SnapshotInstalled(Arc<SnapshotCertificate>, Result<Box<Executor>, LoadError>),
     ChunksLinked { height: Height, missing: BTreeSet<u32> },
     PagesStored { height: Height, indexes: Vec<u32> },
-    MissingHeights(Option<RangeInclusive<Height>>),
+    EpochsFound(Vec<(ReplicaId, wulan_types::Epoch)>),
     HistoryFilled(FillResult),
     IncompleteRead(Box<IncompleteReceipts>),
-    Custody(Box<CustodyResult>),
+    History(Box<HistoryResult>),
     Coded(CodingResult),
     HeadersSigned(ReplicaId, Vec<HeightSignature>),
 }
@@ -120,8 +117,8 @@ impl Job {
                     TaskResult::Read { connection, message }
                 })
             }
-            Task::Custody(task, keyring) => {
-                TaskResult::Custody(task.run_task(store, &keyring)?.into())
+            Task::History(task, keyring) => {
+                TaskResult::History(task.run_task(store, &keyring)?.into())
             }
             Task::Code(task) => TaskResult::Coded(task.run_task()),
             Task::SignHeaders(peer, request) => {
@@ -185,9 +182,7 @@ impl Job {
                 height: certificate.manifest.height,
                 indexes: store_pages(store, &certificate.manifest, missing, &pages)?,
             },
-            Task::FindMissingHeights(skipped) => {
-                TaskResult::MissingHeights(find_missing_heights(store, skipped))
-            }
+            Task::FindEpochs(search) => TaskResult::EpochsFound(search.find_epochs(store)),
             Task::FillHistory(blocks, committee) => {
                 TaskResult::HistoryFilled(store_blocks(store, &committee, blocks)?)
             }

@@ -47,7 +47,7 @@ impl ChainState {
         };
         member.start_incarnation();
         self.clocks.reset_lane(bank, self.ledger_time);
-        self.custody.apply_rejoin(bank);
+        self.history.set_archived_height(bank, 0);
         member.executed.position
     }
 }

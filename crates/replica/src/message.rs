@@ -12,7 +12,7 @@ use wulan_types::{
     SnapshotCertificate, Vote, decode, get_leading_variant,
 };
 
-use crate::{Holdings, ReplicaState};
+use crate::ReplicaState;
 
 /// A message on an authenticated link. Messages may be lost, repeated and reordered.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize, EnumDiscriminants)]
@@ -57,7 +57,6 @@ pub enum PeerMessage {
     HandoverBlocks(Vec<(BlockHeader, Cut)>),
     /// The receiver is asked to sign these headers, which precede a key change, highest first.
     UncertifiedHeaders(Vec<BlockHeader>),
-    Holdings(Holdings),
     /// Padding that an idle replica sends to test the path.
     Probe(Vec<u8>),
     /// Asks the receiver to order a [start marker](Rejoin::create_start_marker) in its lane.
@@ -124,22 +123,24 @@ pub struct HeightSignature {
 pub struct Progress {
     pub certified_height: Height,
     pub snapshot_height: Height,
+    pub watermark: Height,
     pub key_change_count: u32,
     /// The recent utilisation of the sender's cores or links.
     pub load_permille: u16,
     /// Whether the sender is too far behind to store new batches.
     pub declines_batches: bool,
     pub stored_chunks: Option<crate::StoredChunks>,
-    /// Whether the sender lacks a block or an overdue payload that it is to hold and can obtain.
+    /// Whether the sender lacks a block or an overdue share above the watermark.
     pub lacks_history: bool,
-    /// The peers that alone may have something else that it lacks, and do not deliver it.
-    pub awaited_peers: wulan_types::ReplicaSet,
+    /// The peers from which it could receive no batch, since their probes are lost.
+    pub unprobed_peers: wulan_types::ReplicaSet,
     /// The peers whose answer to the handshake the sender's process has received.
     pub answered_peers: wulan_types::ReplicaSet,
     /// The rest is only for the operator's status.
     pub state: ReplicaState,
-    /// The latest epoch that it has entered with no compact batch pending from before a repair.
+    /// The latest epoch that it has entered.
     pub repair_epoch: Epoch,
+    pub scrub_age_s: u64,
     pub is_disk_full: bool,
     pub is_idle: bool,
     pub unix_time: Micros,
@@ -174,7 +175,7 @@ pub enum TransferRequest {
         count: u32,
         with_results: bool,
     },
-    /// Each batch with the height that executed it. Only a batch's holders get its full form.
+    /// Each batch with the height that executed it. The response has the requester's form or the compact one.
     Batches(Vec<(Height, BatchId)>),
     Payloads(Vec<PayloadKey>),
     SnapshotCertificate,
@@ -194,12 +195,6 @@ pub enum TransferRequest {
         first_height: Height,
         last_height: Height,
     },
-    /// Answered like `Payloads` for one request, but also beyond the sender's quota.
-    SpotCheck {
-        height: Height,
-        batch: BatchId,
-        request_index: u32,
-    },
 }
 
 /// Names a payload of the block at `height`.
@@ -209,8 +204,6 @@ pub struct PayloadKey {
     pub batch: BatchId,
     /// In ascending order. None stands for the whole batch.
     pub request_indexes: Vec<u32>,
-    /// A peer without the full form answers with those of these requests that it stores singly, if any.
-    pub fallback_indexes: Vec<u32>,
 }
 
 /// Stored data. A list may be only a prefix of what was requested.

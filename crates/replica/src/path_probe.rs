@@ -37,9 +37,9 @@ pub(crate) fn list_unprobed_peers(context: &Context) -> ReplicaSet {
 
 /// Returns whether more than f members lose the probes of `id`, or it loses those of more than f.
 pub(crate) fn has_lost_probes(context: &Context, id: ReplicaId) -> bool {
-    let get_claim = |member| match &context.peers.get_peer(member).holdings {
-        _ if member == context.keyring.own_id => list_unprobed_peers(context),
-        holdings => holdings.as_ref().map(|holdings| holdings.unprobed_peers).unwrap_or_default(),
+    let get_claim = |member| match member == context.keyring.own_id {
+        true => list_unprobed_peers(context),
+        false => context.peers.get_peer(member).progress.unprobed_peers,
     };
     let committee = context.get_committee();
     let receivers = committee.get_ids().filter(|&member| get_claim(member).contains(id));

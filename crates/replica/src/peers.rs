@@ -4,9 +4,8 @@ use wulan_types::{
     Epoch, Height, IntervalLimit, MILLISECOND, Micros, ReplicaId, ReplicaSet, Tally,
 };
 
-use crate::custody::holdings::MAX_CLAIMED_GAPS;
+use crate::Progress;
 use crate::message::LatestStatements;
-use crate::{Holdings, Progress};
 
 /// The longest interval between `Progress` messages, and after one that claims idleness.
 pub(crate) const PROGRESS_INTERVAL: Micros = 50 * MILLISECOND;
@@ -18,9 +17,6 @@ pub(crate) struct Peer {
     pub progress: Progress,
     /// Whether `progress` came after the latest silence and new link. Otherwise its process may have ended.
     pub is_progress_current: bool,
-    /// The latest claim about its history, and when that arrived.
-    pub holdings: Option<Holdings>,
-    pub holdings_at: Micros,
     /// When its latest probe arrived, or none was expected.
     pub probed_at: Micros,
     /// The highest `repair_epoch` that it has claimed to this process.
@@ -48,11 +44,7 @@ pub(crate) struct Peer {
     aging_claim: (Height, Micros),
 }
 
-impl Peer {
-    pub fn may_lack_history(&self) -> bool {
-        self.progress.lacks_history || !self.is_progress_current
-    }
-}
+impl Peer {}
 
 pub(crate) struct Peers {
     peers: Vec<Peer>,
@@ -110,13 +102,6 @@ impl Peers {
             peer.overdue_height = height.min(progress.certified_height);
             peer.aging_claim = (progress.certified_height, now);
         }
-    }
-
-    pub fn record_holdings(&mut self, now: Micros, id: ReplicaId, mut holdings: Holdings) {
-        holdings.gaps.truncate(MAX_CLAIMED_GAPS);
-        holdings.gaps.shrink_to_fit();
-        let peer = self.get_peer_mut(id);
-        (peer.holdings, peer.holdings_at) = (Some(holdings), now);
     }
 
     pub fn record_checkpoint(&mut self, id: ReplicaId, height: Height) {

@@ -1,4 +1,5 @@
-//! Writes and reads a snapshot's chunks. Chunk 0 is the chain state; the ledger's chunks follow.
+//! Writes and reads a snapshot's chunks. Chunk 0 is the chain state. The pages of its history
+//! follow, and then the ledger's chunks.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -8,11 +9,10 @@ use wulan_ledger::{
     ExecutionPages, Ledger, LedgerSnapshot, REFERENCE_PAGE_BYTES, SnapshotChunk, StoredReferences,
 };
 use wulan_types::{
-    Chunk, Digest, Genesis, ReplicaId, RulesVersion, SnapshotCertificate, SnapshotManifest, Store,
-    decode, encode,
+    Chunk, Digest, Genesis, RulesVersion, SnapshotCertificate, SnapshotManifest, Store, decode,
+    encode,
 };
 
-use crate::SubstituteCopies;
 use crate::chain::ChainState;
 use crate::executor::Executor;
 
@@ -33,8 +33,10 @@ impl SnapshotDraft {
         let state = &self.state;
         let state_chunk = encode(&(state.configuration.rules_version, state));
         let mut chunk_digests = Vec::new();
-        let chunks =
-            std::iter::once(Chunk::new(state_chunk).into()).chain(self.ledger.encode_chunks());
+        let chunks = std::iter::once(Chunk::new(state_chunk))
+            .chain(state.history.encode_pages())
+            .map(SnapshotChunk::from)
+            .chain(self.ledger.encode_chunks());
         for (index, SnapshotChunk { digest, bytes }) in (0..).zip(chunks) {
             chunk_digests.push(digest);
             let chunk = match bytes {
@@ -84,17 +86,6 @@ pub fn decode_snapshot_learner(chunk: &[u8]) -> Option<wulan_learner::Learner> {
     Some(state.learner)
 }
 
-/// Returns what `member` has acknowledged in `chunk`, the first of a snapshot, if this program has its rules.
-pub fn decode_substitute_copies(
-    _genesis: &Genesis,
-    _certificate: &SnapshotCertificate,
-    chunk: &[u8],
-    member: ReplicaId,
-) -> SubstituteCopies {
-    let state = decode_state(chunk, wulan_types::LATEST_RULES_VERSION);
-    SubstituteCopies(state.ok().map(|state| (state.custody, member)))
-}
-
 /// Restores the state that `certificate` describes, unless it is newer than `supported_version`
 /// or has more than `known_change_count` key changes. It skips the pages in `known_references`,
 /// which are of a lower height.
@@ -120,7 +111,8 @@ pub(crate) fn load_snapshot(
         chunk.filter(|chunk| chunk.digest == *digest).inspect(|_| valid_count += 1)
     });
     let state_chunk = chunks.next().ok_or(LoadError::Damaged)?;
-    let state = decode_state(&state_chunk.bytes, supported_version)?;
+    let mut state = decode_state(&state_chunk.bytes, supported_version)?;
+    state.history.restore_pages(&mut chunks).ok_or(LoadError::Damaged)?;
     if state.key_change_count > known_change_count {
         return Err(LoadError::Damaged);
     }

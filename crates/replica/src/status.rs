@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use wulan_types::{
-    Epoch, Height, LinkMeasurement, Micros, ProtocolKind, ReferenceUsage, ReplicaId, ReplicaSet,
-    RulesVersion, TipMode, View,
+    BankId, Epoch, Height, HeightRange, LinkMeasurement, Micros, ProtocolKind, ReferenceUsage,
+    ReplicaId, RetentionPolicy, RulesVersion, TipMode, View,
 };
 
 use crate::PendingJump;
@@ -44,6 +44,8 @@ pub struct MemberStatus {
     /// Its clock minus the median of all clocks. It is unknown while the member is unresponsive.
     pub clock_offset_us: Option<i64>,
     pub link: LinkMeasurement,
+    /// The height up to which it has attested to its archive.
+    pub archived_height: Height,
     pub lane_position: u64,
     pub is_lane_closed: bool,
     pub is_suspended: bool,
@@ -63,6 +65,33 @@ impl MemberStatus {
     }
 }
 
+/// What history must exist, and what this replica lacks of it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryStatus {
+    pub retention: RetentionPolicy,
+    /// The first block that members must store.
+    pub watermark: Height,
+    /// The last block that has outlived the retention.
+    pub expired_height: Height,
+    /// The last block that a quorum has archived.
+    pub archived_height: Height,
+    /// The last block of a closed segment.
+    pub closed_height: Height,
+    pub excluded_heights: Vec<HeightRange>,
+    /// The estimate that counts against the quota.
+    pub retained_bytes: u64,
+    /// The banks that are above their share of the quota.
+    pub refused_banks: Vec<BankId>,
+    /// The required blocks that are missing or damaged here.
+    pub missing_block_count: u64,
+    /// The required blocks that lack this member's form of a batch.
+    pub missing_share_count: u64,
+    /// The lowest runs of both.
+    pub incomplete_heights: Vec<HeightRange>,
+    /// From this height on, this replica lacks nothing.
+    pub first_complete_height: Height,
+}
+
 /// A replica's state.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
@@ -77,6 +106,8 @@ pub struct ReplicaStatus {
     pub problem: Option<Problem>,
     /// How many more members may become faulty. It is below zero if the cluster settles nothing.
     pub fault_margin: i64,
+    /// The margin ignores damage that is younger than this, the oldest scrub of a healthy member.
+    pub scrub_age_s: u64,
     pub member_health: Vec<MemberHealth>,
     /// The latest decided epoch. The next four fields describe it.
     pub epoch: Epoch,
@@ -93,19 +124,9 @@ pub struct ReplicaStatus {
     pub executed_height: Height,
     pub certified_height: Height,
     pub snapshot_height: Height,
-    /// The first block that it stores, archives or can fetch. Earlier ones are pruned.
-    #[serde(default)]
-    pub oldest_height: Height,
+    pub history: HistoryStatus,
     /// The changes of keys and addresses whose proofs it holds and serves.
     pub confirmed_change_count: u32,
-    /// Up to this height, f + 3 members have acknowledged a synced copy of each payload.
-    pub replicated_height: Height,
-    /// The blocks in which this replica has yet to check or fetch payloads.
-    pub payload_backlog_blocks: u64,
-    /// The members for whose payloads others are substitutes.
-    pub replaced_holders: ReplicaSet,
-    /// The substitutes that hold `replicated_height` back.
-    pub late_substitutes: ReplicaSet,
     pub ledger_time: Micros,
     pub pending_jump: Option<PendingJump>,
     /// Views entered since this start.
@@ -135,8 +156,8 @@ pub enum MemberHealth {
     /// Blocks are certified, but none executes a batch of its lane.
     LaneStalled,
     Lagging,
-    /// It lacks blocks or payloads that it is to hold, or does not serve them.
-    MissingPayloads,
+    /// It lacks a block or its share above the watermark.
+    MissingHistory,
     /// It has new keys or has rejoined, but some member has yet to reach its first epoch since.
     RepairPending,
 }

@@ -165,6 +165,9 @@ pub enum ConsortiumAction {
     },
     /// Applies to the days that have not begun.
     SetTimeZone(crate::TimeZone),
+    SetRetention(crate::RetentionPolicy),
+    /// Replaces the list of lost blocks, which no member has to store or to archive.
+    ExcludeHistory(Vec<crate::HeightRange>),
 }
 
 /// The consortium's limits on the learner's choice.

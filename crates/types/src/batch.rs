@@ -308,6 +308,11 @@ impl Batch {
         self.contains_form(self.get_assigned_form(member))
     }
 
+    /// Returns whether an earlier release sealed this batch for a few holders. No lane accepts one.
+    pub fn is_partial(&self) -> bool {
+        self.header.value.partial.is_some() && !self.is_coded()
+    }
+
     pub fn is_coded(&self) -> bool {
         self.header.value.get_code().is_some()
     }

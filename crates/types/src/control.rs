@@ -25,8 +25,8 @@ pub enum Control {
     TerminalTime(Micros),
     /// The latest rules version that the lane's owner can execute.
     SupportedRules(crate::RulesVersion),
+    /// This and the next occur in stored batches only, and have no effect.
     CustodyAck(crate::CustodyAck),
-    /// `holder` has failed the spot checks of the lane's owner.
     CustodyAccusation {
         holder: ReplicaId,
     },
@@ -40,6 +40,10 @@ pub enum Control {
     },
     /// Counts only in its signer's lane.
     Report(Signed<Report>),
+    /// The archive of the lane's owner has every required block from the watermark up to this height.
+    ArchivedHeight(crate::Height),
+    /// The stored bytes that the lane has carried for each bank since its previous such record.
+    LaneUsage(Vec<(crate::BankId, u64)>),
 }
 
 /// The clock of a member that is idle or whose lane lags. It counts like the timestamp of a batch of its lane.

@@ -36,7 +36,7 @@ pub struct EpochConfiguration {
     /// If set, a lane falls back to coded replication while all lanes together carry more bytes
     /// a second than this, or while its owner's links are saturated.
     pub full_load_limit: Option<u64>,
-    /// If set, a lane whose owner's links are not saturated uses partial replication above this load.
+    /// Only decisions of earlier releases set it.
     pub partial_load_threshold: Option<u64>,
     /// The lanes for which a round without a leader waits, in ascending order.
     pub active_lanes: Vec<ReplicaId>,
@@ -117,7 +117,7 @@ pub struct DecisionInput {
     pub duration_us: Micros,
     pub request_count: u64,
     pub request_bytes: u64,
-    /// The part of `request_bytes` in partially replicated batches.
+    /// Only decisions of earlier releases set it.
     pub partial_request_bytes: u64,
     /// The part of `request_bytes` in coded batches.
     pub coded_request_bytes: u64,

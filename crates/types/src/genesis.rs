@@ -103,7 +103,7 @@ impl FromStr for Policy {
             }
             _ => Err(DecodeError(format!(
                 "unknown policy {text:?}, expected learned, model, forest, rotate or \
-                 fixed:<protocol>[:full|:partial|:coded|:auto]"
+                 fixed:<protocol>[:full|:coded|:auto]"
             ))),
         }
     }
@@ -112,8 +112,13 @@ impl FromStr for Policy {
 impl TryFrom<String> for Policy {
     type Error = DecodeError;
 
+    /// Reads a stored policy, which may name a replication mode of an earlier release.
     fn try_from(text: String) -> Result<Self, DecodeError> {
-        text.parse()
+        match text.strip_suffix(":partial").map(str::parse) {
+            Some(Ok(Self::Fixed(protocol))) => Ok(Self::FixedWith(protocol, Replication::Partial)),
+            Some(Ok(Self::WaitingZyzzyva)) => Ok(Self::WaitingZyzzyvaWith(Replication::Partial)),
+            _ => text.parse(),
+        }
     }
 }
 
@@ -201,6 +206,10 @@ pub struct Parameters {
     #[borsh(skip)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub rules_version: Option<RulesVersion>,
+    /// The first retention. Only if it is present does the cluster id cover it.
+    #[borsh(skip)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub retention: Option<crate::RetentionPolicy>,
     /// How many requests each one stands for in the learner's limits. Only the simulator sets it.
     #[borsh(skip)]
     #[serde(skip)]
@@ -228,6 +237,7 @@ impl Default for Parameters {
             time_zone: None,
             synthetic_reference_count: 0,
             rules_version: None,
+            retention: None,
             request_weight: None,
         }
     }
@@ -307,6 +317,9 @@ impl Genesis {
         if let Some(time_zone) = &self.parameters.time_zone {
             hasher.add_value(&("time-zone", time_zone));
         }
+        if let Some(policy) = &self.parameters.retention {
+            hasher.add_value(&("retention", policy));
+        }
         hasher.finish()
     }
 
@@ -364,6 +377,7 @@ impl Genesis {
 
     /// Checks the member count, the parameters, that keys and accounts are unique, and that the supply fits.
     pub fn validate_contents(&self) -> Result<(), GenesisError> {
+        self.parameters.retention.unwrap_or_default().validate_ranges().map_err(GenesisError)?;
         let member_count = self.members.len();
         if !(MIN_REPLICAS..=MAX_REPLICAS).contains(&member_count) {
             return Err(GenesisError(format!(

@@ -143,6 +143,12 @@ pub struct Environment {
     /// Unix time minus the driver's monotonic time.
     pub clock_offset_us: i64,
     pub is_disk_full: bool,
+    /// The time since the scrub began its latest complete pass over the stored history.
+    #[serde(default)]
+    pub scrub_age_s: u64,
+    /// The heights of which the own archive has a verified copy. Empty while it is down or absent.
+    #[serde(default)]
+    pub archived_heights: Vec<std::ops::RangeInclusive<crate::Height>>,
     /// Whether the process has started on a full disk, and may store nothing until it has pruned.
     #[serde(default)]
     pub awaits_pruning: bool,

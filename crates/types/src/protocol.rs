@@ -141,14 +141,20 @@ pub enum Replication {
     /// Every member gets every request in full.
     #[default]
     Full,
-    /// A few holders get the full form, and all others only what execution reads.
+    /// Occurs in stored policies, proposals and decisions only. It runs as `Coded`.
     Partial,
     /// Every member gets every signature, and one shard of each remittance.
     Coded,
 }
 
 impl Replication {
-    pub const ALL: [Self; 3] = [Self::Full, Self::Partial, Self::Coded];
+    /// The modes that a cluster runs.
+    pub const ALL: [Self; 2] = [Self::Full, Self::Coded];
+
+    /// Returns the mode that runs when a policy or a pin names this one.
+    pub fn get_effective_mode(self) -> Self {
+        if self == Self::Partial { Self::Coded } else { self }
+    }
 }
 
 impl fmt::Display for Replication {

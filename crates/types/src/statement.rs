@@ -85,6 +85,8 @@ impl Entry {
                 | ConsortiumAction::SetCurrency(_)
                 | ConsortiumAction::SetProtocolRules(_)
                 | ConsortiumAction::PinReplication(_)
+                | ConsortiumAction::SetRetention(_)
+                | ConsortiumAction::ExcludeHistory(_)
                 | ConsortiumAction::ReplaceKeys(_)
                 | ConsortiumAction::SetSuspended { .. }
                 | ConsortiumAction::ActivateRules { .. }

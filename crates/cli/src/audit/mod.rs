@@ -13,7 +13,7 @@ use clap::Args;
 use serde::Serialize;
 use wulan_learner::Learner;
 use wulan_node::Home;
-use wulan_replica::{SubstituteCopies, decode_snapshot_learner, decode_substitute_copies};
+use wulan_replica::decode_snapshot_learner;
 use wulan_storage::{HistoryReader, StoredBlock};
 use wulan_types::{
     CertifiedChange, Committee, Digest, Genesis, Height, KeyHistory, Signable, SnapshotCertificate,
@@ -145,7 +145,6 @@ struct Audit {
     /// The `archive_start_height`, if the archive is a copy that the replica's own archive continues.
     copy_start_height: Option<Height>,
     /// From the latest snapshot.
-    substitute_copies: SubstituteCopies,
     totals: AuditTotals,
 }
 
@@ -204,10 +203,7 @@ impl Audit {
                     hash_chunk(&chunk) == *digest,
                     "chunk {index} of the snapshot at height {height} does not match its certificate"
                 );
-                if let (0, Some(owner)) = (index, reader.get_owner()) {
-                    self.substitute_copies =
-                        decode_substitute_copies(genesis, snapshot, &chunk, owner);
-                }
+                if let (0, Some(owner)) = (index, reader.get_owner()) {}
             }
             self.totals.snapshot_count += 1;
         }
@@ -239,7 +235,7 @@ impl Audit {
         self.decisions.check_block(committee, &stored.block, |genesis| {
             read_learner(genesis, committee, reader, height)
         })?;
-        totals.payloads.check_block(committee, reader, &self.substitute_copies, stored)?;
+        totals.payloads.check_block(committee, reader, stored)?;
         self.last_digest = digest;
         totals.block_count += 1;
         totals.entry_count += u64::from(header.entry_count);
@@ -271,7 +267,6 @@ pub fn run_audit(arguments: AuditArguments, printer: Printer) -> Result<Exit> {
         decisions: DecisionAudit::new(&genesis),
         last_digest: history.get_committee().cluster_id,
         copy_start_height,
-        substitute_copies: SubstituteCopies::default(),
         totals: AuditTotals::default(),
         history,
     };

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use anyhow::{Result, bail};
 use rayon::prelude::*;
 use serde::Serialize;
-use wulan_replica::SubstituteCopies;
 use wulan_storage::{CopyDuty, HistoryReader, StoredBlock};
 use wulan_types::{
     BankId, Batch, Committee, CompactRequest, Micros, Request, RequestId, SECOND, Signature,
@@ -49,7 +48,7 @@ pub struct PayloadTotals {
     unchecked_request_count: u64,
     /// Requests that are stored only as a shard. Each shard matches the digest that its terminal signed.
     sharded_request_count: u64,
-    /// The batches of which this replica lacks its share, or its acknowledged copy as a substitute.
+    /// The batches of which this replica lacks its share.
     pub missing_batch_count: u64,
     /// The requests that it is to copy because other members prune their shares, and lacks.
     missing_copy_count: u64,
@@ -68,7 +67,6 @@ impl PayloadTotals {
         &mut self,
         committee: &Committee,
         reader: &HistoryReader,
-        substitute_copies: &SubstituteCopies,
         stored: &StoredBlock,
     ) -> Result<()> {
         let StoredBlock { block, batches, added_requests, path, .. } = stored;
@@ -105,10 +103,7 @@ impl PayloadTotals {
         self.sharded_request_count += sharded_digests.len() as u64;
         let Some(owner) = reader.get_owner() else { return Ok(()) };
         digests.extend(sharded_digests);
-        let lacks_share = |batch: &&Arc<Batch>| {
-            !batch.contains_share(owner)
-                || substitute_copies.contains_batch(committee, height, batch)
-        };
+        let lacks_share = |batch: &&Arc<Batch>| !batch.contains_share(owner);
         let batch_count = list_batches().filter(lacks_share).count();
         let own_entries = block.entries.iter().filter(|entry| entry.has_party(BankId(owner)));
         let own_count = own_entries.filter(|entry| digests.contains(&entry.request_digest)).count();

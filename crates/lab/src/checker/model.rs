@@ -251,6 +251,8 @@ impl<'a> LedgerModel<'a> {
                 | ConsortiumAction::CloseDay { .. }
                 | ConsortiumAction::SetCurrency(_)
                 | ConsortiumAction::PinReplication(_)
+                | ConsortiumAction::SetRetention(_)
+                | ConsortiumAction::ExcludeHistory(_)
                 | ConsortiumAction::ReplaceKeys(_)
                 | ConsortiumAction::SetSuspended { .. }
                 | ConsortiumAction::ActivateRules { .. } => {}

@@ -8,7 +8,7 @@ use super::{FaultTargets, Rate, Scenario};
 /// The options that real and simulated runs share.
 #[derive(Debug, Clone, clap::Args)]
 pub struct ScenarioOptions {
-    /// learned, model, forest, rotate or fixed:<protocol>[:full|:partial|:coded|:auto]
+    /// learned, model, forest, rotate or fixed:<protocol>[:full|:coded|:auto]
     #[arg(long, default_value_t = Policy::DEFAULT)]
     pub policy: Policy,
     /// Multiplies every rate

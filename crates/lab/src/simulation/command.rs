@@ -32,7 +32,7 @@ pub struct SimulateArguments {
     /// Where a run of one seed writes plan.json, summary.json and report.html
     #[arg(long, value_name = "D", default_value = "target/simulation")]
     pub output_directory: PathBuf,
-    /// learned, model, forest, rotate or fixed:<protocol>[:full|:partial|:coded|:auto] [default: sampled, or the product's with a scenario]
+    /// learned, model, forest, rotate or fixed:<protocol>[:full|:coded|:auto] [default: sampled, or the product's with a scenario]
     #[arg(long)]
     pub policy: Option<Policy>,
     /// Multiplies every rate

@@ -5,8 +5,7 @@ use std::sync::Arc;
 
 use wulan_replica::MemberHealth;
 use wulan_types::{
-    BankId, Batch, BatchForm, BatchId, Committee, Control, Height, Micros, ReplicaSet, Request,
-    SECOND, Store,
+    Batch, BatchForm, BatchId, Committee, Control, Height, Micros, ReplicaSet, SECOND,
 };
 
 use super::check::{CheckResult, require};
@@ -162,12 +161,6 @@ impl CustodyCheck {
         Ok(())
     }
 
-    fn is_valid_request(&self, request: Option<&Request>) -> bool {
-        let (committee, mut checks) = (&self.committee, Vec::new());
-        request.is_some_and(|request| request.add_checks(&committee.cluster_id, &mut checks))
-            && committee.scheme.verify_all(&checks)
-    }
-
     /// Describes a payload up to `last_height` that a running, correct member should hold and could
     /// fetch, but lacks.
     pub fn find_missing_payload(
@@ -181,31 +174,15 @@ impl CustodyCheck {
                 continue;
             }
             let batches = list_partial_batches(archive, self.holders[index].complete_height);
-            let missing = batches.take_while(|&(height, _)| height <= last_height).find(
-                |&(height, batch)| {
+            let missing =
+                batches.take_while(|&(height, _)| height <= last_height).find(|&(_, batch)| {
                     let form =
                         machine.disk.lock_contents().find_share(&batch.id).unwrap_or(batch).clone();
                     if form.is_full() || !is_recoverable(machines, batch, true) {
                         return false;
                     }
-                    let block = &archive[&height].block;
-                    let is_pinned = is_full_pinned(archive, height);
-                    let entries = block
-                        .entries
-                        .iter()
-                        .filter(|entry| is_pinned || entry.has_party(BankId(machine.id)));
-                    let mut digests: Vec<_> = entries.map(|entry| entry.request_digest).collect();
-                    digests.retain(|digest| {
-                        batch.requests.iter().any(|request| request.digest == *digest)
-                    });
                     !form.contains_share(machine.id)
-                        || !machine
-                            .disk
-                            .read_requests(block, &digests)
-                            .iter()
-                            .all(|request| self.is_valid_request(request.as_ref()))
-                },
-            );
+                });
             let description = missing.map(|(height, batch)| {
                 format!("replica {index} lacks a payload of {batch:?} in block {height}")
             });
@@ -217,17 +194,6 @@ impl CustodyCheck {
         }
         None
     }
-}
-
-/// Returns whether the epoch of the block at `height` was decided with full replication pinned.
-fn is_full_pinned(archive: &Archive, height: Height) -> bool {
-    let epoch = archive[&height].block.header.epoch;
-    (archive.range(..height).rev())
-        .filter_map(|(_, stored)| stored.block.decision.get_record())
-        .find(|record| record.input.epoch < epoch)
-        .is_some_and(|record| {
-            record.input.pinned_replication == Some(wulan_types::Replication::Full)
-        })
 }
 
 fn list_partial_batches(

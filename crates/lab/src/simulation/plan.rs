@@ -279,11 +279,7 @@ impl Plan {
         mempool.cluster_window_bytes = scale_limit(mempool.cluster_window_bytes as u64) as usize;
         mempool.min_egress_bytes_per_s = scale_limit(mempool.min_egress_bytes_per_s);
         mempool.fetch_bytes_per_s = scale_limit(mempool.fetch_bytes_per_s);
-        for limit in [
-            &mut mempool.batch_bytes,
-            &mut mempool.holding_leader_bytes_per_s,
-            &mut mempool.retention_bytes,
-        ] {
+        for limit in [&mut mempool.batch_bytes, &mut mempool.retention_bytes] {
             *limit = scale_limit(*limit as u64) as usize;
         }
         for limit in [

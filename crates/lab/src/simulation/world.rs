@@ -399,7 +399,7 @@ impl<'a> World<'a> {
                 + machine.clock_skew_us
                 + super::disruptions::get_startup_skew(self.plan, &self.stage, machine.id),
             is_disk_full: machine.full_disk_count > 0,
-            awaits_pruning: false,
+            ..Environment::default()
         };
         process.core.handle_event(now - process.started_at, Event::Environment(environment));
         machine.needs_poll = true;

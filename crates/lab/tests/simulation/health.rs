@@ -1,17 +1,12 @@
 //! What the status says while requests do not settle, or would not after one more fault.
 
-use std::ops::RangeInclusive;
-
 use wulan_lab::scenario::{FaultKind, Rate};
 use wulan_lab::simulation::{
     ChangeKind, DisruptionKind, Plan, PlannedChange, Traffic, Transit, run_scripted_plan,
 };
 use wulan_replica::MemberHealth::{self, *};
-use wulan_replica::{PeerMessage, Problem, ReplicaStatus, TransferRequest, TransferResponse};
-use wulan_types::{
-    Height, MILLISECOND, Micros, Policy, ProtocolKind, ReplicaId, Replication, SECOND, Signable,
-    encode,
-};
+use wulan_replica::{PeerMessage, Problem, ReplicaStatus};
+use wulan_types::{MILLISECOND, Micros, Policy, ProtocolKind, Replication, SECOND, encode};
 
 use crate::support::{add_disruption, create_fault, create_partition, create_plan, run_scripted};
 
@@ -24,7 +19,7 @@ fn create_faulty_plan(kinds: impl IntoIterator<Item = DisruptionKind>) -> Plan {
 }
 
 /// Returns the statuses of the running replicas just before the faults end.
-fn collect_statuses(plan: &Plan, mut script: impl FnMut(&mut Transit)) -> Vec<ReplicaStatus> {
+pub fn collect_statuses(plan: &Plan, mut script: impl FnMut(&mut Transit)) -> Vec<ReplicaStatus> {
     let mut statuses = Vec::new();
     let outcome = run_scripted_plan(plan, |transit| {
         if transit.time < plan.scenario.get_duration() - SECOND / 2 {
@@ -42,7 +37,7 @@ fn create_skew(replica: u16, offset_s: i64) -> DisruptionKind {
 }
 
 #[track_caller]
-fn check_status(
+pub fn check_status(
     status: &ReplicaStatus,
     problem: Option<Problem>,
     margin: i64,
@@ -298,7 +293,11 @@ fn create_repair_plan(duration: Micros, repairs: &[(u16, Micros)], has_key_chang
 }
 
 /// Each of `wipes` is a member, and the second at which it loses its disk. It then fetches a snapshot.
-fn create_history_plan(replica_count: usize, duration: Micros, wipes: &[(u16, Micros)]) -> Plan {
+pub fn create_history_plan(
+    replica_count: usize,
+    duration: Micros,
+    wipes: &[(u16, Micros)],
+) -> Plan {
     let policy = Policy::FixedWith(ProtocolKind::Pbft, Replication::Full);
     let mut plan = create_plan(replica_count, policy, duration);
     plan.parameters.snapshot_interval_us = SECOND / 2;
@@ -330,157 +329,5 @@ fn pending_repairs_count_without_a_timeout() {
             (true, -1, &[RepairPending; 3][..]),
             "is_silent: {is_silent}, has_key_changes: {has_key_changes}"
         );
-    }
-}
-
-/// Members 1 to 3 claim to have pruned the blocks below 20, so the loss of one disk would destroy them.
-#[test]
-#[should_panic(expected = "the margin ignores history with a single copy")]
-fn fault_margin_covers_history_that_only_f_members_retain() {
-    let statuses = collect_statuses(&create_history_plan(4, DURATION, &[]), |transit| {
-        if let PeerMessage::Holdings(holdings) = &mut transit.message
-            && transit.from != 0
-        {
-            (holdings.oldest_height, holdings.released_height) = (20, 20);
-        }
-    });
-    let ReplicaStatus { is_ready, fault_margin, oldest_height, certified_height, .. } = statuses[0];
-    assert!(is_ready && oldest_height < 20 && certified_height > 20, "{:?}", statuses[0]);
-    assert!(
-        fault_margin < 1,
-        "the margin ignores history with a single copy: fault_margin is {fault_margin}"
-    );
-}
-
-/// Drops the requests for skipped blocks below `end_height`.
-fn drop_history_requests(transit: &mut Transit, end_height: Height) {
-    transit.drop_if(matches!(
-        transit.message,
-        PeerMessage::TransferRequest { request: TransferRequest::Metadata { with_results: true, first_height, .. }, .. } if first_height < end_height
-    ));
-}
-
-#[test]
-fn restored_member_counts_as_faulty_until_it_has_the_fully_replicated_history() {
-    let plan = create_history_plan(4, 40 * SECOND, &[(3, 10)]);
-    for status in collect_statuses(&plan, |transit| drop_history_requests(transit, Height::MAX)) {
-        check_status(&status, None, 0, [Healthy, Healthy, Healthy, MissingPayloads]);
-    }
-    let plan = create_history_plan(4, 15 * SECOND, &[(3, 10)]);
-    check_status(&collect_statuses(&plan, |_| {})[0], None, 1, [Healthy; 4]);
-}
-
-/// Member 3 is wiped after a `kind` change of member 1. No peer has the blocks 20 to 24, and only the first
-/// `source_count` members the lower ones, of which member 1's first key has signed those from `first_signed_height` on.
-/// Returns the blocks that member 3 lacks, and the fault margin.
-fn restore_below_gap(
-    kind: ChangeKind,
-    first_signed_height: Height,
-    source_count: ReplicaId,
-) -> (Vec<RangeInclusive<Height>>, i64) {
-    restore_beside_forger(kind, first_signed_height, source_count, None)
-}
-
-/// Like [`restore_below_gap`], but `forger` alters the headers that it sends.
-fn restore_beside_forger(
-    kind: ChangeKind,
-    first_signed_height: Height,
-    source_count: ReplicaId,
-    forger: Option<ReplicaId>,
-) -> (Vec<RangeInclusive<Height>>, i64) {
-    let source_gaps = vec![vec![20..=24]; source_count.into()];
-    restore_from_sources(kind, first_signed_height, &source_gaps, forger)
-}
-
-/// Like [`restore_beside_forger`], with the gaps of each source in `source_gaps`.
-fn restore_from_sources(
-    kind: ChangeKind,
-    first_signed_height: Height,
-    source_gaps: &[Vec<RangeInclusive<Height>>],
-    forger: Option<ReplicaId>,
-) -> (Vec<RangeInclusive<Height>>, i64) {
-    let mut plan = create_history_plan(4, 60 * SECOND, &[(3, 10)]);
-    plan.changes.push(PlannedChange { start: 6 * SECOND, bank: 1, kind });
-    let mut gaps = Vec::new();
-    let statuses = collect_statuses(&plan, |transit| match &mut transit.message {
-        PeerMessage::Holdings(holdings) => match usize::from(transit.from) {
-            id if id < source_gaps.len() => holdings.gaps.clone_from(&source_gaps[id]),
-            3 => gaps.clone_from(&holdings.gaps),
-            _ => holdings.oldest_height = 25,
-        },
-        PeerMessage::TransferResponse { response: TransferResponse::Metadata(blocks), .. } => {
-            let certificates = blocks.iter_mut().map(|block| &mut block.certificate);
-            for certificate in certificates.filter(|certificate| certificate.header.height < 20) {
-                certificate.header.ledger_time += u64::from(forger == Some(transit.from));
-                let digest = certificate.header.compute_digest(&transit.keys.committee.cluster_id);
-                let signer = if certificate.header.height < first_signed_height { 2 } else { 1 };
-                let sign_as =
-                    |id| (id, transit.keys.create_signer("signing", id, 0).sign_digest(&digest));
-                certificate.signatures = vec![sign_as(0), sign_as(signer)];
-            }
-        }
-        _ => {}
-    });
-    (gaps, statuses[0].fault_margin)
-}
-
-#[test]
-fn blocks_below_a_gap_are_fetched_if_their_signers_have_kept_their_keys() {
-    assert_eq!(restore_below_gap(ChangeKind::Addresses, 1, 1), (vec![20..=24], 1));
-    assert_eq!(restore_below_gap(ChangeKind::Rotation, 20, 1), (vec![20..=24], 1));
-}
-
-/// Member 0 may have forged them with the retired key.
-#[test]
-fn blocks_below_a_gap_that_a_retired_key_signs_are_not_stored_and_count_as_one_fault() {
-    assert_eq!(restore_below_gap(ChangeKind::Rotation, 1, 1), (vec![1..=24], 0));
-    assert_eq!(restore_below_gap(ChangeKind::Rotation, 17, 1), (vec![17..=24], 0));
-}
-
-/// One of two sources is correct, so their equal answers prove the blocks.
-#[test]
-fn blocks_below_a_gap_are_fetched_if_more_than_f_members_store_them() {
-    let (gaps, _) = restore_below_gap(ChangeKind::Rotation, 1, 2);
-    assert_eq!(gaps, [20..=24], "blocks that f + 1 members store are not fetched");
-}
-
-/// Only member 0 stores the blocks 16 to 19, and only member 1 the blocks 10 and 11.
-#[test]
-fn blocks_that_more_than_f_members_store_are_fetched_below_two_unprovable_runs() {
-    let source_gaps = [vec![10..=15, 20..=24], vec![12..=24]];
-    let (gaps, _) = restore_from_sources(ChangeKind::Rotation, 1, &source_gaps, None);
-    assert_eq!(gaps, [10..=24]);
-}
-
-#[test]
-fn blocks_below_a_gap_need_equal_headers_from_more_than_f_members() {
-    for (source_count, expected) in [(2, 1..=24), (3, 20..=24)] {
-        let (gaps, _) = restore_beside_forger(ChangeKind::Rotation, 1, source_count, Some(0));
-        assert_eq!(gaps, [expected], "source_count {source_count}");
-    }
-}
-
-/// All members claim to have pruned the first blocks, except that a lying member 6 claims to store
-/// them and to await all others.
-#[test]
-fn pruned_history_is_owed_by_nobody_and_a_false_claim_of_it_counts_once() {
-    for (has_liar, duration_s) in [(false, 18), (true, 50)] {
-        let plan = create_history_plan(7, duration_s * SECOND, &[(3, 10), (4, 12), (5, 14)]);
-        let statuses = collect_statuses(&plan, |transit| {
-            let is_liar = has_liar && transit.from == 6;
-            drop_history_requests(
-                transit,
-                if has_liar && transit.to == 6 { Height::MAX } else { 20 },
-            );
-            match &mut transit.message {
-                PeerMessage::Holdings(holdings) if !is_liar => holdings.oldest_height = 20,
-                PeerMessage::Progress(progress) if is_liar => {
-                    progress.awaited_peers = (0..6).collect()
-                }
-                _ => {}
-            }
-        });
-        assert_eq!(statuses[0].member_health[..6], [Healthy; 6], "has_liar: {has_liar}");
-        assert_eq!(statuses[0].fault_margin, 2 - i64::from(has_liar));
     }
 }

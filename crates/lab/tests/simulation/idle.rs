@@ -151,7 +151,7 @@ fn idle_cluster_that_loses_its_quorum_reports_a_stall() {
 
 #[test]
 fn acks_of_a_few_payloads_do_not_prevent_idleness() {
-    for replication in [Replication::Partial, Replication::Coded] {
+    for replication in Replication::ALL {
         let policy = Policy::FixedWith(ProtocolKind::Zyzzyva, replication);
         let mut plan = create_paused_plan(policy, 60.0, 0.5);
         (plan.scenario.replicas, plan.scenario.request_bytes) = (7, 1_024);
@@ -159,7 +159,7 @@ fn acks_of_a_few_payloads_do_not_prevent_idleness() {
         let statuses = collect_statuses(&plan);
         for (earlier, status) in statuses[10..].iter().zip(&statuses[13..60]) {
             assert!(status.is_idle && status.fault_margin == 2, "{status:?}");
-            assert!(status.replicated_height >= earlier.certified_height, "{status:?}");
+            assert_eq!(status.history.incomplete_heights, []);
         }
         let block_count = statuses[60].certified_height - statuses[10].certified_height;
         assert!((20..250).contains(&block_count), "{replication:?}: {block_count} blocks");

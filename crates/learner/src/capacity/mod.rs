@@ -7,16 +7,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{DecisionInput, Epoch, EpochConfiguration, Micros, Reason, Replication, SECOND};
 
 use crate::arm::Arm;
-use crate::conditions::Conditions;
 use crate::model::Model;
 use crate::statistics::compute_median;
 use resources::{CpuCost, Limit, LinkCost, Sample};
 use work::Work;
 pub use work::compute_received_permille;
 
-/// The modes in the order in which a rising load selects them.
-const MODES: [Replication; 3] = [Replication::Full, Replication::Coded, Replication::Partial];
-/// What the other modes must gain over full replication, which withstands more faults. They recover
+/// What coded replication must gain over full replication, which withstands more faults. It recovers
 /// from a late batch in a round trip, so a share of that counts if it is more.
 const MIN_MODE_PENALTY_US: u32 = 2_000;
 const MODE_PENALTY_PERCENT: u32 = 4;
@@ -32,8 +29,6 @@ const MIN_DURATION_US: Micros = 100_000;
 const MAX_LOAD: u64 = 1 << 34;
 /// A lowered limit recovers by one permille in this many epochs.
 const DECAY_EPOCHS: Epoch = 8;
-/// Partial replication that needs more of the links is chosen only if requests may be queueing.
-const MAX_PRECAUTION_LINK_PERMILLE: u64 = 500;
 /// A wait this far above the prediction and a quarter shows queueing, and twice as far an overload.
 const QUEUEING_US: u32 = 20_000;
 
@@ -116,12 +111,11 @@ impl Capacity {
         }
         self.request_bytes =
             input.request_bytes.checked_div(input.request_count).unwrap_or(self.request_bytes);
-        let [load, coded_load, partial_load] =
-            [input.request_bytes, input.coded_request_bytes, input.partial_request_bytes]
-                .map(|bytes| (bytes.saturating_mul(SECOND) / input.duration_us).min(MAX_LOAD));
-        let mode_loads = [load.saturating_sub(coded_load + partial_load), coded_load, partial_load];
+        let [load, coded_load] = [input.request_bytes, input.coded_request_bytes]
+            .map(|bytes| (bytes.saturating_mul(SECOND) / input.duration_us).min(MAX_LOAD));
+        let mode_loads = [load.saturating_sub(coded_load), coded_load];
         let previous = std::mem::take(&mut self.work);
-        for (mode, mode_load) in MODES.into_iter().zip(mode_loads) {
+        for (mode, mode_load) in Replication::ALL.into_iter().zip(mode_loads) {
             let Work { links, cpu } = self.compute_work(mode, mode_load);
             self.work = Work { links: self.work.links + links, cpu: self.work.cpu + cpu };
         }
@@ -191,17 +185,6 @@ impl Capacity {
         }
     }
 
-    /// Returns whether `configuration` made lanes seal partial batches at about the present load.
-    pub fn has_called_for_partial(
-        &self,
-        configuration: &EpochConfiguration,
-        request_weight: u64,
-    ) -> bool {
-        let is_near = |threshold| 2 * self.load / request_weight > threshold;
-        configuration.replication == Replication::Partial
-            || configuration.partial_load_threshold.is_some_and(is_near)
-    }
-
     fn predict_link_delay(&self, work: Work) -> u64 {
         let link_permille = self.link_cost.predict_permille(work.links);
         // Below the limit, the links are a queue whose service time varies with the hosts' jitter.
@@ -219,36 +202,6 @@ impl Capacity {
             + u64::from(self.mode_penalty_us) * u64::from(mode != Replication::Full)
     }
 
-    /// Returns whether a change to partial replication would make the links busy, and have no queue to shorten.
-    fn is_partial_futile(&self, configuration: &EpochConfiguration) -> bool {
-        let work = self.compute_work(Replication::Partial, self.load);
-        configuration.replication != Replication::Partial
-            && self.queueing == Queueing::None
-            && self.link_cost.predict_permille(work.links) > MAX_PRECAUTION_LINK_PERMILLE
-    }
-
-    /// Ranks the modes for `arm` that may follow `configuration`. Without a model, all have the same
-    /// message delays.
-    pub fn rank_modes(
-        &self,
-        model: Option<&Model>,
-        arm: Arm,
-        configuration: &EpochConfiguration,
-    ) -> ModeRanking<'_> {
-        let conditions = model.map(|model| model.conditions);
-        let is_allowed = |&mode: &Replication| {
-            mode != Replication::Partial
-                || !(conditions.is_some_and(Conditions::lacks_holders)
-                    || self.is_partial_futile(configuration))
-        };
-        let add_delay = |replication| {
-            let arm = Arm { replication, ..arm };
-            (replication, model.map_or(0, |model| model.predict_holder_wait(arm).into()))
-        };
-        let modes = MODES.into_iter().filter(is_allowed).map(add_delay).collect();
-        ModeRanking { capacity: self, modes }
-    }
-
     /// Returns the queueing delay of `mode` at the present load.
     pub fn predict_queueing(&self, mode: Replication) -> u64 {
         self.predict_delay(mode, self.load)
@@ -258,53 +211,31 @@ impl Capacity {
     pub fn predict_link_queueing(&self, mode: Replication) -> u64 {
         self.predict_link_delay(self.compute_work(mode, self.load))
     }
-}
 
-/// The modes that one protocol may use.
-pub(crate) struct ModeRanking<'a> {
-    capacity: &'a Capacity,
-    /// With the message delays that each adds.
-    modes: Vec<(Replication, u64)>,
-}
-
-impl ModeRanking<'_> {
-    /// Returns an index into [`MODES`].
-    fn find_best_index(&self, load: u64) -> usize {
-        let compute_score = |&index: &usize| {
-            let (mode, delay_us) = self.modes[index];
-            delay_us + self.capacity.predict_delay(mode, load)
-        };
-        (0..self.modes.len()).min_by_key(compute_score).unwrap_or(0)
+    fn is_coding_faster(&self, load: u64) -> bool {
+        self.predict_delay(Replication::Coded, load) < self.predict_delay(Replication::Full, load)
     }
 
     pub fn choose_mode(&self, running: Replication) -> Replication {
-        let load = self.capacity.load;
-        let running_index = MODES.iter().position(|&mode| mode == running).unwrap_or(0);
-        let return_index = self.find_best_index(load * RETURN_PERCENT / 100).min(running_index);
-        // Partial replication costs a message delay, so one epoch that drains a backlog must not select it.
-        let max_index = self.find_best_index(self.capacity.previous_load).max(1);
-        MODES[self.find_best_index(load).min(max_index).max(return_index)]
+        let keeps_coding =
+            running != Replication::Full && self.is_coding_faster(self.load * RETURN_PERCENT / 100);
+        if keeps_coding || self.is_coding_faster(self.load) {
+            Replication::Coded
+        } else {
+            Replication::Full
+        }
     }
 
-    /// Returns the lowest load, in steps of 3%, that `is_limit` accepts.
-    fn find_load(&self, is_limit: impl Fn(&u64) -> bool) -> Option<u64> {
-        let loads = std::iter::successors(Some(100_000), |load| Some(load + load / 32));
-        loads.take_while(|&load| load < MAX_LOAD).find(is_limit)
-    }
-
-    /// Returns the load from which another mode is faster than full replication.
+    /// Returns the load, in steps of 3%, from which coded replication is faster than full replication.
     pub fn find_full_load_limit(&self) -> u64 {
-        self.find_load(|&load| self.find_best_index(load) > 0).unwrap_or(MAX_LOAD)
+        let loads = std::iter::successors(Some(100_000), |load| Some(load + load / 32));
+        loads
+            .take_while(|&load| load < MAX_LOAD)
+            .find(|&load| self.is_coding_faster(load))
+            .unwrap_or(MAX_LOAD)
     }
 
-    /// Returns the load from which partial replication is the fastest mode. A step overshoots that
-    /// load, so the mode must still be the fastest at one and a half times as much.
-    fn find_partial_load_threshold(&self) -> Option<u64> {
-        let is_partial = |load| MODES[self.find_best_index(load)] == Replication::Partial;
-        self.find_load(|&load| is_partial(load) && is_partial(load * 3 / 2))
-    }
-
-    /// Sets the loads at which lanes leave the mode of `next` by themselves, since a decision would
+    /// Sets the load at which lanes leave the mode of `next` by themselves, since a decision would
     /// be too late for a step. Returns the reason for that mode, if it is not `previous_mode`.
     pub fn publish_limits(
         &self,
@@ -315,10 +246,7 @@ impl ModeRanking<'_> {
         let (replication, full_load_limit) = (next.replication, self.find_full_load_limit());
         next.full_load_limit =
             (replication == Replication::Full).then_some(full_load_limit / request_weight);
-        next.partial_load_threshold = (self.find_partial_load_threshold())
-            .filter(|_| replication != Replication::Partial)
-            .map(|load| load / request_weight);
-        let load = self.capacity.load;
+        let load = self.load;
         (replication != previous_mode).then_some(Reason::ReplicationChanged {
             replication,
             load,

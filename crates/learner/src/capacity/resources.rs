@@ -10,7 +10,7 @@ use wulan_types::Epoch;
 const MIN_LINK_PERMILLE: u64 = 110;
 /// The CPU's utilisation at 150,000 transfers a second, for which a cluster is sized.
 const PRIOR_CPU_SAMPLE: Sample = Sample { work: 154_000_000, permille: 650 };
-/// The same for the links, under partial replication.
+/// The same for the links.
 const PRIOR_LINK_SAMPLE: Sample = Sample { work: 70_000_000, permille: 450 };
 /// That of two cores. A steeper slope comes from small batches, and does not last.
 const MAX_CPU_SLOPE: Sample = Sample { work: 1_000_000, permille: 15 };
@@ -95,7 +95,7 @@ impl CpuCost {
         let idle_permille = self.samples.get(&0).map_or(0, |(idle, _)| idle.permille);
         let linear_percent = 100 - (100 * idle_permille / latest.permille.max(100)).min(100);
         let change = change.min(compute_change(MAX_CPU_SLOPE)) * linear_percent.pow(2) / 10_000;
-        // Partial replication loads the members unevenly, so its median can be below the curve.
+        // The latest sample may be below the curve.
         let between = samples.filter(|other| (latest.work..=work).contains(&other.work));
         between.map(|other| other.permille).fold(latest.permille + change, u64::max)
     }

@@ -4,9 +4,7 @@
 //! resource has the same unit, and equals the load under full replication.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wulan_types::{
-    COMPACT_TRANSFER_BYTES, Replication, estimate_shard_record_bytes, get_holder_count,
-};
+use wulan_types::{COMPACT_TRANSFER_BYTES, Replication, estimate_shard_record_bytes};
 
 /// The shares of a request's CPU time under full replication. See `docs/performance.md`.
 const VERIFICATION_PERCENT: u64 = 68;
@@ -30,12 +28,9 @@ pub fn compute_received_permille(
         as usize;
     let received_bytes = match mode {
         Replication::Full => request_bytes,
-        Replication::Partial => {
-            COMPACT_TRANSFER_BYTES
-                + (request_bytes - COMPACT_TRANSFER_BYTES) * (get_holder_count(replica_count) - 1)
-                    / (replica_count - 1)
+        Replication::Coded | Replication::Partial => {
+            estimate_shard_record_bytes(request_bytes, replica_count)
         }
-        Replication::Coded => estimate_shard_record_bytes(request_bytes, replica_count),
     };
     (1_000 * received_bytes / request_bytes).min(1_000) as u64
 }
@@ -45,9 +40,8 @@ impl Work {
         let received_permille = compute_received_permille(mode, request_bytes, replica_count);
         let verification_count = match mode {
             Replication::Full => replica_count,
-            Replication::Partial => get_holder_count(replica_count),
             // The owner's encoding takes about as long as a verification.
-            Replication::Coded => replica_count + 1,
+            Replication::Coded | Replication::Partial => replica_count + 1,
         };
         let cpu_permille = (VERIFICATION_PERCENT
             * (1_000 * verification_count / replica_count) as u64

@@ -30,7 +30,7 @@ const ROTATION: [usize; ProtocolKind::ALL.len().pow(2)] = [
     6, 4, 2, 0, 6, 6, 5, 5, 4, 4, 3, 3, 2, 2, 1, 1, 0,
 ];
 /// The same for [`Replication::ALL`].
-const MODE_ROTATION: [usize; Replication::ALL.len().pow(2)] = [0, 0, 1, 1, 2, 2, 1, 0, 2];
+const MODE_ROTATION: [usize; Replication::ALL.len().pow(2)] = [0, 0, 1, 1];
 
 /// What a policy chooses.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -75,10 +75,9 @@ pub(crate) struct Situation<'a> {
 impl Situation<'_> {
     /// Returns `arm` in the replication mode that the consortium or the load calls for.
     fn apply_mode(&self, arm: Arm) -> Arm {
-        let replication = self.input.pinned_replication.unwrap_or_else(|| {
-            let ranking = self.capacity.rank_modes(self.model.as_ref(), arm, self.configuration);
-            ranking.choose_mode(self.configuration.replication)
-        });
+        let pinned_mode = self.input.pinned_replication.map(Replication::get_effective_mode);
+        let replication = pinned_mode
+            .unwrap_or_else(|| self.capacity.choose_mode(self.configuration.replication));
         Arm { replication, ..arm }
     }
 
@@ -160,11 +159,12 @@ impl PolicyState {
         match policy {
             Policy::Fixed(protocol) => Self::new(Policy::FixedWith(protocol, Replication::Full)),
             Policy::WaitingZyzzyva => Self::new(Policy::WaitingZyzzyvaWith(Replication::Full)),
-            Policy::FixedWith(protocol, replication) => {
-                Self::Fixed(Arm { replication, ..Arm::from_protocol(protocol) })
-            }
+            Policy::FixedWith(protocol, replication) => Self::Fixed(Arm {
+                replication: replication.get_effective_mode(),
+                ..Arm::from_protocol(protocol)
+            }),
             Policy::WaitingZyzzyvaWith(replication) => Self::Fixed(Arm {
-                replication,
+                replication: replication.get_effective_mode(),
                 waits_for_fast_path: true,
                 ..Arm::from_protocol(ProtocolKind::Zyzzyva)
             }),

@@ -427,6 +427,13 @@ impl Model {
                 find_rejection(&[(self.currency.is_some(), AlreadyExists)])?;
                 self.currency = Some(currency);
             }
+            ConsortiumAction::SetRetention(policy) => {
+                find_rejection(&[(policy.duration_s == Some(0), InvalidArgument)])?
+            }
+            ConsortiumAction::ExcludeHistory(ranges) => find_rejection(&[(
+                ranges.iter().any(|range| range.last_height >= self.next_position.height),
+                InvalidArgument,
+            )])?,
             ConsortiumAction::PinReplication(mode) => self.pinned_replication = mode,
             ConsortiumAction::ActivateRules { version } => {
                 find_rejection(&[(version < 2, InvalidArgument)])?;

@@ -4,40 +4,23 @@
 //! late. So the choice affects only time, and members need not agree on it.
 //! See `journal/coded-capacity.md`.
 
-use wulan_types::{Batch, LinkLoad, Micros, ReplicaId, Threshold};
+use wulan_types::{Batch, LinkLoad, Micros, ReplicaId};
 
-use super::{Lane, is_partial};
+use super::Lane;
 use crate::context::Context;
 
 /// A member's ack may arrive this many batches after a quorum's votes have executed its batch.
 const MAX_ACK_LAG: u64 = 2;
 
-/// Returns whether this replica is one of the two holders beyond f + 1, which take turns.
-fn is_spare_holder(context: &Context, batch: &Batch) -> bool {
-    let (id, holders) = (batch.id, batch.get_holders());
-    let candidates: Vec<_> = (holders.list_members())
-        .filter(|&holder| holder != id.lane && Some(holder) != context.leader)
-        .collect();
-    let connected_count =
-        holders.list_members().filter(|&holder| context.is_connected(holder)).count();
-    let mut spares = (candidates.iter().cycle())
-        .skip(id.position as usize % candidates.len().max(1))
-        .take(connected_count.saturating_sub(context.get_threshold(Threshold::BatchValidity)));
-    spares.any(|&holder| holder == context.keyring.own_id)
-}
-
 /// Returns whether some members may wait for acks of `batch` instead of verifying it.
 pub(super) fn has_waiting_members(context: &Context, batch: &Batch) -> bool {
-    is_partial(batch) || (!batch.requests.is_empty() && context.timing.is_interval_stretched())
+    !batch.requests.is_empty() && context.timing.is_interval_stretched()
 }
 
 impl Lane {
     /// Returns how long after its arrival `batch` waits for acks before it is verified here.
     pub(super) fn get_verification_delay(&self, context: &Context, batch: &Batch) -> Micros {
-        let is_spare = match is_partial(batch) {
-            true => context.timing.is_cpu_saturated() && is_spare_holder(context, batch),
-            false => !batch.requests.is_empty() && self.is_spare_verifier(context),
-        };
+        let is_spare = !batch.requests.is_empty() && self.is_spare_verifier(context);
         if is_spare { context.timing.get_spare_verifier_delay() } else { 0 }
     }
 
@@ -52,7 +35,7 @@ impl Lane {
         if !context.timing.is_cpu_scarce() || is_verifying_leader {
             return false;
         }
-        let verifier_count = committee.get_holder_count();
+        let verifier_count = committee.get_fault_bound() + 3;
         let is_acking = |&member: &ReplicaId| {
             self.acked_positions[usize::from(member)]
                 >= self.executed.position.saturating_sub(MAX_ACK_LAG)

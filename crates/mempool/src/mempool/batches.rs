@@ -7,7 +7,7 @@ use wulan_types::{
 };
 
 use super::Mempool;
-use crate::lane::{Need, OwnerKey, Validity, get_parent_tip};
+use crate::lane::{Need, OwnerKey, Validity, get_parent_tip, lacks_shard};
 use crate::{CodingResult, DeliveryTag};
 
 /// How many headers of forks one owner can make this replica verify.
@@ -56,7 +56,7 @@ impl Mempool {
         self.context.set_time(now);
         let (from, id, tip) = (author.member, batch.id, batch.id.get_tip());
         let lane_index = usize::from(id.lane);
-        if !self.context.is_peer(from) || lane_index >= self.lanes.len() {
+        if !self.context.is_peer(from) || lane_index >= self.lanes.len() || batch.is_partial() {
             return;
         }
         let lane = &mut self.lanes[lane_index];
@@ -69,10 +69,10 @@ impl Mempool {
             return;
         }
         if let Some(pending) = lane.batches.get_mut(&tip) {
-            // Otherwise faulty holders could make every replica store and verify a correct lane.
+            // Otherwise faulty members could make every replica store and verify a correct lane.
             let is_expected = batch.get_assigned_form(self.context.keyring.own_id)
                 == batch.get_form()
-                || (pending.needs_payload(&self.context)
+                || (lacks_shard(&pending.batch)
                     && (from == id.lane || pending.payload_fetch.attempt_count > 0));
             if is_expected && pending.is_upgrade(&self.context, &batch) {
                 if from != id.lane {

@@ -25,11 +25,6 @@ impl Mempool {
         peers.list_members().for_each(|peer| self.handle_void_acks(peer));
     }
 
-    /// Returns whether a pending batch keeps the executed repairs from being complete here.
-    pub fn has_batch_at_risk(&self) -> bool {
-        self.lanes.iter().flat_map(|lane| lane.batches.values()).any(|pending| pending.is_at_risk())
-    }
-
     pub(super) fn handle_void_acks(&mut self, acker: ReplicaId) {
         self.lanes.iter_mut().for_each(|lane| lane.handle_void_acks(&self.context, acker));
     }

@@ -1,12 +1,30 @@
 //! How requests, forwards and controls enter the mempool.
 
-use wulan_types::{BankId, Control, Digest, Micros, Refusal, ReplicaId, Request};
+use std::collections::BTreeSet;
+
+use wulan_types::{
+    BankId, ConsortiumAction, Control, Digest, Micros, Operation, Refusal, ReplicaId, Request,
+};
 
 use super::Mempool;
 use crate::forwarder::has_valid_size;
 use crate::{AdmissionState, LaneStatus, Message, Output};
 
+fn changes_retention(request: &Request) -> bool {
+    use ConsortiumAction::{ExcludeHistory, SetRetention};
+    matches!(&request.operation, Operation::Consortium(own) if matches!(own.proposal.action, SetRetention(_) | ExcludeHistory(_)))
+}
+
 impl Mempool {
+    /// Sets whether the own lane has used up its quota of the history, and which banks have.
+    pub fn set_quota_state(&mut self, is_over_quota: bool, refused_banks: BTreeSet<BankId>) {
+        (self.producer.is_over_quota, self.refused_banks) = (is_over_quota, refused_banks);
+    }
+
+    pub fn get_refused_banks(&self) -> &BTreeSet<BankId> {
+        &self.refused_banks
+    }
+
     /// Queues a verified request of a terminal of `bank`, for the own lane or for another.
     pub fn submit_request(
         &mut self,
@@ -18,8 +36,13 @@ impl Mempool {
         if !self.producer.is_producing() {
             return Err(Refusal::NotReady);
         }
-        if self.context.environment.is_disk_full {
-            return Err(Refusal::Busy);
+        if self.producer.lacks_space(&self.context) || self.refused_banks.contains(&bank) {
+            // Only such a proposal may free space. Other banks could use up the reserve with them.
+            let is_exempt =
+                bank == self.context.keyring.get_own_bank() && changes_retention(&request);
+            return (is_exempt && self.producer.push_exempt_request(now, request))
+                .then_some(())
+                .ok_or(Refusal::Busy);
         }
         self.router.submit_request(&self.context, bank, request)
     }

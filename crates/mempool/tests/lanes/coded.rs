@@ -4,7 +4,7 @@ use wulan_mempool::{MempoolConfig, Message};
 use wulan_types::{MILLISECOND, ReplicaId, Replication, SECOND, TipMode};
 
 use crate::cluster::{Cluster, Packet};
-use crate::partial::{create_cluster, run_load};
+use crate::large_cluster::{create_cluster, run_load};
 
 const OWNER: ReplicaId = 20;
 

@@ -26,8 +26,9 @@ fn sign_batch(
     requests: Vec<Request>,
 ) -> Arc<Batch> {
     let keyring = cluster.keys.create_keyring(lane);
-    let holders = (cluster.replication == Replication::Partial).then(|| vec![0, 1, 2, 5, 6].into());
-    Arc::new(Batch::sign_with_holders(&keyring, parent, 0, Vec::new(), requests, holders))
+    let sign_form =
+        if cluster.replication == Replication::Coded { Batch::sign_coded } else { Batch::sign };
+    Arc::new(sign_form(&keyring, parent, 0, Vec::new(), requests))
 }
 
 fn create_chain(cluster: &mut Cluster, length: usize) -> Vec<Arc<Batch>> {
@@ -68,8 +69,8 @@ fn list_executed_tips(cluster: &Cluster, lane: usize) -> Vec<Tip> {
 fn loss_reordering_and_duplication_cost_only_time() {
     for (tip_mode, replication, live_count) in [
         (TipMode::Optimistic, Replication::Full, 7),
-        (TipMode::Certified, Replication::Partial, 7),
-        (TipMode::Optimistic, Replication::Partial, 5),
+        (TipMode::Certified, Replication::Coded, 7),
+        (TipMode::Optimistic, Replication::Coded, 5),
     ] {
         let mut cluster = create_small_cluster(20 * MILLISECOND);
         cluster.replicas[live_count..].iter_mut().for_each(|replica| replica.is_up = false);

@@ -246,7 +246,7 @@ fn bank_somewhat_above_the_mean_forwards_only_its_excess() {
 fn senders_of_forwards_do_not_overload_one_lane_together() {
     let config = MempoolConfig { min_egress_bytes_per_s: 5_000_000, ..MempoolConfig::default() };
     let mut cluster = Cluster::new(31, 100 * MILLISECOND, config);
-    (cluster.replication, cluster.jitter) = (Replication::Partial, 30 * MILLISECOND);
+    (cluster.replication, cluster.jitter) = (Replication::Coded, 30 * MILLISECOND);
     cluster.run_for(300 * MILLISECOND);
     // A Zipf distribution with a total of 20,000.
     (1..).zip(&mut cluster.replicas).for_each(|(rank, replica)| replica.rate = 5_000 / rank);

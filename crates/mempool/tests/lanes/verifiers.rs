@@ -6,7 +6,7 @@ use wulan_mempool::{LaneStatus, MempoolConfig, Message};
 use wulan_types::{Batch, MILLISECOND, Micros, Replication, Request, SECOND};
 
 use crate::cluster::{Cluster, Packet};
-use crate::partial::{list_verified_percentages, run_load};
+use crate::large_cluster::{list_verified_percentages, run_load};
 
 fn create_busy_cluster(cpu_permille: u16, batch_interval: Micros) -> Cluster {
     let mut cluster = Cluster::new(31, 50 * MILLISECOND, MempoolConfig::default());

@@ -1,5 +1,5 @@
 use wulan_model::Defect;
-use wulan_model::lane::{DURABILITY, LaneModel, PROGRESS, VALIDITY};
+use wulan_model::lane::{LaneModel, VALIDITY};
 
 use crate::{CheckedModel, LARGE_THREAD_COUNT};
 
@@ -26,11 +26,6 @@ fn version_2_commits_a_forged_batch_on_the_ack_of_a_retired_key() {
 }
 
 #[test]
-fn version_2_halts_after_compact_ackers_restart() {
-    create_model(Defect::RefusedFullForm).assert_violation(PROGRESS);
-}
-
-#[test]
 fn delayed_ack_for_a_predictable_incarnation_commits_a_forged_batch() {
     create_model(Defect::PredictableIncarnation).assert_violation(VALIDITY);
 }
@@ -38,10 +33,4 @@ fn delayed_ack_for_a_predictable_incarnation_commits_a_forged_batch() {
 #[test]
 fn repair_must_wait_for_every_correct_replica() {
     create_model(Defect::RepairEndsBeforeExecution).assert_violation(VALIDITY);
-}
-
-#[test]
-fn repair_must_wait_for_pending_batches() {
-    create_model(Defect::RepairIgnoresPendingBatch).assert_violation(DURABILITY);
-    create_model(Defect::RepairIgnoresPendingBatch).assert_violation(PROGRESS);
 }

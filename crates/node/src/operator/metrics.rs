@@ -86,6 +86,9 @@ fn register_status(registry: &mut Registry, status: &NodeStatus) {
     let requested_bytes = status.requested_socket_buffer_bytes;
     let buffer_ratio =
         status.socket_buffer_bytes.map_or(1.0, |bytes| bytes as f64 / requested_bytes as f64);
+    let history = &replica.history;
+    let incomplete_count = history.missing_block_count + history.missing_share_count;
+    let own_archived_height = replica.members[usize::from(replica.replica_id)].archived_height;
     let jump_us = replica.pending_jump.map_or(0, |jump| jump.size_us);
     for (name, help, value) in [
         ("voting", "Whether the replica votes", f64::from(is_voting)),
@@ -94,21 +97,27 @@ fn register_status(registry: &mut Registry, status: &NodeStatus) {
         ("executed_height", "The newest executed block", replica.executed_height as f64),
         ("certified_height", "The newest certified block", replica.certified_height as f64),
         ("snapshot_height", "The newest certified snapshot", replica.snapshot_height as f64),
+        ("watermark_height", "The first block that members must store", history.watermark as f64),
+        ("expired_height", "The last block beyond the retention", history.expired_height as f64),
         (
-            "replicated_height",
-            "The last block up to which each payload has f + 3 copies",
-            replica.replicated_height as f64,
+            "archived_height",
+            "The last block in a quorum's archives",
+            history.archived_height as f64,
+        ),
+        ("own_archived_height", "The last block in the own archive", own_archived_height as f64),
+        ("closed_height", "The last block of a closed segment", history.closed_height as f64),
+        ("retained_bytes", "History that counts against the quota", history.retained_bytes as f64),
+        (
+            "history_quota_bytes",
+            "The agreed quota, or 0",
+            history.retention.quota_bytes.unwrap_or(0) as f64,
         ),
         (
-            "payload_backlog_blocks",
-            "Blocks with payloads to check or fetch",
-            replica.payload_backlog_blocks as f64,
+            "refused_banks",
+            "Banks above their share of the quota",
+            history.refused_banks.len() as f64,
         ),
-        (
-            "replaced_holders",
-            "Members that have substitutes",
-            replica.replaced_holders.get_count() as f64,
-        ),
+        ("incomplete_blocks", "Required blocks to repair here", incomplete_count as f64),
         ("ledger_time_seconds", "Ledger time", convert_to_seconds(replica.ledger_time)),
         ("clock_jump_seconds", "Size of a pending clock jump", convert_to_seconds(jump_us)),
         ("stall_seconds", "Time without a block, unless idle", convert_to_seconds(status.stall_us)),

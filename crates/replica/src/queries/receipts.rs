@@ -175,8 +175,7 @@ mod tests {
     use super::*;
     use crate::Setup;
     use crate::context::Context;
-    use crate::custody::Custody;
-    use crate::executor::Executor;
+    use crate::history::History;
 
     #[test]
     fn request_with_a_wrong_root_is_answered_with_its_proof() {
@@ -216,15 +215,14 @@ mod tests {
     #[test]
     fn one_bank_leaves_remittance_fetches_for_another() {
         let cluster = TestCluster::new(4);
-        let executor = Executor::from_genesis(&cluster.genesis, cluster.committee.cluster_id);
         let (keyring, nonce) = (cluster.create_keyring(0), Digest::default());
-        let mut custody = Custody::new(&keyring, &nonce, &executor.state);
+        let mut history = History::default();
         let (genesis, key_changes, config) = (cluster.genesis, Vec::new(), Default::default());
         let mut context = Context::new(Setup { genesis, keyring, key_changes, config, nonce });
         let waiting_counts = [1, 2].map(|bank| {
             for _ in 0..100 {
                 let receipts = IncompleteReceipts::new(0, BankId(bank), Digest::default());
-                custody.complete_receipts(&mut context, receipts.into());
+                history.complete_receipts(&mut context, receipts.into());
             }
             let refusal_count = context.actions.drain(..).count();
             100 - refusal_count

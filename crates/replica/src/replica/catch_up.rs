@@ -69,7 +69,7 @@ impl Replica {
             if needs_latest { peer.progress.certified_height } else { peer.overdue_height }
         });
         if !self.is_behind {
-            self.history_fill.advance_fill(context);
+            self.history.repair.fetch_blocks(context);
         }
     }
 
@@ -83,7 +83,7 @@ impl Replica {
         let Some((tag, is_late)) = take_request(context, from, id, &response) else { return };
         match tag {
             FetchTag::Blocks(Purpose::History, tag) => {
-                self.history_fill.handle_response(context, author, (tag, is_late), response)
+                self.history.repair.fill.handle_response(context, author, (tag, is_late), response)
             }
             FetchTag::Blocks(Purpose::Execution, tag) => {
                 let is_in_mempool = |id: &_| self.mempool.holds_batch(id);
@@ -107,7 +107,7 @@ impl Replica {
             FetchTag::Piece(piece) => {
                 self.snapshot_fetch.handle_piece(context, author, piece, response)
             }
-            FetchTag::Payloads(fetch_id, indexes) => self.custody.fetcher.handle_response(
+            FetchTag::Payloads(fetch_id, indexes) => self.history.fetcher.handle_response(
                 context,
                 from,
                 (fetch_id, indexes),
@@ -121,13 +121,13 @@ impl Replica {
         for tag in take_expired_requests(&mut self.context) {
             match tag {
                 FetchTag::Blocks(Purpose::History, tag) => {
-                    self.history_fill.downloader.reset_batches(&tag)
+                    self.history.repair.fill.downloader.reset_batches(&tag)
                 }
                 FetchTag::Blocks(purpose, tag) if purpose == self.downloader.purpose => {
                     self.downloader.reset_batches(&tag)
                 }
                 FetchTag::Payloads(fetch_id, indexes) => {
-                    self.custody.fetcher.handle_timeout(fetch_id, indexes)
+                    self.history.fetcher.handle_timeout(fetch_id, indexes)
                 }
                 _ => {}
             }

@@ -92,7 +92,7 @@ impl Replica {
             }
             Event::Request { connection, request } => {
                 if self.mempool.get_replication() != Replication::Full {
-                    self.custody.add_submitted_request(&request);
+                    self.history.add_submitted_request(&request);
                 }
                 if self.gateway.handle_request(
                     &mut self.context,
@@ -117,7 +117,7 @@ impl Replica {
                 self.mempool.handle_batch_verified(now, id, is_valid)
             }
             Event::ForwardVerified { from, mut requests } => {
-                requests.retain(|request| self.is_new_request(request));
+                requests.retain(|request| self.accepts_forwarded_request(request));
                 self.mempool.handle_forward_verified(now, from, requests)
             }
             Event::JobFinished(result) => self.handle_task_result(result.0),
@@ -209,12 +209,11 @@ impl Replica {
                 self.mempool.set_peer_paused(from, progress.declines_batches);
                 self.offer_changes(from, progress.key_change_count);
             }
-            PeerMessage::Holdings(holdings) => context.peers.record_holdings(now, from, holdings),
             PeerMessage::Probe(_) => context.peers.get_peer_mut(from).probed_at = now,
             // The handshake may need peers whose keys are new.
             PeerMessage::KeyChanges(changes) => self.handle_key_changes(from, &changes),
             // Nothing may reach the disk before the handshake has judged it. A replica that waits to
-            // prune serves its peers, and fetches damaged blocks into its archive.
+            // prune serves its peers.
             _ if self.membership.is_starting()
                 && !(context.environment.awaits_pruning && is_transfer) => {}
             PeerMessage::HeaderSignature(signature) => {
@@ -280,7 +279,7 @@ impl Replica {
             PeerMessage::TransferRequest { id, request } => {
                 let sources = MemorySources {
                     snapshot: self.snapshots.committed.as_deref(),
-                    recent_blocks: self.custody.get_recent_blocks(),
+                    recent_blocks: self.history.get_recent_blocks(),
                 };
                 self.transfer_server.handle_request(context, sources, from, id, request);
             }
@@ -290,13 +289,18 @@ impl Replica {
         }
     }
 
-    fn is_new_request(&self, request: &Request) -> bool {
-        matches!(self.executor.ledger.check_admission(request), Admission::New)
+    fn accepts_forwarded_request(&self, request: &Request) -> bool {
+        let (ledger, refused_banks) = (&self.executor.ledger, self.mempool.get_refused_banks());
+        let is_refused = |bank| refused_banks.contains(&bank);
+        matches!(ledger.check_admission(request), Admission::New)
+            && (refused_banks.is_empty()
+                || !ledger.get_owner(&request.id.terminal).is_some_and(is_refused))
     }
 
     /// Drops the requests that cannot execute, which every replica would otherwise store.
     fn handle_forward(&mut self, author: Author, sequence_number: u64, mut requests: Vec<Request>) {
-        let sample = requests.extract_if(.., |request| !self.is_new_request(request)).last();
+        let sample =
+            requests.extract_if(.., |request| !self.accepts_forwarded_request(request)).last();
         let Some(request) = sample.filter(|_| requests.is_empty()) else {
             let forward = MempoolMessage::Forward { sequence_number, requests };
             return self.mempool.handle_message(self.context.now, author, forward);
@@ -330,10 +334,10 @@ impl Replica {
             }
             TaskResult::IncompleteRead(receipts) => {
                 self.gateway.finish_read(context);
-                self.custody.complete_receipts(context, receipts);
+                self.history.complete_receipts(context, receipts);
             }
-            TaskResult::Custody(result) => {
-                self.custody.handle_result(context, &self.executor.state.custody, *result)
+            TaskResult::History(result) => {
+                self.history.handle_result(context, &self.executor.state.history, *result)
             }
             TaskResult::Served { peer, id, response, byte_count } => {
                 self.transfer_server.handle_served(context, peer, id, response, byte_count)
@@ -379,20 +383,17 @@ impl Replica {
             TaskResult::PagesStored { height, indexes } => {
                 self.snapshot_fetch.handle_pages_stored(height, &indexes)
             }
-            TaskResult::MissingHeights(heights) => {
-                self.history_fill.handle_missing_heights(context, heights)
+            TaskResult::EpochsFound(epochs) => {
+                for (id, epoch) in epochs {
+                    let peer = context.peers.get_peer_mut(id);
+                    peer.last_batch_epoch = peer.last_batch_epoch.max(epoch);
+                }
             }
             TaskResult::HistoryFilled(result) => {
-                for &height in &result.stored_heights {
-                    self.membership.filled_height = height.max(self.membership.filled_height);
-                    if result.undurable_heights.contains(&height) {
-                        self.custody.add_undurable_height(height);
-                    } else {
-                        self.custody
-                            .add_filled_heights(&self.executor.state.custody, height..=height);
-                    }
-                }
-                self.history_fill.handle_filled(context, &result)
+                let heights = result.stored_heights.iter().copied();
+                self.membership.filled_height =
+                    heights.fold(self.membership.filled_height, u64::max);
+                self.history.repair.handle_filled(context, &result)
             }
         }
     }

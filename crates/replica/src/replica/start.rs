@@ -1,6 +1,6 @@
 //! Both sides of the start-up handshake, and the effect of the membership on the other parts.
 
-use wulan_types::{Author, Digest, Recipients, ReplicaId, Threshold};
+use wulan_types::{Author, Digest, Recipients, ReplicaId};
 
 use crate::handshake::{HANDSHAKE_INTERVAL, MAX_RETAINED_STATEMENTS};
 use crate::{HandshakeAnswer, PeerMessage, Replica};
@@ -61,24 +61,10 @@ impl Replica {
         self.apply_membership();
     }
 
-    /// Exchanges the claims, copies and blocks that pruning waits for, before the pipeline runs.
-    pub(super) fn prepare_pruning(&mut self) {
-        let context = &mut self.context;
-        // As in the handshake, a quorum must know of no later keys before a certificate counts.
-        let change_count = context.key_history.get_change_count();
-        let peers = context.peers.select_peers(|peer| {
-            peer.is_progress_current && peer.progress.key_change_count <= change_count
-        });
-        if peers.get_count() >= context.get_committee().get_threshold(Threshold::Handshake) {
-            self.history_fill.advance_fill(context);
-        }
-        self.advance_custody();
-    }
-
     pub(super) fn advance_handshake(&mut self) {
         // Nothing reaches the disk before the handshake, so a start without space prunes first.
         if self.context.environment.awaits_pruning && self.membership.is_starting() {
-            return self.prepare_pruning();
+            return self.advance_history();
         }
         self.retain_statements_of_silent_peers();
         let (context, state) = (&mut self.context, &self.executor.state);

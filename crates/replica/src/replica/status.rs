@@ -1,9 +1,12 @@
 //! Collects the status of a replica's parts.
 
-use wulan_types::{Height, Lifetime, Micros, TipMode};
+use wulan_types::{Lifetime, Micros, TipMode};
 
+use crate::epoch_search::EpochSearch;
 use crate::gateway::ServiceLevel;
 use crate::health::{HealthInputs, compute_clock_offsets};
+use crate::job::Task;
+use crate::path_probe::list_unprobed_peers;
 use crate::{MemberHealth, MemberStatus, Progress, Replica, ReplicaState, ReplicaStatus};
 
 impl Replica {
@@ -27,7 +30,6 @@ impl Replica {
 
     /// Returns what this replica tells its peers about itself.
     pub(super) fn create_progress(&self) -> Progress {
-        let shortfall = self.custody.get_shortfall();
         Progress {
             certified_height: self.certifier.certified_height,
             snapshot_height: self.snapshots.get_height(),
@@ -35,11 +37,13 @@ impl Replica {
             load_permille: self.context.load_permille,
             declines_batches: self.declines_batches,
             stored_chunks: self.snapshot_fetch.get_stored_chunks(),
-            lacks_history: shortfall.is_none_or(|shortfall| shortfall.lacks_history),
+            watermark: self.executor.state.history.get_watermark(),
+            scrub_age_s: self.context.environment.scrub_age_s,
+            lacks_history: self.history.repair.lacks_history(),
             answered_peers: self.membership.handshake.get_answered_peers(),
-            awaited_peers: shortfall.map(|shortfall| shortfall.awaited_peers).unwrap_or_default(),
+            unprobed_peers: list_unprobed_peers(&self.context),
             state: self.get_replica_state(),
-            repair_epoch: self.repair_epoch,
+            repair_epoch: self.executor.state.configuration.epoch,
             is_disk_full: self.context.environment.is_disk_full,
             is_idle: self.idle.is_idle(),
             unix_time: self.context.get_unix_time(),
@@ -59,15 +63,17 @@ impl Replica {
     }
 
     pub(super) fn observe_members(&mut self) {
-        let epoch = self.executor.state.configuration.epoch;
-        if self.repair_epoch < epoch && !self.mempool.has_batch_at_risk() {
-            self.repair_epoch = epoch;
-        }
         let certified_tips =
             self.mempool.get_proposal_tips(self.context.now, TipMode::Certified, true);
         let mut health = std::mem::take(&mut self.health);
         health.observe_members(&self.create_health_inputs(), &certified_tips);
         self.health = health;
+        let (state, height) = (&self.executor.state, self.certifier.certified_height);
+        if let Some(search) =
+            EpochSearch::create_if_due(&self.context, state, height, &mut self.epoch_search_limit)
+        {
+            self.context.run_task(Task::FindEpochs(search));
+        }
     }
 
     pub(super) fn create_status(&self, now: Micros) -> ReplicaStatus {
@@ -85,6 +91,10 @@ impl Replica {
         if problem.is_some() && member_health[usize::from(own_id)] == MemberHealth::Healthy {
             fault_margin = fault_margin.min(-1);
         }
+        let healthy_ids =
+            (0..).zip(&member_health).filter(|(_, own)| **own == MemberHealth::Healthy);
+        let scrub_age_s =
+            healthy_ids.map(|(id, _)| inputs.get_claim(id).scrub_age_s).max().unwrap_or(0);
         let members = (0..).zip(&state.members).map(|(id, member)| {
             let peer = context.peers.get_peer(id);
             MemberStatus {
@@ -92,6 +102,7 @@ impl Replica {
                 clock_offset_us: clock_offsets[usize::from(id)],
                 silence_us: if id == own_id { 0 } else { now.saturating_sub(peer.heard_at) },
                 link: context.environment.links.get(usize::from(id)).copied().unwrap_or_default(),
+                archived_height: state.history.get_archived_height(id),
                 lane_position: member.executed.position,
                 is_lane_closed: member.closed_until > state.ledger_time,
                 is_suspended: self
@@ -110,8 +121,6 @@ impl Replica {
                 ),
             }
         });
-        let oldest_height =
-            self.custody.get_shortfall().map_or(1, |shortfall| shortfall.holdings.oldest_height);
         ReplicaStatus {
             replica_id: own_id,
             standing: self.get_replica_state(),
@@ -120,6 +129,7 @@ impl Replica {
             is_idle: self.idle.is_idle(),
             problem,
             fault_margin,
+            scrub_age_s,
             member_health,
             epoch: configuration.epoch,
             protocol: configuration.protocol,
@@ -133,13 +143,8 @@ impl Replica {
             executed_height: state.height,
             certified_height: self.certifier.certified_height,
             snapshot_height: self.snapshots.get_height(),
-            oldest_height: (context.unavailable_heights.get(&oldest_height))
-                .map_or(oldest_height, |gap| gap.end() + 1),
+            history: self.create_history_status(),
             confirmed_change_count: context.key_history.get_change_count(),
-            replicated_height: state.custody.get_replicated_height(self.certifier.certified_height),
-            payload_backlog_blocks: self.custody.count_backlog(),
-            replaced_holders: state.custody.get_replacements().get_members(Height::MAX),
-            late_substitutes: state.custody.list_late_substitutes(),
             ledger_time: state.ledger_time,
             pending_jump: state.clocks.find_pending_jump(state.ledger_time),
             view_change_count: self.view_change_count,

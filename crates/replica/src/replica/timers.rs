@@ -10,8 +10,8 @@ pub(super) enum Timer {
     Protocols,
     /// Blocks that one poll has left to execute.
     Execution,
-    /// The next repair or spot check of payloads.
-    Custody,
+    /// The next request for shares or remittances.
+    History,
     /// The next response that waits for its quota.
     Responses,
     /// The next `Progress` message.

@@ -1,7 +1,6 @@
 //! A downloaded block, and how it enters the history without an execution.
 
 use std::io;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use wulan_types::{
@@ -52,24 +51,10 @@ impl DownloadedBlock {
     }
 }
 
-/// Returns the latest run of missing heights that does not end in `skipped`.
-pub(crate) fn find_missing_heights(
-    store: &dyn Store,
-    skipped: Option<RangeInclusive<Height>>,
-) -> Option<RangeInclusive<Height>> {
-    let latest = store.find_missing_heights(Height::MAX)?;
-    match skipped.filter(|skipped| skipped.contains(latest.end())) {
-        Some(skipped) => store.find_missing_heights(skipped.start() - 1),
-        None => Some(latest),
-    }
-}
-
 #[derive(Default)]
 pub(crate) struct FillResult {
     /// The heights that were passed to the store.
     pub stored_heights: Vec<Height>,
-    /// Those of them that it does not hold durably yet, such as the blocks queued for the archive.
-    pub undurable_heights: Vec<Height>,
     /// The peer whose results did not match the next block's header.
     pub invalid_source: Option<ReplicaId>,
     /// The next block, if it cannot be verified until its child is stored or it is confirmed.
@@ -84,11 +69,7 @@ pub(crate) fn store_blocks(
 ) -> io::Result<FillResult> {
     let result = fill_blocks(store, committee, blocks)?;
     store.sync_history()?;
-    let mut undurable_heights = result.stored_heights.clone();
-    if let Some(absent_runs) = store.list_absent_heights() {
-        undurable_heights.retain(|height| absent_runs.iter().any(|run| run.contains(height)));
-    }
-    Ok(FillResult { undurable_heights, ..result })
+    Ok(result)
 }
 
 fn fill_blocks(

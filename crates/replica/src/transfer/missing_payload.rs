@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use foldhash::HashMap;
 use wulan_types::{
     Batch, Digest, Height, InconsistencyProof, Payload, ReplicaId, ReplicaSet, Request, Signature,
     decode_request,
@@ -16,8 +15,6 @@ const SHARD_OVERHEAD_BYTES: usize = 240;
 /// A payload to fetch, with what verifies it.
 pub(crate) struct MissingPayload {
     pub(super) key: PayloadKey,
-    /// The stored form of the batch.
-    batch: Arc<Batch>,
     /// One for each of the key's request indexes.
     request_digests: Vec<Digest>,
     /// Likewise, from the own shard form. It is empty if that is missing.
@@ -37,8 +34,6 @@ pub(crate) struct MissingPayload {
 pub(super) enum Progress {
     Invalid,
     Incomplete,
-    /// Single requests, and whether they are all that the key lists.
-    Fallback(FetchedPayload, bool),
     Complete(FetchedPayload),
 }
 
@@ -46,13 +41,7 @@ impl MissingPayload {
     /// Names the own share of a coded `batch`, or the full form of another one.
     pub fn for_batch(height: Height, batch: &Arc<Batch>) -> Self {
         Self {
-            key: PayloadKey {
-                height,
-                batch: batch.id,
-                request_indexes: Vec::new(),
-                fallback_indexes: Vec::new(),
-            },
-            batch: batch.clone(),
+            key: PayloadKey { height, batch: batch.id, request_indexes: Vec::new() },
             request_digests: Vec::new(),
             signatures: Vec::new(),
             holders: batch.get_holders(),
@@ -84,58 +73,6 @@ impl MissingPayload {
             missing.byte_count / batch.requests.len().max(1) * missing.request_count;
         missing.own_shard_form = (!batch.is_compact()).then(|| batch.clone());
         Some(missing).filter(|missing| !missing.request_digests.is_empty())
-    }
-
-    /// Names what one member holds of the request with `request_digest`.
-    pub fn for_spot_check(
-        height: Height,
-        batch: &Arc<Batch>,
-        request_digest: Digest,
-    ) -> Option<Self> {
-        // A faulty owner may repeat a request, and a spot check names only one index.
-        let mut unmatched_digest = Some(request_digest);
-        let missing = Self::for_requests(height, batch, |digest| {
-            unmatched_digest.take_if(|unmatched| unmatched == digest).is_some()
-        })?;
-        Some(Self {
-            required_shard_count: batch.is_coded().then_some(1),
-            own_shard_form: None,
-            ..missing
-        })
-    }
-
-    /// Lets peers answer with any of the payload's requests whose digests satisfy `is_missing`.
-    pub fn accept_single_requests(&mut self, is_missing: impl Fn(&Digest) -> bool) {
-        let PayloadKey { request_indexes, fallback_indexes, .. } = &mut self.key;
-        let requests = (0..).zip(self.batch.requests.iter()).filter(|(index, request)| {
-            (request_indexes.is_empty() || request_indexes.binary_search(index).is_ok())
-                && is_missing(&request.digest)
-        });
-        *fallback_indexes = requests.map(|(index, _)| index).collect();
-    }
-
-    /// Returns the missing share, if `requests` has all requests of its batch.
-    pub fn assemble_share(
-        &self,
-        own_id: ReplicaId,
-        requests: &HashMap<Digest, Request>,
-    ) -> Option<Arc<Batch>> {
-        self.request_digests.is_empty().then_some(())?;
-        Arc::new(self.batch.assemble_full_form(|digest| requests.get(digest))?).create_share(own_id)
-    }
-
-    /// Returns whether `payload` has some of the requests that [`Self::accept_single_requests`] named.
-    fn is_fallback(&self, payload: &Payload) -> bool {
-        let (requests, mut indexes) =
-            (payload.get_single_requests(), self.key.fallback_indexes.iter());
-        !requests.is_empty()
-            && requests.iter().all(|request| {
-                indexes.any(|&index| self.batch.requests[index as usize].digest == request.digest)
-            })
-    }
-
-    pub fn get_height(&self) -> Height {
-        self.key.height
     }
 
     /// Returns the bytes that a holder reads for the payload.
@@ -201,15 +138,7 @@ impl MissingPayload {
         payload: Payload,
     ) -> Progress {
         let Some(is_shard) = self.check_payload(own_id, source, &payload) else {
-            if !self.is_fallback(&payload) {
-                return Progress::Invalid;
-            }
-            let has_all = payload.get_single_requests().len() == self.key.fallback_indexes.len();
-            let (height, parts) = (self.key.height, vec![payload]);
-            return Progress::Fallback(
-                FetchedPayload { height, parts, source, needs_verification: true },
-                has_all,
-            );
+            return Progress::Invalid;
         };
         if !is_shard {
             self.shards.clear();
@@ -223,8 +152,7 @@ impl MissingPayload {
         let own_shards =
             own_form.map(|form| Payload::Shards(form.select_shards(&self.key.request_indexes)));
         let parts = own_shards.chain(self.shards.drain(..)).collect();
-        let (height, needs_verification) = (self.key.height, self.signatures.is_empty());
-        Progress::Complete(FetchedPayload { height, parts, source, needs_verification })
+        Progress::Complete(FetchedPayload { height: self.key.height, parts })
     }
 }
 
@@ -233,10 +161,6 @@ pub(crate) struct FetchedPayload {
     pub height: Height,
     /// The payload itself, or enough members' shards of it. Only jobs decode them.
     parts: Vec<Payload>,
-    /// The only peer that can have supplied an invalid signature.
-    pub source: ReplicaId,
-    /// False if the signatures of its single requests equal those of the own shard form.
-    pub needs_verification: bool,
 }
 
 impl FetchedPayload {
@@ -254,31 +178,6 @@ impl FetchedPayload {
         };
         (0..first_records.len()).filter_map(decode_records).collect()
     }
-
-    /// Returns the proofs for the requests that `decoded` lacks. An audit needs them to tell an
-    /// inconsistent request from a lost one.
-    pub fn decode_proofs(&self, decoded: &Payload) -> Option<Payload> {
-        let Payload::Shards(records) = &self.parts[0] else { return None };
-        (decoded.get_single_requests().len() < records.len()).then(|| {
-            let proofs = self.decode_requests().into_iter().filter_map(Result::err);
-            Payload::Shards(proofs.map(|proof| (*proof).clone()).collect())
-        })
-    }
-
-    /// Returns what the member `own_id` stores. A share has a proof for each inconsistent request.
-    pub fn decode_payload(&self, own_id: ReplicaId) -> Option<Payload> {
-        let forms = self.parts.iter().filter_map(|part| match part {
-            Payload::Batch(batch) => Some(batch.clone()),
-            _ => None,
-        });
-        Some(match &forms.collect::<Vec<_>>()[..] {
-            [] => Payload::Requests(self.decode_requests().into_iter().flatten().collect()),
-            [share] if share.contains_share(own_id) => Payload::Batch(share.clone()),
-            forms => {
-                Payload::Batch(Arc::new(Batch::recover_share(forms, own_id)?).create_share(own_id)?)
-            }
-        })
-    }
 }
 
 #[cfg(test)]
@@ -290,17 +189,15 @@ mod tests {
     use crate::transfer::payloads_tests::create_coded_batch;
 
     #[test]
-    fn inconsistent_shards_yield_a_proof_to_store() {
+    fn inconsistent_shards_yield_a_proof() {
         let cluster = TestCluster::new(4);
         let request = create_coded_batch(&cluster, 1).list_full_requests().next().unwrap();
         let (keyring, signer) =
             (cluster.create_keyring(1), cluster.create_signer("terminal", 0, 0));
         let forms = sign_inconsistent_batch(&keyring, Tip::default(), 0, &*signer, &request);
         let parts = forms.iter().map(|form| Payload::Shards(form.select_shards(&[0]))).collect();
-        let fetched = FetchedPayload { height: 1, parts, source: 1, needs_verification: false };
-        let proofs = fetched.decode_proofs(&fetched.decode_payload(0).unwrap());
-        let Some(Payload::Shards(records)) = proofs else { panic!("{proofs:?}") };
-        let proof = decode_request(&records[..1]).unwrap().unwrap_err();
+        let fetched = FetchedPayload { height: 1, parts };
+        let proof = fetched.decode_requests().remove(0).unwrap_err();
         assert_eq!(proof.digest, forms[0].requests[0].digest);
     }
 }

@@ -18,7 +18,7 @@ mod snapshot;
 pub(crate) mod spare_capacity;
 
 pub(crate) use block::DownloadedBlock;
-pub(crate) use block::{FillResult, find_missing_heights, store_blocks};
+pub(crate) use block::{FillResult, store_blocks};
 pub use chunks::StoredChunks;
 pub(crate) use download::{Downloader, Purpose};
 pub(crate) use header_chain::HeaderChain;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use wulan_types::{Height, Micros, Payload, ReplicaId, ReplicaSet, SECOND};
+use wulan_types::{Micros, Payload, ReplicaId, ReplicaSet, SECOND};
 
 use super::MAX_PAYLOAD_COUNT;
 use super::missing_payload::{FetchedPayload, MissingPayload, Progress};
@@ -25,23 +25,17 @@ const STALL_TIMEOUT: Micros = 5 * SECOND;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum FetchPolicy {
-    Immediate,
     /// Shares the background rate, ahead of the other fetches, and has a deadline.
     Interactive,
     Background,
-    /// A spot check, which asks this peer once, and no other.
-    OnlyFrom(ReplicaId),
 }
 
 /// A fetch that has stalled, or in which each payload has arrived or every live peer has failed to supply it.
 pub(crate) struct FinishedFetch<T> {
     pub tag: T,
     pub payloads: Vec<FetchedPayload>,
-    /// The heights of the other payloads, each with the peers that may have more of them.
-    pub failures: BTreeMap<Height, ReplicaSet>,
-    /// The peers that may have lacked history at any time during the fetch. They may have a denied
-    /// payload once they are repaired.
-    pub incomplete_peers: ReplicaSet,
+    /// The most peers that may have more of one of the other payloads.
+    pub undecided_peer_count: usize,
     /// Whether the deadline came first.
     pub has_timed_out: bool,
 }
@@ -52,8 +46,6 @@ struct Item {
     failure_count: usize,
     /// The peers that have answered with nothing, or with a shard.
     exhausted_peers: ReplicaSet,
-    /// Whether all its requests have arrived singly. The next scan assembles them.
-    has_all_requests: bool,
 }
 
 impl Item {
@@ -73,9 +65,8 @@ impl Item {
         } else {
             self.failure_count < MAX_HOLDER_FAILURES && holders.get_count() > 0
         };
-        if self.has_all_requests
-            || self.count_in_flight()
-                >= missing.count_missing_answers() + self.failure_count.saturating_sub(1)
+        if self.count_in_flight()
+            >= missing.count_missing_answers() + self.failure_count.saturating_sub(1)
         {
             ReplicaSet::default()
         } else if prefers_holders {
@@ -96,20 +87,13 @@ struct Fetch<T> {
     served_at: Micros,
     /// The time since a payload was last completed, without waits for the owners or the rate limit.
     stalled_us: Micros,
-    incomplete_peers: ReplicaSet,
     items: BTreeMap<usize, Item>,
     payloads: Vec<FetchedPayload>,
 }
 
 impl<T> Fetch<T> {
     fn get_sources(&self, live_peers: ReplicaSet) -> ReplicaSet {
-        match self.policy {
-            FetchPolicy::OnlyFrom(peer) => {
-                [peer].into_iter().collect::<ReplicaSet>().intersect(live_peers)
-            }
-            _ if self.stalled_us >= STALL_TIMEOUT => ReplicaSet::default(),
-            _ => live_peers,
-        }
+        if self.stalled_us >= STALL_TIMEOUT { ReplicaSet::default() } else { live_peers }
     }
 
     /// Owners that deliver the guaranteed rate keep their deadline away, however high the spare rate is.
@@ -161,7 +145,6 @@ impl<T> PayloadFetcher<T> {
             asked_peers: ReplicaSet::default(),
             failure_count: 0,
             exhausted_peers: ReplicaSet::default(),
-            has_all_requests: false,
         };
         let items = missing.into_iter().map(create_item).enumerate().collect();
         let deadline = if policy == FetchPolicy::Interactive {
@@ -180,7 +163,6 @@ impl<T> PayloadFetcher<T> {
                 owner_deadline,
                 served_at: 0,
                 stalled_us: 0,
-                incomplete_peers: ReplicaSet::default(),
                 items,
                 payloads: Vec::new(),
             },
@@ -200,9 +182,7 @@ impl<T> PayloadFetcher<T> {
         let elapsed =
             context.now.saturating_sub(std::mem::replace(&mut self.advanced_at, context.now));
         let is_limited = context.fetches.get_background_backlog(context.now, KIND) > 0;
-        let incomplete_peers = context.peers.select_peers(|peer| peer.may_lack_history());
         for fetch in self.fetches.values_mut() {
-            fetch.incomplete_peers = fetch.incomplete_peers.unite(incomplete_peers);
             if fetch.owner_deadline.is_none() && !is_limited {
                 fetch.stalled_us += elapsed;
             }
@@ -225,16 +205,11 @@ impl<T> PayloadFetcher<T> {
             .extract_if(.., |_, fetch| now >= fetch.deadline || fetch.is_exhausted(live_peers));
         let peers: ReplicaSet = context.keyring.get_peers().collect();
         let finish_fetch = |(_, fetch): (u64, Fetch<T>)| {
-            let mut failures = BTreeMap::<_, ReplicaSet>::new();
-            for item in fetch.items.values() {
-                let awaited_peers = failures.entry(item.missing.key.height).or_default();
-                *awaited_peers = awaited_peers.unite(peers.subtract(item.exhausted_peers));
-            }
+            let count_undecided = |item: &Item| peers.subtract(item.exhausted_peers).get_count();
             FinishedFetch {
                 tag: fetch.tag,
                 payloads: fetch.payloads,
-                failures,
-                incomplete_peers: fetch.incomplete_peers.intersect(peers),
+                undecided_peer_count: fetch.items.values().map(count_undecided).max().unwrap_or(0),
                 has_timed_out: now >= fetch.deadline,
             }
         };
@@ -248,8 +223,7 @@ impl<T> PayloadFetcher<T> {
         live_peers: ReplicaSet,
     ) -> Option<()> {
         let fetch = self.fetches.get_mut(&fetch_id)?;
-        let is_paced = matches!(fetch.policy, FetchPolicy::Interactive | FetchPolicy::Background);
-        if is_paced && !context.fetches.has_background_credit(context.now, KIND) {
+        if !context.fetches.has_background_credit(context.now, KIND) {
             return None;
         }
         let (sources, waits_for_owners) =
@@ -274,18 +248,10 @@ impl<T> PayloadFetcher<T> {
                 keys.push(item.missing.key.clone());
             }
         }
-        if is_paced {
-            charge_background_rate(context, KIND, byte_count);
-        }
+        charge_background_rate(context, KIND, byte_count);
         fetch.served_at = context.now;
         let tag = FetchTag::Payloads(fetch_id, indexes);
-        let request = match (fetch.policy, &keys[..]) {
-            (FetchPolicy::OnlyFrom(_), [key]) if let [request_index] = key.request_indexes[..] => {
-                TransferRequest::SpotCheck { height: key.height, batch: key.batch, request_index }
-            }
-            _ => TransferRequest::Payloads(keys),
-        };
-        send_request(context, peer, request, tag, byte_count);
+        send_request(context, peer, TransferRequest::Payloads(keys), tag, byte_count);
         Some(())
     }
 
@@ -348,11 +314,6 @@ impl<T> PayloadFetcher<T> {
                 Progress::Incomplete => {
                     item.exhausted_peers.insert(from);
                     item.failure_count -= usize::from(is_late)
-                }
-                Progress::Fallback(fetched, has_all) => {
-                    item.failure_count += usize::from(!is_late);
-                    item.has_all_requests |= has_all;
-                    fetch.payloads.push(fetched);
                 }
                 Progress::Complete(fetched) => {
                     let item_bytes = item.missing.estimate_bytes();

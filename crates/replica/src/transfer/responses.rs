@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use wulan_types::{Batch, Block, BlockCertificate, Payload, ReplicaId, Store};
 
-use crate::custody::recent::RecentBlocks;
+use crate::history::recent::RecentBlocks;
 use crate::transfer::{MAX_HEADER_COUNT, MAX_ITEM_COUNT, MAX_PAYLOAD_COUNT, get_digest_prefix};
 use crate::{BlockMetadata, BlockResults, PayloadKey, TransferRequest, TransferResponse};
 
@@ -86,34 +86,8 @@ fn read_payload(
         return (Some(payload), byte_count);
     }
     let batch = store.read_batch(key.height, &key.batch);
-    let mut byte_count =
-        BATCH_LOOKUP_BYTES + batch.as_ref().map_or(0, |batch| batch.get_bytes().len());
-    if let Some(batch) =
-        batch.as_ref().filter(|batch| !batch.is_full() && !key.fallback_indexes.is_empty())
-    {
-        let stored = store.read_added_requests(key.height);
-        byte_count += stored.iter().map(|request| request.get_bytes().len()).sum::<usize>();
-        let mut stored: foldhash::HashMap<_, _> =
-            stored.into_iter().map(|request| (request.digest, request)).collect();
-        let take_request =
-            |&index: &u32| stored.remove(&batch.requests.get(index as usize)?.digest);
-        let requests: Vec<_> = key.fallback_indexes.iter().filter_map(take_request).collect();
-        if !requests.is_empty() {
-            return (Some(Payload::Requests(requests)), byte_count);
-        }
-    }
+    let byte_count = BATCH_LOOKUP_BYTES + batch.as_ref().map_or(0, |batch| batch.get_bytes().len());
     (batch.filter(|batch| !batch.is_compact()).map(select_payload), byte_count)
-}
-
-/// Returns whether `peer` would conclude from `payload` that this replica lacks what `key` names,
-/// or its fallback requests. It may then give them up as pruned.
-fn implies_absence(peer: ReplicaId, key: &PayloadKey, payload: Option<&Payload>) -> bool {
-    match payload {
-        None => true,
-        Some(Payload::Requests(_)) => false,
-        Some(Payload::Batch(batch)) if batch.contains_share(peer) => false,
-        Some(_) => !key.fallback_indexes.is_empty(),
-    }
 }
 
 /// Returns the response to `request`, and the bytes read for it.
@@ -158,25 +132,10 @@ pub(crate) fn read_response(
             (TransferResponse::Batches(batches), byte_count)
         }
         TransferRequest::Payloads(keys) => {
-            let read_item = |key: &PayloadKey| {
-                let failed_read_count = store.get_failed_read_count();
-                let is_damaged = store.is_block_damaged(key.height);
-                let was_unavailable = store.is_archive_unavailable();
-                let (payload, byte_count) = read_payload(store, recent_blocks, peer, key);
-                let has_failed = is_damaged
-                    || store.get_failed_read_count() != failed_read_count
-                    || (payload.is_none() && (was_unavailable || store.is_archive_unavailable()));
-                (!has_failed || !implies_absence(peer, key, payload.as_ref()))
-                    .then_some((payload, byte_count))
-            };
+            let read_item = |key| Some(read_payload(store, recent_blocks, peer, key));
             let (payloads, byte_count) =
                 read_prefix(keys.iter().take(MAX_PAYLOAD_COUNT), read_item);
             (TransferResponse::Payloads(payloads), byte_count)
-        }
-        TransferRequest::SpotCheck { height, batch, request_index } => {
-            let request_indexes = vec![request_index];
-            let key = PayloadKey { height, batch, request_indexes, fallback_indexes: Vec::new() };
-            read_response(store, recent_blocks, peer, TransferRequest::Payloads(vec![key]))
         }
         TransferRequest::Chunk { height, index, offset, max_bytes } => {
             store.lease_snapshot(peer, height);
@@ -195,79 +154,5 @@ pub(crate) fn read_response(
         TransferRequest::SnapshotLease { .. } | TransferRequest::SnapshotCertificate => {
             (TransferResponse::Unavailable, 0)
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use wulan_storage::{Recovery, StorageConfig};
-    use wulan_types::testing::{TestCluster, create_header};
-    use wulan_types::{BlockDecision, Cut, Digest, Record};
-
-    use super::*;
-    use crate::transfer::payloads_tests::create_coded_batch;
-
-    #[test]
-    fn shards_imply_an_absence_only_in_place_of_fallback_requests() {
-        let batch = create_coded_batch(&TestCluster::new(4), 1);
-        let payloads = [
-            None,
-            Some(Payload::Shards(batch.create_share(2).unwrap().select_shards(&[0]))),
-            batch.create_share(2).map(Payload::Batch),
-            batch.create_share(0).map(Payload::Batch),
-            Some(Payload::Requests(batch.select_requests(&[0]))),
-        ];
-        for (fallback_indexes, has_fallback) in [(vec![], false), (vec![0], true)] {
-            let key = PayloadKey {
-                height: 1,
-                batch: batch.id,
-                request_indexes: vec![],
-                fallback_indexes,
-            };
-            let actual =
-                payloads.each_ref().map(|payload| implies_absence(0, &key, payload.as_ref()));
-            assert_eq!(actual, [true, has_fallback, has_fallback, false, false]);
-        }
-    }
-
-    #[test]
-    fn payload_of_a_damaged_block_is_not_denied() {
-        let (directory, header) = (tempfile::tempdir().unwrap(), create_header(1, &[]));
-        let batch = create_coded_batch(&TestCluster::new(4), 1);
-        let config = StorageConfig { segment_bytes: 1 << 20, ..StorageConfig::default() };
-        let recovery =
-            Recovery::open_directory(directory.path(), Digest::default(), 1, config).unwrap();
-        let store = recovery.get_store();
-        let log = recovery.start_log(Box::new(drop)).unwrap();
-        let block = Block {
-            header: header.clone(),
-            cut: Cut::default(),
-            batches: vec![batch.id],
-            entries: Vec::new(),
-            net_positions: vec![0; 4],
-            decision: BlockDecision::Version1Absent,
-        };
-        let certificate = Record::Certificate(BlockCertificate { header, signatures: Vec::new() });
-        log.append(vec![Record::Batch(batch.clone()), Record::Block(block.into()), certificate]);
-        let read_answers = |height| {
-            let key = PayloadKey {
-                height,
-                batch: batch.id,
-                request_indexes: vec![],
-                fallback_indexes: vec![],
-            };
-            let request = TransferRequest::Payloads(vec![key]);
-            let (TransferResponse::Payloads(payloads), _) =
-                read_response(&*store, &RecentBlocks::default(), 0, request)
-            else {
-                panic!("the response has another kind")
-            };
-            Vec::from_iter(payloads.iter().map(Option::is_some))
-        };
-        assert_eq!([1, 2].map(read_answers), [[true], [false]]);
-        let path = directory.path().join("log/00000000/000000000000.log");
-        std::fs::File::create(path).unwrap();
-        // The first read marks the block, and the second one does not reach the disk.
-        assert_eq!([1, 1].map(read_answers), [[false; 0]; 2]);
     }
 }

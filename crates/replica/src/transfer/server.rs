@@ -13,12 +13,11 @@ use super::snapshot::MIN_LEASE_INTERVAL;
 use super::spare_capacity::{SharedLimiter, compute_spare_rate};
 use super::{MAX_HEADER_COUNT, MAX_ITEM_COUNT, estimate_compact_bytes};
 use crate::context::Context;
-use crate::custody::recent::RecentBlocks;
-use crate::custody::spot_check::CHECK_INTERVAL;
+use crate::history::recent::RecentBlocks;
 use crate::job::Task;
 use crate::{BlockMetadata, PeerMessage, Priority, TransferRequest, TransferResponse};
 
-/// The most reads at a time for one peer, besides a spot check.
+/// The most reads at a time for one peer.
 pub(super) const MAX_JOB_COUNT: usize = 5;
 /// Requests that read nothing use up the quotas at this rate.
 const REQUESTS_PER_S: u64 = 1_500;
@@ -63,9 +62,6 @@ impl RecentMetadata {
 struct Quota {
     job_count: usize,
     lease_limit: IntervalLimit,
-    spot_check_limit: IntervalLimit,
-    /// The id of the spot check whose response is not to be paced.
-    spot_check_id: Option<u64>,
     /// In order of their ids. Reads finish in any order, and the peer needs its oldest request first.
     paced_responses: VecDeque<(u64, PeerMessage)>,
     /// One for each paced response.
@@ -154,14 +150,10 @@ impl TransferServer {
         // Without its leases, the peer would lose the snapshot that it is being sent.
         let is_lease_due = matches!(request, TransferRequest::SnapshotLease { .. })
             && quota.lease_limit.try_pass(context.now, MIN_LEASE_INTERVAL / 2);
-        // The peer's own fetches can use up its quota, and it accuses a holder that refuses or is late.
-        let is_spot_check_due = matches!(request, TransferRequest::SpotCheck { .. })
-            && quota.spot_check_limit.try_pass(context.now, CHECK_INTERVAL / 2);
-        let is_exempt = is_lease_due || is_spot_check_due;
         let response = match request {
-            _ if quota.job_count >= MAX_JOB_COUNT + usize::from(is_spot_check_due)
+            _ if quota.job_count >= MAX_JOB_COUNT
                 || (self.read_bytes.get_backlog(context.now, peer) >= MAX_BACKLOG
-                    && !is_exempt) =>
+                    && !is_lease_due) =>
             {
                 refusal
             }
@@ -187,14 +179,11 @@ impl TransferServer {
                 let headers = blocks.map(|block| block.certificate.header.clone());
                 Some(TransferResponse::Headers(headers.collect()))
             }
-            _ if self.sent_bytes.get_backlog(context.now, peer) >= MAX_BACKLOG && !is_exempt => {
+            _ if self.sent_bytes.get_backlog(context.now, peer) >= MAX_BACKLOG && !is_lease_due => {
                 refusal
             }
             request => {
                 quota.job_count += 1;
-                if is_spot_check_due {
-                    quota.spot_check_id = Some(id);
-                }
                 let recent_blocks = sources.recent_blocks.clone();
                 return context.run_task(Task::Serve { peer, id, request, recent_blocks });
             }
@@ -222,8 +211,7 @@ impl TransferServer {
         let drained_at = context.now + self.sent_bytes.get_backlog(context.now, peer);
         let quota = self.quotas.entry(peer).or_default();
         quota.job_count = quota.job_count.saturating_sub(1);
-        let is_spot_check = quota.spot_check_id.take_if(|other| *other == id).is_some();
-        if is_spot_check || message.get_priority() == Priority::Control {
+        if message.get_priority() == Priority::Control {
             context.send_to_peer(peer, message);
         } else {
             let index = quota.paced_responses.partition_point(|(other, _)| *other <= id);

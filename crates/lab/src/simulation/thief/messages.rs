@@ -67,9 +67,7 @@ impl Kind {
                 TransferRequest::Metadata { .. } => TransferResponseKind::Metadata,
                 TransferRequest::Headers { .. } => TransferResponseKind::Headers,
                 TransferRequest::Batches(_) => TransferResponseKind::Batches,
-                TransferRequest::Payloads(_) | TransferRequest::SpotCheck { .. } => {
-                    TransferResponseKind::Payloads
-                }
+                TransferRequest::Payloads(_) => TransferResponseKind::Payloads,
                 TransferRequest::SnapshotCertificate => TransferResponseKind::SnapshotCertificate,
                 TransferRequest::Chunk { .. } => TransferResponseKind::Chunk,
                 TransferRequest::SnapshotLease { .. } => TransferResponseKind::SnapshotLease,
@@ -144,12 +142,6 @@ impl Forger<'_> {
                 ..Progress::default()
             }),
             Variant::Probe => PeerMessage::Probe(Vec::new()),
-            Variant::Holdings => PeerMessage::Holdings(wulan_replica::Holdings {
-                released_height: u64::MAX,
-                copied_heights: [u64::MAX; 2],
-                gaps: vec![height..=u64::MAX, height..=0],
-                ..Default::default()
-            }),
             Variant::HandshakeRequest => PeerMessage::HandshakeRequest { nonce },
             Variant::HandshakeAnswer => PeerMessage::HandshakeAnswer(Box::new(HandshakeAnswer {
                 nonce,
@@ -236,12 +228,8 @@ impl Forger<'_> {
                 TransferRequest::Payloads(vec![PayloadKey {
                     height,
                     batch,
-                    fallback_indexes: request_indexes.clone(),
                     request_indexes,
                 }])
-            }
-            TransferRequestKind::SpotCheck => {
-                TransferRequest::SpotCheck { height, batch, request_index: u32::MAX }
             }
             TransferRequestKind::SnapshotCertificate => TransferRequest::SnapshotCertificate,
             TransferRequestKind::Chunk => {

@@ -118,15 +118,7 @@ fn acks_end_with_the_incarnation_of_their_sender() {
 fn ack_without_weak_certification_waits_for_the_sync_of_its_full_form() {
     let mut fixture = Fixture::new(MempoolConfig::default());
     let (keyring, requests) = (fixture.keys.create_keyring(1), vec![fixture.create_request()]);
-    let holders = Some((0..4).collect());
-    let full = Arc::new(Batch::sign_with_holders(
-        &keyring,
-        Tip::default(),
-        0,
-        Vec::new(),
-        requests,
-        holders,
-    ));
+    let full = Arc::new(Batch::sign_coded(&keyring, Tip::default(), 0, Vec::new(), requests));
     fixture.mempool.handle_batch(
         fixture.now,
         1.into(),

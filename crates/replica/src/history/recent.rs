@@ -1,13 +1,13 @@
-//! The latest partially replicated blocks. Nearly every payload is asked for within a second, and
+//! The latest blocks with coded batches. Nearly every payload is asked for within a second, and
 //! the log bypasses the page cache.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use foldhash::HashMap;
 use wulan_types::{
-    BankId, Batch, BatchId, Block, BlockInventory, Digest, Height, IntervalLimit, Micros, Request,
-    SECOND,
+    BankId, Batch, BatchId, Block, Digest, Height, IntervalLimit, Micros, Request, SECOND,
 };
 
 const RETENTION: Micros = 3 * SECOND;
@@ -18,7 +18,7 @@ const GENERATION_DURATION: Micros = 2 * SECOND;
 const MAX_GENERATION_BYTES: usize = 64 << 20;
 
 pub(crate) struct RecentBlock {
-    block: Arc<Block>,
+    pub block: Arc<Block>,
     batches: Vec<Arc<Batch>>,
     /// The block's requests that the own bank submitted here.
     pub submitted_requests: Vec<Request>,
@@ -27,15 +27,6 @@ pub(crate) struct RecentBlock {
 }
 
 impl RecentBlock {
-    pub fn create_inventory(&self) -> BlockInventory {
-        let compact_batches = self.batches.iter().filter(|batch| batch.is_compact());
-        BlockInventory {
-            block: self.block.clone(),
-            compact_batches: compact_batches.cloned().collect(),
-            has_shard_forms: self.list_shard_forms().next().is_some(),
-        }
-    }
-
     pub fn list_shard_forms(&self) -> impl Iterator<Item = &Arc<Batch>> {
         self.batches.iter().filter(|batch| !batch.is_compact() && !batch.is_full())
     }
@@ -74,7 +65,13 @@ impl RecentBlocks {
         }
     }
 
-    pub fn find_block(&self, height: Height) -> Option<&RecentBlock> {
+    pub fn list_blocks(&self, heights: RangeInclusive<Height>) -> Vec<Arc<RecentBlock>> {
+        let blocks =
+            self.blocks.iter().filter(|recent| heights.contains(&recent.block.header.height));
+        blocks.cloned().collect()
+    }
+
+    fn find_block(&self, height: Height) -> Option<&RecentBlock> {
         let index = self.blocks.binary_search_by_key(&height, |recent| recent.block.header.height);
         Some(&self.blocks[index.ok()?])
     }

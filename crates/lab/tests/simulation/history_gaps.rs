@@ -1,0 +1,122 @@
+//! The repair of blocks that few members have, or none.
+
+use std::ops::RangeInclusive;
+
+use wulan_lab::simulation::{ChangeKind, PlannedChange, Transit};
+use wulan_replica::MemberHealth::{Healthy, MissingHistory};
+use wulan_replica::{PeerMessage, TransferRequest, TransferResponse};
+use wulan_types::*;
+
+use crate::health::{check_status, collect_statuses, create_history_plan};
+
+/// Drops the requests for skipped blocks below `end_height`.
+fn drop_history_requests(transit: &mut Transit, end_height: Height) {
+    transit.drop_if(matches!(
+        transit.message,
+        PeerMessage::TransferRequest { request: TransferRequest::Metadata { with_results: true, first_height, .. }, .. } if first_height < end_height
+    ));
+}
+
+#[test]
+fn restored_member_counts_as_faulty_until_it_has_the_fully_replicated_history() {
+    let plan = create_history_plan(4, 40 * SECOND, &[(3, 10)]);
+    for status in collect_statuses(&plan, |transit| drop_history_requests(transit, Height::MAX)) {
+        check_status(&status, None, 0, [Healthy, Healthy, Healthy, MissingHistory]);
+    }
+    let plan = create_history_plan(4, 15 * SECOND, &[(3, 10)]);
+    check_status(&collect_statuses(&plan, |_| {})[0], None, 1, [Healthy; 4]);
+}
+
+/// Member 3 is wiped after a `kind` change of member 1. No peer has the blocks 20 to 24, and only the first
+/// `source_count` members the lower ones, of which member 1's first key has signed those from `first_signed_height` on.
+/// Returns the blocks that member 3 lacks, and the fault margin.
+fn restore_below_gap(
+    kind: ChangeKind,
+    first_signed_height: Height,
+    source_count: ReplicaId,
+) -> (Vec<RangeInclusive<Height>>, i64) {
+    restore_beside_forger(kind, first_signed_height, source_count, None)
+}
+
+/// Like [`restore_below_gap`], but `forger` alters the headers that it sends.
+fn restore_beside_forger(
+    kind: ChangeKind,
+    first_signed_height: Height,
+    source_count: ReplicaId,
+    forger: Option<ReplicaId>,
+) -> (Vec<RangeInclusive<Height>>, i64) {
+    let source_gaps = vec![vec![20..=24]; source_count.into()];
+    restore_from_sources(kind, first_signed_height, &source_gaps, forger)
+}
+
+/// Like [`restore_beside_forger`], with the gaps of each source in `source_gaps`.
+fn restore_from_sources(
+    kind: ChangeKind,
+    first_signed_height: Height,
+    source_gaps: &[Vec<RangeInclusive<Height>>],
+    forger: Option<ReplicaId>,
+) -> (Vec<RangeInclusive<Height>>, i64) {
+    let mut plan = create_history_plan(4, 60 * SECOND, &[(3, 10)]);
+    plan.changes.push(PlannedChange { start: 6 * SECOND, bank: 1, kind });
+    let statuses = collect_statuses(&plan, |transit| match &mut transit.message {
+        PeerMessage::TransferResponse { response: TransferResponse::Metadata(blocks), .. }
+            if transit.time > 10 * SECOND =>
+        {
+            let is_stored = |height| match source_gaps.get(usize::from(transit.from)) {
+                Some(gaps) => !gaps.iter().any(|gap| gap.contains(&height)),
+                None => height >= 25,
+            };
+            blocks.truncate(
+                blocks.iter().take_while(|own| is_stored(own.certificate.header.height)).count(),
+            );
+            let certificates = blocks.iter_mut().map(|block| &mut block.certificate);
+            for certificate in certificates.filter(|certificate| certificate.header.height < 20) {
+                certificate.header.ledger_time += u64::from(forger == Some(transit.from));
+                let digest = certificate.header.compute_digest(&transit.keys.committee.cluster_id);
+                let signer = if certificate.header.height < first_signed_height { 2 } else { 1 };
+                let sign_as =
+                    |id| (id, transit.keys.create_signer("signing", id, 0).sign_digest(&digest));
+                certificate.signatures = vec![sign_as(0), sign_as(signer)];
+            }
+        }
+        _ => {}
+    });
+    let gaps = statuses[3].history.incomplete_heights.iter().map(HeightRange::get_heights);
+    (gaps.collect(), statuses[0].fault_margin)
+}
+
+#[test]
+fn blocks_below_a_gap_are_fetched_if_their_signers_have_kept_their_keys() {
+    assert_eq!(restore_below_gap(ChangeKind::Addresses, 1, 1), (vec![20..=24], 0));
+    assert_eq!(restore_below_gap(ChangeKind::Rotation, 20, 1), (vec![20..=24], 0));
+}
+
+/// Member 0 may have forged them with the retired key.
+#[test]
+fn blocks_below_a_gap_that_a_retired_key_signs_are_not_stored_and_count_as_one_fault() {
+    assert_eq!(restore_below_gap(ChangeKind::Rotation, 1, 1), (vec![1..=24], 0));
+    assert_eq!(restore_below_gap(ChangeKind::Rotation, 17, 1), (vec![17..=24], 0));
+}
+
+/// One of two sources is correct, so their equal answers prove the blocks.
+#[test]
+fn blocks_below_a_gap_are_fetched_if_more_than_f_members_store_them() {
+    let (gaps, _) = restore_below_gap(ChangeKind::Rotation, 1, 2);
+    assert_eq!(gaps, [20..=24], "blocks that f + 1 members store are not fetched");
+}
+
+/// Only member 0 stores the blocks 16 to 19, and only member 1 the blocks 10 and 11.
+#[test]
+fn blocks_that_more_than_f_members_store_are_fetched_below_two_unprovable_runs() {
+    let source_gaps = [vec![10..=15, 20..=24], vec![12..=24]];
+    let (gaps, _) = restore_from_sources(ChangeKind::Rotation, 1, &source_gaps, None);
+    assert_eq!(gaps, [10..=24]);
+}
+
+#[test]
+fn blocks_below_a_gap_need_equal_headers_from_more_than_f_members() {
+    for (source_count, expected) in [(2, 1..=24), (3, 20..=24)] {
+        let (gaps, _) = restore_beside_forger(ChangeKind::Rotation, 1, source_count, Some(0));
+        assert_eq!(gaps, [expected], "source_count {source_count}");
+    }
+}

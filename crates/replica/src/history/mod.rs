@@ -1,0 +1,168 @@
+//! What a replica does with blocks after their execution. Execution waits for none of it.
+//! See `docs/history.md`.
+
+mod jobs;
+pub(crate) mod recent;
+mod remittances;
+mod repair;
+mod reports;
+mod state;
+mod survey;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use wulan_types::{
+    BankId, Batch, Block, Height, IntervalLimit, MILLISECOND, Micros, Request, Threshold,
+};
+
+pub(crate) use self::jobs::{HistoryResult, HistoryTask};
+use self::recent::{RecentBlocks, SubmittedRequests};
+use self::remittances::RemittanceCache;
+use self::repair::Repair;
+use self::reports::Reporter;
+pub(crate) use self::state::HistoryState;
+use crate::context::Context;
+use crate::job::Task;
+use crate::queries::{IncompleteReceipts, has_query_share};
+use crate::transfer::{FetchPolicy, FinishedFetch, PayloadFetcher};
+
+const POLL_INTERVAL: Micros = 10 * MILLISECOND;
+const QUOTA_INTERVAL: Micros = 500 * MILLISECOND;
+/// Each holds up to 1 MiB of an answer.
+const WAITING_QUERY_CAPACITY: usize = 64;
+
+pub(crate) enum FetchPurpose {
+    Cache,
+    Query(Box<IncompleteReceipts>),
+}
+
+#[derive(Default)]
+pub(crate) struct History {
+    recent_blocks: RecentBlocks,
+    submitted_requests: SubmittedRequests,
+    cache: RemittanceCache,
+    pub repair: Repair,
+    pub reporter: Reporter,
+    quota_limit: IntervalLimit,
+    pub fetcher: PayloadFetcher<FetchPurpose>,
+    poll_at: Micros,
+}
+
+fn run_task(context: &mut Context, task: HistoryTask) {
+    context.run_task(Task::History(Box::new(task), context.keyring.clone()));
+}
+
+impl History {
+    pub fn get_recent_blocks(&self) -> &RecentBlocks {
+        &self.recent_blocks
+    }
+
+    /// Keeps a terminal's request until it executes.
+    pub fn add_submitted_request(&mut self, request: &Request) {
+        self.submitted_requests.add_request(request);
+    }
+
+    pub fn add_block(&mut self, context: &Context, block: &Arc<Block>, batches: Vec<Arc<Batch>>) {
+        let requests = self.submitted_requests.take_requests(block, context.keyring.get_own_bank());
+        if batches.iter().any(|batch| batch.is_coded()) {
+            self.recent_blocks.add_block(context.now, block.clone(), batches, requests);
+        }
+    }
+
+    /// Fetches the remittances that a query's answer lacks, and then replies.
+    pub fn complete_receipts(
+        &mut self,
+        context: &mut Context,
+        mut receipts: Box<IncompleteReceipts>,
+    ) {
+        let (mut own_count, mut total_count) = (0, 0);
+        for purpose in self.fetcher.list_tags() {
+            if let FetchPurpose::Query(waiting) = purpose {
+                own_count += usize::from(waiting.bank == receipts.bank);
+                total_count += 1;
+            }
+        }
+        if !has_query_share(own_count, total_count, WAITING_QUERY_CAPACITY) {
+            return context.send_reply(receipts.connection, receipts.create_reply(true));
+        }
+        let (missing, purpose) = (receipts.take_missing_payloads(), FetchPurpose::Query(receipts));
+        self.fetcher.start_fetch(context.now, purpose, FetchPolicy::Interactive, missing);
+        self.poll_at = 0;
+    }
+
+    pub fn get_deadline(&self) -> Option<Micros> {
+        self.fetcher.list_tags().next().map(|_| self.poll_at)
+    }
+
+    /// Returns the banks above their quota, if an update of them is due.
+    pub fn update_refused_banks(
+        &mut self,
+        context: &Context,
+        state: &HistoryState,
+    ) -> Option<BTreeSet<BankId>> {
+        self.quota_limit
+            .try_pass(context.now, QUOTA_INTERVAL)
+            .then(|| state.list_refused_banks(context.keyring.own_id))
+    }
+
+    pub fn is_poll_due(&self, now: Micros) -> bool {
+        now >= self.poll_at
+    }
+
+    /// Starts the work that is due. The store may prune below `watermark`.
+    pub fn poll(
+        &mut self,
+        context: &mut Context,
+        state: &HistoryState,
+        certified_height: Height,
+        watermark: Height,
+    ) {
+        let now = context.now;
+        self.poll_at = now + POLL_INTERVAL;
+        self.submitted_requests.expire_requests(now);
+        self.recent_blocks.expire_blocks(now);
+        for fetch in self.fetcher.advance_fetches(context) {
+            let task = create_fetch_task(context, fetch);
+            run_task(context, task);
+        }
+        if let Some(survey) = self.repair.start_survey(now, state, certified_height, watermark) {
+            run_task(context, HistoryTask::Survey(survey));
+        }
+        if let Some(scan) = self.cache.start_round(context, &self.recent_blocks, certified_height) {
+            run_task(context, HistoryTask::ScanRemittances(scan));
+        }
+    }
+
+    pub fn handle_result(
+        &mut self,
+        context: &mut Context,
+        state: &HistoryState,
+        result: HistoryResult,
+    ) {
+        let (now, policy) = (context.now, FetchPolicy::Background);
+        match result {
+            HistoryResult::Surveyed(gaps) => self.repair.handle_survey(state, gaps),
+            HistoryResult::MissingRemittances(missing) if !missing.is_empty() => {
+                self.fetcher.start_fetch(now, FetchPurpose::Cache, policy, missing)
+            }
+            HistoryResult::MissingRemittances(_) | HistoryResult::RemittancesCached => {
+                self.cache.finish_round()
+            }
+            HistoryResult::Answered(connection, reply) => context.send_reply(connection, reply),
+        }
+    }
+}
+
+/// Returns the job that decodes the payloads of `fetch`.
+fn create_fetch_task(context: &Context, fetch: FinishedFetch<FetchPurpose>) -> HistoryTask {
+    match fetch.tag {
+        FetchPurpose::Cache => HistoryTask::CacheRemittances(fetch.payloads),
+        FetchPurpose::Query(receipts) => {
+            // Of this many peers that have not denied having a payload, a correct one may have it.
+            let threshold = context.get_committee().get_threshold(Threshold::CorrectRecipient);
+            let is_busy = fetch.has_timed_out || fetch.undecided_peer_count >= threshold;
+            HistoryTask::Answer { receipts, fetched: fetch.payloads, is_busy }
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! The records that a member orders about the history: what it has archived, and who fills its lane.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use wulan_ledger::Ledger;
+use wulan_types::{BankId, Batch, Control, Height, IntervalLimit, Micros, SECOND};
+
+use super::state::{HistoryState, estimate_stored_bytes};
+use crate::chain::ChainState;
+use crate::context::Context;
+
+const REPORT_INTERVAL: Micros = SECOND / 2;
+
+#[derive(Default)]
+pub(crate) struct Reporter {
+    /// What the own lane has sealed since the last report.
+    bank_bytes: BTreeMap<BankId, u64>,
+    /// The executed position of the own lane at the last report.
+    reported_position: Option<u64>,
+    report_limit: IntervalLimit,
+}
+
+/// Returns the height up to which `archived_heights` has all that needs an archive, or `None`
+/// while the archive does not answer.
+fn find_archived_height(
+    state: &HistoryState,
+    archived_heights: &[RangeInclusive<Height>],
+) -> Option<Height> {
+    archived_heights.first()?;
+    let mut heights = state.list_unarchivable_heights();
+    heights.extend(archived_heights.iter().filter(|run| !run.is_empty()).cloned());
+    heights.first().map(|run| *run.end())
+}
+
+impl Reporter {
+    /// Counts an own batch.
+    pub fn add_sealed_batch(&mut self, state: &HistoryState, ledger: &Ledger, batch: &Batch) {
+        if state.get_policy().quota_bytes.is_none() {
+            return;
+        }
+        for request in batch.list_full_requests() {
+            if let Some(bank) = ledger.get_owner(&request.id.terminal) {
+                *self.bank_bytes.entry(bank).or_default() +=
+                    estimate_stored_bytes(batch, request.get_bytes().len(), 1);
+            }
+        }
+    }
+
+    /// Returns the records that are due.
+    pub fn create_controls(&mut self, context: &Context, state: &ChainState) -> Vec<Control> {
+        let (own_id, history) = (context.keyring.own_id, &state.history);
+        let position = Some(state.get_member(own_id).executed.position);
+        // During a stall, repeats would queue up in front of complaints.
+        if position == self.reported_position
+            || !self.report_limit.try_pass(context.now, REPORT_INTERVAL)
+        {
+            return Vec::new();
+        }
+        let ordered_height = history.get_archived_height(own_id).max(history.get_watermark() - 1);
+        let attestation = find_archived_height(history, &context.environment.archived_heights)
+            .filter(|&height| height != ordered_height)
+            .map(Control::ArchivedHeight);
+        let usage = (!self.bank_bytes.is_empty()).then(|| {
+            Control::LaneUsage(std::mem::take(&mut self.bank_bytes).into_iter().collect())
+        });
+        let controls: Vec<_> = attestation.into_iter().chain(usage).collect();
+        self.reported_position = position.filter(|_| !controls.is_empty());
+        controls
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn attestation_ends_at_the_first_gap_of_the_archive() {
+        let state = HistoryState::new(4, Default::default(), 1_000);
+        for (archived_heights, expected) in
+            [(vec![], None), (vec![256..=511], Some(0)), (vec![1..=255, 512..=767], Some(255))]
+        {
+            assert_eq!(find_archived_height(&state, &archived_heights), expected);
+        }
+    }
+}

@@ -1,0 +1,353 @@
+//! The replicated rules that say which history must exist. See `docs/history.md`.
+//!
+//! Execution cuts the chain into *segments*. The *watermark* is the first height that members must
+//! store. It passes a segment that has outlived the retention and that a quorum has archived.
+
+mod segments;
+#[cfg(test)]
+mod tests;
+mod usage;
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rangemap::RangeInclusiveSet;
+use wulan_types::{
+    BankId, Batch, Block, Chunk, ConsortiumAction, Digest, Height, HeightRange, Micros, Operation,
+    Outcome, ReplicaId, ReplicaSet, RetentionPolicy, SECOND, Threshold, decode, encode,
+    estimate_shard_record_bytes,
+};
+
+use self::segments::{SegmentPages, SegmentSummary};
+use self::usage::Usage;
+use crate::ledger_time::MAX_CLOCK_STEP;
+
+const MAX_SEGMENT_BYTES: u64 = 256 << 20;
+const MAX_SEGMENT_BLOCKS: u64 = 65_536;
+/// Members store up to one segment beyond the retention.
+const SEGMENTS_PER_RETENTION: u64 = 8;
+/// The segments of earlier releases begin at multiples of this height.
+const OLD_SEGMENT_BLOCKS: u64 = 256;
+/// What a request takes in its block and in the indexes.
+const ENTRY_BYTES: usize = 64;
+/// More than a correct lane has in flight when it reaches its quota.
+const MAX_EXCESS_BYTES: u64 = 256 << 20;
+/// More than the heartbeats and control records of a correct lane.
+const EXCESS_BYTES_PER_S: u64 = 256 << 10;
+
+/// Returns what one member stores for `request_count` requests of `full_bytes` in total.
+pub(crate) fn estimate_stored_bytes(batch: &Batch, full_bytes: usize, request_count: usize) -> u64 {
+    let form_bytes = batch.header.value.get_code().map_or(full_bytes, |code| {
+        let request_bytes = full_bytes / request_count.max(1);
+        let shard_bytes = estimate_shard_record_bytes(request_bytes, code.get_shard_count());
+        request_count * shard_bytes + full_bytes / code.get_shard_count()
+    });
+    (form_bytes + ENTRY_BYTES * request_count) as u64
+}
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+struct MemberHistory {
+    /// Its archive has every required block from the watermark up to this height.
+    archived_height: Height,
+    /// What its lane has carried above its quota, less [`EXCESS_BYTES_PER_S`].
+    excess_bytes: u64,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct HistoryState {
+    policy: RetentionPolicy,
+    excluded_ranges: Vec<HeightRange>,
+    /// Follows ledger time, except for its jumps.
+    age_clock: Micros,
+    watermark: Height,
+    /// The last height of the segments that have outlived the retention.
+    expired_height: Height,
+    /// The last block of an earlier release.
+    last_old_height: Height,
+    closed_height: Height,
+    /// The age clock at the first block of the open segment, and that segment's size.
+    opened_at: Micros,
+    open_bytes: u64,
+    members: Vec<MemberHistory>,
+    /// Snapshots hold these two in chunks of their own.
+    #[borsh(skip)]
+    segments: SegmentPages,
+    #[borsh(skip)]
+    usage: Usage,
+}
+
+impl HistoryState {
+    /// `last_old_height` is the last block of an earlier release, or 0 in a new cluster.
+    pub fn new(member_count: usize, policy: RetentionPolicy, last_old_height: Height) -> Self {
+        Self {
+            policy,
+            excluded_ranges: Vec::new(),
+            age_clock: 0,
+            watermark: 1,
+            expired_height: 0,
+            last_old_height,
+            closed_height: last_old_height,
+            opened_at: 0,
+            open_bytes: 0,
+            members: vec![MemberHistory::default(); member_count],
+            segments: SegmentPages::default(),
+            usage: Usage::default(),
+        }
+    }
+
+    pub fn get_policy(&self) -> RetentionPolicy {
+        self.policy
+    }
+
+    pub fn get_watermark(&self) -> Height {
+        self.watermark
+    }
+
+    pub fn get_expired_height(&self) -> Height {
+        self.expired_height
+    }
+
+    pub fn get_closed_height(&self) -> Height {
+        self.closed_height
+    }
+
+    pub fn get_archived_height(&self, member: ReplicaId) -> Height {
+        self.members[usize::from(member)].archived_height
+    }
+
+    /// Returns the height up to which a quorum has attested to its archives.
+    pub fn find_archived_height(&self) -> Height {
+        let mut heights: Vec<_> =
+            self.members.iter().map(|member| member.archived_height).collect();
+        let index = heights.len() - Threshold::Archival.get_size(heights.len());
+        *heights.select_nth_unstable(index).1
+    }
+
+    pub fn list_excluded_heights(&self) -> RangeInclusiveSet<Height> {
+        self.excluded_ranges.iter().map(HeightRange::get_heights).collect()
+    }
+
+    /// Returns the heights that no member has to store.
+    pub fn list_optional_heights(&self) -> RangeInclusiveSet<Height> {
+        let mut heights = self.list_excluded_heights();
+        heights.insert(0..=self.watermark - 1);
+        heights
+    }
+
+    /// Returns the heights that need no archive. A segment with a lost block is never sealed.
+    pub fn list_unarchivable_heights(&self) -> RangeInclusiveSet<Height> {
+        let ends = self.excluded_ranges.iter().flat_map(|own| [own.first_height, own.last_height]);
+        let segments = ends.filter_map(|height| {
+            self.list_segments(height).next().map(|own| own.0).filter(|own| own.contains(&height))
+        });
+        segments.chain(self.list_optional_heights()).collect()
+    }
+
+    /// Lists the retained, closed segments that end at or above `height`, each with the digest of
+    /// its last header. Those of earlier releases have none.
+    pub fn list_segments(
+        &self,
+        height: Height,
+    ) -> impl Iterator<Item = (RangeInclusive<Height>, Option<Digest>)> {
+        let height = height.max(self.watermark);
+        let old_segments = (height / OLD_SEGMENT_BLOCKS..).map_while(move |index| {
+            let last = ((index + 1) * OLD_SEGMENT_BLOCKS - 1).min(self.last_old_height);
+            let first = (index * OLD_SEGMENT_BLOCKS).max(1);
+            (first.max(height) <= last).then_some((first..=last, None))
+        });
+        let segments = self.segments.list_segments(height);
+        old_segments
+            .chain(segments.map(|own| (own.first_height..=own.last_height, Some(own.last_digest))))
+    }
+
+    /// Returns an estimate of what each member stores, without the blocks of earlier releases.
+    pub fn count_retained_bytes(&self) -> u64 {
+        self.usage.count_bytes()
+    }
+
+    fn compute_usage_limit(&self) -> Option<u64> {
+        self.policy.quota_bytes.map(|quota_bytes| self.usage.compute_limit(quota_bytes))
+    }
+
+    pub fn is_lane_over_quota(&self, lane: ReplicaId) -> bool {
+        self.compute_usage_limit().is_some_and(|limit| self.usage.count_lane_bytes(lane) > limit)
+    }
+
+    /// Lists the banks whose requests the member `own_id` refuses.
+    pub fn list_refused_banks(&self, own_id: ReplicaId) -> BTreeSet<BankId> {
+        let list_banks = |limit| self.usage.list_banks_above(limit, own_id, self.members.len());
+        self.compute_usage_limit().map(list_banks).unwrap_or_default()
+    }
+
+    pub fn set_archived_height(&mut self, member: ReplicaId, height: Height) {
+        self.members[usize::from(member)].archived_height = height;
+    }
+
+    /// Adds what the owner of `lane` reports to have sealed for each bank.
+    pub fn add_usage_report(&mut self, lane: ReplicaId, report: &[(BankId, u64)]) {
+        let bank_count = self.members.len();
+        for &(bank, byte_count) in report.iter().take(bank_count) {
+            if usize::from(bank.0) < bank_count && self.policy.quota_bytes.is_some() {
+                self.usage.add_bank_bytes(lane, bank, byte_count);
+            }
+        }
+    }
+
+    /// Adds the executed `block` with `digest`, which has advanced ledger time by `time_step`.
+    /// Returns the lanes whose owners ignore their quota.
+    pub fn add_block(
+        &mut self,
+        block: &Block,
+        digest: Digest,
+        batches: &[Arc<Batch>],
+        time_step: Micros,
+    ) -> ReplicaSet {
+        let height = block.header.height;
+        // A larger step is an outage or a common error of the clocks, which must expire nothing.
+        let age_step = if time_step <= MAX_CLOCK_STEP { time_step } else { 0 };
+        self.age_clock += age_step;
+        self.apply_proposals(block);
+        // Each segment has one committee, and the change's block belongs to both.
+        let changes_keys =
+            block.decision.get_record().is_some_and(|record| record.input.key_change.is_some());
+        if changes_keys && self.closed_height + 1 < height {
+            self.close_segment(height - 1, block.header.parent);
+        }
+        if self.closed_height + 1 == height {
+            self.opened_at = self.age_clock;
+        }
+        let violators = self.add_batches(height, batches, age_step);
+        if changes_keys
+            || self.open_bytes >= MAX_SEGMENT_BYTES
+            || height - self.closed_height >= MAX_SEGMENT_BLOCKS
+            || self.age_clock - self.opened_at >= self.get_segment_duration()
+        {
+            self.close_segment(height, digest);
+        }
+        self.expired_height = self.find_expired_height();
+        self.raise_watermark();
+        violators
+    }
+
+    fn apply_proposals(&mut self, block: &Block) {
+        for entry in &block.entries {
+            let (Operation::Consortium(request), Outcome::Applied) =
+                (&entry.operation, &entry.outcome)
+            else {
+                continue;
+            };
+            match &request.proposal.action {
+                ConsortiumAction::SetRetention(policy) => {
+                    (self.policy, self.expired_height) = (*policy, self.watermark - 1)
+                }
+                ConsortiumAction::ExcludeHistory(ranges) => {
+                    self.excluded_ranges.clone_from(ranges);
+                    // An attestation skips the heights that were excluded at its time.
+                    self.members.iter_mut().for_each(|member| member.archived_height = 0);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn add_batches(
+        &mut self,
+        height: Height,
+        batches: &[Arc<Batch>],
+        age_step: Micros,
+    ) -> ReplicaSet {
+        let allowance = EXCESS_BYTES_PER_S * age_step / SECOND;
+        for member in &mut self.members {
+            member.excess_bytes = member.excess_bytes.saturating_sub(allowance);
+        }
+        let (limit, mut violators) = (self.compute_usage_limit(), ReplicaSet::default());
+        for batch in batches {
+            let lane = batch.id.lane;
+            let byte_count =
+                estimate_stored_bytes(batch, batch.get_full_length(), batch.requests.len());
+            if limit.is_some_and(|limit| self.usage.count_lane_bytes(lane) > limit) {
+                let excess_bytes = &mut self.members[usize::from(lane)].excess_bytes;
+                *excess_bytes += byte_count;
+                if *excess_bytes > MAX_EXCESS_BYTES {
+                    violators.insert(lane);
+                }
+            }
+            self.usage.add_lane_bytes(height, lane, byte_count);
+            self.open_bytes += byte_count;
+        }
+        violators
+    }
+
+    fn get_segment_duration(&self) -> Micros {
+        let duration_s =
+            self.policy.duration_s.map_or(u64::MAX, |own| own / SEGMENTS_PER_RETENTION);
+        duration_s.clamp(1, self.policy.max_segment_duration_s) * SECOND
+    }
+
+    fn close_segment(&mut self, last_height: Height, last_digest: Digest) {
+        let (first_height, closed_at) = (self.closed_height + 1, self.age_clock);
+        self.segments.push_segment(SegmentSummary {
+            first_height,
+            last_height,
+            last_digest,
+            closed_at,
+        });
+        (self.closed_height, self.open_bytes) = (last_height, 0);
+        self.usage.start_period();
+    }
+
+    fn find_expired_height(&self) -> Height {
+        let Some(duration_s) = self.policy.duration_s else { return self.expired_height };
+        let Some(expiry_time) = self.age_clock.checked_sub(duration_s * SECOND) else {
+            let end_height = self.policy.first_retained_old_height.min(self.last_old_height + 1);
+            return self.find_boundary(self.expired_height, end_height.saturating_sub(1));
+        };
+        (self.segments.list_segments(self.expired_height + 1))
+            .take_while(|segment| segment.closed_at <= expiry_time)
+            .fold(self.expired_height.max(self.last_old_height), |_, segment| segment.last_height)
+    }
+
+    /// Returns the last end of a segment up to `max_height`, or else the end `height`.
+    fn find_boundary(&self, height: Height, max_height: Height) -> Height {
+        let ends = self.list_segments(height + 1).map(|(heights, _)| *heights.end());
+        ends.take_while(|&end| end <= max_height).last().unwrap_or(height)
+    }
+
+    fn raise_watermark(&mut self) {
+        if self.expired_height < self.watermark {
+            return;
+        }
+        let mut safe_heights = self.list_unarchivable_heights();
+        safe_heights.insert(match self.policy.waives_archives {
+            true => 0..=self.expired_height,
+            false => 0..=self.find_archived_height().min(self.expired_height),
+        });
+        let safe_height = safe_heights.first().map_or(0, |run| *run.end());
+        self.watermark =
+            self.find_boundary(self.watermark - 1, safe_height.min(self.expired_height)) + 1;
+        self.segments.remove_pages_below(self.watermark);
+        self.usage.remove_periods_below(self.watermark);
+    }
+
+    /// Returns the snapshot chunks of what the encoding of this state omits.
+    pub fn encode_pages(&self) -> impl Iterator<Item = Chunk> {
+        let counts = encode(&(self.segments.0.len() as u32, self.usage.0.len() as u32));
+        let segment_pages = self.segments.0.iter().map(|page| encode(&**page));
+        let usage_pages = self.usage.0.iter().map(|period| encode(&**period));
+        std::iter::once(counts).chain(segment_pages).chain(usage_pages).map(Chunk::new)
+    }
+
+    /// Takes the chunks of [`Self::encode_pages`] from `chunks`.
+    pub fn restore_pages(&mut self, chunks: &mut impl Iterator<Item = Chunk>) -> Option<()> {
+        let (page_count, period_count): (u32, u32) = decode(&chunks.next()?.bytes).ok()?;
+        for _ in 0..page_count {
+            self.segments.0.push_back(Arc::new(decode(&chunks.next()?.bytes).ok()?));
+        }
+        for _ in 0..period_count {
+            self.usage.0.push_back(Arc::new(decode(&chunks.next()?.bytes).ok()?));
+        }
+        Some(())
+    }
+}

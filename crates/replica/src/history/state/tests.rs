@@ -1,0 +1,198 @@
+use wulan_types::testing::{TestCluster, create_header};
+use wulan_types::{ConsortiumProposal, ConsortiumRequest, Entry, Request, Tip};
+
+use super::segments::PAGE_LENGTH;
+use super::*;
+
+struct Fixture {
+    state: HistoryState,
+    height: Height,
+}
+
+fn create_policy(duration_s: u64, waives_archives: bool) -> RetentionPolicy {
+    RetentionPolicy { duration_s: Some(duration_s), waives_archives, ..Default::default() }
+}
+
+fn create_request(cluster: &TestCluster, operation: Operation, remittance: &[u8]) -> Request {
+    let signer = cluster.create_signer("admin", 0, 0);
+    Request::sign_for_committee(&*signer, &cluster.committee, 1 << 50, 1, operation, remittance)
+        .unwrap()
+}
+
+/// Returns a batch of about 960 kB.
+fn create_batch(lane: ReplicaId) -> Arc<Batch> {
+    let cluster = TestCluster::new(4);
+    let account = wulan_types::AccountId { bank: BankId(0), number: 0 };
+    let requests = vec![create_request(&cluster, Operation::Balance { account }, &[7; 30_000]); 32];
+    Batch::sign(&cluster.create_keyring(lane), Tip::default(), 0, Vec::new(), requests).into()
+}
+
+impl Fixture {
+    fn new(member_count: usize, policy: RetentionPolicy, last_old_height: Height) -> Self {
+        Self {
+            state: HistoryState::new(member_count, policy, last_old_height),
+            height: last_old_height,
+        }
+    }
+
+    fn add_block(
+        &mut self,
+        time_step: Micros,
+        entries: Vec<Entry>,
+        batches: &[Arc<Batch>],
+    ) -> ReplicaSet {
+        self.height += 1;
+        let block = Block {
+            header: create_header(self.height, &entries),
+            entries,
+            cut: Default::default(),
+            batches: Vec::new(),
+            net_positions: Vec::new(),
+            decision: Default::default(),
+        };
+        self.state.add_block(&block, Digest::default(), batches, time_step)
+    }
+
+    /// Adds one block a second, and returns the watermark.
+    fn run_for(&mut self, duration_s: u64) -> Height {
+        (0..duration_s).for_each(|_| _ = self.add_block(SECOND, Vec::new(), &[]));
+        self.state.get_watermark()
+    }
+
+    fn execute_action(&mut self, action: ConsortiumAction, outcome: Outcome) {
+        let proposal = ConsortiumProposal { created_at: None, action, nonce: 0, expires_at: 0 };
+        let operation =
+            Operation::Consortium(ConsortiumRequest { proposal, approvals: Vec::new() }.into());
+        let request = create_request(&TestCluster::new(4), operation, &[]);
+        self.add_block(0, vec![Entry::new(&request, outcome)], &[]);
+    }
+
+    fn list_segment_heights(&self) -> Vec<RangeInclusive<Height>> {
+        self.state.list_segments(0).map(|(heights, _)| heights).collect()
+    }
+}
+
+#[test]
+fn default_policy_deletes_nothing() {
+    let mut fixture = Fixture::new(4, RetentionPolicy::default(), 300);
+    (0..4).for_each(|member| fixture.state.set_archived_height(member, Height::MAX));
+    assert_eq!(fixture.run_for(8_000), 1);
+    assert_eq!(fixture.list_segment_heights(), [1..=255, 256..=300, 301..=3_901, 3_902..=7_502]);
+}
+
+#[test]
+fn retention_of_30_s_keeps_30_to_35_s() {
+    let mut fixture = Fixture::new(4, create_policy(30, true), 0);
+    fixture.run_for(30);
+    for _ in 0..100 {
+        let watermark = fixture.run_for(1);
+        assert!((30..=35).contains(&(fixture.height + 1 - watermark)), "watermark is {watermark}");
+    }
+}
+
+#[test]
+fn ten_members_neither_raise_nor_hold_back_the_watermark() {
+    let mut fixture = Fixture::new(31, create_policy(8, false), 0);
+    (0..10).for_each(|member| fixture.state.set_archived_height(member, Height::MAX));
+    (10..20).for_each(|member| fixture.state.set_archived_height(member, 21));
+    assert_eq!(fixture.run_for(100), 1);
+    fixture.state.set_archived_height(20, 21);
+    assert_eq!(
+        fixture.run_for(1),
+        21,
+        "the segment of the blocks 21 and 22 is only partly archived"
+    );
+    (0..31).for_each(|member| {
+        fixture.state.set_archived_height(member, if member < 10 { 0 } else { 50 })
+    });
+    assert_eq!(fixture.run_for(1), 51);
+    (0..31).for_each(|member| fixture.state.set_archived_height(member, 0));
+    assert_eq!(fixture.run_for(1), 51);
+}
+
+#[test]
+fn clock_jumps_expire_nothing() {
+    let mut fixture = Fixture::new(4, create_policy(30, true), 0);
+    fixture.run_for(20);
+    (0..100).for_each(|_| _ = fixture.add_block(MAX_CLOCK_STEP + 1, Vec::new(), &[]));
+    assert_eq!(fixture.run_for(1), 1);
+}
+
+#[test]
+fn longer_retention_protects_segments_that_had_expired() {
+    let mut fixture = Fixture::new(4, create_policy(8, false), 0);
+    fixture.run_for(50);
+    fixture.execute_action(
+        ConsortiumAction::SetRetention(create_policy(8, true)),
+        Outcome::AlreadyApplied,
+    );
+    fixture
+        .execute_action(ConsortiumAction::SetRetention(create_policy(80, true)), Outcome::Applied);
+    assert_eq!([fixture.run_for(31), fixture.run_for(1)], [1, 3]);
+}
+
+#[test]
+fn segment_with_an_excluded_block_needs_no_archive_but_its_age() {
+    let mut fixture = Fixture::new(4, create_policy(32, false), 0);
+    fixture.run_for(20);
+    (0..4).for_each(|member| fixture.state.set_archived_height(member, 20));
+    fixture
+        .execute_action(ConsortiumAction::ExcludeHistory(vec![(2..=7).into()]), Outcome::Applied);
+    assert_eq!([fixture.run_for(10), fixture.run_for(100)], [1, 11]);
+}
+
+#[test]
+fn old_blocks_age_from_the_upgrade_unless_a_quorum_declares_them_expired() {
+    for (first_retained_old_height, expected) in [(0, 1), (600, 512), (5_000, 1_001)] {
+        let policy = RetentionPolicy { first_retained_old_height, ..create_policy(80, true) };
+        let mut fixture = Fixture::new(4, policy, 1_000);
+        assert_eq!([fixture.run_for(79), fixture.run_for(1)], [expected, 1_001]);
+    }
+}
+
+#[test]
+fn snapshot_pages_stay_small_and_restore_every_segment() {
+    let policy = RetentionPolicy { max_segment_duration_s: 1, ..create_policy(20_000, true) };
+    let mut fixture = Fixture::new(4, policy, 0);
+    assert!(fixture.run_for(8 * PAGE_LENGTH as u64) > 2 * PAGE_LENGTH as u64);
+    fixture.add_block(0, Vec::new(), &[create_batch(1)]);
+    let (bytes, pages) = (encode(&fixture.state), Vec::from_iter(fixture.state.encode_pages()));
+    assert!(bytes.len() < 1_000 && pages.iter().all(|page| page.bytes.len() < 1 << 20));
+    let mut restored: HistoryState = decode(&bytes).unwrap();
+    restored.restore_pages(&mut pages.into_iter()).unwrap();
+    assert!(restored.list_segments(0).eq(fixture.state.list_segments(0)));
+    assert_eq!(restored.count_retained_bytes(), fixture.state.count_retained_bytes());
+}
+
+#[test]
+fn quota_refuses_the_flooding_bank_but_not_one_that_a_faulty_lane_blames() {
+    let policy = RetentionPolicy { quota_bytes: Some(40_000_000), ..create_policy(16, true) };
+    let (mut fixture, batches) = (Fixture::new(4, policy, 0), [0, 1, 2, 3].map(create_batch));
+    let mut refusal_counts = Vec::new();
+    for _ in 0..9 {
+        (0..3).for_each(|lane| {
+            fixture.state.add_usage_report(lane, &[(BankId(2), 950_000), (BankId(1), 10_000)])
+        });
+        fixture.state.add_usage_report(3, &[(BankId(1), u64::MAX)]);
+        fixture.add_block(SECOND, Vec::new(), &batches);
+        refusal_counts.push(fixture.state.list_refused_banks(0).len());
+    }
+    assert_eq!(refusal_counts, [0, 0, 0, 0, 0, 0, 0, 0, 1]);
+    assert_eq!(fixture.state.list_refused_banks(0), [BankId(2)].into());
+    assert!(!(0..4).any(|lane| fixture.state.is_lane_over_quota(lane)));
+    fixture.run_for(16);
+    assert!(fixture.state.list_refused_banks(0).is_empty());
+}
+
+#[test]
+fn lane_is_closed_only_far_beyond_its_quota() {
+    let policy = RetentionPolicy { quota_bytes: Some(100_000_000), ..Default::default() };
+    let (mut fixture, batches) = (Fixture::new(4, policy, 0), [create_batch(3)]);
+    while !fixture.state.is_lane_over_quota(3) {
+        fixture.add_block(0, Vec::new(), &batches);
+    }
+    assert_eq!(fixture.state.count_retained_bytes() / 1_000_000, 80);
+    assert!(!fixture.state.is_lane_over_quota(0));
+    let index = (0..400).position(|_| fixture.add_block(0, Vec::new(), &batches).contains(3));
+    assert!(index.is_some_and(|index| index > 256), "{index:?}");
+}

@@ -1,0 +1,122 @@
+//! Counts the retained bytes by lane and by bank, so that a flood fills no disk and stops only itself.
+//!
+//! A bank or a lane may use a multiple of what remains of the quota. The largest user is therefore
+//! refused first, and always leaves space for the smaller ones.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use wulan_types::{BankId, Height, ReplicaId, get_fault_bound};
+
+/// A single user can take four fifths of the quota.
+const FREE_SPACE_FACTOR: u64 = 4;
+/// Beyond this count, the two smallest neighbours merge.
+const MAX_PERIOD_COUNT: usize = 24;
+
+/// The usage of some consecutive segments. It counts until the watermark has passed them all.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct UsagePeriod {
+    last_height: Height,
+    lane_bytes: BTreeMap<ReplicaId, u64>,
+    /// What the owner of each lane has reported.
+    bank_bytes: BTreeMap<(BankId, ReplicaId), u64>,
+}
+
+fn add_bytes<K: Ord>(counts: &mut BTreeMap<K, u64>, key: K, byte_count: u64) {
+    let count = counts.entry(key).or_default();
+    *count = count.saturating_add(byte_count);
+}
+
+impl UsagePeriod {
+    fn count_bytes(&self) -> u64 {
+        self.lane_bytes.values().sum()
+    }
+
+    fn add_period(&mut self, later: &Self) {
+        self.last_height = later.last_height;
+        later
+            .lane_bytes
+            .iter()
+            .for_each(|(&key, &count)| add_bytes(&mut self.lane_bytes, key, count));
+        later
+            .bank_bytes
+            .iter()
+            .for_each(|(&key, &count)| add_bytes(&mut self.bank_bytes, key, count));
+    }
+}
+
+/// The last period is open.
+#[derive(Clone, Default)]
+pub(super) struct Usage(pub VecDeque<Arc<UsagePeriod>>);
+
+impl Usage {
+    fn get_open_period(&mut self) -> &mut UsagePeriod {
+        if self.0.is_empty() {
+            self.start_period();
+        }
+        Arc::make_mut(self.0.back_mut().expect("a period was just added"))
+    }
+
+    pub fn add_lane_bytes(&mut self, height: Height, lane: ReplicaId, byte_count: u64) {
+        let period = self.get_open_period();
+        period.last_height = height;
+        add_bytes(&mut period.lane_bytes, lane, byte_count);
+    }
+
+    pub fn add_bank_bytes(&mut self, lane: ReplicaId, bank: BankId, byte_count: u64) {
+        add_bytes(&mut self.get_open_period().bank_bytes, (bank, lane), byte_count);
+    }
+
+    pub fn start_period(&mut self) {
+        let count_pair =
+            |&index: &usize| self.0[index - 1].count_bytes() + self.0[index].count_bytes();
+        if self.0.len() >= MAX_PERIOD_COUNT
+            && let Some(index) = (1..self.0.len()).min_by_key(count_pair)
+            && let Some(later) = self.0.remove(index)
+        {
+            Arc::make_mut(&mut self.0[index - 1]).add_period(&later);
+        }
+        self.0.push_back(Arc::default());
+    }
+
+    pub fn remove_periods_below(&mut self, height: Height) {
+        while self.0.pop_front_if(|period| period.last_height < height).is_some() {}
+    }
+
+    pub fn count_bytes(&self) -> u64 {
+        self.0.iter().map(|period| period.count_bytes()).sum()
+    }
+
+    pub fn count_lane_bytes(&self, lane: ReplicaId) -> u64 {
+        self.0.iter().filter_map(|period| period.lane_bytes.get(&lane)).sum()
+    }
+
+    /// Returns the most that one bank or lane may use.
+    pub fn compute_limit(&self, quota_bytes: u64) -> u64 {
+        FREE_SPACE_FACTOR * quota_bytes.saturating_sub(self.count_bytes())
+    }
+
+    /// Lists the banks that use more than `limit`. Faulty owners may report anything, so the
+    /// member `own_id` ignores the f largest reports of other lanes.
+    pub fn list_banks_above(
+        &self,
+        limit: u64,
+        own_id: ReplicaId,
+        lane_count: usize,
+    ) -> BTreeSet<BankId> {
+        let mut total = UsagePeriod::default();
+        self.0.iter().for_each(|period| total.add_period(period));
+        let reports: Vec<_> = total.bank_bytes.into_iter().collect();
+        let banks = reports.chunk_by(|left, right| left.0.0 == right.0.0).filter(|reports| {
+            let mut counts: Vec<_> =
+                reports.iter().map(|&((_, lane), count)| (lane != own_id, count)).collect();
+            counts.sort_unstable();
+            for _ in 0..get_fault_bound(lane_count) {
+                counts.pop_if(|(is_foreign, _)| *is_foreign);
+            }
+            counts.into_iter().map(|(_, count)| count).fold(0, u64::saturating_add) > limit
+        });
+        banks.map(|reports| reports[0].0.0).collect()
+    }
+}

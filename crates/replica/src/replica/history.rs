@@ -1,0 +1,95 @@
+//! Connects the history to the replicated state, the lanes and the status.
+
+use wulan_types::{Height, Threshold};
+
+use crate::{HistoryStatus, Replica, ReplicaState};
+
+/// The most gaps that a status lists.
+const MAX_LISTED_GAPS: usize = 16;
+
+impl Replica {
+    pub(super) fn advance_history(&mut self) {
+        let certified_height = self.certifier.certified_height;
+        if !self.history.is_poll_due(self.context.now) {
+            return;
+        }
+        if self.get_replica_state() != ReplicaState::Voting {
+            self.history.repair.require_survey(self.executor.state.height);
+        }
+        let watermark = self.find_pruning_height();
+        let (context, state) = (&mut self.context, &self.executor.state);
+        context.unavailable_heights = state.history.list_excluded_heights();
+        self.history.poll(context, &state.history, certified_height, watermark);
+        if let Some(refused_banks) = self.history.update_refused_banks(context, &state.history) {
+            let is_over_quota = state.history.is_lane_over_quota(context.keyring.own_id);
+            self.mempool.set_quota_state(is_over_quota, refused_banks);
+        }
+        if self.membership.is_admitted() && !self.is_behind {
+            for control in self.history.reporter.create_controls(context, state) {
+                self.mempool.submit_control(context.now, control);
+            }
+        }
+    }
+
+    /// Returns the height below which the own disk may prune. Whoever fetches the own snapshot
+    /// needs the blocks after it.
+    fn find_pruning_height(&self) -> Height {
+        let watermark = self.executor.state.history.get_watermark();
+        watermark.max(self.find_claimed_watermark()).min(self.snapshots.get_height() + 1)
+    }
+
+    /// Returns a watermark that a correct peer has executed, if a full disk may keep this replica
+    /// from executing it. As in the handshake, a quorum must know of no later keys.
+    fn find_claimed_watermark(&self) -> Height {
+        let context = &self.context;
+        if !context.environment.is_disk_full {
+            return 0;
+        }
+        let (committee, change_count) =
+            (context.get_committee(), context.key_history.get_change_count());
+        let peers = context.keyring.get_peers().map(|id| context.peers.get_peer(id));
+        let mut claims: Vec<_> = peers
+            .filter(|peer| {
+                peer.is_progress_current && peer.progress.key_change_count == change_count
+            })
+            .map(|peer| peer.progress.watermark)
+            .collect();
+        if claims.len() < committee.get_threshold(Threshold::Handshake) {
+            return 0;
+        }
+        claims.sort_unstable();
+        claims[claims.len() - committee.get_threshold(Threshold::PeerProgress)]
+    }
+
+    /// Returns whether only a newer snapshot lets the own disk prune up to the watermark.
+    pub(super) fn is_pruning_blocked(&self) -> bool {
+        self.executor.state.history.get_watermark() > self.snapshots.get_height() + 1
+    }
+
+    pub(super) fn create_history_status(&self) -> HistoryStatus {
+        let (state, gaps) = (&self.executor.state.history, self.history.repair.get_gaps());
+        let [missing_block_count, missing_share_count] = [&gaps.blocks, &gaps.shares]
+            .map(|heights| heights.iter().map(|run| run.end() - run.start() + 1).sum());
+        let incomplete_heights = &gaps.blocks | &gaps.shares;
+        HistoryStatus {
+            retention: state.get_policy(),
+            watermark: state.get_watermark(),
+            expired_height: state.get_expired_height(),
+            archived_height: state.find_archived_height(),
+            closed_height: state.get_closed_height(),
+            excluded_heights: state.list_excluded_heights().into_iter().map(Into::into).collect(),
+            retained_bytes: state.count_retained_bytes(),
+            refused_banks: self.mempool.get_refused_banks().iter().copied().collect(),
+            missing_block_count,
+            missing_share_count,
+            first_complete_height: incomplete_heights
+                .last()
+                .map_or(state.get_watermark(), |run| run.end() + 1),
+            incomplete_heights: incomplete_heights
+                .into_iter()
+                .take(MAX_LISTED_GAPS)
+                .map(Into::into)
+                .collect(),
+        }
+    }
+}
