@@ -1,0 +1,144 @@
+//! What the archiver's threads know, and the status that follows from it.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use wulan_types::Height;
+
+use crate::store::{Completeness, Inventory};
+use crate::{ArchiveStatus, CheckDepth, HeightSet, Heights, LocalHistory};
+
+/// A location that hangs is unavailable after this long.
+const MAX_CONFIRMATION_AGE: Duration = Duration::from_secs(5);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Task {
+    Monitor,
+    Upload,
+    Repair,
+    Scrub,
+}
+
+#[derive(Default)]
+pub(super) struct State {
+    pub inventory: Inventory,
+    /// What the location holds, or `None` before the first read.
+    pub saved_inventory: Option<Inventory>,
+    /// When the location last showed the member's identity. `None` after a failure.
+    pub confirmed_at: Option<Instant>,
+    /// The heights whose files have been seen since the location became available. The inventory
+    /// alone does not suffice for an attestation, since a copy of an archive may be incomplete.
+    pub listed_heights: HeightSet,
+    /// The heights that the upload leaves to the repair.
+    pub attempted_heights: HeightSet,
+    /// From the data directory's watermark to the end of its last sealed segment.
+    retained_heights: HeightSet,
+    /// The highest block that is known to belong in the archive.
+    pub last_height: Height,
+    pub start_height: Height,
+    pub errors: BTreeMap<Task, String>,
+    pub requested_check: Option<CheckDepth>,
+    pub check_count: u64,
+    /// Only its counters are maintained.
+    pub counters: ArchiveStatus,
+}
+
+pub(super) fn subtract_heights(mut heights: HeightSet, removed: &HeightSet) -> HeightSet {
+    removed.iter().for_each(|run| heights.remove(run.clone()));
+    heights
+}
+
+fn create_set(heights: Heights) -> HeightSet {
+    Some(heights).into_iter().filter(|heights| !heights.is_empty()).collect()
+}
+
+impl State {
+    pub fn is_available(&self) -> bool {
+        self.confirmed_at.is_some_and(|time| time.elapsed() < MAX_CONFIRMATION_AGE)
+    }
+
+    pub fn record_local_history(&mut self, local: &LocalHistory) {
+        let sealed_height = local.sealed_segments.last().map_or(0, |segment| segment.last_height);
+        self.retained_heights = create_set(local.watermark.max(1)..=sealed_height);
+        self.last_height =
+            self.last_height.max(sealed_height).max(local.watermark.saturating_sub(1));
+    }
+
+    /// Adopts the location's inventory. If that is not the one that this process has written, the
+    /// volume was replaced, and only what both records agree on counts as verified.
+    pub fn record_stored_inventory(&mut self, stored: Inventory) {
+        match self.saved_inventory.replace(stored.clone()) {
+            Some(saved) if saved == stored => return,
+            Some(_) => {
+                let complete = stored.select_heights(|level| level == Completeness::Remittances);
+                complete
+                    .gaps(&(0..=Height::MAX))
+                    .for_each(|gap| self.inventory.heights.remove(gap));
+            }
+            None => self.inventory = stored,
+        }
+        self.last_height = self.last_height.max(self.inventory.get_last_height());
+        self.listed_heights.clear();
+    }
+
+    /// Records the result of reading a segment. `None` stands for a loss of blocks or shares.
+    pub fn record_segment(&mut self, heights: Heights, completeness: Option<Completeness>) {
+        let previous = self.inventory.heights.overlapping(&heights).map(|(_, &level)| level).max();
+        self.counters.damaged_segment_count += u64::from(completeness < previous);
+        match completeness {
+            Some(completeness) => self.inventory.heights.insert(heights.clone(), completeness),
+            None => self.inventory.heights.remove(heights.clone()),
+        }
+        self.last_height = self.last_height.max(*heights.end());
+        self.attempted_heights.insert(heights.clone());
+        self.listed_heights.insert(heights);
+    }
+
+    /// Lists the heights that belong in the archive and are below `expected`.
+    fn list_heights_below(&self, expected: Completeness) -> HeightSet {
+        let required = create_set(self.start_height..=self.last_height);
+        subtract_heights(required, &self.inventory.select_heights(|level| level >= expected))
+    }
+
+    pub fn list_incomplete_heights(&self) -> HeightSet {
+        self.list_heights_below(Completeness::Remittances)
+    }
+
+    /// Lists the heights for which the data directory has a sealed segment, or is to get one.
+    pub fn list_heights_to_upload(&self) -> HeightSet {
+        let absent = &self.list_heights_below(Completeness::Blocks) & &self.retained_heights;
+        subtract_heights(absent, &self.attempted_heights)
+    }
+
+    pub fn list_unlisted_heights(&self) -> HeightSet {
+        subtract_heights(self.inventory.select_heights(|_| true), &self.listed_heights)
+    }
+
+    pub fn create_status(&self, unix_time_s: u64) -> ArchiveStatus {
+        let (inventory, to_upload) = (&self.inventory, self.list_heights_to_upload());
+        let list_runs = |heights: HeightSet| Vec::from_iter(heights);
+        let incomplete = self.list_incomplete_heights();
+        let list_level = |expected| {
+            list_runs(&inventory.select_heights(|level| level == expected) & &incomplete)
+        };
+        let verified = inventory.select_heights(|level| level >= Completeness::Share);
+        let absent = self.list_heights_below(Completeness::Blocks);
+        let is_available = self.is_available();
+        let scrubbed_at = inventory.previous_scrub_started_at.or(inventory.scrub_started_at);
+        ArchiveStatus {
+            is_available,
+            error: (self.errors.values().next().cloned())
+                .or_else(|| (!is_available).then(|| "the location does not answer".into())),
+            archived_heights: match is_available {
+                true => list_runs(&verified & &self.listed_heights),
+                false => Vec::new(),
+            },
+            pending_heights: list_runs(&to_upload | &self.list_unlisted_heights()),
+            missing_heights: list_runs(subtract_heights(absent, &to_upload)),
+            heights_without_share: list_level(Completeness::Blocks),
+            heights_without_remittances: list_level(Completeness::Share),
+            scrub_age_s: scrubbed_at.map_or(0, |time| unix_time_s.saturating_sub(time)),
+            ..self.counters.clone()
+        }
+    }
+}

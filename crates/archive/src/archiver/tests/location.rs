@@ -1,0 +1,118 @@
+//! Locations that are not, or no longer, what the process has verified.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use wulan_storage::history::SegmentFile;
+
+use super::harness::*;
+use crate::archiver::scrub::ScrubSchedule;
+use crate::{ArchiveConfig, ArchiveStore, CheckDepth, Member};
+
+#[test]
+fn nothing_is_written_to_or_attested_from_another_volume() {
+    let chain = Chain::new(4);
+    let (other_member, other_cluster) =
+        (chain.create_empty_archive(2), Chain::new(7).create_empty_archive(PAYEE));
+    let empty = tempfile::tempdir().unwrap();
+    for (volume, expected) in [
+        (empty.path().into(), "has no identity.json"),
+        (other_member.get_directory(), "belongs to bank 2, expected bank 0"),
+        (other_cluster.get_directory(), "belongs to cluster"),
+    ] {
+        let archive = chain.create_empty_archive(PAYEE);
+        let (directory, unmounted) =
+            (archive.get_directory(), archive.home.path().join("unmounted"));
+        fs::rename(&directory, &unmounted).unwrap();
+        fs::rename(&volume, &directory).unwrap();
+        let error = archive.archiver.upload_segments().unwrap_err();
+        assert!(error.to_string().contains(expected), "{error}");
+        assert!(archive.archiver.watch_location().is_err());
+        assert!(fs::read_dir(&directory).unwrap().count() <= 1);
+        assert!(!archive.get_status().is_available);
+
+        fs::rename(&directory, &volume).unwrap();
+        fs::rename(&unmounted, &directory).unwrap();
+        archive.archiver.watch_location().unwrap();
+        archive.archiver.upload_segments().unwrap();
+        archive.assert_complete();
+    }
+}
+
+#[test]
+fn segments_without_an_identity_are_adopted_only_by_their_member() {
+    let chain = Chain::new(4);
+    let archive = chain.create_full_archive(PAYEE);
+    fs::remove_file(archive.get_directory().join("identity.json")).unwrap();
+    for other in [chain.create_empty_archive(2), Chain::new(7).create_empty_archive(PAYEE)] {
+        assert!(
+            ArchiveStore::create(&archive.archiver.config, other.member.get_identity()).is_err()
+        );
+    }
+    ArchiveStore::create(&archive.archiver.config, archive.member.get_identity()).unwrap();
+}
+
+#[test]
+fn inventory_of_an_incomplete_copy_is_not_attested() {
+    let mut archive = Chain::new(4).create_full_archive(PAYEE);
+    archive.archiver.watch_location().unwrap();
+    fs::remove_file(archive.get_path(4..=6, SegmentFile::Share)).unwrap();
+    archive.restart_process();
+    assert_eq!(archive.get_status().archived_heights, []);
+    ScrubSchedule::new().run_step(&archive.archiver).unwrap();
+    let status = archive.get_status();
+    assert_eq!(status.archived_heights, [1..=3, 7..=9]);
+    assert_eq!(status.missing_heights, [4..=6]);
+}
+
+#[test]
+fn older_volume_of_the_own_archive_withdraws_the_attestation() {
+    let archive = Chain::new(4).create_full_archive(PAYEE);
+    archive.archiver.watch_location().unwrap();
+    fs::remove_dir_all(archive.get_directory()).unwrap();
+    ArchiveStore::create(&archive.archiver.config, archive.member.get_identity()).unwrap();
+    archive.archiver.watch_location().unwrap();
+    let status = archive.get_status();
+    assert_eq!((status.archived_heights, status.missing_heights), (vec![], vec![ALL_HEIGHTS]));
+}
+
+#[test]
+fn damaged_inventory_is_rebuilt_from_the_segments() {
+    let mut archive = Chain::new(4).create_full_archive(PAYEE);
+    archive.archiver.watch_location().unwrap();
+    let path = archive.get_directory().join("inventory.json");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("[1,9]", "[1,99]")).unwrap();
+    archive.restart_process();
+    assert_eq!(archive.get_status().missing_heights, [ALL_HEIGHTS]);
+    archive.run_check(CheckDepth::Names);
+    archive.assert_complete();
+}
+
+#[test]
+fn invalid_locations_are_refused_before_any_request() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("credentials.json");
+    let valid = r#"{"access_key_id": "id", "secret_access_key": "hunter2"}"#;
+    for (location, endpoint, credentials, expected) in [
+        ("gs://bucket", "http://127.0.0.1:1", Some((valid, 0o600)), "s3://BUCKET/PREFIX"),
+        ("s3:///prefix", "http://127.0.0.1:1", Some((valid, 0o600)), "s3://BUCKET/PREFIX"),
+        ("s3://bucket", "http://127.0.0.1:1", None, "s3_credentials_file is not set"),
+        ("s3://bucket", "http://127.0.0.1:1", Some((valid, 0o644)), "its mode is 644"),
+        ("s3://bucket", "http://127.0.0.1:1", Some(("\"hunter2\"", 0o600)), "expected JSON"),
+        ("s3://bucket", "http://localhost.invalid", Some((valid, 0o600)), "expected an https URL"),
+        ("s3://bucket", "127.0.0.1:1", Some((valid, 0o600)), "expected an https URL"),
+    ] {
+        if let Some((text, mode)) = credentials {
+            fs::write(&path, text).unwrap();
+            fs::set_permissions(&path, fs::Permissions::from_mode(mode)).unwrap();
+        }
+        let config = ArchiveConfig {
+            location: location.into(),
+            s3_endpoint: Some(endpoint.into()),
+            s3_credentials_file: credentials.map(|_| path.clone()),
+            ..ArchiveConfig::default()
+        };
+        let message = format!("{:#}", ArchiveStore::open(&config).err().unwrap());
+        assert!(message.contains(expected) && !message.contains("hunter2"), "{message}");
+    }
+}

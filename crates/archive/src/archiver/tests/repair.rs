@@ -1,0 +1,67 @@
+//! Damaged and lost files.
+
+use std::fs;
+
+use wulan_storage::history::{HistoryReader, ReadError, SegmentFile};
+
+use super::harness::*;
+use crate::CheckDepth;
+
+#[test]
+fn each_kind_of_damage_is_repaired_to_the_original_bytes() {
+    let chain = Chain::new(4);
+    let [archive, first_peer, second_peer] = [PAYEE, 2, 3].map(|id| chain.create_full_archive(id));
+    [&first_peer, &second_peer].into_iter().for_each(|peer| archive.add_peer(peer));
+    for file in SegmentFile::ALL {
+        let path = archive.get_path(4..=6, file);
+        let original = fs::read(&path).unwrap();
+        let damages: [&dyn Fn(); 8] = [
+            &|| flip_byte(&path, 0),
+            &|| flip_byte(&path, original.len() / 2),
+            &|| flip_byte(&path, original.len() - 1),
+            &|| fs::write(&path, &original[..original.len() / 2]).unwrap(),
+            &|| fs::write(&path, []).unwrap(),
+            &|| fs::remove_file(&path).unwrap(),
+            &|| _ = fs::copy(archive.get_path(1..=3, file), &path).unwrap(),
+            &|| _ = fs::copy(first_peer.get_path(4..=6, file), &path).unwrap(),
+        ];
+        for (index, damage_file) in damages.iter().enumerate() {
+            damage_file();
+            archive.run_check(CheckDepth::Contents);
+            archive.assert_complete();
+            assert!(fs::read(&path).unwrap() == original, "damage {index} of {file:?}");
+        }
+    }
+}
+
+#[test]
+fn damaged_file_stays_until_a_source_has_its_lost_block() {
+    let archive = Chain::new(4).create_full_archive(PAYEE);
+    let path = archive.get_path(4..=6, SegmentFile::Blocks);
+    flip_byte(&path, 0);
+    let damaged = fs::read(&path).unwrap();
+    let status = archive.run_check(CheckDepth::Contents);
+    assert_eq!((status.missing_heights, status.damaged_segment_count), (vec![4..=6], 1));
+    assert_eq!(fs::read(&path).unwrap(), damaged);
+    let reader = archive.create_reader();
+    assert!(matches!(reader.read_block(4), Err(ReadError::Damaged { .. })));
+    assert!(reader.read_block(5).is_ok());
+    assert!(matches!(reader.read_block(10), Err(ReadError::Pruned { .. })));
+}
+
+#[test]
+fn scrub_is_spread_over_its_period_and_continues_after_a_restart() {
+    let mut archive = Chain::new(4).create_full_archive(PAYEE);
+    let period_s = archive.archiver.config.scrub_period_s;
+    flip_byte(&archive.get_path(7..=9, SegmentFile::Share), 0);
+    let count_steps = |archive: &TestArchive, time_s| {
+        (0..10).take_while(|_| archive.archiver.scrub_due_segment(time_s).unwrap()).count()
+    };
+    assert_eq!([0, period_s / 2].map(|time_s| count_steps(&archive, time_s)), [0, 2]);
+    archive.archiver.watch_location().unwrap();
+    archive.restart_process();
+    assert_eq!(count_steps(&archive, period_s), 1);
+    let status = archive.archiver.state.lock().create_status(period_s + 5);
+    assert_eq!((status.scrub_pass_count, status.scrub_age_s), (1, period_s + 5));
+    assert_eq!(status.missing_heights, [7..=9]);
+}

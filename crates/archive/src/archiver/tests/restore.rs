@@ -1,0 +1,112 @@
+//! An empty archive whose blocks only other members' archives hold.
+
+use std::io;
+use std::sync::Arc;
+
+use wulan_storage::history::{HistoryReader, MemorySource, Segment, SegmentFile, SegmentSource};
+use wulan_types::testing::sign_inconsistent_batch;
+use wulan_types::{Height, Outcome, Rejection};
+
+use super::harness::*;
+use crate::store::create_segment;
+use crate::{CheckDepth, Heights, SegmentCatalog};
+
+fn create_absent_member(chain: &Chain) -> TestArchive {
+    let archive = chain.create_empty_archive(PAYEE);
+    archive.prune_data_directory();
+    archive
+}
+
+struct LyingArchive {
+    list_heights: fn(Height) -> Option<Heights>,
+    files: MemorySource,
+}
+
+impl SegmentCatalog for LyingArchive {
+    fn find_segment(&self, height: Height) -> io::Result<Option<Segment>> {
+        Ok((self.list_heights)(height).as_ref().map(create_segment))
+    }
+
+    fn open_source(&self, _: Segment) -> Arc<dyn SegmentSource> {
+        Arc::new(self.files.clone())
+    }
+}
+
+#[test]
+fn share_and_remittances_are_decoded_once_enough_shards_are_reachable() {
+    let chain = Chain::new(10);
+    let archive = create_absent_member(&chain);
+    assert_eq!(archive.run_check(CheckDepth::Names).missing_heights, [ALL_HEIGHTS]);
+    let shard_count = chain.cluster.committee.get_shard_code().get_data_shard_count();
+    let peers = Vec::from_iter((2..).take(shard_count).map(|id| chain.create_full_archive(id)));
+    for peer in &peers[1..] {
+        // A second copy of a shard decodes nothing.
+        archive.add_peer(peer);
+        archive.add_peer(peer);
+        let status = archive.run_check(CheckDepth::Names);
+        assert_eq!(status.heights_without_share, [ALL_HEIGHTS]);
+        assert_eq!((status.archived_heights, status.missing_heights), (vec![], vec![]));
+    }
+    archive.add_peer(&peers[0]);
+    archive.run_check(CheckDepth::Names);
+    archive.assert_complete();
+    let uploaded = chain.create_full_archive(PAYEE);
+    for file in SegmentFile::ALL {
+        let [restored, expected] =
+            [&archive, &uploaded].map(|own| std::fs::read(own.get_path(1..=3, file)).unwrap());
+        assert!(restored == expected, "{file:?}");
+    }
+}
+
+#[test]
+fn archive_of_the_payer_alone_yields_the_remittances() {
+    let chain = Chain::new(10);
+    let (archive, payer) = (create_absent_member(&chain), chain.create_full_archive(PAYER));
+    archive.add_peer(&payer);
+    assert_eq!(archive.run_check(CheckDepth::Names).heights_without_share, [ALL_HEIGHTS]);
+    assert_remittances(&archive.create_reader());
+}
+
+#[test]
+fn forged_blocks_and_endless_claims_neither_enter_the_archive_nor_stop_the_restore() {
+    let chain = Chain::new(10);
+    let (archive, mut forged) = (create_absent_member(&chain), chain.clone());
+    for copies in &mut forged.blocks {
+        Arc::make_mut(&mut copies[8].block).entries[0].outcome =
+            Outcome::Rejected(Rejection::InsufficientFunds);
+        copies[9].certificate.signatures.pop();
+    }
+    for member in [8, 9] {
+        archive.member.peers.lock().push(Arc::new(LyingArchive {
+            list_heights: |height| ALL_HEIGHTS.contains(&height).then_some(ALL_HEIGHTS),
+            files: forged.seal_segment(member, ALL_HEIGHTS),
+        }));
+    }
+    archive.member.peers.lock().push(Arc::new(LyingArchive {
+        list_heights: |height| Some(height..=height),
+        files: MemorySource::default(),
+    }));
+    assert_eq!(archive.run_check(CheckDepth::Names).missing_heights, [ALL_HEIGHTS]);
+    let peers = Vec::from_iter((2..6).map(|id| chain.create_full_archive(id)));
+    peers.iter().for_each(|peer| archive.add_peer(peer));
+    archive.run_check(CheckDepth::Names);
+    archive.assert_complete();
+    assert!(archive.get_path(4..=6, SegmentFile::Blocks).exists());
+}
+
+#[test]
+fn proof_of_an_inconsistent_request_stands_for_its_remittance() {
+    let mut chain = Chain::new(4);
+    let (keyring, signer) =
+        (chain.cluster.create_keyring(PAYER), chain.cluster.create_signer("terminal", PAYER, 0));
+    let request = chain.sign_transfer(10);
+    let forms = sign_inconsistent_batch(&keyring, Default::default(), 1, &*signer, &request);
+    chain.append_block(forms.into_iter().map(Arc::new).collect());
+    // The payee's own shard is the corrupt one.
+    let [archive, peer] = [PAYEE, 2].map(|id| chain.create_full_archive(id));
+    assert_eq!(archive.get_status().heights_without_remittances, [10..=10]);
+    archive.add_peer(&peer);
+    let status = archive.run_check(CheckDepth::Names);
+    assert_eq!((status.count_incomplete_heights(), status.archived_heights), (0, vec![1..=10]));
+    assert_eq!(archive.create_reader().read_single_requests(10), Ok(vec![]));
+}

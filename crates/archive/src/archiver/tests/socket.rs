@@ -1,0 +1,42 @@
+//! A running archive, through its socket.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use wulan_storage::history::{HistoryReader, ReadError};
+use wulan_types::{BankId, EntryPosition, PageScope};
+
+use super::harness::*;
+use crate::{ArchiveProcess, ArchiveReader, LocalArchive};
+
+#[test]
+fn reader_tells_an_absent_archive_from_an_unavailable_one() {
+    let chain = Chain::new(4);
+    let archive = chain.create_empty_archive(PAYEE);
+    let mut config = archive.archiver.config.clone();
+    // The path exceeds the length of a socket address.
+    let directory = archive.home.path().join("d".repeat(120));
+    std::fs::create_dir(&directory).unwrap();
+    config.socket_file = directory.join("archive.sock");
+    let client = Arc::new(LocalArchive::new(&config.socket_file));
+    let create_reader = || ArchiveReader::new(client.clone(), chain.cluster.committee.cluster_id);
+    assert!(matches!(create_reader().read_block(1), Err(ReadError::Pruned { .. })));
+
+    assert!(ArchiveProcess::start_threads(&config, archive.member.clone()).unwrap().is_some());
+    assert!(ArchiveProcess::start_threads(&config, archive.member.clone()).unwrap().is_none());
+    let started_at = Instant::now();
+    while client.fetch_status().unwrap().archived_heights != [ALL_HEIGHTS] {
+        assert!(started_at.elapsed() < Duration::from_secs(90), "{:?}", client.fetch_status());
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    assert_remittances(&create_reader());
+    let scope = PageScope::Bank(BankId(PAYEE));
+    let page = create_reader().read_page(scope, EntryPosition::default(), 100).unwrap();
+    assert!(page.rows.iter().map(|row| row.position.height).eq(ALL_HEIGHTS));
+    assert!(matches!(create_reader().read_block(10), Err(ReadError::Pruned { .. })));
+
+    std::fs::rename(archive.get_directory(), directory.join("unmounted")).unwrap();
+    for height in [1, 10] {
+        assert!(matches!(create_reader().read_block(height), Err(ReadError::Unavailable { .. })));
+    }
+}

@@ -1,0 +1,191 @@
+//! Assembles what a member archives of one block. The certificate proves the block, the block
+//! proves its batches' ids and its requests' digests, and decoding checks each form against its id.
+
+use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
+
+use wulan_storage::history::{
+    BlockRemittances, HistoryReader, ReadError, SegmentReader, StoredBlock,
+};
+use wulan_types::{
+    BankId, Batch, BatchId, Block, BlockCertificate, Committee, Height, ReplicaId, Request,
+    SignatureCheck,
+};
+
+use super::Peers;
+use super::remittances::RemittanceCollector;
+
+pub(super) struct AssembledBlock {
+    pub stored: StoredBlock,
+    pub remittances: BlockRemittances,
+    pub has_new_share: bool,
+    pub has_new_remittance: bool,
+}
+
+/// The sources of one height, in the order in which they are asked.
+pub(super) struct BlockSources<'a> {
+    pub height: Height,
+    pub member: ReplicaId,
+    pub bank: BankId,
+    pub committee: &'a Committee,
+    /// The archived segment that is being repaired.
+    pub archived: Option<&'a SegmentReader>,
+    pub local: &'a [Arc<dyn HistoryReader>],
+    pub peers: &'a mut Peers,
+}
+
+/// A transient failure must end a repair, or the new files could lack what the old ones hold.
+fn allow_loss<T>(result: Result<T, ReadError>) -> Result<Option<T>, ReadError> {
+    match result {
+        Err(error @ ReadError::Unavailable { .. }) => Err(error),
+        result => Ok(result.ok()),
+    }
+}
+
+/// Returns whether the distinct `forms` of a batch yield all of its requests.
+fn is_decodable(forms: &[Arc<Batch>]) -> bool {
+    let shard_count = forms.iter().filter(|form| !form.is_compact()).count();
+    let code = forms[0].header.value.get_code();
+    forms.iter().any(|form| form.is_full())
+        || code.is_some_and(|code| shard_count >= code.get_data_shard_count())
+}
+
+impl BlockSources<'_> {
+    /// Applies `read` to each source until it returns a value.
+    fn find_value<T>(
+        &mut self,
+        mut read: impl FnMut(&dyn HistoryReader, Origin) -> Result<Option<T>, ReadError>,
+    ) -> Result<Option<T>, ReadError> {
+        let archived = self.archived.map(|reader| allow_loss(read(reader, Origin::Archive)));
+        Ok((archived.transpose()?.flatten().flatten())
+            .or_else(|| self.local.iter().find_map(|reader| read(&**reader, Origin::Local).ok()?))
+            .or_else(|| self.peers.find_value(self.height, |reader| read(reader, Origin::Peer))))
+    }
+
+    pub fn find_block(&mut self) -> Result<Option<(Arc<Block>, BlockCertificate)>, ReadError> {
+        let (height, committee) = (self.height, self.committee);
+        self.find_value(|reader, _| {
+            let (block, certificate) = reader.read_block(height)?;
+            let is_valid = block.header.height == height
+                && block.header == certificate.header
+                && block.verify_contents()
+                && certificate.verify_signatures(committee);
+            if !is_valid {
+                return Err(ReadError::Damaged { height, cause: "no valid certificate".into() });
+            }
+            Ok(Some((block, certificate)))
+        })
+    }
+
+    /// Returns the form to store, and whether it is a share that the archive lacks.
+    fn find_batch(
+        &mut self,
+        id: &BatchId,
+        remittances: &mut RemittanceCollector,
+    ) -> Result<Option<(Arc<Batch>, bool)>, ReadError> {
+        let (height, member) = (self.height, self.member);
+        let (mut forms, mut own_share) = (Vec::<Arc<Batch>>::new(), None);
+        self.find_value(|reader, origin| {
+            let form = reader.read_batch(height, id)?;
+            if origin != Origin::Peer && form.contains_share(member) {
+                own_share.get_or_insert((form.clone(), origin == Origin::Local));
+            }
+            if forms.iter().all(|known| known.get_form() != form.get_form()) {
+                forms.push(form.clone());
+            }
+            let is_sufficient = is_decodable(&forms)
+                || (own_share.is_some() && remittances.list_missing_indexes(&form).is_empty());
+            Ok(is_sufficient.then_some(()))
+        })?;
+        let Some(first_form) = forms.first().cloned() else { return Ok(None) };
+        if own_share.is_none() {
+            if !forms.iter().any(|form| form.is_full()) {
+                forms.extend(Batch::recover_share(&forms, member).map(Arc::new));
+            }
+            own_share = forms.iter().find_map(|form| Some((form.create_share(member)?, true)));
+        }
+        let (batch, is_new) = own_share.unwrap_or((first_form, false));
+        remittances.add_stored_batch(&batch);
+        remittances.decode_requests(&forms);
+        Ok(Some((batch, is_new)))
+    }
+
+    /// Returns the own sources' single requests of other banks, which earlier releases stored.
+    fn read_own_requests(
+        &self,
+        block: &Block,
+        remittances: &mut RemittanceCollector,
+    ) -> Result<Vec<Request>, ReadError> {
+        let mut requests = Vec::new();
+        if let Some(reader) = self.archived {
+            requests = allow_loss(reader.read_single_requests(self.height))?.unwrap_or_default();
+        }
+        for reader in self.local {
+            requests.extend(reader.read_single_requests(self.height).unwrap_or_default());
+        }
+        let other_entries = block.entries.iter().filter(|entry| !entry.has_party(self.bank));
+        let other_digests: HashSet<_> = other_entries
+            .take_while(|_| !requests.is_empty())
+            .map(|entry| entry.request_digest)
+            .collect();
+        let others = requests.extract_if(.., |request| other_digests.contains(&request.digest));
+        let others: BTreeMap<_, _> = others.map(|request| (request.digest, request)).collect();
+        remittances.add_requests(requests);
+        Ok(others.into_values().collect())
+    }
+
+    /// The counterparty's archive has a request whole, also where too few shards are left.
+    fn fetch_whole_requests(&mut self, remittances: &mut RemittanceCollector) {
+        let (height, scheme) = (self.height, &self.committee.scheme);
+        // The digest of a request does not cover its signature.
+        let has_valid_signature = |request: &Request| {
+            let (key, signature) = (request.id.terminal, request.get_signature());
+            scheme.verify_all(&[SignatureCheck { key, digest: request.digest, signature }])
+        };
+        self.peers.find_value(height, |reader| {
+            let mut requests = reader.read_single_requests(height)?;
+            requests.retain(|request| {
+                remittances.lacks_request(&request.digest) && has_valid_signature(request)
+            });
+            remittances.add_requests(requests);
+            Ok((remittances.count_missing_requests() == 0).then_some(()))
+        });
+    }
+
+    /// Returns `None` if no source has the block, or any form of one of its batches.
+    pub fn assemble_block(&mut self) -> Result<Option<AssembledBlock>, ReadError> {
+        let Some((block, certificate)) = self.find_block()? else { return Ok(None) };
+        let mut remittances = RemittanceCollector::new(&block, self.bank);
+        if let Some(reader) = self.archived {
+            let archived = allow_loss(reader.read_remittances(self.height))?;
+            remittances.add_remittances(archived.unwrap_or_default());
+        }
+        let count_items = |all: &BlockRemittances| all.requests.len() + all.proofs.len();
+        let archived_count = count_items(&remittances.collected);
+        let requests = self.read_own_requests(&block, &mut remittances)?;
+        let (mut batches, mut has_new_share) = (Vec::new(), false);
+        for id in &block.batches {
+            let Some((batch, is_new)) = self.find_batch(id, &mut remittances)? else {
+                return Ok(None);
+            };
+            batches.push(batch);
+            has_new_share |= is_new;
+        }
+        if remittances.count_missing_requests() > 0 {
+            self.fetch_whole_requests(&mut remittances);
+        }
+        Ok(Some(AssembledBlock {
+            stored: StoredBlock { block, certificate, batches, requests },
+            has_new_share,
+            has_new_remittance: count_items(&remittances.collected) > archived_count,
+            remittances: remittances.collected,
+        }))
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Origin {
+    Archive,
+    Local,
+    Peer,
+}

@@ -1,0 +1,124 @@
+//! Reads an archive's segments as one history.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use wulan_storage::history::{
+    BlockMatches, HistoryReader, IndexKey, ReadError, Segment, SegmentReader, SegmentSource,
+};
+use wulan_types::{Batch, BatchId, Block, BlockCertificate, Digest, Height, Micros, Request};
+
+use crate::Heights;
+
+const MAX_OPEN_SEGMENTS: usize = 64;
+/// A repair may add remittances to a segment, which its cached footers would hide.
+const MAX_OPEN_TIME: Duration = Duration::from_secs(5);
+
+/// The segments of one archive. They do not overlap. Calls block.
+pub trait SegmentCatalog: Send + Sync {
+    /// Returns the first segment that ends at or above `height`.
+    fn find_segment(&self, height: Height) -> io::Result<Option<Segment>>;
+
+    fn open_source(&self, segment: Segment) -> Arc<dyn SegmentSource>;
+}
+
+/// A height that no segment has is [`ReadError::Pruned`].
+pub struct ArchiveReader {
+    catalog: Arc<dyn SegmentCatalog>,
+    cluster_id: Digest,
+    /// With the times of their opening, oldest first.
+    open_segments: Mutex<VecDeque<(Instant, Arc<SegmentReader>)>>,
+}
+
+impl ArchiveReader {
+    pub fn new(catalog: Arc<dyn SegmentCatalog>, cluster_id: Digest) -> Self {
+        Self { catalog, cluster_id, open_segments: Mutex::default() }
+    }
+
+    fn find_open_segment(&self, height: Height) -> Option<Arc<SegmentReader>> {
+        let mut open_segments = self.open_segments.lock();
+        open_segments.retain(|(opened_at, _)| opened_at.elapsed() < MAX_OPEN_TIME);
+        let mut readers = open_segments.iter().map(|(_, reader)| reader);
+        readers.rfind(|reader| reader.get_heights().contains(&height)).cloned()
+    }
+
+    /// Applies `read` to the first segment that ends at or above `height`.
+    fn read_next_segment<T>(
+        &self,
+        height: Height,
+        read: impl Fn(&SegmentReader) -> Result<T, ReadError>,
+    ) -> Result<Option<T>, ReadError> {
+        match self.find_open_segment(height).map(|reader| read(&reader)) {
+            // A repair may have replaced the file since its footer was read.
+            None | Some(Err(ReadError::Damaged { .. } | ReadError::Missing { .. })) => {}
+            Some(result) => return result.map(Some),
+        }
+        let segment = (self.catalog.find_segment(height))
+            .map_err(|error| ReadError::Unavailable { cause: error.to_string() })?;
+        let Some(segment) = segment else { return Ok(None) };
+        let source = self.catalog.open_source(segment);
+        let reader = Arc::new(SegmentReader::new(source, self.cluster_id, segment));
+        let value = read(&reader)?;
+        let mut open_segments = self.open_segments.lock();
+        open_segments.push_back((Instant::now(), reader));
+        if open_segments.len() > MAX_OPEN_SEGMENTS {
+            open_segments.pop_front();
+        }
+        Ok(Some(value))
+    }
+
+    fn read_segment<T>(
+        &self,
+        height: Height,
+        read: impl Fn(&SegmentReader) -> Result<T, ReadError>,
+    ) -> Result<T, ReadError> {
+        let value =
+            self.read_next_segment(height, |reader| match *reader.get_heights().start() {
+                watermark if watermark > height => Err(ReadError::Pruned { watermark }),
+                _ => read(reader),
+            })?;
+        value.ok_or(ReadError::Pruned { watermark: height.saturating_add(1) })
+    }
+}
+
+impl HistoryReader for ArchiveReader {
+    /// The archive grows, so any height may be in it.
+    fn get_heights(&self) -> Heights {
+        1..=Height::MAX - 1
+    }
+
+    fn read_block(&self, height: Height) -> Result<(Arc<Block>, BlockCertificate), ReadError> {
+        self.read_segment(height, |reader| reader.read_block(height))
+    }
+
+    fn read_batch(&self, height: Height, id: &BatchId) -> Result<Arc<Batch>, ReadError> {
+        self.read_segment(height, |reader| reader.read_batch(height, id))
+    }
+
+    fn read_single_requests(&self, height: Height) -> Result<Vec<Request>, ReadError> {
+        self.read_segment(height, |reader| reader.read_single_requests(height))
+    }
+
+    fn read_header_digests(&self, heights: Heights) -> Result<Vec<Digest>, ReadError> {
+        let ((mut height, last_height), mut digests) = (heights.into_inner(), Vec::new());
+        while height <= last_height {
+            let part = self.read_segment(height, |reader| {
+                reader.read_header_digests(height..=last_height.min(*reader.get_heights().end()))
+            })?;
+            height += part.len() as Height;
+            digests.extend(part);
+        }
+        Ok(digests)
+    }
+
+    fn find_next_block(&self, height: Height) -> Result<Option<(Height, Micros)>, ReadError> {
+        Ok(self.read_next_segment(height, |reader| reader.find_next_block(height))?.flatten())
+    }
+
+    fn find_blocks(&self, key: &IndexKey, heights: Heights) -> Result<BlockMatches, ReadError> {
+        self.read_segment(*heights.start(), |reader| reader.find_blocks(key, heights.clone()))
+    }
+}

@@ -1,0 +1,98 @@
+//! Requests and responses. A little-endian `u32` length precedes the Borsh encoding of each.
+
+use std::io::{self, Read, Write};
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use wulan_storage::history::SegmentFile;
+use wulan_types::Height;
+
+use crate::{ArchiveStatus, CheckDepth, Heights};
+
+/// The most bytes that one request reads.
+pub(super) const MAX_READ_BYTES: u64 = 4 << 20;
+pub(super) const MAX_REQUEST_BYTES: u64 = 256;
+pub(super) const MAX_RESPONSE_BYTES: u64 = 2 * MAX_READ_BYTES;
+
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub(super) enum Request {
+    /// The first segment that ends at or above this height.
+    FindSegment(Height),
+    ReadSuffix {
+        heights: Heights,
+        file: SegmentFile,
+        max_length: u64,
+    },
+    ReadRange {
+        heights: Heights,
+        file: SegmentFile,
+        range: Range<u64>,
+    },
+    /// Limits the connection to the reads above, at `served_bytes_per_s`. It has no response.
+    RestrictToPeer,
+    GetStatus,
+    StartCheck(CheckDepth),
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) enum Response {
+    Segment(Option<Heights>),
+    Suffix { file_length: u64, bytes: Vec<u8> },
+    Range(Vec<u8>),
+    Failure(FailureKind, String),
+    Status(Box<ArchiveStatus>),
+    CheckNumber(u64),
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(super) enum FailureKind {
+    Absent,
+    Damaged,
+    Unavailable,
+}
+
+impl From<io::ErrorKind> for FailureKind {
+    fn from(kind: io::ErrorKind) -> Self {
+        match kind {
+            io::ErrorKind::NotFound => Self::Absent,
+            io::ErrorKind::UnexpectedEof | io::ErrorKind::InvalidData => Self::Damaged,
+            _ => Self::Unavailable,
+        }
+    }
+}
+
+impl From<FailureKind> for io::ErrorKind {
+    fn from(kind: FailureKind) -> Self {
+        match kind {
+            FailureKind::Absent => Self::NotFound,
+            FailureKind::Damaged => Self::InvalidData,
+            FailureKind::Unavailable => Self::Other,
+        }
+    }
+}
+
+pub(super) fn encode_frame(message: &impl BorshSerialize) -> io::Result<Vec<u8>> {
+    borsh::to_vec(&(borsh::object_length(message)? as u32, message))
+}
+
+pub(super) fn write_message(
+    stream: &mut (impl Write + ?Sized),
+    message: &impl BorshSerialize,
+) -> io::Result<()> {
+    stream.write_all(&encode_frame(message)?)?;
+    stream.flush()
+}
+
+pub(super) fn read_message<T: BorshDeserialize>(
+    mut stream: &mut (impl Read + ?Sized),
+    max_length: u64,
+) -> io::Result<T> {
+    let length = u32::deserialize_reader(&mut stream)?;
+    if u64::from(length) > max_length {
+        let message = format!("a message has {length} bytes, the limit is {max_length}");
+        return Err(io::Error::other(message));
+    }
+    let mut bytes = vec![0; length as usize];
+    stream.read_exact(&mut bytes)?;
+    borsh::from_slice(&bytes)
+}

@@ -1,0 +1,79 @@
+//! The record of what has been verified, which spares a restart from reading the whole archive.
+//! If it is lost, every segment is verified again.
+
+use std::io;
+
+use rangemap::RangeInclusiveMap;
+use serde::{Deserialize, Serialize};
+use wulan_types::Height;
+
+use crate::{ArchiveStore, HeightSet};
+
+const OBJECT_NAME: &str = "inventory.json";
+
+/// What the archive has of every block of a segment. Each variant includes the earlier ones.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Completeness {
+    Blocks,
+    /// The member's form of every batch.
+    Share,
+    /// Every remittance of the member's bank.
+    Remittances,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Inventory {
+    pub heights: RangeInclusiveMap<Height, Completeness>,
+    /// The running scrub has verified the segments up to this height.
+    pub scrubbed_height: Height,
+    /// In seconds since the Unix epoch.
+    pub scrub_started_at: Option<u64>,
+    /// The same for the last finished scrub.
+    pub previous_scrub_started_at: Option<u64>,
+}
+
+impl Inventory {
+    pub fn select_heights(&self, is_selected: impl Fn(Completeness) -> bool) -> HeightSet {
+        let runs = self.heights.iter().filter(|&(_, &completeness)| is_selected(completeness));
+        runs.map(|(heights, _)| heights.clone()).collect()
+    }
+
+    pub fn get_last_height(&self) -> Height {
+        self.heights.last_range_value().map_or(0, |(heights, _)| *heights.end())
+    }
+}
+
+impl ArchiveStore {
+    /// An absent or malformed record counts as empty.
+    pub(crate) fn read_inventory(&self) -> io::Result<Inventory> {
+        match self.objects.read_json(OBJECT_NAME) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(Inventory::default()),
+            result => Ok(result?.and_then(StoredInventory::decode).unwrap_or_default()),
+        }
+    }
+
+    pub(crate) fn write_inventory(&self, inventory: &Inventory) -> io::Result<()> {
+        let inventory = serde_json::to_value(inventory)?;
+        let stored = StoredInventory { digest: hash_json(&inventory), inventory };
+        self.objects.write_object(OBJECT_NAME, serde_json::to_vec(&stored)?.into())
+    }
+}
+
+/// The digest keeps a damaged digit from becoming an attestation.
+#[derive(Serialize, Deserialize)]
+struct StoredInventory {
+    digest: wulan_types::Digest,
+    inventory: serde_json::Value,
+}
+
+impl StoredInventory {
+    fn decode(self) -> Option<Inventory> {
+        let is_intact = hash_json(&self.inventory) == self.digest;
+        is_intact.then(|| serde_json::from_value(self.inventory).ok())?
+    }
+}
+
+fn hash_json(value: &serde_json::Value) -> wulan_types::Digest {
+    wulan_types::hash_bytes("archive-inventory", value.to_string().as_bytes())
+}
