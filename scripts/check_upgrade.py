@@ -41,6 +41,7 @@ class Cluster:
         self.is_version_1 = "request-enrolment" not in usage
         release = subprocess.check_output([self.binary, "--version"], text=True)
         self.is_legacy = release.split()[-1] == "0.1.0"
+        self.is_version_4 = release.split()[-1] == "0.4.0"
 
     def run_command(self, arguments: str, expected_code: int | None = 0) -> Any:
         command = [str(self.binary), *arguments.split(), "--json"]
@@ -171,13 +172,92 @@ def return_coded_payment(cluster: Cluster) -> None:
     cluster.send_request(f"return --original-receipt credit.json {arguments}", "bank-2/admin.key")
 
 
+def reject_message(cluster: Cluster) -> None:
+    """Pays a pacs.008 whose second transaction gets a final rejection, and then funds that one."""
+    cluster.apply_proposal("currency", "currency EUR:2")
+    accounts = "identifier,account\nEEEEDEFF,4-1\nFFFFFRPP,5-1\n"
+    (cluster.directory / "accounts.csv").write_text(accounts)
+    transactions = "".join(
+        f"<CdtTrfTxInf><PmtId><EndToEndId>E{number}</EndToEndId>"
+        f"<UETR>abc00000-0000-4000-8000-00000000000{number}</UETR></PmtId>"
+        f'<IntrBkSttlmAmt Ccy="EUR">{amount}</IntrBkSttlmAmt><ChrgBr>SLEV</ChrgBr>'
+        "<Dbtr><Nm>Debtor</Nm></Dbtr>"
+        "<DbtrAgt><FinInstnId><BICFI>EEEEDEFFXXX</BICFI></FinInstnId></DbtrAgt>"
+        "<CdtrAgt><FinInstnId><BICFI>FFFFFRPPXXX</BICFI></FinInstnId></CdtrAgt>"
+        "<Cdtr><Nm>Creditor</Nm></Cdtr><RmtInf><Ustrd>invoice</Ustrd></RmtInf></CdtTrfTxInf>"
+        for number, amount in ((1, 1), (2, BALANCE // 100))
+    )
+    now = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
+    (cluster.directory / "message.xml").write_text(
+        '<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08"><FIToFICstmrCdtTrf>'
+        f"<GrpHdr><MsgId>M1</MsgId><CreDtTm>{now}</CreDtTm><NbOfTxs>2</NbOfTxs>"
+        f"<IntrBkSttlmDt>{now[:10]}</IntrBkSttlmDt><SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf>"
+        f"</GrpHdr>{transactions}</FIToFICstmrCdtTrf></Document>"
+    )
+    arguments = "transfer --file message.xml --account-map accounts.csv"
+    cluster.send_request(arguments, "bank-4/admin.key", 3)
+    cluster.send_request("transfer --from 4-2 --to 4-1 --amount 100", "bank-4/admin.key")
+
+
+def wait_for_decision(cluster: Cluster) -> None:
+    epoch = cluster.get_status(BANKS[4])["epoch"]
+    wait_until(lambda: cluster.get_status(BANKS[4])["epoch"] > epoch + 2)
+
+
+def pay_in_every_replication_mode(cluster: Cluster) -> None:
+    """Under `coded`, a lane seals a short remittance as `partial`."""
+    for mode, length in (("partial", 7), ("coded", 1_500), ("full", 1_500)):
+        if mode == "full":
+            cluster.apply_proposal("pin", "replication --pin full")
+            wait_for_decision(cluster)
+        payment = f"transfer --from 4-3 --to 1-3 --amount {length} --reference {mode}"
+        payment += f" --remittance {mode.ljust(length, '.')} --receipt {mode}.json"
+        cluster.send_request(payment, "bank-4/admin.key")
+    cluster.apply_proposal("unpin", "replication")
+
+
+def order_read(cluster: Cluster) -> bool:
+    """An idle cluster creates few blocks, and takes no snapshot."""
+    return bool(cluster.send_request("balance 0-100", "terminal.key"))
+
+
+def has_pruned_a_bucket(cluster: Cluster) -> bool:
+    path = "data/history/00000000/000000000000.heights"
+    return not any((cluster.directory / bank / path).exists() for bank in BANKS[1:3])
+
+
+def save_answers(cluster: Cluster) -> None:
+    """Stores what this release answers, for a comparison after the upgrade."""
+    directory = cluster.directory / "expected"
+    directory.mkdir()
+    for index, bank in enumerate(BANKS):
+        key = f"{bank}/admin.key"
+        statement = f"statement {index} --day 1 --output expected/statement-{index}.json"
+        cluster.send_request(f"{statement} --replica 0", key)
+        feed = cluster.send_request(f"feed {index} --limit 1000 --replica 0", key)
+        (directory / f"feed-{index}.json").write_text(json.dumps(feed))
+    positions = "net-positions --day 1 --output expected/positions.json"
+    cluster.send_request(positions, "bank-0/admin.key")
+
+
+def save_audits(cluster: Cluster) -> None:
+    for index, bank in enumerate(BANKS):
+        audit = cluster.run_command(f"audit --home {bank}", None)
+        (cluster.directory / "expected" / f"audit-{index}.json").write_text(json.dumps(audit))
+
+
 def create_history(cluster: Cluster) -> list[subprocess.Popen[bytes]]:
     """Bank 3 stops early. One key change precedes the latest snapshot, and one follows it."""
     replicas = cluster.start_replicas()
-    kill_processes(replicas[3])
+    # Release 0.4.0 prunes nothing that a stopped member lacks.
+    if not cluster.is_version_4:
+        kill_processes(replicas[3])
     run_every_operation(cluster)
     if not cluster.is_legacy:
         return_coded_payment(cluster)
+    if cluster.is_version_4:
+        reject_message(cluster)
+        pay_in_every_replication_mode(cluster)
     if not cluster.is_version_1:
         payment = "transfer --from 0-1 --to 0-2 --amount 7 --remittance rent --reference rent"
         cluster.send_request(payment, "terminal.key")
@@ -188,8 +268,14 @@ def create_history(cluster: Cluster) -> list[subprocess.Popen[bytes]]:
         (replicas[2],) = cluster.start_replicas([BANKS[2]])
     archives = [cluster.directory / bank / "archive" for bank in BANKS[1:3]]
     wait_until(lambda: all(any(archive.rglob("*.archive")) for archive in archives))
+    if cluster.is_version_4:
+        wait_until(lambda: order_read(cluster) and has_pruned_a_bucket(cluster))
+        save_answers(cluster)
+        kill_processes(replicas[3])
     height = cluster.get_status(BANKS[0])["certified_height"]
-    wait_until(lambda: cluster.get_status(BANKS[0])["snapshot_height"] > height)
+    wait_until(
+        lambda: order_read(cluster) and cluster.get_status(BANKS[0])["snapshot_height"] > height
+    )
     if not cluster.is_version_1:
         replace_replica_keys(cluster, 3)
     return replicas
@@ -307,7 +393,9 @@ def main() -> None:
             amounts = range(amounts.stop, amounts.stop + arguments.row_count)
             kill_under_load(old, replicas, amounts)
         if arguments.sample:
-            excluded = [f"--exclude={pattern}" for pattern in ("*.txt", "payments.*", "recycled/*")]
+            if old.is_version_4:
+                save_audits(old)
+            excluded = [f"--exclude={name}" for name in ("*.txt", "start-space", "recycled/*")]
             owner = ["--owner=0", "--group=0", "--numeric-owner"]
             command = ["tar", "-cJf", arguments.sample, *excluded, *owner, "-C", directory, "."]
             subprocess.run(command, check=True)
