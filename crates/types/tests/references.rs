@@ -66,3 +66,56 @@ fn text_that_renders_like_another_reference_is_refused_as_input_but_decodes() {
         assert!(decode::<Reference>(&encode(text)).is_ok(), "{text:?}");
     }
 }
+
+fn create_payment(terms: PaymentTerms) -> Operation {
+    let [from, to] = ["0-1", "1-2"].map(|account| account.parse().unwrap());
+    Operation::create_transfer(from, to, 3, "A".parse().ok(), b"").with_terms(terms)
+}
+
+#[test]
+fn terms_have_one_encoding() {
+    let tag = ContentTag { rule: ContentRule::ISO_TRANSACTION, digest: Digest([7; 32]) };
+    let terms = PaymentTerms {
+        date: Some(PaymentDate::AcceptedAt(1)),
+        deadline: Some(2),
+        is_rejection_final: true,
+        content_tag: Some(tag),
+    };
+    let expected = format!("0101010000000000000001020000000000000001010200{}", tag.digest);
+    assert_eq!((hex::encode(encode(&terms)), expected.len() / 2), (expected, MAX_TERMS_BYTES));
+    let plain = encode(&create_payment(PaymentTerms::default()));
+    let append_terms = |terms| [&[6], &plain[1..], &encode::<PaymentTerms>(&terms)].concat();
+    assert_eq!((plain[0], encode(&create_payment(terms))), (4, append_terms(terms)));
+    assert_eq!(decode(&append_terms(terms)), Ok(create_payment(terms)));
+    let content_tag = Some(ContentTag { rule: ContentRule::REFERENCE_ONLY, ..tag });
+    for invalid in [PaymentTerms::default(), PaymentTerms { content_tag, ..terms }] {
+        assert!(decode::<Operation>(&append_terms(invalid)).is_err());
+    }
+}
+
+#[test]
+fn the_cluster_id_covers_the_time_zone_and_every_capacity() {
+    let mut genesis = Genesis::clone(&testing::TestCluster::new(4).genesis);
+    let capacity = BankCapacity { bank: BankId(3), lifetime: Lifetime::Instant, capacity: 5 };
+    let edits: [&dyn Fn(&mut Parameters); 3] = [
+        &|parameters| parameters.time_zone = "CET-1".parse().ok(),
+        &|parameters| {
+            parameters.instant_references = Some(ReferenceLimits { window_us: SECOND, capacity: 9 })
+        },
+        &|parameters| parameters.reference_capacities.push(capacity),
+    ];
+    for edit in edits {
+        let previous_id = genesis.compute_cluster_id();
+        edit(&mut genesis.parameters);
+        genesis = Genesis::parse_json(&serde_json::to_string(&genesis).unwrap()).unwrap();
+        assert_ne!(genesis.compute_cluster_id(), previous_id);
+    }
+    assert_eq!(
+        [2, 3].map(|bank| genesis.get_reference_limits(BankId(bank), Lifetime::Instant).capacity),
+        [9, 5]
+    );
+    for bank in [3, 4].map(BankId) {
+        genesis.parameters.reference_capacities = vec![capacity, BankCapacity { bank, ..capacity }];
+        assert!(genesis.validate_contents().is_err());
+    }
+}

@@ -43,11 +43,20 @@ impl Payer {
         self.runtime.block_on(self.client.send_query(kind))
     }
 
-    fn look_up(&self, bank: ReplicaId, reference: &str) -> Result<QueryAnswer, ClientError> {
-        self.send_query(QueryKind::Reference {
-            bank: BankId(bank),
-            reference: reference.parse().unwrap(),
-        })
+    fn look_up_proof(&self, reference: &str) -> Option<EntryProof> {
+        let lookup =
+            self.runtime.block_on(self.client.look_up_reference(reference.parse().unwrap()));
+        lookup.unwrap().receipt.map(|receipt| receipt.proof)
+    }
+
+    /// Asks one replica.
+    fn read_statuses(&self, transfers: Vec<ReferencedTransfer>) -> Vec<PaymentStatus> {
+        let subjects =
+            transfers.into_iter().map(|transfer| StatusSubject::Payment { transfer, credit: None });
+        match self.send_query(QueryKind::PaymentStatuses { subjects: subjects.collect() }) {
+            Ok(QueryAnswer::PaymentStatuses { statuses, .. }) => statuses,
+            answer => panic!("{answer:?}"),
+        }
     }
 }
 
@@ -71,10 +80,9 @@ fn a_payment_is_found_by_its_reference_after_a_restart_and_in_the_archive() {
     let (payer, transfer) = (Payer::new(path, 0, "terminal.key"), create_transfer("INV-1", 7));
     let first = payer.submit_transfer(&transfer);
     let (height, index) = (first.certificate.header.height, first.proof.index);
-    let answer = payer.look_up(0, "INV-1");
-    assert!(matches!(answer, Ok(QueryAnswer::Receipt(receipt)) if receipt.proof == first.proof));
-    assert!(matches!(payer.look_up(0, "INV-2"), Ok(QueryAnswer::UnusedReference { .. })));
-    assert!(matches!(payer.look_up(1, "INV-1"), Err(ClientError::Refused(Refusal::NotAuthorized))));
+    assert_eq!(payer.look_up_proof("INV-1").as_ref(), Some(&first.proof));
+    assert_eq!(payer.look_up_proof("INV-2"), None);
+    assert_eq!(Payer::new(path, 1, "terminal.key").look_up_proof("INV-1"), None);
     assert_eq!(
         run_wulan(path, "find-payment --bank 1 --reference INV-1", 3)["status"],
         "not_found"
@@ -108,10 +116,11 @@ fn a_payment_is_found_by_its_reference_after_a_restart_and_in_the_archive() {
     let outcome = payer.submit_transfer(&transfer).proof.entry.outcome;
     assert_eq!(outcome, Outcome::AlreadySettled { height, index });
     let transfers = vec![transfer, create_transfer("INV-1", 8), create_transfer("INV-2", 7)];
-    let answer = payer.send_query(QueryKind::ReferenceStatuses { transfers });
-    let Ok(QueryAnswer::ReferenceStatuses { statuses, .. }) = answer else { panic!("{answer:?}") };
-    use ReferenceStatus::{Conflict, Settled, Unused};
-    assert_eq!(statuses, [Settled(position), Conflict(position), Unused]);
+    use PaymentStatus::{Conflict, Settled, Unused};
+    assert_eq!(
+        payer.read_statuses(transfers),
+        [Settled(position), Conflict { is_settled: true, position }, Unused]
+    );
 
     let search = "find-payment --bank 0 --reference INV-1";
     let found = run_wulan(path, &format!("{search} --since 2020-01-01 --receipt r.json"), 0);
@@ -158,17 +167,11 @@ fn a_damaged_page_stops_its_replica_and_is_fetched_at_the_next_start() {
     let first = payer.submit_transfer(&transfer);
     let (height, index) = (first.certificate.header.height, first.proof.index);
     let check_answers = || {
-        let answer = payer.look_up(3, "INV-1");
-        assert!(
-            matches!(&answer, Ok(QueryAnswer::Receipt(receipt)) if receipt.proof == first.proof),
-            "{answer:?}"
+        assert_eq!(payer.look_up_proof("INV-1").as_ref(), Some(&first.proof));
+        assert_eq!(
+            payer.read_statuses(vec![transfer.clone()]),
+            [PaymentStatus::Settled(EntryPosition { height, index })]
         );
-        let answer =
-            payer.send_query(QueryKind::ReferenceStatuses { transfers: vec![transfer.clone()] });
-        let Ok(QueryAnswer::ReferenceStatuses { statuses, .. }) = answer else {
-            panic!("{answer:?}")
-        };
-        assert_eq!(statuses, [ReferenceStatus::Settled(EntryPosition { height, index })]);
     };
     let check_repeat = || {
         let outcome = payer.submit_transfer(&transfer).proof.entry.outcome;

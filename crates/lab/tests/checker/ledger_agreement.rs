@@ -91,8 +91,11 @@ fn create_random_payments(seed: u64, final_fraction: f64) -> Script {
         for _ in 0..random.random_range(0..10) {
             let amount = [0, 1, 2, u64::MAX][random.random_range(0..4)];
             let transfer = create_transfer(amount, Some(random.random_range(0..20)));
-            let nonce = if random.random_bool(final_fraction) { FINAL_NONCE_TAG } else { 0 };
-            script.add_request(height, 0, nonce.into(), transfer);
+            let terms = PaymentTerms {
+                is_rejection_final: random.random_bool(final_fraction),
+                ..Default::default()
+            };
+            script.add_request(height, 0, 0, transfer.with_terms(terms));
         }
     }
     script
@@ -107,24 +110,21 @@ fn a_final_rejection_must_be_repeated_and_uses_capacity() {
         assert!(script.list_entries().iter().any(is_full), "seed {seed}");
         assert_eq!(script.check_history(|_| {}).check.violations, [""; 0], "seed {seed}");
     }
-    let add_tag = |entry: &mut Entry| entry.id.nonce = FINAL_NONCE_TAG.into();
-    assert_violation(&create_random_payments(0, 0.0).check_history(add_tag), "WrongOutcome");
+    let terms = PaymentTerms { is_rejection_final: true, ..Default::default() };
+    let add_terms = |entry: &mut Entry| entry.operation = entry.operation.clone().with_terms(terms);
+    assert_violation(&create_random_payments(0, 0.0).check_history(add_terms), "WrongOutcome");
 }
 
 #[test]
-fn a_stated_reason_is_recorded_until_a_transfer_to_the_same_account_replaces_it() {
-    let (mut script, account) = (Script::new(60), AccountId { bank: BankId(0), number: 0 });
-    let tag = Rejection::AccountFrozen.encode_renewal_tag();
-    let marker = Operation::create_transfer(account, account, 1, "0".parse().ok(), &[]);
-    let payment = create_transfer(1, Some(0));
-    for operation in [create_transfer(0, Some(0)), payment.clone(), marker, payment] {
-        script.add_request(1, 0, u64::from(tag) << 32 | u64::from(FINAL_NONCE_TAG), operation);
-    }
-    let expected = [Rejection::AccountFrozen, Rejection::SameAccount]
-        .map(|reason| [Outcome::Rejected(reason); 2]);
-    let outcomes = Vec::from_iter(script.list_entries().iter().map(|entry| entry.outcome));
-    assert_eq!(outcomes, expected.concat());
+fn an_expired_payment_must_get_no_verdict() {
+    let (mut script, terms) =
+        (Script::new(60), PaymentTerms::from_date(PaymentDate::AcceptedAt(0)));
+    script.add_request(1, 0, 0, create_transfer(1, Some(0)).with_terms(terms));
+    assert_eq!(script.list_entries()[0].outcome, Outcome::Rejected(Rejection::PaymentExpired));
     assert_eq!(script.check_history(|_| {}).check.violations, [""; 0]);
+    for outcome in [Outcome::Settled, Outcome::Rejected(Rejection::DeadlinePassed)] {
+        assert_violation(&script.check_history(|entry| entry.outcome = outcome), "WrongOutcome");
+    }
 }
 
 #[test]
