@@ -30,6 +30,7 @@ MINIMUM_COUNTS = {
     "already_settled": 3,
     "reference_conflict": 3,
     "references_found": 3,
+    "payment_expired": 1,
     "return_exceeds_original": 1,
     "repeated_returns": 1,
     "repeats_despite_rejection_cause": 3,

@@ -19,14 +19,15 @@ from .key_changes import apply_key_change
 from .messages import (
     KeyChanges,
     Page,
+    ReferenceStatus,
     Refusal,
     Remittances,
     Reply,
     SummaryProgress,
-    UnusedReference,
     encode_closed_day_query,
     encode_key_changes_query,
     encode_lookup,
+    encode_payment_receipt_query,
     encode_receipts_query,
     encode_reference_query,
     encode_request_message,
@@ -206,7 +207,7 @@ class Client:
                 is_accepted = is_settlement and self.accept_receipt(reply)
                 data = encode_reference_key(reference_key) + encode_receipt(reply)
                 self.append_event(EventKind.REFERENCE_RECEIPT, replica, data, is_accepted)
-            case UnusedReference(height) if reference_key is not None:
+            case ReferenceStatus(height, None) if reference_key is not None:
                 data = encode_reference_key(reference_key) + encode_integer(height, 8)
                 self.append_event(EventKind.UNUSED_REFERENCE, replica, data, True)
             case Remittances(proofs):
@@ -358,7 +359,12 @@ class Client:
     async def look_up_reference(self, replica: int, signer: Signer, key: ReferenceKey) -> None:
         digest, message = self.sign_query(signer, encode_reference_query(key))
         self.reference_queries[digest] = key
-        await self.exchange_message(replica, digest, message)
+        status = await self.exchange_message(replica, digest, message)
+        if isinstance(status, ReferenceStatus) and status.settlement:
+            query = encode_payment_receipt_query(status.settlement)
+            digest, message = self.sign_query(signer, query)
+            self.reference_queries[digest] = key
+            await self.exchange_message(replica, digest, message)
 
     async def fetch_remittances(
         self, replica: int, signer: Signer, positions: set[Position], kind: EventKind

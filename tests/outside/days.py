@@ -14,6 +14,7 @@ from .operations import (
     Transfer,
     encode_account,
     encode_request_id,
+    encode_terms,
     read_account,
 )
 from .receipts import (
@@ -140,7 +141,13 @@ def encode_posting(row: Row) -> bytes:
         + encode_integer(amount, 8)
         + encode_option(encode_bytes(reference) if reference else None)
         + encode_link(row.entry.operation)
+        + encode_posting_terms(row.entry.operation)
     )
+
+
+def encode_posting_terms(operation: Operation) -> bytes:
+    terms = encode_terms(operation.terms) if isinstance(operation, Transfer) else b""
+    return terms and b"\xff" * 8 + terms
 
 
 def encode_link(operation: Operation) -> bytes:

@@ -13,11 +13,17 @@ from .coding import (
 )
 from .encoding import DecodeError, Reader, compute_hash, decode_value
 from .genesis import Genesis
-from .operations import Transfer, encode_request_fields, encode_request_id, read_operation
+from .operations import (
+    Transfer,
+    encode_request_fields,
+    encode_request_id,
+    read_operation,
+    read_terms,
+)
 from .receipts import Entry, Receipt, read_receipt
 
 CONTENT_MASK, WHOLE_CONTENT, SHARD_CONTENT = 3, 1, 3
-HAS_NONCE, IS_EMPTY, IS_TRANSFER, HAS_REFERENCE = 4, 32, 64, 128
+HAS_NONCE, IS_EMPTY, HAS_NO_TERMS, HAS_REFERENCE = 4, 32, 64, 128
 
 
 @dataclass(frozen=True)
@@ -45,11 +51,13 @@ def read_record_prefix(reader: Reader) -> tuple[int, int]:
     _shard_count, _, flags = reader.read_fixed(3)
     _terminal, _created_at = reader.read_fixed(32), read_varint(reader)
     reader.read_fixed(8 if flags & HAS_NONCE else 0)
-    if flags & IS_TRANSFER:
+    if flags & (HAS_NO_TERMS | HAS_REFERENCE):
         for _ in range(5):
             read_varint(reader)
         if flags & HAS_REFERENCE:
             _reference, _remittance_digest = reader.read_bytes(), reader.read_digest()
+        if not flags & HAS_NO_TERMS:
+            read_terms(reader)
     else:
         read_operation(reader)
     _cluster_id = reader.read_digest()

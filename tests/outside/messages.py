@@ -29,7 +29,6 @@ from .operations import (
     Request,
     RequestId,
     encode_account,
-    encode_reference_key,
     encode_request_id,
 )
 from .receipts import (
@@ -74,8 +73,9 @@ class Page:
 
 
 @dataclass(frozen=True)
-class UnusedReference:
+class ReferenceStatus:
     height: int
+    settlement: Position | None
 
 
 @dataclass(frozen=True)
@@ -98,7 +98,7 @@ Reply = (
     | Refusal
     | Absence
     | Page
-    | UnusedReference
+    | ReferenceStatus
     | Remittances
     | InvalidRemittance
     | ClosedDay
@@ -122,7 +122,11 @@ def encode_statement_query(account: Account, start: Position) -> bytes:
 
 
 def encode_reference_query(key: ReferenceKey) -> bytes:
-    return b"\x04" + encode_reference_key(key)
+    return b"\x10" + encode_list([b"\x00" + encode_bytes(key.reference)])
+
+
+def encode_payment_receipt_query(position: Position) -> bytes:
+    return b"\x11" + encode_position(position)
 
 
 def encode_receipts_query(positions: list[Position]) -> bytes:
@@ -183,6 +187,20 @@ def read_block_remittances(reader: Reader) -> tuple[RemittanceProof, ...]:
     )
 
 
+def read_settlement(reader: Reader) -> Position | None:
+    """Reads the status of a reference that is unused, settled or finally rejected."""
+    match reader.read_integer(1):
+        case 0:
+            return None
+        case 1:
+            return read_position(reader)
+        case 2:
+            _reason, _position = reader.read_integer(1), reader.read_fixed(12 * reader.read_bool())
+            return None
+        case tag:
+            raise DecodeError(f"this client causes no payment status {tag}")
+
+
 def read_answer(reader: Reader) -> Reply:
     match reader.read_integer(1):
         case 0:
@@ -191,8 +209,6 @@ def read_answer(reader: Reader) -> Reply:
             return read_absence(reader)
         case 2:
             return Page(reader.read_list(read_row), read_position(reader), reader.read_bool())
-        case 4:
-            return UnusedReference(reader.read_integer(8))
         case 6:
             return Remittances(sum(reader.read_list(read_block_remittances), ()))
         case 7:
@@ -207,5 +223,8 @@ def read_answer(reader: Reader) -> Reply:
             return KeyChanges(reader.read_list(read_key_change))
         case 14:
             return read_invalid_remittance(reader)
+        case 17:
+            height, (settlement,) = reader.read_integer(8), reader.read_list(read_settlement)
+            return ReferenceStatus(height, settlement)
         case tag:
             raise DecodeError(f"this client sends no query with answer {tag}")

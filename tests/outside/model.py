@@ -1,6 +1,7 @@
 """A sequential ledger, for the accounts and terminals that the record itself creates."""
 
 from collections import Counter
+from datetime import UTC, datetime
 from typing import NamedTuple
 
 from .genesis import Genesis
@@ -16,6 +17,7 @@ from .operations import (
     ReplaceKeys,
     RequestId,
     SetFrozen,
+    Terms,
     Transfer,
 )
 from .receipts import (
@@ -26,11 +28,29 @@ from .receipts import (
     Entry,
     Outcome,
     OutcomeKind,
-    Position,
     Rejection,
     Row,
     create_repeat_outcome,
 )
+
+DAY_US = 86_400_000_000
+STANDARD_LIFETIME_US = 7 * DAY_US
+INSTANT_LIFETIME_US = 900_000_000
+MAX_DATE_LEAD_US = 10_000_000
+
+
+def find_date_rejection(terms: Terms, ledger_time: int) -> Rejection | None:
+    """The ledger has the default lifetimes and time zone."""
+    if terms.day is not None:
+        midnight = datetime.strptime(str(terms.day), "%Y%m%d").replace(tzinfo=UTC)
+        start, length = int(midnight.timestamp()) * 10**6, DAY_US - 1 + STANDARD_LIFETIME_US
+    elif terms.accepted_at is not None:
+        start, length = terms.accepted_at, INSTANT_LIFETIME_US
+    else:
+        return None
+    if ledger_time > start + length:
+        return Rejection.PAYMENT_EXPIRED
+    return Rejection.PAYMENT_POSTDATED if start > ledger_time + MAX_DATE_LEAD_US else None
 
 
 class Authority(NamedTuple):
@@ -49,7 +69,7 @@ class Authority(NamedTuple):
 class Ledger:
     """The workload's bank actions are all valid, so they must be applied unless superseded.
 
-    A record is too short for a reference or a return window to expire, or for a table to fill.
+    No return window ends, no table fills, and no reference returns with a new date.
     """
 
     def __init__(self, genesis: Genesis) -> None:
@@ -62,7 +82,7 @@ class Ledger:
         self.frozen_accounts: set[Account] = set()
         self.freeze_times: dict[tuple[bytes, Account], int] = {}
         self.executed_digests: dict[RequestId, bytes] = {}
-        self.settlements: dict[tuple[int, bytes], tuple[Transfer, Position]] = {}
+        self.verdicts: dict[tuple[int, bytes], tuple[Transfer, Outcome]] = {}
         self.returned_amounts: Counter[tuple[int, int]] = Counter()
 
     def predict_outcomes(self, entry: Entry, ledger_time: int) -> set[Outcome]:
@@ -76,7 +96,7 @@ class Ledger:
             return {EXPIRED}
         if entry.id.terminal not in self.authorities:
             return set()
-        if outcome := self.find_reference_outcome(entry):
+        if outcome := self.find_reference_outcome(entry, ledger_time):
             return {outcome}
         if isinstance(entry.operation, Proposal) and self.is_applied(entry.operation):
             return {Outcome(OutcomeKind.ALREADY_APPLIED)}
@@ -103,30 +123,32 @@ class Ledger:
             return False
         return self.returned_amounts[original[:2]] + transfer.amount > original.amount
 
-    def find_reference_outcome(self, entry: Entry) -> Outcome | None:
-        """Returns the outcome of a transfer whose reference its bank has settled."""
+    def find_reference_outcome(self, entry: Entry, ledger_time: int) -> Outcome | None:
+        """Returns the outcome of a transfer that its date or its reference decides."""
         transfer, authority = entry.operation, self.authorities[entry.id.terminal]
         if not isinstance(transfer, Transfer) or authority.bank != transfer.source.bank:
             return None
-        if (key := transfer.get_reference_key()) not in self.settlements:
+        if rejection := find_date_rejection(transfer.terms, ledger_time):
+            return Outcome(OutcomeKind.REJECTED, rejection)
+        if (key := transfer.get_reference_key()) not in self.verdicts:
             return None
-        first_transfer, position = self.settlements[key]
-        if transfer != first_transfer:
-            if self.exceeds_original(transfer):
-                return None
+        first_transfer, outcome = self.verdicts[key]
+        if not transfer.has_content_of(first_transfer):
             conflict = Outcome(OutcomeKind.REJECTED, Rejection.REFERENCE_CONFLICT)
             return conflict if authority.may_debit(transfer.source) else None
-        return create_repeat_outcome(position)
+        is_settled = outcome.kind == OutcomeKind.ALREADY_SETTLED
+        return outcome if is_settled or authority.covers_account(transfer.source) else None
 
     def find_rejections(self, entry: Entry, ledger_time: int) -> list[Rejection]:
         authority = self.authorities[entry.id.terminal]
         conditions = {}
         match entry.operation:
-            case Transfer(source, target, amount):
+            case Transfer(source, target, amount, terms=Terms(deadline=deadline)):
                 conditions = {
                     Rejection.NOT_AUTHORIZED: not authority.may_debit(source),
                     Rejection.AMOUNT_LIMIT_EXCEEDED: amount > authority.permissions.max_amount,
                     Rejection.RETURN_EXCEEDS_ORIGINAL: self.exceeds_original(entry.operation),
+                    Rejection.DEADLINE_PASSED: deadline is not None and deadline < ledger_time,
                     Rejection.INVALID_AMOUNT: amount == 0,
                     Rejection.SAME_ACCOUNT: source == target,
                     Rejection.UNKNOWN_ACCOUNT: not {source, target} <= self.balances.keys(),
@@ -155,6 +177,9 @@ class Ledger:
         entry, position = row.entry, row.position
         if entry.is_execution():
             self.executed_digests.setdefault(entry.id, entry.request_digest)
+        if entry.is_final_rejection():
+            verdict = entry.operation, entry.outcome
+            self.verdicts.setdefault(entry.operation.get_reference_key(), verdict)
         if entry.outcome not in (SETTLED, APPLIED):
             return
         if isinstance(entry.operation, Proposal):
@@ -164,7 +189,8 @@ class Ledger:
         match entry.operation:
             case Transfer(source, target, amount, reference):
                 if reference:
-                    self.settlements[source.bank, reference] = entry.operation, position
+                    verdict = entry.operation, create_repeat_outcome(position)
+                    self.verdicts[source.bank, reference] = verdict
                 if original := entry.operation.original:
                     self.returned_amounts[original[:2]] += amount
                 self.credit_account(source, -amount)

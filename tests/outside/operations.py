@@ -1,6 +1,6 @@
 """The operations that this client sends, and signed requests."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 from .coding import NODE_BYTES, compute_salt, encode_root
@@ -60,6 +60,19 @@ class Original(NamedTuple):
     """Of the fields `original`, `header` and `signatures`."""
 
 
+class Terms(NamedTuple):
+    """This client sends no content tag."""
+
+    day: int | None = None
+    """As YYYYMMDD."""
+    accepted_at: int | None = None
+    deadline: int | None = None
+    is_rejection_final: bool = False
+
+
+NO_TERMS = Terms()
+
+
 @dataclass(frozen=True)
 class Transfer:
     source: Account
@@ -71,6 +84,10 @@ class Transfer:
     reason: bytes = b""
     original: Original | None = None
     """Like `reason`, present only in a return."""
+    terms: Terms = NO_TERMS
+
+    def has_content_of(self, other: "Transfer") -> bool:
+        return replace(self, terms=other.terms) == other
 
     def get_reference_key(self) -> ReferenceKey:
         return ReferenceKey(self.source.bank, self.reference)
@@ -229,14 +246,41 @@ def read_action(reader: Reader) -> ConsortiumAction:
             raise DecodeError(f"this client proposes no action with tag {tag}")
 
 
+def encode_terms(terms: Terms) -> bytes:
+    """Returns nothing for the default terms."""
+    date = b"\x00"
+    if terms.day is not None:
+        date = b"\x01\x00" + encode_integer(terms.day, 4)
+    elif terms.accepted_at is not None:
+        date = b"\x01\x01" + encode_integer(terms.accepted_at, 8)
+    deadline = encode_option(None if terms.deadline is None else encode_integer(terms.deadline, 8))
+    return b"" if terms == NO_TERMS else date + deadline + bytes([terms.is_rejection_final, 0])
+
+
+def read_terms(reader: Reader) -> Terms:
+    day = accepted_at = None
+    if reader.read_bool():
+        if reader.read_bool():
+            accepted_at = reader.read_integer(8)
+        else:
+            day = reader.read_integer(4)
+    deadline = reader.read_integer(8) if reader.read_bool() else None
+    terms = Terms(day, accepted_at, deadline, reader.read_bool())
+    if reader.read_bool() or terms == NO_TERMS:
+        raise DecodeError("the terms are empty or have a content tag")
+    return terms
+
+
 def encode_operation(operation: Operation) -> bytes:
     match operation:
         case Transfer(source, target, amount, reference, remittance_digest):
             fields = encode_account(source) + encode_account(target) + encode_integer(amount, 8)
             payment = fields + encode_bytes(reference) + remittance_digest
+            terms = encode_terms(operation.terms)
+            tag = bytes([4 + bool(operation.original) + 2 * bool(terms)])
             if operation.original:
-                return b"\x05" + payment + operation.reason + operation.original.encoding
-            return b"\x04" + payment if reference else b"\x00" + fields
+                payment += operation.reason + operation.original.encoding
+            return tag + payment + terms if reference else b"\x00" + fields
         case ReadBalance(account):
             return b"\x01" + encode_account(account)
         case OpenAccount(account):
@@ -271,12 +315,12 @@ def read_operation(reader: Reader) -> Operation:
         case [3]:
             fields = read_action(reader), reader.read_integer(8), reader.read_integer(8)
             return Proposal(*fields, reader.read_list(lambda _: reader.read_fixed(96)))
-        case [4 | 5 as tag]:
+        case [4 | 5 | 6 | 7 as tag]:
             fields = read_account(reader), read_account(reader), reader.read_integer(8)
             fields += reader.read_bytes(), reader.read_digest()
-            if tag == 5:
+            if tag in (5, 7):
                 fields += reader.read_fixed(4), read_original(reader)
-            return Transfer(*fields)
+            return Transfer(*fields, terms=read_terms(reader) if tag >= 6 else NO_TERMS)
     raise DecodeError(f"this client sends no operation with tags {tags}")
 
 

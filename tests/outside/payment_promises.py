@@ -6,6 +6,7 @@ from collections.abc import Iterator
 
 from .coding import count_data_shards
 from .history import History
+from .model import find_date_rejection
 from .operations import ReplaceKeys, Transfer
 from .promises import describe_row
 from .receipts import SETTLED, OutcomeKind, Position, create_repeat_outcome
@@ -31,7 +32,7 @@ def check_references(history: History) -> Iterator[str]:
 
 
 def check_repeats(history: History) -> Iterator[str]:
-    """Exactly the repeats of a settled payment are `already_settled`, and name its position.
+    """Exactly the unexpired repeats of a settlement are `already_settled`, with its position.
 
     The workload repeats a payment only with keys of the payer's bank.
     """
@@ -40,7 +41,10 @@ def check_repeats(history: History) -> Iterator[str]:
         if not isinstance(transfer, Transfer) or not row.entry.is_execution():
             continue
         first = history.settlements.get(transfer.get_reference_key(), [row])[0]
-        if first.position < row.position and first.entry.operation == transfer:
+        if rejection := find_date_rejection(transfer.terms, row.ledger_time):
+            if outcome != (OutcomeKind.REJECTED, rejection):
+                yield f"{describe_row(row)} is outside its lifetime"
+        elif first.position < row.position and transfer.has_content_of(first.entry.operation):
             if outcome != create_repeat_outcome(first.position):
                 yield f"the repeat {describe_row(row)} contradicts {describe_row(first)}"
         elif outcome.kind == OutcomeKind.ALREADY_SETTLED:

@@ -66,6 +66,11 @@ class Rejection(IntEnum):
     INVALID_ORIGINAL = 23
     RETURN_WINDOW_ENDED = 24
     RETURN_EXCEEDS_ORIGINAL = 25
+    DEADLINE_PASSED = 26
+    PAYMENT_EXPIRED = 27
+    PAYMENT_POSTDATED = 28
+    CONTENT_NOT_COMPARABLE = 29
+    RECORD_NOT_RENEWED = 30
 
 
 class Outcome(NamedTuple):
@@ -82,6 +87,17 @@ SETTLED = Outcome(OutcomeKind.SETTLED)
 APPLIED = Outcome(OutcomeKind.APPLIED)
 CONFLICT = Outcome(OutcomeKind.REJECTED, Rejection.CONFLICT)
 EXPIRED = Outcome(OutcomeKind.REJECTED, Rejection.EXPIRED)
+UNRECORDED_REJECTIONS = {
+    Rejection.NOT_AUTHORIZED,
+    Rejection.CONFLICT,
+    Rejection.EXPIRED,
+    Rejection.REFERENCE_TABLE_FULL,
+    Rejection.BANK_SUSPENDED,
+    Rejection.PAYMENT_EXPIRED,
+    Rejection.PAYMENT_POSTDATED,
+    Rejection.CONTENT_NOT_COMPARABLE,
+    Rejection.RECORD_NOT_RENEWED,
+}
 OUTCOME_VALUE_BYTES = (0, 8, 0, 1, 12, 0)
 
 
@@ -100,6 +116,14 @@ class Entry:
     def is_execution(self) -> bool:
         """Whether the entry consumed its request id."""
         return self.outcome not in (CONFLICT, EXPIRED)
+
+    def is_final_rejection(self) -> bool:
+        return (
+            isinstance(self.operation, Transfer)
+            and self.operation.terms.is_rejection_final
+            and self.outcome.kind == OutcomeKind.REJECTED
+            and self.outcome.value not in UNRECORDED_REJECTIONS
+        )
 
     def get_settled_reference(self) -> ReferenceKey | None:
         if isinstance(self.operation, Transfer) and self.operation.reference:

@@ -8,9 +8,11 @@ from .client import add_reference, create_remittance
 from .coding import commit_shards, compute_node, compute_salt, encode_shards
 from .conftest import BYZANTINE_MEMBERS
 from .encoding import derive_lab_signer, encode_bytes
+from .model import INSTANT_LIFETIME_US
 from .operations import (
     Request,
     RequestId,
+    Terms,
     Transfer,
     encode_operation,
     encode_request_id,
@@ -62,6 +64,30 @@ def test_rejects_contradicting_answer_to_a_repeat(tampered: TamperedRun, outcome
     assert tampered.find_violations("repeats") == ""
     append_transfer(tampered, payment, outcome)
     assert "contradicts" in tampered.find_violations("repeats")
+
+
+@pytest.mark.parametrize("outcome", [FROZEN, SETTLED])
+def test_rejects_verdict_on_an_expired_payment(tampered: TamperedRun, outcome: Outcome) -> None:
+    terms = Terms(accepted_at=tampered.last_header.ledger_time - 2 * INSTANT_LIFETIME_US)
+    payment = replace(create_payment(tampered), terms=terms)
+    append_transfer(tampered, payment, Outcome(OutcomeKind.REJECTED, Rejection.PAYMENT_EXPIRED))
+    assert tampered.find_violations("repeats") == ""
+    append_transfer(tampered, payment, outcome)
+    assert "outside its lifetime" in tampered.find_violations("repeats")
+
+
+def test_rejects_settlement_after_a_final_rejection(tampered: TamperedRun) -> None:
+    payment, late = (
+        create_payment(tampered),
+        Outcome(OutcomeKind.REJECTED, Rejection.DEADLINE_PASSED),
+    )
+    append_transfer(
+        tampered, replace(payment, terms=Terms(deadline=0, is_rejection_final=True)), late
+    )
+    append_transfer(tampered, payment, late)
+    assert tampered.find_violations("linearizability") == ""
+    append_transfer(tampered, payment, SETTLED)
+    assert "deadline_passed" in tampered.find_violations("linearizability")
 
 
 def test_rejects_unpaid_reference_reported_as_settled(tampered: TamperedRun) -> None:

@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import random
 import sys
+import time
 from collections.abc import Iterator
 from dataclasses import replace
 from functools import partial
@@ -14,6 +15,7 @@ from .client import Client, add_reference
 from .conditions import SECOND_US
 from .encoding import Signer, compute_hash, derive_lab_signer
 from .genesis import REPLICATION_MODES, Genesis
+from .model import DAY_US, INSTANT_LIFETIME_US
 from .operations import (
     KEY_ROLES,
     Account,
@@ -30,6 +32,7 @@ from .operations import (
     Request,
     RequestId,
     SetFrozen,
+    Terms,
     Transfer,
     sign_enrolment,
     sign_new_key,
@@ -300,13 +303,28 @@ class Traffic:
         await asyncio.gather(*map(self.client.submit_request, (first, second)))
         await asyncio.gather(*map(self.send_later, (first, second)))
 
+    def create_terms(self) -> Terms:
+        """Takes each kind in turn. The last two payments expire and miss their deadline."""
+        now = time.time_ns() // 1_000
+        today = int(time.strftime("%Y%m%d", time.gmtime()))
+        kinds = [
+            Terms(),
+            Terms(day=today, is_rejection_final=True),
+            Terms(accepted_at=now),
+            Terms(accepted_at=now, is_rejection_final=True),
+            Terms(accepted_at=now + DAY_US),
+            Terms(accepted_at=now - INSTANT_LIFETIME_US + 2 * SECOND_US),
+            Terms(day=today, deadline=now - DAY_US, is_rejection_final=True),
+        ]
+        return kinds[len(self.payments) % len(kinds)]
+
     def create_payment(self, transfer: Transfer) -> Transfer:
         return add_reference(transfer, self.generator.randbytes(16).hex().encode())
 
     async def repeat_payment(self) -> None:
         """Sends a new and an earlier reference."""
         transfer = self.generate_transfer(self.generator.choice(self.accounts))
-        self.payments.append(self.create_payment(transfer))
+        self.payments.append(self.create_payment(replace(transfer, terms=self.create_terms())))
         payments = self.payments[-1], self.generator.choice(self.payments)
         await asyncio.gather(*map(self.race_reference, payments))
 
@@ -330,6 +348,9 @@ class Traffic:
         if receipt is not None and receipt.proof.entry.outcome == SETTLED:
             original = create_original(self.genesis, receipt)
             transfer = Transfer(credit.target, source, 60, reason=b"AC04", original=original)
+            transfer = replace(
+                transfer, terms=Terms(is_rejection_final=len(self.payments) % 2 == 1)
+            )
             self.payments += [self.create_payment(transfer) for _ in range(2)]
             await asyncio.gather(*map(self.race_reference, self.payments[-2:]))
 
