@@ -118,7 +118,9 @@ class Client:
         _check_amount(amount)
         data = _encode_remittance(remittance)
         terms = _convert_terms(date, accepted_at, deadline, is_rejection_final)
-        return self._terminal.sign_transfer(from_account, to_account, amount, data, reference, terms)
+        return self._terminal.sign_transfer(
+            from_account, to_account, amount, data, reference, terms
+        )
 
     def sign_return(
         self,

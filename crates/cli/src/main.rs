@@ -12,6 +12,7 @@ mod proposals;
 mod queries;
 mod receipts;
 mod reference_search;
+mod references;
 mod retention;
 mod returns;
 mod setup;

@@ -9,8 +9,9 @@ use serde::{Deserialize, Serialize};
 use wulan_node::get_unix_time;
 use wulan_types::{
     AccountId, Approval, BASE_RULES_VERSION, BankId, ConsortiumAction, ConsortiumProposal,
-    ConsortiumRequest, Digest, Ed25519, Genesis, Micros, Operation, ProtocolKind, ProtocolRules,
-    ReferenceLimits, RulesVersion, SECOND, Signable, SignatureCheck, SignatureScheme, Threshold,
+    ConsortiumRequest, Digest, Ed25519, Genesis, Lifetime, Micros, Operation, ProtocolKind,
+    ProtocolRules, ReferenceLimits, RulesVersion, SECOND, Signable, SignatureCheck,
+    SignatureScheme, Threshold, TimeZone,
 };
 
 use crate::admin::{
@@ -20,6 +21,7 @@ use crate::files::{GenesisFile, read_json_file, read_key_file, write_json_file};
 use crate::members::{ReplacementArguments, check_replacement, confirm_replacement};
 use crate::output::{Exit, Printer, format_time};
 use crate::receipts::{RequestResult, Status, describe_consortium_action};
+use crate::references::parse_time_zone;
 use crate::retention::ProposedRetentionArguments;
 use crate::terminal::{SubmissionArguments, TerminalArguments, check_bank};
 use crate::transfer::parse_amount;
@@ -68,12 +70,29 @@ pub enum ProposeCommand {
     ReferenceLimits {
         #[arg(long, value_name = "INDEX")]
         bank: BankId,
-        /// The most references at a time; each takes about 6 bytes of every replica's memory, and 52 of its disk
-        #[arg(long, value_name = "COUNT")]
-        capacity: u32,
-        /// How long a settled payment keeps its reference
-        #[arg(long, value_name = "HOURS")]
-        window_hours: u16,
+        /// Set those of instant payments, instead of the standard ones
+        #[arg(long)]
+        instant: bool,
+        /// The most references at a time; each takes about 6 bytes of every replica's memory, and 61 of its disk
+        #[arg(long, value_name = "COUNT", required_unless_present = "rate")]
+        capacity: Option<u32>,
+        /// Derive the capacity from the payments a second that one key must sustain
+        #[arg(long, conflicts_with = "capacity")]
+        rate: Option<u32>,
+        /// The lifetime: how long after its date a payment is accepted
+        #[arg(long, value_name = "HOURS", required_unless_present = "window_minutes")]
+        window_hours: Option<u16>,
+        /// The same in minutes
+        #[arg(long, value_name = "MINUTES", conflicts_with = "window_hours")]
+        window_minutes: Option<u16>,
+        #[command(flatten)]
+        proposal: ProposalArguments,
+    },
+    /// Set the time zone of payments' dates, from the next day on
+    TimeZone {
+        /// A name such as Europe/Berlin, or a POSIX rule
+        #[arg(value_parser = parse_time_zone)]
+        zone: TimeZone,
         #[command(flatten)]
         proposal: ProposalArguments,
     },
@@ -273,10 +292,31 @@ pub fn run_propose(command: ProposeCommand, printer: Printer) -> Result<Exit> {
         ProposeCommand::DebitCap { bank, cap, proposal, .. } => {
             (ConsortiumAction::SetDebitCap { bank, cap }, Some(bank), proposal)
         }
-        ProposeCommand::ReferenceLimits { bank, capacity, window_hours, proposal } => {
-            let limits = ReferenceLimits { window_us: Micros::from(window_hours) * HOUR, capacity };
+        ProposeCommand::ReferenceLimits {
+            bank,
+            instant,
+            capacity,
+            rate,
+            window_hours,
+            window_minutes,
+            proposal,
+        } => {
+            let [hours, minutes] =
+                [window_hours, window_minutes].map(|count| count.map_or(0, Micros::from));
+            let window_us = hours * HOUR + minutes * HOUR / 60;
+            let lifetime = if instant { Lifetime::Instant } else { Lifetime::Standard };
+            let derived_capacity = lifetime.compute_capacity(window_us, rate.unwrap_or(0));
+            let capacity = capacity.unwrap_or(derived_capacity.try_into().unwrap_or(u32::MAX));
+            let limits = ReferenceLimits { window_us, capacity };
             limits.validate_ranges().map_err(anyhow::Error::msg)?;
-            (ConsortiumAction::SetReferenceLimits { bank, limits }, Some(bank), proposal)
+            let action = match lifetime {
+                Lifetime::Standard => ConsortiumAction::SetReferenceLimits { bank, limits },
+                Lifetime::Instant => ConsortiumAction::SetInstantReferenceLimits { bank, limits },
+            };
+            (action, Some(bank), proposal)
+        }
+        ProposeCommand::TimeZone { zone, proposal } => {
+            (ConsortiumAction::SetTimeZone(zone), None, proposal)
         }
         ProposeCommand::ReferenceShare { bank, percent, proposal } => {
             (ConsortiumAction::SetReferenceShare { bank, percent }, Some(bank), proposal)

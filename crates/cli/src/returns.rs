@@ -9,6 +9,7 @@ use wulan_types::{EntryPosition, Receipt, Reference, Refusal, ReturnOrder, Retur
 
 use crate::files::read_json_file;
 use crate::output::{Exit, Printer};
+use crate::references::TermArguments;
 use crate::terminal::SubmissionArguments;
 use crate::transfer::parse_amount;
 
@@ -33,6 +34,8 @@ pub struct ReturnArguments {
     /// Text that travels with the return
     #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
     remittance: String,
+    #[command(flatten)]
+    terms: TermArguments,
     #[command(flatten)]
     submission: SubmissionArguments,
 }
@@ -60,6 +63,9 @@ pub async fn run_return(arguments: ReturnArguments, printer: Printer) -> Result<
         _ = terminal.client.refresh_key_history().await;
     }
     let (order, remittance) = (ReturnOrder { amount, reason, reference }, remittance.as_bytes());
-    let operation = terminal.cluster.create_return(&credit, order, remittance)?;
+    let operation = terminal
+        .cluster
+        .create_return(&credit, order, remittance)?
+        .with_terms(arguments.terms.get_terms());
     submission.submit_operation(&terminal, operation, remittance, printer).await
 }

@@ -16,6 +16,7 @@ use wulan_types::{
 use crate::HomeArguments;
 use crate::files::{GenesisFile, read_json_file, write_json_file};
 use crate::output::{Exit, Printer, format_table};
+use crate::references::{RateArguments, describe_initial_rates, parse_time_zone};
 use crate::token::TokenArguments;
 
 const CONFIG_TEMPLATE: &str = include_str!("../../../deploy/config.toml");
@@ -56,6 +57,11 @@ pub struct GenesisArguments {
     /// The ISO 4217 code and the decimal places of a minor unit, such as EUR:2 [default: a quorum sets it later]
     #[arg(long, value_name = "CODE:EXPONENT")]
     currency: Option<wulan_types::Currency>,
+    /// The time zone of payments' dates, such as Europe/Berlin [default: UTC]
+    #[arg(long, value_name = "ZONE", value_parser = parse_time_zone)]
+    time_zone: Option<wulan_types::TimeZone>,
+    #[command(flatten)]
+    rates: RateArguments,
     #[command(flatten)]
     retention: crate::retention::InitialRetentionArguments,
     #[arg(long, value_name = "FILE", default_value = "genesis.json")]
@@ -190,10 +196,12 @@ pub fn run_genesis(arguments: GenesisArguments, printer: Printer) -> Result<Exit
     members.sort_by(|left, right| left.name.cmp(&right.name));
     let parameters = Parameters {
         currency: arguments.currency,
+        time_zone: arguments.time_zone,
         retention: arguments.retention.create_policy()?,
         ..Parameters::new(arguments.policy, members.len())
     };
-    let genesis = Genesis { name: arguments.name, parameters, members };
+    let mut genesis = Genesis { name: arguments.name, parameters, members };
+    genesis.parameters.reference_capacities = arguments.rates.compute_capacities(&genesis)?;
     genesis.validate_contents()?;
     write_json_file(&arguments.output, &genesis)?;
     print_genesis(&genesis, &arguments.output, printer);
@@ -209,14 +217,15 @@ fn print_genesis(genesis: &Genesis, path: &Path, printer: Printer) {
     let member_count = genesis.members.len();
     let (fault_bound, quorum) = (get_fault_bound(member_count), get_quorum(member_count));
     let cluster_id = genesis.compute_cluster_id();
+    let (rates, rate_table) = describe_initial_rates(genesis);
     let text = format!(
-        "{}\n\nWrote {}: {member_count} members, of which {fault_bound} may be faulty; a quorum is {quorum}.\n\
+        "{}\n\n{rate_table}\n\nWrote {}: {member_count} members, of which {fault_bound} may be faulty; a quorum is {quorum}.\n\
          Compare this digest with every other bank:\n{cluster_id}",
         format_table(["Bank", "Name", "Peer address", "Initial funds"], rows),
         path.display(),
     );
     let names: Vec<_> = genesis.members.iter().map(|member| &member.name).collect();
-    let value = json!({"cluster_id": cluster_id, "members": names, "fault_bound": fault_bound, "quorum": quorum});
+    let value = json!({"cluster_id": cluster_id, "members": names, "fault_bound": fault_bound, "quorum": quorum, "sustainable_rates": rates});
     printer.print_result(&value, &text);
 }
 

@@ -9,6 +9,7 @@ use clap::Args;
 use wulan_node::{Home, NodeConfig, NodeStatus, fetch_status, get_code};
 
 use crate::output::{Exit, Printer, format_milliseconds, format_table, format_time};
+use crate::references::describe_usage;
 use crate::terminal::parse_seconds;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -93,21 +94,9 @@ fn describe_socket_buffers(status: &NodeStatus) -> String {
     }
 }
 
-fn describe_references(status: &NodeStatus) -> String {
-    let usage = status.replica.members[usize::from(status.replica.replica_id)].references;
-    format!(
-        "{} of {}, each for {:.1} h; the most of one key is {} of {}{}",
-        usage.held_count,
-        usage.capacity,
-        usage.window_us as f64 / 3.6e9,
-        usage.key_count,
-        usage.key_limit,
-        if usage.compute_ratio() >= 1.0 { ", FULL" } else { "" }
-    )
-}
-
 fn format_status(status: &NodeStatus, address: SocketAddr) -> String {
     let replica = &status.replica;
+    let own_member = &replica.members[usize::from(replica.replica_id)];
     let get_name = |index: usize| status.member_names.get(index).cloned().unwrap_or_default();
     let members = replica.members.iter().zip(&replica.member_health).enumerate();
     let rows = members.map(|(index, (member, health))| {
@@ -174,7 +163,8 @@ fn format_status(status: &NodeStatus, address: SocketAddr) -> String {
             format_milliseconds(status.sync_us),
             if status.is_disk_full { ", FULL" } else { "" }
         ),
-        format!("  references {}", describe_references(status)),
+        format!("  references {}", describe_usage(own_member.references)),
+        format!("  instant    {}", describe_usage(own_member.instant_references)),
         format!("  buffers    {}", describe_socket_buffers(status)),
         format!("  dashboard  http://{address}/\n"),
         format_table(

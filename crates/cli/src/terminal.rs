@@ -97,7 +97,7 @@ impl SubmissionArguments {
             // An interrupted caller needs the id to find out what happened.
             printer.print_note(&format!("submitting {id}"));
         }
-        let advice = if request.operation.is_idempotent() {
+        let mut advice = if request.operation.is_idempotent() {
             "It may have taken effect, or may still. Run the same command again: it takes effect only once.".into()
         } else {
             format!(
@@ -110,7 +110,11 @@ impl SubmissionArguments {
                 terminal.client.complete_receipt(&mut receipt).await;
                 RequestResult::from_receipt(*receipt).mark_repeat(id)
             }
-            Settlement::Inconclusive(reason) => RequestResult::from_inconclusive(id, reason),
+            Settlement::Inconclusive(reason) => {
+                // The message of each reason has its own advice.
+                advice.clear();
+                RequestResult::from_inconclusive(id, reason)
+            }
             Settlement::NeverExecuted => {
                 RequestResult::new(Status::NeverExecuted, Some(id), "the request expired")
             }

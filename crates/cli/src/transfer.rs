@@ -1,11 +1,12 @@
 //! `transfer` and `balance`: the ordered requests of a terminal.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use wulan_types::{AccountId, Operation, Reference};
 
 use crate::output::{Exit, Printer};
 use crate::payment_file::{FileArguments, run_file_transfer};
+use crate::references::TermArguments;
 use crate::run_async;
 use crate::terminal::SubmissionArguments;
 
@@ -28,6 +29,8 @@ pub struct TransferArguments {
     #[arg(long, value_name = "TEXT")]
     reference: Option<Reference>,
     #[command(flatten)]
+    terms: TermArguments,
+    #[command(flatten)]
     submission: SubmissionArguments,
     #[command(flatten)]
     many: FileArguments,
@@ -49,14 +52,21 @@ pub fn parse_amount(text: &str) -> Result<u64> {
 }
 
 pub fn run_transfer(arguments: TransferArguments, printer: Printer) -> Result<Exit> {
-    let TransferArguments { from, to, amount, remittance, reference, submission, many } = arguments;
+    let TransferArguments { from, to, amount, remittance, reference, terms, submission, many } =
+        arguments;
+    let terms = terms.get_terms();
     if let Some(path) = &many.file {
+        ensure!(
+            terms.is_default(),
+            "--date, --accepted-at, --deadline and --final-rejection do not apply to --file, which states its own dates"
+        );
         return run_file_transfer(path, &many, &submission.terminal, printer);
     }
     let ((from, to), amount) =
         from.zip(to).zip(amount).context("--from, --to and --amount are required")?;
     let terminal = submission.terminal.create_terminal(Some(from.bank))?;
-    let operation = Operation::create_transfer(from, to, amount, reference, remittance.as_bytes());
+    let operation = Operation::create_transfer(from, to, amount, reference, remittance.as_bytes())
+        .with_terms(terms);
     run_async(submission.submit_operation(&terminal, operation, remittance.as_bytes(), printer))
 }
 

@@ -213,12 +213,12 @@ fn register_members(registry: &mut Registry, status: &NodeStatus) {
         member.clock_offset_us.map_or(f64::NAN, |offset| offset as f64 / SECOND as f64)
     });
     register_gauge("member_references", "Payment references that the bank holds", &|member| {
-        f64::from(member.references.held_count)
+        f64::from(member.references.held_count) + f64::from(member.instant_references.held_count)
     });
     register_gauge(
         "member_reference_ratio",
-        "Utilisation of the reference table, or of one key's share if that is higher",
-        &|member| member.references.compute_ratio(),
+        "Utilisation of the fuller reference table, or of one key's share if that is higher",
+        &|member| member.references.compute_ratio().max(member.instant_references.compute_ratio()),
     );
     let sizes = status.links.iter().map(|link| f64::from(link.packet_bytes)).enumerate();
     registry.register(
