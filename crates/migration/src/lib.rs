@@ -3,3 +3,5 @@
 //! Only the start of a replica, the audit and the readers of old data call it.
 
 mod disk;
+#[expect(dead_code, reason = "the upgrade that calls it follows")]
+mod rules;

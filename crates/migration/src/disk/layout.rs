@@ -4,7 +4,8 @@
 
 use std::fs::File;
 use std::io;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -14,7 +15,7 @@ use wulan_types::{Batch, Digest, Height, hash_value};
 
 use super::files::PathContext;
 use super::files::list_numbered_entries;
-use super::frame::{FrameKind, Marker, decode_batch, read_any_frame, read_frame};
+use super::frame::{FrameKind, HEADER_BYTES, Marker, decode_batch, read_any_frame, read_frame};
 
 /// The number of a log segment. Numbers increase and are never reused.
 pub(crate) type SegmentId = u64;
@@ -147,6 +148,21 @@ impl Layout {
         read_with(self.derive_seed(("chunk", height, index)))
             .or_else(|_| read_with(self.derive_seed("chunk")))
             .with_path(&path)
+    }
+
+    /// Reads part of a chunk. It verifies nothing.
+    pub fn read_chunk_range(
+        &self,
+        height: Height,
+        index: u32,
+        range: Range<usize>,
+    ) -> io::Result<Bytes> {
+        let (path, mut bytes) = (self.get_chunk_path(height, index), vec![0; range.len()]);
+        let offset = (HEADER_BYTES + range.start) as u64;
+        File::open(&path)
+            .and_then(|file| file.read_exact_at(&mut bytes, offset))
+            .with_path(&path)?;
+        Ok(bytes.into())
     }
 
     /// Lists those of `buckets` that have a file with `extension`.

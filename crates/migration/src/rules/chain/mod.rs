@@ -1,0 +1,257 @@
+//! The replicated state outside the ledger, and the rules that end an epoch.
+//!
+//! Everything here is a function of the committed prefix. No local timer or setting enters it.
+
+mod complaints;
+mod controls;
+mod decision_requests;
+mod key_change;
+pub(crate) mod ledger_time;
+mod snapshot;
+
+use std::sync::Arc;
+
+use crate::rules::learner::Learner;
+use borsh::{BorshDeserialize, BorshSerialize};
+use wulan_types::{
+    Batch, Cut, DecisionInput, DecisionRecord, Digest, Epoch, EpochConfiguration, Genesis, Height,
+    Micros, Parameters, ProtocolRules, ReplicaId, RulesVersion, SEQUENCE_BITS, Slot, Threshold,
+    Tip, get_incarnation,
+};
+
+use crate::rules::chain::complaints::Complaints;
+use crate::rules::chain::decision_requests::DecisionRequests;
+use crate::rules::chain::ledger_time::{BlockTime, LaneClocks};
+
+/// Where the upgrade to version 3 restarted every lane.
+pub(crate) const VERSION_3_LANE_POSITION: u64 = (3 << 22) << SEQUENCE_BITS;
+
+/// The replicated state of one member and its lane.
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct MemberState {
+    pub executed: Tip,
+    /// Ledger times until which the lane is closed, and the member may not lead.
+    pub closed_until: Micros,
+    pub barred_until: Micros,
+    /// Conflicting votes of earlier epochs are already punished.
+    pub first_unpunished_epoch: Epoch,
+    pub violation_count: u32,
+    pub first_voting_epoch: Epoch,
+    pub rejoin_nonce: Digest,
+    pub advertised_rules_version: wulan_types::RulesVersion,
+    /// Reports verified since the previous decision.
+    pub report_count: u8,
+    /// Whether the lane has carried an invalid signature since the previous decision.
+    pub has_forged: bool,
+}
+
+impl MemberState {
+    pub fn get_supported_rules_version(&self) -> RulesVersion {
+        self.advertised_rules_version.max(3)
+    }
+
+    /// Moves the executed position past every batch of the current incarnation.
+    pub fn start_incarnation(&mut self) {
+        let position =
+            (get_incarnation(self.executed.position) + 1).saturating_mul(1 << SEQUENCE_BITS);
+        self.executed = Tip { position, digest: Digest::default() };
+    }
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ChainState {
+    pub height: Height,
+    pub header_digest: Digest,
+    pub ledger_time: Micros,
+    pub clocks: LaneClocks,
+    /// The epoch of the next block.
+    pub configuration: Arc<EpochConfiguration>,
+    /// The latest executed slot of that epoch.
+    pub slot: Slot,
+    pub decision_slot: Option<Slot>,
+    pub members: Vec<MemberState>,
+    /// The keys and addresses of the epoch of the next block.
+    pub identities: Vec<wulan_types::Identity>,
+    pub key_change_count: u32,
+    pub learner: Learner,
+    /// The next decision's input, as far as it is known.
+    pub input: DecisionInput,
+    pub complaints: Complaints,
+    pub decision_requests: DecisionRequests,
+    _custody: snapshot::CustodyState,
+    pub decided_at: Micros,
+    pub snapshot_at: Micros,
+}
+
+fn create_empty_input(replica_count: usize) -> DecisionInput {
+    DecisionInput {
+        lane_batch_counts: vec![0; replica_count],
+        lane_request_counts: vec![0; replica_count],
+        proposal_counts: vec![0; replica_count],
+        ..DecisionInput::default()
+    }
+}
+
+impl ChainState {
+    pub fn new(genesis: &Genesis, cluster_id: Digest) -> Self {
+        let learner = Learner::new(genesis);
+        // No program opens a genesis that names a version which it lacks.
+        let advertised_rules_version = genesis.parameters.rules_version.unwrap_or(0);
+        let member = MemberState { advertised_rules_version, ..MemberState::default() };
+        Self {
+            height: 0,
+            header_digest: cluster_id,
+            ledger_time: 0,
+            clocks: LaneClocks::new(genesis.members.iter().map(|_| 0)),
+            configuration: Arc::new(learner.get_configuration().clone()),
+            slot: 0,
+            decision_slot: None,
+            members: vec![member; genesis.members.len()],
+            identities: genesis.list_identities(),
+            key_change_count: 0,
+            learner,
+            input: create_empty_input(genesis.members.len()),
+            complaints: Complaints::new(genesis.members.len()),
+            decision_requests: DecisionRequests::default(),
+            _custody: Default::default(),
+            decided_at: 0,
+            snapshot_at: 0,
+        }
+    }
+
+    pub fn get_member(&self, id: ReplicaId) -> &MemberState {
+        &self.members[usize::from(id)]
+    }
+
+    pub fn get_latest_epoch(&self) -> Epoch {
+        self.learner.get_configuration().epoch
+    }
+
+    pub fn get_executed_tips(&self) -> Vec<Tip> {
+        self.members.iter().map(|member| member.executed).collect()
+    }
+
+    /// Returns the version of an epoch that is decided now: `approved_version` once a quorum
+    /// has ordered its support.
+    pub fn select_rules_version(&self, approved_version: RulesVersion) -> RulesVersion {
+        let supporters = (self.members.iter())
+            .filter(|member| member.get_supported_rules_version() >= approved_version);
+        let active_version = self.configuration.rules_version;
+        if supporters.count() >= Threshold::Consent.get_size(self.members.len()) {
+            active_version.max(approved_version)
+        } else {
+            active_version
+        }
+    }
+
+    /// Returns the floor of a new advertisement, and of a new key's. A lower one is false, and would
+    /// lift the limit on the lane's operations.
+    pub fn get_min_advertised_version(&self) -> RulesVersion {
+        let active_version = self.configuration.rules_version;
+        if active_version >= 4 { active_version } else { 0 }
+    }
+
+    /// Returns the highest slot that the current epoch can reach.
+    pub fn get_last_slot(&self) -> Slot {
+        let block_count = self.configuration.block_count;
+        self.decision_slot
+            .map_or(block_count, |slot| block_count.min(slot + self.configuration.overlap))
+    }
+
+    /// Moves to the next slot, and counts its cut and batches.
+    pub fn begin_block(&mut self, cut: &Cut, batches: &[Arc<Batch>], time: BlockTime) {
+        let BlockTime { ledger_time, idle_us, .. } = time;
+        self.height += 1;
+        self.slot += 1;
+        if self.ledger_time == 0 {
+            (self.decided_at, self.snapshot_at) = (ledger_time, ledger_time);
+        }
+        self.ledger_time = ledger_time;
+        self.decided_at += idle_us;
+        self.snapshot_at += idle_us;
+        if !cut.tips.is_empty()
+            && let Some(count) = self.input.proposal_counts.get_mut(usize::from(cut.proposer))
+        {
+            *count += 1;
+            self.input.last_proposer = Some(cut.proposer);
+        }
+        for batch in batches {
+            let lane = usize::from(batch.id.lane);
+            self.members[lane].executed = batch.id.get_tip();
+            self.input.lane_batch_counts[lane] =
+                self.input.lane_batch_counts[lane].saturating_add(1);
+            self.input.lane_request_counts[lane] =
+                self.input.lane_request_counts[lane].saturating_add(batch.requests.len() as u32);
+            self.input.request_count += batch.requests.len() as u64;
+            self.input.request_bytes += batch.get_full_length() as u64;
+            if batch.is_coded() {
+                self.input.coded_request_bytes += batch.get_full_length() as u64;
+            } else if batch.header.value.partial.is_some() {
+                self.input.partial_request_bytes += batch.get_full_length() as u64;
+            }
+        }
+    }
+
+    /// Runs the learning step if this is the decision block. Also returns whether the epoch ends.
+    pub fn finish_block(
+        &mut self,
+        cut: &Cut,
+        protocol_rules: ProtocolRules,
+    ) -> (Option<DecisionRecord>, bool) {
+        let configuration = &self.configuration;
+        let DecisionInput { alarms, last_proposer, key_change, .. } = &self.input;
+        let ends_at_once = key_change.is_some()
+            || alarms.iter().any(|alarm| alarm.ends_epoch(configuration.protocol, *last_proposer));
+        let is_closed = self.decision_slot.is_some() && cut.closes_epoch;
+        let is_decision_due = ends_at_once
+            || self
+                .decision_requests
+                .is_decision_due(self.height, self.ledger_time - self.decided_at)
+            || self.slot >= configuration.block_count.saturating_sub(configuration.overlap)
+            || self.ledger_time - self.decided_at >= configuration.max_duration_us;
+        let decision = (self.decision_slot.is_none() && is_decision_due)
+            .then(|| self.decide_configuration(protocol_rules));
+        (decision, ends_at_once || is_closed || self.slot >= self.get_last_slot())
+    }
+
+    fn decide_configuration(&mut self, protocol_rules: ProtocolRules) -> DecisionRecord {
+        let epoch = self.configuration.epoch;
+        let is_barred = |member: &MemberState| {
+            member.barred_until > self.ledger_time || member.first_voting_epoch > epoch
+        };
+        let input = DecisionInput {
+            epoch,
+            ledger_time: self.ledger_time,
+            duration_us: self.ledger_time - self.decided_at,
+            barred_leaders: (0..)
+                .zip(&self.members)
+                .filter(|(_, member)| is_barred(member))
+                .map(|(id, _)| id)
+                .collect(),
+            protocol_rules,
+            ..std::mem::replace(&mut self.input, create_empty_input(self.members.len()))
+        };
+        self.decision_slot = Some(self.slot);
+        self.decision_requests = DecisionRequests::default();
+        self.decided_at = self.ledger_time;
+        self.members
+            .iter_mut()
+            .for_each(|member| (member.report_count, member.has_forged) = (0, false));
+        DecisionRecord { decision: self.learner.decide(&input), input }
+    }
+
+    /// Enters the decided epoch. Returns whether a snapshot is due at this boundary.
+    pub fn enter_next_epoch(&mut self, parameters: &Parameters) -> bool {
+        self.configuration = Arc::new(self.learner.get_configuration().clone());
+        self.slot = 0;
+        self.decision_slot = None;
+        self.input.proposal_counts.fill(0);
+        self.input.last_proposer = None;
+        let is_snapshot_due =
+            self.ledger_time - self.snapshot_at >= parameters.snapshot_interval_us;
+        if is_snapshot_due {
+            self.snapshot_at = self.ledger_time;
+        }
+        is_snapshot_due
+    }
+}

@@ -1,0 +1,312 @@
+//! The replicated learning step.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use wulan_types::{
+    BlockHeader, Decision, DecisionInput, Digest, Epoch, EpochConfiguration, Genesis, LeaderDelay,
+    ProtocolRules, Reason, ReplicaId, Replication, Report, Signable, Tip, UPGRADE_EPOCH_GAP,
+    get_fault_bound,
+};
+
+use crate::rules::learner::arm::Arm;
+use crate::rules::learner::capacity::{Capacity, Queueing};
+use crate::rules::learner::conditions::Conditions;
+use crate::rules::learner::features::Changes;
+use crate::rules::learner::lanes::LaneSelection;
+use crate::rules::learner::leaders::LeaderSelection;
+use crate::rules::learner::model::Model;
+use crate::rules::learner::policies::{PolicyState, Situation};
+use crate::rules::learner::ranking::{MemberRecords, Ranking};
+use crate::rules::learner::reports::ReportTable;
+use crate::rules::learner::statistics::{Random, Stream};
+use crate::rules::learner::tuning::Tuning;
+
+/// The learner's replicated state. Its size is bounded by the member count.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub struct Learner {
+    cluster_id: Digest,
+    request_weight: u64,
+    configuration: EpochConfiguration,
+    reports: ReportTable,
+    member_records: MemberRecords,
+    lanes: LaneSelection,
+    capacity: Capacity,
+    changes: Changes,
+    leader_selection: LeaderSelection,
+    tuning: Tuning,
+    policy: PolicyState,
+}
+
+fn create_model<'a>(
+    conditions: &'a Conditions,
+    voter_delays_us: &'a [u32],
+    active_lanes: &'a [ReplicaId],
+    tuning: &Tuning,
+) -> Model<'a> {
+    Model {
+        conditions,
+        delays: &conditions.links.upper,
+        voter_delays_us,
+        active_lanes,
+        block_interval_us: tuning.get_interval() as u32,
+        fast_path_wait_us: tuning.get_fast_path_wait() as u32,
+    }
+}
+
+impl Learner {
+    /// Creates the state before the first decision of a validated genesis.
+    pub fn new(genesis: &Genesis) -> Self {
+        let replica_count = genesis.members.len();
+        let tuning = Tuning::new(replica_count, genesis.parameters.epoch_duration_us);
+        let policy = PolicyState::new(genesis.parameters.policy);
+        let leader_order = (0..replica_count as ReplicaId).collect();
+        let arm = policy.get_initial_arm();
+        let capacity = Capacity::new(replica_count);
+        let request_weight = genesis.parameters.request_weight.map_or(1, u64::from);
+        let mut configuration =
+            tuning.create_configuration(0, arm, leader_order, replica_count as u16);
+        configuration.rules_version = crate::rules::get_initial_version(genesis);
+        if policy.follows_load() {
+            let modes = capacity.rank_modes(None, arm, &configuration);
+            modes.publish_limits(&mut configuration, arm.replication, request_weight);
+        }
+        Self {
+            cluster_id: genesis.compute_cluster_id(),
+            request_weight,
+            configuration,
+            reports: ReportTable::new(replica_count),
+            member_records: MemberRecords::new(replica_count),
+            lanes: LaneSelection::new(replica_count),
+            capacity,
+            changes: Changes::default(),
+            leader_selection: LeaderSelection::default(),
+            tuning,
+            policy,
+        }
+    }
+
+    /// Creates the state for the first epoch after the last legacy block, which has `header`. An
+    /// audit lacks the ledger, so of `protocol_rules` only the resulting protocol enters the state,
+    /// and replication is full in case the consortium has pinned that.
+    pub fn create_after_upgrade(
+        genesis: &Genesis,
+        header: Option<&BlockHeader>,
+        protocol_rules: &ProtocolRules,
+    ) -> Self {
+        let mut learner = Self::new(genesis);
+        let input = DecisionInput {
+            protocol_rules: protocol_rules.clone(),
+            pinned_replication: Some(Replication::Full),
+            ..Default::default()
+        };
+        let cluster_id = learner.cluster_id;
+        let EpochConfiguration { leader_order, trusted_count, .. } = learner.configuration;
+        learner.configuration = learner.tuning.create_configuration(
+            header.map_or(0, |header| header.epoch) + UPGRADE_EPOCH_GAP,
+            learner.policy.get_initial_arm().apply_rules(&input),
+            leader_order,
+            trusted_count,
+        );
+        learner.configuration.legacy_tip = Some(Tip {
+            position: header.map_or(0, |header| header.height),
+            digest: header.map_or(cluster_id, |header| header.compute_digest(&cluster_id)),
+        });
+        learner
+    }
+
+    /// Returns the latest decided configuration.
+    pub fn get_configuration(&self) -> &EpochConfiguration {
+        &self.configuration
+    }
+
+    /// Returns each member's latest report that is still in use, clipped.
+    pub fn get_reports(&self) -> &[Option<Report>] {
+        &self.reports.reports
+    }
+
+    /// Decides the configuration of the epoch after `input.epoch`. Reports may hold any values.
+    pub fn decide(&mut self, input: &DecisionInput) -> Decision {
+        if self.request_weight == 1 {
+            return self.decide_configuration(input);
+        }
+        let scale_count = |count: u64| count.saturating_mul(self.request_weight);
+        let mut input = input.clone();
+        for report in input.reports.iter_mut().map(|signed| &mut signed.value) {
+            report.backlog_request_count =
+                scale_count(report.backlog_request_count.into()).try_into().unwrap_or(u32::MAX);
+        }
+        self.decide_configuration(&DecisionInput {
+            request_count: scale_count(input.request_count),
+            request_bytes: scale_count(input.request_bytes),
+            partial_request_bytes: scale_count(input.partial_request_bytes),
+            coded_request_bytes: scale_count(input.coded_request_bytes),
+            ..input
+        })
+    }
+
+    fn decide_configuration(&mut self, input: &DecisionInput) -> Decision {
+        let new_reporters = self.reports.add_reports(input);
+        if self.configuration.rules_version >= 4 {
+            self.reports.update_latest_epochs(input.epoch);
+        }
+        let attributions = self.member_records.delay_blocking_lanes(&self.reports, input.epoch);
+        let mut reasons = self.member_records.record_failures(&self.configuration, input);
+        let leader_delay =
+            self.member_records.replace_late_leader(&self.reports, &self.configuration);
+        let is_leaderless = Arm::from_configuration(&self.configuration).is_leaderless();
+        let has_failures = !reasons.is_empty() || (is_leaderless && input.last_proposer.is_some());
+        let previous_requests_per_s = self.changes.get_requests_per_s();
+        let mut conditions = Conditions::from_reports(&self.reports, input);
+        if let Some(conditions) = &mut conditions {
+            // They tell what `coded` seals only if nothing has asked for partial batches.
+            conditions.are_batches_partial &=
+                !self.capacity.has_called_for_partial(&self.configuration, self.request_weight);
+            self.update_measurements(conditions, has_failures);
+        }
+        let has_new_reports = new_reporters.len() > get_fault_bound(self.reports.reports.len());
+        self.capacity.record_load(input);
+        if let Some(conditions) = conditions.as_ref().filter(|_| has_new_reports) {
+            self.update_capacity(conditions, has_failures);
+        }
+        let is_saturated = conditions.as_ref().is_some_and(Conditions::is_saturated);
+        let late_lanes = self.lanes.record_failures(&self.configuration, input, is_saturated);
+        let have_rounds_stalled = !late_lanes.is_empty()
+            || (is_leaderless && input.last_proposer.is_some() && input.request_count > 0);
+        reasons.extend(late_lanes);
+        let has_failures = has_failures || !reasons.is_empty() || leader_delay.is_some();
+        reasons.extend(attributions);
+        let active_lanes = self.lanes.list_active_lanes(input);
+        let voter_delays_us = &self.member_records.voter_delays_us;
+        let model = conditions.as_ref().map(|conditions| {
+            create_model(conditions, voter_delays_us, &active_lanes, &self.tuning)
+        });
+        let agreed_conditions =
+            model.map(|model| model.conditions.export_summary(model.compute_host_jitter()));
+        let current_leader = self.find_current_leader(input);
+        let ranking = Ranking {
+            ranks: self.member_records.list_ranks(input, conditions.as_ref(), current_leader),
+            records: &self.member_records,
+            conditions: conditions.as_ref(),
+            previous_order: &self.configuration.leader_order,
+        };
+        let mut random = Random::new(&self.cluster_id, Stream::Leaders, input.epoch);
+        let leader = ranking.choose_leader(current_leader, &mut random);
+        if let Some(LeaderDelay { leader: late_leader, excess_us }) = leader_delay {
+            let (successor, leader) = (leader, late_leader);
+            reasons.push(Reason::LeaderAddsDelay { leader, excess_us, successor });
+        } else if leader != self.configuration.leader_order[0] {
+            reasons.push(Reason::LeaderReplaced { successor: leader });
+        }
+        let mut situation = Situation {
+            cluster_id: &self.cluster_id,
+            input,
+            configuration: &self.configuration,
+            reports: &self.reports,
+            new_reporters: &new_reporters,
+            model,
+            ranking: &ranking,
+            leader,
+            capacity: &self.capacity,
+            changes: self.changes,
+            previous_requests_per_s,
+            has_failures,
+            have_rounds_stalled,
+            leader_offsets_us: (0..self.reports.reports.len() as ReplicaId)
+                .map(|member| self.policy.get_leader_offset(member))
+                .collect(),
+        };
+        let next_leader = (self.leader_selection)
+            .find_better_leader(&situation, leader, &mut reasons)
+            .unwrap_or(leader);
+        situation.leader = next_leader;
+        reasons.extend(self.policy.record_stall(&situation));
+        let choice = self.policy.choose_action(&situation);
+        reasons.extend(choice.list_reasons(&situation));
+        let EpochConfiguration { rules_version, legacy_tip, replication, .. } = self.configuration;
+        let (leader_order, trusted_count) =
+            ranking.sample_leader_order(rules_version, choice.leader, &mut random);
+        self.configuration = self.tuning.create_configuration(
+            input.epoch.saturating_add(1),
+            choice.arm.apply_rules(input),
+            leader_order,
+            trusted_count,
+        );
+        self.configuration.legacy_tip = legacy_tip;
+        self.configuration.rules_version = rules_version;
+        self.configuration.round_leads_us = self.lanes.list_leads(&active_lanes);
+        self.configuration.active_lanes.clone_from(&active_lanes);
+        let is_delayed = |lane: &ReplicaId| {
+            self.configuration.delayed_lanes.contains(lane)
+                || self.member_records.is_lane_barred(*lane, input.epoch)
+        };
+        self.configuration.delayed_lanes =
+            (0..self.reports.reports.len() as ReplicaId).filter(is_delayed).collect();
+        if self.policy.follows_load() && input.pinned_replication.is_none() {
+            let modes = self.capacity.rank_modes(model.as_ref(), choice.arm, &self.configuration);
+            reasons.extend(modes.publish_limits(
+                &mut self.configuration,
+                replication,
+                self.request_weight,
+            ));
+        }
+        if input.rules_version > rules_version {
+            self.configuration.rules_version = input.rules_version;
+            reasons.push(Reason::RulesActivated(input.rules_version));
+        }
+
+        if self.configuration.replication != choice.arm.replication {
+            reasons.push(Reason::ReplicationPinned(self.configuration.replication));
+        }
+        Decision {
+            configuration: self.configuration.clone(),
+            conditions: agreed_conditions,
+            reasons,
+            scores: choice.scores,
+        }
+    }
+
+    /// Returns an epoch that `member` has entered according to its reports. Rules version 3 records
+    /// none, so `estimate` applies to its epochs.
+    pub fn find_reached_epoch(&self, member: ReplicaId, estimate: Epoch) -> Epoch {
+        let Some(epochs) = &self.reports.latest_epochs else { return estimate };
+        // A report can be for the next epoch, once that is decided.
+        (epochs.by_member[usize::from(member)].checked_sub(1))
+            .unwrap_or(estimate.min(epochs.activation_epoch.saturating_sub(1)))
+    }
+
+    fn update_measurements(&mut self, conditions: &Conditions, has_failures: bool) {
+        self.changes.record_conditions(conditions);
+        self.tuning.update_from_conditions(conditions);
+        let EpochConfiguration { leader_order: order, active_lanes, .. } = &self.configuration;
+        // After a leader's failure, the lags describe another leader than the configured one.
+        if !has_failures {
+            let no_delays = vec![0; order.len()];
+            let model = create_model(conditions, &no_delays, active_lanes, &self.tuning);
+            self.member_records.update_voter_delays(&model, &self.reports, &self.configuration);
+        }
+        let voter_delays_us = &self.member_records.voter_delays_us;
+        self.lanes.update_delays(&self.configuration, conditions, &self.reports, voter_delays_us);
+        let model = create_model(conditions, voter_delays_us, active_lanes, &self.tuning);
+        self.tuning.update_vote_lag(&model, order);
+    }
+
+    fn update_capacity(&mut self, conditions: &Conditions, has_failures: bool) {
+        let (delays_us, lanes) =
+            (&self.member_records.voter_delays_us, &self.configuration.active_lanes);
+        let model = create_model(conditions, delays_us, lanes, &self.tuning);
+        let is_sample =
+            self.policy.uses_rewards() && !has_failures && !self.changes.network.is_recent();
+        let queueing = match is_sample {
+            true => Queueing::from_reward(&model, &self.configuration),
+            false => Queueing::Unknown,
+        };
+        self.capacity.record_reports(&model, queueing, self.configuration.epoch);
+    }
+
+    /// Returns the member that led at the end of the epoch.
+    fn find_current_leader(&self, input: &DecisionInput) -> ReplicaId {
+        let order = &self.configuration.leader_order;
+        let has_stable_leader = Arm::from_configuration(&self.configuration).has_stable_leader();
+        let last_proposer = input.last_proposer.filter(|member| order.contains(member));
+        last_proposer.filter(|_| has_stable_leader).unwrap_or(order[0])
+    }
+}

@@ -1,0 +1,238 @@
+//! The tables that operations change, and their undo log.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use wulan_types::{
+    Access, BankId, Day, Digest, Genesis, Height, Micros, Permissions, ProtocolRules, PublicKey,
+    ReferenceLimits, RulesVersion,
+};
+
+use crate::rules::ledger::accounts::{Account, Accounts};
+use crate::rules::ledger::members::MemberRecord;
+use crate::rules::ledger::paged_array::PagedArray;
+use crate::rules::ledger::references::{
+    KeyUsage, ReferenceExtents, ReferenceReads, ReferenceTable,
+};
+use crate::rules::ledger::registry::{Change, Registry};
+use crate::rules::ledger::returns::ReturnTable;
+use crate::rules::ledger::settings::WriteTime;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Role {
+    Admin,
+    Terminal,
+    #[default]
+    Revoked,
+}
+
+/// What a key may do. Its bank never changes, so no other bank can read its history.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Authority {
+    pub bank: BankId,
+    pub role: Role,
+    /// A snapshot item of its own, which version 1 lacks.
+    #[borsh(skip)]
+    pub permissions: Permissions,
+}
+
+impl Authority {
+    pub fn new(bank: BankId, role: Role) -> Self {
+        Self { bank, role, permissions: Permissions::UNRESTRICTED }
+    }
+
+    /// Requires that the key is not revoked.
+    pub fn get_access(self) -> Access {
+        Access {
+            bank: self.bank,
+            is_admin: self.role == Role::Admin,
+            permissions: self.permissions,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct BankTotals {
+    /// Credits minus debits against other banks during the open business day.
+    pub net_position: i128,
+    /// The sum of the bank's balances minus `net_position`, so that no transfer changes it.
+    #[borsh(skip)]
+    pub base_balance: i128,
+    pub debit_cap: Option<u64>,
+    pub opened_account_count: u32,
+    pub enrolled_key_count: u32,
+}
+
+/// The state that is small enough to copy for every block.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Totals {
+    pub ledger_time: Micros,
+    /// The sum of all balances. It fits a `u64`, so no credit overflows.
+    pub supply: u64,
+    pub banks: Vec<BankTotals>,
+    pub protocol_rules: ProtocolRules,
+    /// Zero before the first proposal. It is a snapshot item of its own, which version 1 lacks.
+    #[borsh(skip)]
+    pub approved_rules_version: RulesVersion,
+    /// Also a snapshot item of its own.
+    #[borsh(skip)]
+    pub pinned_replication: Option<wulan_types::Replication>,
+    /// One snapshot item for each member.
+    #[borsh(skip)]
+    pub members: Arc<[MemberRecord]>,
+    #[borsh(skip)]
+    pub currency: Option<wulan_types::Currency>,
+    /// One table for each bank.
+    #[borsh(skip)]
+    pub returns: Arc<[ReturnTable]>,
+}
+
+pub(crate) enum Undo {
+    Balance(Account),
+    Opened(Change<()>),
+    Frozen(Change<bool>),
+    Key(Change<Authority>),
+    EnrolmentTime(Change<Micros>),
+    Proposal(Change<()>),
+    SettingTime(Change<WriteTime>),
+    ClosedDay(Change<Height>),
+    Reference(BankId),
+    ReferenceLimits(BankId, ReferenceLimits),
+    ReferenceShare(BankId, u8),
+    KeyUsage(u32, KeyUsage),
+}
+
+pub(crate) struct State {
+    pub cluster_id: Digest,
+    pub totals: Totals,
+    pub accounts: Accounts,
+    pub keys: Registry<PublicKey, Authority>,
+    /// The number of leading rows of `keys` that the genesis lists.
+    pub genesis_key_count: u32,
+    /// The ledger time of each terminal's latest enrolment, unless rules version 1 executed it.
+    pub enrolment_times: Registry<PublicKey, Micros>,
+    /// The digests of consortium proposals that took effect.
+    pub applied_proposals: Registry<Digest, ()>,
+    /// The time of the latest write of each [`wulan_types::Setting`], by its digest.
+    pub setting_times: Registry<Digest, WriteTime>,
+    /// Whether the genesis permits a history of rules versions 1 and 2, which recorded no such times.
+    pub may_have_unrecorded_writes: bool,
+    /// An input of each block, and so in no snapshot. See [`crate::rules::ledger::Ledger::set_active_keys`].
+    pub active_keys: Vec<PublicKey>,
+    /// Also an input. See [`crate::rules::ledger::Ledger::set_committee`].
+    pub committee: wulan_types::Committee,
+    /// The last block of each closed business day.
+    pub closed_days: Registry<Day, Height>,
+    /// By row of `keys`.
+    pub key_usages: PagedArray<KeyUsage>,
+    /// One table for each bank.
+    pub references: Vec<ReferenceTable>,
+    pub loaded_extents: ReferenceExtents,
+    /// What the executing block needs and `loaded_extents` lacks.
+    pub missing_reads: ReferenceReads,
+    /// The rules version of the block that is executing.
+    pub rules_version: RulesVersion,
+    /// The changes of the block that is executing.
+    pub undo_log: Vec<Undo>,
+}
+
+impl State {
+    pub fn from_genesis(genesis: &Genesis) -> Self {
+        let mut keys = Registry::default();
+        for (bank, member) in (0..).zip(&genesis.members) {
+            keys.set_value(member.admin_key, Authority::new(BankId(bank), Role::Admin));
+            for terminal in &member.terminals {
+                keys.set_value(*terminal, Authority::new(BankId(bank), Role::Terminal));
+            }
+        }
+        let supply = (genesis.members.iter().flat_map(|member| &member.accounts))
+            .map(|range| range.balance.saturating_mul(range.count.into()))
+            .fold(0, u64::saturating_add);
+        let mut state = Self {
+            cluster_id: genesis.compute_cluster_id(),
+            totals: Totals {
+                ledger_time: 0,
+                supply,
+                banks: vec![BankTotals::default(); genesis.members.len()],
+                protocol_rules: ProtocolRules::default(),
+                approved_rules_version: 0,
+                pinned_replication: None,
+                members: MemberRecord::list_initial(genesis),
+                currency: genesis.parameters.currency,
+                returns: vec![ReturnTable::default(); genesis.members.len()].into(),
+            },
+            accounts: Accounts::from_genesis(genesis),
+            genesis_key_count: keys.get_row_count(),
+            keys,
+            enrolment_times: Registry::default(),
+            applied_proposals: Registry::default(),
+            setting_times: Registry::default(),
+            may_have_unrecorded_writes: genesis.parameters.rules_version.is_none(),
+            active_keys: genesis.members.iter().map(|member| member.signing_key).collect(),
+            committee: genesis.create_committee(Arc::new(wulan_types::Ed25519)),
+            closed_days: Registry::default(),
+            key_usages: PagedArray::default(),
+            references: BankId::list_first(genesis.members.len())
+                .map(|bank| {
+                    ReferenceTable::new(
+                        bank,
+                        genesis.get_reference_limits(bank, wulan_types::Lifetime::Standard),
+                    )
+                })
+                .collect(),
+            rules_version: crate::rules::get_initial_version(genesis),
+            loaded_extents: ReferenceExtents::default(),
+            missing_reads: ReferenceReads::default(),
+            undo_log: Vec::new(),
+        };
+        state.derive_base_balances();
+        state
+    }
+
+    /// Sets each `base_balance`, which snapshots omit, from the accounts.
+    pub fn derive_base_balances(&mut self) {
+        for (bank, sum) in self.totals.banks.iter_mut().zip(self.accounts.sum_balances()) {
+            bank.base_balance = i128::from(sum).wrapping_sub(bank.net_position);
+        }
+    }
+
+    /// Returns whether block `height` has closed a business day.
+    pub fn is_day_end(&self, height: Height) -> bool {
+        let latest_day = self.closed_days.find_row(&self.closed_days.get_row_count());
+        latest_day.is_some_and(|(_, last_height)| last_height == height)
+    }
+
+    pub fn reset_net_positions(&mut self) {
+        for bank in &mut self.totals.banks {
+            bank.base_balance += std::mem::take(&mut bank.net_position);
+        }
+    }
+
+    pub fn set_balance(&mut self, account: Account, balance: u64) {
+        self.undo_log.push(Undo::Balance(account));
+        self.accounts.set_balance(account, balance);
+    }
+
+    pub fn revert_changes(&mut self, undo_log: Vec<Undo>) {
+        for undo in undo_log.into_iter().rev() {
+            match undo {
+                Undo::Balance(account) => self.accounts.set_balance(account, account.balance),
+                Undo::Opened(change) => self.accounts.opened.revert_change(change),
+                Undo::Frozen(change) => self.accounts.frozen.revert_change(change),
+                Undo::Key(change) => self.keys.revert_change(change),
+                Undo::EnrolmentTime(change) => self.enrolment_times.revert_change(change),
+                Undo::Proposal(change) => self.applied_proposals.revert_change(change),
+                Undo::SettingTime(change) => self.setting_times.revert_change(change),
+                Undo::ClosedDay(change) => self.closed_days.revert_change(change),
+                Undo::Reference(bank) => self.references[usize::from(bank)].revert_insertion(),
+                Undo::KeyUsage(row, usage) => self.key_usages.set_element(row as usize, usage),
+                Undo::ReferenceShare(bank, percent) => {
+                    self.references[usize::from(bank)].share_percent = percent;
+                }
+                Undo::ReferenceLimits(bank, limits) => {
+                    self.references[usize::from(bank)].limits = limits;
+                }
+            }
+        }
+    }
+}
