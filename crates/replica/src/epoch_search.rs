@@ -1,6 +1,7 @@
 //! Finds how far the peers that this process has never heard had come, for the fault margin.
 
-use wulan_types::{Epoch, Height, IntervalLimit, Micros, ReplicaId, SECOND, Store};
+use wulan_storage::history::HistoryReader;
+use wulan_types::{Epoch, Height, IntervalLimit, Micros, ReplicaId, SECOND, };
 
 use crate::chain::ChainState;
 use crate::context::Context;
@@ -32,16 +33,16 @@ impl EpochSearch {
     }
 
     /// Returns an epoch that each peer had reached by its last batch.
-    pub fn find_epochs(&self, store: &dyn Store) -> Vec<(ReplicaId, Epoch)> {
+    pub fn find_epochs(&self, store: &dyn HistoryReader) -> Vec<(ReplicaId, Epoch)> {
         self.unheard_peers.iter().map(|&(id, time)| (id, self.find_epoch(store, time))).collect()
     }
 
     /// Returns the epoch of the last block up to ledger `time`, or an earlier one if blocks are absent.
-    fn find_epoch(&self, store: &dyn Store, time: Micros) -> Epoch {
+    fn find_epoch(&self, store: &dyn HistoryReader, time: Micros) -> Epoch {
         let (mut heights, mut epoch) = (1..self.certified_height + 1, 0);
         while !heights.is_empty() {
             let middle = heights.start.midpoint(heights.end);
-            match store.read_block(middle).map(|(_, certificate)| certificate.header) {
+            match store.read_block(middle).ok().map(|(_, certificate)| certificate.header) {
                 Some(header) if header.ledger_time > time => heights.end = middle,
                 header => {
                     (heights.start, epoch) =

@@ -14,9 +14,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use wulan_storage::history::HistoryReader;
 use wulan_types::{
     BlockHeader, Cut, Digest, Height, IntervalLimit, Keyring, Micros, Recipients, ReplicaId,
-    SECOND, Signable, Store,
+    SECOND, Signable, 
 };
 
 use crate::certifier::{Certifier, MAX_UNCERTIFIED_BLOCKS};
@@ -167,17 +168,17 @@ pub(crate) struct SignatureRequest {
 impl SignatureRequest {
     /// Signs the lowest headers, if all descend from the key change or from a stored block. It signs
     /// none if `store` has the lowest block, whose certificate the peer can download.
-    pub fn sign_headers(&self, store: &dyn Store) -> Option<Vec<HeightSignature>> {
+    pub fn sign_headers(&self, store: &dyn HistoryReader) -> Option<Vec<HeightSignature>> {
         let (highest, lowest) = (self.headers.first()?, self.headers.last()?);
         let get_digest =
             |header: &BlockHeader| header.compute_digest(&self.keyring.committee.cluster_id);
         let has_stored_child = || {
             let child = store.read_block(highest.height + 1);
-            child.is_some_and(|(block, _)| block.header.parent == get_digest(highest))
+            child.is_ok_and(|(block, _)| block.header.parent == get_digest(highest))
         };
         let is_proven = self.headers.windows(2).all(|pair| pair[0].parent == get_digest(&pair[1]))
             && (get_digest(highest) == self.change_digest || has_stored_child());
-        if !is_proven || store.read_block(lowest.height).is_some() {
+        if !is_proven || store.read_block(lowest.height).is_ok() {
             return None;
         }
         let skipped =

@@ -9,9 +9,10 @@ use wulan_ledger::{
     ReferencePrefetch, ReferenceReads, StoredReferences,
 };
 use wulan_mempool::{CodingResult, CodingTask};
+use wulan_storage::Store;
 use wulan_types::{
     Chunk, Digest, Genesis, Height, Keyring, ReplicaId, RulesVersion, ServerMessage,
-    SnapshotCertificate, SnapshotManifest, Store,
+    SnapshotCertificate, SnapshotManifest, 
 };
 
 use crate::epoch_search::EpochSearch;

@@ -6,10 +6,12 @@ pub(crate) mod statements;
 
 use std::ops::RangeInclusive;
 
+use wulan_storage::Store;
+use wulan_storage::history::{ReadError, RequestSearch};
 use wulan_types::{
     Absence, Access, BankId, Block, CertifiedBlock, ClosedDay, Digest, EntryPosition, Height,
     Keyring, LEGACY_UNDISCLOSED_POSITION, Micros, Page, PageScope, QueryAnswer, Receipt, Refusal,
-    RequestId, RequestSearch, ServerMessage, Store,
+    RequestId, ServerMessage, 
 };
 
 pub(crate) use self::receipts::IncompleteReceipts;
@@ -145,12 +147,35 @@ pub(crate) fn find_receipt(block: &CertifiedBlock, id: &RequestId) -> Option<Box
     block.create_receipt(find_execution_index(&block.block, id)?).map(Box::new)
 }
 
-/// Returns the first height above `height` that is neither pruned nor missing, or `None` while the
-/// archive is being listed.
-fn find_next_stored(store: &dyn Store, height: Height) -> Option<Height> {
-    let height = height.saturating_add(1).max(store.get_oldest_height());
-    let gap = store.list_absent_heights()?.into_iter().find(|gap| gap.contains(&height));
-    Some(gap.map_or(height, |gap| gap.end() + 1))
+/// Only pruned data is `TooOld`, so a terminal never takes a loss for the end of the retention.
+pub(crate) fn get_refusal(error: ReadError) -> Refusal {
+    match error {
+        ReadError::Pruned { .. } => Refusal::TooOld,
+        ReadError::Missing { .. } => Refusal::NotReady,
+        ReadError::Damaged { .. } => Refusal::Damaged,
+        ReadError::Unavailable { .. } => Refusal::Busy,
+    }
+}
+
+fn read_certified_block(store: &dyn Store, height: Height) -> Result<CertifiedBlock, Refusal> {
+    let (block, certificate) = store.read_block(height).map_err(get_refusal)?;
+    Ok(CertifiedBlock::new(block, certificate))
+}
+
+fn read_receipt(store: &dyn Store, height: Height, id: &RequestId) -> Result<Box<Receipt>, Refusal> {
+    find_receipt(&read_certified_block(store, height)?, id).ok_or(Refusal::TooOld)
+}
+
+/// Why a read has no answer yet.
+enum ReadFailure {
+    Refused(Refusal),
+    Incomplete(Box<IncompleteReceipts>),
+}
+
+impl From<Refusal> for ReadFailure {
+    fn from(reason: Refusal) -> Self {
+        Self::Refused(reason)
+    }
 }
 
 impl Read {
@@ -160,142 +185,77 @@ impl Read {
         store: &dyn Store,
         keyring: &Keyring,
     ) -> Result<ServerMessage, Box<IncompleteReceipts>> {
-        // An outage may begin or end during the read.
-        let was_archive_unavailable = store.is_archive_unavailable();
-        let mut reply = self.read_reply(store, keyring)?;
-        if let ServerMessage::Refusal { reason: reason @ Refusal::TooOld, .. } = &mut reply
-            && (was_archive_unavailable || store.is_archive_unavailable())
-        {
-            *reason = Refusal::NotReady;
-        }
-        Ok(reply)
+        let digest = self.digest;
+        let is_request = matches!(self.kind, ReadKind::Receipt { is_query: false, .. });
+        Ok(match self.read_answer(store, keyring) {
+            Ok(QueryAnswer::Receipt(receipt)) if is_request => ServerMessage::Receipt(receipt),
+            Ok(answer) => ServerMessage::Answer { digest, answer },
+            // The replies to a transfer keep to the codes that every terminal decodes.
+            Err(ReadFailure::Refused(Refusal::Damaged)) if is_request => {
+                ServerMessage::Refusal { digest, reason: Refusal::NotReady }
+            }
+            Err(ReadFailure::Refused(reason)) => ServerMessage::Refusal { digest, reason },
+            Err(ReadFailure::Incomplete(receipts)) => return Err(receipts),
+        })
     }
 
-    fn read_reply(
-        self,
-        store: &dyn Store,
-        keyring: &Keyring,
-    ) -> Result<ServerMessage, Box<IncompleteReceipts>> {
-        let Self { connection, digest, .. } = self;
-        let create_answer = |answer| ServerMessage::Answer { digest, answer };
-        let read_receipt = |height, id| {
-            store.read_block(height).and_then(|(block, certificate)| {
-                find_receipt(&CertifiedBlock::new(block, certificate), &id)
-            })
-        };
-        let reply = match self.kind {
-            ReadKind::Receipt { height, id, is_query: false } => {
-                // A snapshot has skipped the block, which is now being fetched.
-                let refusal = ServerMessage::Refusal { digest, reason: Refusal::NotReady };
-                (read_receipt(height, id).map(ServerMessage::Receipt))
-                    .or_else(|| (height >= store.get_oldest_height()).then_some(refusal))
-            }
-            ReadKind::Receipt { height, id, is_query: true } => {
-                read_receipt(height, id).map(QueryAnswer::Receipt).map(create_answer)
-            }
+    fn read_answer(self, store: &dyn Store, keyring: &Keyring) -> Result<QueryAnswer, ReadFailure> {
+        Ok(match self.kind {
+            ReadKind::Receipt { height, id, .. } => QueryAnswer::Receipt(read_receipt(store, height, &id)?),
             ReadKind::PaymentReceipt { access, position } => {
-                store.read_block(position.height).map(|(block, certificate)| {
-                    create_payment_answer(
-                        &CertifiedBlock::new(block, certificate),
-                        position.index,
-                        access,
-                    )
-                    .map_or_else(|reason| ServerMessage::Refusal { digest, reason }, create_answer)
-                })
+                create_payment_answer(&read_certified_block(store, position.height)?, position.index, access)?
             }
-            ReadKind::Search { id, window } => match store.find_request(&id, window) {
-                RequestSearch::Executed(position) => {
-                    read_receipt(position.height, id).map(QueryAnswer::Receipt)
-                }
-                RequestSearch::Absent => {
-                    Some(QueryAnswer::Absence(keyring.sign_value(Absence { id })))
-                }
-                RequestSearch::NotCovered => None,
-                RequestSearch::NotIndexed => {
-                    return Ok(ServerMessage::Refusal { digest, reason: Refusal::Undecided });
-                }
-            }
-            .map(create_answer),
+            ReadKind::Search { id, window } => match store.find_request(&id, window).map_err(get_refusal)? {
+                RequestSearch::Executed(position) => QueryAnswer::Receipt(read_receipt(store, position.height, &id)?),
+                RequestSearch::Absent => QueryAnswer::Absence(keyring.sign_value(Absence { id })),
+                RequestSearch::NotIndexed => return Err(Refusal::Undecided.into()),
+            },
             ReadKind::Page { scope, start, row_limit, is_current, unavailable_heights } => {
-                // This precedes the read, because the block may arrive between the two.
-                let height = start.height.max(1);
-                let is_being_fetched = !unavailable_heights.contains(&height)
-                    && (store.list_absent_heights().iter().flatten())
-                        .any(|gap| gap.contains(&height));
-                let page = store.read_page(scope, start, row_limit);
-                if page.is_none() && (is_being_fetched || start.is_oldest()) {
-                    return Ok(ServerMessage::Refusal { digest, reason: Refusal::NotReady });
+                let mut page = store.read_page(scope, start, row_limit).map_err(|error| match error {
+                    ReadError::Missing { height } if unavailable_heights.contains(&height) => Refusal::TooOld,
+                    error => get_refusal(error),
+                })?;
+                if start.is_oldest()
+                    && let Some(gap) = unavailable_heights.get(&page.next.height)
+                {
+                    page.next.height = gap.end() + 1;
                 }
-                page.map(|mut page| {
-                    if start.is_oldest()
-                        && let Some(gap) = unavailable_heights.get(&page.next.height)
-                    {
-                        page.next.height = gap.end() + 1;
-                    }
-                    if page.is_complete && !is_current && page.rows.is_empty() {
-                        return ServerMessage::Refusal { digest, reason: Refusal::NotReady };
-                    }
-                    page.is_complete &= is_current;
-                    create_answer(QueryAnswer::Page(page))
-                })
+                if page.is_complete && !is_current && page.rows.is_empty() {
+                    return Err(Refusal::NotReady.into());
+                }
+                page.is_complete &= is_current;
+                QueryAnswer::Page(page)
             }
-            ReadKind::NetPositions(read) => store
-                .read_block(read.height)
-                .map(|(block, _)| create_answer(read.create_answer(&block))),
-            ReadKind::ClosedDay(height) => store
-                .read_block(height)
-                .and_then(|(block, certificate)| {
-                    ClosedDay::from_block(&CertifiedBlock::new(block, certificate))
-                })
-                .map(|closed_day| create_answer(QueryAnswer::ClosedDay(closed_day.into()))),
-            ReadKind::Summary(read) => Some(match read.read_summary(store, keyring) {
-                Ok(answer) => create_answer(answer),
-                Err(reason) => ServerMessage::Refusal { digest, reason },
-            }),
-            ReadKind::PaymentStatuses(query) => Some(match query.read_answer(store) {
-                Ok(answer) => create_answer(answer),
-                Err(reason) => ServerMessage::Refusal { digest, reason },
-            }),
+            ReadKind::NetPositions(read) => read.create_answer(&store.read_block(read.height).map_err(get_refusal)?.0),
+            ReadKind::ClosedDay(height) => {
+                let closed_day = ClosedDay::from_block(&read_certified_block(store, height)?);
+                QueryAnswer::ClosedDay(closed_day.ok_or(Refusal::TooOld)?.into())
+            }
+            ReadKind::Summary(read) => read.read_summary(store, keyring)?,
+            ReadKind::PaymentStatuses(query) => query.read_answer(store)?,
             ReadKind::Receipts { access, positions } => {
-                let mut receipts = IncompleteReceipts::new(connection, access.bank, digest);
-                Some(match receipts.read_positions(store, access, &positions) {
-                    Err(reason) => ServerMessage::Refusal { digest, reason },
-                    Ok(()) if receipts.is_complete() => receipts.create_reply(false),
-                    Ok(()) => return Err(receipts.into()),
-                })
+                let mut receipts = IncompleteReceipts::new(self.connection, access.bank, self.digest);
+                receipts.read_positions(store, access, &positions)?;
+                if !receipts.is_complete() {
+                    return Err(ReadFailure::Incomplete(receipts.into()));
+                }
+                receipts.create_answer(false)?
             }
             ReadKind::RowReceipt { access, position } => {
-                store.read_block(position.height).map(|(block, certificate)| {
-                    let refusal = ServerMessage::Refusal { digest, reason: Refusal::NotAuthorized };
-                    create_row_answer(
-                        &CertifiedBlock::new(block, certificate),
-                        position.index,
-                        access,
-                    )
-                    .map_or(refusal, create_answer)
-                })
+                create_row_answer(&read_certified_block(store, position.height)?, position.index, access)
+                    .ok_or(Refusal::NotAuthorized)?
             }
-            ReadKind::NextStoredBlock(height) => Some(match find_next_stored(store, height) {
-                Some(height) => {
-                    let next = EntryPosition { height, index: 0 };
-                    create_answer(QueryAnswer::Page(Page { next, ..Page::default() }))
-                }
-                None => ServerMessage::Refusal { digest, reason: Refusal::Busy },
-            }),
-            ReadKind::Filtered { access, lookup } => {
-                Some(match (Self { kind: *lookup, ..self }).run_read(store, keyring) {
-                    Ok(ServerMessage::Answer { answer: QueryAnswer::Receipt(receipt), .. })
-                        if access.can_read_entry(&receipt.proof.entry) =>
-                    {
-                        create_answer(QueryAnswer::Receipt(receipt))
-                    }
-                    Ok(refusal @ ServerMessage::Refusal { .. }) => refusal,
-                    _ => ServerMessage::Refusal { digest, reason: Refusal::NotAuthorized },
-                })
+            ReadKind::NextStoredBlock(height) => {
+                let height = height.saturating_add(1);
+                let found = store.find_next_block(height).map_err(get_refusal)?;
+                let height = found.map_or(height.max(store.get_heights().end() + 1), |(height, _)| height);
+                QueryAnswer::Page(Page { next: EntryPosition { height, index: 0 }, ..Page::default() })
             }
-        };
-        let message = reply.unwrap_or(ServerMessage::Refusal { digest, reason: Refusal::TooOld });
-        Ok(message)
+            ReadKind::Filtered { access, lookup } => match (Self { kind: *lookup, ..self }).read_answer(store, keyring)? {
+                QueryAnswer::Receipt(receipt) if access.can_read_entry(&receipt.proof.entry) => QueryAnswer::Receipt(receipt),
+                _ => return Err(Refusal::NotAuthorized.into()),
+            },
+        })
     }
 }
 

@@ -8,8 +8,9 @@ use borsh::BorshDeserialize;
 use wulan_ledger::{
     ExecutionPages, Ledger, LedgerSnapshot, REFERENCE_PAGE_BYTES, SnapshotChunk, StoredReferences,
 };
+use wulan_storage::SnapshotStore;
 use wulan_types::{
-    Chunk, Digest, Genesis, RulesVersion, SnapshotCertificate, SnapshotManifest, Store, decode,
+    Chunk, Digest, Genesis, RulesVersion, SnapshotCertificate, SnapshotManifest,  decode,
     encode,
 };
 
@@ -29,7 +30,7 @@ pub(crate) struct SnapshotDraft {
 }
 
 impl SnapshotDraft {
-    pub fn write_chunks(&self, store: &dyn Store) -> io::Result<SnapshotManifest> {
+    pub fn write_chunks(&self, store: &dyn SnapshotStore) -> io::Result<SnapshotManifest> {
         let state = &self.state;
         let state_chunk = encode(&(state.configuration.rules_version, state));
         let mut chunk_digests = Vec::new();
@@ -57,7 +58,7 @@ impl SnapshotDraft {
 }
 
 /// Copies a reference page that cannot be linked.
-fn read_page(store: &dyn Store, digest: Digest) -> io::Result<Chunk> {
+fn read_page(store: &dyn SnapshotStore, digest: Digest) -> io::Result<Chunk> {
     let bytes = store.read_chunk_ranges(&[(digest, 0..REFERENCE_PAGE_BYTES)]).pop().flatten();
     (bytes.map(Chunk::new).filter(|chunk| chunk.digest == digest))
         .ok_or_else(|| io::Error::other(DAMAGED_PAGE_MESSAGE))
@@ -90,7 +91,7 @@ pub fn decode_snapshot_learner(chunk: &[u8]) -> Option<wulan_learner::Learner> {
 /// or has more than `known_change_count` key changes. It skips the pages in `known_references`,
 /// which are of a lower height.
 pub(crate) fn load_snapshot(
-    store: &dyn Store,
+    store: &dyn SnapshotStore,
     genesis: &Genesis,
     certificate: &SnapshotCertificate,
     supported_version: RulesVersion,
@@ -108,7 +109,7 @@ pub(crate) fn load_snapshot(
         .chunks(READ_GROUP_LENGTH)
         .flat_map(|group| store.read_chunks(manifest.height, group));
     let mut chunks = stored_chunks.zip(digests).map_while(|(chunk, digest)| {
-        chunk.filter(|chunk| chunk.digest == *digest).inspect(|_| valid_count += 1)
+        chunk.ok().filter(|chunk| chunk.digest == *digest).inspect(|_| valid_count += 1)
     });
     let state_chunk = chunks.next().ok_or(LoadError::Damaged)?;
     let mut state = decode_state(&state_chunk.bytes, supported_version)?;
@@ -124,7 +125,7 @@ pub(crate) fn load_snapshot(
 
 /// Adds the chunks that other stored snapshots have to the snapshot of `manifest`. Returns the
 /// indexes of the rest.
-pub(crate) fn link_chunks(store: &dyn Store, manifest: &SnapshotManifest) -> BTreeSet<u32> {
+pub(crate) fn link_chunks(store: &dyn SnapshotStore, manifest: &SnapshotManifest) -> BTreeSet<u32> {
     let chunks = (0..).zip(&manifest.chunk_digests);
     let missing =
         chunks.filter(|&(index, digest)| !store.link_chunk(manifest.height, index, digest));
@@ -133,7 +134,7 @@ pub(crate) fn link_chunks(store: &dyn Store, manifest: &SnapshotManifest) -> BTr
 
 /// Adds those of `pages` that are `missing` to the snapshot of `manifest`. Returns their indexes.
 pub(crate) fn store_pages(
-    store: &dyn Store,
+    store: &dyn SnapshotStore,
     manifest: &SnapshotManifest,
     missing: BTreeSet<u32>,
     pages: &ExecutionPages,

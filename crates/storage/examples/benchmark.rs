@@ -13,15 +13,16 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use chain::{CLUSTER_ID, create_snapshot, create_test_block, get_ledger_time};
+use chain::{CLUSTER_ID, create_linked_block, create_snapshot, get_ledger_time};
 use clap::Parser;
 use rand::RngExt;
-use wulan_storage::{Log, Recovery, Storage, StorageConfig};
+use wulan_storage::history::{HistoryReader, HistoryStore, RequestSearch, Segment};
+use wulan_storage::{Log, Recovery, SnapshotStore, Storage, StorageConfig};
 use wulan_types::testing::TestCluster;
 use wulan_types::{
     AccountId, BankId, Batch, Chunk, Digest, Entry, EntryPosition, Height, Operation, Outcome,
-    PageScope, PublicKey, Record, Request, RequestId, RequestSearch, Store,
-    TRANSFER_OVERHEAD_BYTES, Tip, encode_into,
+    PageScope, PublicKey, Record, Request, RequestId, Signable, TRANSFER_OVERHEAD_BYTES, Tip,
+    encode_into,
 };
 
 type Result<T> = std::result::Result<T, Box<dyn Error + Send + Sync>>;
@@ -30,6 +31,7 @@ const BANK_COUNT: u16 = 31;
 const ITERATION_INTERVAL: Duration = Duration::from_millis(1);
 const ITERATIONS_PER_BLOCK: u64 = 10;
 const BATCHES_PER_ITERATION: u64 = 3;
+const SEGMENT_BYTES: u64 = 256 << 20;
 const SNAPSHOT_HEIGHTS: u64 = 300;
 
 #[derive(Parser)]
@@ -42,8 +44,9 @@ struct Arguments {
     rate: u64,
     #[arg(long, default_value_t = 10)]
     seconds: u64,
+    /// Prunes older blocks.
     #[arg(long)]
-    retention_bytes: Option<u64>,
+    retention_s: Option<u64>,
     /// Writes the log through the page cache.
     #[arg(long)]
     buffered: bool,
@@ -105,9 +108,12 @@ fn append_records(
     let (snapshot_sender, snapshot_heights) = crossbeam_channel::unbounded();
     thread::scope(|scope| {
         scope.spawn(move || {
+            let mut parent = CLUSTER_ID;
             (1..=arguments.seconds * 100).try_for_each(|height| {
                 let entries = create_entries(height, arguments.rate / 100);
-                block_sender.send(create_test_block(height, entries, batches.clone())).ok()
+                let block = create_linked_block(height, parent, entries, batches.clone());
+                parent = block.block.header.compute_digest(&CLUSTER_ID);
+                block_sender.send(block).ok()
             })
         });
         let snapshot_writer =
@@ -149,6 +155,14 @@ fn append_records(
                 record_count += records.len() as u64;
                 iterations.push((record_count, due_at));
                 log.append(records);
+            }
+            let segment_heights = (SEGMENT_BYTES / (arguments.rate / 100 * 1024)).max(1);
+            if height.is_multiple_of(segment_heights) {
+                let first_height = height + 1 - segment_heights;
+                store.require_segments(&[Segment { first_height, last_height: height, id: None }]);
+                store.raise_watermark(
+                    arguments.retention_s.map_or(1, |seconds| height.saturating_sub(seconds * 100)),
+                );
             }
             if height.is_multiple_of(SNAPSHOT_HEIGHTS) {
                 snapshot_sender.send(height)?;
@@ -213,7 +227,7 @@ fn time_queries(store: &Storage, entry_count: u64) {
         ("page of a bank", PageScope::Bank(BankId(3))),
     ] {
         time_query(label, &|height| {
-            assert!(store.read_page(scope, EntryPosition { height, index: 0 }, 1000).is_some())
+            assert!(store.read_page(scope, EntryPosition { height, index: 0 }, 1000).is_ok())
         });
     }
 }

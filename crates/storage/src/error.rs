@@ -3,7 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use wulan_types::{Digest, Height, ReplicaId};
+use wulan_types::{Digest, ReplicaId};
 
 use crate::FORMAT_VERSION;
 
@@ -23,15 +23,13 @@ pub enum StorageError {
     )]
     WrongMember { path: PathBuf, found: ReplicaId, expected: ReplicaId },
     #[error(
-        "{path} has format version {found}, but this program reads versions up to {FORMAT_VERSION}"
+        "{path} has format version {found}, expected {FORMAT_VERSION}; a start of the replica converts an earlier version"
     )]
     UnsupportedVersion { path: PathBuf, found: u32 },
     #[error(
         "{0} is missing or damaged; start the replica with an empty data directory to restore its state from its peers"
     )]
     InvalidManifest(PathBuf),
-    #[error("the block at height {height} is unreadable: {cause}")]
-    UnreadableBlock { height: Height, cause: io::Error },
 }
 
 /// Adds a path to an I/O error and keeps its kind.

@@ -1,4 +1,4 @@
-//! The checksummed unit of segments, fill files, archive files and snapshot chunks.
+//! The checksummed unit of log files and snapshot chunks.
 //!
 //! ```text
 //! marker: [u8; 8] | kind: u8 | payload_length: u32 | synced_offset: u64 | payload_crc: u32 | header_crc: u32 | payload
@@ -8,7 +8,6 @@
 
 use std::fs::File;
 use std::io::{self, IoSlice};
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -32,13 +31,9 @@ pub(crate) enum FrameKind {
     RejoinState,
     /// Empty. Only reports a `synced_offset` when no record does.
     SyncPoint,
-    /// Empty. Ends a segment whose successor already exists.
+    /// Empty. Ends a log file whose successor already exists.
     Seal,
     Chunk,
-    Version1Tip,
-    PackedBlock,
-    Payload,
-    Upgrade,
 }
 
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -75,44 +70,21 @@ impl FrameHeader {
     }
 }
 
-pub(crate) fn read_header(file: &File, marker: Marker, offset: u64) -> io::Result<FrameHeader> {
-    let mut bytes = [0; HEADER_BYTES];
-    file.read_exact_at(&mut bytes, offset)?;
-    FrameHeader::parse_bytes(&bytes, marker, offset)
-        .ok_or_else(|| create_data_error(format!("invalid frame header at offset {offset}")))
-}
-
-/// Reads and verifies the frame at `offset`.
-pub(crate) fn read_any_frame(
-    file: &File,
-    marker: Marker,
-    offset: u64,
-) -> io::Result<(FrameKind, Bytes)> {
-    let header = read_header(file, marker, offset)?;
-    let mut payload = vec![0; header.payload_length as usize];
-    file.read_exact_at(&mut payload, offset + HEADER_BYTES as u64)?;
-    if !header.verify_payload(&payload) {
-        return Err(create_data_error(format!(
-            "invalid {:?} frame at offset {offset}",
-            header.kind
-        )));
-    }
-    Ok((header.kind, payload.into()))
-}
-
 /// Reads and verifies the payload of the frame at `offset`, which must be of `kind`.
 pub(crate) fn read_frame(
-    file: &File,
+    file: &dyn crate::file_system::File,
     marker: Marker,
     offset: u64,
     kind: FrameKind,
 ) -> io::Result<Bytes> {
-    match read_any_frame(file, marker, offset)? {
-        (found, payload) if found == kind => Ok(payload),
-        (found, _) => Err(create_data_error(format!(
-            "the frame at offset {offset} has kind {found:?}, expected {kind:?}"
-        ))),
-    }
+    let create_error = || create_data_error(format!("invalid {kind:?} frame at offset {offset}"));
+    let mut bytes = [0; HEADER_BYTES];
+    file.read_exact_at(&mut bytes, offset)?;
+    let header = FrameHeader::parse_bytes(&bytes, marker, offset).filter(|own| own.kind == kind);
+    let header = header.ok_or_else(create_error)?;
+    let mut payload = vec![0; header.payload_length as usize];
+    file.read_exact_at(&mut payload, offset + HEADER_BYTES as u64)?;
+    header.verify_payload(&payload).then(|| payload.into()).ok_or_else(create_error)
 }
 
 /// Consecutive frames that are not written yet. Payloads are shared, not copied.

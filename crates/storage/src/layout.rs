@@ -1,72 +1,33 @@
 //! Names of the files in a data directory.
-//!
-//! Every name follows from a segment number or a height, so nothing keeps a list of files.
 
-use std::fs::File;
 use std::io;
-use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshSerialize;
 use bytes::Bytes;
-use wulan_types::{Batch, Digest, Height, hash_value};
+use wulan_types::{Digest, hash_value};
 
-use crate::error::PathContext;
-use crate::files::list_numbered_entries;
-use crate::frame::{FrameKind, Marker, decode_batch, read_any_frame, read_frame};
+use crate::error::{PathContext, create_data_error};
+use crate::file_system::{FileSystem, OpenMode, allow_missing};
+use crate::frame::{FrameKind, Marker, read_frame};
 
-/// The number of a log segment. Numbers increase and are never reused.
-pub(crate) type SegmentId = u64;
-/// The number of a run of [`BUCKET_HEIGHTS`] heights that share their index files.
-pub(crate) type BucketId = u64;
+/// The number of a log file. Numbers increase and are never reused.
+pub(crate) type LogFileId = u64;
 
-pub(crate) const BUCKET_HEIGHTS: u64 = 256;
-/// Consecutive segments or buckets in one directory.
-pub(crate) const SHARD_SIZE: u64 = 1024;
+/// Consecutive log files in one directory.
+const LOG_DIRECTORY_SIZE: u64 = 1024;
 
-pub(crate) fn get_bucket(height: Height) -> BucketId {
-    height / BUCKET_HEIGHTS
-}
-
-pub(crate) fn get_bucket_heights(bucket: BucketId) -> RangeInclusive<Height> {
-    (bucket * BUCKET_HEIGHTS).max(1)..=bucket * BUCKET_HEIGHTS + (BUCKET_HEIGHTS - 1)
-}
-
-/// A file of frames.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub(crate) enum FileId {
-    Segment(SegmentId),
-    /// Blocks of this bucket that peers supplied.
-    Fill(BucketId),
-}
-
-/// The address of a frame.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// The address of a frame in the log.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Location {
-    pub file: FileId,
+    pub file: LogFileId,
     pub offset: u64,
-}
-
-impl Location {
-    pub fn get_segment(&self) -> Option<SegmentId> {
-        match self.file {
-            FileId::Segment(segment) => Some(segment),
-            FileId::Fill(_) => None,
-        }
-    }
-}
-
-pub(crate) fn get_shard_path(directory: &Path, shard: u64) -> PathBuf {
-    directory.join(format!("{shard:08}"))
-}
-
-pub(crate) fn get_sharded_path(directory: &Path, number: u64, extension: &str) -> PathBuf {
-    get_shard_path(directory, number / SHARD_SIZE).join(format!("{number:012}.{extension}"))
 }
 
 #[derive(Clone)]
 pub(crate) struct Layout {
+    pub file_system: Arc<dyn FileSystem>,
     pub root: PathBuf,
     /// Random and private to this directory, so that no payload can imitate a frame.
     pub secret: Digest,
@@ -77,31 +38,44 @@ impl Layout {
         self.root.join("log")
     }
 
-    pub fn get_history_directory(&self) -> PathBuf {
-        self.root.join("history")
-    }
-
     pub fn get_recycled_directory(&self) -> PathBuf {
         self.root.join("recycled")
+    }
+
+    pub fn get_segments_directory(&self) -> PathBuf {
+        self.root.join("segments")
+    }
+
+    pub fn get_fragments_directory(&self) -> PathBuf {
+        self.root.join("fragments")
+    }
+
+    pub fn get_skipped_directory(&self) -> PathBuf {
+        self.root.join("skipped")
+    }
+
+    pub fn get_remittances_directory(&self) -> PathBuf {
+        self.root.join("remittances")
     }
 
     pub fn get_snapshots_directory(&self) -> PathBuf {
         self.root.join("snapshots")
     }
 
-    pub fn get_segment_path(&self, segment: SegmentId) -> PathBuf {
-        get_sharded_path(&self.get_log_directory(), segment, "log")
+    pub fn get_states_directory(&self) -> PathBuf {
+        self.root.join("states")
     }
 
-    pub fn get_bucket_path(&self, bucket: BucketId, extension: &str) -> PathBuf {
-        get_sharded_path(&self.get_history_directory(), bucket, extension)
+    pub fn get_checkpoints_directory(&self) -> PathBuf {
+        self.root.join("checkpoints")
     }
 
-    pub fn get_file_path(&self, file: FileId) -> PathBuf {
-        match file {
-            FileId::Segment(segment) => self.get_segment_path(segment),
-            FileId::Fill(bucket) => self.get_bucket_path(bucket, "fill"),
-        }
+    pub fn get_log_subdirectory(&self, file: LogFileId) -> PathBuf {
+        self.get_log_directory().join(format!("{:08}", file / LOG_DIRECTORY_SIZE))
+    }
+
+    pub fn get_log_file_path(&self, file: LogFileId) -> PathBuf {
+        self.get_log_subdirectory(file).join(format!("{file:012}.log"))
     }
 
     /// Derives 64 secret bits for `purpose`.
@@ -110,61 +84,46 @@ impl Layout {
         digest.0[..8].iter().fold(0, |seed, &byte| seed << 8 | u64::from(byte))
     }
 
-    /// Differs for each file, which invalidates the old frames of a recycled segment.
-    pub fn get_marker(&self, file: FileId) -> Marker {
-        self.derive_seed(file).to_le_bytes()
+    /// Differs for each log file, which invalidates the old frames of a recycled one.
+    pub fn get_marker(&self, file: LogFileId) -> Marker {
+        self.derive_seed(("log", file)).to_le_bytes()
     }
 
-    fn read_at<T>(
-        &self,
-        location: Location,
-        read: impl FnOnce(&File, Marker, u64) -> io::Result<T>,
-    ) -> io::Result<T> {
-        let (path, marker) = (self.get_file_path(location.file), self.get_marker(location.file));
-        File::open(&path).and_then(|file| read(&file, marker, location.offset)).with_path(&path)
-    }
-
-    /// Reads and verifies the frame at `location`.
-    pub fn read_frame(&self, location: Location) -> io::Result<(FrameKind, Bytes)> {
-        self.read_at(location, read_any_frame)
-    }
-
-    /// Like [`Self::read_frame`], for a frame that must be of `kind`.
+    /// Reads and verifies the frame at `location`, which must be of `kind`.
     pub fn read_payload(&self, location: Location, kind: FrameKind) -> io::Result<Bytes> {
-        self.read_at(location, |file, marker, offset| read_frame(file, marker, offset, kind))
+        let path = self.get_log_file_path(location.file);
+        let file = self.file_system.open_file(&path, OpenMode::Read)?;
+        // An unreadable sector is damage too.
+        read_frame(&*file, self.get_marker(location.file), location.offset, kind)
+            .map_err(|error| create_data_error(error.to_string()))
+            .with_path(&path)
     }
 
-    pub fn read_batch(&self, location: Location) -> io::Result<Arc<Batch>> {
-        decode_batch(self.read_payload(location, FrameKind::Batch)?)
-    }
-
-    /// Lists those of `buckets` that have a file with `extension`.
-    pub fn list_bucket_files(
-        &self,
-        buckets: RangeInclusive<BucketId>,
-        extension: &str,
-    ) -> io::Result<Vec<BucketId>> {
-        let mut files = Vec::new();
-        for shard in buckets.start() / SHARD_SIZE..=buckets.end() / SHARD_SIZE {
-            let entries =
-                list_numbered_entries(&get_shard_path(&self.get_history_directory(), shard))?;
-            files.extend(entries.into_iter().filter_map(|(bucket, path)| {
-                (buckets.contains(&bucket) && path.extension()? == extension).then_some(bucket)
-            }));
-        }
-        Ok(files)
-    }
-
-    /// Returns the highest existing segment that is at least `first_segment`.
-    pub fn find_last_segment(&self, first_segment: SegmentId) -> io::Result<Option<SegmentId>> {
-        let mut last_segment = None;
-        for shard in first_segment / SHARD_SIZE.. {
-            let shard_path = get_shard_path(&self.get_log_directory(), shard);
-            match list_numbered_entries(&shard_path)?.pop() {
-                Some((segment, _)) => last_segment = Some(segment),
-                None => break,
+    /// Returns the highest existing log file that is at least `first_file`.
+    pub fn find_last_log_file(&self, first_file: LogFileId) -> io::Result<Option<LogFileId>> {
+        let directories = self.file_system.list_numbered_entries(&self.get_log_directory())?;
+        for (_, directory) in directories.into_iter().rev() {
+            if let Some((file, _)) = self.file_system.list_numbered_entries(&directory)?.pop() {
+                return Ok((file >= first_file).then_some(file));
             }
         }
-        Ok(last_segment.filter(|&segment| segment >= first_segment))
+        Ok(None)
+    }
+
+    /// Durably creates the ancestors of `path`, but never a data directory that was deleted.
+    pub fn create_parents(&self, path: &Path) -> io::Result<()> {
+        self.file_system.get_metadata(&self.root)?;
+        self.file_system.create_parents(path)
+    }
+
+    /// Deletes the files of `directory` whose number is below `first_kept_number`.
+    pub fn delete_numbered_files(
+        &self,
+        directory: &Path,
+        first_kept_number: u64,
+    ) -> io::Result<()> {
+        let files = self.file_system.list_numbered_entries(directory)?.into_iter();
+        (files.take_while(|&(number, _)| number < first_kept_number))
+            .try_for_each(|(_, path)| allow_missing(self.file_system.remove_file(&path)).map(drop))
     }
 }

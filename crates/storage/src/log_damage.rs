@@ -7,21 +7,30 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::Height;
 
-use crate::layout::SegmentId;
+use crate::layout::LogFileId;
+
+/// Keeps the manifest within its page. Damage in more files makes each start rejoin.
+const MAX_RECORDED_FILES: usize = 128;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct LogDamage {
-    lost_byte_counts: BTreeMap<SegmentId, u128>,
+    lost_byte_counts: BTreeMap<LogFileId, u128>,
     /// The latest snapshot, if neither it nor its predecessor is usable.
     pub lost_snapshot_height: Option<Height>,
     /// The first segment after that start. A rejoin that is logged from there on voids the lost records.
-    pub next_segment: SegmentId,
+    pub next_segment: LogFileId,
 }
 
 impl LogDamage {
-    pub fn add_range(&mut self, segment: SegmentId, offsets: Range<u64>) {
+    pub fn add_range(&mut self, segment: LogFileId, offsets: Range<u64>) {
         *self.lost_byte_counts.entry(segment).or_default() +=
             u128::from(offsets.end - offsets.start);
+    }
+
+    pub fn limit_size(&mut self) {
+        while self.lost_byte_counts.len() > MAX_RECORDED_FILES {
+            self.lost_byte_counts.pop_first();
+        }
     }
 
     pub fn is_empty(&self) -> bool {

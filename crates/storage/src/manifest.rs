@@ -1,108 +1,63 @@
 //! The one file that says where everything else starts.
 //!
-//! It holds two equal copies of `"WULANLOG" | version: u32 | Manifest | crc: u32`, each padded to
-//! whole pages, so that one bad sector does not lose the directory. The padding is zeros, so a field
-//! that is added at the end reads as 0, `None` or empty from an older file.
+//! It holds two equal copies of `"WULANLOG" | version: u32 | Manifest | zeros | crc: u32`, of one
+//! page each. So one bad sector does not lose the directory, and a full disk can overwrite the file.
 
-use std::collections::BTreeMap;
-use std::fs::File;
-use std::io::{self, Read};
-use std::ops::RangeInclusive;
-use std::os::unix::fs::FileExt;
+use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use wulan_types::{Digest, Height, ReplicaId, SnapshotCertificate, encode};
+use wulan_types::{Digest, Height, Micros, ReplicaId, encode};
 
-use crate::error::PathContext;
-use crate::files::{
-    allow_missing, get_file_length, is_space_error, open_for_writing, read_intact_sectors,
-    replace_file,
-};
-use crate::layout::{BucketId, SegmentId};
-use crate::{FORMAT_VERSION, StorageConfig, StorageError};
+use crate::error::{PathContext, create_data_error};
+use crate::file_system::{FileSystem, OpenMode, PAGE_BYTES, allow_missing, is_space_error};
+use crate::layout::LogFileId;
+use crate::log_damage::LogDamage;
+use crate::{FORMAT_VERSION, StorageError};
 
 const MAGIC: [u8; 8] = *b"WULANLOG";
-const PAGE_BYTES: usize = 4096;
+const CRC_BYTES: usize = 4;
 
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct StoredSnapshot {
-    pub certificate: SnapshotCertificate,
-    /// No earlier segment holds a record that recovery from this snapshot needs.
-    pub replay_segment: SegmentId,
+    pub height: Height,
+    /// Of the snapshot's `certificate` file.
+    pub certificate_digest: Digest,
+    /// No earlier log file holds a record that recovery from this snapshot needs.
+    pub replay_file: LogFileId,
+}
+
+/// Times are in microseconds since the Unix epoch.
+#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ScrubProgress {
+    /// Every stored block was written or verified after this time.
+    pub verified_at: Option<Micros>,
+    /// Of the latest pass, which covers the blocks up to `last_height`.
+    pub started_at: Option<Micros>,
+    pub last_height: Height,
+    /// Where that pass continues, unless it is finished.
+    pub next_height: Option<Height>,
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Manifest {
     pub cluster_id: Digest,
     pub secret: Digest,
+    /// The member whose votes and shares the directory holds.
+    pub owner: ReplicaId,
     /// The previous and the current snapshot.
     pub snapshots: Vec<StoredSnapshot>,
-    /// Earlier segments are pruned.
-    pub first_segment: SegmentId,
-    /// Lower heights are pruned.
-    pub oldest_height: Height,
-    /// Each height up to this one is pruned, is in `missing_heights`, or has a durable slot.
-    pub durable_height: Height,
-    pub missing_heights: Vec<RangeInclusive<Height>>,
-    /// Not used any more. It keeps the offsets of the later fields.
-    pub _first_unarchived_bucket: BucketId,
-    /// The size of the history files and of the segments before the replay segment.
-    pub settled_bytes: u64,
-    /// The member whose votes the log holds. Release 0.1.0 did not record it.
-    pub owner: Option<ReplicaId>,
-    /// The part of `missing_heights` that was stored once.
-    pub damaged_heights: Vec<RangeInclusive<Height>>,
-    /// Heights that their bucket's archive file is known to lack.
-    pub archive_gaps: Vec<RangeInclusive<Height>>,
-    /// Where the scrub continues.
-    pub scrub_height: Height,
-    /// Peers may still need this replica's payloads above this height.
-    pub pruning_limit: Option<Height>,
-    pub complete_heights: wulan_types::CompleteHeights,
-    /// The path of the archive that was used last. From then on, an empty directory is a mount point.
-    pub archive_path: Vec<u8>,
-    /// The offset in the current snapshot's `replay_segment` before which recovery needs no record.
+    /// The offset in the current snapshot's `replay_file` before which recovery needs no record.
     pub replay_offset: u64,
-    pub log_damage: crate::log_damage::LogDamage,
-    /// The most segments by which a batch has preceded its block, above `unmeasured_height`.
-    pub max_batch_distance: u64,
-    /// The `durable_height` of disk format 3 or earlier, which did not measure that distance.
-    pub unmeasured_height: Height,
-    /// Not used any more. It keeps the offsets of the later fields.
-    pub _emergency_pruning_limit: Height,
-    /// The archive has had at least this many writes of payloads.
-    pub archive_write_count: u64,
-    /// See [`wulan_types::Store::update_held_heights`].
-    pub held_heights: BTreeMap<ReplicaId, Height>,
-    /// Where the copies of `complete_heights` begin.
-    pub first_copied_height: Height,
-    /// For partial and for coded batches, the highest copy that could never be made, and the highest
-    /// complete height. The copies between them were stored once, so an audit expects them.
-    pub lost_copy_heights: [Height; 2],
-    pub max_copied_heights: [Height; 2],
-    /// Lower heights were pruned regardless of `pruning_limit`, for example into an archive.
-    pub unannounced_height: Height,
-    /// Spans the heights that may have lost payloads, until custody has checked them. The own acks
-    /// may still cover them.
-    pub unchecked_heights: Option<RangeInclusive<Height>>,
-    /// The snapshot from which an empty directory began, until the payloads up to it are complete.
-    /// It is [`PENDING_SNAPSHOT`] before that snapshot.
-    pub restored_height: Height,
-    /// The highest block up to that snapshot with a request of the own bank that no peer had.
-    pub pruned_request_height: Height,
-    /// See [`wulan_types::Store::set_pending_copies`]. A due height is 0 once its copies are made.
-    pub queued_copy_heights: [Height; 2],
-    pub due_copy_heights: [Height; 2],
-    /// Whether an earlier data directory has written to the archive.
-    pub has_inherited_archive: bool,
-    /// See [`wulan_types::Store::raise_decodable_height`].
-    pub decodable_height: Height,
+    /// Earlier log files are deleted.
+    pub first_log_file: LogFileId,
+    pub log_damage: LogDamage,
+    /// Lower heights are pruned.
+    pub watermark: Height,
+    pub scrub: ScrubProgress,
 }
-
-/// A directory that this process has created may execute blocks before its first snapshot.
-pub(crate) const PENDING_SNAPSHOT: Height = Height::MAX;
 
 fn get_manifest_path(root: &Path) -> PathBuf {
     root.join("manifest")
@@ -115,146 +70,96 @@ fn parse_copy(copy: &[u8]) -> Option<(u32, &[u8])> {
 }
 
 impl Manifest {
-    pub fn load_file(root: &Path) -> Result<Self, StorageError> {
-        Self::load_with_version(root).map(|(manifest, _)| manifest)
-    }
-
-    fn load_with_version(root: &Path) -> Result<(Self, u32), StorageError> {
-        let path = get_manifest_path(root);
-        let mut bytes = Vec::new();
-        let result = allow_missing(
-            File::open(&path).and_then(|file| read_intact_sectors(&file, &mut bytes)),
-        );
-        let has_unreadable_sector = result.with_path(&path)?.flatten().is_some();
-        let (first, second) = bytes.split_at(bytes.len() / 2);
-        // The length of a truncated file does not tell where its first copy ends.
-        let prefixes = (1..=bytes.len() / PAGE_BYTES).map(|count| &bytes[..count * PAGE_BYTES]);
-        match [first, second].into_iter().chain(prefixes).find_map(parse_copy) {
-            Some((version @ 1..=FORMAT_VERSION, body)) => {
-                let manifest = Self::deserialize_reader(&mut body.chain(io::repeat(0)));
-                Ok((manifest.with_path(&path)?, version))
-            }
+    pub fn load_file(file_system: &dyn FileSystem, root: &Path) -> Result<Self, StorageError> {
+        let (path, mut bytes) = (get_manifest_path(root), Vec::new());
+        let file = allow_missing(file_system.open_file(&path, OpenMode::Read))?;
+        let unreadable_end = file.map(|file| file.read_intact_sectors(&mut bytes)).transpose()?;
+        // The copies of other format versions may be longer than a page.
+        let halves = <[_; 2]>::from(bytes.split_at(bytes.len() / 2));
+        match bytes.chunks(PAGE_BYTES).chain(halves).find_map(parse_copy) {
+            Some((FORMAT_VERSION, mut body)) => Ok(Self::deserialize(&mut body).with_path(&path)?),
             Some((found, _)) => Err(StorageError::UnsupportedVersion { path, found }),
-            None if has_unreadable_sector => Ok(Err(rustix::io::Errno::IO).with_path(&path)?),
+            None if unreadable_end.flatten().is_some() => {
+                Ok(Err(rustix::io::Errno::IO).with_path(&path)?)
+            }
             None => Err(StorageError::InvalidManifest(path)),
         }
     }
 
-    /// Fills in what disk formats 1 to 3 did not record.
-    fn migrate_to_version_4(&mut self, config: &StorageConfig) {
-        self.unmeasured_height = self.durable_height;
-        self.unannounced_height = self.oldest_height;
-        // Their limit ignored the copies that peers have yet to make.
-        self.pruning_limit = Some(0);
-        // They wrote to an archive only under a retention.
-        let may_have_archived = self.oldest_height > 1 || config.retention_bytes.is_some();
-        if let Some(path) = config.archive_directory.as_ref().filter(|_| may_have_archived) {
-            self.archive_path = path.as_os_str().as_encoded_bytes().into();
-        }
-    }
-
-    /// Returns one copy, padded to at least `min_length`.
-    fn encode_copy(&self, min_length: usize) -> Vec<u8> {
+    fn encode_copy(&self) -> io::Result<Vec<u8>> {
         let mut copy = encode(&(MAGIC, FORMAT_VERSION, self));
-        copy.resize((copy.len() + 4).next_multiple_of(PAGE_BYTES).max(min_length) - 4, 0);
+        if copy.len() > PAGE_BYTES - CRC_BYTES {
+            return Err(create_data_error(format!(
+                "a manifest of {} bytes exceeds a page",
+                copy.len()
+            )));
+        }
+        copy.resize(PAGE_BYTES - CRC_BYTES, 0);
         copy.extend(crc32fast::hash(&copy).to_le_bytes());
-        copy
+        Ok(copy)
     }
 
-    fn save_file(&self, root: &Path) -> io::Result<()> {
-        let path = get_manifest_path(root);
-        let Err(error) = replace_file(&path, &self.encode_copy(0).repeat(2)) else { return Ok(()) };
-        // Pruning must save the manifest before it frees anything, so a full disk has the copies
-        // overwritten, one at a time. The first is read first, so it changes last.
-        let copy_length = get_file_length(&path)? / 2;
-        let mut copy = self.encode_copy(copy_length as usize);
-        if copy.len() as u64 > copy_length {
-            // The previous snapshot is only a fallback. The next save with space lists it again.
-            let snapshots = Vec::from_iter(self.snapshots.last().cloned());
-            copy = Self { snapshots, ..self.clone() }.encode_copy(copy_length as usize);
-        }
-        if !is_space_error(&error) || copy.len() as u64 != copy_length {
-            return Err(error);
-        }
-        let file = open_for_writing(&path)?;
-        [copy_length, 0].into_iter().try_for_each(|offset| {
-            file.write_all_at(&copy, offset).and_then(|()| file.sync_data()).with_path(&path)
-        })
+    /// Returns the height of the current snapshot, or 0.
+    pub fn get_snapshot_height(&self) -> Height {
+        self.snapshots.last().map_or(0, |snapshot| snapshot.height)
     }
 
-    /// Returns the lowest height at which an audit expects the copies of `mode`.
-    pub fn get_first_expected_copy(&self, mode: usize) -> Height {
-        self.first_copied_height.max(self.lost_copy_heights[mode] + 1)
-    }
-
-    /// Returns the first segment that recovery needs. Pruning stops before it.
-    pub fn get_replay_segment(&self) -> SegmentId {
-        self.snapshots.last().map_or(self.first_segment, |snapshot| snapshot.replay_segment)
+    /// Returns the first log file that recovery from the current snapshot needs.
+    pub fn get_replay_file(&self) -> LogFileId {
+        self.snapshots.last().map_or(self.first_log_file, |snapshot| snapshot.replay_file)
     }
 }
 
 /// The manifest of a locked data directory.
 pub(crate) struct ManifestFile {
-    root: PathBuf,
-    /// Held while the file is replaced.
+    file_system: Arc<dyn FileSystem>,
+    path: PathBuf,
+    /// Held while the file is written.
     manifest: Mutex<Manifest>,
 }
 
 impl ManifestFile {
-    /// Reads the manifest of `root`, or creates one if `root` holds no log.
+    /// Reads the manifest of `root`, or creates one with `new_secret` if `root` holds no log.
     pub fn open(
+        file_system: Arc<dyn FileSystem>,
         root: &Path,
         cluster_id: Digest,
         owner: ReplicaId,
-        config: &StorageConfig,
+        new_secret: Digest,
     ) -> Result<Self, StorageError> {
         let path = get_manifest_path(root);
-        let is_new = !path.try_exists().with_path(&path)? && !root.join("log").exists();
-        let (mut manifest, version) = if is_new {
-            let secret = Digest(rand::random());
-            (Manifest { cluster_id, secret, oldest_height: 1, ..Manifest::default() }, 0)
+        let is_new = !file_system.has_entry(&path)? && !file_system.has_entry(&root.join("log"))?;
+        let manifest = if is_new {
+            Manifest { cluster_id, secret: new_secret, owner, watermark: 1, ..Manifest::default() }
         } else {
-            Manifest::load_with_version(root)?
+            Manifest::load_file(&*file_system, root)?
         };
         if manifest.cluster_id != cluster_id {
             let found = manifest.cluster_id;
             return Err(StorageError::WrongCluster { path, found, expected: cluster_id });
         }
-        if let Some(found) = manifest.owner.replace(owner).filter(|&found| found != owner) {
-            return Err(StorageError::WrongMember { path, found, expected: owner });
+        if manifest.owner != owner {
+            return Err(StorageError::WrongMember { path, found: manifest.owner, expected: owner });
         }
+        let file = Self { file_system, path, manifest: Mutex::new(manifest) };
         if is_new {
-            manifest.restored_height = PENDING_SNAPSHOT;
-        } else if manifest.restored_height == PENDING_SNAPSHOT {
-            // What it lacks from now on may be lost by an outage, where a feed must stop.
-            manifest.restored_height = 0;
+            file.save_change(|_| {})?;
         }
-        if (1..4).contains(&version) {
-            manifest.migrate_to_version_4(config);
-        }
-        // An earlier release must refuse a log that it would misread.
-        if version < FORMAT_VERSION {
-            manifest.save_file(root)?;
-        }
-        Ok(Self { root: root.into(), manifest: Mutex::new(manifest) })
+        Ok(file)
     }
 
     pub fn get_manifest(&self) -> Manifest {
         self.manifest.lock().clone()
     }
 
-    /// Writes the file again if it has no valid copy. An idle replica would not save it otherwise.
+    /// Writes the file again unless both copies are valid. An idle replica would not save it otherwise.
     pub fn repair_file(&self) -> io::Result<()> {
-        if let Err(StorageError::InvalidManifest(path)) = Manifest::load_file(&self.root) {
-            tracing::error!(path = %path.display(), "the manifest is lost, and is written again");
-            self.manifest.lock().save_file(&self.root)?;
+        let manifest = self.manifest.lock();
+        if self.check_copies() == [true; 2] {
+            return Ok(());
         }
-        Ok(())
-    }
-
-    /// Calls `read`, unless the manifest is being replaced.
-    pub fn try_read<T>(&self, read: impl FnOnce(&Manifest) -> T) -> Option<T> {
-        self.manifest.try_lock().map(|manifest| read(&manifest))
+        tracing::error!(path = %self.path.display(), "the manifest is damaged, and is written again");
+        self.write_file(&manifest)
     }
 
     /// Makes a change that may be lost. The next [`Self::save_change`] stores it.
@@ -262,74 +167,33 @@ impl ManifestFile {
         change(&mut self.manifest.lock());
     }
 
-    /// Sets a field for which a lower `height` is the safer one, so only a decrease is saved at once.
-    pub fn set_height(
-        &self,
-        height: Height,
-        get_field: impl Fn(&mut Manifest) -> &mut Height,
-    ) -> io::Result<()> {
-        let mut manifest = self.manifest.lock();
-        let previous_height = std::mem::replace(get_field(&mut manifest), height);
-        if height < previous_height { manifest.save_file(&self.root) } else { Ok(()) }
-    }
-
-    /// Makes custody check the payloads at `heights` after each start, until they are complete again.
-    pub fn record_payload_loss(&self, heights: RangeInclusive<Height>) -> io::Result<()> {
-        let (mut manifest, (first, last)) = (self.manifest.lock(), heights.into_inner());
-        manifest.complete_heights = manifest.complete_heights.map(|height| height.min(first - 1));
-        let known = manifest.unchecked_heights.take().unwrap_or(first..=last);
-        manifest.unchecked_heights = Some(first.min(*known.start())..=last.max(*known.end()));
-        manifest.save_file(&self.root)
-    }
-
-    /// Saves a change of the due copies at once, since an idle replica takes no snapshot.
-    pub fn set_pending_copies(
-        &self,
-        queued_heights: [Height; 2],
-        due_bounds: [RangeInclusive<Height>; 2],
-    ) -> io::Result<()> {
-        let mut manifest = self.manifest.lock();
-        let due_heights = [0, 1].map(|mode| {
-            let first_pending =
-                manifest.get_first_expected_copy(mode).max(manifest.max_copied_heights[mode] + 1);
-            let bounds = &due_bounds[mode];
-            let height = manifest.due_copy_heights[mode].min(*bounds.end()).max(*bounds.start());
-            if height >= first_pending { height } else { 0 }
-        });
-        manifest.queued_copy_heights = queued_heights;
-        let previous_heights = std::mem::replace(&mut manifest.due_copy_heights, due_heights);
-        if previous_heights == due_heights { Ok(()) } else { manifest.save_file(&self.root) }
-    }
-
-    /// Like [`Self::set_height`] for each of `heights`, with at most one write.
-    pub fn update_held_heights(
-        &self,
-        heights: &[(ReplicaId, Option<Height>)],
-    ) -> io::Result<Vec<(ReplicaId, Height)>> {
-        let (mut manifest, mut has_decreased) = (self.manifest.lock(), false);
-        for &(member, height) in heights {
-            let previous_height = manifest.held_heights.get(&member).copied();
-            let height = height.or(previous_height).unwrap_or(1);
-            has_decreased |= previous_height.is_none_or(|previous| height < previous);
-            manifest.held_heights.insert(member, height);
-        }
-        if has_decreased {
-            manifest.save_file(&self.root)?;
-        }
-        Ok(manifest.held_heights.clone().into_iter().collect())
-    }
-
-    /// Durably makes a change, or none if it fails. No other change runs until `on_saved` returns.
-    pub fn save_change(
-        &self,
-        change: impl FnOnce(&mut Manifest) -> io::Result<()>,
-        on_saved: impl FnOnce(&Manifest) -> io::Result<()>,
-    ) -> io::Result<()> {
+    /// Durably makes a change, or none if it fails.
+    pub fn save_change(&self, change: impl FnOnce(&mut Manifest)) -> io::Result<()> {
         let mut manifest = self.manifest.lock();
         let mut updated = manifest.clone();
-        change(&mut updated)?;
-        updated.save_file(&self.root)?;
+        change(&mut updated);
+        self.write_file(&updated)?;
         *manifest = updated;
-        on_saved(&manifest)
+        Ok(())
+    }
+
+    fn check_copies(&self) -> [bool; 2] {
+        let bytes = self.file_system.read_file(&self.path).unwrap_or_default();
+        [0, 1].map(|index| bytes.chunks(PAGE_BYTES).nth(index).and_then(parse_copy).is_some())
+    }
+
+    fn write_file(&self, manifest: &Manifest) -> io::Result<()> {
+        let copy = manifest.encode_copy()?;
+        let error = match self.file_system.replace_file(&self.path, &copy.repeat(2)) {
+            Err(error) if is_space_error(&error) => error,
+            result => return result,
+        };
+        // A full disk has the copies overwritten. The one that a start would read changes last.
+        let file = allow_missing(self.file_system.open_file(&self.path, OpenMode::Write))?;
+        let file = file.ok_or(error)?;
+        let indexes = if self.check_copies()[0] { [1, 0] } else { [0, 1] };
+        indexes.into_iter().try_for_each(|index| {
+            file.write_all_at(&copy, index * PAGE_BYTES as u64).and_then(|()| file.sync_data())
+        })
     }
 }

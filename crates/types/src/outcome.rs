@@ -228,12 +228,14 @@ pub enum Refusal {
     UnknownAccount,
     #[error("the business day is not closed, or the period has not ended")]
     PeriodOpen,
+    #[error("the replica's copy of the block is damaged, and awaits its repair")]
+    Damaged,
 }
 
 impl Refusal {
     /// Returns whether the cause ends by itself.
     pub fn is_transient(self) -> bool {
-        matches!(self, Self::Busy | Self::NotReady | Self::Undecided)
+        matches!(self, Self::Busy | Self::NotReady | Self::Undecided | Self::Damaged)
     }
 }
 

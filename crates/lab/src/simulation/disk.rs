@@ -1,4 +1,4 @@
-//! A log and a [`Store`] in memory. A crash keeps the synced records and a prefix of the others.
+//! A log and a store in memory. A crash keeps the synced records and a prefix of the others.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -7,10 +7,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
+use wulan_storage::history::{BlockMatches, HistoryGaps, HistoryReader, HistoryStore, IndexKey, ReadError, Segment};
+use wulan_storage::{CheckpointStore, SnapshotLeases, SnapshotStore};
 use wulan_types::{
-    Batch, BatchId, Block, BlockCertificate, BlockInventory, CheckpointPage, Chunk, ChunkRange,
-    CompleteHeights, Cut, Digest, EntryPosition, Height, Micros, Page, PageScope, Payload, Record,
-    ReplicaId, Request, RequestId, RequestSearch, SnapshotCertificate, SnapshotLeases, Store,
+    Batch, BatchId, Block, BlockCertificate, CheckpointPage, Chunk, ChunkRange,
+    Cut, Digest, Height, Micros, Record,
+    ReplicaId, Request, SnapshotCertificate,
 };
 
 /// A certified block with its batches, in the form that every member stores.
@@ -242,125 +244,80 @@ impl Disk {
     }
 }
 
-impl Store for Disk {
-    fn read_block(&self, height: Height) -> Option<(Arc<Block>, BlockCertificate)> {
+impl HistoryReader for Disk {
+    fn get_heights(&self) -> RangeInclusive<Height> {
         let contents = self.0.lock();
-        let stored = contents.history.get(&height)?;
-        Some((stored.block.clone(), stored.certificate.clone()))
+        1..=contents.history.keys().next_back().copied().unwrap_or(0).max(contents.get_snapshot_height())
     }
 
-    fn read_batch(&self, height: Height, id: &BatchId) -> Option<Arc<Batch>> {
+    fn read_block(&self, height: Height) -> Result<(Arc<Block>, BlockCertificate), ReadError> {
         let contents = self.0.lock();
-        let find_common_form =
-            || contents.history.get(&height)?.batches.iter().find(|batch| batch.id == *id);
-        contents
-            .shares
-            .get(id)
-            .filter(|_| !contents.discards_payloads)
-            .or_else(find_common_form)
-            .cloned()
+        let stored = contents.history.get(&height).ok_or(ReadError::Missing { height })?;
+        Ok((stored.block.clone(), stored.certificate.clone()))
     }
 
-    fn read_inventory(&self, height: Height) -> Option<BlockInventory> {
+    fn read_batch(&self, height: Height, id: &BatchId) -> Result<Arc<Batch>, ReadError> {
         let contents = self.0.lock();
-        let stored = contents.history.get(&height)?;
-        let compact_batches = stored.batches.iter().filter(|batch| {
-            !batch.is_full()
-                && !contents.shares.contains_key(&batch.id)
-                && !contents.discards_payloads
-        });
-        Some(BlockInventory {
-            block: stored.block.clone(),
-            compact_batches: compact_batches.cloned().collect(),
-            has_shard_forms: stored.batches.iter().any(|batch| batch.is_coded()),
-        })
+        let find_common_form = || contents.history.get(&height)?.batches.iter().find(|batch| batch.id == *id);
+        let share = contents.shares.get(id).filter(|_| !contents.discards_payloads);
+        share.or_else(find_common_form).cloned().ok_or(ReadError::Missing { height })
     }
 
-    fn read_added_requests(&self, height: Height) -> Vec<Request> {
-        self.0.lock().added_requests.get(&height).cloned().unwrap_or_default()
+    fn read_single_requests(&self, height: Height) -> Result<Vec<Request>, ReadError> {
+        Ok(self.0.lock().added_requests.get(&height).cloned().unwrap_or_default())
     }
 
-    fn add_payloads(&self, payloads: Vec<(Height, Payload)>) -> io::Result<Vec<Height>> {
-        let is_proof = |record: &[_]| matches!(wulan_types::decode_request(record), Some(Err(_)));
-        let mut contents = self.0.lock();
-        for (height, payload) in payloads {
-            match payload {
-                Payload::Batch(batch) => contents.add_shares(&[batch]),
-                Payload::Shards(records) if records.chunks(1).all(is_proof) => {}
-                Payload::Shards(_) => return Err(io::Error::other("stored undecoded shards")),
-                Payload::Requests(requests) => {
-                    contents.added_requests.entry(height).or_default().extend(requests)
-                }
-            }
-        }
-        Ok(Vec::new())
+    fn read_header_digests(&self, heights: RangeInclusive<Height>) -> Result<Vec<Digest>, ReadError> {
+        heights.map(|height| Ok(self.read_block(height + 1)?.0.header.parent)).collect()
     }
 
-    fn sync_history(&self) -> io::Result<()> {
-        Ok(())
+    fn find_next_block(&self, height: Height) -> Result<Option<(Height, Micros)>, ReadError> {
+        Ok(self.0.lock().history.range(height..).next().map(|(&height, stored)| (height, stored.block.header.ledger_time)))
     }
 
-    fn get_oldest_height(&self) -> Height {
-        1
+    fn find_blocks(&self, _: &IndexKey, heights: RangeInclusive<Height>) -> Result<BlockMatches, ReadError> {
+        let (contents, height) = (self.0.lock(), *heights.start());
+        let heights = Vec::from_iter(heights.take_while(|height| contents.history.contains_key(height)));
+        Ok(BlockMatches { next_height: heights.last().ok_or(ReadError::Missing { height })? + 1, heights })
     }
+}
 
-    fn get_released_height(&self) -> Height {
-        1
-    }
+impl HistoryStore for Disk {
+    fn require_segments(&self, _: &[Segment]) {}
 
     // This disk prunes nothing.
-    fn set_pruning_limit(&self, _: Height) -> io::Result<()> {
-        Ok(())
-    }
+    fn raise_watermark(&self, _: Height) {}
 
-    fn list_absent_heights(&self) -> Option<Vec<RangeInclusive<Height>>> {
-        let find_next_run =
-            |run: &RangeInclusive<Height>| self.find_missing_heights(run.start() - 1);
-        Some(std::iter::successors(self.find_missing_heights(Height::MAX), find_next_run).collect())
-    }
-
-    fn set_complete_heights(&self, heights: CompleteHeights) -> io::Result<()> {
-        self.0.lock().complete_heights = heights;
-        Ok(())
-    }
-
-    fn get_complete_heights(&self) -> CompleteHeights {
-        self.0.lock().complete_heights
-    }
-
-    fn find_request(&self, id: &RequestId, window: RangeInclusive<Micros>) -> RequestSearch {
-        let (mut previous_height, mut is_covered) = (0, true);
-        for (&height, stored) in &self.0.lock().history {
-            let entries = &stored.block.entries;
-            if let Some(index) =
-                entries.iter().position(|entry| entry.id == *id && entry.is_execution())
-            {
-                return RequestSearch::Executed(EntryPosition { height, index: index as u32 });
+    fn list_gaps(&self) -> HistoryGaps {
+        let (heights, contents) = (self.get_heights(), self.0.lock());
+        let mut gaps = HistoryGaps { is_checked: true, can_store: true, ..HistoryGaps::default() };
+        let has_share = |batch: &Arc<Batch>| batch.is_full() || contents.shares.contains_key(&batch.id) || contents.discards_payloads;
+        for height in heights {
+            match contents.history.get(&height) {
+                None => gaps.missing.insert(height..=height),
+                Some(stored) if stored.batches.iter().all(has_share) => {}
+                Some(_) => gaps.missing_shares.insert(height..=height),
             }
-            let ledger_time = stored.block.header.ledger_time;
-            is_covered &= height == previous_height + 1 || ledger_time < *window.start();
-            if is_covered && ledger_time > *window.end() {
-                return RequestSearch::Absent;
-            }
-            previous_height = height;
         }
-        RequestSearch::NotCovered
+        gaps
     }
 
-    fn read_page(&self, scope: PageScope, start: EntryPosition, row_limit: u32) -> Option<Page> {
-        let contents = self.0.lock();
-        let mut page =
-            Page { next: start.max(EntryPosition { height: 1, index: 0 }), ..Page::default() };
-        while let Some(stored) = contents.history.get(&page.next.height) {
-            if !page.append_rows(&stored.block, scope, row_limit as usize) {
-                return Some(page);
-            }
-            page.next = EntryPosition { height: page.next.height + 1, index: 0 };
+    fn store_blocks(&self, blocks: Vec<wulan_storage::history::StoredBlock>) -> io::Result<bool> {
+        let mut contents = self.0.lock();
+        for wulan_storage::history::StoredBlock { block, certificate, batches, .. } in blocks {
+            contents.add_shares(&batches);
+            let batches = batches.iter().map(get_common_form).collect();
+            contents.history.insert(block.header.height, Arc::new(StoredBlock { block, certificate, batches }));
         }
-        page.is_complete = contents.history.range(page.next.height..).next().is_none();
-        Some(page)
+        Ok(true)
     }
 
+    fn cache_requests(&self, height: Height, requests: &[Request]) {
+        self.0.lock().added_requests.entry(height).or_default().extend_from_slice(requests);
+    }
+}
+
+impl CheckpointStore for Disk {
     fn write_checkpoint(
         &self,
         height: Height,
@@ -381,32 +338,10 @@ impl Store for Disk {
         Some((height, values.get(&index).copied().unwrap_or(0)))
     }
 
-    fn find_missing_heights(&self, max_height: Height) -> Option<RangeInclusive<Height>> {
-        let contents = self.0.lock();
-        let latest_height = contents.history.keys().next_back().copied().unwrap_or(0);
-        let top_height = latest_height.max(contents.get_snapshot_height());
-        if contents.history.len() as Height == top_height {
-            return None;
-        }
-        let last = (1..=top_height.min(max_height))
-            .rfind(|height| !contents.history.contains_key(height))?;
-        let below = contents.history.range(..last).next_back().map_or(0, |(&height, _)| height);
-        Some(below + 1..=last)
-    }
+}
 
-    fn fill_history(
-        &self,
-        block: Arc<Block>,
-        certificate: BlockCertificate,
-        batches: Vec<Arc<Batch>>,
-    ) -> io::Result<()> {
-        let height = block.header.height;
-        let mut contents = self.0.lock();
-        contents.add_shares(&batches);
-        let batches = batches.iter().map(get_common_form).collect();
-        contents.history.insert(height, Arc::new(StoredBlock { block, certificate, batches }));
-        Ok(())
-    }
+impl SnapshotStore for Disk {
+ fn get_directory_id(&self) -> Option<u64> { None }
 
     fn write_chunk(&self, height: Height, index: u32, chunk: &Chunk) -> io::Result<()> {
         self.0.lock().chunks.insert((height, index), chunk.clone());
@@ -419,8 +354,8 @@ impl Store for Disk {
         source.map(|chunk| chunks.insert((height, index), chunk)).is_some()
     }
 
-    fn read_chunk(&self, height: Height, index: u32) -> Option<Bytes> {
-        self.0.lock().chunks.get(&(height, index)).map(|chunk| chunk.bytes.clone())
+    fn read_chunk(&self, height: Height, index: u32) -> Result<Bytes, ReadError> {
+        self.0.lock().chunks.get(&(height, index)).map(|chunk| chunk.bytes.clone()).ok_or(ReadError::Missing { height })
     }
 
     fn read_chunk_ranges(&self, ranges: &[ChunkRange]) -> Vec<Option<Bytes>> {

@@ -2,7 +2,8 @@
 
 use std::io;
 
-use wulan_types::{Keyring, ServerMessage, Store};
+use wulan_storage::history::HistoryStore;
+use wulan_types::{Keyring, ServerMessage, };
 
 use super::remittances::{RemittanceScan, cache_payloads};
 use super::survey::{Gaps, Survey};
@@ -25,14 +26,14 @@ pub(crate) enum HistoryResult {
 }
 
 impl HistoryTask {
-    pub fn run_task(self, store: &dyn Store, keyring: &Keyring) -> io::Result<HistoryResult> {
+    pub fn run_task(self, store: &dyn HistoryStore, keyring: &Keyring) -> io::Result<HistoryResult> {
         Ok(match self {
             Self::Survey(survey) => HistoryResult::Surveyed(survey.run_survey(store)),
             Self::ScanRemittances(scan) => {
-                HistoryResult::MissingRemittances(scan.scan_blocks(store, keyring.get_own_bank())?)
+                HistoryResult::MissingRemittances(scan.scan_blocks(store, keyring.get_own_bank()))
             }
             Self::CacheRemittances(fetched) => {
-                cache_payloads(store, &fetched)?;
+                cache_payloads(store, &fetched);
                 HistoryResult::RemittancesCached
             }
             Self::Answer { mut receipts, fetched, is_busy } => {

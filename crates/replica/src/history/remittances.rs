@@ -4,11 +4,11 @@
 //! their turn, and affects neither health nor pruning.
 
 use std::collections::BTreeMap;
-use std::io;
 use std::sync::Arc;
 
 use foldhash::HashSet;
-use wulan_types::{BankId, Height, IntervalLimit, MILLISECOND, Micros, Payload, Store};
+use wulan_storage::history::HistoryStore;
+use wulan_types::{BankId, Height, IntervalLimit, MILLISECOND, Micros, };
 
 use super::recent::{RecentBlock, RecentBlocks};
 use crate::context::Context;
@@ -60,10 +60,10 @@ impl RemittanceScan {
     /// Caches the requests that were submitted here, and returns the other ones of `bank`.
     pub(super) fn scan_blocks(
         self,
-        store: &dyn Store,
+        store: &dyn HistoryStore,
         bank: BankId,
-    ) -> io::Result<Vec<MissingPayload>> {
-        let (mut missing, mut missing_bytes, mut local) = (Vec::new(), 0, Vec::new());
+    ) -> Vec<MissingPayload> {
+        let (mut missing, mut missing_bytes) = (Vec::new(), 0);
         for recent in &self.blocks {
             let height = recent.block.header.height;
             let entries = recent.block.entries.iter().filter(|entry| entry.has_party(bank));
@@ -75,9 +75,7 @@ impl RemittanceScan {
             let submitted = recent.submitted_requests.iter();
             let requests: Vec<_> =
                 submitted.filter(|request| digests.remove(&request.digest)).cloned().collect();
-            if !requests.is_empty() {
-                local.push((height, Payload::Requests(requests)));
-            }
+store.cache_requests(height, &requests);
             for batch in recent.list_shard_forms() {
                 if missing_bytes < self.max_bytes
                     && let Some(payload) =
@@ -88,13 +86,12 @@ impl RemittanceScan {
                 }
             }
         }
-        store.add_payloads(local)?;
-        Ok(missing)
+missing
     }
 }
 
 /// Decodes and caches `fetched`, whose signatures equal those of the own shard forms.
-pub(super) fn cache_payloads(store: &dyn Store, fetched: &[FetchedPayload]) -> io::Result<()> {
+pub(super) fn cache_payloads(store: &dyn HistoryStore, fetched: &[FetchedPayload]) {
     let mut blocks = BTreeMap::<_, Vec<_>>::new();
     for payload in fetched {
         blocks
@@ -102,7 +99,5 @@ pub(super) fn cache_payloads(store: &dyn Store, fetched: &[FetchedPayload]) -> i
             .or_default()
             .extend(payload.decode_requests().into_iter().flatten());
     }
-    let payloads =
-        blocks.into_iter().map(|(height, requests)| (height, Payload::Requests(requests)));
-    store.add_payloads(payloads.collect()).map(drop)
+    blocks.into_iter().for_each(|(height, requests)| store.cache_requests(height, &requests));
 }

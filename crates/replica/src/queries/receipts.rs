@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use wulan_storage::history::HistoryReader;
 use wulan_types::{
     Access, BankId, BlockCertificate, BlockReceipts, CertifiedBlock, Digest, EntryPosition,
     EntryProof, InconsistencyProof, InvalidRemittance, MAX_SERVER_MESSAGE_BYTES, QueryAnswer,
-    Receipt, Refusal, Remittance, Request, ServerMessage, Store,
+    Receipt, Refusal, Remittance, Request, ServerMessage, 
 };
 
 use crate::ConnectionId;
@@ -49,11 +50,12 @@ impl IncompleteReceipts {
     /// this replica does not hold, and those beyond the limits.
     pub(super) fn read_positions(
         &mut self,
-        store: &dyn Store,
+        store: &dyn HistoryReader,
         access: Access,
         positions: &[EntryPosition],
     ) -> Result<(), Refusal> {
         let (mut entry_count, mut entry_bytes, mut byte_count) = (0, 0, 0);
+let mut first_error = None;
         for group in positions.chunk_by(|left, right| left.height == right.height) {
             let is_full = entry_count >= MAX_READ_ENTRIES
                 || entry_bytes >= MAX_READ_BYTES
@@ -62,7 +64,10 @@ impl IncompleteReceipts {
                 break;
             }
             let height = group[0].height;
-            let Some((block, certificate)) = store.read_block(height) else { continue };
+            let (block, certificate) = match store.read_block(height) {
+Ok(stored) => stored,
+Err(error) => { first_error.get_or_insert(error); continue; }
+};
             let get_digest = |position: &EntryPosition| {
                 let entry = block.entries.get(position.index as usize);
                 entry.filter(|entry| access.can_read_entry(entry)).map(|entry| entry.request_digest)
@@ -71,8 +76,12 @@ impl IncompleteReceipts {
             let digests = digests.ok_or(Refusal::NotAuthorized)?;
             entry_count += block.entries.len();
             entry_bytes += block.estimate_entry_bytes();
+let requests = match store.read_requests(&block, &digests) {
+Ok(requests) => requests,
+Err(error) => { first_error.get_or_insert(error); continue; }
+};
             let mut missing_digests = BTreeSet::new();
-            for (digest, request) in digests.iter().zip(store.read_requests(&block, &digests)) {
+            for (digest, request) in digests.iter().zip(requests) {
                 match request {
                     _ if byte_count >= MAX_PROOF_BYTES => break,
                     Some(request) => {
@@ -83,13 +92,11 @@ impl IncompleteReceipts {
                 }
             }
             if !missing_digests.is_empty()
-                && let Some(inventory) = store.read_inventory(height)
-            {
-                for batch in
-                    store.read_shard_forms(&inventory).iter().chain(&inventory.compact_batches)
-                {
+{
+let batches = block.batches.iter().flat_map(|id| store.read_batch(height, id));
+for batch in batches.filter(|batch| !batch.is_full()) {
                     let is_allowed = byte_count < MAX_PROOF_BYTES;
-                    let missing = MissingPayload::for_requests(height, batch, |digest| {
+                    let missing = MissingPayload::for_requests(height, &batch, |digest| {
                         is_allowed && missing_digests.contains(digest)
                     });
                     byte_count += missing.as_ref().map_or(0, MissingPayload::estimate_bytes);
@@ -101,7 +108,7 @@ impl IncompleteReceipts {
                 group.iter().filter_map(|position| block.create_proof(position.index)).collect();
             self.blocks.push((block.certificate, proofs));
         }
-        Ok(())
+        first_error.filter(|_| self.blocks.is_empty()).map(super::get_refusal).map_or(Ok(()), Err)
     }
 
     pub(super) fn is_complete(&self) -> bool {

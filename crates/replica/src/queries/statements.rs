@@ -4,14 +4,17 @@
 //! these after the period is the anchor, from whose balance the rows since the start are subtracted.
 
 use wulan_ledger::CheckpointKey;
+use wulan_storage::Store;
 use wulan_types::{
     Height, Keyring, MAX_PAGE_ROWS, Micros, PageScope, Period, Posting, QueryAnswer, Refusal,
-    Signed, StatementProgress, StatementSummary, Store,
+    Signed, StatementProgress, StatementSummary, 
 };
+
+use super::get_refusal;
 
 /// Bounds the time of one query. A full page costs 1.
 const READ_BUDGET: usize = 64;
-/// A page that is not full has run into the store's time limit, and took about this many times as long.
+/// A page that is not full has run into the store's limit of work, and took about this many times as long.
 const SHORT_PAGE_COST: usize = 16;
 
 pub(crate) enum SummaryRead {
@@ -39,20 +42,13 @@ fn find_height_before(
     time: Micros,
     certified_height: Height,
 ) -> Result<Height, Refusal> {
-    let (mut low, mut high, mut is_low_stored) = (0, certified_height + 1, true);
-    while high - low > 1 {
-        let middle = low.midpoint(high);
-        match store.read_block(middle).map(|(block, _)| block.header.ledger_time) {
-            Some(block_time) if block_time >= time => high = middle,
-            // Pruning and catch-up leave the oldest blocks missing.
-            block_time => (low, is_low_stored) = (middle, block_time.is_some()),
-        }
+    let first_height = *store.find_heights(time..=time).map_err(get_refusal)?.start();
+    if first_height > certified_height {
+        return Err(Refusal::Undecided);
     }
-    match (is_low_stored, low < certified_height) {
-        (false, _) => Err(Refusal::TooOld),
-        (true, false) => Err(Refusal::Undecided),
-        (true, true) => Ok(low),
-    }
+    // If that block is in a gap, a later one may precede `time` too.
+    store.read_header_digests(first_height..=first_height).map_err(get_refusal)?;
+    Ok(first_height - 1)
 }
 
 /// Returns the first checkpoint in `heights` whose block closed a day. Release 0.2.0 also stored
@@ -64,7 +60,7 @@ fn find_checkpoint(
 ) -> Option<(Height, u64)> {
     loop {
         let (height, value) = store.read_checkpoint(heights.clone(), index)?;
-        let (block, _) = store.read_block(height)?;
+        let (block, _) = store.read_block(height).ok()?;
         if block.entries.iter().any(|entry| entry.get_closed_day().is_some()) {
             return Some((height, value));
         }
@@ -120,7 +116,7 @@ impl SummaryRead {
                 return Ok(QueryAnswer::StatementProgress(keyring.sign_value(progress).into()));
             }
             let page =
-                store.read_page(summary.scope, *next, MAX_PAGE_ROWS).ok_or(Refusal::TooOld)?;
+                store.read_page(summary.scope, *next, MAX_PAGE_ROWS).map_err(get_refusal)?;
             let rows = page.rows.iter().take_while(|row| row.position.height <= *anchor_height);
             for posting in rows.filter_map(Posting::from_row) {
                 let change = posting.get_change(summary.scope);

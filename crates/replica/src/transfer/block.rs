@@ -3,8 +3,9 @@
 use std::io;
 use std::sync::Arc;
 
+use wulan_storage::history::{HistoryStore, StoredBlock};
 use wulan_types::{
-    Batch, Block, BlockCertificate, Committee, Entry, Height, ReplicaId, Signable, Store,
+    Batch, Block, BlockCertificate, Committee, Entry, Height, ReplicaId, Signable, 
 };
 
 use crate::BlockMetadata;
@@ -53,7 +54,7 @@ impl DownloadedBlock {
 
 #[derive(Default)]
 pub(crate) struct FillResult {
-    /// The heights that were passed to the store.
+    /// The heights that are stored.
     pub stored_heights: Vec<Height>,
     /// The peer whose results did not match the next block's header.
     pub invalid_source: Option<ReplicaId>,
@@ -63,41 +64,40 @@ pub(crate) struct FillResult {
 
 /// Stores and syncs `blocks`, up to the first invalid one.
 pub(crate) fn store_blocks(
-    store: &dyn Store,
+    store: &dyn HistoryStore,
     committee: &Committee,
     blocks: Vec<DownloadedBlock>,
 ) -> io::Result<FillResult> {
-    let result = fill_blocks(store, committee, blocks)?;
-    store.sync_history()?;
-    Ok(result)
-}
-
-fn fill_blocks(
-    store: &dyn Store,
-    committee: &Committee,
-    blocks: Vec<DownloadedBlock>,
-) -> io::Result<FillResult> {
-    let mut result = FillResult::default();
+    let (mut result, mut verified) = (FillResult::default(), Vec::<StoredBlock>::new());
     for downloaded in blocks {
         let DownloadedBlock { source, is_confirmed, .. } = downloaded;
         let Some((block, certificate, batches)) = rebuild_block(downloaded) else {
-            return Ok(FillResult { invalid_source: Some(source), ..result });
+            result.invalid_source = Some(source);
+            break;
         };
         // An attacker may hold f + 1 retired keys, so their signatures prove nothing.
         if committee.is_retired_epoch(block.header.epoch) {
-            let digest = block.header.compute_digest(&committee.cluster_id);
-            match store.read_block(block.header.height + 1) {
-                Some((child, _)) if child.header.parent != digest => {
-                    return Ok(FillResult { invalid_source: Some(source), ..result });
+            let height = block.header.height;
+            let child = (verified.iter().rfind(|stored| stored.get_height() == height + 1))
+                .map(|stored| stored.block.clone())
+                .or_else(|| Some(store.read_block(height + 1).ok()?.0));
+            match child {
+                Some(child) if child.header.parent != block.header.compute_digest(&committee.cluster_id) => {
+                    result.invalid_source = Some(source);
+                    break;
                 }
                 None if !is_confirmed && !certificate.has_current_signers(committee) => {
-                    return Ok(FillResult { unproven_height: Some(block.header.height), ..result });
+                    result.unproven_height = Some(height);
+                    break;
                 }
                 _ => {}
             }
         }
-        result.stored_heights.push(block.header.height);
-        store.fill_history(Arc::new(block), certificate, batches)?;
+        verified.push(StoredBlock { block: block.into(), certificate, batches, requests: Vec::new() });
+    }
+    let heights = verified.iter().map(StoredBlock::get_height).collect();
+    if store.store_blocks(verified)? {
+        result.stored_heights = heights;
     }
     Ok(result)
 }

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use wulan_types::{Batch, Block, BlockCertificate, Payload, ReplicaId, Store};
+use wulan_storage::Store;
+use wulan_types::{Batch, Block, BlockCertificate, Payload, ReplicaId, };
 
 use crate::history::recent::RecentBlocks;
 use crate::transfer::{MAX_HEADER_COUNT, MAX_ITEM_COUNT, MAX_PAYLOAD_COUNT, get_digest_prefix};
@@ -85,7 +86,7 @@ fn read_payload(
         let byte_count = payload.count_bytes().max(min_bytes);
         return (Some(payload), byte_count);
     }
-    let batch = store.read_batch(key.height, &key.batch);
+    let batch = store.read_batch(key.height, &key.batch).ok();
     let byte_count = BATCH_LOOKUP_BYTES + batch.as_ref().map_or(0, |batch| batch.get_bytes().len());
     (batch.filter(|batch| !batch.is_compact()).map(select_payload), byte_count)
 }
@@ -102,7 +103,7 @@ pub(crate) fn read_response(
             let (metadata_list, byte_count) = read_prefix(
                 (first_height..first_height.saturating_add(count.into())).take(MAX_ITEM_COUNT),
                 |height| {
-                    let (block, certificate) = store.read_block(height)?;
+                    let (block, certificate) = store.read_block(height).ok()?;
                     Some((
                         create_metadata(&block, certificate, with_results),
                         estimate_read_bytes(&block),
@@ -114,7 +115,7 @@ pub(crate) fn read_response(
         TransferRequest::Headers { first_height, last_height } => {
             let heights = (first_height..=last_height).rev().take(MAX_HEADER_COUNT);
             let (headers, byte_count) = read_prefix(heights, |height| {
-                let (block, certificate) = store.read_block(height)?;
+                let (block, certificate) = store.read_block(height).ok()?;
                 Some((certificate.header, estimate_read_bytes(&block)))
             });
             (TransferResponse::Headers(headers), byte_count)
@@ -122,7 +123,7 @@ pub(crate) fn read_response(
         TransferRequest::Batches(ids) => {
             let (batches, byte_count) =
                 read_prefix(ids.into_iter().take(MAX_ITEM_COUNT), |(height, id)| {
-                    let batch = store.read_batch(height, &id)?;
+                    let batch = store.read_batch(height, &id).ok()?;
                     let size = batch.get_bytes().len();
                     let is_compact = !batch.get_assigned_form(peer).contains_form(batch.get_form());
                     let form = if is_compact { batch.create_compact_form()?.into() } else { batch };

@@ -1,17 +1,47 @@
 //! Certified blocks with their batches.
-#![allow(dead_code, unused_imports)]
+//!
+//! A block is first stored in the log. The sealer copies each closed range of blocks into the
+//! immutable files of a *segment*. A *fragment* has the same format, and holds blocks until their
+//! segment can be sealed: those that peers supplied, and those that a snapshot removed from the log.
 
+mod access;
+mod catalog;
+mod checker;
+mod copies;
 mod error;
+mod files;
+mod legacy;
+mod local;
+mod logged_block;
 mod reader;
+mod reads;
+mod request_cache;
+mod scrub;
+mod sealer;
 mod segment;
+mod skipped_batches;
+mod store;
 mod stored_block;
+mod writes;
 
-pub(crate) use crate::bucket_history::History;
+pub(crate) use access::HistoryAccess;
+pub use catalog::HistoryGaps;
+pub(crate) use catalog::count_heights;
+pub(crate) use checker::FileChecker;
+pub(crate) use error::HeightContext;
 pub use error::ReadError;
+pub use legacy::LegacyHistory;
+pub(crate) use local::History;
+pub(crate) use logged_block::{CertifiedHeight, LoggedBatch, LoggedBlock};
 pub use reader::{BlockMatches, HistoryReader, RequestSearch};
+pub(crate) use scrub::Scrubber;
+pub(crate) use sealer::Sealer;
 pub use segment::{
     BlockRemittances, IndexKey, MemorySource, Segment, SegmentDescription, SegmentFile,
     SegmentReader, SegmentReport, SegmentSource, SegmentWriter, verify_segment,
     verify_segment_with, write_remittances,
 };
+pub use store::HistoryStore;
+pub(crate) use stored_block::BatchLabel;
 pub use stored_block::{StoredBlock, VerificationDepth};
+pub(crate) use writes::ArchiveRefill;

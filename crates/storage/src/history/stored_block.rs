@@ -11,6 +11,9 @@ use wulan_types::{
 
 use crate::error::create_data_error;
 
+/// The cut, the net positions and the certificate of a block of 31 members.
+const BLOCK_OVERHEAD_BYTES: usize = 3_000;
+
 /// Each depth includes the previous ones.
 #[derive(Clone, Copy)]
 pub enum VerificationDepth<'a> {
@@ -112,6 +115,10 @@ impl EncodedBatch {
         Self { label: BatchLabel::new(batch, member), bytes: batch.get_bytes().clone() }
     }
 
+    pub fn is_full(&self) -> bool {
+        self.label.form == BatchForm::Full
+    }
+
     pub fn decode_bytes(self) -> io::Result<Arc<Batch>> {
         let batch = Batch::decode(self.bytes).map_err(|error| create_data_error(error.0))?;
         if (batch.id, batch.get_form()) != (self.label.id, self.label.form) {
@@ -136,14 +143,9 @@ impl EncodedBlock {
         Self { block, certificate, batches, requests }
     }
 
-    pub fn decode_batches(self) -> io::Result<StoredBlock> {
-        let Self { block, certificate, batches, requests } = self;
-        let batches = batches.into_iter().map(EncodedBatch::decode_bytes);
-        Ok(StoredBlock {
-            block,
-            certificate,
-            batches: batches.collect::<Result<_, _>>()?,
-            requests,
-        })
+    pub fn estimate_bytes(&self) -> usize {
+        let batch_bytes: usize = self.batches.iter().map(|batch| batch.bytes.len()).sum();
+        let request_bytes: usize = self.requests.iter().map(|own| own.get_bytes().len()).sum();
+        BLOCK_OVERHEAD_BYTES + self.block.estimate_entry_bytes() + batch_bytes + request_bytes
     }
 }

@@ -2,15 +2,19 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
+use wulan_storage::history::{Segment, StoredBlock};
+
 use wulan_types::testing::{HashScheme, TestCluster};
 use wulan_types::{
     AccountId, BankId, Batch, Block, BlockCertificate, BlockHeader, Committee, Cut, Digest, Entry,
-    Height, Micros, Operation, Outcome, ProtocolKind, Record, Rejection, ReplicaSet, Request,
-    SnapshotCertificate, SnapshotManifest, Tip, hash_chunk,
+    Height, MerkleTree, Micros, Operation, Outcome, ProtocolKind, Record, Rejection, Request,
+    Signable, SnapshotCertificate, SnapshotManifest, Tip, compute_summary_digest, hash_chunk,
 };
 
 pub const LANE_COUNT: u16 = 2;
 pub const EPOCH_HEIGHTS: u64 = 10;
+pub const SEGMENT_HEIGHTS: u64 = 50;
 pub const CLUSTER_ID: Digest = Digest([7; 32]);
 const REQUESTS_PER_BATCH: u64 = 2;
 
@@ -42,10 +46,18 @@ impl TestBlock {
     }
 }
 
+impl From<TestBlock> for StoredBlock {
+    fn from(TestBlock { batches, block, certificate }: TestBlock) -> Self {
+        Self { block, certificate, batches, requests: Vec::new() }
+    }
+}
+
 pub struct Chain {
-    cluster: TestCluster,
+    pub cluster: TestCluster,
     remittance_bytes: usize,
-    holders: Option<ReplicaSet>,
+    is_coded: bool,
+    /// Of the headers, by height.
+    digests: Mutex<Vec<Digest>>,
 }
 
 impl Chain {
@@ -59,13 +71,14 @@ impl Chain {
         Self {
             cluster: TestCluster { committee: Arc::new(committee), ..cluster },
             remittance_bytes,
-            holders: None,
+            is_coded: false,
+            digests: Mutex::new(vec![CLUSTER_ID]),
         }
     }
 
-    /// Creates a chain whose batches also have a compact form.
-    pub fn create_partial(remittance_bytes: usize) -> Self {
-        Self { holders: Some((0..4).collect()), ..Self::new(remittance_bytes) }
+    /// Creates a chain whose batches also have shard forms and a compact form.
+    pub fn create_coded(remittance_bytes: usize) -> Self {
+        Self { is_coded: true, ..Self::new(remittance_bytes) }
     }
 
     pub fn create_batch(&self, lane: u16, position: u64) -> Arc<Batch> {
@@ -80,27 +93,76 @@ impl Chain {
                 },
                 amount: serial,
             };
-            Request::sign(
+            let remittance = vec![serial as u8; self.remittance_bytes];
+            Request::sign_for_committee(
                 &*signer,
-                &CLUSTER_ID,
+                &self.cluster.committee,
                 serial,
+                0,
                 operation,
-                &vec![serial as u8; self.remittance_bytes],
+                &remittance,
             )
             .unwrap()
         });
         let parent = Tip { position: position - 1, digest: Digest::default() };
-        Arc::new(Batch::sign_with_holders(
+        let sign_batch = if self.is_coded { Batch::sign_coded } else { Batch::sign };
+        Arc::new(sign_batch(
             &self.cluster.create_keyring(lane),
             parent,
             0,
             Vec::new(),
             requests.collect(),
-            self.holders,
         ))
     }
 
+    /// Returns one request of block `height`.
+    pub fn create_request(&self, height: Height) -> Request {
+        self.create_batch(1, height).list_full_requests().next().unwrap()
+    }
+
+    /// Returns the digest of the header at `height`.
+    pub fn compute_digest(&self, height: Height) -> Digest {
+        let mut digests = self.digests.lock();
+        for next_height in digests.len() as Height..=height {
+            let block = self.create_child(next_height, *digests.last().unwrap()).block;
+            digests.push(block.header.compute_digest(&CLUSTER_ID));
+        }
+        digests[height as usize]
+    }
+
+    /// Lists the segments that end at or below `height`.
+    pub fn list_segments(&self, height: Height) -> Vec<Segment> {
+        let create_segment = |last_height| Segment {
+            first_height: last_height + 1 - SEGMENT_HEIGHTS,
+            last_height,
+            id: Some(self.compute_digest(last_height)),
+        };
+        (SEGMENT_HEIGHTS..=height).step_by(SEGMENT_HEIGHTS as usize).map(create_segment).collect()
+    }
+
+    pub fn convert_batches(
+        &self,
+        height: Height,
+        convert: impl Fn(&Arc<Batch>) -> Arc<Batch>,
+    ) -> TestBlock {
+        let block = self.create_block(height);
+        TestBlock { batches: block.batches.iter().map(convert).collect(), ..block }
+    }
+
+    /// Returns the block with the shard forms of member 0.
+    pub fn create_shares(&self, height: Height) -> TestBlock {
+        self.convert_batches(height, |batch| batch.create_share(0).unwrap())
+    }
+
+    pub fn create_compact(&self, height: Height) -> TestBlock {
+        self.convert_batches(height, |batch| batch.create_compact_form().unwrap().into())
+    }
+
     pub fn create_block(&self, height: Height) -> TestBlock {
+        self.create_child(height, self.compute_digest(height - 1))
+    }
+
+    fn create_child(&self, height: Height, parent: Digest) -> TestBlock {
         let batches: Vec<_> = (0..LANE_COUNT).map(|lane| self.create_batch(lane, height)).collect();
         let entries = batches.iter().flat_map(|batch| batch.requests.iter()).map(|request| Entry {
             id: request.id,
@@ -112,7 +174,7 @@ impl Chain {
                 _ => Outcome::Settled,
             },
         });
-        create_test_block(height, entries.collect(), batches)
+        create_linked_block(height, parent, entries.collect(), batches)
     }
 
     pub fn create_records(&self, heights: impl Iterator<Item = Height>) -> Vec<Record> {
@@ -120,32 +182,44 @@ impl Chain {
     }
 }
 
-/// Storage verifies no digest and no signature, so they are left blank.
+/// Returns a block without a parent.
 pub fn create_test_block(
     height: Height,
     entries: Vec<Entry>,
     batches: Vec<Arc<Batch>>,
 ) -> TestBlock {
+    create_linked_block(height, Digest::default(), entries, batches)
+}
+
+/// Storage verifies no signature, so the certificate has none.
+pub fn create_linked_block(
+    height: Height,
+    parent: Digest,
+    entries: Vec<Entry>,
+    batches: Vec<Arc<Batch>>,
+) -> TestBlock {
+    let (batch_ids, net_positions) =
+        (Vec::from_iter(batches.iter().map(|batch| batch.id)), vec![0; 4]);
     let header = BlockHeader {
         height,
         epoch: (height - 1) / EPOCH_HEIGHTS,
         slot: (height - 1) % EPOCH_HEIGHTS + 1,
         protocol: ProtocolKind::Pbft,
-        parent: Digest::default(),
-        cut_digest: Digest::default(),
+        parent,
+        cut_digest: Cut::default().compute_digest(),
         ledger_time: get_ledger_time(height),
         entry_count: entries.len() as u32,
-        entries_root: Digest::default(),
-        summary_digest: Digest::default(),
+        entries_root: MerkleTree::new(&entries).get_root(),
+        summary_digest: compute_summary_digest(&batch_ids, &net_positions),
         decision_digest: None,
         ends_epoch: height.is_multiple_of(EPOCH_HEIGHTS),
     };
     let block = Block {
         header: header.clone(),
         cut: Cut::default(),
-        batches: batches.iter().map(|batch| batch.id).collect(),
+        batches: batch_ids,
         entries,
-        net_positions: vec![0; 4],
+        net_positions,
         decision: wulan_types::BlockDecision::Version1Absent,
     };
     TestBlock {

@@ -6,23 +6,17 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
 use tempfile::tempdir;
-use wulan_storage::StorageConfig;
+use wulan_storage::history::HistoryStore;
 use wulan_types::Height;
 
 use crate::chain::Chain;
 use crate::harness::{
-    Harness, copy_directory, create_config, find_files, read_heights, recover_directory,
+    Harness, copy_directory, create_config, find_files, read_heights, recover_directory, wait_until,
 };
 
 const DIRECTORY_VARIABLE: &str = "WULAN_TEST_DIRECTORY";
 
-fn create_writer_config(directory: &Path) -> StorageConfig {
-    StorageConfig {
-        retention_bytes: Some(128 * 1024),
-        archive_directory: Some(directory.join("archive")),
-        ..create_config(32 * 1024)
-    }
-}
+const RETAINED_HEIGHT_COUNT: u64 = 200;
 
 /// Appends blocks and prints each synced height, until the log fails.
 #[test]
@@ -30,7 +24,7 @@ fn create_writer_config(directory: &Path) -> StorageConfig {
 fn run_writer() {
     let Some(directory) = std::env::var_os(DIRECTORY_VARIABLE).map(PathBuf::from) else { return };
     let chain = Chain::new(100);
-    let mut harness = Harness::open(&directory, &create_writer_config(&directory));
+    let mut harness = Harness::open(&directory, &create_config(32 * 1024));
     for height in harness.store.get_statistics().indexed_height + 1.. {
         if let Err(error) = harness.try_append_and_sync(chain.create_records(height..=height)) {
             // A caller that waits for the queue to drain must not wait forever.
@@ -39,6 +33,8 @@ fn run_writer() {
             return println!("\nfailed {error}");
         }
         println!("\nsynced {height}");
+        harness.store.require_segments(&chain.list_segments(height));
+        harness.store.raise_watermark(height.saturating_sub(RETAINED_HEIGHT_COUNT));
         if height % 20 == 0 {
             harness.commit_snapshot(height - 10);
         }
@@ -76,14 +72,17 @@ fn assert_nothing_lost(directory: &Path, synced_height: Height) {
     let expected =
         Chain::new(100).create_records(recovered.snapshot_height.unwrap_or(0) + 1..=synced_height);
     assert!(expected.iter().all(|record| recovered.records.contains(record)));
-    let heights = read_heights(directory, Some(&directory.join("archive")));
-    assert_eq!(heights[..synced_height as usize], Vec::from_iter(1..=synced_height));
+    let (heights, first_height) =
+        (read_heights(directory), synced_height.saturating_sub(RETAINED_HEIGHT_COUNT));
+    assert!(
+        (first_height.max(1)..=synced_height).all(|height| heights.contains(&height)),
+        "{heights:?}"
+    );
 }
 
 #[test]
-fn a_killed_writer_loses_nothing_during_rollover_snapshots_archiving_and_pruning() {
+fn a_killed_writer_loses_nothing_during_rollover_snapshots_sealing_and_pruning() {
     let directory = tempdir().unwrap();
-    fs::create_dir(directory.path().join("archive")).unwrap();
     let mut synced_height = 0;
     for round in 0..30 {
         let (mut child, lines) = start_writer(directory.path(), "");
@@ -99,14 +98,13 @@ fn a_killed_writer_loses_nothing_during_rollover_snapshots_archiving_and_pruning
         synced_height = heights.last().unwrap_or(killed_height);
         assert_nothing_lost(directory.path(), synced_height);
     }
-    assert!(!find_files(directory.path(), "archive").is_empty());
+    assert!((3..=6).contains(&find_files(&directory.path().join("segments"), "share").len()));
 }
 
 #[test]
 fn a_failed_write_stops_the_log_and_loses_nothing() {
     let directory = tempdir().unwrap();
-    fs::create_dir(directory.path().join("archive")).unwrap();
-    // Files may hold 24 blocks of 512 or 1,024 bytes, depending on the shell: less than one segment.
+    // Files may hold 24 blocks of 512 or 1,024 bytes, depending on the shell: less than one log file.
     let (mut child, lines) = start_writer(directory.path(), "trap '' XFSZ; ulimit -f 24;");
     let lines: Vec<_> = lines.collect();
     assert!(child.wait().unwrap().success());
@@ -140,17 +138,20 @@ fn a_crash_before_the_manifest_is_renamed_keeps_the_previous_snapshot() {
 }
 
 #[test]
-fn recovery_rewrites_the_slots_that_a_power_loss_drops() {
+fn a_crash_during_sealing_loses_no_block_and_leaves_no_temporary_file() {
     let (directory, chain, config) = (tempdir().unwrap(), Chain::new(0), create_config(65536));
     let mut harness = Harness::open(directory.path(), &config);
-    harness.append_blocks(&chain, 1..=10);
-    harness.commit_snapshot(10);
-    let slot_path = find_files(directory.path(), "heights").remove(0);
-    let synced_slots = fs::read(&slot_path).unwrap();
-    harness.append_blocks(&chain, 11..=300);
+    harness.append_blocks(&chain, 1..=50);
+    harness.store.require_segments(&chain.list_segments(50));
+    wait_until(|| !find_files(directory.path(), "blocks").is_empty());
     drop(harness);
-    fs::remove_dir_all(slot_path.parent().unwrap()).unwrap();
-    fs::create_dir(slot_path.parent().unwrap()).unwrap();
-    fs::write(slot_path, synced_slots).unwrap();
-    Harness::open(directory.path(), &config).assert_stored(&chain, 1..=300);
+    let path = find_files(directory.path(), "blocks").remove(0);
+    fs::rename(&path, path.with_added_extension("tmp")).unwrap();
+
+    let mut harness = Harness::open(directory.path(), &config);
+    assert!(!path.with_added_extension("tmp").exists());
+    harness.assert_stored(&chain, 1..=50);
+    harness.append_with_snapshots(&chain, 51..=150);
+    drop(harness);
+    assert_eq!(read_heights(directory.path()), Vec::from_iter(1..=150));
 }

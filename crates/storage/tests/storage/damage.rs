@@ -5,21 +5,21 @@ use std::path::PathBuf;
 
 use tempfile::{TempDir, tempdir};
 use wulan_storage::{Recovery, StorageConfig, StorageError};
-use wulan_types::{Record, Store};
+use wulan_types::Record;
 
 use crate::chain::{CLUSTER_ID, Chain};
 use crate::harness::{
     Harness, copy_directory, corrupt_bytes, create_config, find_files, find_offset, flip_byte,
-    recover_directory, wait_until,
+    list_unreadable_heights, recover_directory, wait_until,
 };
 
 const FRAME_HEADER_BYTES: usize = 29;
 const PAGE_BYTES: usize = 4096;
 
-/// A log of one segment, as it is while the sync of its last group is in progress.
+/// A log of one log file, as it is while the sync of its last group is in progress.
 pub struct UnsyncedLog {
     pub directory: TempDir,
-    pub segment_path: PathBuf,
+    pub file_path: PathBuf,
     pub bytes: Vec<u8>,
     pub records: Vec<Record>,
     synced_count: usize,
@@ -42,14 +42,14 @@ impl UnsyncedLog {
         harness.append_and_sync(records[synced_count..].to_vec());
         drop(harness);
 
-        let segment_path = find_files(directory.path(), "log").remove(0);
-        let mut bytes = fs::read(&segment_path).unwrap();
+        let file_path = find_files(directory.path(), "log").remove(0);
+        let mut bytes = fs::read(&file_path).unwrap();
         let find_start = |index: usize| find_offset(&bytes, batches[index].get_bytes()).unwrap();
         let synced_length = find_start(0) - FRAME_HEADER_BYTES;
         let end_offsets: Vec<_> =
             (0..4).map(|index| find_start(index) + batches[index].get_bytes().len()).collect();
         bytes.truncate(end_offsets[3]);
-        Self { directory, segment_path, bytes, records, synced_count, synced_length, end_offsets }
+        Self { directory, file_path, bytes, records, synced_count, synced_length, end_offsets }
     }
 
     /// Asserts that `bytes` replay without damage, up to the first changed byte.
@@ -59,7 +59,7 @@ impl UnsyncedLog {
             bytes.iter().zip(&self.bytes).take_while(|(left, right)| left == right).count();
         let record_count = self.synced_count
             + self.end_offsets.iter().filter(|&&end| end <= intact_length).count();
-        fs::write(&self.segment_path, bytes).unwrap();
+        fs::write(&self.file_path, bytes).unwrap();
         let recovered = recover_directory(self.directory.path());
         assert!(!recovered.is_damaged, "intact_length {intact_length}");
         assert_eq!(
@@ -92,7 +92,7 @@ fn any_subset_of_unsynced_pages_is_a_torn_tail_that_never_reappears() {
         for page in pages.clone().filter(|page| dropped_pages >> (page - pages.start) & 1 == 1) {
             let range = (page * PAGE_BYTES).max(log.synced_length)
                 ..((page + 1) * PAGE_BYTES).min(bytes.len());
-            // A dropped page shows zeros, or the previous contents of a recycled segment.
+            // A dropped page shows zeros, or the previous contents of a recycled log file.
             bytes[range].fill(if dropped_pages % 3 == 0 { 0xa5 } else { 0 });
         }
         let mut expected = log.assert_torn(&bytes);
@@ -113,7 +113,7 @@ fn a_flip_at_every_synced_offset_is_damage_and_loses_at_most_one_record() {
     for offset in 0..log.synced_length {
         let mut bytes = log.bytes.clone();
         bytes[offset] ^= 1 << (offset % 8);
-        fs::write(&log.segment_path, bytes).unwrap();
+        fs::write(&log.file_path, bytes).unwrap();
         let recovered = recover_directory(log.directory.path());
         assert!(recovered.is_damaged, "offset {offset}");
         assert!(recovered.records.len() + 1 >= log.records.len(), "offset {offset}");
@@ -133,23 +133,23 @@ fn damage_to_the_last_group_of_an_idle_log_is_detected() {
     );
     let batch = chain.create_batch(0, 1);
     harness.append_and_sync(vec![Record::Batch(batch.clone())]);
-    let segment_path = find_files(directory.path(), "log").remove(0);
+    let file_path = find_files(directory.path(), "log").remove(0);
     let record_length = (FRAME_HEADER_BYTES + batch.get_bytes().len()) as u64;
-    wait_until(|| fs::metadata(&segment_path).unwrap().len() > record_length);
+    wait_until(|| fs::metadata(&file_path).unwrap().len() > record_length);
     copy_directory(directory.path(), copy.path());
     corrupt_bytes(copy.path(), "log", batch.get_bytes());
     assert!(recover_directory(copy.path()).is_damaged);
 }
 
 #[test]
-fn a_deleted_or_truncated_segment_is_damage_at_every_later_start() {
+fn a_deleted_or_truncated_log_file_is_damage_at_every_later_start() {
     let (original, chain, config) = (tempdir().unwrap(), Chain::new(100), create_config(8192));
     Harness::open(original.path(), &config).append_blocks(&chain, 1..=20);
-    // A restart makes the last segment the only unsealed one.
+    // A restart makes the last log file the only unsealed one.
     Harness::open(original.path(), &config).append_blocks(&chain, 21..=21);
-    let segment_count = find_files(original.path(), "log").len();
+    let file_count = find_files(original.path(), "log").len();
     for (index, is_deleted) in
-        [(0, true), (1, true), (segment_count - 1, true), (0, false), (1, false)]
+        [(0, true), (1, true), (file_count - 1, true), (0, false), (1, false)]
     {
         let directory = tempdir().unwrap();
         copy_directory(original.path(), directory.path());
@@ -160,13 +160,13 @@ fn a_deleted_or_truncated_segment_is_damage_at_every_later_start() {
             fs::write(path, &fs::read(path).unwrap()[..1000]).unwrap();
         }
         let mut harness = Harness::open(directory.path(), &config);
-        assert!(harness.recovered.is_damaged, "segment {index}, is_deleted {is_deleted}");
+        assert!(harness.recovered.is_damaged, "log file {index}, is_deleted {is_deleted}");
         harness.append_blocks(&chain, 22..=30);
         drop(harness);
 
         let harness = Harness::open(directory.path(), &config);
-        assert!(harness.recovered.is_damaged, "segment {index}, is_deleted {is_deleted}");
-        while let Some(missing_heights) = harness.store.find_missing_heights(u64::MAX) {
+        assert!(harness.recovered.is_damaged, "log file {index}, is_deleted {is_deleted}");
+        for missing_heights in list_unreadable_heights(&harness.store) {
             harness.fill_blocks(&chain, missing_heights);
         }
         harness.assert_stored(&chain, 1..=30);
@@ -229,7 +229,7 @@ fn a_truncation_that_stops_the_log_is_damage_at_the_next_start() {
 }
 
 #[test]
-fn a_truncation_of_the_spare_segment_loses_nothing() {
+fn a_truncation_of_the_spare_log_file_loses_nothing() {
     let (directory, chain) = (tempdir().unwrap(), Chain::new(10_000));
     let mut harness = Harness::open(directory.path(), &create_config(1 << 20));
     harness.append_blocks(&chain, 1..=15);
@@ -303,13 +303,13 @@ fn an_undecodable_record_with_a_valid_checksum_is_named_and_kept() {
     header[21..25].copy_from_slice(&crc32fast::hash(payload).to_le_bytes());
     let header_crc = crc32fast::hash(&[&[0; 8], &header[..25]].concat());
     header[25..].copy_from_slice(&header_crc.to_le_bytes());
-    fs::write(&log.segment_path, &log.bytes).unwrap();
+    fs::write(&log.file_path, &log.bytes).unwrap();
     let recovery =
         Recovery::open_directory(log.directory.path(), CLUSTER_ID, 0, StorageConfig::default());
     let error = recovery.unwrap().start_log(Box::new(drop)).err().unwrap().to_string();
-    let name = log.segment_path.file_name().unwrap().display();
+    let name = log.file_path.file_name().unwrap().display();
     assert!(error.contains(&format!("{name}: cannot decode the record at offset 0,")), "{error}");
-    assert_eq!(fs::read(&log.segment_path).unwrap(), log.bytes);
+    assert_eq!(fs::read(&log.file_path).unwrap(), log.bytes);
 }
 
 #[test]

@@ -1,7 +1,6 @@
 /* Preloaded by faults.rs. Sidecar files select the faults of the file PATH:
    PATH.unreadable holds the offset of a sector whose reads fail with EIO.
-   PATH.medium receives each write, so it is what remains of PATH after an eviction.
-   PATH.slow delays each write by 50 ms. */
+   PATH.medium receives each write, so it is what remains of PATH after an eviction. */
 #define _GNU_SOURCE
 #include <errno.h>
 #include <stdio.h>
@@ -42,10 +41,6 @@ ssize_t pwrite64(int descriptor, const void *buffer, size_t length, off64_t offs
   if (sidecar) {
     syscall(SYS_pwrite64, fileno(sidecar), buffer, length, offset);
     fclose(sidecar);
-  }
-  if ((sidecar = open_sidecar(descriptor, ".slow"))) {
-    fclose(sidecar);
-    usleep(50000);
   }
   return syscall(SYS_pwrite64, descriptor, buffer, length, offset);
 }

@@ -7,16 +7,17 @@ use std::process::Command;
 use std::sync::Arc;
 
 use tempfile::tempdir;
+use wulan_storage::history::{HistoryReader, HistoryStore};
 use wulan_storage::{Recovery, StorageConfig};
-use wulan_types::{Addresses, BankAction, Entry, Height, Operation, Record, Store};
+use wulan_types::{Addresses, BankAction, Entry, Operation, Record, SECOND};
 
-use crate::archive::{create_archiving_config, get_health};
 use crate::chain::{CLUSTER_ID, Chain, create_test_block};
 use crate::damage::UnsyncedLog;
 use crate::harness::{
-    Harness, create_config, find_files, find_offset, recover_directory, wait_until,
+    Harness, assert_stored, create_config, find_files, find_offset, is_damaged,
+    list_unreadable_heights, recover_directory, wait_until,
 };
-use crate::retention::{append_with_snapshots, wait_for_pruning};
+use crate::stepped::SteppedStorage;
 
 /// Returns true in the child. In the parent, runs the child and returns false.
 fn preload_fault_library() -> bool {
@@ -50,22 +51,22 @@ fn a_group_whose_sync_failed_is_written_again_before_it_is_sealed() {
         return;
     }
     let log = UnsyncedLog::new(2500);
-    let medium_path = log.segment_path.with_added_extension("medium");
-    fs::write(&log.segment_path, &log.bytes).unwrap();
+    let medium_path = log.file_path.with_added_extension("medium");
+    fs::write(&log.file_path, &log.bytes).unwrap();
     fs::write(&medium_path, &log.bytes[..log.synced_length]).unwrap();
     drop(Harness::open(log.directory.path(), &StorageConfig::default()));
 
     let mut durable_bytes = fs::read(medium_path).unwrap();
     durable_bytes.resize(log.bytes.len(), 0);
-    durable_bytes.extend(&fs::read(&log.segment_path).unwrap()[log.bytes.len()..]);
-    fs::write(&log.segment_path, durable_bytes).unwrap();
+    durable_bytes.extend(&fs::read(&log.file_path).unwrap()[log.bytes.len()..]);
+    fs::write(&log.file_path, durable_bytes).unwrap();
     let recovered = recover_directory(log.directory.path());
     assert!(!recovered.is_damaged);
     assert_eq!(recovered.records, log.records);
 }
 
 #[test]
-fn a_block_is_stored_again_once_its_read_error_ends() {
+fn a_logged_block_is_stored_again_once_its_read_error_ends() {
     if !preload_fault_library() {
         return;
     }
@@ -74,19 +75,12 @@ fn a_block_is_stored_again_once_its_read_error_ends() {
     harness.append_blocks(&chain, 1..=60);
     let (path, batch) = (&find_files(directory.path(), "log")[0], chain.create_batch(0, 2));
     let offset = find_offset(&fs::read(path).unwrap(), batch.get_bytes());
-    for is_restarted in [false, true] {
-        set_unreadable_sector(path, offset);
-        assert_eq!(harness.store.read_batch(2, &batch.id), None);
-        assert_eq!(get_health(&harness).damaged_height_count, 1);
-        if is_restarted {
-            harness.commit_snapshot(60);
-            drop(harness);
-            harness = Harness::open(directory.path(), &config);
-        }
-        set_unreadable_sector(path, None);
-        wait_until(|| harness.store.find_missing_heights(Height::MAX).is_none());
-        harness.assert_stored(&chain, 1..=60);
-    }
+    set_unreadable_sector(path, offset);
+    assert!(is_damaged(harness.store.read_batch(2, &batch.id)));
+    assert_eq!(harness.store.list_gaps().damaged.last().map(|run| *run.end()), Some(2));
+    set_unreadable_sector(path, None);
+    wait_until(|| list_unreadable_heights(&harness.store).is_empty());
+    harness.assert_stored(&chain, 1..=60);
 }
 
 #[test]
@@ -95,7 +89,7 @@ fn an_unreadable_sector_costs_one_manifest_copy_or_counts_as_log_damage() {
         return;
     }
     let log = UnsyncedLog::new(2500);
-    fs::write(&log.segment_path, &log.bytes).unwrap();
+    fs::write(&log.file_path, &log.bytes).unwrap();
     for offset in [Some(0), Some(8000), None] {
         set_unreadable_sector(&log.directory.path().join("manifest"), offset);
         let recovered = recover_directory(log.directory.path());
@@ -103,7 +97,7 @@ fn an_unreadable_sector_costs_one_manifest_copy_or_counts_as_log_damage() {
     }
     // The last group may have been synced, although no frame says so.
     for offset in [600, log.bytes.len() - 600] {
-        set_unreadable_sector(&log.segment_path, Some(offset));
+        set_unreadable_sector(&log.file_path, Some(offset));
         assert!(recover_directory(log.directory.path()).is_damaged, "offset {offset}");
     }
     drop(Harness::open(log.directory.path(), &StorageConfig::default()));
@@ -111,30 +105,33 @@ fn an_unreadable_sector_costs_one_manifest_copy_or_counts_as_log_damage() {
 }
 
 #[test]
-fn an_archived_block_is_served_again_once_its_read_error_ends() {
+fn a_sealed_block_is_stored_again_once_its_read_error_ends() {
     if !preload_fault_library() {
         return;
     }
-    let (directory, archive, chain) = (tempdir().unwrap(), tempdir().unwrap(), Chain::new(200));
-    let mut harness = Harness::open(directory.path(), &create_archiving_config(archive.path()));
-    append_with_snapshots(&mut harness, &chain, 1..=550);
-    assert!(wait_for_pruning(&harness) > 256);
-    let (path, batch) = (&find_files(archive.path(), "archive")[0], chain.create_batch(0, 2));
-    set_unreadable_sector(path, find_offset(&fs::read(path).unwrap(), batch.get_bytes()));
-    assert_eq!(harness.store.read_batch(2, &batch.id), None);
-    // The error outlasts the first check of the file.
-    std::thread::sleep(std::time::Duration::from_millis(500));
-    assert!(get_health(&harness).unarchived_height_count > 0);
-    set_unreadable_sector(path, None);
-    wait_until(|| get_health(&harness).unarchived_height_count == 0);
-    harness.assert_stored(&chain, 1..=3);
+    let chain = Chain::new(1_000);
+    let mut stepped = SteppedStorage::create_sealed(&chain, 50);
+    let (path, batch) =
+        (&find_files(stepped.directory.path(), "share")[0], chain.create_batch(1, 9));
+    let offset = find_offset(&fs::read(path).unwrap(), batch.get_bytes());
+    for is_restarted in [false, true] {
+        set_unreadable_sector(path, offset);
+        assert!(is_damaged(stepped.store.read_batch(9, &batch.id)));
+        stepped.run_for(2 * SECOND);
+        if is_restarted {
+            stepped = stepped.restart();
+            stepped.run_for(1);
+        }
+        assert_eq!(list_unreadable_heights(&stepped.store), [9..=9]);
+        set_unreadable_sector(path, None);
+        stepped.run_for(5 * SECOND);
+        assert_eq!(list_unreadable_heights(&stepped.store), []);
+        assert_stored(&*stepped.store, &chain, 1..=50);
+    }
 }
 
 #[test]
-fn replay_holds_few_large_blocks_while_the_index_is_slow() {
-    if !preload_fault_library() {
-        return;
-    }
+fn replay_holds_few_large_blocks() {
     let (directory, config) = (tempdir().unwrap(), StorageConfig::default());
     let addresses = Addresses { peer_address: "a".repeat(128_000), client_address: "".into() };
     let entry = Entry {
@@ -146,9 +143,7 @@ fn replay_holds_few_large_blocks_while_the_index_is_slow() {
         let block = create_test_block(height, vec![entry.clone(); 32], Vec::new());
         harness.append_and_sync(block.create_records());
     }
-    wait_until(|| !find_files(directory.path(), "heights").is_empty());
     drop(harness);
-    fs::write(find_files(directory.path(), "heights")[0].with_added_extension("slow"), "").unwrap();
 
     let (mut blocks, mut max_held_count) = (Vec::new(), 0);
     let mut recovery = Recovery::open_directory(directory.path(), CLUSTER_ID, 0, config).unwrap();
@@ -162,48 +157,4 @@ fn replay_holds_few_large_blocks_while_the_index_is_slow() {
     recovery.replay_records(&mut count_held_blocks).unwrap();
     assert_eq!(blocks.len(), 50);
     assert!(max_held_count <= 20, "the replay held {max_held_count} blocks of 4 MB");
-}
-
-#[test]
-fn an_unreadable_payload_counts_as_a_failed_read_and_an_absent_one_does_not() {
-    if !preload_fault_library() {
-        return;
-    }
-    let (directory, chain) = (tempdir().unwrap(), Chain::create_partial(50));
-    let mut harness = Harness::open(directory.path(), &create_config(65536));
-    crate::payloads::append_blocks(&mut harness, &chain, 1..=20);
-    crate::payloads::add_payloads(&harness, &chain, 10);
-    let path = &find_files(directory.path(), "payloads")[0];
-    let read_batch = |height| {
-        let previous_count = harness.store.get_failed_read_count();
-        let batch = harness.store.read_batch(height, &chain.create_batch(1, height).id).unwrap();
-        (batch.is_full(), harness.store.get_failed_read_count() > previous_count)
-    };
-    // The first failure is that of the index, and the second that of a frame.
-    for _ in 0..2 {
-        set_unreadable_sector(path, Some(0));
-        assert_eq!(read_batch(10), (false, true));
-        set_unreadable_sector(path, None);
-        wait_until(|| read_batch(10) == (true, false));
-        assert_eq!(read_batch(12), (false, false));
-    }
-}
-
-#[test]
-fn blocks_that_wait_for_a_slow_indexer_are_counted_in_bytes() {
-    if !preload_fault_library() {
-        return;
-    }
-    let (directory, chain) = (tempdir().unwrap(), Chain::new(0));
-    let mut harness = Harness::open(directory.path(), &StorageConfig::default());
-    let store = harness.store.clone();
-    let get_unindexed_bytes = || store.get_statistics().unindexed_bytes as usize;
-    harness.append_blocks(&chain, 1..=1);
-    wait_until(|| !find_files(directory.path(), "heights").is_empty());
-    let slow_path = find_files(directory.path(), "heights")[0].with_added_extension("slow");
-    fs::write(&slow_path, "").unwrap();
-    harness.append_blocks(&chain, 2..=250);
-    assert!(get_unindexed_bytes() >= chain.create_block(2).block.estimate_entry_bytes().max(1));
-    fs::remove_file(slow_path).unwrap();
-    wait_until(|| get_unindexed_bytes() == 0);
 }

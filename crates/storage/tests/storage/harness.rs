@@ -8,22 +8,19 @@ use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
-use wulan_storage::{HistoryReader, Log, Recovery, Storage, StorageConfig, StorageError};
-use wulan_types::{Chunk, Height, Record, Store};
+use wulan_storage::history::{HistoryReader, HistoryStore, ReadError};
+use wulan_storage::{
+    HistoryDirectory, Log, Recovery, SnapshotStore, Storage, StorageConfig, StorageError,
+};
+use wulan_types::{Chunk, Height, Record};
 
-use crate::chain::{CLUSTER_ID, Chain, create_chunks, create_snapshot};
+use crate::chain::{CLUSTER_ID, Chain, SEGMENT_HEIGHTS, create_chunks, create_snapshot};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
-pub fn create_config(segment_bytes: u64) -> StorageConfig {
+pub fn create_config(log_file_bytes: u64) -> StorageConfig {
     // Without a reserve, the result does not depend on the free space of the test machine.
-    // Without the scrub, only the test's own reads find damage.
-    StorageConfig {
-        segment_bytes,
-        reserve_bytes: Some(0),
-        scrub_bytes_per_s: 0,
-        ..StorageConfig::default()
-    }
+    StorageConfig { log_file_bytes, reserve_bytes: Some(0), ..StorageConfig::default() }
 }
 
 /// What recovery reported.
@@ -99,34 +96,59 @@ impl Harness {
     }
 
     pub fn fill_blocks(&self, chain: &Chain, heights: impl Iterator<Item = Height>) {
-        self.fill_blocks_without_sync(chain, heights);
-        self.store.sync_history().unwrap();
+        store_blocks(&self.store, chain, heights);
     }
 
-    pub fn fill_blocks_without_sync(&self, chain: &Chain, heights: impl Iterator<Item = Height>) {
-        for block in heights.map(|height| chain.create_block(height)) {
-            self.store.fill_history(block.block, block.certificate, block.batches).unwrap();
+    /// Closes each segment, and takes a snapshot at its end.
+    pub fn append_with_snapshots(&mut self, chain: &Chain, heights: RangeInclusive<Height>) {
+        for heights in
+            Vec::from_iter(heights).split_inclusive(|height| height.is_multiple_of(SEGMENT_HEIGHTS))
+        {
+            let last_height = *heights.last().unwrap();
+            self.append_blocks(chain, heights[0]..=last_height);
+            if last_height.is_multiple_of(SEGMENT_HEIGHTS) {
+                self.store.require_segments(&chain.list_segments(last_height));
+                self.commit_snapshot(last_height);
+            }
         }
     }
 
     #[track_caller]
     pub fn assert_stored(&self, chain: &Chain, heights: RangeInclusive<Height>) {
-        for height in heights {
-            let expected = chain.create_block(height);
-            assert_eq!(
-                self.store.read_block(height),
-                Some((expected.block, expected.certificate)),
-                "height {height}"
-            );
-            for batch in expected.batches {
-                assert_eq!(
-                    self.store.read_batch(height, &batch.id),
-                    Some(batch),
-                    "height {height}"
-                );
-            }
+        assert_stored(&*self.store, chain, heights);
+    }
+}
+
+pub fn store_blocks(store: &Storage, chain: &Chain, heights: impl Iterator<Item = Height>) {
+    assert!(
+        store
+            .store_blocks(heights.map(|height| chain.create_block(height).into()).collect())
+            .unwrap()
+    );
+}
+
+#[track_caller]
+pub fn assert_stored(reader: &dyn HistoryReader, chain: &Chain, heights: RangeInclusive<Height>) {
+    for height in heights {
+        let expected = chain.create_block(height);
+        assert_eq!(
+            reader.read_block(height),
+            Ok((expected.block, expected.certificate)),
+            "height {height}"
+        );
+        for batch in expected.batches {
+            assert_eq!(reader.read_batch(height, &batch.id), Ok(batch), "height {height}");
         }
     }
+}
+
+pub fn is_damaged<T>(result: Result<T, ReadError>) -> bool {
+    matches!(result, Err(ReadError::Damaged { .. }))
+}
+
+pub fn list_unreadable_heights(store: &Storage) -> Vec<RangeInclusive<Height>> {
+    let gaps = store.list_gaps();
+    gaps.missing.union(&gaps.damaged).collect()
 }
 
 #[track_caller]
@@ -152,10 +174,6 @@ pub fn find_files(directory: &Path, extension: &str) -> Vec<PathBuf> {
         .into_iter()
         .filter(|path| path.extension().is_some_and(|found| found == extension))
         .collect()
-}
-
-pub fn find_bucket_files(directory: &Path, name: &str) -> Vec<PathBuf> {
-    list_files(directory).into_iter().filter(|path| path.ends_with(name)).collect()
 }
 
 pub fn copy_directory(source: &Path, destination: &Path) {
@@ -185,9 +203,10 @@ pub fn corrupt_bytes(directory: &Path, extension: &str, needle: &[u8]) {
     flip_byte(&path, offset + needle.len() / 2);
 }
 
-pub fn read_heights(directory: &Path, archive_directory: Option<&Path>) -> Vec<Height> {
-    let reader = HistoryReader::open(directory, archive_directory).unwrap();
-    let mut heights: Vec<_> = reader.map(|item| item.unwrap().block.header.height).collect();
-    heights.dedup();
-    heights
+/// Returns the heights that a reader finds in `directory`. None may be damaged.
+pub fn read_heights(directory: &Path) -> Vec<Height> {
+    let reader = HistoryDirectory::open(directory).unwrap();
+    let results = reader.get_heights().map(|height| reader.read_stored_block(height));
+    let results = results.filter(|result| !matches!(result, Err(ReadError::Missing { .. })));
+    results.map(|result| result.unwrap().get_height()).collect()
 }

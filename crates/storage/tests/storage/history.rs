@@ -1,13 +1,17 @@
-//! Gaps, repair, and the read-only reader.
+//! Sealing, gaps and repair.
+
+use std::fs;
 
 use tempfile::tempdir;
-use wulan_storage::{HistoryReader, StorageError};
-use wulan_types::{BankId, Digest, Reference, RequestSearch, Store, encode};
+use wulan_storage::history::{HistoryReader, HistoryStore, ReadError, Segment, SegmentFile};
+use wulan_types::{Digest, SECOND, encode};
 
 use crate::chain::Chain;
 use crate::harness::{
-    Harness, corrupt_bytes, create_config, find_files, flip_byte, read_heights, wait_until,
+    Harness, assert_stored, corrupt_bytes, create_config, find_files, is_damaged,
+    list_unreadable_heights, read_heights, wait_until,
 };
+use crate::stepped::SteppedStorage;
 
 #[test]
 fn a_fetched_snapshot_leaves_a_gap_that_survives_restarts_until_it_is_filled() {
@@ -16,159 +20,136 @@ fn a_fetched_snapshot_leaves_a_gap_that_survives_restarts_until_it_is_filled() {
     harness.append_blocks(&chain, 1..=15);
     harness.commit_snapshot(600);
     harness.append_blocks(&chain, 601..=610);
-    assert_eq!(harness.store.find_missing_heights(u64::MAX), Some(16..=600));
-    harness.fill_blocks_without_sync(&chain, (300..=600).rev());
-    harness.commit_snapshot(610);
+    assert_eq!(list_unreadable_heights(&harness.store), [16..=600]);
+    // No snapshot follows, which an idle cluster would not take.
+    harness.fill_blocks(&chain, (300..=600).rev());
     drop(harness);
 
     let harness = Harness::open(directory.path(), &config);
-    assert_eq!(harness.store.find_missing_heights(u64::MAX), Some(16..=299));
+    assert_eq!(list_unreadable_heights(&harness.store), [16..=299]);
     assert_eq!(harness.store.get_statistics().history.missing_height_count, 284);
-    assert_eq!(harness.store.read_block(299), None);
-    assert_eq!(read_heights(directory.path(), None), (1..=15).chain(300..=610).collect::<Vec<_>>());
+    assert_eq!(harness.store.read_block(299), Err(ReadError::Missing { height: 299 }));
+    assert_eq!(read_heights(directory.path()), (1..=15).chain(300..=610).collect::<Vec<_>>());
+    harness.store.require_segments(&chain.list_segments(610));
     harness.fill_blocks(&chain, 10..=310);
-    assert_eq!(harness.store.find_missing_heights(u64::MAX), None);
+    assert_eq!(list_unreadable_heights(&harness.store), []);
+    // These reads race with the sealer.
+    harness.assert_stored(&chain, 1..=610);
+    wait_until(|| find_files(&directory.path().join("fragments"), "share").is_empty());
+    assert_eq!(find_files(directory.path(), "share").len(), 12);
     harness.assert_stored(&chain, 1..=610);
 }
 
 #[test]
-fn requests_are_read_by_digest_and_are_absent_where_their_batch_is_unreadable() {
-    let (directory, chain, config) = (tempdir().unwrap(), Chain::new(50), create_config(8192));
-    let mut harness = Harness::open(directory.path(), &config);
-    harness.append_blocks(&chain, 1..=60);
-    harness.commit_snapshot(60);
-    drop(harness);
-    corrupt_bytes(directory.path(), "log", chain.create_batch(1, 5).get_bytes());
-
-    let harness = Harness::open(directory.path(), &config);
-    for (height, is_readable) in [(4, true), (5, false)] {
-        let [first, second] = [0, 1]
-            .map(|lane| chain.create_batch(lane, height).list_full_requests().nth(1).unwrap());
-        let digests = [second.digest, Digest::default(), first.digest];
-        let requests = harness.store.read_requests(&chain.create_block(height).block, &digests);
-        assert_eq!(requests, [is_readable.then_some(second), None, Some(first)]);
+fn a_segment_has_the_same_blocks_file_whatever_its_sources_and_its_forms() {
+    let (directory, chain) = (tempdir().unwrap(), Chain::create_coded(300));
+    let fetched = SteppedStorage::create_sealed(&chain, 50);
+    let mut harness = Harness::open(directory.path(), &create_config(65536));
+    harness.append_blocks(&chain, 1..=20);
+    harness.commit_snapshot(20);
+    (21..=50)
+        .for_each(|height| harness.append_and_sync(chain.create_shares(height).create_records()));
+    harness.store.require_segments(&chain.list_segments(50));
+    harness.commit_snapshot(50);
+    for (file, is_equal) in [(SegmentFile::Blocks, true), (SegmentFile::Share, false)] {
+        let path = &find_files(&directory.path().join("segments"), file.get_extension())[0];
+        let fetched_bytes = fs::read(fetched.get_segment_path(0, file)).unwrap();
+        assert_eq!(fs::read(path).unwrap() == fetched_bytes, is_equal, "{file:?}");
     }
 }
 
 #[test]
-fn a_read_finds_damage_below_the_snapshot_and_a_fill_repairs_it() {
-    let (directory, chain, config) = (tempdir().unwrap(), Chain::new(50), create_config(8192));
+fn a_restart_does_not_write_a_sealed_segment_again() {
+    let (directory, chain, config) = (tempdir().unwrap(), Chain::new(0), create_config(65536));
+    let get_inode = || {
+        std::os::unix::fs::MetadataExt::ino(
+            &find_files(directory.path(), "blocks")[0].metadata().unwrap(),
+        )
+    };
     let mut harness = Harness::open(directory.path(), &config);
-    harness.append_blocks(&chain, 1..=60);
-    harness.commit_snapshot(60);
+    harness.append_blocks(&chain, 1..=50);
+    harness.store.require_segments(&chain.list_segments(50));
+    wait_until(|| !find_files(directory.path(), "blocks").is_empty());
     drop(harness);
-    let batch = chain.create_batch(1, 5);
-    corrupt_bytes(directory.path(), "log", batch.get_bytes());
-    corrupt_bytes(directory.path(), "log", &encode(&chain.create_block(9).block));
-    flip_byte(&find_files(directory.path(), "heights")[0], 12 * 64 + 3);
+    let (inode, harness) = (get_inode(), Harness::open(directory.path(), &config));
+    harness.store.require_segments(&chain.list_segments(50));
+    harness.commit_snapshot(50);
+    assert_eq!((get_inode(), find_files(directory.path(), "blocks").len()), (inode, 1));
+}
 
-    let errors =
-        HistoryReader::open(directory.path(), None).unwrap().filter_map(|item| match item {
-            Err(StorageError::UnreadableBlock { height, .. }) => Some(height),
-            _ => None,
-        });
-    assert_eq!(errors.collect::<Vec<_>>(), [5, 9, 12]);
+#[test]
+fn blocks_that_do_not_lead_to_the_agreed_id_are_not_sealed() {
+    let (mut stepped, chain) = (SteppedStorage::new(), Chain::new(0));
+    stepped
+        .store
+        .require_segments(&[Segment { id: Some(Digest::default()), ..chain.list_segments(50)[0] }]);
+    stepped.store_blocks(&chain, 1..=50);
+    assert!(stepped.store.run_background_step(stepped.now).is_err());
+    stepped.run_for(10 * SECOND);
+    assert_eq!(crate::harness::list_files(&stepped.directory.path().join("segments")).len(), 0);
+}
 
-    let mut harness = Harness::open(directory.path(), &config);
-    assert!(!harness.recovered.is_damaged);
-    assert_eq!(harness.store.read_batch(5, &batch.id), None);
-    assert_eq!((harness.store.read_block(9), harness.store.read_block(12)), (None, None));
+#[test]
+fn requests_are_read_by_digest_and_damage_is_not_reported_as_absence() {
+    let chain = Chain::new(50);
+    let SteppedStorage { store, directory, .. } = SteppedStorage::create_sealed(&chain, 50);
+    corrupt_bytes(directory.path(), "share", chain.create_batch(1, 5).get_bytes());
+    let list_requests = |height| {
+        [0, 1].map(|lane| chain.create_batch(lane, height).list_full_requests().nth(1).unwrap())
+    };
+    let read_requests = |height, digests: &[Digest]| {
+        store.read_requests(&chain.create_block(height).block, digests)
+    };
+    let [first, second] = list_requests(4);
+    let found = read_requests(4, &[second.digest, Digest::default(), first.digest]);
+    assert_eq!(found, Ok(vec![Some(second), None, Some(first)]));
+    let [first, second] = list_requests(5);
+    assert!(is_damaged(read_requests(5, &[second.digest, first.digest])));
+    assert_eq!(read_requests(5, &[first.digest]), Ok(vec![Some(first)]));
+}
+
+#[test]
+fn a_read_finds_damage_that_outlasts_a_restart_and_a_repair_restores_every_byte() {
+    let chain = Chain::new(50);
+    let mut stepped = SteppedStorage::create_sealed(&chain, 100);
+    let paths = SegmentFile::REQUIRED.map(|file| stepped.get_segment_path(0, file));
+    let read_files = || paths.each_ref().map(|path| fs::read(path).unwrap());
+    let (original_bytes, batch) = (read_files(), chain.create_batch(1, 5));
+    corrupt_bytes(stepped.directory.path(), "share", batch.get_bytes());
+    corrupt_bytes(stepped.directory.path(), "blocks", &encode(&chain.create_block(9).block));
+    corrupt_bytes(stepped.directory.path(), "share", &encode(&chain.create_block(12).certificate));
+
+    assert!(is_damaged(stepped.store.read_batch(5, &batch.id)));
+    assert_eq!(stepped.store.list_gaps().damaged, [5..=5].into());
+    stepped.run_for(1);
+    assert_eq!(stepped.store.list_gaps().damaged, [5..=5, 9..=9, 12..=12].into());
+    let mut stepped = stepped.restart();
+    assert!(!stepped.store.list_gaps().is_checked);
+    stepped.store.require_segments(&chain.list_segments(100));
     for height in [12, 9, 5] {
-        assert_eq!(harness.store.find_missing_heights(u64::MAX), Some(height..=height));
-        harness.fill_blocks(&chain, height..=height);
+        stepped.run_for(1);
+        assert_eq!(stepped.store.list_gaps().damaged.last(), Some(&(height..=height)));
+        assert!(is_damaged(stepped.store.read_stored_block(height)));
+        stepped.store_blocks(&chain, height..=height);
+        assert_stored(&*stepped.store, &chain, height..=height);
     }
-    harness.append_blocks(&chain, 61..=70);
-    harness.commit_snapshot(70);
-    drop(harness);
-    Harness::open(directory.path(), &config).assert_stored(&chain, 1..=70);
+    stepped.run_for(1);
+    assert!(read_files() == original_bytes);
+    assert_eq!(
+        crate::harness::list_files(stepped.directory.path()).len(),
+        6,
+        "with the lock and the manifest"
+    );
+    assert_stored(&*stepped.restart().store, &chain, 1..=100);
 }
 
 #[test]
-fn refuses_to_fill_with_the_batches_of_another_block() {
+fn refuses_to_store_a_block_with_the_batches_of_another() {
     let (directory, chain) = (tempdir().unwrap(), Chain::new(0));
     let harness = Harness::open(directory.path(), &create_config(8192));
     harness.commit_snapshot(10);
-    let block = chain.create_block(5);
-    assert!(
-        harness
-            .store
-            .fill_history(block.block, block.certificate, chain.create_block(6).batches)
-            .is_err()
-    );
-    assert_eq!(harness.store.find_missing_heights(u64::MAX), Some(1..=10));
-}
-
-#[test]
-fn the_reader_sees_every_synced_block_of_a_running_replica() {
-    let (directory, chain) = (tempdir().unwrap(), Chain::new(0));
-    let mut harness = Harness::open(directory.path(), &create_config(65536));
-    harness.append_blocks(&chain, 1..=280);
-    harness.commit_snapshot(270);
-    harness.append_blocks(&chain, 281..=300);
-    let blocks: Vec<_> = HistoryReader::open(directory.path(), None)
-        .unwrap()
-        .map(Result::unwrap)
-        .map(|stored| (stored.block, stored.certificate))
-        .collect();
-    let expected = (1..=300)
-        .map(|height| chain.create_block(height))
-        .map(|block| (block.block, block.certificate));
-    assert_eq!(blocks, expected.collect::<Vec<_>>());
-}
-
-#[test]
-fn filled_blocks_survive_a_restart_without_a_snapshot() {
-    let (directory, chain, config) = (tempdir().unwrap(), Chain::new(0), create_config(65536));
-    let (harness, manifest_path) =
-        (Harness::open(directory.path(), &config), directory.path().join("manifest"));
-    harness.commit_snapshot(300);
-    let old_manifest = std::fs::read(&manifest_path).unwrap();
-    harness.fill_blocks(&chain, (11..=300).rev());
-    drop(harness);
-    // A crash may come before the manifest is saved.
-    for manifest in [std::fs::read(&manifest_path).unwrap(), old_manifest] {
-        std::fs::write(&manifest_path, manifest).unwrap();
-        let harness = Harness::open(directory.path(), &config);
-        assert_eq!(harness.store.find_missing_heights(u64::MAX), Some(1..=10));
-        harness.assert_stored(&chain, 11..=300);
-    }
-}
-
-#[test]
-fn the_key_index_of_another_directory_hides_no_request() {
-    let (directories, chain) = ([(); 2].map(|()| tempdir().unwrap()), Chain::new(0));
-    let [old_path, new_path] = directories.each_ref().map(|directory| {
-        let mut harness = Harness::open(directory.path(), &create_config(65536));
-        harness.append_blocks(&chain, 1..=300);
-        harness.commit_snapshot(300);
-        wait_until(|| !find_files(directory.path(), "keys").is_empty());
-        find_files(directory.path(), "keys").remove(0)
-    });
-    std::fs::copy(old_path, new_path).unwrap();
-    let harness = Harness::open(directories[1].path(), &create_config(65536));
-    let search =
-        harness.store.find_request(&chain.create_block(10).block.entries[0].id, 0..=99_000);
-    assert!(matches!(search, RequestSearch::Executed(_)), "{search:?}");
-}
-
-#[test]
-fn a_reference_search_reports_a_lost_end_of_the_log() {
-    let (directory, chain) = (tempdir().unwrap(), Chain::new(0));
-    for heights in [1..=5, 6..=9] {
-        Harness::open(directory.path(), &create_config(65536)).append_blocks(&chain, heights);
-    }
-    let check_history = || {
-        let mut reader = HistoryReader::open(directory.path(), None).unwrap();
-        let reference = Reference::parse_for_lookup("INV-1").unwrap();
-        let search =
-            reader.search_reference(BankId(0), &[reference], 0..=u64::MAX, |_| true).unwrap();
-        (search.missing_heights, reader.verify_recent_log().is_ok())
-    };
-    assert_eq!(check_history(), (vec![], true));
-    let last_segment = find_files(directory.path(), "log").pop().unwrap();
-    std::fs::write(&last_segment, "").unwrap();
-    assert_eq!(check_history(), (vec![6..=9], true));
-    std::fs::remove_file(last_segment).unwrap();
-    std::fs::remove_dir_all(directory.path().join("history")).unwrap();
-    assert_eq!(check_history(), (vec![6..=6], false));
+    let mut block = chain.create_block(5);
+    block.batches = chain.create_block(6).batches;
+    assert!(harness.store.store_blocks(vec![block.into()]).is_err());
+    assert_eq!(list_unreadable_heights(&harness.store), [1..=10]);
 }

@@ -3,14 +3,17 @@
 use std::sync::mpsc;
 
 use tempfile::tempdir;
+use wulan_storage::history::{HistoryReader, ReadError};
 use wulan_storage::{Recovery, StorageConfig, StorageError};
-use wulan_types::{Digest, Record, Store};
+use wulan_types::{Digest, Record};
 
 use crate::chain::{CLUSTER_ID, Chain};
-use crate::harness::{Harness, create_config, find_files, recover_directory};
+use crate::harness::{
+    Harness, create_config, find_files, list_unreadable_heights, recover_directory,
+};
 
 #[test]
-fn replays_records_in_order_across_segments_and_restarts() {
+fn replays_records_in_order_across_log_files_and_restarts() {
     for direct_io in [false, true] {
         let (directory, chain) = (tempdir().unwrap(), Chain::new(100));
         let config = StorageConfig { direct_io, ..create_config(16 * 1024) };
@@ -47,14 +50,17 @@ fn syncs_a_lone_certificate_and_serves_its_block_at_once() {
     let mut records = chain.create_records(1..=1);
     let certificate = records.pop().unwrap();
     harness.append_and_sync(records);
-    assert_eq!(harness.store.read_block(1), None);
+    assert_eq!(harness.store.read_block(1), Err(ReadError::Missing { height: 1 }));
     harness.append_and_sync(vec![certificate]);
     for height in 2..=20 {
         harness.log.append(chain.create_records(height..=height));
         harness.assert_stored(&chain, height..=height);
     }
-    assert_eq!(harness.store.read_batch(2, &chain.create_batch(0, 3).id), None);
-    assert_eq!(harness.store.find_missing_heights(u64::MAX), None);
+    assert_eq!(
+        harness.store.read_batch(2, &chain.create_batch(0, 3).id),
+        Err(ReadError::Missing { height: 2 })
+    );
+    assert_eq!(list_unreadable_heights(&harness.store), []);
 }
 
 #[test]

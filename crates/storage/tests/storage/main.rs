@@ -2,21 +2,23 @@
 #![allow(clippy::unwrap_used)]
 
 mod archive;
-mod archived_payloads;
-mod backup;
 mod chain;
 mod crashes;
 mod damage;
+mod directory;
 mod faults;
 mod file_check;
 mod format;
 mod full_disk;
 mod harness;
 mod history;
+mod legacy;
 mod log;
 mod ownership;
-mod payloads;
+mod pruning;
 mod queries;
-mod retention;
 mod scrub;
+mod segments;
+mod shares;
 mod snapshots;
+mod stepped;

@@ -5,13 +5,16 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use tempfile::tempdir;
-use wulan_types::{Chunk, Height, Record, Store, hash_chunk};
+use wulan_storage::SnapshotStore;
+use wulan_types::{Chunk, Height, Record, hash_chunk};
 
 use crate::chain::{Chain, create_chunks, create_snapshot};
-use crate::harness::{Harness, corrupt_bytes, create_config, find_files, recover_directory};
+use crate::harness::{
+    Harness, corrupt_bytes, create_config, find_files, is_damaged, recover_directory, wait_until,
+};
 
 #[test]
-fn replays_only_what_follows_the_snapshot_and_reads_no_older_segment() {
+fn replays_only_what_follows_the_snapshot_and_reads_no_older_log_file() {
     let (directory, chain, config) = (tempdir().unwrap(), Chain::new(100), create_config(8192));
     let mut harness = Harness::open(directory.path(), &config);
     harness.append_and_sync(vec![
@@ -20,8 +23,8 @@ fn replays_only_what_follows_the_snapshot_and_reads_no_older_segment() {
     ]);
     harness.append_blocks(&chain, 1..=65);
     harness.commit_snapshot(50);
+    wait_until(|| !directory.path().join("log/00000000/000000000000.log").exists());
     drop(harness);
-    std::fs::remove_file(&find_files(directory.path(), "log")[0]).unwrap();
 
     let recovered = recover_directory(directory.path());
     assert_eq!((recovered.snapshot_height, recovered.is_damaged), (Some(50), false));
@@ -41,8 +44,8 @@ fn an_unexecuted_batch_does_not_hold_back_the_start_of_replay() {
     harness.append_and_sync(late_block.batches.iter().cloned().map(Record::Batch).collect());
     harness.append_blocks(&chain, 1..=50);
     harness.commit_snapshot(50);
+    wait_until(|| !directory.path().join("log/00000000/000000000000.log").exists());
     drop(harness);
-    std::fs::remove_file(&find_files(directory.path(), "log")[0]).unwrap();
 
     let mut harness = Harness::open(directory.path(), &config);
     assert_eq!((harness.recovered.records.len(), harness.recovered.is_damaged), (2, false));
@@ -66,7 +69,7 @@ fn keeps_two_snapshots_and_ignores_an_older_one() {
     harness.store.commit_snapshot(&create_snapshot(30, &create_chunks(30))).unwrap();
     for (height, is_kept) in [(10, false), (20, true), (30, false), (40, true), (50, true)] {
         let expected = is_kept.then(|| create_chunks(height).remove(1).into());
-        assert_eq!(harness.store.read_chunk(height, 1), expected, "height {height}");
+        assert_eq!(harness.store.read_chunk(height, 1).ok(), expected, "height {height}");
     }
     drop(harness);
     assert_eq!(recover_directory(directory.path()).snapshot_height, Some(40));
@@ -100,7 +103,7 @@ fn falls_back_to_the_previous_snapshot_and_then_to_none() {
         (Some(20), false)
     );
     assert_eq!(harness.recovered.records, chain.create_records(21..=45));
-    assert_eq!(harness.store.read_chunk(40, 1), None);
+    assert!(is_damaged(harness.store.read_chunk(40, 1)));
     harness.commit_snapshot(40);
     drop(harness);
     assert_eq!(recover_directory(directory.path()).snapshot_height, Some(40));
@@ -114,6 +117,16 @@ fn falls_back_to_the_previous_snapshot_and_then_to_none() {
     drop(harness);
     let recovered = recover_directory(directory.path());
     assert_eq!((recovered.snapshot_height, recovered.is_damaged), (Some(40), false));
+}
+
+#[test]
+fn a_damaged_certificate_makes_recovery_use_the_previous_snapshot() {
+    let (directory, chain) = (tempdir().unwrap(), Chain::new(0));
+    Harness::open(directory.path(), &create_config(8192)).append_with_snapshots(&chain, 1..=100);
+    crate::harness::flip_byte(&directory.path().join("snapshots/000000000100/certificate"), 50);
+    let recovered = recover_directory(directory.path());
+    assert_eq!((recovered.snapshot_height, recovered.is_damaged), (Some(50), false));
+    assert_eq!(recovered.records, chain.create_records(51..=100));
 }
 
 const SHARED_CHUNK: &[u8] = b"a chunk that every snapshot has";
@@ -196,7 +209,7 @@ fn a_leased_snapshot_is_kept_until_its_renewals_stop() {
     assert!(!harness.store.lease_snapshot(2, 20));
     for (height, is_kept) in [(60, true), (70, true), (80, false)] {
         harness.commit_snapshot(height);
-        assert_eq!(harness.store.read_chunk(10, 1).is_some(), is_kept, "height {height}");
+        assert_eq!(harness.store.read_chunk(10, 1).is_ok(), is_kept, "height {height}");
     }
 }
 

@@ -1,9 +1,10 @@
 //! Queries about payments, as of the state in which they arrived.
 
 use wulan_ledger::{Ledger, RecordStatus, ReferenceExtents, ReferenceReads, StatusLookup};
+use wulan_storage::Store;
 use wulan_types::{
     Access, Height, MAX_STATUS_SUBJECTS, Micros, PaymentStatus, QueryAnswer, Refusal,
-    StatusSubject, Store,
+    StatusSubject, 
 };
 
 use super::{Plan, ReadKind};

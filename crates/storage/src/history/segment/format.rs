@@ -24,6 +24,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::name::SegmentFile;
 use super::source::SegmentSource;
 use crate::error::create_data_error;
+use crate::history::error::is_transient_error;
 use crate::history::stored_block::BatchLabel;
 
 const MAGIC: [u8; 8] = *b"WULANSEG";
@@ -46,6 +47,18 @@ impl Extent {
     pub fn new(offset: u64, bytes: &[u8]) -> io::Result<Self> {
         let length = bytes.len().try_into().map_err(io::Error::other)?;
         Ok(Self { offset, length, checksum: xxh3_64(bytes) })
+    }
+
+    pub fn has_bytes(&self, bytes: &[u8]) -> bool {
+        xxh3_64(bytes) == self.checksum
+    }
+
+    /// Reads the extent without the footer of its file.
+    pub fn read_bytes(&self, source: &dyn SegmentSource, file: SegmentFile) -> io::Result<Bytes> {
+        let bytes = source.read_range(file, self.offset..self.get_end())?;
+        let create_error =
+            || create_data_error(format!("invalid checksum at offset {}", self.offset));
+        self.has_bytes(&bytes).then_some(bytes).ok_or_else(create_error)
     }
 
     pub fn get_end(&self) -> u64 {
@@ -204,7 +217,7 @@ impl ItemReader {
             None => self.fetch_bytes(extent)?,
             bytes => bytes,
         };
-        (bytes.filter(|bytes| xxh3_64(bytes) == extent.checksum))
+        (bytes.filter(|bytes| extent.has_bytes(bytes)))
             .ok_or_else(|| self.create_error(extent, "invalid checksum"))
     }
 
@@ -218,7 +231,11 @@ impl ItemReader {
         };
         if window.slice_extent(extent).is_none() {
             let end = extent.offset.saturating_add(READ_AHEAD_BYTES);
-            *window = read_window(end.clamp(extent.get_end(), self.file_length))?;
+            *window = match read_window(end.clamp(extent.get_end(), self.file_length)) {
+                // An unreadable sector must cost only the items in it.
+                Err(error) if !is_transient_error(&error) => read_window(extent.get_end())?,
+                result => result?,
+            };
         }
         Ok(window.slice_extent(extent))
     }

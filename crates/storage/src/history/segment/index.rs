@@ -27,8 +27,8 @@ pub enum IndexKey {
     Account(AccountId),
     /// Entries that debited or credited an account of the bank.
     Bank(BankId),
-    /// Entries of any bank with this reference, whatever their outcome.
-    Reference(Reference),
+    /// Entries with this reference of the paying bank, whatever their outcome.
+    Reference(BankId, Reference),
 }
 
 impl From<PageScope> for IndexKey {
@@ -64,7 +64,9 @@ impl IndexKey {
             Self::Request(id) => hasher.hash_key(KeyHasher::REQUEST, id),
             Self::Account(account) => hasher.hash_key(KeyHasher::ACCOUNT, account),
             Self::Bank(bank) => hasher.hash_key(KeyHasher::BANK, bank),
-            Self::Reference(reference) => hasher.hash_key(KeyHasher::REFERENCE, reference),
+            Self::Reference(bank, reference) => {
+                hasher.hash_key(KeyHasher::REFERENCE, &(bank, reference))
+            }
         }
     }
 }
@@ -75,8 +77,10 @@ pub(crate) fn list_key_hashes(block: &Block) -> Vec<KeyHash> {
     let (mut hasher, mut banks) = (KeyHasher::default(), Vec::new());
     for entry in &block.entries {
         hashes.push(hasher.hash_key(KeyHasher::REQUEST, &entry.id));
-        if let Some(reference) = entry.operation.get_reference() {
-            hashes.push(hasher.hash_key(KeyHasher::REFERENCE, reference));
+        if let Some(reference) = entry.operation.get_reference()
+            && let Some(payer) = entry.operation.get_payer()
+        {
+            hashes.push(hasher.hash_key(KeyHasher::REFERENCE, &(payer.bank, reference)));
         }
         for account in entry.get_moved_accounts() {
             hashes.push(hasher.hash_key(KeyHasher::ACCOUNT, &account));

@@ -95,6 +95,14 @@ impl SegmentReader {
         Ok((details.member, details.missing_shares.iter().filter(is_valid).cloned().collect()))
     }
 
+    /// Another member's shards add no redundancy, so they must not pass for those of `member`.
+    pub(crate) fn verify_member(&self, member: ReplicaId) -> io::Result<()> {
+        let found = self.open_table(SegmentFile::Share)?.footer.details.member;
+        let create_error =
+            || create_data_error(format!("the share is of member {found:?}, expected {member}"));
+        (found == Some(member)).then_some(()).ok_or_else(create_error)
+    }
+
     /// Returns the record with absolute offsets.
     pub(super) fn load_record(&self, height: Height) -> io::Result<Arc<ShareRecord>> {
         if let Some((_, record)) = self.last_record.lock().as_ref().filter(|last| last.0 == height)

@@ -1,0 +1,137 @@
+//! The segment and fragment files of a data directory.
+
+use std::io;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use wulan_types::Height;
+
+use super::segment::{DiskSource, Segment, SegmentFile};
+use crate::file_system::{AtomicFile, allow_missing};
+use crate::layout::Layout;
+
+/// A `.blocks` file and its `.share` file. Segments sort before fragments.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct FilePair {
+    pub is_fragment: bool,
+    pub first_height: Height,
+    pub last_height: Height,
+    /// Tells apart fragments of equal heights, and in memory the versions of a segment.
+    pub sequence: u64,
+}
+
+/// Of [`SegmentFile::REQUIRED`]. An absent file has length 0.
+pub(super) type FileLengths = [u64; 2];
+
+impl FilePair {
+    /// Returns a key that sorts before the segments that start at `height` or later.
+    pub fn create_segment_key(height: Height) -> Self {
+        Self { is_fragment: false, first_height: height, last_height: 0, sequence: 0 }
+    }
+
+    pub fn get_heights(&self) -> RangeInclusive<Height> {
+        self.first_height..=self.last_height
+    }
+
+    pub fn get_segment(&self) -> Segment {
+        Segment { first_height: self.first_height, last_height: self.last_height, id: None }
+    }
+
+    pub fn get_path(&self, layout: &Layout, file: SegmentFile) -> PathBuf {
+        let segment = self.get_segment();
+        if !self.is_fragment {
+            return layout.get_segments_directory().join(segment.get_path(file));
+        }
+        let name =
+            format!("{}_{}.{}", segment.get_file_stem(), self.sequence, file.get_extension());
+        layout.get_fragments_directory().join(name)
+    }
+
+    pub fn get_damage_marker_path(&self, layout: &Layout) -> PathBuf {
+        self.get_path(layout, SegmentFile::Blocks).with_extension("damaged")
+    }
+
+    fn parse_path(layout: &Layout, path: &Path) -> Option<Self> {
+        let file_stem = path.file_stem()?.to_str()?;
+        let (heights, sequence) = file_stem.split_once('_').unwrap_or((file_stem, "0"));
+        let Segment { first_height, last_height, .. } = Segment::parse_stem(heights)?;
+        let is_fragment = heights != file_stem;
+        let pair =
+            Self { is_fragment, first_height, last_height, sequence: sequence.parse().ok()? };
+        SegmentFile::REQUIRED
+            .iter()
+            .any(|&file| pair.get_path(layout, file) == path)
+            .then_some(pair)
+    }
+
+    pub fn open_source(&self, layout: &Layout) -> Arc<DiskSource> {
+        let path = self.get_path(layout, SegmentFile::Blocks);
+        Arc::new(DiskSource::new(layout.file_system.clone(), path))
+    }
+
+    pub fn create_file(&self, layout: &Layout, file: SegmentFile) -> io::Result<AtomicFile> {
+        let path = self.get_path(layout, file);
+        layout.create_parents(&path)?;
+        layout.file_system.create_atomic_file(&path)
+    }
+
+    pub fn measure_lengths(&self, layout: &Layout) -> io::Result<FileLengths> {
+        let [blocks, share] = SegmentFile::REQUIRED
+            .map(|file| layout.file_system.get_file_length(&self.get_path(layout, file)));
+        Ok([blocks?, share?])
+    }
+
+    /// Needs no sync: files that return after a crash are deleted again.
+    pub fn delete_files(&self, layout: &Layout) -> io::Result<()> {
+        let paths = SegmentFile::REQUIRED.map(|file| self.get_path(layout, file));
+        ([self.get_damage_marker_path(layout)].iter().chain(&paths))
+            .try_for_each(|path| allow_missing(layout.file_system.remove_file(path)).map(drop))
+    }
+}
+
+/// Lists the entries of `directory`. With `is_recovering`, it deletes unfinished files, and syncs
+/// the names that a crashed process may have left in the cache only.
+pub(super) fn list_committed_files(
+    layout: &Layout,
+    directory: &Path,
+    is_recovering: bool,
+) -> io::Result<Vec<PathBuf>> {
+    let file_system = &layout.file_system;
+    let Some(paths) = allow_missing(file_system.list_directory(directory))? else {
+        return Ok(Vec::new());
+    };
+    let (temporary_paths, paths): (Vec<_>, _) = (paths.into_iter())
+        .partition(|path| path.extension() == Some(AtomicFile::TEMPORARY_EXTENSION.as_ref()));
+    if is_recovering {
+        temporary_paths.iter().try_for_each(|path| file_system.remove_file(path))?;
+        file_system.sync_directory(directory)?;
+    }
+    Ok(paths)
+}
+
+/// Lists the pairs of which at least one file exists, with repeats.
+pub(super) fn list_file_pairs(layout: &Layout, is_recovering: bool) -> io::Result<Vec<FilePair>> {
+    // Beside a running replica, blocks move from fragments to segments, so this order misses none.
+    let mut paths = list_committed_files(layout, &layout.get_fragments_directory(), is_recovering)?;
+    let segments_directory = layout.get_segments_directory();
+    for (_, directory) in layout.file_system.list_numbered_entries(&segments_directory)? {
+        paths.extend(list_committed_files(layout, &directory, is_recovering)?);
+    }
+    if is_recovering {
+        allow_missing(layout.file_system.sync_directory(&segments_directory))?;
+    }
+    Ok(paths.iter().filter_map(|path| FilePair::parse_path(layout, path)).collect())
+}
+
+/// Deletes the leading directories of segments that are empty.
+pub(super) fn delete_empty_directories(layout: &Layout) -> io::Result<()> {
+    let file_system = &layout.file_system;
+    for (_, directory) in file_system.list_numbered_entries(&layout.get_segments_directory())? {
+        if !file_system.list_directory(&directory)?.is_empty() {
+            break;
+        }
+        file_system.remove_directory(&directory)?;
+    }
+    Ok(())
+}

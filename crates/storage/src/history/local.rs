@@ -1,0 +1,215 @@
+//! The history in one data directory. The sibling modules add its reads and its writes.
+
+use std::collections::VecDeque;
+use std::io;
+use std::ops::RangeInclusive;
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use wulan_types::{Digest, Height, ReplicaId};
+
+use super::catalog::{Catalog, HeightSet, HistoryGaps, Source, subtract_heights};
+use super::files::{FilePair, list_file_pairs};
+use super::legacy::LegacyHistory;
+use super::logged_block::CertifiedHeight;
+use super::reader::HistoryReader;
+use super::request_cache::RequestCache;
+use super::segment::{Segment, SegmentReader, SegmentSource};
+use super::skipped_batches::SkippedBatches;
+use crate::layout::Layout;
+use crate::manifest::Manifest;
+
+/// Each holds two file descriptors.
+const MAX_OPEN_READERS: usize = 32;
+
+/// The most recently used reader is last.
+#[derive(Default)]
+pub(super) struct ReaderCache {
+    pub readers: Mutex<VecDeque<(FilePair, Arc<SegmentReader>)>>,
+    /// Whether the caller reads in ascending order.
+    pub is_for_scan: bool,
+}
+
+impl ReaderCache {
+    pub fn create_for_scan() -> Self {
+        Self { is_for_scan: true, ..Self::default() }
+    }
+
+    pub fn close_readers(&self, is_closed: impl Fn(&FilePair) -> bool) {
+        self.readers.lock().retain(|(pair, _)| !is_closed(pair));
+    }
+}
+
+pub(crate) struct History {
+    pub(super) layout: Layout,
+    pub cluster_id: Digest,
+    pub member: ReplicaId,
+    /// Whether this process holds the lock of the directory.
+    pub(super) is_writable: bool,
+    /// The log thread takes this lock, so nothing holds it during I/O.
+    pub(super) catalog: Mutex<Catalog>,
+    pub(super) reader_cache: ReaderCache,
+    pub(super) skipped_batches: SkippedBatches,
+    pub(super) request_cache: RequestCache,
+    /// With the heights that it has listed.
+    pub(super) legacy: OnceLock<(Arc<dyn LegacyHistory>, HeightSet)>,
+    pub(super) archive: OnceLock<Arc<dyn HistoryReader>>,
+    pub(super) last_sequence: AtomicU64,
+}
+
+impl History {
+    /// Lists the files, and reads none of the blocks.
+    pub fn open_directory(
+        layout: Layout,
+        manifest: &Manifest,
+        is_writable: bool,
+    ) -> io::Result<Self> {
+        let mut history = Self {
+            cluster_id: manifest.cluster_id,
+            member: manifest.owner,
+            is_writable,
+            catalog: Mutex::default(),
+            reader_cache: ReaderCache::default(),
+            skipped_batches: SkippedBatches::open_directory(layout.clone(), is_writable)?,
+            request_cache: RequestCache::new(layout.clone()),
+            legacy: OnceLock::new(),
+            archive: OnceLock::new(),
+            last_sequence: AtomicU64::new(0),
+            layout,
+        };
+        history.load_files(manifest)?;
+        let sequences = history.catalog.get_mut().files.keys().map(|pair| pair.sequence);
+        history.last_sequence = sequences.max().unwrap_or(0).into();
+        Ok(history)
+    }
+
+    /// Adds the files that are not known yet. Returns whether anything has changed.
+    pub fn load_files(&self, manifest: &Manifest) -> io::Result<bool> {
+        let pairs = list_file_pairs(&self.layout, self.is_writable)?;
+        let mut catalog = self.catalog.lock();
+        let previous = (catalog.watermark, catalog.files.len());
+        catalog.watermark = catalog.watermark.max(manifest.watermark);
+        catalog.latest_height = catalog.latest_height.max(manifest.get_snapshot_height());
+        for pair in pairs {
+            if !catalog.files.contains_key(&pair) {
+                catalog.add_files(pair);
+            }
+        }
+        Ok(previous != (catalog.watermark, catalog.files.len()))
+    }
+
+    pub fn attach_legacy_history(&self, legacy: Arc<dyn LegacyHistory>) {
+        let heights = legacy.list_heights();
+        let (_, heights) = self.legacy.get_or_init(|| (legacy, heights));
+        // Every file that was written has received all that the old copy had. A crash may have left
+        // only one file of a pair, which must not release that copy.
+        let mut pairs = Vec::from_iter(self.catalog.lock().files.keys().copied());
+        pairs.retain(|&pair| {
+            heights.overlaps(&pair.get_heights()) && self.check_files(pair).is_ok()
+        });
+        let mut catalog = self.catalog.lock();
+        catalog.latest_height =
+            heights.iter().map(|run| *run.end()).fold(catalog.latest_height, Ord::max);
+        let get_defects = |pair| catalog.defects.get(&Source::Files(pair));
+        pairs.retain(|&pair| get_defects(pair).is_none_or(|defects| defects.damaged.is_empty()));
+        let converted = pairs.iter().map(FilePair::get_heights).collect();
+        catalog
+            .unsealed_heights
+            .insert(Source::Legacy, subtract_heights(heights.clone(), &converted));
+    }
+
+    pub fn attach_archive(&self, archive: Arc<dyn HistoryReader>) {
+        self.archive.get_or_init(|| archive);
+    }
+
+    /// Makes blocks readable whose frames are written. Heights that were skipped become missing.
+    pub fn publish_heights(&self, heights: impl IntoIterator<Item = CertifiedHeight>) {
+        let mut catalog = self.catalog.lock();
+        heights.into_iter().for_each(|height| catalog.add_certified_height(height));
+    }
+
+    pub fn require_segments(&self, segments: &[Segment]) {
+        // The lock is released in between, since a start may pass a million.
+        for segments in segments.chunks(1024) {
+            let mut catalog = self.catalog.lock();
+            let watermark = catalog.watermark;
+            let retained = segments.iter().filter(|segment| segment.last_height >= watermark);
+            catalog
+                .required_segments
+                .extend(retained.map(|segment| (segment.last_height, *segment)));
+        }
+    }
+
+    pub fn raise_watermark(&self, watermark: Height) {
+        let mut catalog = self.catalog.lock();
+        catalog.watermark = catalog.watermark.max(watermark);
+    }
+
+    pub fn list_gaps(&self) -> HistoryGaps {
+        self.catalog.lock().list_gaps()
+    }
+
+    /// Returns the size of the segments and fragments.
+    pub fn get_file_bytes(&self) -> u64 {
+        self.catalog.lock().file_bytes
+    }
+
+    /// Returns whether a required segment ends at one of `heights`.
+    pub fn has_segment_end(&self, heights: std::ops::Range<Height>) -> bool {
+        !heights.is_empty() && self.catalog.lock().required_segments.range(heights).next().is_some()
+    }
+
+    pub fn list_sealed_segments(&self) -> Vec<Segment> {
+        let catalog = self.catalog.lock();
+        catalog.files.keys().filter(|pair| !pair.is_fragment).map(FilePair::get_segment).collect()
+    }
+
+    pub fn open_segment_source(&self, segment: &Segment) -> Arc<dyn SegmentSource> {
+        let key = FilePair::create_segment_key(segment.first_height);
+        FilePair { last_height: segment.last_height, ..key }.open_source(&self.layout)
+    }
+
+    /// Does no I/O.
+    pub(super) fn get_reader(
+        &self,
+        cache: &ReaderCache,
+        pair: FilePair,
+        segment: Segment,
+    ) -> Arc<SegmentReader> {
+        let mut readers = cache.readers.lock();
+        let index = readers.iter().position(|(own, _)| *own == pair);
+        let (_, reader) = index.and_then(|index| readers.remove(index)).unwrap_or_else(|| {
+            let reader =
+                SegmentReader::new(pair.open_source(&self.layout), self.cluster_id, segment);
+            (pair, Arc::new(if cache.is_for_scan { reader.with_read_ahead() } else { reader }))
+        });
+        if readers.len() == MAX_OPEN_READERS {
+            readers.pop_front();
+        }
+        readers.push_back((pair, reader.clone()));
+        reader
+    }
+
+    /// Notes that a read of `source` has failed, at `heights` or in its index.
+    pub(super) fn record_damage(
+        &self,
+        source: Source,
+        heights: Option<RangeInclusive<Height>>,
+        cause: &dyn std::fmt::Display,
+    ) {
+        self.reader_cache.close_readers(|&pair| Source::Files(pair) == source);
+        let is_new = self.catalog.lock().update_defects(source, |defects| {
+            let is_new = defects.verification.is_none()
+                || heights.as_ref().is_some_and(|run| defects.damaged.gaps(run).next().is_some());
+            defects.damaged.extend(heights);
+            if is_new {
+                defects.verification = Some(Default::default());
+            }
+            is_new
+        });
+        if is_new == Some(true) {
+            tracing::error!(?source, %cause, "a part of the history is damaged");
+        }
+    }
+}

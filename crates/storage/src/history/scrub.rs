@@ -1,0 +1,158 @@
+//! Reads all stored blocks once in each period, since damage is unknown until it is read.
+
+use std::io;
+use std::ops::Bound;
+
+use wulan_types::{Height, Micros, SECOND};
+
+use super::files::FilePair;
+use super::local::History;
+use super::reader::HistoryReader;
+use super::segment::SegmentVerifier;
+use super::stored_block::VerificationDepth;
+use crate::manifest::{ManifestFile, ScrubProgress};
+
+/// A small history is read faster, and more often, than the period demands.
+const MIN_BYTES_PER_S: u64 = 10_000_000;
+const MAX_PASS_INTERVAL: Micros = 3_600 * SECOND;
+/// Bounds the burst after a pause.
+const MAX_CREDIT_DURATION: Micros = SECOND;
+/// The cost of opening files, in bytes.
+const MIN_STEP_BYTES: u64 = 256;
+const SAVE_INTERVAL: Micros = 60 * SECOND;
+
+/// Blocks move from the log to fragments and from those to segments. A pass visits them in that
+/// order, so no move hides a block from it.
+enum Cursor {
+    Log(Height),
+    Files(Bound<FilePair>),
+}
+
+pub(crate) struct Scrubber {
+    period_s: u64,
+    pub progress: ScrubProgress,
+    pub pass_count: u64,
+    /// `None` between passes.
+    cursor: Option<Cursor>,
+    current: Option<(FilePair, SegmentVerifier)>,
+    /// The bytes that it may still read. A negative value is a debt.
+    credit_bytes: i64,
+    stepped_at: Option<Micros>,
+    saved_at: Micros,
+}
+
+impl Scrubber {
+    pub fn new(period_s: u64, progress: ScrubProgress) -> Self {
+        let resume_pass = |height| match height {
+            0 => Cursor::Log(0),
+            _ => Cursor::Files(Bound::Included(FilePair::create_segment_key(height))),
+        };
+        Self {
+            period_s,
+            progress,
+            pass_count: 0,
+            cursor: progress.next_height.map(resume_pass),
+            current: None,
+            credit_bytes: 0,
+            stepped_at: None,
+            saved_at: 0,
+        }
+    }
+
+    pub fn run_step(
+        &mut self,
+        history: &History,
+        manifest: &ManifestFile,
+        now: Micros,
+    ) -> io::Result<()> {
+        let elapsed = self.stepped_at.replace(now).map_or(0, |time| now.saturating_sub(time));
+        let (previous_progress, previous_pass_count) = (self.progress, self.pass_count);
+        // Nothing in a new directory is older than this.
+        self.progress.verified_at.get_or_insert(now);
+        let interval = self.period_s.saturating_mul(SECOND).min(MAX_PASS_INTERVAL);
+        if self.cursor.is_none()
+            && self.progress.started_at.is_none_or(|time| now.abs_diff(time) >= interval)
+        {
+            self.cursor = Some(Cursor::Log(0));
+            (self.progress.started_at, self.progress.next_height) = (Some(now), Some(0));
+            self.progress.last_height = *history.get_heights().end();
+        }
+        let bytes_per_s = (history.get_file_bytes() / self.period_s).max(MIN_BYTES_PER_S);
+        let credit_bytes = bytes_per_s.saturating_mul(elapsed.min(MAX_CREDIT_DURATION)) / SECOND;
+        self.credit_bytes = self.credit_bytes.min(0) + credit_bytes as i64;
+        while self.cursor.is_some() && self.credit_bytes >= 0 {
+            self.credit_bytes -= self.verify_next_item(history)?.max(MIN_STEP_BYTES) as i64;
+        }
+        if self.progress == previous_progress {
+            return Ok(());
+        }
+        manifest.stage_change(|manifest| manifest.scrub = self.progress);
+        if self.pass_count > previous_pass_count || now.abs_diff(self.saved_at) >= SAVE_INTERVAL {
+            self.saved_at = now;
+            manifest.save_change(|_| {})?;
+        }
+        Ok(())
+    }
+
+    /// Returns the count of bytes that it has read.
+    fn verify_next_item(&mut self, history: &History) -> io::Result<u64> {
+        if let Some((pair, mut verifier)) = self.current.take() {
+            let result = verifier.verify_next_height(VerificationDepth::Checksums, &mut |_| {});
+            if let Ok(Some(byte_count)) = result {
+                self.current = Some((pair, verifier));
+                return Ok(byte_count);
+            }
+            let report = result.and_then(|_| verifier.finish_report(VerificationDepth::Checksums));
+            // A read may have found damage in a part that this slow verification had passed.
+            history.record_report(pair, report, false);
+            if !pair.is_fragment {
+                self.progress.next_height = Some(pair.last_height + 1);
+            }
+            return Ok(0);
+        }
+        match self.cursor {
+            Some(Cursor::Log(height)) => {
+                let verified = history.verify_logged_block(height)?;
+                let first_fragment =
+                    FilePair { is_fragment: true, ..FilePair::create_segment_key(0) };
+                self.cursor = Some(match verified {
+                    Some((height, _)) if height < self.progress.last_height => {
+                        Cursor::Log(height + 1)
+                    }
+                    _ => Cursor::Files(Bound::Included(first_fragment)),
+                });
+                return Ok(verified.map_or(0, |(_, byte_count)| byte_count));
+            }
+            Some(Cursor::Files(start)) => self.start_next_pair(history, start),
+            None => {}
+        }
+        Ok(0)
+    }
+
+    fn start_next_pair(&mut self, history: &History, start: Bound<FilePair>) {
+        let is_fragment =
+            matches!(start, Bound::Included(pair) | Bound::Excluded(pair) if pair.is_fragment);
+        let next =
+            history.catalog.lock().files.range((start, Bound::Unbounded)).next().map(|own| *own.0);
+        let last_height = self.progress.last_height;
+        match next
+            .filter(|pair| pair.is_fragment == is_fragment && pair.first_height <= last_height)
+        {
+            Some(pair) => {
+                self.cursor = Some(Cursor::Files(Bound::Excluded(pair)));
+                match history.start_verification(pair) {
+                    Ok(verifier) => self.current = Some((pair, verifier)),
+                    Err(error) => history.record_report(pair, Err(error), false),
+                }
+            }
+            None if is_fragment => {
+                self.cursor = Some(Cursor::Files(Bound::Included(FilePair::create_segment_key(0))));
+            }
+            None => {
+                (self.cursor, self.progress.next_height) = (None, None);
+                self.progress.verified_at = self.progress.started_at;
+                self.pass_count += 1;
+            }
+        }
+    }
+}

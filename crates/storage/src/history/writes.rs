@@ -1,0 +1,191 @@
+//! Writes blocks into new files, and stores those that peers or the archive supply.
+
+use std::io;
+use std::ops::RangeInclusive;
+use std::sync::atomic::Ordering::Relaxed;
+
+use wulan_types::{Height, Micros, Request, Signable};
+
+use super::catalog::{Backoff, Source, clip_heights};
+use super::copies::BlockCopies;
+use super::error::ReadError;
+use super::files::FilePair;
+use super::local::{History, ReaderCache};
+use super::reader::HistoryReader;
+use super::segment::{Segment, SegmentFile, SegmentWriter};
+use super::stored_block::{EncodedBlock, StoredBlock, VerificationDepth};
+use crate::error::create_data_error;
+
+/// Bounds the memory for a fragment, whose name needs its last height before it is written.
+const MAX_FRAGMENT_BYTES: usize = 32 * 1024 * 1024;
+
+impl History {
+    /// Durably writes `blocks`, which have `heights`, and makes them readable.
+    pub(super) fn write_files(
+        &self,
+        heights: RangeInclusive<Height>,
+        is_fragment: bool,
+        blocks: impl Iterator<Item = io::Result<EncodedBlock>>,
+    ) -> io::Result<()> {
+        let (first_height, last_height) = heights.into_inner();
+        let sequence = self.last_sequence.fetch_add(1, Relaxed) + 1;
+        let pair = FilePair { is_fragment, first_height, last_height, sequence };
+        let mut writer = SegmentWriter::new(
+            self.cluster_id,
+            self.member,
+            pair.create_file(&self.layout, SegmentFile::Blocks)?,
+            pair.create_file(&self.layout, SegmentFile::Share)?,
+        );
+        for block in blocks {
+            writer.append_encoded_block(block?)?;
+        }
+        let missing_shares = writer.missing_shares.clone();
+        let (description, blocks_file, share_file) = writer.finish()?;
+        let expected_id = self.catalog.lock().get_expected_segment(pair).id;
+        if let Some(expected_id) = expected_id.filter(|&id| id != description.id) {
+            return Err(create_data_error(format!(
+                "the header at height {last_height} has digest {}, expected {expected_id}",
+                description.id
+            )));
+        }
+        let lengths = [blocks_file.get_length(), share_file.get_length()];
+        // A segment's `.blocks` file appears last, so another process that lists it finds both.
+        share_file.commit_file()?;
+        blocks_file.commit_file()?;
+        self.layout.file_system.remove_file(&pair.get_damage_marker_path(&self.layout)).ok();
+        let mut catalog = self.catalog.lock();
+        catalog.add_files(pair);
+        catalog.set_lengths(pair, lengths);
+        catalog
+            .update_defects(Source::Files(pair), |defects| defects.missing_shares = missing_shares);
+        Ok(())
+    }
+
+    /// Writes each chain among the ascending `blocks` as fragments, and passes their heights to
+    /// `on_written`.
+    pub(super) fn write_fragments(
+        &self,
+        blocks: impl Iterator<Item = io::Result<EncodedBlock>>,
+        mut on_written: impl FnMut(RangeInclusive<Height>),
+    ) -> io::Result<()> {
+        let mut blocks = blocks.peekable();
+        let (mut chain, mut byte_count) = (Vec::new(), 0);
+        while let Some(encoded) = blocks.next().transpose()? {
+            let header = &encoded.block.header;
+            let (height, digest) = (header.height, header.compute_digest(&self.cluster_id));
+            byte_count += encoded.estimate_bytes();
+            chain.push(encoded);
+            let has_child = matches!(blocks.peek(), Some(Ok(next))
+                if (next.block.header.height, next.block.header.parent) == (height + 1, digest));
+            if !has_child || byte_count >= MAX_FRAGMENT_BYTES {
+                let heights = height + 1 - chain.len() as u64..=height;
+                self.write_files(heights.clone(), true, chain.drain(..).map(Ok))?;
+                on_written(heights);
+                byte_count = 0;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn store_blocks(&self, mut blocks: Vec<StoredBlock>) -> io::Result<()> {
+        let watermark = *self.get_heights().start();
+        blocks.retain(|stored| stored.get_height() >= watermark);
+        blocks.sort_by_key(StoredBlock::get_height);
+        blocks
+            .iter()
+            .try_for_each(|stored| stored.verify_contents(VerificationDepth::Checksums))?;
+        let cache = ReaderCache::create_for_scan();
+        self.write_fragments(
+            blocks.into_iter().map(|stored| Ok(self.complete_block(&cache, stored))),
+            drop,
+        )
+    }
+
+    fn complete_block(&self, cache: &ReaderCache, stored: StoredBlock) -> EncodedBlock {
+        let copies = BlockCopies::new(self, cache, stored.get_height());
+        let mut encoded = EncodedBlock::new(stored, self.member);
+        copies.complete_block(&mut encoded);
+        encoded
+    }
+
+    pub fn cache_requests(&self, height: Height, requests: &[Request]) {
+        if height >= *self.get_heights().start()
+            && !requests.is_empty()
+            && let Err(error) = self.request_cache.append_requests(height, requests)
+        {
+            tracing::warn!(height, %error, "cannot cache the requests of the own bank");
+        }
+    }
+}
+
+/// Fills gaps from the own archive, which costs the peers nothing, and may hold the only share
+/// that an emptied disk has lost.
+#[derive(Default)]
+pub(crate) struct ArchiveRefill {
+    next_height: Height,
+    backoff: Backoff,
+}
+
+impl ArchiveRefill {
+    /// Copies the gaps of one segment. Returns whether more work is due.
+    pub fn run_step(&mut self, history: &History, now: Micros) -> io::Result<bool> {
+        let Some(archive) = history.archive.get() else { return Ok(false) };
+        let gaps = history.list_gaps();
+        let gaps = &(&gaps.missing | &gaps.damaged) | &gaps.missing_shares;
+        if gaps.is_empty() {
+            *self = Self::default();
+        }
+        if gaps.is_empty() || !self.backoff.is_due(now) {
+            return Ok(false);
+        }
+        let segment = clip_heights(&gaps, &(self.next_height..=Height::MAX))
+            .into_iter()
+            .find_map(|run| history.catalog.lock().list_required_segments(run).next());
+        let Some(segment) = segment else {
+            self.next_height = 0;
+            self.backoff.record_attempt(now);
+            return Ok(false);
+        };
+        self.next_height = segment.last_height + 1;
+        let heights = clip_heights(&gaps, &segment.get_heights());
+        let first_height = heights.first().map_or(segment.last_height, |run| *run.start());
+        let Ok(digests) = prove_headers(history, &**archive, Segment { first_height, ..segment })
+        else {
+            return Ok(true);
+        };
+        let (cache, readable) =
+            (ReaderCache::create_for_scan(), history.catalog.lock().list_readable_heights());
+        let blocks = heights.into_iter().flatten().filter_map(|height| {
+            let stored = archive.read_stored_block(height).ok()?;
+            let digest = stored.block.header.compute_digest(&history.cluster_id);
+            let has_share = stored.batches.iter().all(|batch| batch.contains_share(history.member));
+            (digest == digests[(segment.last_height - height) as usize]
+                && (has_share || !readable.contains(&height))
+                && stored.verify_contents(VerificationDepth::Contents).is_ok())
+            .then(|| Ok(history.complete_block(&cache, stored)))
+        });
+        history.write_fragments(blocks, drop).map(|()| true)
+    }
+}
+
+/// Returns the digests of the archive's headers of `segment`, last first, if they lead to its id.
+fn prove_headers(
+    history: &History,
+    archive: &dyn HistoryReader,
+    segment: Segment,
+) -> Result<Vec<wulan_types::Digest>, ReadError> {
+    let (mut digests, mut expected_digest) = (Vec::new(), segment.id);
+    for height in segment.get_heights().rev() {
+        let header = &archive.read_block(height)?.0.header;
+        let digest = header.compute_digest(&history.cluster_id);
+        if expected_digest.replace(header.parent).is_some_and(|expected| expected != digest) {
+            tracing::error!(
+                height,
+                "a block in the archive is not an ancestor of its segment's id"
+            );
+            return Err(ReadError::Missing { height });
+        }
+        digests.push(digest);
+    }
+    Ok(digests)
+}

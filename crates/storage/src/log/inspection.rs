@@ -1,0 +1,69 @@
+//! Finds the certified blocks in a log that another process may be writing.
+
+use std::io;
+
+use super::file_chain::SegmentChain;
+use super::file_scan::SegmentScan;
+use super::records::decode_record;
+use super::tracker::Tracker;
+use crate::error::PathContext;
+use crate::history::CertifiedHeight;
+use crate::layout::{Layout, Location};
+use crate::manifest::Manifest;
+
+/// Returns the heights after the current snapshot, and a description of the first loss of synced
+/// records there.
+pub(crate) fn scan_certified_heights(
+    layout: &Layout,
+    manifest: &Manifest,
+) -> io::Result<(Vec<CertifiedHeight>, Option<String>)> {
+    let start = Location { file: manifest.get_replay_file(), offset: manifest.replay_offset };
+    let (mut tracker, mut chain) = (Tracker::new(manifest.owner), SegmentChain::default());
+    let (mut heights, mut losses, mut file) = (Vec::new(), Vec::new(), start.file);
+    while layout.find_last_log_file(file)?.is_some() {
+        let Some(scan) = SegmentScan::read_settled_segment(layout, file)? else {
+            losses.push(Location { file, offset: 0 });
+            file += 1;
+            continue;
+        };
+        let damaged =
+            scan.damaged_ranges.iter().filter(|own| Location { file, offset: own.end } > start);
+        losses.extend(damaged.map(|offsets| Location { file, offset: offsets.start }));
+        for frame in &scan.frames {
+            let record = decode_record(frame.kind, scan.get_payload(frame));
+            let record = record.with_path(&layout.get_log_file_path(file))?;
+            let location = Location { file, offset: frame.range.start as u64 };
+            heights.extend(record.and_then(|record| tracker.track_record(&record, location)));
+        }
+        for (file, offset) in chain.add_segment(file, scan.end_offset, scan.is_sealed()) {
+            // The replica may have ended that file since it was read.
+            if SegmentScan::read_segment(layout, file)?.is_some_and(|scan| scan.is_sealed()) {
+                heights.retain(|own| {
+                    own.logged.as_ref().is_some_and(|own| own.certificate.file <= file)
+                });
+                return Ok((select_unflushed(heights, manifest), describe_loss(layout, &losses)));
+            }
+            losses.push(Location { file, offset });
+        }
+        file += 1;
+    }
+    if chain.lacks_last_segment() && (file > start.file || !manifest.snapshots.is_empty()) {
+        losses.push(Location { file, offset: 0 });
+    }
+    Ok((select_unflushed(heights, manifest), describe_loss(layout, &losses)))
+}
+
+/// The replica has no record of the logged blocks below its snapshot, so they must not hide a loss.
+fn select_unflushed(
+    mut heights: Vec<CertifiedHeight>,
+    manifest: &Manifest,
+) -> Vec<CertifiedHeight> {
+    heights.retain(|own| own.height > manifest.get_snapshot_height());
+    heights
+}
+
+fn describe_loss(layout: &Layout, losses: &[Location]) -> Option<String> {
+    let Location { file, offset } = losses.iter().min()?;
+    let path = layout.get_log_file_path(*file);
+    Some(format!("{} has lost synced records at offset {offset}", path.display()))
+}

@@ -1,0 +1,41 @@
+//! The payloads of the frames that hold log records.
+
+use std::io;
+
+use bytes::Bytes;
+use wulan_types::{Record, encode, encode_into};
+
+use crate::frame::{FrameKind, decode_batch};
+
+pub(super) fn encode_record(record: &Record) -> (FrameKind, Bytes) {
+    match record {
+        Record::Batch(batch) => (FrameKind::Batch, batch.get_bytes().clone()),
+        Record::Block(block) => {
+            let mut bytes = Vec::with_capacity(4096 + 128 * block.entries.len());
+            encode_into(&mut bytes, block);
+            (FrameKind::Block, bytes.into())
+        }
+        Record::Certificate(certificate) => (FrameKind::Certificate, encode(certificate).into()),
+        Record::Consensus { epoch, payload } => {
+            (FrameKind::Consensus, encode(&(epoch, payload)).into())
+        }
+        Record::RejoinState { is_rejoining } => {
+            (FrameKind::RejoinState, encode(is_rejoining).into())
+        }
+    }
+}
+
+/// Returns the record in a frame, if frames of `kind` hold one.
+pub(super) fn decode_record(kind: FrameKind, payload: &[u8]) -> io::Result<Option<Record>> {
+    Ok(Some(match kind {
+        FrameKind::Batch => Record::Batch(decode_batch(Bytes::copy_from_slice(payload))?),
+        FrameKind::Block => Record::Block(borsh::from_slice(payload)?),
+        FrameKind::Certificate => Record::Certificate(borsh::from_slice(payload)?),
+        FrameKind::Consensus => {
+            let (epoch, payload) = borsh::from_slice(payload)?;
+            Record::Consensus { epoch, payload }
+        }
+        FrameKind::RejoinState => Record::RejoinState { is_rejoining: borsh::from_slice(payload)? },
+        FrameKind::SyncPoint | FrameKind::Seal | FrameKind::Chunk => return Ok(None),
+    }))
+}

@@ -1,0 +1,41 @@
+//! Keeps the first chunk of one snapshot for each segment, with its certificate. That chunk holds the
+//! learner's state, from which an audit replays decisions once the earlier blocks are pruned.
+
+use std::io;
+use std::path::PathBuf;
+
+use wulan_types::{Height, SnapshotCertificate, encode};
+
+use super::chunks::ChunkStore;
+use crate::error::PathContext;
+use crate::file_system::allow_missing;
+use crate::layout::Layout;
+
+fn get_state_path(layout: &Layout, height: Height) -> PathBuf {
+    layout.get_states_directory().join(format!("{height:012}.state"))
+}
+
+pub(super) fn write_chain_state(
+    layout: &Layout,
+    chunks: &ChunkStore,
+    certificate: &SnapshotCertificate,
+) -> io::Result<()> {
+    let height = certificate.manifest.height;
+    let (path, chunk) = (get_state_path(layout, height), chunks.read_chunk(height, 0)?);
+    layout.create_parents(&path)?;
+    layout.file_system.replace_file(&path, &encode(&(certificate, &chunk[..])))
+}
+
+pub(crate) fn list_chain_states(layout: &Layout) -> io::Result<Vec<Height>> {
+    let files = layout.file_system.list_numbered_entries(&layout.get_states_directory())?;
+    Ok(files.into_iter().map(|(height, _)| height).collect())
+}
+
+pub(crate) fn read_chain_state(
+    layout: &Layout,
+    height: Height,
+) -> io::Result<Option<(SnapshotCertificate, Vec<u8>)>> {
+    let path = get_state_path(layout, height);
+    let bytes = allow_missing(layout.file_system.read_file(&path))?;
+    bytes.map(|bytes| borsh::from_slice(&bytes).with_path(&path)).transpose()
+}

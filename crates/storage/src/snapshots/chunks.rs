@@ -1,0 +1,229 @@
+//! Snapshot chunks, one file each. Snapshots share an unchanged chunk through a hard link.
+
+use std::collections::{BTreeMap, HashMap};
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use wulan_types::{
+    Chunk, ChunkRange, Digest, Height, SnapshotCertificate, SnapshotManifest, encode, hash_chunk,
+};
+
+use crate::error::{PathContext, create_data_error};
+use crate::file_system::OpenMode;
+use crate::files::{
+    allow_missing, create_parents, list_numbered_entries, open_for_writing, sync_parent, sync_path,
+};
+use crate::frame::{FrameGroup, FrameKind, HEADER_BYTES, Marker, read_frame};
+use crate::layout::Layout;
+use crate::manifest::StoredSnapshot;
+
+/// A shared chunk is never written again, so it is read back once in this many snapshots.
+const SCRUB_PERIOD: u8 = 64;
+
+/// The stored chunks by digest. A chunk that it lacks is only written again.
+#[derive(Default)]
+struct ChunkIndex {
+    /// Each chunk's index and the length of its file.
+    snapshots: BTreeMap<Height, HashMap<Digest, (u32, u64)>>,
+    /// Selects the chunks that the next snapshot reads back.
+    scrub_phase: u8,
+}
+
+impl ChunkIndex {
+    fn insert_chunk(&mut self, height: Height, index: u32, digest: Digest, length: u64) {
+        self.snapshots.entry(height).or_default().insert(digest, (index, length));
+    }
+
+    fn find_chunk(&self, digest: &Digest) -> Option<(Height, (u32, u64))> {
+        let mut snapshots = self.snapshots.iter().rev();
+        snapshots.find_map(|(&height, indexes)| Some((height, *indexes.get(digest)?)))
+    }
+
+    /// Forgets a damaged chunk in every snapshot, since they may all link to one file.
+    fn remove_chunk(&mut self, height: Height, index: u32) {
+        let mut chunks = self.snapshots.get(&height).into_iter().flatten();
+        if let Some((&digest, _)) = chunks.find(|&(_, &(other, _))| other == index) {
+            self.snapshots.values_mut().for_each(|indexes| _ = indexes.remove(&digest));
+        }
+    }
+
+    fn is_scrub_due(&self, digest: &Digest) -> bool {
+        digest.0[0] % SCRUB_PERIOD == self.scrub_phase
+    }
+}
+
+pub(crate) struct ChunkStore {
+    layout: Layout,
+    chunk_index: Mutex<ChunkIndex>,
+}
+
+impl ChunkStore {
+    pub fn new(layout: Layout) -> Self {
+        Self { layout, chunk_index: Mutex::default() }
+    }
+
+    fn get_snapshot_directory(&self, height: Height) -> PathBuf {
+        self.layout.get_snapshots_directory().join(format!("{height:012}"))
+    }
+
+    fn get_chunk_path(&self, height: Height, index: u32) -> PathBuf {
+        self.get_snapshot_directory(height).join(format!("{index:06}.chunk"))
+    }
+
+    fn get_chunk_marker(&self) -> Marker {
+        self.layout.derive_seed("chunk").to_le_bytes()
+    }
+
+    fn get_certificate_path(&self, height: Height) -> PathBuf {
+        self.get_snapshot_directory(height).join("certificate")
+    }
+
+    /// Returns the digest by which the manifest names the file.
+    pub fn write_certificate(&self, certificate: &SnapshotCertificate) -> io::Result<Digest> {
+        let (path, bytes) =
+            (self.get_certificate_path(certificate.manifest.height), encode(certificate));
+        self.layout.create_parents(&path)?;
+        self.layout.file_system.replace_file(&path, &bytes).map(|()| hash_chunk(&bytes))
+    }
+
+    pub fn read_certificate(&self, snapshot: &StoredSnapshot) -> io::Result<SnapshotCertificate> {
+        let path = self.get_certificate_path(snapshot.height);
+        let bytes = self.layout.file_system.read_file(&path)?;
+        if hash_chunk(&bytes) != snapshot.certificate_digest {
+            return Err(create_data_error("the digest differs from the manifest's"))
+                .with_path(&path);
+        }
+        borsh::from_slice(&bytes)
+    }
+
+    /// Lets later snapshots link to a valid chunk.
+    fn index_chunk(&self, height: Height, index: u32, digest: Digest) {
+        let length = self.layout.file_system.get_file_length(&self.get_chunk_path(height, index));
+        self.chunk_index.lock().insert_chunk(height, index, digest, length.unwrap_or(0));
+    }
+
+    pub fn write_chunk(&self, height: Height, index: u32, chunk: &Chunk) -> io::Result<()> {
+        if self.link_chunk(height, index, &chunk.digest) {
+            return Ok(());
+        }
+        let path = self.get_chunk_path(height, index);
+        // A restarted replica writes the snapshots of replayed heights again.
+        let result = if self.read_chunk(height, index).is_ok_and(|bytes| bytes == chunk.bytes) {
+            sync_path(&path)
+        } else {
+            let mut group = FrameGroup::new(self.get_chunk_marker(), 0);
+            group.push_frame(FrameKind::Chunk, chunk.bytes.clone())?;
+            // Another snapshot may link to the old file, so it must not be overwritten.
+            allow_missing(fs::remove_file(&path)).with_path(&path)?;
+            // The sync paces the snapshot: a log sync never queues behind more than one chunk.
+            open_for_writing(&path).and_then(|file| {
+                group.write_frames(&file).and_then(|()| file.sync_data()).with_path(&path)
+            })
+        };
+        // The file is missing if a commit of a newer snapshot has deleted the directory.
+        if allow_missing(result)?.is_some() {
+            self.index_chunk(height, index, chunk.digest);
+        }
+        Ok(())
+    }
+
+    /// Every failure yields false, after which the caller writes or fetches the chunk.
+    pub fn link_chunk(&self, height: Height, index: u32, digest: &Digest) -> bool {
+        let chunk_index = self.chunk_index.lock();
+        let (source, is_scrub_due) =
+            (chunk_index.find_chunk(digest), chunk_index.is_scrub_due(digest));
+        drop(chunk_index);
+        let Some((source_height, (source_index, length))) = source else { return false };
+        let source_path = self.get_chunk_path(source_height, source_index);
+        let path = self.get_chunk_path(height, index);
+        let Ok(metadata) = fs::metadata(&source_path) else { return false };
+        let is_trusted = metadata.len() == length && !is_scrub_due;
+        let is_linked = (is_trusted
+            || self.verify_chunk(source_height, source_index, digest).is_ok())
+            && (source_path == path
+                || create_parents(&path).and_then(|()| fs::hard_link(&source_path, &path)).is_ok());
+        if is_linked {
+            self.chunk_index.lock().insert_chunk(height, index, *digest, metadata.len());
+        }
+        is_linked
+    }
+
+    pub fn read_chunk(&self, height: Height, index: u32) -> io::Result<Bytes> {
+        let path = self.get_chunk_path(height, index);
+        let file = self.layout.file_system.open_file(&path, OpenMode::Read)?;
+        read_frame(&*file, self.get_chunk_marker(), 0, FrameKind::Chunk)
+            .with_path(&path)
+            .inspect_err(|_| self.chunk_index.lock().remove_chunk(height, index))
+    }
+
+    /// A checksum does not depend on the position, so it passes the bytes of another chunk.
+    fn verify_chunk(&self, height: Height, index: u32, digest: &Digest) -> io::Result<()> {
+        if hash_chunk(&self.read_chunk(height, index)?) == *digest {
+            return Ok(());
+        }
+        self.chunk_index.lock().remove_chunk(height, index);
+        Err(create_data_error(format!("the chunk does not have the digest {digest}")))
+            .with_path(&self.get_chunk_path(height, index))
+    }
+
+    pub fn read_range(&self, (digest, range): &ChunkRange) -> io::Result<Bytes> {
+        let location = self.chunk_index.lock().find_chunk(digest);
+        let (height, (index, _)) = location
+            .ok_or_else(|| io::Error::other(format!("no snapshot has an intact chunk {digest}")))?;
+        let (path, mut bytes) = (self.get_chunk_path(height, index), vec![0; range.len()]);
+        File::open(&path)
+            .and_then(|file| file.read_exact_at(&mut bytes, (HEADER_BYTES + range.start) as u64))
+            .with_path(&path)?;
+        Ok(bytes.into())
+    }
+
+    /// Checks the chunks of a committed snapshot. The valid ones can be linked even if one is not.
+    pub fn index_chunks(&self, manifest: &SnapshotManifest) -> io::Result<()> {
+        let (height, digests) =
+            (manifest.height, Vec::from_iter((0..).zip(&manifest.chunk_digests)));
+        let results = self.layout.file_system.read_in_parallel(&digests, |&(index, digest)| {
+            self.verify_chunk(height, index, digest)?;
+            self.index_chunk(height, index, *digest);
+            Ok(())
+        });
+        results.into_iter().collect()
+    }
+
+    /// Makes the names of a snapshot's chunks durable. Fails if one is missing.
+    pub fn sync_snapshot(&self, manifest: &SnapshotManifest) -> io::Result<()> {
+        for index in 0..manifest.chunk_digests.len() as u32 {
+            // Its contents were synced when they were written.
+            let path = self.get_chunk_path(manifest.height, index);
+            fs::metadata(&path).with_path(&path)?;
+        }
+        if !manifest.chunk_digests.is_empty() {
+            let directory = self.get_snapshot_directory(manifest.height);
+            sync_path(&directory)?;
+            sync_parent(&directory)?;
+        }
+        Ok(())
+    }
+
+    /// Deletes the snapshots whose height fails `is_kept`.
+    pub fn retain_snapshots(&self, is_kept: impl Fn(Height) -> bool) -> io::Result<()> {
+        let directories = list_numbered_entries(&self.layout.get_snapshots_directory())?;
+        for (height, path) in directories.into_iter().filter(|&(height, _)| !is_kept(height)) {
+            self.chunk_index.lock().snapshots.remove(&height);
+            // A job may be adding chunks to it. The next commit tries again.
+            if let Err(error) = fs::remove_dir_all(path) {
+                tracing::warn!(height, %error, "cannot delete an old snapshot");
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes the next snapshot read back other shared chunks than the last one did.
+    pub fn advance_scrub(&self) {
+        let scrub_phase = &mut self.chunk_index.lock().scrub_phase;
+        *scrub_phase = (*scrub_phase + 1) % SCRUB_PERIOD;
+    }
+}

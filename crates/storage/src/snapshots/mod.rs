@@ -1,0 +1,15 @@
+//! Snapshots of the replicated state, and what is derived from them.
+
+mod chain_states;
+mod checkpoints;
+mod chunks;
+mod commit;
+mod leases;
+mod store;
+
+pub(crate) use chain_states::{list_chain_states, read_chain_state};
+pub(crate) use checkpoints::CheckpointFiles;
+pub(crate) use chunks::ChunkStore;
+pub(crate) use commit::{CommittedParts, Snapshots};
+pub use leases::SnapshotLeases;
+pub use store::{CheckpointStore, SnapshotStore};

@@ -1,0 +1,55 @@
+//! What a replica needs to store its state.
+
+use std::io;
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use wulan_types::{
+    CheckpointPage, Chunk, ChunkRange, Digest, Height, ReplicaId, SnapshotCertificate,
+};
+
+use crate::history::ReadError;
+
+pub trait SnapshotStore: Send + Sync {
+    /// Stores one chunk of the snapshot at `height`. It writes no bytes if [`Self::link_chunk`] succeeds.
+    fn write_chunk(&self, height: Height, index: u32, chunk: &Chunk) -> io::Result<()>;
+
+    /// Adds the chunk with `digest` to the snapshot at `height`, if any stored snapshot, committed
+    /// or not, has it. Returns whether it did.
+    fn link_chunk(&self, height: Height, index: u32, digest: &Digest) -> bool;
+
+    fn read_chunk(&self, height: Height, index: u32) -> Result<Bytes, ReadError>;
+
+    /// Reads and hashes several chunks of the snapshot at `height`, possibly in parallel.
+    fn read_chunks(&self, height: Height, indexes: &[u32]) -> Vec<Result<Chunk, ReadError>> {
+        indexes.iter().map(|&index| self.read_chunk(height, index).map(Chunk::new)).collect()
+    }
+
+    /// Reads parts of chunks that any stored snapshot has, possibly in parallel. It verifies nothing.
+    fn read_chunk_ranges(&self, ranges: &[ChunkRange]) -> Vec<Option<Bytes>>;
+
+    /// Returns a random number that only copies of this data directory share.
+    fn get_directory_id(&self) -> Option<u64>;
+
+    /// Keeps the snapshot at `height` for `peer` during the next two commits. Returns whether it is stored.
+    fn lease_snapshot(&self, peer: ReplicaId, height: Height) -> bool;
+
+    /// Durably makes the snapshot, whose chunks are all written, the starting point of recovery.
+    /// The previous snapshot stays readable; older ones are deleted unless leased. An older
+    /// snapshot than the current one is ignored.
+    fn commit_snapshot(&self, certificate: &SnapshotCertificate) -> io::Result<()>;
+}
+
+/// The balances at the close of each business day. A lost checkpoint only slows statements.
+pub trait CheckpointStore: Send + Sync {
+    /// Stores the balances after the committed block `height`.
+    fn write_checkpoint(
+        &self,
+        height: Height,
+        pages: &mut dyn ExactSizeIterator<Item = CheckpointPage>,
+    );
+
+    /// Returns the lowest of `heights` that has a readable checkpoint, and its value at `index`.
+    fn read_checkpoint(&self, heights: RangeInclusive<Height>, index: u64)
+    -> Option<(Height, u64)>;
+}
