@@ -19,18 +19,21 @@ def run_documented_rsync(operands, archive, copy):
 
 def test_restore_replaces_a_file_whose_damage_kept_its_size_and_time(tmp_path):
     with Cluster(tmp_path, 4, "fixed:pbft:full") as cluster:
-        cluster.write_config(0, retention_bytes=1_000_000, archive_directory="archive")
         archive, copy = cluster.get_home(0) / "archive", tmp_path / "copy"
-        cluster.start_replicas(cluster.members)
-        cluster.pay_until("a bucket is archived", lambda: list(archive.glob("*/*1.archive")))
-        cluster.stop_replicas(cluster.members, signal.SIGTERM)
+        cluster.start_members(cluster.members)
+        cluster.start_pruning()
+        cluster.wait_for_pruning(1)
+        cluster.set_retention("--forever")
+        cluster.wait_for_archive(cluster.get_status(0)["certified_height"], 0)
+        cluster.stop_members(cluster.members, signal.SIGTERM)
         run_documented_rsync('"$ARCHIVE/" "$COPY/"', archive, copy)
-        for path in archive.glob("*/000000000000.archive"):
+        for path in cluster.list_segment_files(0, "archive", 1).values():
             metadata = path.stat()
             path.write_bytes(bytes(metadata.st_size))
             os.utime(path, ns=(metadata.st_atime_ns, metadata.st_mtime_ns))
-        assert cluster.run_command(0, "audit").returncode != 0
+        cluster.expect_exit(6, 0, "audit")
 
+        # The backup job runs once more before the damage is found.
+        run_documented_rsync('"$ARCHIVE/" "$COPY/"', archive, copy)
         run_documented_rsync('"$COPY/" "$ARCHIVE/"', archive, copy)
-        audit = cluster.run_command(0, "audit")
-        assert audit.returncode == 0, audit
+        cluster.expect_exit(0, 0, "audit")

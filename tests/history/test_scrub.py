@@ -1,21 +1,74 @@
-"""Losses that only a scrub can find."""
+"""Files that are lost or damaged at a running member, and that no terminal reads."""
 
-from .cluster import Cluster
+import shutil
+
+from .cluster import Cluster, flip_byte
 
 
-def test_scrub_repairs_a_deleted_payloads_file(tmp_path):
+def test_archive_repairs_each_file_from_the_data_directory_or_from_other_archives(tmp_path):
     with Cluster(tmp_path, 4, "fixed:pbft:coded") as cluster:
-        cluster.write_config(1, scrub_interval_s=1)
+        cluster.write_config(1, archive={"scrub_period_s": 1})
         cluster.start_replicas(cluster.members)
-        cluster.pay_transfers(0, 1, 1, 1_000)
+        cluster.start_archives([1])
+        height = cluster.pay_transfers(0, 1, 1, 1_000)
         [(_, remittance)] = cluster.payments[1].values()
+        cluster.wait_for_archive(height, 1)
+        files = cluster.list_segment_files(1, "archive", height)
 
-        def list_copies():
-            paths = cluster.get_home(1).glob("data/history/*/*.payloads")
-            return [path for path in paths if remittance.encode() in path.read_bytes()]
+        def assert_repair(damage_file, path):
+            count = cluster.get_archive_status(1)["damaged_segment_count"]
+            damage_file(path)
+            cluster.wait_until(
+                f"the loss of {path} is found",
+                lambda: cluster.get_archive_status(1)["damaged_segment_count"] > count,
+            )
+            cluster.wait_until("it is repaired", lambda: cluster.has_complete_archive(1, height))
+            assert remittance.encode() in files["remittances"].read_bytes()
 
-        cluster.wait_until("the payee has its copy", list_copies)
-        # The check that follows a start may repair the first loss.
+        assert_repair(flip_byte, files["share"])
+        cluster.start_archives([2, 3])
+        cluster.start_pruning()
+        cluster.wait_for_pruning(height)
+        for path in files.values():
+            assert_repair(flip_byte, path)
+            assert_repair(lambda path: path.unlink(), path)
+        cluster.expect_exit(0, 1, "audit")
+
+
+def test_deleted_archive_files_are_reported_until_they_are_written_again(tmp_path):
+    with Cluster(tmp_path, 4, "fixed:pbft:full") as cluster:
+        cluster.start_members(cluster.members)
+        cluster.start_pruning()
+        height = cluster.pay_transfers(2, 0, 20, 50_000)
+        cluster.wait_for_pruning(height)
+        cluster.wait_for_archive(height, 0)
+        cluster.stop_archives([1, 2, 3])
+        shutil.move(cluster.get_home(0) / "archive/segments", tmp_path / "lost")
+        cluster.wait_until(
+            "the loss is found", lambda: cluster.get_status(0)["archive"]["missing_heights"]
+        )
+        assert cluster.expect_exit(5, 0, "archive", "status")["missing_heights"][0]["start"] == 1
+        cluster.start_archives([3])
+        cluster.wait_for_archive(height, 0)
+        cluster.stop_archives([3])
+        assert cluster.assert_payments(0) == 20
+
+
+def test_margin_is_lower_until_deleted_segments_are_fetched_again(tmp_path):
+    with Cluster(tmp_path, 4, "fixed:pbft:full") as cluster:
+        # At this rate the repair takes seconds.
+        cluster.write_config(0, replica={"history_fill_bytes_per_s": 300_000})
+        cluster.start_replicas(cluster.members)
+        height = max(cluster.pay_transfers(2, 0, 2, 50_000) for _ in range(10))
+        cluster.wait_for_sealing(height, 0)
         for _ in range(3):
-            list_copies()[0].unlink()
-            cluster.wait_until("the copy is repaired", list_copies)
+            cluster.wait_for_snapshot(0)
+        cluster.wait_for_full_margin()
+        for path in cluster.get_home(0).glob("data/segments/*/*.share"):
+            path.unlink()
+        cluster.wait_until("the margin is 0", lambda: not cluster.has_full_margin(1))
+        cluster.wait_for_full_margin()
+        assert cluster.assert_payments(0) == 20
+        cluster.wait_until(
+            "the audit passes", lambda: cluster.run_command(0, "audit").returncode == 0
+        )

@@ -1,6 +1,7 @@
 //! The `wulan` command.
 
 mod admin;
+mod archive;
 mod audit;
 mod currency;
 mod files;
@@ -18,6 +19,7 @@ mod returns;
 mod setup;
 mod statement;
 mod status;
+mod stored_history;
 mod tables;
 mod terminal;
 mod testnet;
@@ -64,6 +66,8 @@ enum Command {
     Init(setup::InitArguments),
     /// Run a replica until SIGTERM or SIGINT
     Start(HomeArguments),
+    /// Run a member's archive until SIGTERM or SIGINT, or create, restore or describe it
+    Archive(archive::ArchiveArguments),
     /// Move money between two accounts, or pay a CSV file, and wait for the receipts
     Transfer(transfer::TransferArguments),
     /// Send all or part of a credit back to its payer
@@ -93,7 +97,7 @@ enum Command {
     /// Show why an epoch ran its protocol
     Explain(audit::ExplainArguments),
     /// Verify a replica's history, and replay every protocol decision in it
-    Audit(audit::AuditArguments),
+    Audit(stored_history::SourceArguments),
     /// Search a replica's history and archive for the payments with a reference
     FindPayment(reference_search::FindPaymentArguments),
     /// Compute a statement offline, from a replica's history or an archive
@@ -129,6 +133,7 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitCode> {
             wulan_node::run_node(&arguments.home_directory, |replica| Box::new(replica))
                 .map(|()| Exit::Success)
         }
+        Command::Archive(arguments) => archive::run_archive(arguments, printer),
         Command::Transfer(arguments) => transfer::run_transfer(arguments, printer),
         Command::Return(arguments) => run_async(returns::run_return(arguments, printer)),
         Command::Currency(arguments) => run_async(currency::run_currency(arguments, printer)),

@@ -1,5 +1,5 @@
-//! `find-payment`. It reads a replica's history and archive from disk, and trusts only the genesis
-//! for what it finds.
+//! `find-payment`. It searches the indexes of a member's data directory and archive, and trusts only
+//! the genesis for what it finds.
 
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
@@ -8,15 +8,20 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use jiff::civil::{Date, Time};
 use jiff::tz::TimeZone;
+use rangemap::RangeInclusiveSet;
+use rayon::prelude::*;
 use serde::Serialize;
-use wulan_storage::ReferenceSearch;
-use wulan_types::{BankId, Height, Micros, Receipt, Reference};
+use wulan_storage::history::{HistoryReader, IndexKey, ReadError};
+use wulan_types::{BankId, CertifiedBlock, Height, Micros, Receipt, Reference};
 
-use crate::audit::{AuditArguments, verify_block};
 use crate::files::write_json_file;
 use crate::output::{Exit, Printer};
 use crate::receipts::{RequestResult, Status};
+use crate::stored_history::{SourceArguments, StoredHistory, verify_block};
 use crate::terminal::check_bank;
+
+/// The searched heights are split among this many threads, which mostly wait for reads.
+const THREAD_COUNT: usize = 16;
 
 #[derive(Args)]
 pub struct FindPaymentArguments {
@@ -35,7 +40,7 @@ pub struct FindPaymentArguments {
     #[arg(long, value_name = "FILE")]
     receipt: Option<PathBuf>,
     #[command(flatten)]
-    source: AuditArguments,
+    source: SourceArguments,
 }
 
 #[derive(Serialize)]
@@ -51,19 +56,110 @@ fn convert_date(date: Date, time: Time) -> Result<Micros> {
     Ok(timestamp.as_microsecond().try_into().unwrap_or(0))
 }
 
+#[derive(Default)]
+struct Findings {
+    /// A reference can settle again once its record has expired.
+    receipts: Vec<Receipt>,
+    /// The searched heights that are pruned, missing or damaged.
+    missing_heights: RangeInclusiveSet<Height>,
+}
+
+struct Search<'a> {
+    history: &'a StoredHistory,
+    bank: BankId,
+    reference: &'a Reference,
+}
+
+impl Search<'_> {
+    /// Returns `None` if the block is unreadable, or lacks a valid certificate.
+    fn read_receipts(&self, height: Height) -> Option<Vec<Receipt>> {
+        let (block, certificate) = self.history.directory.read_block(height).ok()?;
+        verify_block(self.history.key_history.get_committee(), &block, &certificate).ok()?;
+        let certified = CertifiedBlock::new(block, certificate);
+        let entries = (0..).zip(&certified.block.entries);
+        let matches =
+            entries.filter(|(_, entry)| entry.is_settlement_of(self.bank, self.reference));
+        matches.map(|(index, _)| certified.create_receipt(index)).collect()
+    }
+
+    fn search_heights(&self, heights: RangeInclusive<Height>) -> Result<Findings> {
+        let (reader, key) = (&self.history.directory, IndexKey::Reference(self.reference.clone()));
+        let ((mut height, last_height), mut findings) = (heights.into_inner(), Findings::default());
+        while height <= last_height {
+            let matches = match reader.find_blocks(&key, height..=last_height) {
+                Err(
+                    ReadError::Pruned { .. }
+                    | ReadError::Missing { .. }
+                    | ReadError::Damaged { .. },
+                ) => {
+                    let next = reader.find_next_block(height + 1)?;
+                    let gap_end = next.map_or(last_height, |(next, _)| last_height.min(next - 1));
+                    findings.missing_heights.insert(height..=gap_end);
+                    height = gap_end + 1;
+                    continue;
+                }
+                result => result?,
+            };
+            for candidate in matches.heights {
+                match self.read_receipts(candidate) {
+                    Some(receipts) => findings.receipts.extend(receipts),
+                    None => findings.missing_heights.insert(candidate..=candidate),
+                }
+            }
+            height = matches.next_height;
+        }
+        Ok(findings)
+    }
+}
+
+/// Finds the transfers of `bank` that settled with one of `references` in `times`, oldest first.
+fn search_history(
+    history: &StoredHistory,
+    bank: BankId,
+    references: &[Reference],
+    times: RangeInclusive<Micros>,
+) -> Result<Findings> {
+    let stored_height = *history.directory.get_heights().end();
+    // A running member's archive soon passes `stored_height`, so this precedes the search.
+    let may_lack_latest_blocks = history.may_lack_latest_blocks();
+    let (first_height, end_height) = history.directory.find_heights(times.clone())?.into_inner();
+    let last_height = end_height.min(stored_height);
+    let length = last_height.saturating_sub(first_height) / THREAD_COUNT as u64 + 1;
+    let tasks = (first_height..=last_height).step_by(length as usize).flat_map(|height| {
+        let heights = height..=last_height.min(height + length - 1);
+        references
+            .iter()
+            .map(move |reference| (Search { history, bank, reference }, heights.clone()))
+    });
+    let searches = Vec::from_iter(tasks).into_par_iter();
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(THREAD_COUNT).build()?;
+    let results: Result<Vec<_>> =
+        pool.install(|| searches.map(|(search, heights)| search.search_heights(heights)).collect());
+    let mut all = Findings::default();
+    for findings in results? {
+        all.receipts.extend(findings.receipts);
+        all.missing_heights.extend(findings.missing_heights);
+    }
+    all.receipts.sort_by_key(Receipt::get_position);
+    all.receipts.dedup();
+    if end_height > stored_height && may_lack_latest_blocks {
+        all.missing_heights.insert(stored_height + 1..=stored_height + 1);
+    }
+    Ok(all)
+}
+
 pub fn run_find_payment(arguments: FindPaymentArguments, printer: Printer) -> Result<Exit> {
     let FindPaymentArguments { reference, bank, since, until, receipt, source } = arguments;
     let start = since.map_or(Ok(0), |date| convert_date(date, Time::MIN))?;
     let end = until.map_or(Ok(Micros::MAX), |date| convert_date(date, Time::MAX))?;
     ensure!(start <= end, "--since is later than --until");
-    let (genesis, history, mut reader) = source.open_history()?;
-    check_bank(&genesis, bank)?;
-    let ReferenceSearch { receipts, missing_heights } =
-        reader.search_reference(bank, &reference.list_unicode_forms(), start..=end, |stored| {
-            verify_block(history.get_committee(), stored).is_ok()
-        })?;
+    let history = source.open_history()?;
+    check_bank(&history.genesis, bank)?;
+    let Findings { receipts, missing_heights } =
+        search_history(&history, bank, &reference.list_unicode_forms(), start..=end)?;
+    let missing_heights = Vec::from_iter(missing_heights);
     if let Some(invalid) =
-        receipts.iter().find(|receipt| !receipt.verify_proof(history.get_committee()))
+        receipts.iter().find(|receipt| !receipt.verify_proof(history.key_history.get_committee()))
     {
         let height = invalid.certificate.header.height;
         let message = format!("the matching entry in block {height} lacks a valid proof");
@@ -80,7 +176,7 @@ pub fn run_find_payment(arguments: FindPaymentArguments, printer: Printer) -> Re
         "{} settled with reference {:?} of bank {bank}, in a history up to height {}",
         receipts.len(),
         reference.as_str(),
-        reader.get_last_height()
+        history.directory.get_heights().end()
     );
     if let Some(first) = missing_heights.first() {
         let (start, end, count) = (first.start(), first.end(), missing_heights.len());

@@ -12,7 +12,7 @@ use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep, timeout_at};
 use wulan_lab::{check_free_ports, create_port_range, is_port_free};
 use wulan_node::{
-    ApiConfig, Home, NodeConfig, NodeStatus, Problem, TerminationSignals, create_home,
+    ApiConfig, Home, NodeConfig, NodeStatus, Problem, TerminationSignals, create_home, has_archive,
     read_genesis_file,
 };
 use wulan_types::{
@@ -53,11 +53,19 @@ pub struct TestnetArguments {
     /// terminals, dashboard and HTTP API [default: free ports]
     #[arg(long, value_name = "PORT")]
     base_port: Option<u16>,
+    /// Also run each bank's archive [default: if it exists, or the genesis has a retention that needs it]
+    #[arg(long)]
+    archives: bool,
+}
+
+struct ChildProcess {
+    child: Child,
+    role: &'static str,
+    log_path: PathBuf,
 }
 
 struct ReplicaProcess {
-    child: Child,
-    log_path: PathBuf,
+    process: ChildProcess,
     operator_address: SocketAddr,
     api_address: Option<SocketAddr>,
 }
@@ -73,11 +81,21 @@ pub async fn run_testnet(arguments: TestnetArguments, printer: Printer) -> Resul
     let mut processes = (0..genesis.members.len())
         .map(|bank| start_replica(&get_home_directory(&directory, bank)))
         .collect::<Result<Vec<_>>>()?;
+    let needs_archives = arguments.archives
+        || (genesis.parameters.retention)
+            .is_some_and(|policy| policy.duration_s.is_some() && !policy.waives_archives);
+    let mut archives = Vec::new();
+    for home in (0..genesis.members.len()).map(|bank| get_home_directory(&directory, bank)) {
+        if needs_archives || has_archive(&home, &Home::read_config(&home)?.archive) {
+            archives.push(ChildProcess::spawn_command("archive", "archive", &home)?);
+        }
+    }
     let result = tokio::select! {
         () = signals.wait_for_signal() => Ok(()),
-        result = supervise_replicas(&mut processes, &directory, printer) => result,
+        result = supervise_replicas(&mut processes, &mut archives, &directory, printer) => result,
     };
-    stop_replicas(processes).await;
+    archives.extend(processes.into_iter().map(|replica| replica.process));
+    stop_processes(archives).await;
     result.map(|()| Exit::Success)
 }
 
@@ -185,34 +203,40 @@ fn select_ports(base_port: Option<u16>, count: usize) -> Result<Vec<u16>> {
 
 fn start_replica(home_directory: &Path) -> Result<ReplicaProcess> {
     let config = Home::read_config(home_directory)?;
-    let log_path = home_directory.join("replica.log");
-    let log = File::options().create(true).append(true).open(&log_path)?;
-    let mut command = Command::new(std::env::current_exe()?);
-    command.args(["start", "--home"]).arg(home_directory);
-    command.stdout(log.try_clone()?).stderr(log).kill_on_drop(true);
-    // A replica ignores SIGHUP, so it would outlive a closed terminal.
-    wulan_lab::set_death_signal(&mut command);
-    let child = command.spawn().context("cannot start a replica")?;
     Ok(ReplicaProcess {
-        child,
-        log_path,
+        process: ChildProcess::spawn_command("start", "replica", home_directory)?,
         operator_address: config.operator_listen_address,
         api_address: config.api.listen_address,
     })
 }
 
-impl ReplicaProcess {
+impl ChildProcess {
+    fn spawn_command(subcommand: &str, role: &'static str, home_directory: &Path) -> Result<Self> {
+        let log_path = home_directory.join(format!("{role}.log"));
+        let log = File::options().create(true).append(true).open(&log_path)?;
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args([subcommand, "--home"]).arg(home_directory);
+        command.stdout(log.try_clone()?).stderr(log).kill_on_drop(true);
+        // The child ignores SIGHUP, so it would outlive a closed terminal.
+        wulan_lab::set_death_signal(&mut command);
+        let child = command.spawn().with_context(|| format!("cannot start the {role}"))?;
+        Ok(Self { child, role, log_path })
+    }
+
     /// Returns a description of the process's end, if it has ended.
     fn describe_exit(&mut self) -> Option<String> {
         let status = self.child.try_wait().ok()??;
         let log = std::fs::read_to_string(&self.log_path).unwrap_or_default();
         let last_line = log.lines().last().unwrap_or_default();
         Some(format!(
-            "a replica ended with {status}; {} ends with: {last_line}",
+            "the {} ended with {status}; {} ends with: {last_line}",
+            self.role,
             self.log_path.display()
         ))
     }
+}
 
+impl ReplicaProcess {
     async fn wait_for_start(&mut self) -> Result<()> {
         // A replica with a full disk still answers reads.
         let has_started = |status: &NodeStatus| {
@@ -220,9 +244,9 @@ impl ReplicaProcess {
         };
         tokio::select! {
             result = wait_for_status(self.operator_address, START_TIMEOUT, has_started) => {
-                result.map(drop).with_context(|| format!("see {}", self.log_path.display()))
+                result.map(drop).with_context(|| format!("see {}", self.process.log_path.display()))
             }
-            _ = self.child.wait() => bail!(self.describe_exit().unwrap_or_default()),
+            _ = self.process.child.wait() => bail!(self.process.describe_exit().unwrap_or_default()),
         }
     }
 }
@@ -231,6 +255,7 @@ impl ReplicaProcess {
 /// ends, so that a user can kill it to see what happens.
 async fn supervise_replicas(
     processes: &mut Vec<ReplicaProcess>,
+    archives: &mut Vec<ChildProcess>,
     directory: &Path,
     printer: Printer,
 ) -> Result<()> {
@@ -240,9 +265,11 @@ async fn supervise_replicas(
     print_instructions(processes, directory, printer);
     while !processes.is_empty() {
         sleep(POLL_INTERVAL).await;
-        processes.retain_mut(|process| {
+        let is_running = |process: &mut ChildProcess| {
             process.describe_exit().inspect(|description| printer.print_note(description)).is_none()
-        });
+        };
+        processes.retain_mut(|replica| is_running(&mut replica.process));
+        archives.retain_mut(is_running);
     }
     bail!("every replica has ended")
 }
@@ -287,13 +314,13 @@ Press Ctrl-C to stop. The same command reopens the cluster.",
         "key": key_path.to_string_lossy(),
         "operator_addresses": addresses,
         "api_addresses": processes.iter().map(|process| process.api_address).collect::<Vec<_>>(),
-        "process_ids": processes.iter().map(|process| process.child.id()).collect::<Vec<_>>(),
+        "process_ids": processes.iter().map(|replica| replica.process.child.id()).collect::<Vec<_>>(),
     });
     printer.print_result(&value, &text);
 }
 
 /// Sends SIGTERM. Dropping a process that is still running after the timeout kills it.
-async fn stop_replicas(mut processes: Vec<ReplicaProcess>) {
+async fn stop_processes(mut processes: Vec<ChildProcess>) {
     for pid in processes.iter().filter_map(|process| Pid::from_raw(process.child.id()? as i32)) {
         let _ = kill_process(pid, Signal::TERM);
     }

@@ -4,6 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
+use wulan_archive::ArchiveConfig;
 use wulan_network::NetworkOptions;
 use wulan_replica::ReplicaConfig;
 use wulan_storage::StorageConfig;
@@ -61,6 +62,7 @@ pub struct NodeConfig {
     pub api: ApiConfig,
     pub network: NetworkOptions,
     pub storage: StorageConfig,
+    pub archive: ArchiveConfig,
     pub replica: ReplicaConfig,
 }
 
@@ -83,6 +85,7 @@ impl Default for NodeConfig {
             api: ApiConfig::default(),
             network: NetworkOptions::default(),
             storage: StorageConfig::default(),
+            archive: ArchiveConfig::default(),
             replica: ReplicaConfig::default(),
         }
     }

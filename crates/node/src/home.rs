@@ -171,6 +171,7 @@ impl Home {
         for path in paths.into_iter().flatten() {
             *path = home_directory.join(&path);
         }
+        config.archive.resolve_paths(home_directory);
         Ok(config)
     }
 

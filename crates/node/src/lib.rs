@@ -7,10 +7,12 @@
 //! | `verify`, `verify-new`, `verify-suspect` | Signatures of batches and requests, in groups |
 //! | `client` | TLS connections of terminals, receipts, HTTP |
 //! | `job`, `job-read`, `job-long`, `encode` | State transfer, terminals' reads, snapshots, large messages |
+//! | `archive` | Polls the status of the archive process |
 //! | `sampler`, `recorder`, `log` | Measurements for the core; metrics and the history file; standard error |
 
 mod activity;
 mod api;
+mod archive;
 mod clock;
 mod codes;
 mod config;
@@ -39,6 +41,7 @@ mod verifier;
 mod violators;
 mod workers;
 
+pub use archive::{create_archive, has_archive, run_archive, start_archive};
 pub use clock::get_unix_time;
 pub use codes::get_code;
 pub use config::{ApiConfig, ClientPortConfig, LogFormat, NodeConfig};

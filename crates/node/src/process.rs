@@ -91,6 +91,12 @@ pub(crate) fn ignore_hangups() -> io::Result<()> {
     Ok(())
 }
 
+pub(crate) fn report_readiness() {
+    if let Err(error) = sd_notify::notify(false, &[sd_notify::NotifyState::Ready]) {
+        tracing::warn!(%error, "cannot report the start to the service manager");
+    }
+}
+
 /// Handlers for SIGTERM and SIGINT.
 pub struct TerminationSignals([Signal; 2]);
 

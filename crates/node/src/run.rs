@@ -13,6 +13,7 @@ use wulan_types::{Digest, Keyring};
 
 use crate::activity::Activity;
 use crate::api::start_api;
+use crate::archive::ArchiveLink;
 use crate::clock::Clock;
 use crate::core_loop::{CoreLoop, Outputs};
 use crate::history::HistoryWriter;
@@ -23,7 +24,8 @@ use crate::memory_reserve::grow_reserve;
 use crate::operator::serve_operator_port;
 use crate::peers::{Decoder, Peers};
 use crate::process::{
-    ConnectionLimits, ignore_hangups, install_panic_hook, spawn_thread, stop_process,
+    ConnectionLimits, ignore_hangups, install_panic_hook, report_readiness, spawn_thread,
+    stop_process,
 };
 use crate::sampler::{ConditionsWatcher, Sampler};
 use crate::status::StatusSource;
@@ -74,9 +76,7 @@ fn run_replica(home: Home, wrap: impl FnOnce(Replica) -> Box<dyn Core>) -> Resul
     let mut signals = TerminationSignals::install_handlers()?;
     let core_loop = node.start_workers(wrap(replica), log, replies)?;
     let core_thread = spawn_thread("core", move || core_loop.run_loop())?;
-    if let Err(error) = sd_notify::notify(false, &[sd_notify::NotifyState::Ready]) {
-        tracing::warn!(%error, "cannot report the start to the service manager");
-    }
+    report_readiness();
     node.runtime.block_on(signals.wait_for_signal());
     node.inbox.close_queues();
     core_thread.join().expect("a panic ends the process");
@@ -96,6 +96,7 @@ struct Node {
     verifier: Arc<Verifier>,
     gateway: Arc<Gateway>,
     storage: Arc<Storage>,
+    archive: Arc<ArchiveLink>,
     status: Arc<StatusSource>,
 }
 
@@ -127,7 +128,9 @@ impl Node {
             activity.clone(),
             clock,
         );
+        let archive = ArchiveLink::new(&home.config.archive.socket_file);
         let status = Arc::new(StatusSource {
+            archive: archive.clone(),
             publication: None.into(),
             network: OnceLock::new(),
             requested_buffer_bytes: home.config.network.socket_buffer_bytes,
@@ -157,6 +160,7 @@ impl Node {
             verifier,
             gateway,
             storage,
+            archive,
             status,
         })
     }
@@ -164,6 +168,8 @@ impl Node {
     /// Starts the operator port, which answers during recovery, and the delivery of replies.
     fn start_servers(&self) -> Result<mpsc::Sender<Vec<Reply>>> {
         self.start_operator_port()?;
+        let archive = self.archive.clone();
+        spawn_thread("archive", move || archive.poll_status())?;
         let (sender, mut receiver) = mpsc::channel::<Vec<Reply>>(REPLY_QUEUE_LENGTH);
         let gateway = self.gateway.clone();
         tokio::spawn(async move {
@@ -200,7 +206,13 @@ impl Node {
         )?;
         let limits =
             ClientPortConfig { max_connections: self.limits.client, ..config.client_port.clone() };
-        tokio::spawn(serve_client_port(listener, acceptor, self.gateway.clone(), limits));
+        tokio::spawn(serve_client_port(
+            listener,
+            acceptor,
+            self.gateway.clone(),
+            self.archive.clone(),
+            limits,
+        ));
         start_api(&self.home, self.gateway.clone(), self.limits.api)
     }
 
@@ -251,6 +263,7 @@ impl Node {
             spawn_thread("conditions", move || watcher.watch_file())?;
         }
         let sampler = Sampler {
+            archive: self.archive.clone(),
             peers: peers.clone(),
             storage: self.storage.clone(),
             inbox: self.inbox.clone(),

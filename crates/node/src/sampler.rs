@@ -13,6 +13,7 @@ use wulan_types::{Environment, MILLISECOND, Micros};
 
 use crate::Gateway;
 use crate::activity::Activity;
+use crate::archive::ArchiveLink;
 use crate::clock::Clock;
 use crate::cpu::CpuMeter;
 use crate::inbox::Inbox;
@@ -28,6 +29,7 @@ const CONDITIONS_INTERVAL: Duration = Duration::from_millis(20);
 pub(crate) struct Sampler {
     pub peers: Peers,
     pub storage: Arc<Storage>,
+    pub archive: Arc<ArchiveLink>,
     pub inbox: Arc<Inbox>,
     pub activity: Arc<Activity>,
     pub clock: Clock,
@@ -46,7 +48,7 @@ impl Sampler {
             clock_offset_us: self.clock.measure_unix_offset(),
             is_disk_full: statistics.is_disk_full,
             scrub_age_s: 0,
-            archived_heights: Vec::new(),
+            archived_heights: self.archive.list_archived_heights(),
             awaits_pruning: self.storage.awaits_pruning(),
         })]);
     }

@@ -11,12 +11,14 @@ use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
+use wulan_archive::ArchiveStatus;
 use wulan_network::{EgressStatistics, LinkStatistics, Network};
 use wulan_replica::{Problem, ReplicaStatus};
 use wulan_storage::{HistoryHealth, Storage};
 use wulan_types::{Digest, Genesis, Micros, Policy, SECOND};
 
 use crate::Gateway;
+use crate::archive::ArchiveLink;
 use crate::clock::{Clock, get_unix_time};
 use crate::codes::get_code;
 use crate::summary::describe_health;
@@ -49,6 +51,8 @@ pub struct NodeStatus {
     pub uptime_us: Micros,
     /// The time since the certified height last rose, also before a restart, or the replica was last idle.
     pub stall_us: Micros,
+    /// `None` if the member has never run an archive.
+    pub archive: Option<ArchiveStatus>,
     pub connection_count: usize,
     pub cpu_permille: u16,
     pub sync_us: Micros,
@@ -76,6 +80,7 @@ pub(crate) struct StatusSource {
     pub cluster_id: Digest,
     pub gateway: Arc<Gateway>,
     pub storage: Arc<Storage>,
+    pub archive: Arc<ArchiveLink>,
     pub clock: Clock,
 }
 
@@ -126,6 +131,7 @@ impl StatusSource {
             requested_socket_buffer_bytes: self.requested_buffer_bytes,
             uptime_us: now,
             stall_us,
+            archive: self.archive.get_status(),
             connection_count: self.gateway.get_connection_count(),
             cpu_permille,
             sync_us: statistics.sync_us,

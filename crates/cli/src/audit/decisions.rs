@@ -5,10 +5,13 @@ use std::sync::Arc;
 use anyhow::{Result, anyhow, ensure};
 use serde::Serialize;
 use wulan_learner::{Auditor, Learner, verify_decision_inputs};
+use wulan_replica::decode_snapshot_learner;
 use wulan_types::{
-    Block, BlockDecision, BlockHeader, Committee, Genesis, LATEST_RULES_VERSION, ProtocolRules,
+    BlockDecision, BlockHeader, Committee, Genesis, LATEST_RULES_VERSION, ProtocolRules,
     RulesVersion, UPGRADE_EPOCH_GAP,
 };
+
+use super::snapshots::ChainState;
 
 #[derive(Default, Clone, Copy, Serialize)]
 pub struct DecisionTotals {
@@ -47,28 +50,28 @@ impl DecisionAudit {
         }
     }
 
-    /// Receives each stored block once, by height. `read_learner` returns the certified state after
-    /// `block`, if that is stored.
+    /// Receives each stored block once, by height. `read_state` returns the certified state after
+    /// the block, if that is stored.
     pub fn check_block(
         &mut self,
         committee: &Arc<Committee>,
-        block: &Block,
-        read_learner: impl FnOnce(&Genesis) -> Result<Option<Learner>>,
+        header: &BlockHeader,
+        decision: &BlockDecision,
+        read_state: impl FnOnce() -> Result<Option<ChainState>>,
     ) -> Result<()> {
-        let (header, height, record) =
-            (&block.header, block.header.height, block.decision.get_record());
+        let (height, record) = (header.height, decision.get_record());
         let signers = committee.get_at_epoch(header.epoch);
-        self.select_auditor(signers, block)?;
+        self.select_auditor(signers, header, decision)?;
         let is_legacy = header.decision_digest.is_some() && record.is_none();
         ensure!(!(is_legacy && self.is_after_upgrade), "block {height} returns to legacy rules");
         self.is_after_upgrade |= record.is_some();
         match &mut self.auditor {
             Some(auditor) => auditor.check_block(header, record)?,
-            None => verify_decision_inputs(signers, &block.decision)
+            None => verify_decision_inputs(signers, decision)
                 .map_err(|finding| anyhow!("height {height}: {finding}"))?,
         }
         let totals = &mut self.totals;
-        match block.decision {
+        match decision {
             BlockDecision::Version1(_) => totals.version_1_decision_count += 1,
             BlockDecision::Version2(_) => totals.version_2_decision_count += 1,
             BlockDecision::Present(_) if self.auditor.is_some() => totals.decision_count += 1,
@@ -83,15 +86,19 @@ impl DecisionAudit {
         }
         if self.auditor.is_none() && header.ends_epoch {
             let signers = committee.get_at_epoch(header.epoch + 1).clone();
-            self.auditor =
-                read_learner(&self.genesis)?.map(|learner| Auditor::resume_from(learner, signers));
+            let learner = read_state()?.and_then(|(_, chunk)| decode_snapshot_learner(&chunk));
+            self.auditor = learner.map(|learner| Auditor::resume_from(learner, signers));
         }
         Ok(())
     }
 
     /// Ends the replay at a gap. Starts it at the upgrade, or at a first decision of the current rules.
-    fn select_auditor(&mut self, signers: &Arc<Committee>, block: &Block) -> Result<()> {
-        let header = &block.header;
+    fn select_auditor(
+        &mut self,
+        signers: &Arc<Committee>,
+        header: &BlockHeader,
+        decision: &BlockDecision,
+    ) -> Result<()> {
         let previous = self.previous_header.replace(header.clone());
         let (height, epoch) = previous.as_ref().map_or((0, 0), |own| (own.height, own.epoch));
         if header.height != height + 1 {
@@ -105,7 +112,7 @@ impl DecisionAudit {
         } else if header.decision_digest.is_none() {
             self.first_headers.iter_mut().for_each(|headers| headers.push(header.clone()));
         } else if let Some(headers) = self.first_headers.take()
-            && !block.decision.is_legacy()
+            && !decision.is_legacy()
         {
             let auditor = self.auditor.insert(Auditor::new(&self.genesis, signers.clone()));
             headers.iter().try_for_each(|header| auditor.check_block(header, None))?;
@@ -135,9 +142,9 @@ mod tests {
             let mut second: Box<version_2::DecisionRecord> = decode_zeros();
             second.input.reports.push(Signed { signer, ..keyring.sign_value(Default::default()) });
             for decision in [BlockDecision::Version1(first), BlockDecision::Version2(second)] {
-                let block = Block { decision, ..decode_zeros() };
                 let mut audit = DecisionAudit::new(&cluster.genesis);
-                let result = audit.check_block(&cluster.committee, &block, |_| Ok(None));
+                let result =
+                    audit.check_block(&cluster.committee, &decode_zeros(), &decision, || Ok(None));
                 assert_eq!(result.is_ok(), is_valid);
             }
         }

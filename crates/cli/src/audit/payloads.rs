@@ -7,15 +7,14 @@ use std::sync::Arc;
 use anyhow::{Result, bail};
 use rayon::prelude::*;
 use serde::Serialize;
-use wulan_storage::{CopyDuty, HistoryReader, StoredBlock};
+use wulan_archive::RemittanceCollector;
+use wulan_storage::history::{SegmentReader, StoredBlock};
 use wulan_types::{
-    BankId, Batch, Committee, CompactRequest, Micros, Request, RequestId, SECOND, Signature,
+    BankId, Batch, Committee, CompactRequest, ReplicaId, Request, RequestId, Signature,
     SignatureCheck,
 };
 
 const SIGNATURES_PER_THREAD: usize = 128;
-/// A running replica copies its bank's requests shortly after their block.
-const COPY_TIMEOUT: Micros = 30 * SECOND;
 
 /// Returns a request that its terminal has not signed. Compact forms have no signatures to verify.
 fn find_forged_request(
@@ -41,6 +40,26 @@ fn find_forged_request(
     Some(chunk.chunks(1).find(has_forgery).unwrap_or(chunk)[0].0.id)
 }
 
+pub fn verify_request_signatures(committee: &Committee, stored: &StoredBlock) -> Result<()> {
+    if let Some(id) = find_forged_request(committee, &stored.batches, &stored.requests) {
+        bail!("request {id} of block {} lacks its terminal's signature", stored.get_height());
+    }
+    Ok(())
+}
+
+/// Counts the debits and credits of `bank` of which its archived segment has no remittance.
+pub fn count_missing_remittances(
+    stored: &StoredBlock,
+    bank: BankId,
+    reader: &SegmentReader,
+) -> u64 {
+    let mut collector = RemittanceCollector::from_stored_block(stored, bank);
+    if collector.count_missing_requests() > 0 {
+        collector.add_remittances(reader.read_remittances(stored.get_height()).unwrap_or_default());
+    }
+    collector.count_missing_requests() as u64
+}
+
 #[derive(Default, Serialize)]
 pub struct PayloadTotals {
     compact_batch_count: u64,
@@ -48,104 +67,73 @@ pub struct PayloadTotals {
     unchecked_request_count: u64,
     /// Requests that are stored only as a shard. Each shard matches the digest that its terminal signed.
     sharded_request_count: u64,
-    /// The batches of which this replica lacks its share.
+    /// The batches of which the data directory or the archive lacks the member's share.
     pub missing_batch_count: u64,
-    /// The requests that it is to copy because other members prune their shares, and lacks.
-    missing_copy_count: u64,
-    /// Those of them that are [`CopyDuty::Due`].
-    #[serde(skip)]
-    pub due_copy_count: u64,
-    /// The unchecked and sharded requests that debit or credit this replica's bank.
-    missing_own_request_count: u64,
-    /// Those of them that are older than [`COPY_TIMEOUT`].
-    #[serde(skip)]
-    pub overdue_own_request_count: u64,
+    /// The remittances of its own bank that the archive lacks.
+    pub missing_own_request_count: u64,
 }
 
 impl PayloadTotals {
-    pub fn check_block(
-        &mut self,
-        committee: &Committee,
-        reader: &HistoryReader,
-        stored: &StoredBlock,
-    ) -> Result<()> {
-        let StoredBlock { block, batches, added_requests, path, .. } = stored;
-        let height = block.header.height;
-        if let Some(id) = find_forged_request(committee, batches, added_requests) {
-            bail!(
-                "request {id} of block {height} in {} lacks its terminal's signature",
-                path.display()
-            );
-        }
-        let (compact_batches, shard_forms): &(Vec<_>, Vec<_>) = &batches
-            .iter()
-            .filter(|batch| !batch.is_full())
-            .cloned()
-            .partition(|batch| batch.is_compact());
-        let list_batches = || compact_batches.iter().chain(shard_forms);
-        if list_batches().next().is_none() {
-            return Ok(());
-        }
-        let [mut digests, mut sharded_digests] = [compact_batches, shard_forms].map(|batches| {
-            let requests = batches.iter().flat_map(|batch| batch.requests.iter());
-            requests.map(|request| request.digest).collect::<HashSet<_>>()
-        });
+    pub fn from_block(stored: &StoredBlock, member: ReplicaId) -> Self {
+        let list_batches = |is_selected: fn(&Batch) -> bool| {
+            stored.batches.iter().filter(move |batch| is_selected(batch))
+        };
+        let list_digests = |is_selected| {
+            let requests = list_batches(is_selected).flat_map(|batch| batch.requests.iter());
+            requests.map(|request| request.digest)
+        };
+        let mut unchecked: HashSet<_> = list_digests(Batch::is_compact).collect();
+        let mut sharded: HashSet<_> =
+            list_digests(|batch| !batch.is_compact() && !batch.is_full()).collect();
         // A retried request may be in a full batch of the block too.
-        let full_requests =
-            batches.iter().filter(|batch| batch.is_full()).flat_map(|batch| batch.requests.iter());
-        let requests = added_requests.iter().map(|request| &**request).chain(full_requests);
-        for digest in requests.map(|request| &request.digest).chain(&stored.inconsistent_requests) {
-            digests.remove(digest);
-            sharded_digests.remove(digest);
+        let single_digests = stored.requests.iter().map(|request| request.digest);
+        for digest in single_digests.chain(list_digests(Batch::is_full)) {
+            unchecked.remove(&digest);
+            sharded.remove(&digest);
         }
-        self.compact_batch_count += compact_batches.len() as u64;
-        self.unchecked_request_count += digests.len() as u64;
-        self.sharded_request_count += sharded_digests.len() as u64;
-        let Some(owner) = reader.get_owner() else { return Ok(()) };
-        digests.extend(sharded_digests);
-        let lacks_share = |batch: &&Arc<Batch>| !batch.contains_share(owner);
-        let batch_count = list_batches().filter(lacks_share).count();
-        let own_entries = block.entries.iter().filter(|entry| entry.has_party(BankId(owner)));
-        let own_count = own_entries.filter(|entry| digests.contains(&entry.request_digest)).count();
-        let [copy_count, queued_count] = [CopyDuty::Due, CopyDuty::Queued].map(|duty| {
-            list_batches()
-                .filter(|batch| reader.find_copy_duty(height, batch) == Some(duty))
-                .flat_map(|batch| batch.requests.iter())
-                .filter(|request| digests.contains(&request.digest))
-                .count()
-        });
-        self.due_copy_count += copy_count as u64;
-        self.missing_copy_count += (copy_count + queued_count) as u64;
-        self.missing_batch_count += batch_count as u64;
-        self.missing_own_request_count += own_count as u64;
-        let now = jiff::Timestamp::now().as_microsecond() as Micros;
-        if now.abs_diff(block.header.ledger_time) > COPY_TIMEOUT {
-            self.overdue_own_request_count += own_count as u64;
+        let missing_batches = stored.batches.iter().filter(|batch| !batch.contains_share(member));
+        Self {
+            compact_batch_count: list_batches(Batch::is_compact).count() as u64,
+            unchecked_request_count: unchecked.len() as u64,
+            sharded_request_count: sharded.len() as u64,
+            missing_batch_count: missing_batches.count() as u64,
+            missing_own_request_count: 0,
         }
-        // A torn or repaired frame stays in its file, so damage alone is no loss.
-        if let Some(damage) =
-            stored.payload_damage.as_ref().filter(|_| batch_count + own_count + copy_count > 0)
-        {
-            bail!(
-                "block {height} lacks this replica's share of {batch_count} batches, {own_count} requests of its bank and {copy_count} copies of released requests: {damage}"
-            );
+    }
+
+    /// A block's second copy adds only what it lacks.
+    pub fn add_block(&mut self, block: &Self, is_second_copy: bool) {
+        self.missing_batch_count += block.missing_batch_count;
+        self.missing_own_request_count += block.missing_own_request_count;
+        if !is_second_copy {
+            self.compact_batch_count += block.compact_batch_count;
+            self.unchecked_request_count += block.unchecked_request_count;
+            self.sharded_request_count += block.sharded_request_count;
         }
-        Ok(())
     }
 
     /// Returns lines of the text output, each with a leading line break.
     pub fn format_lines(&self) -> String {
-        if self.compact_batch_count + self.sharded_request_count == 0 {
-            return String::new();
-        }
-        format!(
-            "\n  unchecked the signatures and remittances of {} requests in {} compact batches; audit their holders\n  sharded   {} requests, whose remittances need other members' shards\n  to fetch  {} of those batches, and {} of those requests for the own bank",
-            self.unchecked_request_count,
-            self.compact_batch_count,
-            self.sharded_request_count,
-            self.missing_batch_count,
-            self.missing_own_request_count
-        )
+        let lines = [
+            (
+                "unchecked",
+                self.unchecked_request_count,
+                "requests in compact batches, whose signatures and remittances other members store",
+            ),
+            (
+                "sharded",
+                self.sharded_request_count,
+                "requests, whose remittances need other members' shards",
+            ),
+            ("to fetch", self.missing_batch_count, "shares of batches"),
+            (
+                "to fetch",
+                self.missing_own_request_count,
+                "remittances of the own bank, for the archive",
+            ),
+        ];
+        let lines = lines.into_iter().filter(|&(_, count, _)| count > 0);
+        lines.map(|(label, count, subject)| format!("\n  {label:<10}{count} {subject}")).collect()
     }
 }
 

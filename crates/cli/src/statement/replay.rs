@@ -6,14 +6,16 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
+use wulan_archive::ArchiveConfig;
 use wulan_client::Cluster;
-use wulan_node::Home;
-use wulan_storage::BlockReader;
+use wulan_storage::history::{HistoryReader, ReadError};
 use wulan_types::{
     BankAction, Block, BlockCertificate, CertifiedChange, Committee, ConsortiumAction, Currency,
     Day, Digest, Entry, Genesis, Height, KeyHistory, Operation, Outcome, PageScope, Period,
     Posting, PostingVerifier, Signable, StatementError, StatementSummary,
 };
+
+use crate::stored_history::{StoredArchive, StoredHistory};
 
 #[derive(Args)]
 #[group(id = "history", multiple = true)]
@@ -21,9 +23,9 @@ pub struct HistoryArguments {
     /// Replay the blocks in this replica's data directory and archive
     #[arg(long, value_name = "DIRECTORY")]
     home: Option<PathBuf>,
-    /// Replay the blocks in this archive; it needs no --home
-    #[arg(long, value_name = "DIRECTORY")]
-    archive_directory: Option<PathBuf>,
+    /// Replay the blocks in this archive; a directory needs no --home, and s3://BUCKET/PREFIX does
+    #[arg(long, alias = "archive-directory", value_name = "LOCATION")]
+    archive: Option<String>,
     /// Replay only the blocks after this signed statement of the same account or bank
     #[arg(long, value_name = "STATEMENT_FILE")]
     after: Option<PathBuf>,
@@ -42,7 +44,7 @@ impl std::fmt::Display for InvalidHistory {
 pub(super) struct Replay<'a> {
     genesis: &'a Genesis,
     history: KeyHistory,
-    reader: BlockReader,
+    reader: Arc<dyn HistoryReader>,
     /// The verified summary of `--after`.
     previous: Option<StatementSummary>,
     /// That of the cluster or of `--after`, or the one that a replayed block has set.
@@ -51,16 +53,18 @@ pub(super) struct Replay<'a> {
 
 impl HistoryArguments {
     pub(super) fn open_replay<'a>(&self, cluster: &'a Cluster) -> Result<Option<Replay<'a>>> {
-        let (mut data_directory, mut archive_directory) = (None, self.archive_directory.clone());
-        if let Some(home) = &self.home {
-            let (config, _) = Home::read_public_files(home)?;
-            data_directory = config.data_directory;
-            archive_directory = archive_directory.or(config.storage.archive_directory);
-        } else if archive_directory.is_none() {
-            ensure!(self.after.is_none(), "--after needs --home or --archive-directory");
-            return Ok(None);
-        }
-        let reader = BlockReader::open(data_directory.as_deref(), archive_directory.as_deref())?;
+        let reader: Arc<dyn HistoryReader> = match (&self.home, self.archive.as_deref()) {
+            (Some(home), location) => Arc::new(StoredHistory::open(home, location)?.directory),
+            (None, Some(location)) => {
+                let config =
+                    ArchiveConfig { location: location.into(), ..ArchiveConfig::default() };
+                StoredArchive::open(&config, cluster.get_committee().cluster_id)?.reader
+            }
+            (None, None) => {
+                ensure!(self.after.is_none(), "--after needs --home or --archive");
+                return Ok(None);
+            }
+        };
         let history = KeyHistory::clone(&cluster.get_key_history());
         let previous = self.after.as_ref().map(|path| {
             read_signed_summary(path, cluster)
@@ -142,14 +146,17 @@ impl Replay<'_> {
     }
 
     fn read_block(&mut self, height: Height) -> Result<(Arc<Block>, BlockCertificate)> {
-        let last_height = self.reader.get_last_height();
+        let error = match self.reader.read_block(height) {
+            Err(error @ (ReadError::Pruned { .. } | ReadError::Missing { .. })) => error,
+            result => return Ok(result?),
+        };
         ensure!(
-            height <= last_height,
-            "the history ends at block {last_height}, before the period does"
+            self.reader.find_next_block(height)?.is_some(),
+            "the history ends before block {height}, and so before the period does"
         );
-        self.reader.read_block(height)?.with_context(|| format!(
-            "block {height} is pruned or damaged; a replay needs every block since the genesis or since --after; name a complete archive with --archive-directory"
-        ))
+        bail!(
+            "block {height} is pruned or missing ({error}); a replay needs every block since the genesis or since --after; name a complete archive with --archive"
+        )
     }
 
     pub fn describe_proof(&self) -> &'static str {
@@ -235,10 +242,11 @@ impl Replay<'_> {
 
     /// Unless the currency is known, searches the readable blocks after the computed `summary` for it.
     pub fn find_later_currency(&mut self, summary: &StatementSummary) -> Result<()> {
-        let mut heights = summary.closing_height + 1..=self.reader.get_last_height();
+        let mut next_height = summary.closing_height + 1;
         while self.currency.is_none()
-            && let Some(height) = heights.next()
+            && let Some((height, _)) = self.reader.find_next_block(next_height)?
         {
+            next_height = height + 1;
             let Ok((block, certificate)) = self.read_block(height) else { continue };
             if let Some(currency) = find_new_currency(&block) {
                 let is_certified = block.header == certificate.header

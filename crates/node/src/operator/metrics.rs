@@ -6,6 +6,7 @@ use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
+use wulan_archive::ArchiveStatus;
 use wulan_network::{EgressStatistics, PacketCounts};
 use wulan_replica::{MemberHealth, MemberStatus, ReplicaState};
 use wulan_types::{Micros, ProtocolKind, SECOND};
@@ -24,6 +25,7 @@ pub(super) fn encode_metrics(status: Option<&NodeStatus>, activity: &Activity) -
         register_status(&mut registry, status);
         register_members(&mut registry, status);
         register_egress(&mut registry, &status.egress);
+        status.archive.iter().for_each(|archive| register_archive(&mut registry, archive));
     }
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry)
@@ -33,6 +35,35 @@ pub(super) fn encode_metrics(status: Option<&NodeStatus>, activity: &Activity) -
 
 fn convert_to_seconds(duration: Micros) -> f64 {
     duration as f64 / SECOND as f64
+}
+
+fn register_archive(registry: &mut Registry, archive: &ArchiveStatus) {
+    for (name, help, value) in [
+        (
+            "archive_failing",
+            "Whether the archive is down or reports an error",
+            archive.error.is_some().into(),
+        ),
+        (
+            "archive_pending_blocks",
+            "Blocks that wait for their upload",
+            archive.count_pending_heights(),
+        ),
+        (
+            "archive_incomplete_blocks",
+            "Blocks that the archive lacks, wholly or in part",
+            archive.count_incomplete_heights(),
+        ),
+        (
+            "archive_scrub_age_seconds",
+            "Time since the archive's last finished scrub began",
+            archive.scrub_age_s,
+        ),
+    ] {
+        registry.register(name, help, ConstGauge::new(value as f64));
+    }
+    let damaged_segments = ConstCounter::new(archive.damaged_segment_count);
+    registry.register("archive_damaged_segments", "Losses found in the archive", damaged_segments);
 }
 
 fn register_activity(registry: &mut Registry, activity: &Activity) {

@@ -10,6 +10,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until, timeout};
 use tokio_rustls::TlsAcceptor;
+use wulan_archive::{ARCHIVE_PROTOCOL, read_peer_access};
 use wulan_network::client_datagram::SessionSecret;
 use wulan_network::{NetworkError, tls};
 use wulan_replica::PortMonitor;
@@ -23,6 +24,7 @@ use super::framing::{FrameReader, append_frame};
 use super::{Gateway, Session};
 use crate::ClientPortConfig;
 use crate::api::accept_socket;
+use crate::archive::ArchiveLink;
 
 const LISTEN_BACKLOG: u32 = 8_192;
 /// For partly received large messages. Connections without an enrolled key have their own.
@@ -48,7 +50,7 @@ pub(crate) fn create_acceptor(
 ) -> Result<TlsAcceptor, NetworkError> {
     let mut config = tls::create_server_config(transport_seed)?;
     config.alpn_protocols.extend(accepts_datagrams.then(|| DATAGRAM_CLIENT_PROTOCOL.to_vec()));
-    config.alpn_protocols.push(CLIENT_PROTOCOL.to_vec());
+    config.alpn_protocols.extend([CLIENT_PROTOCOL, ARCHIVE_PROTOCOL].map(Vec::from));
     // Resumption saves no round trip, and the session cache is far smaller than a bank.
     config.send_tls13_tickets = 0;
     Ok(Arc::new(config).into())
@@ -68,13 +70,14 @@ pub(crate) async fn serve_client_port(
     listener: TcpListener,
     acceptor: TlsAcceptor,
     gateway: Arc<Gateway>,
+    archive: Arc<ArchiveLink>,
     config: ClientPortConfig,
 ) {
     let datagram_port = config.accepts_datagrams.then(|| {
     let result = listener.local_addr().and_then(|address| DatagramPort::bind_address(address, config.max_packets_per_s));
     result.inspect_err(|error| tracing::warn!(%error, "cannot listen for UDP on client_listen_address; terminals use TCP")).ok()
 });
-    let port = Arc::new(ClientPort::new(gateway, datagram_port.flatten(), &config));
+    let port = Arc::new(ClientPort::new(gateway, archive, datagram_port.flatten(), &config));
     tokio::spawn(port.clone().serve_datagrams());
     let permits = Arc::new(Semaphore::new(config.max_connections + MAX_CLOSING_COUNT));
     let mut accept_timer = interval(ACCEPT_INTERVAL);
@@ -101,6 +104,7 @@ pub(crate) async fn serve_client_port(
 
 struct ClientPort {
     gateway: Arc<Gateway>,
+    archive: Arc<ArchiveLink>,
     datagram_port: Option<DatagramPort>,
     io_timeout: Duration,
     /// Indexed by whether the connection is authenticated.
@@ -110,11 +114,13 @@ struct ClientPort {
 impl ClientPort {
     fn new(
         gateway: Arc<Gateway>,
+        archive: Arc<ArchiveLink>,
         datagram_port: Option<DatagramPort>,
         config: &ClientPortConfig,
     ) -> Self {
         Self {
             gateway,
+            archive,
             datagram_port,
             io_timeout: Duration::from_millis(config.io_timeout_ms),
             frame_budgets: std::array::from_fn(|_| Arc::new(Semaphore::new(FRAME_BUDGET_BYTES))),
@@ -149,6 +155,13 @@ impl ClientPort {
         let handshake = Box::pin(acceptor.accept(socket));
         let mut stream = Box::new(self.limit_operation(session, handshake).await?);
         let tls_session = stream.get_ref().1;
+        if tls_session.alpn_protocol() == Some(ARCHIVE_PROTOCOL) {
+            let committee = self.gateway.get_committee();
+            let authentication = Box::pin(read_peer_access(&mut stream, &committee));
+            let member = self.limit_operation(session, authentication).await?;
+            let forwarding = Box::pin(self.archive.serve_member(member, &mut stream));
+            return run_until_closure(session, forwarding).await;
+        }
         let mut _path_registration = None;
         if tls_session.alpn_protocol().is_some() {
             *session.next_notice_at.lock() = 0;
@@ -167,16 +180,7 @@ impl ClientPort {
         session: &Session,
         operation: impl Future<Output = io::Result<T>>,
     ) -> io::Result<T> {
-        let wait_for_closure = async {
-            while !session.is_closed() {
-                session.wait_for_change().await;
-            }
-        };
-        tokio::select! {
-            biased;
-            result = timeout(self.io_timeout, operation) => result?,
-            () = wait_for_closure => Err(io::ErrorKind::ConnectionAborted.into()),
-        }
+        run_until_closure(session, async { timeout(self.io_timeout, operation).await? }).await
     }
 
     /// Exchanges messages until either side ends the connection.
@@ -283,6 +287,22 @@ impl ClientPort {
         self.limit_operation(session, write_all).await?;
         session.release_deliveries();
         Ok(true)
+    }
+}
+
+async fn run_until_closure<T>(
+    session: &Session,
+    operation: impl Future<Output = io::Result<T>>,
+) -> io::Result<T> {
+    let wait_for_closure = async {
+        while !session.is_closed() {
+            session.wait_for_change().await;
+        }
+    };
+    tokio::select! {
+        biased;
+        result = operation => result,
+        () = wait_for_closure => Err(io::ErrorKind::ConnectionAborted.into()),
     }
 }
 

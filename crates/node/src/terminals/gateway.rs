@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use wulan_replica::{AdmissionState, ConnectionId, PortMonitor};
-use wulan_types::{CertifiedBlock, ClientMessage, Digest, Micros, Refusal, ServerMessage};
+use wulan_types::{
+    CertifiedBlock, ClientMessage, Committee, Digest, Micros, Refusal, ServerMessage,
+};
 
 use super::session::{Delivery, Session};
 use crate::activity::Activity;
@@ -101,6 +103,10 @@ impl Gateway {
             activity,
             clock,
         })
+    }
+
+    pub(super) fn get_committee(&self) -> Arc<Committee> {
+        self.verifier.get_committee()
     }
 
     /// Verifies and submits `messages` as if one terminal had sent them, and returns the first reply

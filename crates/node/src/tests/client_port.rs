@@ -39,7 +39,8 @@ impl Port {
         let listener = bind_listener((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
         let address = listener.local_addr().unwrap();
         let acceptor = create_acceptor(&TRANSPORT_SEED, config.accepts_datagrams).unwrap();
-        tokio::spawn(serve_client_port(listener, acceptor, gateway.clone(), config));
+        let archive = ArchiveLink::new("".as_ref());
+        tokio::spawn(serve_client_port(listener, acceptor, gateway.clone(), archive, config));
         Self { fixture, gateway, address }
     }
 

@@ -8,7 +8,8 @@ use syn::{Attribute, Expr, ExprLit, Item, ItemStruct, Lit, Type};
 
 use crate::NodeConfig;
 
-const SOURCE_FILES: [&str; 5] = [
+const SOURCE_FILES: [&str; 6] = [
+    "crates/archive/src/config.rs",
     "crates/mempool/src/config.rs",
     "crates/network/src/config.rs",
     "crates/node/src/config.rs",
@@ -35,6 +36,8 @@ trace_file = "trace.bin"
 api.listen_address = "127.0.0.1:7403"
 api.tls_certificate_file = "api.crt"
 api.tls_key_file = "api.key"
+archive.s3_endpoint = "https://s3.example.com"
+archive.s3_credentials_file = "s3-credentials.json"
 network.thread_count = 1
 storage.retention_bytes = 2_000_000_000_000
 storage.archive_directory = "archive"

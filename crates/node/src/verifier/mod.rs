@@ -61,6 +61,10 @@ impl Verifier {
         })
     }
 
+    pub fn get_committee(&self) -> Arc<Committee> {
+        self.committee.read().clone()
+    }
+
     pub fn set_committee(&self, committee: Arc<Committee>) {
         *self.committee.write() = committee;
     }

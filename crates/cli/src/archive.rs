@@ -1,0 +1,162 @@
+//! `archive`: runs, creates, restores or describes a member's archive.
+
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use clap::{Args, Subcommand};
+use serde::Serialize;
+use wulan_archive::{ArchiveStatus, CheckDepth, LocalArchive};
+use wulan_node::{Home, NodeConfig, create_archive, fetch_status, start_archive};
+use wulan_types::{Height, get_quorum};
+
+use crate::output::{Exit, Printer};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
+/// The most runs of heights in a line of text.
+const MAX_PRINTED_RUNS: usize = 10;
+
+#[derive(Args)]
+pub struct ArchiveArguments {
+    /// The replica's home directory
+    #[arg(long = "home", env = "WULAN_HOME", value_name = "DIRECTORY", global = true)]
+    home_directory: Option<PathBuf>,
+    #[command(subcommand)]
+    command: Option<ArchiveCommand>,
+}
+
+#[derive(Subcommand)]
+enum ArchiveCommand {
+    /// Make the configured location this member's archive; never overwrites
+    Init,
+    /// Fetch all that the archive lacks from the other members' archives, and list any gap
+    Restore {
+        /// First read and verify every archived file, instead of listing them
+        #[arg(long)]
+        verify: bool,
+    },
+    /// Show what the running archive holds and lacks
+    Status,
+}
+
+pub fn run_archive(arguments: ArchiveArguments, printer: Printer) -> Result<Exit> {
+    let home = arguments.home_directory.context("--home or WULAN_HOME is required")?;
+    match arguments.command {
+        None => wulan_node::run_archive(&home).map(|()| Exit::Success),
+        Some(ArchiveCommand::Init) => {
+            let store = create_archive(&home)?;
+            let location = store.get_location();
+            let text =
+                format!("{location} is this member's archive. Run `wulan archive` to fill it.");
+            printer.print_result(&serde_json::json!({ "location": location }), &text);
+            Ok(Exit::Success)
+        }
+        Some(ArchiveCommand::Restore { verify }) => {
+            let depth = if verify { CheckDepth::Contents } else { CheckDepth::Names };
+            restore_archive(&home, depth, printer)
+        }
+        Some(ArchiveCommand::Status) => {
+            let archive = LocalArchive::new(&Home::read_config(&home)?.archive.socket_file);
+            let status = archive.fetch_status().context("`wulan archive` is not running")?;
+            Ok(print_status(&status, find_problem(&status), printer))
+        }
+    }
+}
+
+/// The running archive process does the work. Without one, this process takes its role.
+fn restore_archive(home_directory: &Path, depth: CheckDepth, printer: Printer) -> Result<Exit> {
+    let (config, genesis) = Home::read_public_files(home_directory)?;
+    let _process = start_archive(home_directory)?;
+    let archive = LocalArchive::new(&config.archive.socket_file);
+    let (number, mut reported_at) = (archive.start_check(depth)?, Instant::now());
+    let (status, check) = loop {
+        std::thread::sleep(POLL_INTERVAL);
+        let status =
+            archive.fetch_status().context("repeat the command to continue the restore")?;
+        if let Some(check) = status.last_check.clone().filter(|check| check.number >= number) {
+            break (status, check);
+        }
+        if reported_at.elapsed() >= PROGRESS_INTERVAL {
+            if !status.is_available {
+                return Ok(print_status(&status, status.error.clone(), printer));
+            }
+            printer.print_note(&format!("Archived: {}", format_heights(&status.archived_heights)));
+            reported_at = Instant::now();
+        }
+    };
+    // Among the archives of a quorum, a correct one has each pruned segment.
+    let required_count = get_quorum(genesis.members.len()) - 1;
+    let is_end_known = check.answered_peer_count as usize >= required_count
+        || fetch_watermark(&config)
+            .is_some_and(|watermark| watermark <= get_last_height(&status) + 1);
+    let unknown_end = (!is_end_known).then(|| format!(
+        "later blocks may be missing: {} other archives answered, expected {required_count} or a ready replica that continues the archive",
+        check.answered_peer_count
+    ));
+    let problem = check.error.or_else(|| describe_gaps(&status)).or(unknown_end);
+    Ok(print_status(&status, problem, printer))
+}
+
+/// Returns `None` unless the member's replica is ready.
+fn fetch_watermark(config: &NodeConfig) -> Option<Height> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().ok()?;
+    let replica = runtime.block_on(fetch_status(config.operator_listen_address)).ok()?.replica;
+    replica.is_ready.then_some(replica.history.watermark)
+}
+
+fn get_last_height(status: &ArchiveStatus) -> Height {
+    status.archived_heights.last().map_or(0, |run| *run.end())
+}
+
+fn describe_gaps(status: &ArchiveStatus) -> Option<String> {
+    let earlier = status.pending_heights.iter().filter(|run| *run.end() < get_last_height(status));
+    let pending_count: usize = earlier.map(|run| run.clone().count()).sum();
+    let count = status.count_incomplete_heights() + pending_count as u64;
+    (count > 0).then(|| format!("{count} blocks are missing or incomplete"))
+}
+
+fn find_problem(status: &ArchiveStatus) -> Option<String> {
+    let gaps = describe_gaps(status).filter(|_| status.count_incomplete_heights() > 0);
+    status.error.clone().or(gaps)
+}
+
+pub fn format_heights(runs: &[RangeInclusive<Height>]) -> String {
+    let printed = runs.iter().take(MAX_PRINTED_RUNS);
+    let text = Vec::from_iter(printed.map(|run| format!("{} to {}", run.start(), run.end())));
+    match runs.len() {
+        0 => "no heights".into(),
+        1..=MAX_PRINTED_RUNS => format!("heights {}", text.join(", ")),
+        count => format!("heights {}; --json lists all {count} ranges", text.join(", ")),
+    }
+}
+
+fn print_status(archive: &ArchiveStatus, problem: Option<String>, printer: Printer) -> Exit {
+    #[derive(Serialize)]
+    struct StatusResult<'a> {
+        status: &'a str,
+        message: &'a str,
+        #[serde(flatten)]
+        archive: &'a ArchiveStatus,
+    }
+    let (status, exit, message) = match &problem {
+        Some(problem) => ("incomplete", Exit::Unknown, problem.as_str()),
+        None => ("complete", Exit::Success, "the archive has no gap"),
+    };
+    let mut text = format!("{status}: {message}");
+    for (label, runs) in [
+        ("archived", &archive.archived_heights),
+        ("pending", &archive.pending_heights),
+        ("missing", &archive.missing_heights),
+        ("without share", &archive.heights_without_share),
+        ("without remittances", &archive.heights_without_remittances),
+    ] {
+        if label == "archived" || !runs.is_empty() {
+            text += &format!("\n  {label:<21}{}", format_heights(runs));
+        }
+    }
+    text += &format!("\n  {:<21}{} s", "scrub age", archive.scrub_age_s);
+    printer.print_result(&StatusResult { status, message, archive }, &text);
+    exit
+}

@@ -1,0 +1,174 @@
+//! Splits a stored history into parts, and verifies each without the others.
+
+use std::ops::RangeInclusive;
+
+use anyhow::{Context, Result, bail, ensure};
+use rangemap::RangeInclusiveSet;
+use wulan_archive::SegmentCatalog;
+use wulan_storage::history::{
+    HistoryReader, ReadError, Segment, SegmentFile, SegmentReader, StoredBlock, VerificationDepth,
+    verify_segment_with,
+};
+use wulan_types::{BlockCertificate, BlockDecision, CertifiedChange, Height, ReplicaId};
+
+use super::payloads::{PayloadTotals, count_missing_remittances, verify_request_signatures};
+use crate::stored_history::StoredHistory;
+
+/// The most blocks in a part that is no segment.
+const MAX_UNSEALED_BLOCKS: u64 = 64;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Origin {
+    Archive,
+    Sealed,
+    /// The log, fragments and files of earlier formats.
+    Unsealed,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub struct Part {
+    pub segment: Segment,
+    pub origin: Origin,
+}
+
+/// What the checks across parts need of a block whose contents match its header.
+pub struct BlockSummary {
+    pub certificate: BlockCertificate,
+    pub decision: BlockDecision,
+    pub key_change: Option<Box<CertifiedChange>>,
+    pub batch_count: u64,
+    pub payloads: PayloadTotals,
+}
+
+/// Returns the parts by their first heights. Those of different origins may overlap.
+pub fn list_parts(history: &StoredHistory) -> Result<Vec<Part>> {
+    let retained = history.directory.get_heights();
+    let mut unsealed =
+        RangeInclusiveSet::from_iter((!retained.is_empty()).then(|| retained.clone()));
+    let mut parts = Vec::new();
+    for segment in history.directory.list_segments() {
+        if segment.last_height >= *retained.start() {
+            unsealed.remove(segment.get_heights());
+            parts.push(Part { segment, origin: Origin::Sealed });
+        }
+    }
+    for run in unsealed {
+        for first_height in run.clone().step_by(MAX_UNSEALED_BLOCKS as usize) {
+            let last_height = (first_height + MAX_UNSEALED_BLOCKS - 1).min(*run.end());
+            let segment = Segment { first_height, last_height, id: None };
+            parts.push(Part { segment, origin: Origin::Unsealed });
+        }
+    }
+    let mut next_height = 1;
+    while let Some(archive) = &history.archive
+        && let Some(segment) = archive.store.find_segment(next_height)?
+    {
+        next_height = segment.last_height + 1;
+        parts.push(Part { segment, origin: Origin::Archive });
+    }
+    parts.sort_unstable();
+    Ok(parts)
+}
+
+impl Part {
+    pub fn describe_file(&self, history: &StoredHistory, file: SegmentFile) -> String {
+        let data_directory = history.config.data_directory.clone().unwrap_or_default();
+        let path = self.segment.get_path(file);
+        match (self.origin, &history.archive) {
+            (Origin::Archive, Some(archive)) => {
+                format!("{}/segments/{path}", archive.store.get_location())
+            }
+            (Origin::Sealed, _) => format!("{}/segments/{path}", data_directory.display()),
+            _ => data_directory.display().to_string(),
+        }
+    }
+
+    /// Returns the blocks that exist, and fails at any damage. It verifies no certificate.
+    pub fn verify_blocks(&self, history: &StoredHistory) -> Result<Vec<BlockSummary>> {
+        let verify_unsealed = || {
+            verify_single_blocks(history, self.segment.get_heights())
+                .with_context(|| self.describe_file(history, SegmentFile::Blocks))
+        };
+        // A repair may replace an archived file between two reads.
+        let verify_files = || self.verify_files(history).or_else(|_| self.verify_files(history));
+        match self.origin {
+            Origin::Archive => verify_files().map(Option::unwrap_or_default),
+            Origin::Unsealed => verify_unsealed(),
+            // The replica may be sealing or pruning the segment.
+            Origin::Sealed => {
+                verify_files()?.map_or_else(|| Ok(verify_unsealed().unwrap_or_default()), Ok)
+            }
+        }
+    }
+
+    /// Returns `None` if a required file is absent.
+    fn verify_files(&self, history: &StoredHistory) -> Result<Option<Vec<BlockSummary>>> {
+        let committee = history.key_history.get_committee();
+        let archive = history.archive.as_ref().filter(|_| self.origin == Origin::Archive);
+        let (source, member) = match archive {
+            Some(archive) => {
+                (archive.store.open_source(self.segment), committee.find_replica(archive.bank))
+            }
+            None => {
+                (history.directory.open_source(&self.segment), Some(history.directory.get_member()))
+            }
+        };
+        let member = member.context("the archive's bank is no member")?;
+        let reader = SegmentReader::new(source.clone(), committee.cluster_id, self.segment);
+        let is_absent =
+            |file| matches!(reader.read_description(file), Err(ReadError::Missing { .. }));
+        if SegmentFile::REQUIRED.into_iter().any(is_absent) {
+            return Ok(None);
+        }
+        let summarize = |stored: &StoredBlock| {
+            let mut summary = summarize_block(history, stored, member)?;
+            if let Some(archive) = archive {
+                summary.payloads.missing_own_request_count =
+                    count_missing_remittances(stored, archive.bank, &reader);
+            }
+            anyhow::Ok(summary)
+        };
+        let (depth, mut summaries) = (VerificationDepth::Contents, Vec::new());
+        let mut visit = |stored: &StoredBlock| summaries.push(summarize(stored));
+        let report =
+            verify_segment_with(source, committee.cluster_id, self.segment, depth, &mut visit)?;
+        if let Some((&file, cause)) = report.damaged_files.first_key_value() {
+            bail!("{} is damaged: {cause}", self.describe_file(history, file));
+        }
+        let share_path = self.describe_file(history, SegmentFile::Share);
+        ensure!(report.member == Some(member), "{share_path} is not the share of member {member}");
+        summaries.into_iter().collect::<Result<_>>().map(Some).context(share_path)
+    }
+}
+
+fn verify_single_blocks(
+    history: &StoredHistory,
+    heights: RangeInclusive<Height>,
+) -> Result<Vec<BlockSummary>> {
+    let (directory, mut summaries) = (&history.directory, Vec::new());
+    for height in heights {
+        let stored = match directory.read_stored_block(height) {
+            Err(ReadError::Missing { .. } | ReadError::Pruned { .. }) => continue,
+            result => result?,
+        };
+        ensure!(stored.get_height() == height, "another block is stored at height {height}");
+        stored.verify_contents(VerificationDepth::Contents)?;
+        summaries.push(summarize_block(history, &stored, directory.get_member())?);
+    }
+    Ok(summaries)
+}
+
+fn summarize_block(
+    history: &StoredHistory,
+    stored: &StoredBlock,
+    member: ReplicaId,
+) -> Result<BlockSummary> {
+    verify_request_signatures(history.key_history.get_committee(), stored)?;
+    Ok(BlockSummary {
+        certificate: stored.certificate.clone(),
+        decision: stored.block.decision.clone(),
+        key_change: CertifiedChange::from_block(&stored.block, &stored.certificate).map(Box::new),
+        batch_count: stored.batches.len() as u64,
+        payloads: PayloadTotals::from_block(stored, member),
+    })
+}

@@ -1,0 +1,94 @@
+//! Verifies the stored snapshots and chain states.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result, ensure};
+use rayon::prelude::*;
+use wulan_storage::HistoryDirectory;
+use wulan_storage::history::ReadError;
+use wulan_types::{Committee, Height, SnapshotCertificate, hash_chunk};
+
+/// A snapshot's certificate with its first chunk, which holds the learner's state.
+pub type ChainState = (SnapshotCertificate, Vec<u8>);
+
+#[derive(Default)]
+pub struct ChainStates {
+    /// Those of whole snapshots, which a running replica soon deletes.
+    snapshots: BTreeMap<Height, ChainState>,
+    heights: BTreeSet<Height>,
+}
+
+/// Returns the first chunk.
+fn verify_chunks(directory: &HistoryDirectory, snapshot: &SnapshotCertificate) -> Result<Vec<u8>> {
+    let height = snapshot.manifest.height;
+    let read_chunk = |index| {
+        (directory.read_chunk(height, index as u32))
+            .with_context(|| format!("the snapshot at height {height} is unreadable"))
+    };
+    snapshot.manifest.chunk_digests.par_iter().enumerate().try_for_each(|(index, digest)| {
+        ensure!(
+            hash_chunk(&read_chunk(index)?) == *digest,
+            "chunk {index} of the snapshot at height {height} does not match its certificate"
+        );
+        Ok(())
+    })?;
+    Ok(read_chunk(0)?.into())
+}
+
+impl ChainStates {
+    /// Verifies the chunks of the snapshots, but no signature yet.
+    pub fn read_snapshots(directory: &HistoryDirectory) -> Result<Self> {
+        let mut snapshots = BTreeMap::new();
+        for result in directory.list_snapshots() {
+            let height = match &result {
+                Ok(snapshot) => snapshot.manifest.height,
+                Err(ReadError::Missing { height } | ReadError::Damaged { height, .. }) => *height,
+                Err(error) => return Err(error.clone().into()),
+            };
+            let state = (result
+                .with_context(|| format!("the snapshot at height {height} is unreadable")))
+            .and_then(|snapshot| {
+                verify_chunks(directory, &snapshot).map(|chunk| (snapshot, chunk))
+            });
+            if state.is_ok() || directory.has_snapshot(height)? {
+                snapshots.insert(height, state?);
+            }
+        }
+        let heights = directory.list_chain_states()?.into_iter().chain(snapshots.keys().copied());
+        Ok(Self { heights: heights.collect(), snapshots })
+    }
+
+    pub fn count_snapshots(&self) -> u64 {
+        self.snapshots.len() as u64
+    }
+
+    /// Returns the verified state after block `height`, if it is stored.
+    pub fn read_state(
+        &self,
+        directory: &HistoryDirectory,
+        committee: &Committee,
+        height: Height,
+    ) -> Result<Option<ChainState>> {
+        if !self.heights.contains(&height) {
+            return Ok(None);
+        }
+        let kept = (directory.read_chain_state(height))
+            .with_context(|| format!("the chain state at height {height} is unreadable"))?;
+        let snapshot = self.snapshots.get(&height);
+        for (certificate, chunk) in kept.iter().chain(snapshot) {
+            ensure!(
+                certificate.manifest.height == height
+                    && certificate.manifest.chunk_digests.first() == Some(&hash_chunk(chunk))
+                    && certificate.verify_signatures(committee),
+                "the chain state at height {height} lacks a valid certificate"
+            );
+        }
+        Ok(kept.or_else(|| snapshot.cloned()))
+    }
+
+    /// Also verifies the states that the replay did not need, since a later audit may need them.
+    pub fn verify_all(&self, directory: &HistoryDirectory, committee: &Committee) -> Result<()> {
+        (self.heights.par_iter())
+            .try_for_each(|&height| self.read_state(directory, committee, height).map(drop))
+    }
+}

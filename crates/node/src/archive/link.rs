@@ -1,0 +1,79 @@
+//! The replica's side of the archive's socket.
+
+use std::io;
+use std::ops::RangeInclusive;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::Semaphore;
+use wulan_archive::{ArchiveReader, ArchiveStatus, LocalArchive, forward_peer};
+use wulan_types::{Digest, Height, MAX_REPLICAS, ReplicaId};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_CONNECTIONS_PER_MEMBER: usize = 4;
+/// A member then connects again, so a retired key loses its access.
+const PEER_CONNECTION_LIFETIME: Duration = Duration::from_secs(300);
+
+pub(crate) struct ArchiveLink {
+    archive: Arc<LocalArchive>,
+    status: Mutex<Option<ArchiveStatus>>,
+    peer_permits: [Semaphore; MAX_REPLICAS],
+}
+
+impl ArchiveLink {
+    pub fn new(socket_path: &Path) -> Arc<Self> {
+        Arc::new(Self {
+            archive: Arc::new(LocalArchive::new(socket_path)),
+            status: Mutex::default(),
+            peer_permits: std::array::from_fn(|_| Semaphore::new(MAX_CONNECTIONS_PER_MEMBER)),
+        })
+    }
+
+    pub fn create_reader(&self, cluster_id: Digest) -> Arc<ArchiveReader> {
+        Arc::new(ArchiveReader::new(self.archive.clone(), cluster_id))
+    }
+
+    /// Returns the latest polled status, or `None` if the member has never run an archive.
+    pub fn get_status(&self) -> Option<ArchiveStatus> {
+        self.status.lock().clone()
+    }
+
+    /// Returns nothing while the archive is unavailable. Otherwise the result includes height 0,
+    /// which has no block, so that an emptied archive withdraws its attestation.
+    pub fn list_archived_heights(&self) -> Vec<RangeInclusive<Height>> {
+        let status = self.status.lock();
+        let available = status.iter().filter(|status| status.is_available);
+        available
+            .flat_map(|status| std::iter::once(0..=0).chain(status.archived_heights.clone()))
+            .collect()
+    }
+
+    /// Polls until the process ends.
+    pub fn poll_status(&self) {
+        let describe_failure = |error: io::Error| ArchiveStatus {
+            error: Some(error.to_string()),
+            ..ArchiveStatus::default()
+        };
+        loop {
+            let fetch_status = || self.archive.fetch_status().unwrap_or_else(describe_failure);
+            let status = self.archive.is_installed().then(fetch_status);
+            *self.status.lock() = status;
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+
+    /// Lets the archive of the authenticated `member` read the own one.
+    pub async fn serve_member(
+        &self,
+        member: ReplicaId,
+        stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    ) -> io::Result<()> {
+        let _permit =
+            self.peer_permits[usize::from(member)].try_acquire().map_err(io::Error::other)?;
+        let forwarding = forward_peer(stream, self.archive.clone());
+        tokio::time::timeout(PEER_CONNECTION_LIFETIME, forwarding).await?
+    }
+}

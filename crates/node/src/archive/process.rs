@@ -1,0 +1,121 @@
+//! Runs the archive of a home directory.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use wulan_archive::{
+    ArchiveConfig, ArchiveIdentity, ArchiveProcess, ArchiveStore, LocalHistory, Member,
+    SegmentCatalog, connect_to_peers,
+};
+use wulan_storage::HistoryDirectory;
+use wulan_storage::history::HistoryReader;
+use wulan_types::{KeyHistory, ReplicaId};
+
+use crate::logging::{flush_log, start_logging};
+use crate::process::{ignore_hangups, install_panic_hook, lower_thread_priority};
+use crate::{Home, TerminationSignals};
+
+/// Payments come first on a host that the archive shares with its replica.
+const NICENESS: i32 = 5;
+
+struct HomeMember {
+    home_directory: PathBuf,
+    home: Home,
+    identity: ArchiveIdentity,
+}
+
+impl HomeMember {
+    fn open(home_directory: &Path) -> Result<Self> {
+        let home = Home::open(home_directory)?;
+        let identity = ArchiveIdentity::new(
+            home.genesis.compute_cluster_id(),
+            home.create_keyring().get_own_bank(),
+        );
+        Ok(Self { home_directory: home_directory.into(), home, identity })
+    }
+}
+
+impl Member for HomeMember {
+    fn get_identity(&self) -> ArchiveIdentity {
+        self.identity
+    }
+
+    fn get_replica_id(&self) -> ReplicaId {
+        self.home.replica_id
+    }
+
+    fn open_history(&self) -> Result<LocalHistory> {
+        let path = &self.home.data_directory;
+        let directory = HistoryDirectory::open_segments(path)
+            .with_context(|| format!("cannot read the data directory {}", path.display()))?;
+        let owner = (directory.get_cluster_id(), directory.get_member());
+        ensure!(
+            owner == (self.identity.cluster_id, self.home.replica_id),
+            "the data directory {} belongs to another cluster or member",
+            path.display()
+        );
+        Ok(LocalHistory {
+            watermark: *directory.get_heights().start(),
+            sealed_segments: directory.list_segments().into(),
+            readers: vec![Arc::new(directory)],
+        })
+    }
+
+    fn read_key_history(&self) -> Result<KeyHistory> {
+        Home::read_key_history(&self.home_directory, &self.home.config, &self.home.genesis)
+    }
+
+    /// Reads the key again, since it may have been replaced.
+    fn connect_to_peers(&self, history: &KeyHistory) -> Result<Vec<Arc<dyn SegmentCatalog>>> {
+        Ok(connect_to_peers(history, &Home::open(&self.home_directory)?.create_keyring()))
+    }
+}
+
+/// Returns whether the home has, or has had, an archive. `config` has resolved paths.
+pub fn has_archive(home_directory: &Path, config: &ArchiveConfig) -> bool {
+    let default_directory = home_directory.join(ArchiveConfig::default().location);
+    config.get_directory() != Some(&default_directory)
+        || default_directory.symlink_metadata().is_ok()
+        || config.socket_file.exists()
+}
+
+/// Makes the configured location this member's archive, unless it is another's.
+pub fn create_archive(home_directory: &Path) -> Result<ArchiveStore> {
+    let member = HomeMember::open(home_directory)?;
+    ArchiveStore::create(&member.home.config.archive, member.identity)
+}
+
+/// Starts the archive in this process, which a panic then ends. Returns `None` if another process
+/// runs it. A first start creates the default directory, which cannot be a mount point if it is absent.
+pub fn start_archive(home_directory: &Path) -> Result<Option<ArchiveProcess>> {
+    let member = HomeMember::open(home_directory)?;
+    let config = member.home.config.archive.clone();
+    start_logging(member.home.config.log_format)?;
+    install_panic_hook();
+    lower_thread_priority(NICENESS);
+    if !has_archive(home_directory, &config) {
+        ArchiveStore::create(&config, member.identity)?;
+    }
+    let process = ArchiveProcess::start_threads(&config, member)?;
+    Ok(process.inspect(|_| tracing::info!(location = config.location, "archiving")))
+}
+
+/// Runs the archive of `home_directory` until SIGTERM or SIGINT.
+pub fn run_archive(home_directory: &Path) -> Result<()> {
+    ignore_hangups()?;
+    let process = start_archive(home_directory)?
+        .with_context(|| format!("the archive of {} runs already", home_directory.display()))?;
+    tokio::runtime::Builder::new_current_thread().enable_io().build()?.block_on(async {
+        let mut signals = TerminationSignals::install_handlers()?;
+        crate::process::report_readiness();
+        signals.wait_for_signal().await;
+        anyhow::Ok(())
+    })?;
+    if let Err(error) = process.save_inventory() {
+        tracing::warn!(%error, "the next start will verify the latest segments again");
+    }
+    tracing::info!("stopped");
+    flush_log();
+    Ok(())
+}

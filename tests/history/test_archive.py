@@ -1,0 +1,145 @@
+"""Archives of four members, of which one is absent, lost or unavailable."""
+
+import contextlib
+import shutil
+import signal
+
+import pytest
+
+from .cluster import Cluster
+
+POLICIES = ["fixed:pbft:full", "fixed:pbft:coded"]
+
+
+def pay_absent_member(cluster, is_heard=True):
+    """Return the height of 20 credits of bank 0, which only the others' archives then hold."""
+    cluster.start_members(cluster.members if is_heard else [1, 2, 3])
+    cluster.start_pruning()
+    if is_heard:
+        cluster.wait_for_archive(1, 0)
+        cluster.stop_members([0])
+    height = cluster.pay_transfers(2, 0, 20, 50_000)
+    # The restarted peers have not heard member 0.
+    cluster.stop_members([1, 2, 3])
+    cluster.start_members([1, 2, 3])
+    cluster.wait_for_pruning(height)
+    return height
+
+
+def assert_own_archive_suffices(cluster):
+    cluster.wait_for_full_margin()
+    cluster.set_retention("--forever")
+    cluster.wait_for_archive(cluster.get_status(0)["certified_height"], 0)
+    cluster.stop_archives(set(cluster.archives) - {0})
+    assert cluster.assert_payments(0) == 20
+    assert cluster.expect_exit(0, 0, "audit")["missing_own_request_count"] == 0
+
+
+@pytest.mark.parametrize("policy", POLICIES)
+def test_archive_fetches_the_blocks_of_an_outage_beyond_the_retention(tmp_path, policy):
+    with Cluster(tmp_path, 4, policy) as cluster:
+        pay_absent_member(cluster)
+        cluster.start_members([0])
+        assert_own_archive_suffices(cluster)
+
+
+@pytest.mark.parametrize("policy", POLICIES)
+def test_one_command_restores_a_member_that_has_never_run(tmp_path, policy):
+    with Cluster(tmp_path, 4, policy) as cluster:
+        height = pay_absent_member(cluster, is_heard=False)
+        [run] = cluster.expect_exit(0, 0, "archive", "restore")["archived_heights"]
+        assert run["start"] == 1
+        assert run["end"] >= height
+        cluster.start_members([0])
+        assert_own_archive_suffices(cluster)
+        reference = next(iter(cluster.payments[0]))
+        found = cluster.expect_exit(0, 0, "find-payment", "--bank", 2, "--reference", reference)
+        assert (len(found["receipts"]), found["missing_heights"]) == (1, [])
+        cluster.expect_exit(3, 0, "find-payment", "--bank", 1, "--reference", reference)
+
+
+@pytest.mark.parametrize("policy", POLICIES)
+def test_stopped_payee_without_an_archive_gets_its_remittances(tmp_path, policy):
+    with Cluster(tmp_path, 4, policy) as cluster:
+        pay_absent_member(cluster, is_heard=False)
+        cluster.start_replicas([0])
+        cluster.wait_for_full_margin()
+        assert cluster.assert_payments(0) == 20
+
+
+def test_restore_reports_each_gap_until_enough_archives_answer(tmp_path):
+    with Cluster(tmp_path, 4, "fixed:pbft:coded") as cluster:
+        height = pay_absent_member(cluster, is_heard=False)
+        cluster.stop_archives([1, 2, 3])
+        assert "later blocks may be" in cluster.expect_exit(5, 0, "archive", "restore")["message"]
+        cluster.start_replicas([0])
+        cluster.wait_for_full_margin()
+
+        def restore_and_find_gap(kind):
+            runs = cluster.expect_exit(5, 0, "archive", "restore")[kind]
+            return any(run["start"] <= height <= run["end"] for run in runs)
+
+        cluster.wait_until("the gap is known", lambda: restore_and_find_gap("missing_heights"))
+        cluster.expect_exit(5, 0, "find-payment", "--bank", 2, "--reference", "unused")
+        # Member 1 is no party, and its one shard yields no remittance.
+        cluster.start_archives([1])
+        cluster.wait_until("rows arrive", lambda: restore_and_find_gap("heights_without_share"))
+        assert cluster.expect_exit(5, 0, "audit")["missing_own_request_count"] == 20
+        cluster.start_archives([0, 3])
+        assert_own_archive_suffices(cluster)
+
+
+def test_pruning_waits_for_the_archives_of_a_quorum(tmp_path):
+    with Cluster(tmp_path, 4, "fixed:pbft:coded") as cluster:
+        cluster.start_replicas(cluster.members)
+        cluster.start_archives([0, 1, 2])
+        cluster.start_pruning()
+        cluster.wait_for_pruning(1)
+        archive = cluster.get_home(0) / "archive"
+
+        def wait_for_error(text):
+            cluster.wait_until(text, lambda: text in (cluster.get_status(0)["archive"]["error"] or ""))
+
+        with cluster.interrupt_archive(0):
+            wait_for_error("has no identity.json")
+            height = cluster.pay_transfers(2, 0, 20, 5_000)
+            cluster.wait_for_expiry(height, 0)
+            shutil.copy(cluster.get_home(1) / "archive/identity.json", archive)
+            wait_for_error("belongs to bank 1, expected bank 0")
+            cluster.wait_for_expiry(height, 0)
+            assert max(map(cluster.get_watermark, cluster.members)) <= height
+            assert not cluster.list_segment_files(0, "archive", height)
+            assert "belongs to bank 1" in cluster.expect_exit(1, 0, "archive", "init")["error"]
+            assert "belongs to bank 1" in cluster.expect_exit(1, 0, "audit")["error"]
+        cluster.wait_for_pruning(height)
+        assert_own_archive_suffices(cluster)
+
+
+@contextlib.contextmanager
+def pause_archive(cluster, member):
+    cluster.archives[member].send_signal(signal.SIGSTOP)
+    yield
+    cluster.archives[member].send_signal(signal.SIGCONT)
+
+
+def test_feed_uses_another_archive_while_the_own_is_unavailable(tmp_path):
+    with Cluster(tmp_path, 4, "fixed:pbft:coded") as cluster:
+        cluster.start_members(cluster.members)
+        cluster.start_pruning()
+        cluster.wait_for_pruning(cluster.pay_transfers(0, 1, 20, 5_000))
+        for outage in (cluster.interrupt_archive(1), pause_archive(cluster, 1)):
+            with outage:
+                cluster.pay_transfers(0, 1, 5, 100)
+                assert cluster.assert_payments(1) > 20
+
+
+@pytest.mark.parametrize("policy", POLICIES)
+def test_archive_gets_the_open_segment_after_the_loss_of_the_data_directory(tmp_path, policy):
+    with Cluster(tmp_path, 4, policy) as cluster:
+        cluster.start_members(cluster.members)
+        cluster.start_pruning()
+        cluster.wait_for_pruning(1)
+        height = cluster.pay_transfers(2, 0, 20, 50_000)
+        cluster.replace_disks([0])
+        cluster.wait_for_pruning(height)
+        assert_own_archive_suffices(cluster)
