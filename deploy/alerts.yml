@@ -40,11 +40,16 @@ groups:
         expr: wulan_disk_full == 1
         labels: {severity: page}
         annotations: {summary: "The disk is nearly full, and the replica refuses new work."}
-      - alert: WulanPruningBlocked
-        expr: wulan_pruning_blocked == 1
-        for: 5m
+      - alert: WulanDiskSpaceLow
+        expr: wulan_disk_space_low == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "The disk will soon be full. Enlarge it, repair the archives, or shorten the retention."}
+      - alert: WulanStorageFailing
+        expr: delta(wulan_storage_failures[15m]) > 0
+        for: 20m
         labels: {severity: page}
-        annotations: {summary: "Archiving or pruning fails, so the disk will fill. The replica's log names the cause."}
+        annotations: {summary: "Sealing, pruning or the scrub keeps failing. The replica's log names the cause."}
       - alert: WulanReferencesNearLimit
         expr: wulan_member_reference_ratio > 0.8
         labels: {severity: ticket}
@@ -54,10 +59,10 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Stored blocks were damaged. Check the disk, and that `wulan status` no longer lists them."}
       - alert: WulanHistoryIncomplete
-        expr: wulan_missing_blocks + wulan_unarchived_blocks > 0
+        expr: wulan_missing_blocks > 0
         for: 1h
         labels: {severity: ticket}
-        annotations: {summary: "The history or the archive lacks {{ $value }} blocks. `wulan audit` lists them."}
+        annotations: {summary: "The history lacks {{ $value }} blocks. `wulan audit` lists them."}
       - alert: WulanMemberUnhealthy
         expr: wulan_member_healthy == 0
         for: 10m

@@ -34,7 +34,9 @@ impl LegacyArchiveReader {
     }
 
     fn load_block(&self, height: Height) -> Result<Arc<StoredBlock>, ReadError> {
-        if let Some(stored) = self.last_block.lock().clone().filter(|own| own.get_height() == height) {
+        if let Some(stored) =
+            self.last_block.lock().clone().filter(|own| own.get_height() == height)
+        {
             return Ok(stored);
         }
         let stored = Arc::new(self.read_stored_block(height)?);
@@ -66,8 +68,9 @@ impl HistoryReader for LegacyArchiveReader {
     }
 
     fn read_header_digests(&self, heights: Heights) -> Result<Vec<Digest>, ReadError> {
-        (heights.map(|height| Ok(self.read_block(height)?.0.header.compute_digest(&self.cluster_id))))
-            .collect()
+        (heights
+            .map(|height| Ok(self.read_block(height)?.0.header.compute_digest(&self.cluster_id))))
+        .collect()
     }
 
     fn find_next_block(&self, height: Height) -> Result<Option<(Height, Micros)>, ReadError> {

@@ -83,7 +83,8 @@ impl Search<'_> {
     }
 
     fn search_heights(&self, heights: RangeInclusive<Height>) -> Result<Findings> {
-        let (reader, key) = (&self.history.directory, IndexKey::Reference(self.reference.clone()));
+        let (reader, key) =
+            (&self.history.directory, IndexKey::Reference(self.bank, self.reference.clone()));
         let ((mut height, last_height), mut findings) = (heights.into_inner(), Findings::default());
         while height <= last_height {
             let matches = match reader.find_blocks(&key, height..=last_height) {

@@ -196,7 +196,8 @@ fn interrupt_stops_every_process_even_a_paused_one() {
 #[test]
 fn replica_that_exits_by_itself_fails_the_run_with_its_log() {
     let lab = Lab::new(600, "");
-    lab.spawn_run("invalid", "--set storage.segment_bytes=1").assert_failure("segment_bytes is 1");
+    lab.spawn_run("invalid", "--set storage.log_file_bytes=1")
+        .assert_failure("log_file_bytes is 1");
     let mut run = lab.spawn_run("out", "");
     lab.wait_for_requests("out", 0);
     let is_replica = |id: &u32| {

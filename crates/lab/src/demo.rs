@@ -105,7 +105,7 @@ pub fn run_demo(arguments: DemoArguments) -> Result<ExitCode> {
             replicas: Some(replica_count),
             terminals: Some(terminal_count),
         },
-        process_options: ProcessOptions { retention_bytes: Some(64 << 20), ..Default::default() },
+        process_options: ProcessOptions { retention_s: Some(20), ..Default::default() },
         host_options: HostOptions { base_port: arguments.base_port, ..HostOptions::default() },
     };
     let host = run_host(&run_arguments, scenario, true)?;

@@ -51,8 +51,8 @@ pub(crate) struct Outputs {
 
 impl Outputs {
     fn dispatch_actions(&mut self, actions: Vec<Action>) {
-        let awaits_pruning = self.storage.awaits_pruning();
-        if !awaits_pruning {
+        let awaits_space = self.storage.awaits_space();
+        if !awaits_space {
             self.key_changes.store_deferred_history();
             for block in self.unrecorded_blocks.drain(..) {
                 self.recorder.record_block(block, get_unix_time());
@@ -87,7 +87,7 @@ impl Outputs {
                 Action::Receipts { block, recipients } => {
                     replies.push(Reply::Receipts { block, recipients });
                 }
-                Action::Certified(certified) if awaits_pruning => {
+                Action::Certified(certified) if awaits_space => {
                     self.unrecorded_blocks.push(certified.block.clone());
                 }
                 Action::Certified(certified) => {
@@ -218,14 +218,10 @@ impl CoreLoop {
         self.core.handle_event(now, event);
     }
 
-    /// Bounds the queues of the log and the indexer when the disk is slower than the cluster.
+    /// Bounds the queue of the log when the disk is slower than the cluster.
     /// Meanwhile the peers' queues overflow, and the replica catches up later.
     fn wait_for_log(&self) {
-        let count_bytes = || {
-            let statistics = self.status.storage.get_statistics();
-            statistics.queued_bytes + statistics.unindexed_bytes
-        };
-        while count_bytes() > MAX_LOG_QUEUE_BYTES {
+        while self.status.storage.get_statistics().queued_bytes > MAX_LOG_QUEUE_BYTES {
             std::thread::sleep(LOG_POLL_INTERVAL);
         }
     }

@@ -166,7 +166,6 @@ impl Home {
             &mut config.trace_file,
             &mut config.api.tls_certificate_file,
             &mut config.api.tls_key_file,
-            &mut config.storage.archive_directory,
         ];
         for path in paths.into_iter().flatten() {
             *path = home_directory.join(&path);

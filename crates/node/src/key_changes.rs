@@ -55,10 +55,10 @@ impl KeyChangeHandler {
 
     fn store_history(&mut self, history: &Arc<KeyHistory>) {
         // The wait may end between a failed write and a later read of this flag.
-        let awaits_pruning = self.storage.awaits_pruning();
+        let awaits_space = self.storage.awaits_space();
         self.unstored_history = match self.stored_file.store_history(history) {
             Ok(()) => None,
-            Err(_) if awaits_pruning => Some(history.clone()),
+            Err(_) if awaits_space => Some(history.clone()),
             Err(error) => stop_process("a write failed", error),
         };
         if let Err(error) = self.public_file.store_history(history) {

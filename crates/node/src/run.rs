@@ -129,6 +129,7 @@ impl Node {
             clock,
         );
         let archive = ArchiveLink::new(&home.config.archive.socket_file);
+        storage.attach_archive(archive.create_reader(cluster_id));
         let status = Arc::new(StatusSource {
             archive: archive.clone(),
             publication: None.into(),

@@ -47,9 +47,9 @@ impl Sampler {
             sync_us: statistics.sync_us,
             clock_offset_us: self.clock.measure_unix_offset(),
             is_disk_full: statistics.is_disk_full,
-            scrub_age_s: 0,
+            scrub_age_s: statistics.history.scrub_age_s,
             archived_heights: self.archive.list_archived_heights(),
-            awaits_pruning: self.storage.awaits_pruning(),
+            awaits_space: self.storage.awaits_space(),
         })]);
     }
 

@@ -58,6 +58,10 @@ pub struct NodeStatus {
     pub sync_us: Micros,
     pub stored_bytes: u64,
     pub is_disk_full: bool,
+    pub is_space_low: bool,
+    pub free_bytes: u64,
+    /// At the recent net growth, if there is any.
+    pub seconds_until_full: Option<u64>,
     #[serde(flatten)]
     pub history: HistoryHealth,
 }
@@ -137,6 +141,9 @@ impl StatusSource {
             sync_us: statistics.sync_us,
             stored_bytes: statistics.stored_bytes,
             is_disk_full: statistics.is_disk_full,
+            is_space_low: statistics.is_space_low,
+            free_bytes: statistics.free_bytes,
+            seconds_until_full: statistics.seconds_until_full,
             history: statistics.history,
             replica,
         };

@@ -50,14 +50,16 @@ pub(crate) fn describe_health(status: &NodeStatus) -> String {
     for (count, description) in [
         (history.damaged_height_count, "damaged blocks"),
         (history.missing_height_count - history.damaged_height_count, "blocks to fetch"),
-        (history.unarchived_height_count, "pruned blocks that the archive lacks"),
     ] {
         if count > 0 {
             text += &format!("; {description}: {count}");
         }
     }
-    if history.is_pruning_blocked {
-        text += "; archiving or pruning fails, and its log names the cause";
+    if status.is_space_low {
+        text += &format!("; disk space is low: {} MB free", status.free_bytes / 1_000_000);
+        if let Some(seconds) = status.seconds_until_full {
+            text += &format!(", full in {} h", seconds / 3_600);
+        }
     }
     text
 }

@@ -1,7 +1,7 @@
 //! Finds how far the peers that this process has never heard had come, for the fault margin.
 
 use wulan_storage::history::HistoryReader;
-use wulan_types::{Epoch, Height, IntervalLimit, Micros, ReplicaId, SECOND, };
+use wulan_types::{Epoch, Height, IntervalLimit, Micros, ReplicaId, SECOND};
 
 use crate::chain::ChainState;
 use crate::context::Context;

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use wulan_storage::history::HistoryReader;
 use wulan_types::{
     BlockHeader, Cut, Digest, Height, IntervalLimit, Keyring, Micros, Recipients, ReplicaId,
-    SECOND, Signable, 
+    SECOND, Signable,
 };
 
 use crate::certifier::{Certifier, MAX_UNCERTIFIED_BLOCKS};

@@ -12,7 +12,7 @@ use wulan_mempool::{CodingResult, CodingTask};
 use wulan_storage::Store;
 use wulan_types::{
     Chunk, Digest, Genesis, Height, Keyring, ReplicaId, RulesVersion, ServerMessage,
-    SnapshotCertificate, SnapshotManifest, 
+    SnapshotCertificate, SnapshotManifest,
 };
 
 use crate::epoch_search::EpochSearch;

@@ -11,7 +11,7 @@ use wulan_storage::history::{ReadError, RequestSearch};
 use wulan_types::{
     Absence, Access, BankId, Block, CertifiedBlock, ClosedDay, Digest, EntryPosition, Height,
     Keyring, LEGACY_UNDISCLOSED_POSITION, Micros, Page, PageScope, QueryAnswer, Receipt, Refusal,
-    RequestId, ServerMessage, 
+    RequestId, ServerMessage,
 };
 
 pub(crate) use self::receipts::IncompleteReceipts;
@@ -162,7 +162,11 @@ fn read_certified_block(store: &dyn Store, height: Height) -> Result<CertifiedBl
     Ok(CertifiedBlock::new(block, certificate))
 }
 
-fn read_receipt(store: &dyn Store, height: Height, id: &RequestId) -> Result<Box<Receipt>, Refusal> {
+fn read_receipt(
+    store: &dyn Store,
+    height: Height,
+    id: &RequestId,
+) -> Result<Box<Receipt>, Refusal> {
     find_receipt(&read_certified_block(store, height)?, id).ok_or(Refusal::TooOld)
 }
 
@@ -201,20 +205,32 @@ impl Read {
 
     fn read_answer(self, store: &dyn Store, keyring: &Keyring) -> Result<QueryAnswer, ReadFailure> {
         Ok(match self.kind {
-            ReadKind::Receipt { height, id, .. } => QueryAnswer::Receipt(read_receipt(store, height, &id)?),
-            ReadKind::PaymentReceipt { access, position } => {
-                create_payment_answer(&read_certified_block(store, position.height)?, position.index, access)?
+            ReadKind::Receipt { height, id, .. } => {
+                QueryAnswer::Receipt(read_receipt(store, height, &id)?)
             }
-            ReadKind::Search { id, window } => match store.find_request(&id, window).map_err(get_refusal)? {
-                RequestSearch::Executed(position) => QueryAnswer::Receipt(read_receipt(store, position.height, &id)?),
+            ReadKind::PaymentReceipt { access, position } => create_payment_answer(
+                &read_certified_block(store, position.height)?,
+                position.index,
+                access,
+            )?,
+            ReadKind::Search { id, window } => match store
+                .find_request(&id, window)
+                .map_err(get_refusal)?
+            {
+                RequestSearch::Executed(position) => {
+                    QueryAnswer::Receipt(read_receipt(store, position.height, &id)?)
+                }
                 RequestSearch::Absent => QueryAnswer::Absence(keyring.sign_value(Absence { id })),
                 RequestSearch::NotIndexed => return Err(Refusal::Undecided.into()),
             },
             ReadKind::Page { scope, start, row_limit, is_current, unavailable_heights } => {
-                let mut page = store.read_page(scope, start, row_limit).map_err(|error| match error {
-                    ReadError::Missing { height } if unavailable_heights.contains(&height) => Refusal::TooOld,
-                    error => get_refusal(error),
-                })?;
+                let mut page =
+                    store.read_page(scope, start, row_limit).map_err(|error| match error {
+                        ReadError::Missing { height } if unavailable_heights.contains(&height) => {
+                            Refusal::TooOld
+                        }
+                        error => get_refusal(error),
+                    })?;
                 if start.is_oldest()
                     && let Some(gap) = unavailable_heights.get(&page.next.height)
                 {
@@ -226,7 +242,9 @@ impl Read {
                 page.is_complete &= is_current;
                 QueryAnswer::Page(page)
             }
-            ReadKind::NetPositions(read) => read.create_answer(&store.read_block(read.height).map_err(get_refusal)?.0),
+            ReadKind::NetPositions(read) => {
+                read.create_answer(&store.read_block(read.height).map_err(get_refusal)?.0)
+            }
             ReadKind::ClosedDay(height) => {
                 let closed_day = ClosedDay::from_block(&read_certified_block(store, height)?);
                 QueryAnswer::ClosedDay(closed_day.ok_or(Refusal::TooOld)?.into())
@@ -234,25 +252,36 @@ impl Read {
             ReadKind::Summary(read) => read.read_summary(store, keyring)?,
             ReadKind::PaymentStatuses(query) => query.read_answer(store)?,
             ReadKind::Receipts { access, positions } => {
-                let mut receipts = IncompleteReceipts::new(self.connection, access.bank, self.digest);
+                let mut receipts =
+                    IncompleteReceipts::new(self.connection, access.bank, self.digest);
                 receipts.read_positions(store, access, &positions)?;
                 if !receipts.is_complete() {
                     return Err(ReadFailure::Incomplete(receipts.into()));
                 }
                 receipts.create_answer(false)?
             }
-            ReadKind::RowReceipt { access, position } => {
-                create_row_answer(&read_certified_block(store, position.height)?, position.index, access)
-                    .ok_or(Refusal::NotAuthorized)?
-            }
+            ReadKind::RowReceipt { access, position } => create_row_answer(
+                &read_certified_block(store, position.height)?,
+                position.index,
+                access,
+            )
+            .ok_or(Refusal::NotAuthorized)?,
             ReadKind::NextStoredBlock(height) => {
                 let height = height.saturating_add(1);
                 let found = store.find_next_block(height).map_err(get_refusal)?;
-                let height = found.map_or(height.max(store.get_heights().end() + 1), |(height, _)| height);
-                QueryAnswer::Page(Page { next: EntryPosition { height, index: 0 }, ..Page::default() })
+                let height =
+                    found.map_or(height.max(store.get_heights().end() + 1), |(height, _)| height);
+                QueryAnswer::Page(Page {
+                    next: EntryPosition { height, index: 0 },
+                    ..Page::default()
+                })
             }
-            ReadKind::Filtered { access, lookup } => match (Self { kind: *lookup, ..self }).read_answer(store, keyring)? {
-                QueryAnswer::Receipt(receipt) if access.can_read_entry(&receipt.proof.entry) => QueryAnswer::Receipt(receipt),
+            ReadKind::Filtered { access, lookup } => match (Self { kind: *lookup, ..self })
+                .read_answer(store, keyring)?
+            {
+                QueryAnswer::Receipt(receipt) if access.can_read_entry(&receipt.proof.entry) => {
+                    QueryAnswer::Receipt(receipt)
+                }
                 _ => return Err(Refusal::NotAuthorized.into()),
             },
         })

@@ -10,8 +10,7 @@ use wulan_ledger::{
 };
 use wulan_storage::SnapshotStore;
 use wulan_types::{
-    Chunk, Digest, Genesis, RulesVersion, SnapshotCertificate, SnapshotManifest,  decode,
-    encode,
+    Chunk, Digest, Genesis, RulesVersion, SnapshotCertificate, SnapshotManifest, decode, encode,
 };
 
 use crate::chain::ChainState;

@@ -218,7 +218,7 @@ fn time_queries(store: &Storage, entry_count: u64) {
     time_query("lookup", &|height| {
         let window = get_ledger_time(height.saturating_sub(3000))..=get_ledger_time(height + 1000);
         let search = store.find_request(&create_request_id(height * entry_count + 1), window);
-        assert_eq!(search, RequestSearch::Executed(EntryPosition { height, index: 1 }));
+        assert_eq!(search, Ok(RequestSearch::Executed(EntryPosition { height, index: 1 })));
     });
     let create_scope = |number| PageScope::Account(AccountId { bank: BankId(3), number });
     for (label, scope) in [
@@ -235,11 +235,7 @@ fn time_queries(store: &Storage, entry_count: u64) {
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
     let directory = tempfile::tempdir_in(&arguments.directory)?;
-    let config = StorageConfig {
-        retention_bytes: arguments.retention_bytes,
-        direct_io: !arguments.buffered,
-        ..StorageConfig::default()
-    };
+    let config = StorageConfig { direct_io: !arguments.buffered, ..StorageConfig::default() };
     let recovery = Recovery::open_directory(directory.path(), CLUSTER_ID, 0, config.clone())?;
     let (store, (sender, syncs)) = (recovery.get_store(), crossbeam_channel::unbounded());
     let log =

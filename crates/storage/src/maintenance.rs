@@ -34,6 +34,7 @@ pub(crate) struct Gauges {
     pub log_bytes: u64,
     pub scrub_pass_count: u64,
     pub scrub_age_s: u64,
+    pub failed_step_count: u64,
     scrub_verified_at: Option<Micros>,
     measured_at: Option<Micros>,
 }
@@ -76,6 +77,11 @@ impl Storage {
         task: MaintenanceTask,
         now: Micros,
     ) -> io::Result<bool> {
+        self.run_task(task, now)
+            .inspect_err(|_| self.maintenance.gauges.lock().failed_step_count += 1)
+    }
+
+    fn run_task(&self, task: MaintenanceTask, now: Micros) -> io::Result<bool> {
         let (history, maintenance) = (&*self.history, &self.maintenance);
         match task {
             MaintenanceTask::Space => self.update_space(now).map(|()| false),

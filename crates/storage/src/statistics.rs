@@ -37,5 +37,8 @@ pub struct HistoryHealth {
     /// The count of passes that the scrub has finished since the start.
     pub scrub_pass_count: u64,
     /// Every stored block was written or verified within this time.
+    #[serde(rename = "own_scrub_age_s")]
     pub scrub_age_s: u64,
+    /// The count of background steps that have failed since the start.
+    pub failed_step_count: u64,
 }

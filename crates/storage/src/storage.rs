@@ -124,6 +124,7 @@ impl Storage {
                 missing_share_count: count_heights(&gaps.missing_shares),
                 scrub_pass_count: gauges.scrub_pass_count,
                 scrub_age_s: gauges.scrub_age_s,
+                failed_step_count: gauges.failed_step_count,
             },
         }
     }

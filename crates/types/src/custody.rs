@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Batch, Block, Height, Request, ShardRecord};
+use crate::{Batch, Height, Request, ShardRecord};
 
 /// What a replica that has the compact form of an executed batch can obtain later.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -36,15 +36,6 @@ impl Payload {
             Self::Shards(records) => records.iter().map(|record| record.get_bytes().len()).sum(),
         }
     }
-}
-
-/// A stored block, and those of its batches of which only the compact form is stored.
-#[derive(Debug, Clone)]
-pub struct BlockInventory {
-    pub block: Arc<Block>,
-    pub compact_batches: Vec<Arc<Batch>>,
-    /// Whether one of the other batches may be stored as a shard form.
-    pub has_shard_forms: bool,
 }
 
 /// A member's acknowledgement of its synced shares.

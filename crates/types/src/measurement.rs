@@ -151,7 +151,7 @@ pub struct Environment {
     pub archived_heights: Vec<std::ops::RangeInclusive<crate::Height>>,
     /// Whether the process has started on a full disk, and may store nothing until it has pruned.
     #[serde(default)]
-    pub awaits_pruning: bool,
+    pub awaits_space: bool,
 }
 
 impl Environment {

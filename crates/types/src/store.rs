@@ -57,4 +57,3 @@ pub type CheckpointPage = (u64, [u64; CHECKPOINT_PAGE_LENGTH]);
 
 /// The digest of a snapshot chunk, and offsets in its bytes.
 pub type ChunkRange = (Digest, Range<usize>);
-

@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use wulan_client::{Client, ClientError, ClientOptions, Cluster, Resolution};
 use wulan_ledger::{REFERENCE_PAGE_BYTES, REFERENCE_PAGE_LENGTH};
-use wulan_storage::HistoryReader;
+use wulan_storage::HistoryDirectory;
+use wulan_storage::history::HistoryReader;
 use wulan_types::*;
 
 use crate::harness::{Testnet, run_wulan, submit_proposal, wait_for_replicas, wait_until};
@@ -90,8 +91,11 @@ fn a_payment_is_found_by_its_reference_after_a_restart_and_in_the_archive() {
     let forms = ["Caf\u{e9}", "Cafe\u{301}"];
     let proofs = forms.map(|form| payer.submit_transfer(&create_transfer(form, 1)).proof);
     wait_until("replica 0 has stored both forms", || {
-        let reader = HistoryReader::open(&path.join("bank-0/data"), None).unwrap();
-        reader.flatten().any(|stored| stored.block.entries.contains(&proofs[1].entry))
+        let reader = HistoryDirectory::open(&path.join("bank-0/data")).unwrap();
+        reader
+            .get_heights()
+            .flat_map(|height| reader.read_block(height))
+            .any(|(block, _)| block.entries.contains(&proofs[1].entry))
     });
     for (index, form) in forms.into_iter().enumerate() {
         let command = format!("find-payment --bank 0 --reference {form} --receipt {index}.json");
@@ -109,8 +113,8 @@ fn a_payment_is_found_by_its_reference_after_a_restart_and_in_the_archive() {
     let position = EntryPosition { height, index };
     wait_until("replicas 0 and 1 have pruned the transfer", || {
         ["bank-0/data", "bank-1/data"].iter().all(|name| {
-            let oldest = HistoryReader::open(&path.join(name), None).unwrap().next();
-            matches!(oldest, Some(Ok(stored)) if stored.block.header.height > height)
+            *HistoryDirectory::open_segments(&path.join(name)).unwrap().get_heights().start()
+                > height
         })
     });
     let outcome = payer.submit_transfer(&transfer).proof.entry.outcome;

@@ -40,9 +40,9 @@ pub struct ProcessOptions {
     /// Keeps the replicas' home and data directories after the run
     #[arg(long)]
     pub keep_data: bool,
-    /// Prunes each replica's history beyond this size
+    /// Prunes the history after this many seconds, without archives
     #[arg(long, value_name = "N")]
-    pub retention_bytes: Option<u64>,
+    pub retention_s: Option<u64>,
     /// Leaves delay, loss and bandwidth to the real network
     #[arg(long)]
     pub no_emulation: bool,

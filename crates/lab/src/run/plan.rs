@@ -48,6 +48,10 @@ impl Plan {
             member.peer_address = placement.get_public_address(id, Port::Peer);
             member.client_address = placement.get_public_address(id, Port::Client);
         }
+        if options.retention_s.is_some() {
+            let policy = genesis.parameters.retention.get_or_insert_default();
+            (policy.duration_s, policy.waives_archives) = (options.retention_s, true);
+        }
         for setting in &options.settings {
             if let Some(key) = setting.key.strip_prefix(PARAMETER_PREFIX) {
                 genesis.parameters = apply_setting(&genesis.parameters, key, &setting.value)?;
@@ -178,7 +182,6 @@ impl Plan {
             export_entries: self.exports_entries(replica_id),
             ..NodeConfig::default()
         };
-        config.storage.retention_bytes = options.retention_bytes;
         for setting in &options.settings {
             if !setting.key.starts_with(PARAMETER_PREFIX) {
                 config = apply_setting(&config, &setting.key, &setting.value)?;

@@ -7,12 +7,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
-use wulan_storage::history::{BlockMatches, HistoryGaps, HistoryReader, HistoryStore, IndexKey, ReadError, Segment};
+use wulan_storage::history::{
+    BlockMatches, HistoryGaps, HistoryReader, HistoryStore, IndexKey, ReadError, Segment,
+};
 use wulan_storage::{CheckpointStore, SnapshotLeases, SnapshotStore};
 use wulan_types::{
-    Batch, BatchId, Block, BlockCertificate, CheckpointPage, Chunk, ChunkRange,
-    Cut, Digest, Height, Micros, Record,
-    ReplicaId, Request, SnapshotCertificate,
+    Batch, BatchId, Block, BlockCertificate, CheckpointPage, Chunk, ChunkRange, Cut, Digest,
+    Height, Micros, Record, ReplicaId, Request, SnapshotCertificate,
 };
 
 /// A certified block with its batches, in the form that every member stores.
@@ -54,7 +55,6 @@ pub(super) struct DiskContents {
     chunks: BTreeMap<(Height, u32), Chunk>,
     checkpoints: BTreeMap<Height, BTreeMap<u64, u64>>,
     leases: SnapshotLeases,
-    complete_heights: CompleteHeights,
 }
 
 impl DiskContents {
@@ -247,7 +247,13 @@ impl Disk {
 impl HistoryReader for Disk {
     fn get_heights(&self) -> RangeInclusive<Height> {
         let contents = self.0.lock();
-        1..=contents.history.keys().next_back().copied().unwrap_or(0).max(contents.get_snapshot_height())
+        1..=contents
+            .history
+            .keys()
+            .next_back()
+            .copied()
+            .unwrap_or(0)
+            .max(contents.get_snapshot_height())
     }
 
     fn read_block(&self, height: Height) -> Result<(Arc<Block>, BlockCertificate), ReadError> {
@@ -258,7 +264,8 @@ impl HistoryReader for Disk {
 
     fn read_batch(&self, height: Height, id: &BatchId) -> Result<Arc<Batch>, ReadError> {
         let contents = self.0.lock();
-        let find_common_form = || contents.history.get(&height)?.batches.iter().find(|batch| batch.id == *id);
+        let find_common_form =
+            || contents.history.get(&height)?.batches.iter().find(|batch| batch.id == *id);
         let share = contents.shares.get(id).filter(|_| !contents.discards_payloads);
         share.or_else(find_common_form).cloned().ok_or(ReadError::Missing { height })
     }
@@ -267,18 +274,35 @@ impl HistoryReader for Disk {
         Ok(self.0.lock().added_requests.get(&height).cloned().unwrap_or_default())
     }
 
-    fn read_header_digests(&self, heights: RangeInclusive<Height>) -> Result<Vec<Digest>, ReadError> {
+    fn read_header_digests(
+        &self,
+        heights: RangeInclusive<Height>,
+    ) -> Result<Vec<Digest>, ReadError> {
         heights.map(|height| Ok(self.read_block(height + 1)?.0.header.parent)).collect()
     }
 
     fn find_next_block(&self, height: Height) -> Result<Option<(Height, Micros)>, ReadError> {
-        Ok(self.0.lock().history.range(height..).next().map(|(&height, stored)| (height, stored.block.header.ledger_time)))
+        Ok(self
+            .0
+            .lock()
+            .history
+            .range(height..)
+            .next()
+            .map(|(&height, stored)| (height, stored.block.header.ledger_time)))
     }
 
-    fn find_blocks(&self, _: &IndexKey, heights: RangeInclusive<Height>) -> Result<BlockMatches, ReadError> {
+    fn find_blocks(
+        &self,
+        _: &IndexKey,
+        heights: RangeInclusive<Height>,
+    ) -> Result<BlockMatches, ReadError> {
         let (contents, height) = (self.0.lock(), *heights.start());
-        let heights = Vec::from_iter(heights.take_while(|height| contents.history.contains_key(height)));
-        Ok(BlockMatches { next_height: heights.last().ok_or(ReadError::Missing { height })? + 1, heights })
+        let heights =
+            Vec::from_iter(heights.take_while(|height| contents.history.contains_key(height)));
+        Ok(BlockMatches {
+            next_height: heights.last().ok_or(ReadError::Missing { height })? + 1,
+            heights,
+        })
     }
 }
 
@@ -291,7 +315,9 @@ impl HistoryStore for Disk {
     fn list_gaps(&self) -> HistoryGaps {
         let (heights, contents) = (self.get_heights(), self.0.lock());
         let mut gaps = HistoryGaps { is_checked: true, can_store: true, ..HistoryGaps::default() };
-        let has_share = |batch: &Arc<Batch>| batch.is_full() || contents.shares.contains_key(&batch.id) || contents.discards_payloads;
+        let has_share = |batch: &Arc<Batch>| {
+            batch.is_full() || contents.shares.contains_key(&batch.id) || contents.discards_payloads
+        };
         for height in heights {
             match contents.history.get(&height) {
                 None => gaps.missing.insert(height..=height),
@@ -307,7 +333,9 @@ impl HistoryStore for Disk {
         for wulan_storage::history::StoredBlock { block, certificate, batches, .. } in blocks {
             contents.add_shares(&batches);
             let batches = batches.iter().map(get_common_form).collect();
-            contents.history.insert(block.header.height, Arc::new(StoredBlock { block, certificate, batches }));
+            contents
+                .history
+                .insert(block.header.height, Arc::new(StoredBlock { block, certificate, batches }));
         }
         Ok(true)
     }
@@ -337,11 +365,12 @@ impl CheckpointStore for Disk {
             contents.checkpoints.iter().find(|(height, _)| heights.contains(height))?;
         Some((height, values.get(&index).copied().unwrap_or(0)))
     }
-
 }
 
 impl SnapshotStore for Disk {
- fn get_directory_id(&self) -> Option<u64> { None }
+    fn get_directory_id(&self) -> Option<u64> {
+        None
+    }
 
     fn write_chunk(&self, height: Height, index: u32, chunk: &Chunk) -> io::Result<()> {
         self.0.lock().chunks.insert((height, index), chunk.clone());
@@ -355,7 +384,12 @@ impl SnapshotStore for Disk {
     }
 
     fn read_chunk(&self, height: Height, index: u32) -> Result<Bytes, ReadError> {
-        self.0.lock().chunks.get(&(height, index)).map(|chunk| chunk.bytes.clone()).ok_or(ReadError::Missing { height })
+        self.0
+            .lock()
+            .chunks
+            .get(&(height, index))
+            .map(|chunk| chunk.bytes.clone())
+            .ok_or(ReadError::Missing { height })
     }
 
     fn read_chunk_ranges(&self, ranges: &[ChunkRange]) -> Vec<Option<Bytes>> {

@@ -56,7 +56,7 @@ pub(crate) struct Manifest {
     pub scrub_height: Height,
     /// Peers may still need this replica's payloads above this height.
     pub pruning_limit: Option<Height>,
-    pub complete_heights: wulan_types::CompleteHeights,
+    pub complete_heights: [Height; 3],
     /// The path of the archive that was used last. From then on, an empty directory is a mount point.
     pub archive_path: Vec<u8>,
     /// The offset in the current snapshot's `replay_segment` before which recovery needs no record.

@@ -175,14 +175,21 @@ fn register_status(registry: &mut Registry, status: &NodeStatus) {
             status.history.damaged_height_count as f64,
         ),
         (
-            "unarchived_blocks",
-            "Pruned blocks that the archive lacks",
-            status.history.unarchived_height_count as f64,
+            "storage_failures",
+            "Failed steps of sealing, pruning and the scrub since the start",
+            status.history.failed_step_count as f64,
+        ),
+        ("disk_space_low", "Whether the disk will soon be full", f64::from(status.is_space_low)),
+        ("disk_free_bytes", "Free space of the data directory", status.free_bytes as f64),
+        (
+            "disk_full_in_seconds",
+            "Time until the disk is full, at its recent growth",
+            status.seconds_until_full.map_or(f64::INFINITY, |seconds| seconds as f64),
         ),
         (
-            "pruning_blocked",
-            "Whether archiving or pruning fails",
-            f64::from(status.history.is_pruning_blocked),
+            "scrub_age_seconds",
+            "Time within which all stored blocks were verified",
+            status.history.scrub_age_s as f64,
         ),
         (
             "scrub_passes",

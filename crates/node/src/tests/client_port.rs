@@ -11,6 +11,7 @@ use wulan_network::tls;
 use wulan_replica::ConnectionId;
 
 use super::*;
+use crate::archive::ArchiveLink;
 use crate::terminals::{Reply, append_frame, bind_listener, create_acceptor, serve_client_port};
 use crate::{ClientPortConfig, Gateway};
 

@@ -39,8 +39,6 @@ api.tls_key_file = "api.key"
 archive.s3_endpoint = "https://s3.example.com"
 archive.s3_credentials_file = "s3-credentials.json"
 network.thread_count = 1
-storage.retention_bytes = 2_000_000_000_000
-storage.archive_directory = "archive"
 storage.reserve_bytes = 4_294_967_296
 "#;
 
@@ -63,7 +61,7 @@ a commented [template](../deploy/config.toml). Every key is optional, and an unk
 packet_bytes = 8900
 
 [storage]
-retention_bytes = 2_000_000_000_000
+scrub_period_s = 86_400
 ```
 ";
 

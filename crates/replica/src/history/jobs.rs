@@ -3,7 +3,7 @@
 use std::io;
 
 use wulan_storage::history::HistoryStore;
-use wulan_types::{Keyring, ServerMessage, };
+use wulan_types::{Keyring, ServerMessage};
 
 use super::remittances::{RemittanceScan, cache_payloads};
 use super::survey::{Gaps, Survey};
@@ -26,7 +26,11 @@ pub(crate) enum HistoryResult {
 }
 
 impl HistoryTask {
-    pub fn run_task(self, store: &dyn HistoryStore, keyring: &Keyring) -> io::Result<HistoryResult> {
+    pub fn run_task(
+        self,
+        store: &dyn HistoryStore,
+        keyring: &Keyring,
+    ) -> io::Result<HistoryResult> {
         Ok(match self {
             Self::Survey(survey) => HistoryResult::Surveyed(survey.run_survey(store)),
             Self::ScanRemittances(scan) => {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use foldhash::HashSet;
 use wulan_storage::history::HistoryStore;
-use wulan_types::{BankId, Height, IntervalLimit, MILLISECOND, Micros, };
+use wulan_types::{BankId, Height, IntervalLimit, MILLISECOND, Micros};
 
 use super::recent::{RecentBlock, RecentBlocks};
 use crate::context::Context;
@@ -58,11 +58,7 @@ pub(crate) struct RemittanceScan {
 
 impl RemittanceScan {
     /// Caches the requests that were submitted here, and returns the other ones of `bank`.
-    pub(super) fn scan_blocks(
-        self,
-        store: &dyn HistoryStore,
-        bank: BankId,
-    ) -> Vec<MissingPayload> {
+    pub(super) fn scan_blocks(self, store: &dyn HistoryStore, bank: BankId) -> Vec<MissingPayload> {
         let (mut missing, mut missing_bytes) = (Vec::new(), 0);
         for recent in &self.blocks {
             let height = recent.block.header.height;
@@ -75,7 +71,7 @@ impl RemittanceScan {
             let submitted = recent.submitted_requests.iter();
             let requests: Vec<_> =
                 submitted.filter(|request| digests.remove(&request.digest)).cloned().collect();
-store.cache_requests(height, &requests);
+            store.cache_requests(height, &requests);
             for batch in recent.list_shard_forms() {
                 if missing_bytes < self.max_bytes
                     && let Some(payload) =
@@ -86,7 +82,7 @@ store.cache_requests(height, &requests);
                 }
             }
         }
-missing
+        missing
     }
 }
 

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use rangemap::RangeInclusiveSet;
 use wulan_storage::history::{HistoryStore, Segment};
-use wulan_types::{Digest, Height, };
+use wulan_types::{Digest, Height};
 
 pub(crate) struct Survey {
     /// The newly closed segments, each with the digest of its last header.
@@ -23,7 +23,11 @@ pub(crate) struct Gaps {
 impl Survey {
     /// Returns `None` if the store does not know yet what it holds.
     pub fn run_survey(self, store: &dyn HistoryStore) -> Option<Gaps> {
-        let segments = self.segments.into_iter().map(|(heights, id)| Segment { first_height: *heights.start(), last_height: *heights.end(), id });
+        let segments = self.segments.into_iter().map(|(heights, id)| Segment {
+            first_height: *heights.start(),
+            last_height: *heights.end(),
+            id,
+        });
         store.raise_watermark(self.watermark);
         store.require_segments(&Vec::from_iter(segments));
         let gaps = Some(store.list_gaps()).filter(|gaps| gaps.is_checked)?;

@@ -6,7 +6,7 @@ use wulan_storage::history::HistoryReader;
 use wulan_types::{
     Access, BankId, BlockCertificate, BlockReceipts, CertifiedBlock, Digest, EntryPosition,
     EntryProof, InconsistencyProof, InvalidRemittance, MAX_SERVER_MESSAGE_BYTES, QueryAnswer,
-    Receipt, Refusal, Remittance, Request, ServerMessage, 
+    Receipt, Refusal, Remittance, Request, ServerMessage,
 };
 
 use crate::ConnectionId;
@@ -55,7 +55,7 @@ impl IncompleteReceipts {
         positions: &[EntryPosition],
     ) -> Result<(), Refusal> {
         let (mut entry_count, mut entry_bytes, mut byte_count) = (0, 0, 0);
-let mut first_error = None;
+        let mut first_error = None;
         for group in positions.chunk_by(|left, right| left.height == right.height) {
             let is_full = entry_count >= MAX_READ_ENTRIES
                 || entry_bytes >= MAX_READ_BYTES
@@ -65,9 +65,12 @@ let mut first_error = None;
             }
             let height = group[0].height;
             let (block, certificate) = match store.read_block(height) {
-Ok(stored) => stored,
-Err(error) => { first_error.get_or_insert(error); continue; }
-};
+                Ok(stored) => stored,
+                Err(error) => {
+                    first_error.get_or_insert(error);
+                    continue;
+                }
+            };
             let get_digest = |position: &EntryPosition| {
                 let entry = block.entries.get(position.index as usize);
                 entry.filter(|entry| access.can_read_entry(entry)).map(|entry| entry.request_digest)
@@ -76,10 +79,13 @@ Err(error) => { first_error.get_or_insert(error); continue; }
             let digests = digests.ok_or(Refusal::NotAuthorized)?;
             entry_count += block.entries.len();
             entry_bytes += block.estimate_entry_bytes();
-let requests = match store.read_requests(&block, &digests) {
-Ok(requests) => requests,
-Err(error) => { first_error.get_or_insert(error); continue; }
-};
+            let requests = match store.read_requests(&block, &digests) {
+                Ok(requests) => requests,
+                Err(error) => {
+                    first_error.get_or_insert(error);
+                    continue;
+                }
+            };
             let mut missing_digests = BTreeSet::new();
             for (digest, request) in digests.iter().zip(requests) {
                 match request {
@@ -91,10 +97,9 @@ Err(error) => { first_error.get_or_insert(error); continue; }
                     None => _ = missing_digests.insert(*digest),
                 }
             }
-            if !missing_digests.is_empty()
-{
-let batches = block.batches.iter().flat_map(|id| store.read_batch(height, id));
-for batch in batches.filter(|batch| !batch.is_full()) {
+            if !missing_digests.is_empty() {
+                let batches = block.batches.iter().flat_map(|id| store.read_batch(height, id));
+                for batch in batches.filter(|batch| !batch.is_full()) {
                     let is_allowed = byte_count < MAX_PROOF_BYTES;
                     let missing = MissingPayload::for_requests(height, &batch, |digest| {
                         is_allowed && missing_digests.contains(digest)
@@ -138,8 +143,16 @@ for batch in batches.filter(|batch| !batch.is_full()) {
 
     /// Returns the receipts that have their remittance, or else the first invalid one, or a refusal.
     /// `is_busy` means that a holder may not have answered.
-    pub fn create_reply(mut self, is_busy: bool) -> ServerMessage {
-        let (digest, mut answer, mut byte_count) = (self.digest, Vec::new(), 0);
+    pub fn create_reply(self, is_busy: bool) -> ServerMessage {
+        let digest = self.digest;
+        match self.create_answer(is_busy) {
+            Ok(answer) => ServerMessage::Answer { digest, answer },
+            Err(reason) => ServerMessage::Refusal { digest, reason },
+        }
+    }
+
+    pub(super) fn create_answer(mut self, is_busy: bool) -> Result<QueryAnswer, Refusal> {
+        let (mut answer, mut byte_count) = (Vec::new(), 0);
         let mut first_invalid = None;
         for (certificate, entry_proofs) in self.blocks {
             let mut proofs = Vec::new();
@@ -161,16 +174,12 @@ for batch in batches.filter(|batch| !batch.is_full()) {
             answer.extend((!proofs.is_empty()).then_some(BlockReceipts { certificate, proofs }));
         }
         if let Some(invalid) = first_invalid.filter(|_| answer.is_empty()) {
-            let answer = QueryAnswer::InvalidRemittance(invalid.into());
-            return ServerMessage::Answer { digest, answer };
+            return Ok(QueryAnswer::InvalidRemittance(invalid.into()));
         }
         if answer.is_empty() {
-            return ServerMessage::Refusal {
-                digest,
-                reason: if is_busy { Refusal::Busy } else { Refusal::TooOld },
-            };
+            return Err(if is_busy { Refusal::Busy } else { Refusal::TooOld });
         }
-        ServerMessage::Answer { digest, answer: QueryAnswer::Receipts(answer) }
+        Ok(QueryAnswer::Receipts(answer))
     }
 }
 

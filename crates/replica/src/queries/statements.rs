@@ -7,7 +7,7 @@ use wulan_ledger::CheckpointKey;
 use wulan_storage::Store;
 use wulan_types::{
     Height, Keyring, MAX_PAGE_ROWS, Micros, PageScope, Period, Posting, QueryAnswer, Refusal,
-    Signed, StatementProgress, StatementSummary, 
+    Signed, StatementProgress, StatementSummary,
 };
 
 use super::get_refusal;
@@ -115,8 +115,7 @@ impl SummaryRead {
             } else if cost >= READ_BUDGET {
                 return Ok(QueryAnswer::StatementProgress(keyring.sign_value(progress).into()));
             }
-            let page =
-                store.read_page(summary.scope, *next, MAX_PAGE_ROWS).map_err(get_refusal)?;
+            let page = store.read_page(summary.scope, *next, MAX_PAGE_ROWS).map_err(get_refusal)?;
             let rows = page.rows.iter().take_while(|row| row.position.height <= *anchor_height);
             for posting in rows.filter_map(Posting::from_row) {
                 let change = posting.get_change(summary.scope);

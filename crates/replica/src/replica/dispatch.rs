@@ -215,7 +215,7 @@ impl Replica {
             // Nothing may reach the disk before the handshake has judged it. A replica that waits to
             // prune serves its peers.
             _ if self.membership.is_starting()
-                && !(context.environment.awaits_pruning && is_transfer) => {}
+                && !(context.environment.awaits_space && is_transfer) => {}
             PeerMessage::HeaderSignature(signature) => {
                 self.certifier.add_signature(author, signature)
             }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use wulan_ledger::StoredReferences;
-use wulan_storage::SnapshotStore;
-use wulan_types::{Block, Micros, Record, SnapshotCertificate, };
+use wulan_storage::Store;
+use wulan_types::{Block, Micros, Record, SnapshotCertificate};
 
 use crate::executor::Executor;
 use crate::snapshot_chunks::{LoadError, load_snapshot};
@@ -12,7 +12,7 @@ use crate::{Action, Event, Replica, Setup};
 
 /// A replica that is replaying its log. It sends and writes nothing.
 pub struct Recovery<'a> {
-    store: &'a dyn SnapshotStore,
+    store: &'a dyn Store,
     replica: Replica,
     is_snapshot_damaged: bool,
     /// Whether a logged block cannot be executed again.
@@ -21,7 +21,7 @@ pub struct Recovery<'a> {
 
 impl<'a> Recovery<'a> {
     /// Starts from `snapshot`, or from the genesis if there is none or its chunks are damaged.
-    pub fn new(setup: Setup, snapshot: Option<SnapshotCertificate>, store: &'a dyn SnapshotStore) -> Self {
+    pub fn new(setup: Setup, snapshot: Option<SnapshotCertificate>, store: &'a dyn Store) -> Self {
         let supported_version = setup.config.get_supported_rules_version();
         let change_count = setup.key_changes.len() as u32;
         let (loaded, error) = match (snapshot.as_ref())
@@ -76,7 +76,6 @@ impl<'a> Recovery<'a> {
                 self.is_damaged = self.replay_block(&block).is_none();
             }
             Record::Block(_) => {}
-            Record::Version1Tip(_) | Record::Upgrade(..) => {}
             Record::Certificate(certificate) => {
                 replica.certifier.add_certificate(&mut replica.context, certificate);
                 replica.certify_blocks(true);

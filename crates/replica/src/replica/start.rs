@@ -63,7 +63,7 @@ impl Replica {
 
     pub(super) fn advance_handshake(&mut self) {
         // Nothing reaches the disk before the handshake, so a start without space prunes first.
-        if self.context.environment.awaits_pruning && self.membership.is_starting() {
+        if self.context.environment.awaits_space && self.membership.is_starting() {
             return self.advance_history();
         }
         self.retain_statements_of_silent_peers();

@@ -4,9 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use wulan_storage::history::{HistoryStore, StoredBlock};
-use wulan_types::{
-    Batch, Block, BlockCertificate, Committee, Entry, Height, ReplicaId, Signable, 
-};
+use wulan_types::{Batch, Block, BlockCertificate, Committee, Entry, Height, ReplicaId, Signable};
 
 use crate::BlockMetadata;
 use crate::transfer::get_digest_prefix;
@@ -82,7 +80,10 @@ pub(crate) fn store_blocks(
                 .map(|stored| stored.block.clone())
                 .or_else(|| Some(store.read_block(height + 1).ok()?.0));
             match child {
-                Some(child) if child.header.parent != block.header.compute_digest(&committee.cluster_id) => {
+                Some(child)
+                    if child.header.parent
+                        != block.header.compute_digest(&committee.cluster_id) =>
+                {
                     result.invalid_source = Some(source);
                     break;
                 }
@@ -93,7 +94,12 @@ pub(crate) fn store_blocks(
                 _ => {}
             }
         }
-        verified.push(StoredBlock { block: block.into(), certificate, batches, requests: Vec::new() });
+        verified.push(StoredBlock {
+            block: block.into(),
+            certificate,
+            batches,
+            requests: Vec::new(),
+        });
     }
     let heights = verified.iter().map(StoredBlock::get_height).collect();
     if store.store_blocks(verified)? {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use wulan_storage::Store;
-use wulan_types::{Batch, Block, BlockCertificate, Payload, ReplicaId, };
+use wulan_types::{Batch, Block, BlockCertificate, Payload, ReplicaId};
 
 use crate::history::recent::RecentBlocks;
 use crate::transfer::{MAX_HEADER_COUNT, MAX_ITEM_COUNT, MAX_PAYLOAD_COUNT, get_digest_prefix};

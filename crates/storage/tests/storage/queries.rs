@@ -152,8 +152,10 @@ fn a_reference_is_indexed_whatever_its_outcome() {
             amount,
             reference: create_reference(text),
             terms: Default::default(),
+            remittance_digest: Default::default(),
         };
-        (entry.operation, entry.outcome) = (transfer.into(), outcome);
+        (entry.operation, entry.outcome) =
+            (Operation::ReferencedTransfer(transfer.into()), outcome);
         let block = crate::chain::create_linked_block(height, parent, vec![entry], Vec::new());
         parent =
             wulan_types::Signable::compute_digest(&block.block.header, &crate::chain::CLUSTER_ID);

@@ -3,8 +3,7 @@
 use wulan_ledger::{Ledger, RecordStatus, ReferenceExtents, ReferenceReads, StatusLookup};
 use wulan_storage::Store;
 use wulan_types::{
-    Access, Height, MAX_STATUS_SUBJECTS, Micros, PaymentStatus, QueryAnswer, Refusal,
-    StatusSubject, 
+    Access, Height, MAX_STATUS_SUBJECTS, Micros, PaymentStatus, QueryAnswer, Refusal, StatusSubject,
 };
 
 use super::{Plan, ReadKind};
