@@ -53,8 +53,8 @@ pub enum Defect {
     OwnShardEndsWait,
     /// Coded: a member stops counting as faulty before it has rebuilt its shards.
     RepairEndsBeforeRebuild,
-    /// Coded: a member prunes once a quorum has acknowledged the block.
-    PruningAfterQuorum,
+    /// Coded: f + 1 attestations of archiving raise the watermark.
+    WeakArchival,
     /// Coded: a member that finds an encoding inconsistent acknowledges it without the proof.
     DiscardedProof,
 

@@ -4,12 +4,13 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use stateright::{Model, Property};
-use wulan_types::{ReplicaId, Threshold, get_data_shard_count, get_fault_bound};
+use wulan_types::{ReplicaId, Threshold, get_data_shard_count};
 
 use crate::Defect;
 use crate::membership::{Membership, RepairKind, RepairStep};
 
-pub const RETENTION: &str = "correct members can prove a committed request until it expires";
+pub const RETENTION: &str =
+    "correct members can prove a committed request from their disks or an archive";
 
 #[derive(Debug, Clone, Copy)]
 pub struct ShardModel {
@@ -34,10 +35,11 @@ pub enum Action {
     },
     /// A quorum votes for a cut with the request.
     Commit,
-    /// The log records that the request is older than the retention of `member`.
-    Release {
-        member: ReplicaId,
+    /// `replica` copies its share to its archive, and attests to that.
+    Archive {
+        replica: ReplicaId,
     },
+    RaiseWatermark,
     Prune {
         replica: ReplicaId,
     },
@@ -48,7 +50,7 @@ pub enum Action {
 struct Replica {
     share: Option<Share>,
     has_acked: bool,
-    has_released: bool,
+    archived_share: Option<Share>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -57,7 +59,7 @@ pub struct State {
     replicas: Vec<Replica>,
     is_consistent: bool,
     is_committed: bool,
-    /// Whether f + 1 members, and so a correct one, have released the request.
+    /// Whether the watermark has passed the request.
     is_expired: bool,
 }
 
@@ -70,7 +72,10 @@ impl Hash for State {
 
 impl State {
     fn count_shares(&self, share: Share) -> usize {
-        self.replicas.iter().filter(|replica| replica.share == Some(share)).count()
+        self.replicas
+            .iter()
+            .filter(|replica| replica.share.or(replica.archived_share) == Some(share))
+            .count()
     }
 
     /// Faulty members acknowledge everything, and store nothing.
@@ -122,36 +127,37 @@ impl Model for ShardModel {
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        if state.is_expired {
-            return;
-        }
         let steps = state.membership.list_steps(self.repair_count, self.defect);
         actions.extend(steps.into_iter().map(Action::Repair));
         let quorum = Threshold::Lock.get_size(self.replica_count);
         if state.count_acks() >= quorum {
             actions.push(Action::Commit);
         }
-        let pruning_ack_count = if self.defect == Some(Defect::PruningAfterQuorum) {
-            quorum
-        } else {
-            self.replica_count
+        // Faulty members attest to everything.
+        let attestation_count =
+            state.replicas.iter().filter_map(|replica| replica.archived_share).count()
+                + state.membership.list_faulty().count();
+        let threshold = match self.defect {
+            Some(Defect::WeakArchival) => Threshold::PeerProgress,
+            _ => Threshold::Archival,
         };
+        if attestation_count >= threshold.get_size(self.replica_count) {
+            actions.push(Action::RaiseWatermark);
+        }
         for replica in state.membership.list_correct() {
-            let Replica { has_acked, has_released, .. } = state.replicas[usize::from(replica)];
+            let Replica { has_acked, .. } = state.replicas[usize::from(replica)];
             if !has_acked {
                 actions.push(Action::StoreShare { replica, share: Share::Shard });
             }
             if !has_acked && !state.is_consistent {
                 actions.push(Action::StoreShare { replica, share: Share::InconsistencyProof });
             }
-            if has_released && state.count_acks() >= pruning_ack_count {
+            if state.is_committed {
+                actions.push(Action::Archive { replica });
+            }
+            if state.is_expired {
                 actions.push(Action::Prune { replica });
             }
-        }
-        if state.is_committed {
-            actions.extend(
-                (0..self.replica_count as ReplicaId).map(|member| Action::Release { member }),
-            );
         }
     }
 
@@ -162,11 +168,11 @@ impl Model for ShardModel {
                 self.store_share(&mut state.replicas[usize::from(replica)], share);
             }
             Action::Commit => state.is_committed = true,
-            Action::Release { member } => {
-                state.replicas[usize::from(member)].has_released = true;
-                let releases = state.replicas.iter().filter(|replica| replica.has_released);
-                state.is_expired = releases.count() > get_fault_bound(self.replica_count);
+            Action::Archive { replica } => {
+                let replica = &mut state.replicas[usize::from(replica)];
+                replica.archived_share = replica.archived_share.or(replica.share);
             }
+            Action::RaiseWatermark => state.is_expired = true,
             Action::Prune { replica } => state.replicas[usize::from(replica)].share = None,
             Action::Repair(step) => {
                 if let RepairStep::Complete { member, .. } = step {
@@ -177,6 +183,8 @@ impl Model for ShardModel {
                         && let Some(share) = previous.decode_share()
                     {
                         self.store_share(replica, share);
+                        // Below the watermark, `wulan archive restore` is part of a repair.
+                        replica.archived_share = replica.share.filter(|_| previous.is_expired);
                     }
                 }
                 state.membership = state.membership.apply_step(step, &mut state.replicas);
@@ -197,12 +205,8 @@ impl Model for ShardModel {
             sometimes("a repaired member has a proof of inconsistency", |_, state| {
                 state.has_rebuilt_share(Share::InconsistencyProof)
             }),
-            sometimes("f correct members prune before the expiry", |model, state| {
-                let pruned = state
-                    .replicas
-                    .iter()
-                    .filter(|replica| replica.has_acked && replica.share.is_none());
-                !state.is_expired && pruned.count() == get_fault_bound(model.replica_count)
+            sometimes("all correct members have pruned", |_, state| {
+                state.is_expired && state.replicas.iter().all(|replica| replica.share.is_none())
             }),
         ]
     }

@@ -15,7 +15,9 @@ fn each_policy_has_one_name_and_a_stable_encoding() {
         ("fixed:zyzzyva-wait:partial", &[6, 1]),
     ];
     for (name, expected_encoding) in cases {
-        let policy: Policy = name.parse().unwrap();
+        let policy = Policy::try_from(name.to_owned()).unwrap();
+        // Only a stored genesis may name partial replication.
+        assert_eq!(name.parse().ok(), Some(policy).filter(|_| !name.ends_with("partial")));
         assert_eq!(policy.to_string(), name);
         assert_eq!(borsh::to_vec(&policy).unwrap(), expected_encoding);
     }
@@ -24,5 +26,5 @@ fn each_policy_has_one_name_and_a_stable_encoding() {
 #[test]
 fn unknown_replication_is_named_with_the_valid_modes() {
     let error = "fixed:pbft:half".parse::<Policy>().unwrap_err().to_string();
-    assert!(error.contains("replication \"half\", expected one of full, partial"), "{error}");
+    assert!(error.contains("replication \"half\", expected one of full, coded"), "{error}");
 }

@@ -74,7 +74,7 @@ impl Attacker {
         Request::decode(bytes.into()).expect("only the signature has changed")
     }
 
-    /// Signs the full form of a batch with the replication mode and the holders of `original`.
+    /// Signs the full form of a batch with the replication mode of `original`.
     pub fn sign_similar_batch(
         &self,
         original: &Batch,
@@ -86,8 +86,7 @@ impl Attacker {
         if original.is_coded() {
             return Batch::sign_coded(&self.keyring, parent, timestamp, controls, requests);
         }
-        let holders = original.header.value.partial.map(|partial| partial.holders);
-        Batch::sign_with_holders(&self.keyring, parent, timestamp, controls, requests, holders)
+        Batch::sign(&self.keyring, parent, timestamp, controls, requests)
     }
 
     /// Makes the own signatures in `message` valid for its present contents.

@@ -242,10 +242,11 @@ fn corrupt_batch(attacker: &mut Attacker, batch: &Batch) -> Arc<Batch> {
         let corrupted = attacker.sign_similar_batch(batch, parent, timestamp, controls, requests);
         return convert_to_same_form(&corrupted, batch);
     }
-    let mut holders = header.partial.map(|partial| partial.holders);
-    if holders.is_some() && attacker.rng.random_bool(0.25) {
-        holders = Some(attacker.faults.colluders.iter().copied().collect());
-    }
+    // The partial batches of earlier releases are no longer valid.
+    let holders = header
+        .position
+        .is_multiple_of(4)
+        .then(|| attacker.faults.colluders.iter().copied().collect());
     Batch::sign_with_holders(&attacker.keyring, parent, timestamp, controls, requests, holders)
         .into()
 }

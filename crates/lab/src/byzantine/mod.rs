@@ -152,9 +152,6 @@ impl Core for ByzantineReplica {
         }
         if attacker.has_fault(FaultKind::WithholdFullForms) {
             filter_actions(&mut actions, |action, output| {
-                forms::withhold_full_form(attacker, action, output)
-            });
-            filter_actions(&mut actions, |action, output| {
                 self.shard_withholder.restrict_action(now, attacker, action, output)
             });
         }

@@ -286,10 +286,9 @@ impl PlanSampler {
     }
 
     fn sample_parameters(&mut self, is_coded: bool) -> Parameters {
-        // Among four members every one is a holder.
-        let is_partial = self.rng.random_bool(if self.replica_count > 4 { 0.7 } else { 0.2 });
-        let uncoded = if is_partial { Replication::Partial } else { Replication::Full };
-        let replication = if is_coded { Replication::Coded } else { uncoded };
+        let is_coded =
+            self.rng.random_bool(if self.replica_count > 4 { 0.7 } else { 0.2 }) || is_coded;
+        let replication = if is_coded { Replication::Coded } else { Replication::Full };
         let fixed = Policy::FixedWith(self.choose_item(&ProtocolKind::ALL), replication);
         let policy = match self.rng.random_range(0..16) {
             0..6 => Policy::Rotate,

@@ -150,14 +150,14 @@ fn idle_cluster_that_loses_its_quorum_reports_a_stall() {
 }
 
 #[test]
-fn acks_of_a_few_payloads_do_not_prevent_idleness() {
+fn few_payloads_do_not_prevent_idleness() {
     for replication in Replication::ALL {
         let policy = Policy::FixedWith(ProtocolKind::Zyzzyva, replication);
         let mut plan = create_paused_plan(policy, 60.0, 0.5);
         (plan.scenario.replicas, plan.scenario.request_bytes) = (7, 1_024);
         plan.scenario.phases[1].rate = Rate::Constant(0.5);
         let statuses = collect_statuses(&plan);
-        for (earlier, status) in statuses[10..].iter().zip(&statuses[13..60]) {
+        for status in &statuses[13..60] {
             assert!(status.is_idle && status.fault_margin == 2, "{status:?}");
             assert_eq!(status.history.incomplete_heights, []);
         }

@@ -57,7 +57,7 @@ fn rotation_completes_while_f_other_members_are_down() {
 fn returning_replica_follows_several_changes_by_blocks_or_by_a_snapshot() {
     for fault in [FaultKind::Crash, FaultKind::Wipe] {
         for snapshot_interval_us in [15 * SECOND, 200 * MILLISECOND] {
-            let policy = Policy::FixedWith(ProtocolKind::Pbft, Replication::Partial);
+            let policy = Policy::FixedWith(ProtocolKind::Pbft, Replication::Coded);
             let mut plan = create_plan(7, policy, 5 * SECOND);
             plan.parameters.snapshot_interval_us = snapshot_interval_us;
             add_disruption(&mut plan, 1..4_500 * MILLISECOND, create_fault(fault, &[6]));

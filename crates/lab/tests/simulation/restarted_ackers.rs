@@ -1,5 +1,5 @@
-//! Replicas restart after acking a certified batch that no voted cut covers yet. Those with only
-//! its compact form then need f + 1 acks again, or the full form.
+//! Replicas restart after acking a certified batch that no voted cut covers yet. Those that got only
+//! its compact form have had to fetch their shards.
 
 use wulan_lab::scenario::FaultKind;
 use wulan_lab::simulation::{DisruptionKind, NEVER, Plan, Traffic, Transit, run_scripted_plan};
@@ -16,16 +16,12 @@ fn add_restart(plan: &mut Plan, start: Micros, replicas: Vec<ReplicaId>) {
     add_disruption(plan, start..start + 20 * MILLISECOND, DisruptionKind::PowerLoss { replicas });
 }
 
-/// A valid batch names exactly f + 3 holders: here its owner, and the first f + 2 correct members.
-fn create_partial_batch(transit: &Transit, parent: Tip) -> Batch {
+fn create_coded_batch(transit: &Transit, parent: Tip) -> Batch {
     let (keys, time) = (transit.keys, transit.unix_time);
     let operation = Operation::Balance { account: AccountId { bank: BankId(0), number: 0 } };
     let terminal = keys.create_signer("terminal", 0, 0);
     let request = Request::sign(&*terminal, &keys.committee.cluster_id, time, operation, &[]);
-    let correct_members = keys.committee.get_ids().skip(keys.committee.get_fault_bound());
-    let holders = [0].into_iter().chain(correct_members).take(keys.committee.get_holder_count());
-    let (requests, holders) = (vec![request.unwrap()], Some(holders.collect()));
-    Batch::sign_with_holders(&keys.create_keyring(0), parent, time, Vec::new(), requests, holders)
+    Batch::sign_coded(&keys.create_keyring(0), parent, time, Vec::new(), vec![request.unwrap()])
 }
 
 /// Member 0 sends a valid batch in full to f correct members, and in `form` to the other f + 1, who
@@ -51,7 +47,7 @@ fn run_restart_of_ackers(protocol: ProtocolKind, form: BatchForm) {
         let (mut tip, mut batch_id, mut ackers) = (Tip::default(), None, ReplicaSet::default());
         let outcome = run_scripted_plan(&plan, |transit| {
             if transit.time >= PARTITION_START && batch_id.is_none() {
-                let full = create_partial_batch(transit, tip);
+                let full = create_coded_batch(transit, tip);
                 batch_id = Some(full.id);
                 for &to in correct_members {
                     let batch = match form == BatchForm::Compact && restarting_members.contains(&to)
@@ -106,13 +102,15 @@ fn control_restart_of_the_full_ackers_of_a_certified_batch_halts_no_protocol() {
     }
 }
 
-/// No member is Byzantine. Of a batch's f + 3 holders, the owner and f - 1 others crash for good.
+/// No member is Byzantine. A batch's owner and f - 1 others crash for good, and all but three
+/// of the rest restart.
 #[test]
-fn f_crashed_holders_and_a_restart_of_the_non_holders_do_not_halt_the_cluster() {
+fn f_crashes_and_a_restart_of_most_ackers_do_not_halt_the_cluster() {
     for replica_count in [10, 31] {
-        let policy = Policy::FixedWith(ProtocolKind::Pbft, Replication::Partial);
+        let policy = Policy::FixedWith(ProtocolKind::Pbft, Replication::Coded);
         let mut plan = create_plan(replica_count, policy, SECOND);
         plan.parameters.epoch_duration_us = 2 * SECOND;
+        plan.scenario.request_bytes = 1_024;
         let mut members = Vec::from_iter(0..replica_count as ReplicaId);
         let crash_at = PARTITION_START + 150 * MILLISECOND;
         let partition = create_partition(&members, &members, Traffic::Consensus);
@@ -125,8 +123,9 @@ fn f_crashed_holders_and_a_restart_of_the_non_holders_do_not_halt_the_cluster() 
                 && (PARTITION_START + 10 * MILLISECOND..crash_at).contains(&transit.time)
                 && holders.is_empty()
             {
-                holders = batch.get_holders().into();
+                holders.clone_from(&members);
                 holders.sort_by_key(|&holder| holder != batch.id.lane);
+                holders.truncate(get_fault_bound(replica_count) + 3);
             }
         });
         let crash = create_fault(FaultKind::Crash, &holders[..get_fault_bound(replica_count)]);

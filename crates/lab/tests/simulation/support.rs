@@ -106,9 +106,7 @@ pub fn create_forged_batch(transit: &Transit, parent: Tip) -> Arc<Batch> {
     bytes.last_chunk_mut::<64>().unwrap().fill(0);
     let requests = vec![Request::decode(bytes.into()).unwrap()];
     let keyring = Keyring { signer: keys.create_signer("signing", 1, 0), ..keys.create_keyring(0) };
-    let holders = Some(keys.committee.get_ids().collect());
-    let batch = Batch::sign_with_holders(&keyring, parent, time, Vec::new(), requests, holders);
-    batch.create_compact_form().unwrap().into()
+    Batch::sign(&keyring, parent, time, Vec::new(), requests).into()
 }
 
 /// Asserts that the run passed the check, and executed no batch of [`create_forged_batch`].

@@ -75,24 +75,23 @@ fn cpu_use_that_does_not_follow_the_load_selects_no_mode() {
 }
 
 #[test]
-fn cpu_use_that_follows_the_load_leads_to_partial() {
+fn cpu_use_that_follows_the_load_leads_to_coded() {
     let mut fixture = create_fixture(Policy::Learned, REGIONAL);
     for step in 1..=7 {
         (fixture.requests_per_s, fixture.cpu_permille) = (4_000 * step, 250 + 100 * step as u16);
         fixture.run_epochs(1);
     }
-    assert_eq!(fixture.get_configuration().replication, Replication::Partial);
+    assert_eq!(fixture.get_configuration().replication, Replication::Coded);
 }
 
 #[test]
-fn partial_replaces_coded_only_while_the_cpu_is_scarce_and_most_members_are_up() {
+fn coded_replication_stays_while_the_cpu_is_scarce_or_members_are_down() {
     for policy in [Policy::Learned, Policy::Model, Policy::FixedAuto(ProtocolKind::Pbft)] {
         let mut fixture = create_fixture(policy, REGIONAL);
         fixture.link_capacity_per_s = 200_000;
-        fixture.partial_cpu_percent = 60;
         for (requests_per_s, cpu_permille, absent_count, expected) in [
             (150_000, 700, 0, Replication::Coded),
-            (150_000, 950, 0, Replication::Partial),
+            (150_000, 950, 0, Replication::Coded),
             (150_000, 950, 10, Replication::Coded),
             (95_000, 600, 0, Replication::Coded),
             (5_000, 300, 0, Replication::Full),
@@ -108,12 +107,11 @@ fn partial_replaces_coded_only_while_the_cpu_is_scarce_and_most_members_are_up()
 }
 
 #[test]
-fn overload_with_a_busy_cpu_and_idle_links_leads_to_partial() {
+fn overload_with_a_busy_cpu_and_idle_links_leads_to_coded() {
     let mut fixture = Fixture::new(Policy::FixedAuto(ProtocolKind::Zyzzyva), REGIONAL);
     (fixture.requests_per_s, fixture.cpu_permille) = (110_000, 800);
-    fixture.partial_cpu_percent = 60;
     fixture.get_overhead_us = |_| 300_000;
-    assert_eq!(fixture.run_epochs(10)[9].replication, Replication::Partial);
+    assert_eq!(fixture.run_epochs(10)[9].replication, Replication::Coded);
 }
 
 /// The figures are those of a burst on 31 virtual machines with 1,450-byte packets.
@@ -139,8 +137,7 @@ fn hosts_whose_packets_take_the_cpu_time_keep_coded_replication_in_a_burst() {
                 report.vote_lag_us.fill(1_000 * jitter_ms);
             });
             for epoch in epochs.iter().filter(|_| requests_per_s >= 60_000) {
-                let threshold = epoch.partial_load_threshold.unwrap_or(u64::MAX);
-                assert!(is_coded(epoch) && threshold > 250_000_000, "{policy}: {epoch:?}");
+                assert!(is_coded(epoch), "{policy}: {epoch:?}");
             }
         }
     }
@@ -148,58 +145,12 @@ fn hosts_whose_packets_take_the_cpu_time_keep_coded_replication_in_a_burst() {
 
 #[test]
 fn busy_links_get_coded_replication_although_the_cpu_is_saturated() {
-    // Partial replication needs 37% of the links at the first rate, and 110% at the second.
-    for (requests_per_s, expected) in
-        [(80_000, Replication::Partial), (240_000, Replication::Coded)]
-    {
+    for requests_per_s in [80_000, 240_000] {
         let mut fixture = create_fixture(Policy::Learned, REGIONAL);
         (fixture.requests_per_s, fixture.cpu_permille) = (requests_per_s, 950);
-        fixture.partial_cpu_percent = 60;
         // The costs are unknown until the load has been steady.
-        assert!(fixture.run_epochs(60)[3..].iter().all(|epoch| epoch.replication == expected));
+        assert!(fixture.run_epochs(60)[3..].iter().all(is_coded));
     }
-}
-
-/// Partial replication needs 69% of the links at 150,000 requests a second.
-#[test]
-#[should_panic(expected = "no partial at 80,000")] // journal/bug-b116-partial-on-busy-links.md
-fn partial_is_never_tried_on_busy_links() {
-    let mut fixture = create_fixture(Policy::Learned, REGIONAL);
-    (fixture.requests_per_s, fixture.cpu_permille) = (150_000, 950);
-    assert!(fixture.run_epochs(20).iter().all(is_coded), "an epoch is not coded");
-    fixture.requests_per_s = 80_000;
-    assert_eq!(fixture.run_epochs(5)[4].replication, Replication::Partial, "no partial at 80,000");
-    fixture.requests_per_s = 150_000;
-    assert!(fixture.run_epochs(20).iter().all(is_coded));
-}
-
-#[test]
-fn partial_is_not_tried_on_busy_links_while_no_request_queues() {
-    let mut fixture = create_fixture(Policy::Learned, REGIONAL);
-    (fixture.requests_per_s, fixture.cpu_permille) = (150_000, 950);
-    for epoch in fixture.run_epochs(200) {
-        let threshold = epoch.partial_load_threshold.unwrap_or(u64::MAX);
-        assert!(is_coded(&epoch) && threshold > 150_000 * 1_024, "{epoch:?}");
-    }
-}
-
-/// Until `partial` has run, these hosts send the same reports as those of `check_overload`.
-#[test]
-fn partial_ends_an_overload_of_the_cpu_although_it_makes_the_links_busy() {
-    let mut fixture = create_fixture(Policy::Learned, REGIONAL);
-    (fixture.requests_per_s, fixture.cpu_permille) = (130_000, 750);
-    fixture.partial_cpu_percent = 60;
-    fixture.get_overhead_us =
-        |configuration| 300_000 * u32::from(configuration.replication != Replication::Partial);
-    let epochs = fixture.run_epochs(40);
-    assert!(epochs[4..].iter().all(|epoch| epoch.replication == Replication::Partial));
-}
-
-#[test]
-fn partial_that_saves_no_cpu_time_is_left_and_not_chosen_again() {
-    let mut fixture = create_fixture(Policy::Learned, REGIONAL);
-    (fixture.requests_per_s, fixture.cpu_permille) = (150_000, 950);
-    assert!(fixture.run_epochs(200)[4..].iter().all(is_coded));
 }
 
 #[test]
@@ -365,16 +316,6 @@ fn limit_follows_the_bandwidth_down_and_up() {
 
 #[test]
 fn overload_causes_neither_a_trial_nor_a_return_to_full() {
-    check_overload(5);
-}
-
-#[test]
-#[should_panic(expected = "epoch 1 chose partial")] // journal/bug-b116-partial-on-busy-links.md
-fn overload_causes_no_trial_of_partial() {
-    check_overload(0);
-}
-
-fn check_overload(probe_epoch_count: Epoch) {
     let mut fixture = create_fixture(Policy::Learned, REGIONAL);
     (fixture.requests_per_s, fixture.cpu_permille) = (130_000, 750);
     fixture.get_overhead_us = |_| 300_000;
@@ -385,14 +326,11 @@ fn check_overload(probe_epoch_count: Epoch) {
         let record = fixture.decide_with(|input| {
             input.request_count /= divisor;
             input.request_bytes /= divisor;
-            input.partial_request_bytes /= divisor;
             input.coded_request_bytes /= divisor;
         });
         let next = record.decision.configuration;
-        // Partial replication runs once, until the reports show that it saves no CPU time.
-        let is_probe = epoch < probe_epoch_count && next.replication == Replication::Partial;
         assert!(
-            (is_coded(&next) || is_probe) && next.protocol == protocol,
+            is_coded(&next) && next.protocol == protocol,
             "epoch {epoch} chose {}",
             next.replication
         );

@@ -96,19 +96,19 @@ fn rewards_select_coded_replication_below_the_load_limit() {
 fn rewards_lower_the_cpu_limit_so_that_lanes_anticipate_the_next_burst() {
     for (policy, is_learned) in [(Policy::Learned, true), (Policy::Model, false)] {
         let mut fixture = Fixture::create_with_leader(policy, NEAR);
-        fixture.partial_cpu_percent = 60;
+        fixture.coded_cpu_percent = 60;
         for (requests_per_s, cpu_permille) in [(20_000, 240), (50_000, 600), (20_000, 240)] {
             (fixture.requests_per_s, fixture.cpu_permille) = (requests_per_s, cpu_permille);
             for index in 0..10 {
                 let is_overloaded = cpu_permille == 600
-                    && fixture.get_configuration().replication != Replication::Partial;
+                    && fixture.get_configuration().replication != Replication::Coded;
                 assert!(index < 2 || is_overloaded == (cpu_permille == 600 && !is_learned));
                 fixture.run_altered_epochs(1, |_, report| {
                     report.tail_latency_us += 200_000 * u32::from(is_overloaded);
                 });
             }
         }
-        let threshold = fixture.get_configuration().partial_load_threshold.unwrap();
+        let threshold = fixture.get_configuration().full_load_limit.unwrap();
         assert_eq!(threshold < 50_000 * 1_024, is_learned, "{policy}: {threshold}");
     }
 }
@@ -116,15 +116,15 @@ fn rewards_lower_the_cpu_limit_so_that_lanes_anticipate_the_next_burst() {
 #[test]
 fn colluders_cannot_lower_a_limit_or_hide_an_overload() {
     for (overload_us, claim, expected) in
-        [(0, u32::MAX, Replication::Full), (200_000, 1, Replication::Partial)]
+        [(0, u32::MAX, Replication::Full), (200_000, 1, Replication::Coded)]
     {
         let mut fixture = Fixture::create_with_leader(Policy::Learned, NEAR);
-        (fixture.cpu_permille, fixture.partial_cpu_percent) = (600, 60);
+        (fixture.cpu_permille, fixture.coded_cpu_percent) = (600, 60);
         for epoch in 0..40 {
             let mode = fixture.get_configuration().replication;
             assert!(epoch < 6 || mode == expected, "{mode} in epoch {epoch}");
             fixture.run_altered_epochs(1, |member, report| {
-                report.tail_latency_us += overload_us * u32::from(mode != Replication::Partial);
+                report.tail_latency_us += overload_us * u32::from(mode != Replication::Coded);
                 if COLLUDERS.contains(&member) {
                     (report.tail_latency_us, report.backlog_request_count) = (claim, claim);
                     report.cpu_permille = claim as u16;

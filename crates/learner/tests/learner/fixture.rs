@@ -54,8 +54,8 @@ pub struct Fixture {
     pub learner: Learner,
     pub network: Network,
     pub cpu_permille: u16,
-    /// The share of `cpu_permille` that remains under partial replication.
-    pub partial_cpu_percent: u32,
+    /// The share of `cpu_permille` that remains under coded replication.
+    pub coded_cpu_percent: u32,
     pub requests_per_s: u64,
     /// The request rate that saturates the links under full replication.
     pub link_capacity_per_s: u64,
@@ -83,7 +83,7 @@ impl Fixture {
             learner,
             network,
             cpu_permille: 300,
-            partial_cpu_percent: 100,
+            coded_cpu_percent: 100,
             requests_per_s: 60_000,
             link_capacity_per_s: u64::MAX,
             measured_link_percent: 100,
@@ -118,16 +118,12 @@ impl Fixture {
             };
         let mut sorted_round_trips = round_trip_us.clone();
         sorted_round_trips.sort_unstable();
-        let (share_permille, holder_wait_us) = match configuration.replication {
-            Replication::Full => (1_000, 0),
-            Replication::Partial => (460, 5_000),
-            Replication::Coded => (320, 0),
-        };
+        let share_permille =
+            if configuration.replication == Replication::Full { 1_000 } else { 320 };
         let link_permille =
             (self.requests_per_s * share_permille / self.link_capacity_per_s).min(1_000);
         let egress_queue_us = 3_000 * link_permille.saturating_sub(900) as u32;
-        let latency_us = holder_wait_us
-            + egress_queue_us
+        let latency_us = egress_queue_us
             + delay_count * sorted_round_trips[REPLICA_COUNT / 2] / 2
             + configuration.block_interval_us as u32
             + (self.get_overhead_us)(configuration);
@@ -141,8 +137,8 @@ impl Fixture {
             lane_fetch_counts: vec![0; REPLICA_COUNT],
             offered_per_s: 2_000,
             cpu_permille: match configuration.replication {
-                Replication::Partial => {
-                    (u32::from(self.cpu_permille) * self.partial_cpu_percent / 100) as u16
+                Replication::Coded => {
+                    (u32::from(self.cpu_permille) * self.coded_cpu_percent / 100) as u16
                 }
                 _ => self.cpu_permille,
             },
@@ -176,7 +172,6 @@ impl Fixture {
             ledger_time: self.get_configuration().epoch * SECOND / 2,
             request_count: self.requests_per_s / 2,
             request_bytes: self.requests_per_s / 2 * 1_024,
-            partial_request_bytes: count_bytes(Replication::Partial),
             coded_request_bytes: count_bytes(Replication::Coded),
             lane_request_counts: vec![self.requests_per_s as u32 / 62; REPLICA_COUNT],
             protocol_rules: ProtocolRules { pinned: None, barred: self.barred_protocols.clone() },

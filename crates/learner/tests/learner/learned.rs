@@ -64,7 +64,11 @@ fn cpu_pressure_leads_to_a_protocol_with_fewer_messages() {
     fixture.cpu_permille = 800;
     fixture.get_overhead_us =
         |configuration| if configuration.protocol == ProtocolKind::Sbft { 20_000 } else { 150_000 };
-    assert!(fixture.run_epochs(40)[10..].iter().all(|epoch| epoch.protocol == ProtocolKind::Sbft));
+    let protocols: Vec<_> = fixture.run_epochs(40).iter().map(|epoch| epoch.protocol).collect();
+    assert!(
+        protocols[10..].iter().all(|&protocol| protocol == ProtocolKind::Sbft),
+        "{protocols:?}"
+    );
 }
 
 #[test]

@@ -232,6 +232,21 @@ fn every_policy_obeys_a_pinned_replication_mode() {
     }
 }
 
+#[test]
+fn stored_partial_policy_or_pin_runs_as_coded() {
+    let partial = Replication::Partial;
+    for (policy, pin) in [
+        (Policy::FixedWith(ProtocolKind::Pbft, partial), None),
+        (Policy::WaitingZyzzyvaWith(partial), None),
+        (Policy::Learned, Some(partial)),
+        (Policy::Rotate, Some(partial)),
+        (PBFT, Some(partial)),
+    ] {
+        let record = Fixture::new(policy, NEAR).decide_with(|input| input.pinned_replication = pin);
+        assert_eq!(record.decision.configuration.replication, Replication::Coded, "{policy}");
+    }
+}
+
 /// The colluders have the shortest links. The one that leads lengthens them, or votes late.
 #[test]
 fn members_that_are_slow_only_while_they_lead_cannot_make_the_leader_thrash() {

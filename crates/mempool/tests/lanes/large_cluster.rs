@@ -48,7 +48,7 @@ pub fn list_verified_percentages(cluster: &Cluster) -> Vec<usize> {
 
 #[test]
 fn owner_forwards_its_requests_while_optimism_about_its_lane_is_withdrawn() {
-    let mut cluster = create_cluster(Replication::Full, TipMode::Optimistic);
+    let mut cluster = create_cluster(Replication::Coded, TipMode::Optimistic);
     cluster.replicas[5].rate = 5 * BANK_RATE;
     cluster.drop_rule =
         Box::new(|from, to, packet| from == 5 && to != 0 && matches!(packet, Packet::Batch(_)));

@@ -76,10 +76,8 @@ fn dropping_a_forced_cut_whose_shards_are_late_forks() {
 }
 
 #[test]
-fn each_weakened_custody_rule_loses_a_request() {
-    for defect in
-        [Defect::RepairEndsBeforeRebuild, Defect::PruningAfterQuorum, Defect::DiscardedProof]
-    {
+fn each_weakened_history_rule_loses_a_request() {
+    for defect in [Defect::RepairEndsBeforeRebuild, Defect::WeakArchival, Defect::DiscardedProof] {
         ShardModel { defect: Some(defect), ..SHARDS }.assert_violation(RETENTION);
     }
 }

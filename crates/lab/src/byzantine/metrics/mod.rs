@@ -230,7 +230,6 @@ impl Search {
             duration_us: SECOND,
             request_count,
             request_bytes,
-            partial_request_bytes: count_bytes(Replication::Partial),
             coded_request_bytes: count_bytes(Replication::Coded),
             ..DecisionInput::default()
         }

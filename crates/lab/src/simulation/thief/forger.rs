@@ -160,15 +160,12 @@ impl<'a> Forger<'a> {
             .expect("a request without remittance is within the size limit")
     }
 
-    /// Returns the compact form of a batch with [`Self::forge_request`]. No member's key signs its
+    /// Returns a batch with [`Self::forge_request`]. No member's key signs its
     /// header, because the id covers the signature and must be the same for every sender.
     pub fn forge_batch(&self, lane: ReplicaId, position: u64) -> Arc<Batch> {
         let keyring = create_keyring(self.world, MemberKey { member: lane, index: u32::MAX });
         let parent = Tip { position: position.saturating_sub(1), digest: Digest::default() };
-        let (requests, holders) =
-            (vec![self.forge_request()], Some(keyring.committee.get_ids().collect()));
-        let batch = Batch::sign_with_holders(&keyring, parent, 0, Vec::new(), requests, holders);
-        Arc::new(batch.create_compact_form().unwrap_or(batch))
+        Arc::new(Batch::sign(&keyring, parent, 0, Vec::new(), vec![self.forge_request()]))
     }
 
     /// Returns an empty fork of the sender's lane, or the first batch of a later incarnation.

@@ -99,13 +99,14 @@ fn create_valid_batch(forger: &Forger, rng: &mut ChaCha8Rng, parent: Tip) -> Bat
     let (keyring, bank) = (&forger.keyring, forger.keyring.own_id);
     let read = Operation::Balance { account: AccountId { bank: BankId(bank), number: 0 } };
     let evidence = rng.random_bool(EVIDENCE_PROBABILITY).then(|| forge_evidence(forger, rng));
-    Batch::sign_with_holders(
+    let sign_batch =
+        if parent.position.is_multiple_of(2) { Batch::sign } else { Batch::sign_coded };
+    sign_batch(
         keyring,
         parent,
         UNIX_START + forger.world.queue.now,
         evidence.flatten().map(Box::new).map(Control::Evidence).into_iter().collect(),
         vec![forger.sign_request(bank, read)],
-        Some(keyring.committee.get_ids().collect()),
     )
 }
 

@@ -230,20 +230,6 @@ fn weakly_certified_relay_is_evidence_only_with_a_valid_header() {
 }
 
 #[test]
-fn full_form_of_a_certified_batch_is_refused_only_while_its_acks_are_in_flight() {
-    let mut fixture = Fixture::new(MempoolConfig::default());
-    let batch = fixture.create_batch(1, Tip::default());
-    fixture.store_batch(&batch);
-    fixture.run_iteration(SECOND);
-    fixture.receive_ack(2, batch.id);
-    for expected in [vec![], vec![batch.id]] {
-        let range = FetchRange { tip: batch.id, above_position: 0, needs_full_form: true };
-        fixture.mempool.handle_message(fixture.now, 2.into(), Message::Fetch(vec![range]));
-        assert_eq!(fixture.run_iteration(100 * MILLISECOND).sent, expected);
-    }
-}
-
-#[test]
 fn fetch_that_was_scheduled_with_a_slow_disk_starts_soon_after_its_recovery() {
     let mut fixture = Fixture::new(MempoolConfig::default());
     fixture.mempool.set_environment(&Environment { sync_us: SECOND, ..Environment::default() });
