@@ -86,7 +86,7 @@ fn create_transfer(amount: u64, reference_number: Option<u32>) -> Operation {
 }
 
 fn create_random_payments(seed: u64, final_fraction: f64) -> Script {
-    let (mut script, mut random) = (Script::new(60), ChaCha8Rng::seed_from_u64(seed));
+    let (mut script, mut random) = (Script::new(30), ChaCha8Rng::seed_from_u64(seed));
     for height in 1..=BLOCK_COUNT {
         for _ in 0..random.random_range(0..10) {
             let amount = [0, 1, 2, u64::MAX][random.random_range(0..4)];

@@ -18,6 +18,9 @@ pub enum RecordStatus {
     Known(PaymentStatus),
     /// Only the history can show the result. The range is from the payment's date to its expiry.
     Expired(RangeInclusive<Micros>),
+    /// The record of an undated payment has expired only by the replica's clock. The next block will
+    /// probably drop it, but no clock proves that.
+    Undecided,
 }
 
 /// One subject as of one ledger state. It completes without the ledger.
@@ -26,6 +29,10 @@ pub struct StatusLookup {
     access: Access,
     digests: ClaimDigests,
     lookup: ClaimLookup,
+    /// That of a dated subject.
+    last_time: Option<Micros>,
+    /// By lifetime, those at the replica's clock for an undated payment.
+    clock_horizons: Option<[Micros; 2]>,
     status_without_record: RecordStatus,
 }
 
@@ -38,10 +45,26 @@ impl StatusLookup {
         if !is_accepted && claim.get_date().is_some() {
             return Ok(self.status_without_record.clone());
         }
-        let status = (self.lookup.find_records(extents)?)
-            .map(|held| claim.compare_record(&self.digests, &held.record, self.access))
-            .filter(|status| is_accepted || matches!(status, PaymentStatus::Settled(_)));
-        Ok(status.map_or_else(|| self.status_without_record.clone(), RecordStatus::Known))
+        let Some(held) = self.lookup.find_records(extents)? else {
+            return Ok(self.status_without_record.clone());
+        };
+        let has_expired = |horizons: [Micros; 2]| {
+            held.last_times != [None; 2]
+                && held
+                    .last_times
+                    .into_iter()
+                    .zip(horizons)
+                    .all(|(time, horizon)| time < Some(horizon))
+        };
+        Ok(match claim.compare_record(&self.digests, &held.record, self.access) {
+            status @ PaymentStatus::Settled(_) if !is_accepted => RecordStatus::Known(status),
+            _ if !is_accepted => self.status_without_record.clone(),
+            _ if self.clock_horizons.is_some_and(has_expired) => RecordStatus::Undecided,
+            _ if held.last_times[claim.get_lifetime() as usize] < self.last_time => {
+                RecordStatus::Known(PaymentStatus::NeedsRenewal)
+            }
+            status => RecordStatus::Known(status),
+        })
     }
 }
 
@@ -83,7 +106,22 @@ impl Ledger {
         };
         let digests = claim.compute_digests(access.bank);
         let lookup = state.look_up_claim(&claim, &digests);
-        Some(StatusLookup { subject, access, digests, lookup, status_without_record })
+        let last_time = claim.get_date().map(|date| *policy.convert_date(date).end());
+        let clock_horizons =
+            (last_time.is_none() && matches!(claim, Claim::Payment(_))).then(|| {
+                Lifetime::ALL.map(|lifetime| {
+                    policy.get_table(TableId { lifetime, ..id }).get_horizon(unix_time)
+                })
+            });
+        Some(StatusLookup {
+            subject,
+            access,
+            digests,
+            lookup,
+            last_time,
+            clock_horizons,
+            status_without_record,
+        })
     }
 
     /// Returns the time zone and the lifetimes of the existing `bank`.

@@ -253,6 +253,8 @@ fn assert_status_matches_outcome(ledger: &Ledger, model: &Model, request: &Reque
             RecordStatus::Known(PaymentStatus::Rejected { reason, .. }) => reason,
             RecordStatus::Known(PaymentStatus::Conflict { .. }) => Rejection::ReferenceConflict,
             RecordStatus::Known(PaymentStatus::Postdated) => Rejection::PaymentPostdated,
+            RecordStatus::Undecided => unreachable!("the clock is zero"),
+            RecordStatus::Known(PaymentStatus::NeedsRenewal) => Rejection::RecordNotRenewed,
             RecordStatus::Known(_) => Rejection::ContentNotComparable,
             RecordStatus::Expired(_) => Rejection::PaymentExpired,
         })),
@@ -266,9 +268,16 @@ fn assert_status_matches_outcome(ledger: &Ledger, model: &Model, request: &Reque
         operation,
         position: EntryPosition::default(),
     };
-    match model.references.clone().execute_request(&request, false) {
+    // In full tables, the model shows each renewal as a failure.
+    let (mut references, bank, limits) = (
+        model.references.clone(),
+        access.bank,
+        ReferenceLimits { window_us: MAX_REFERENCE_WINDOW, capacity: 0 },
+    );
+    references.apply_action(&ConsortiumAction::SetReferenceLimits { bank, limits });
+    references.apply_action(&ConsortiumAction::SetInstantReferenceLimits { bank, limits });
+    match references.execute_request(&request, false) {
         Some(Outcome::Rejected(Rejection::ReferenceTableFull)) => assert_eq!(expected, None),
-        Some(Outcome::Rejected(Rejection::RecordNotRenewed)) => assert_ne!(expected, None),
         outcome => assert_eq!(outcome, expected),
     }
 }
@@ -329,6 +338,7 @@ fn assert_same_committed_state(ledger: &Ledger, model: &Model) {
 fn run_history(seed: u64) {
     let mut genesis =
         Genesis::clone(&Fixture::with_reference_limits(30 * SECOND, 5).cluster.genesis);
+    genesis.parameters.rules_version = Some(LATEST_RULES_VERSION);
     genesis.parameters.instant_references =
         Some(ReferenceLimits { window_us: 8 * SECOND, capacity: 3 });
     let fixture = Fixture::from_cluster(TestCluster::from_genesis(

@@ -69,6 +69,9 @@ pub enum PaymentStatus {
     Postdated,
     /// The payment can no longer settle, and the retained history does not show whether it did.
     Expired,
+    /// The reference has a record that expires before this payment. Only submitting the payment renews
+    /// the record, and so makes its result final.
+    NeedsRenewal,
 }
 
 impl PaymentStatus {
@@ -77,7 +80,11 @@ impl PaymentStatus {
         match self {
             Self::Settled(position) | Self::Conflict { position, .. } => Some(position),
             Self::Rejected { position, .. } => position,
-            Self::Unused | Self::NotComparable | Self::Postdated | Self::Expired => None,
+            Self::Unused
+            | Self::NotComparable
+            | Self::Postdated
+            | Self::Expired
+            | Self::NeedsRenewal => None,
         }
     }
 }

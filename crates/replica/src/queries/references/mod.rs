@@ -1,11 +1,14 @@
 //! Queries about payments, as of the state in which they arrived.
 
+mod history;
+
 use wulan_ledger::{Ledger, RecordStatus, ReferenceExtents, ReferenceReads, StatusLookup};
 use wulan_storage::Store;
 use wulan_types::{
     Access, Height, MAX_STATUS_SUBJECTS, Micros, PaymentStatus, QueryAnswer, Refusal, StatusSubject,
 };
 
+use self::history::HistorySearch;
 use super::{Plan, ReadKind};
 
 /// The most subjects of one query that are searched in the history. It bounds the time of one read.
@@ -35,13 +38,18 @@ impl StatusQuery {
             .map(|subject| ledger.look_up_status(access, subject.clone(), unix_time));
         let lookups = lookups.collect::<Option<_>>().ok_or(Refusal::NotAuthorized)?;
         let query = Self { height, access, lookups };
-        let find_in_memory = |lookup: &StatusLookup| {
-            query.get_final_status(lookup, &lookup.find_status(&ReferenceExtents::default()).ok()?)
-        };
-        match query.lookups.iter().map(find_in_memory).collect() {
-            Some(statuses) => query.create_answer(statuses).map(Plan::Answer),
-            None => Ok(Plan::Read(ReadKind::PaymentStatuses(query.into()))),
+        let mut statuses = Vec::new();
+        for lookup in &query.lookups {
+            let status = match lookup.find_status(&ReferenceExtents::default()) {
+                Ok(RecordStatus::Undecided) => return Err(Refusal::Undecided),
+                result => result.ok().and_then(|status| query.get_final_status(lookup, &status)),
+            };
+            let Some(status) = status else {
+                return Ok(Plan::Read(ReadKind::PaymentStatuses(query.into())));
+            };
+            statuses.push(status);
         }
+        query.create_answer(statuses).map(Plan::Answer)
     }
 
     /// Returns `None` if the history decides the status, or whether the key may learn it.
@@ -78,6 +86,7 @@ impl StatusQuery {
         let extents = reads
             .load_extents(|ranges| store.read_chunk_ranges(ranges))
             .ok_or(Refusal::NotReady)?;
+        let mut search = HistorySearch::new(store, self.access, self.height);
         let (mut statuses, mut search_count) = (Vec::new(), 0);
         for lookup in &self.lookups {
             let status = lookup.find_status(&extents).or(Err(Refusal::NotReady))?;
@@ -86,11 +95,7 @@ impl StatusQuery {
                 None if search_count == MAX_SEARCH_COUNT => break,
                 None => {
                     search_count += 1;
-                    match status {
-                        RecordStatus::Known(PaymentStatus::Unused) => PaymentStatus::Unused,
-                        RecordStatus::Known(_) => return Err(Refusal::NotAuthorized),
-                        RecordStatus::Expired(_) => PaymentStatus::Expired,
-                    }
+                    search.find_status(&lookup.subject, status)?
                 }
             });
         }
