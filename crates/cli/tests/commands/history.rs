@@ -1,16 +1,20 @@
 //! Statements and audits of pruned, archived and altered histories.
 
 use std::fs::{self, File};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::Stdio;
 
 use serde_json::Value;
 use wulan_client::ClientError;
-use wulan_types::{EntryPosition, QueryAnswer, QueryKind, Receipt, ReplicaId};
+use wulan_storage::HistoryDirectory;
+use wulan_storage::history::{HistoryReader, StoredBlock};
+use wulan_types::{EntryPosition, Height, QueryAnswer, QueryKind, Receipt, ReplicaId};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::harness::{
-    Testnet, create_command, expect_error, run_wulan, submit_proposal, wait_until,
+    ProcessGroup, Testnet, create_command, expect_error, run_wulan, submit_proposal, wait_until,
 };
 use crate::references::Payer;
 
@@ -22,10 +26,14 @@ pub fn create_testnet(path: &Path) {
 }
 
 pub fn create_testnet_with_references(path: &Path, synthetic_reference_count: usize) {
-    Testnet::start_cluster(path).stop_cluster();
+    create_testnet_with(path, 200_000, synthetic_reference_count);
+}
+
+fn create_testnet_with(path: &Path, snapshot_interval_us: u64, synthetic_reference_count: usize) {
+    Testnet::start_with_options(path, "--max-segment-duration-s 1").stop_cluster();
     let mut genesis: Value =
         serde_json::from_slice(&fs::read(path.join("genesis.json")).unwrap()).unwrap();
-    genesis["parameters"]["snapshot_interval_us"] = 200_000.into();
+    genesis["parameters"]["snapshot_interval_us"] = snapshot_interval_us.into();
     genesis["parameters"]["synthetic_reference_count"] = synthetic_reference_count.into();
     fs::write(path.join("genesis.json"), genesis.to_string()).unwrap();
     for bank in 0..4 {
@@ -36,7 +44,7 @@ pub fn create_testnet_with_references(path: &Path, synthetic_reference_count: us
         edit_config(path, bank, |config| {
             config.remove("cluster_id");
         });
-        set_storage_key(path, bank, "segment_bytes", 65_536.into());
+        set_storage_key(path, bank, "log_file_bytes", 65_536.into());
     }
 }
 
@@ -52,6 +60,56 @@ pub fn set_storage_key(path: &Path, bank: usize, key: &str, value: toml::Value) 
         let storage = config.entry("storage").or_insert(toml::Table::new().into());
         storage.as_table_mut().unwrap().insert(key.into(), value);
     });
+}
+
+pub fn start_archive(path: &Path, bank: usize) -> ProcessGroup {
+    let mut command = create_command(path, &format!("archive --home bank-{bank}"));
+    let process = ProcessGroup::spawn_command(command.stderr(Stdio::null()));
+    wait_until("the replica reaches its archive", || {
+        read_result(path, &format!("status --home bank-{bank}"))["archive"]["is_available"] == true
+    });
+    process
+}
+
+/// Returns the command's output, whatever its exit code.
+fn read_result(path: &Path, arguments: &str) -> Value {
+    serde_json::from_slice(&create_command(path, arguments).output().unwrap().stdout).unwrap()
+}
+
+/// Segments close and age only while there are blocks.
+#[track_caller]
+fn add_blocks_until(path: &Path, description: &str, mut condition: impl FnMut() -> bool) {
+    wait_until(description, || {
+        run_wulan(path, "balance 0-2", 0);
+        condition()
+    });
+}
+
+/// Returns once only the running archive of bank 0 has block `height`, and pruning has ended.
+pub fn archive_and_prune(path: &Path, height: Height) {
+    add_blocks_until(path, "the block is archived", || {
+        read_result(path, "archive status")["archived_heights"][0]["end"].as_u64() >= Some(height)
+    });
+    prune_history(path, height);
+}
+
+fn prune_history(path: &Path, height: Height) {
+    let retention = "retention --max-segment-duration-s 1";
+    submit_proposal(path, &format!("{retention} --duration-s 3 --waive-archives"), 0..3, 0);
+    add_blocks_until(path, "every replica has pruned the block", || {
+        (0..4).all(|bank| read_watermark(path, bank) > height)
+    });
+    submit_proposal(path, &format!("{retention} --forever"), 0..3, 0);
+}
+
+fn read_watermark(path: &Path, bank: usize) -> Height {
+    let directory = HistoryDirectory::open_segments(&path.join(format!("bank-{bank}/data")));
+    *directory.unwrap().get_heights().start()
+}
+
+fn pay_invoice(path: &Path, remittance: &str) -> Receipt {
+    let command = format!("transfer --from 0-1 --to 1-1 --amount 7 --remittance {remittance}");
+    serde_json::from_value(run_wulan(path, &command, 0)["receipt"].clone()).unwrap()
 }
 
 fn find_files(directory: &Path, extension: &str) -> Vec<PathBuf> {
@@ -78,30 +136,90 @@ fn alter_frame(bytes: &mut [u8], offset: usize) {
     bytes[start + 25..start + 29].copy_from_slice(&crc32fast::hash(&header).to_le_bytes());
 }
 
-/// Alters one byte in each of bank 0's files with `extension` for which `find_offset` names one,
-/// checks the audit's message, and restores the files.
+/// Changes the byte at `offset` of a segment file, and recomputes all checksums up to the trailer.
+/// `batch` is the batch that contains the byte, if any, since only its extent is relative.
+fn alter_segment(bytes: &mut [u8], batch: Option<Range<usize>>, offset: usize) {
+    let original = bytes.to_vec();
+    let extents = original.windows(20).filter_map(|window| {
+        let (start, length, checksum): (u64, u32, u64) = borsh::from_slice(window).unwrap();
+        let range = start as usize..start.checked_add(length.into())? as usize;
+        (xxh3_64(original.get(range.clone())?) == checksum).then_some(range)
+    });
+    let extents = Vec::from_iter(extents);
+    let find_item = |position| extents.iter().find(|range| range.contains(&position)).cloned();
+    bytes[offset] ^= 1;
+    let mut next_item = batch.or(find_item(offset));
+    while let Some(item) = next_item {
+        let [old, new] =
+            [&original[..], bytes].map(|all| xxh3_64(&all[item.clone()]).to_le_bytes());
+        let position = find_bytes(&original, &old).unwrap();
+        bytes[position..position + 8].copy_from_slice(&new);
+        next_item = find_item(position);
+    }
+}
+
+/// Applies `alter` to each file with `extension` below `directory` of bank 0, checks the audit's
+/// message, and restores the files.
 #[track_caller]
 fn assert_audit_detects(
     path: &Path,
-    extension: &str,
-    find_offset: impl Fn(&[u8]) -> Option<usize>,
+    (directory, extension): (&str, &str),
+    alter: impl Fn(&mut Vec<u8>) -> Option<()>,
     expected_message: &str,
 ) {
-    let paths = find_files(&path.join("bank-0"), extension).into_iter();
+    let original_status = read_result(path, "audit")["status"].clone();
+    assert_ne!(original_status, "invalid");
+    let paths = find_files(&path.join("bank-0").join(directory), extension).into_iter();
     let originals: Vec<_> = paths.map(|path| (fs::read(&path).unwrap(), path)).collect();
     for (original, path) in &originals {
         let mut bytes = original.clone();
-        find_offset(original).into_iter().for_each(|offset| alter_frame(&mut bytes, offset));
+        alter(&mut bytes);
         fs::write(path, bytes).unwrap();
     }
     let message = run_wulan(path, "audit", 6)["message"].to_string();
     assert!(message.contains(expected_message), "{message}");
     originals.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
-    run_wulan(path, "audit", 0);
+    assert_eq!(read_result(path, "audit")["status"], original_status);
+}
+
+/// Alters the remittance and the certificate of `stored` in the segments below `directory`.
+#[track_caller]
+fn assert_audit_detects_forged_segments(path: &Path, directory: &str, stored: &StoredBlock) {
+    let mut batches = stored.batches.iter().map(|batch| batch.get_bytes());
+    let batch = batches.find(|bytes| find_remittance(bytes).is_some()).unwrap();
+    let alter_remittance = |bytes: &mut Vec<u8>| {
+        let (start, offset) = (find_bytes(bytes, batch)?, find_remittance(batch)?);
+        alter_segment(bytes, Some(start..start + batch.len()), start + offset);
+        Some(())
+    };
+    let alter_signature = |bytes: &mut Vec<u8>| {
+        let signature = stored.certificate.signatures[0].1;
+        find_bytes(bytes, &signature.0).map(|offset| alter_segment(bytes, None, offset))
+    };
+    let files = (directory, "share");
+    assert_audit_detects(path, files, alter_remittance, "does not match payload_digest");
+    assert_audit_detects(path, files, alter_signature, "lacks a valid certificate");
+}
+
+fn find_bytes(bytes: &[u8], pattern: &[u8]) -> Option<usize> {
+    bytes.windows(pattern.len()).position(|window| window == pattern)
 }
 
 fn find_remittance(bytes: &[u8]) -> Option<usize> {
-    bytes.windows(10).position(|window| window == b"Invoice-77")
+    find_bytes(bytes, b"Invoice-77")
+}
+
+/// Returns a file below `directory` that has the remittance, and its offset.
+fn find_copy(directory: &Path, extension: &str) -> Option<(PathBuf, u64)> {
+    find_files(directory, extension).into_iter().find_map(|path| {
+        find_remittance(&fs::read(&path).ok()?).map(|offset| (path, offset as u64))
+    })
+}
+
+fn damage_copy(directory: &Path, extension: &str) -> PathBuf {
+    let (path, offset) = find_copy(directory, extension).unwrap();
+    File::options().write(true).open(&path).unwrap().write_all_at(b"i", offset).unwrap();
+    path
 }
 
 fn read_row_receipt(
@@ -113,40 +231,57 @@ fn read_row_receipt(
 }
 
 #[test]
+fn audit_detects_altered_bytes_with_valid_checksums_in_the_log() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    create_testnet_with(path, 600_000_000, 0);
+    let testnet = Testnet::start_cluster(path);
+    submit_proposal(path, "retention --forever --max-segment-duration-s 3600", 0..3, 0);
+    pay_invoice(path, "Invoice-77");
+    testnet.wait_for_equal_state(path);
+    testnet.stop_cluster();
+    run_wulan(path, "audit", 0);
+    let alter =
+        |bytes: &mut Vec<u8>| find_remittance(bytes).map(|offset| alter_frame(bytes, offset));
+    assert_audit_detects(path, ("data", "log"), alter, "does not match payload_digest");
+}
+
+#[test]
 fn audit_detects_altered_bytes_with_valid_checksums_and_statements_report_pruning() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path();
     create_testnet(path);
     let testnet = Testnet::start_cluster(path);
-    let payment =
-        run_wulan(path, "transfer --from 0-1 --to 1-1 --amount 7 --remittance Invoice-77", 0);
-    let receipt: Receipt = serde_json::from_value(payment["receipt"].clone()).unwrap();
+    let receipt = pay_invoice(path, "Invoice-77");
     let position = receipt.get_position();
     submit_proposal(path, "close-day --day 1", 0..3, 0);
     let report = run_wulan(path, "statement 0-1 --day 1 --output day.csv", 0);
-    wait_until("two snapshots exist", || run_wulan(path, "audit", 0)["snapshot_count"] == 2);
+    add_blocks_until(path, "two snapshots exist, and the transfer is sealed", || {
+        run_wulan(path, "audit", 0)["snapshot_count"] == 2
+            && find_copy(&path.join("bank-0/data/segments"), "share").is_some()
+    });
     for (bank, index) in [(2, position.index), (0, u32::MAX)] {
         let result = read_row_receipt(path, bank, EntryPosition { index, ..position });
         let Ok(QueryAnswer::LeafProof(proof)) = result else { panic!("{result:?}") };
         assert_eq!(proof.has_entry(&receipt.proof.entry), index == position.index);
     }
     testnet.stop_cluster();
-    assert_audit_detects(path, "log", find_remittance, "does not match payload_digest");
-    let find_last_byte = |bytes: &[u8]| Some(bytes.len() - 1);
-    assert_audit_detects(path, "chunk", find_last_byte, "does not match its certificate");
+    run_wulan(path, "audit", 0);
+    let data_directory = HistoryDirectory::open(&path.join("bank-0/data")).unwrap();
+    let stored = data_directory.read_stored_block(position.height).unwrap();
+    assert_audit_detects_forged_segments(path, "data", &stored);
+    let alter_last_byte =
+        |bytes: &mut Vec<u8>| bytes.len().checked_sub(1).map(|offset| alter_frame(bytes, offset));
+    assert_audit_detects(
+        path,
+        ("data", "chunk"),
+        alter_last_byte,
+        "does not match its certificate",
+    );
 
-    fs::create_dir(path.join("bank-0/archive")).unwrap();
-    set_storage_key(path, 0, "archive_directory", "archive".into());
-    (0..4).for_each(|bank| set_storage_key(path, bank, "retention_bytes", 1.into()));
     let testnet = Testnet::start_cluster(path);
-    wait_until("every replica has pruned the transfer", || {
-        (0..4).all(|bank| {
-            let segments = find_files(&path.join(format!("bank-{bank}/data")), "log");
-            segments
-                .iter()
-                .all(|path| fs::read(path).is_ok_and(|bytes| find_remittance(&bytes).is_none()))
-        })
-    });
+    let archive = start_archive(path, 0);
+    archive_and_prune(path, report["summary"]["closing_height"].as_u64().unwrap());
     let answer = read_row_receipt(path, 1, position).unwrap();
     assert!(matches!(answer, QueryAnswer::Receipt(archived) if archived.proof == receipt.proof));
     for bank in [0, 1] {
@@ -159,23 +294,22 @@ fn audit_detects_altered_bytes_with_valid_checksums_and_statements_report_prunin
     }
     // One archive serves pages, but a certificate needs two replicas.
     assert_eq!(run_wulan(path, "statement 0-1 --day 1", 4)["code"], "too_old");
-    let verify = "verify-statement day.csv --archive-directory bank-0/archive";
-    wait_until("the day is archived", || {
-        create_command(path, verify).output().unwrap().status.success()
-    });
+    run_wulan(path, "verify-statement day.csv --archive bank-0/archive", 0);
+    drop(archive);
     testnet.stop_cluster();
     let rebuild = "rebuild-statement 0-1 --day 1 --output rebuilt.json --home";
     expect_error(path, &format!("{rebuild} bank-1"), "block 1 is pruned");
     assert_eq!(run_wulan(path, &format!("{rebuild} bank-0"), 0)["summary"], report["summary"]);
-    assert_audit_detects(path, "archive", find_remittance, "does not match payload_digest");
-    assert_audit_detects(path, "archive", find_last_byte, "lacks a valid certificate");
+    assert_audit_detects_forged_segments(path, "archive", &stored);
     assert_eq!(run_wulan(path, "audit --home bank-1", 5)["missing_heights"][0]["start"], 1);
 
-    let copy_archive = ["-r", "bank-0/archive", "bank-1/archive"];
-    assert!(Command::new("cp").args(copy_archive).current_dir(path).status().unwrap().success());
-    run_wulan(path, "audit --home bank-0 --archive-directory bank-1/archive", 0);
-    set_storage_key(path, 1, "archive_directory", "archive".into());
+    assert_eq!(
+        read_result(path, "audit --home bank-1 --archive bank-0/archive")["status"],
+        read_result(path, "audit")["status"]
+    );
+
     let testnet = Testnet::start_cluster(path);
+    let archive = start_archive(path, 1);
     wait_until("two archives certify the day", || {
         create_command(path, "statement 0-1 --day 1 --output archived.csv")
             .output()
@@ -183,13 +317,13 @@ fn audit_detects_altered_bytes_with_valid_checksums_and_statements_report_prunin
             .status
             .success()
     });
+    drop(archive);
     testnet.stop_cluster();
     assert_eq!(run_wulan(path, "verify-statement archived.csv", 0), report);
 
     for bank in 0..2 {
-        edit_config(path, bank, |config| {
-            config["storage"].as_table_mut().unwrap().remove("archive_directory");
-        });
+        fs::remove_dir_all(path.join(format!("bank-{bank}/archive"))).unwrap();
+        fs::remove_file(path.join(format!("bank-{bank}/archive.sock"))).unwrap();
     }
     let _testnet = Testnet::start_cluster(path);
     assert_eq!(run_wulan(path, "statement 0-1 --all", 4)["code"], "too_old");
@@ -202,23 +336,16 @@ fn the_scrub_repairs_a_batch_from_peers_and_another_members_data_is_refused() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path();
     create_testnet(path);
-    set_storage_key(path, 0, "scrub_interval_s", 0.into());
+    set_storage_key(path, 0, "scrub_period_s", 1.into());
     let testnet = Testnet::start_cluster(path);
-    let payment =
-        run_wulan(path, "transfer --from 0-1 --to 1-1 --amount 7 --remittance Invoice-77", 0);
-    let height = payment["receipt"]["certificate"]["header"]["height"].as_u64();
-    wait_until("a snapshot covers the payment", || {
-        run_wulan(path, "status", 0)["snapshot_height"].as_u64() > height
+    let height = pay_invoice(path, "Invoice-77").get_position().height;
+    let segments = path.join("bank-0/data/segments");
+    add_blocks_until(path, "a snapshot and a segment cover the payment", || {
+        run_wulan(path, "status", 0)["snapshot_height"].as_u64() > Some(height)
+            && find_copy(&segments, "share").is_some()
     });
-    let list_copies = |extension| {
-        let paths = find_files(&path.join("bank-0/data"), extension).into_iter();
-        paths.filter_map(|path| Some((find_remittance(&fs::read(&path).ok()?)?, path)))
-    };
-    for (offset, path) in list_copies("log") {
-        File::options().write(true).open(path).unwrap().write_all_at(b"i", offset as u64).unwrap();
-    }
-    wait_until("the batch is stored again", || list_copies("fill").count() == 1);
-    // The audit reports damage after the snapshot until a later snapshot covers its segment.
+    damage_copy(&segments, "share");
+    wait_until("the batch is stored again", || find_copy(&segments, "share").is_some());
     wait_until("the audit passes", || {
         create_command(path, "audit").output().unwrap().status.success()
     });
@@ -257,61 +384,47 @@ fn audit_replays_the_retained_decisions_of_a_pruned_history() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path();
     create_testnet(path);
-    set_storage_key(path, 0, "retention_bytes", 800_000.into());
     let testnet = Testnet::start_cluster(path);
-    wait_until("decisions before the two stored snapshots are replayed after a gap", || {
-        run_wulan(path, "transfer --from 0-1 --to 1-1 --amount 1", 0);
-        let output = create_command(path, "audit").output().unwrap();
-        let audit: Value = serde_json::from_slice(&output.stdout).unwrap();
-        assert_ne!(audit["status"], "invalid", "{audit}");
-        // Pruning must not reach the next bucket's chain state before the cluster stops.
-        let pruned_height = audit["missing_heights"][0]["end"].as_u64();
-        pruned_height.is_some_and(|height| height % 256 < 128)
-            && audit["decision_count"].as_u64() > Some(4)
+    prune_history(path, 1);
+    let list_states = || find_files(&path.join("bank-0"), "state");
+    add_blocks_until(path, "decisions before the two stored snapshots are replayed", || {
+        let audit = run_wulan(path, "audit", 5);
+        audit["decision_count"].as_u64() > Some(4) && list_states().len() > 3
     });
     testnet.stop_cluster();
-    for state_path in find_files(&path.join("bank-0"), "state") {
-        let mut bytes = fs::read(&state_path).unwrap();
-        *bytes.last_mut().unwrap() ^= 1;
-        fs::write(state_path, bytes).unwrap();
+    // The replay resumes at the first state or snapshot, and needs none of the others.
+    for state_path in list_states() {
+        let original = fs::read(&state_path).unwrap();
+        let (last_byte, rest) = original.split_last().unwrap();
+        fs::write(&state_path, [rest, &[last_byte ^ 1]].concat()).unwrap();
+        let message = run_wulan(path, "audit", 6)["message"].to_string();
+        assert!(message.contains("the chain state at height"), "{message}");
+        fs::write(state_path, original).unwrap();
     }
-    let message = run_wulan(path, "audit", 6)["message"].to_string();
-    assert!(message.contains("the chain state at height"), "{message}");
+    let count_decisions = || run_wulan(path, "audit", 5)["decision_count"].as_u64();
+    let count_with_states = count_decisions();
+    list_states().iter().for_each(|state_path| fs::remove_file(state_path).unwrap());
+    assert!(count_decisions() < count_with_states);
 }
 
 #[test]
 fn audit_reports_damaged_and_lost_remittances_of_its_bank() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path();
-    let testnet = Testnet::start_with_options(path, "--policy fixed:pbft:coded");
-    let remittance = "Invoice-77".repeat(90);
-    run_wulan(
-        path,
-        &format!("transfer --from 0-1 --to 1-1 --amount 7 --remittance {remittance}"),
-        0,
-    );
-    let find_copy = || {
-        find_files(&path.join("bank-1"), "payloads").into_iter().find_map(|path| {
-            let bytes = fs::read(&path).ok()?;
-            let offset = bytes.windows(900).position(|window| window == remittance.as_bytes())?;
-            Some((path, offset as u64))
-        })
-    };
-    let audit = "audit --home bank-1";
-    let get_exit_code = || create_command(path, audit).output().unwrap().status.code();
-    wait_until("the payee has its copy", || find_copy().is_some() && get_exit_code() == Some(0));
+    let options = "--policy fixed:pbft:coded --max-segment-duration-s 1 --archives";
+    let testnet = Testnet::start_with_options(path, options);
+    pay_invoice(path, &"Invoice-77".repeat(90));
+    let (archive, audit) = (path.join("bank-1/archive"), "audit --home bank-1");
+    add_blocks_until(path, "the payee has archived its copy", || {
+        find_copy(&archive, "remittances")
+            .is_some_and(|(path, _)| path.with_extension("blocks").exists())
+            && read_result(path, audit)["status"] == "passed"
+    });
     testnet.stop_cluster();
 
-    while let Some((copy_path, offset)) = find_copy() {
-        File::options().write(true).open(copy_path).unwrap().write_all_at(b"i", offset).unwrap();
-    }
+    let copy_path = damage_copy(&archive, "remittances");
     let message = run_wulan(path, audit, 6)["message"].to_string();
-    assert!(
-        message.contains("1 requests of its bank") && message.contains(".payloads"),
-        "{message}"
-    );
-    find_files(&path.join("bank-1"), "payloads")
-        .iter()
-        .for_each(|path| fs::remove_file(path).unwrap());
-    wait_until("the copy is overdue", || get_exit_code() == Some(5));
+    assert!(message.contains(".remittances is damaged"), "{message}");
+    fs::remove_file(copy_path).unwrap();
+    assert_eq!(run_wulan(path, audit, 5)["missing_own_request_count"], 1);
 }

@@ -12,7 +12,9 @@ use wulan_storage::history::HistoryReader;
 use wulan_types::*;
 
 use crate::harness::{Testnet, run_wulan, submit_proposal, wait_for_replicas, wait_until};
-use crate::history::{create_testnet, create_testnet_with_references, set_storage_key};
+use crate::history::{
+    archive_and_prune, create_testnet, create_testnet_with_references, start_archive,
+};
 use crate::recovery::start_last_replica;
 
 /// A blocking client of one key.
@@ -105,18 +107,11 @@ fn a_payment_is_found_by_its_reference_after_a_restart_and_in_the_archive() {
     }
     testnet.stop_cluster();
 
-    fs::create_dir(path.join("bank-0/archive")).unwrap();
-    set_storage_key(path, 0, "archive_directory", "archive".into());
-    (0..4).for_each(|bank| set_storage_key(path, bank, "retention_bytes", 1.into()));
     let _testnet = Testnet::start_cluster(path);
     let payer = Payer::new(path, 0, "admin.key");
     let position = EntryPosition { height, index };
-    wait_until("replicas 0 and 1 have pruned the transfer", || {
-        ["bank-0/data", "bank-1/data"].iter().all(|name| {
-            *HistoryDirectory::open_segments(&path.join(name)).unwrap().get_heights().start()
-                > height
-        })
-    });
+    let _archive = start_archive(path, 0);
+    archive_and_prune(path, height);
     let outcome = payer.submit_transfer(&transfer).proof.entry.outcome;
     assert_eq!(outcome, Outcome::AlreadySettled { height, index });
     let transfers = vec![transfer, create_transfer("INV-1", 8), create_transfer("INV-2", 7)];

@@ -3,7 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddr};
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpStream, UdpSocket};
+use tokio::net::{TcpStream, UdpSocket, UnixListener};
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use wulan_network::client_datagram::{SessionSecret, TerminalEndpoint, Transmission};
@@ -21,6 +21,8 @@ struct Port {
     fixture: Fixture,
     gateway: Arc<Gateway>,
     address: SocketAddr,
+    /// For the socket of the archive.
+    directory: tempfile::TempDir,
 }
 
 struct Connection(tokio_rustls::client::TlsStream<TcpStream>);
@@ -40,9 +42,10 @@ impl Port {
         let listener = bind_listener((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
         let address = listener.local_addr().unwrap();
         let acceptor = create_acceptor(&TRANSPORT_SEED, config.accepts_datagrams).unwrap();
-        let archive = ArchiveLink::new("".as_ref());
+        let directory = tempfile::tempdir().unwrap();
+        let archive = ArchiveLink::new(&directory.path().join("archive.sock"));
         tokio::spawn(serve_client_port(listener, acceptor, gateway.clone(), archive, config));
-        Self { fixture, gateway, address }
+        Self { fixture, gateway, address, directory }
     }
 
     async fn open_connection(&self) -> Connection {
@@ -482,4 +485,31 @@ fn approvals_count_towards_a_group_of_signatures() {
     let requests = vec![sign_proposal(&Fixture::new(), 4); 3];
     let work = crate::verifier::MemberWork::Forward { from: 1, requests };
     assert_eq!(work.get_signature_count(), 15);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_a_member_reaches_the_archive_and_only_for_reads() {
+    let port = Port::start_port(ClientPortConfig::default());
+    let listener = UnixListener::bind(port.directory.path().join("archive.sock")).unwrap();
+    let (cluster, mut genesis) =
+        (&port.fixture.cluster, Genesis::clone(&port.fixture.cluster.genesis));
+    genesis.members[0].client_address = port.address.to_string();
+    genesis.members[0].transport_key =
+        PublicKey(tls::derive_transport_key(&TRANSPORT_SEED).unwrap());
+    let history = KeyHistory::new(&genesis, cluster.committee.scheme.clone());
+    let find_segment = |role, height| {
+        let keyring =
+            Keyring { signer: cluster.create_signer(role, 1, 0), ..cluster.create_keyring(1) };
+        let catalog = wulan_archive::connect_to_peers(&history, &keyring).remove(0);
+        tokio::task::spawn_blocking(move || catalog.find_segment(height))
+    };
+    assert!(find_segment("terminal", 1).await.unwrap().is_err());
+    let lookup = find_segment("signing", 2);
+    let (mut socket, _) = timeout(TEST_TIMEOUT, listener.accept()).await.unwrap().unwrap();
+    let (restriction, request) = ((1u32, 3u8), (9u32, 0u8, 2u64));
+    let mut received = [0; 18];
+    socket.read_exact(&mut received).await.unwrap();
+    assert_eq!(received[..], encode(&(restriction, request)));
+    socket.write_all(&encode(&(2u32, 0u8, 0u8))).await.unwrap();
+    assert_eq!(lookup.await.unwrap().unwrap(), None);
 }
