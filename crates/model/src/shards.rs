@@ -196,9 +196,7 @@ impl Model for ShardModel {
     fn properties(&self) -> Vec<Property<Self>> {
         let (always, sometimes) = (Property::<Self>::always, Property::<Self>::sometimes);
         vec![
-            always(RETENTION, |_, state| {
-                !state.is_committed || state.is_expired || state.decode_share().is_some()
-            }),
+            always(RETENTION, |_, state| !state.is_committed || state.decode_share().is_some()),
             sometimes("a repaired member has its shard", |_, state| {
                 state.has_rebuilt_share(Share::Shard)
             }),

@@ -3,9 +3,10 @@
 use std::io;
 
 use wulan_storage::history::HistoryStore;
-use wulan_types::{Keyring, ServerMessage};
+use wulan_types::{Height, Keyring, ServerMessage};
 
 use super::remittances::{RemittanceScan, cache_payloads};
+use super::shares::{ShareScan, store_shares};
 use super::survey::{Gaps, Survey};
 use crate::ConnectionId;
 use crate::queries::IncompleteReceipts;
@@ -13,6 +14,8 @@ use crate::transfer::{FetchedPayload, MissingPayload};
 
 pub(crate) enum HistoryTask {
     Survey(Survey),
+    ScanShares(ShareScan),
+    StoreShares(Vec<FetchedPayload>),
     ScanRemittances(RemittanceScan),
     CacheRemittances(Vec<FetchedPayload>),
     Answer { receipts: Box<IncompleteReceipts>, fetched: Vec<FetchedPayload>, is_busy: bool },
@@ -20,6 +23,9 @@ pub(crate) enum HistoryTask {
 
 pub(crate) enum HistoryResult {
     Surveyed(Option<Gaps>),
+    /// The scanned heights, and what they lack.
+    MissingShares((Vec<Height>, Vec<MissingPayload>)),
+    SharesStored,
     MissingRemittances(Vec<MissingPayload>),
     RemittancesCached,
     Answered(ConnectionId, ServerMessage),
@@ -33,6 +39,13 @@ impl HistoryTask {
     ) -> io::Result<HistoryResult> {
         Ok(match self {
             Self::Survey(survey) => HistoryResult::Surveyed(survey.run_survey(store)),
+            Self::ScanShares(scan) => {
+                HistoryResult::MissingShares(scan.scan_blocks(store, keyring.own_id))
+            }
+            Self::StoreShares(fetched) => {
+                store_shares(store, keyring.own_id, fetched)?;
+                HistoryResult::SharesStored
+            }
             Self::ScanRemittances(scan) => {
                 HistoryResult::MissingRemittances(scan.scan_blocks(store, keyring.get_own_bank()))
             }

@@ -6,6 +6,7 @@ pub(crate) mod recent;
 mod remittances;
 mod repair;
 mod reports;
+mod shares;
 mod state;
 mod survey;
 
@@ -13,7 +14,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use wulan_types::{
-    BankId, Batch, Block, Height, IntervalLimit, MILLISECOND, Micros, Request, Threshold,
+    BankId, Batch, Block, Height, IntervalLimit, MILLISECOND, Micros, ReplicaSet, Request,
+    Threshold,
 };
 
 pub(crate) use self::jobs::{HistoryResult, HistoryTask};
@@ -33,6 +35,7 @@ const QUOTA_INTERVAL: Micros = 500 * MILLISECOND;
 const WAITING_QUERY_CAPACITY: usize = 64;
 
 pub(crate) enum FetchPurpose {
+    Repair,
     Cache,
     Query(Box<IncompleteReceipts>),
 }
@@ -123,13 +126,20 @@ impl History {
         self.submitted_requests.expire_requests(now);
         self.recent_blocks.expire_blocks(now);
         for fetch in self.fetcher.advance_fetches(context) {
-            let task = create_fetch_task(context, fetch);
+            let task = create_fetch_task(context, state, fetch);
             run_task(context, task);
         }
         if let Some(survey) = self.repair.start_survey(now, state, certified_height, watermark) {
             run_task(context, HistoryTask::Survey(survey));
         }
-        if let Some(scan) = self.cache.start_round(context, &self.recent_blocks, certified_height) {
+        if let Some(scan) = self.repair.start_share_round(context) {
+            run_task(context, HistoryTask::ScanShares(scan));
+        }
+        // The cache leaves the background rate to an overdue repair.
+        if !self.repair.lacks_history()
+            && let Some(scan) =
+                self.cache.start_round(context, &self.recent_blocks, certified_height)
+        {
             run_task(context, HistoryTask::ScanRemittances(scan));
         }
     }
@@ -143,6 +153,11 @@ impl History {
         let (now, policy) = (context.now, FetchPolicy::Background);
         match result {
             HistoryResult::Surveyed(gaps) => self.repair.handle_survey(state, gaps),
+            HistoryResult::MissingShares((heights, missing)) => {
+                self.repair.shares.add_tried_heights(&heights);
+                self.fetcher.start_fetch(now, FetchPurpose::Repair, policy, missing)
+            }
+            HistoryResult::SharesStored => self.repair.shares.finish_round(),
             HistoryResult::MissingRemittances(missing) if !missing.is_empty() => {
                 self.fetcher.start_fetch(now, FetchPurpose::Cache, policy, missing)
             }
@@ -155,13 +170,22 @@ impl History {
 }
 
 /// Returns the job that decodes the payloads of `fetch`.
-fn create_fetch_task(context: &Context, fetch: FinishedFetch<FetchPurpose>) -> HistoryTask {
+fn create_fetch_task(
+    context: &Context,
+    state: &HistoryState,
+    fetch: FinishedFetch<FetchPurpose>,
+) -> HistoryTask {
     match fetch.tag {
+        FetchPurpose::Repair => HistoryTask::StoreShares(fetch.payloads),
         FetchPurpose::Cache => HistoryTask::CacheRemittances(fetch.payloads),
         FetchPurpose::Query(receipts) => {
             // Of this many peers that have not denied having a payload, a correct one may have it.
             let threshold = context.get_committee().get_threshold(Threshold::CorrectRecipient);
-            let is_busy = fetch.has_timed_out || fetch.undecided_peer_count >= threshold;
+            let optional_heights = state.list_optional_heights();
+            let may_exist = |(height, peers): (_, &ReplicaSet)| {
+                !optional_heights.contains(height) || peers.get_count() >= threshold
+            };
+            let is_busy = fetch.has_timed_out || fetch.failures.iter().any(may_exist);
             HistoryTask::Answer { receipts, fetched: fetch.payloads, is_busy }
         }
     }

@@ -1,27 +1,30 @@
 //! The repair loop: compares what the ledger requires with what the store has verified, and
 //! fetches the difference.
 
+use rangemap::RangeInclusiveSet;
 use wulan_types::{Height, IntervalLimit, MILLISECOND, Micros, SECOND};
 
+use super::shares::{ShareRepair, ShareScan};
 use super::state::HistoryState;
 use super::survey::{Gaps, Survey};
 use crate::context::Context;
 use crate::transfer::{FillResult, HistoryFill};
 
-const SURVEY_INTERVAL: Micros = 250 * MILLISECOND;
+const SURVEY_INTERVAL: Micros = 100 * MILLISECOND;
 /// A quorum has the shares of a new block, so the own are overdue only after one to two of these.
 const DUE_INTERVAL: Micros = 15 * SECOND;
 
 #[derive(Default)]
 pub(crate) struct Repair {
     pub fill: HistoryFill,
+    pub(super) shares: ShareRepair,
     /// Only those that the ledger requires.
     gaps: Gaps,
     /// False until the first survey since the start, or since a snapshot has skipped blocks.
     are_gaps_known: bool,
-    survey_at: Micros,
-    /// While a survey runs, what it may report although that has since been stored.
-    repaired: Option<Gaps>,
+    survey_limit: IntervalLimit,
+    /// While a survey runs, the blocks that it may report although they have since been stored.
+    filled_heights: Option<RangeInclusiveSet<Height>>,
     /// Whether the running survey may miss a gap.
     is_survey_stale: bool,
     /// The store knows the segments up to this height.
@@ -62,11 +65,10 @@ impl Repair {
             let height = std::mem::replace(&mut self.next_due_height, certified_height);
             self.due_height = self.due_height.max(height);
         }
-        if self.repaired.is_some() || (now < self.survey_at && !self.is_survey_stale) {
+        if self.filled_heights.is_some() || !self.survey_limit.try_pass(now, SURVEY_INTERVAL) {
             return None;
         }
-        (self.repaired, self.is_survey_stale) = (Some(Gaps::default()), false);
-        self.survey_at = now + SURVEY_INTERVAL;
+        (self.filled_heights, self.is_survey_stale) = (Some(RangeInclusiveSet::new()), false);
         let segments = state.list_segments(self.announced_height + 1);
         let segments: Vec<_> =
             segments.take_while(|(heights, _)| *heights.end() <= certified_height).collect();
@@ -75,32 +77,30 @@ impl Repair {
     }
 
     pub(super) fn handle_survey(&mut self, state: &HistoryState, gaps: Option<Gaps>) {
-        let repaired = self.repaired.take().unwrap_or_default();
-        let Some(gaps) = gaps else { return };
-        self.gaps = gaps;
-        self.are_gaps_known = !self.is_survey_stale;
-        let optional = state.list_optional_heights();
-        optional
-            .iter()
-            .chain(repaired.blocks.iter())
-            .for_each(|run| self.gaps.blocks.remove(run.clone()));
-        optional
-            .iter()
-            .chain(repaired.shares.iter())
-            .for_each(|run| self.gaps.shares.remove(run.clone()));
+        let filled_heights = self.filled_heights.take().unwrap_or_default();
+        self.are_gaps_known = gaps.is_some() && !self.is_survey_stale;
+        self.gaps = gaps.unwrap_or_default();
+        filled_heights.into_iter().for_each(|run| self.gaps.blocks.remove(run));
+        for run in state.list_optional_heights() {
+            self.gaps.blocks.remove(run.clone());
+            self.gaps.shares.remove(run);
+        }
     }
 
     pub fn fetch_blocks(&mut self, context: &mut Context) {
-        // Repair must not use up the reserve.
-        if !context.environment.is_disk_full {
+        if self.gaps.can_store {
             self.fill.advance_fill(context, &self.gaps.blocks);
         }
+    }
+
+    pub(super) fn start_share_round(&mut self, context: &Context) -> Option<ShareScan> {
+        self.gaps.can_store.then(|| self.shares.start_round(context, &self.gaps.shares))?
     }
 
     pub fn handle_filled(&mut self, context: &mut Context, result: &FillResult) {
         for &height in &result.stored_heights {
             self.gaps.blocks.remove(height..=height);
-            self.repaired.iter_mut().for_each(|repaired| repaired.blocks.insert(height..=height));
+            self.filled_heights.iter_mut().for_each(|heights| heights.insert(height..=height));
             self.require_survey(height);
         }
         self.fill.handle_filled(context, result);

@@ -18,6 +18,8 @@ pub(crate) struct Gaps {
     pub blocks: RangeInclusiveSet<Height>,
     /// The blocks in which a batch lacks the form that is assigned to this member.
     pub shares: RangeInclusiveSet<Height>,
+    /// Whether the disk has space for repairs, which must never stop payments.
+    pub can_store: bool,
 }
 
 impl Survey {
@@ -31,6 +33,10 @@ impl Survey {
         store.raise_watermark(self.watermark);
         store.require_segments(&Vec::from_iter(segments));
         let gaps = Some(store.list_gaps()).filter(|gaps| gaps.is_checked)?;
-        Some(Gaps { blocks: &gaps.missing | &gaps.damaged, shares: gaps.missing_shares })
+        Some(Gaps {
+            blocks: &gaps.missing | &gaps.damaged,
+            shares: gaps.missing_shares,
+            can_store: gaps.can_store,
+        })
     }
 }

@@ -164,6 +164,18 @@ pub(crate) struct FetchedPayload {
 }
 
 impl FetchedPayload {
+    /// Returns the form that the member `own_id` stores. It has a proof for each inconsistent request.
+    pub fn decode_share(&self, own_id: ReplicaId) -> Option<Arc<Batch>> {
+        let forms = self.parts.iter().filter_map(|part| match part {
+            Payload::Batch(batch) => Some(batch.clone()),
+            _ => None,
+        });
+        match &forms.collect::<Vec<_>>()[..] {
+            [share] if share.contains_share(own_id) => Some(share.clone()),
+            forms => Arc::new(Batch::recover_share(forms, own_id)?).create_share(own_id),
+        }
+    }
+
     /// Returns the single requests, with a proof for each one whose shards yield no remittance.
     pub fn decode_requests(&self) -> Vec<Result<Request, InconsistencyProof>> {
         let Payload::Shards(first_records) = &self.parts[0] else {

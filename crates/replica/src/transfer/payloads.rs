@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use wulan_types::{Micros, Payload, ReplicaId, ReplicaSet, SECOND};
+use wulan_types::{Height, Micros, Payload, ReplicaId, ReplicaSet, SECOND};
 
 use super::MAX_PAYLOAD_COUNT;
 use super::missing_payload::{FetchedPayload, MissingPayload, Progress};
@@ -34,8 +34,8 @@ pub(crate) enum FetchPolicy {
 pub(crate) struct FinishedFetch<T> {
     pub tag: T,
     pub payloads: Vec<FetchedPayload>,
-    /// The most peers that may have more of one of the other payloads.
-    pub undecided_peer_count: usize,
+    /// The heights of the other payloads, each with the peers that may have more of them.
+    pub failures: BTreeMap<Height, ReplicaSet>,
     /// Whether the deadline came first.
     pub has_timed_out: bool,
 }
@@ -205,11 +205,15 @@ impl<T> PayloadFetcher<T> {
             .extract_if(.., |_, fetch| now >= fetch.deadline || fetch.is_exhausted(live_peers));
         let peers: ReplicaSet = context.keyring.get_peers().collect();
         let finish_fetch = |(_, fetch): (u64, Fetch<T>)| {
-            let count_undecided = |item: &Item| peers.subtract(item.exhausted_peers).get_count();
+            let mut failures = BTreeMap::<_, ReplicaSet>::new();
+            for item in fetch.items.values() {
+                let undecided_peers = failures.entry(item.missing.key.height).or_default();
+                *undecided_peers = undecided_peers.unite(peers.subtract(item.exhausted_peers));
+            }
             FinishedFetch {
                 tag: fetch.tag,
                 payloads: fetch.payloads,
-                undecided_peer_count: fetch.items.values().map(count_undecided).max().unwrap_or(0),
+                failures,
                 has_timed_out: now >= fetch.deadline,
             }
         };

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use wulan_storage::Store;
+use wulan_storage::history::ReadError;
 use wulan_types::{Batch, Block, BlockCertificate, Payload, ReplicaId};
 
 use crate::history::recent::RecentBlocks;
@@ -62,13 +63,14 @@ fn read_prefix<K, T>(
     (items, byte_count)
 }
 
-/// Returns the payload, or this replica's shards of it, and the bytes read.
+/// Returns the payload, or this replica's shards of it, and the bytes read. A failed read
+/// returns `None`, since the peer would take an absent payload for a pruned one.
 fn read_payload(
     store: &dyn Store,
     recent_blocks: &RecentBlocks,
     peer: ReplicaId,
     key: &PayloadKey,
-) -> (Option<Payload>, usize) {
+) -> Option<(Option<Payload>, usize)> {
     let select_payload = |batch: Arc<Batch>| match &key.request_indexes[..] {
         [] => Payload::Batch(
             batch.is_coded().then(|| batch.create_share(peer)).flatten().unwrap_or(batch),
@@ -84,11 +86,14 @@ fn read_payload(
         };
         let payload = select_payload(batch);
         let byte_count = payload.count_bytes().max(min_bytes);
-        return (Some(payload), byte_count);
+        return Some((Some(payload), byte_count));
     }
-    let batch = store.read_batch(key.height, &key.batch).ok();
+    let batch = match store.read_batch(key.height, &key.batch) {
+        Err(ReadError::Damaged { .. } | ReadError::Unavailable { .. }) => return None,
+        result => result.ok(),
+    };
     let byte_count = BATCH_LOOKUP_BYTES + batch.as_ref().map_or(0, |batch| batch.get_bytes().len());
-    (batch.filter(|batch| !batch.is_compact()).map(select_payload), byte_count)
+    Some((batch.filter(|batch| !batch.is_compact()).map(select_payload), byte_count))
 }
 
 /// Returns the response to `request`, and the bytes read for it.
@@ -133,7 +138,7 @@ pub(crate) fn read_response(
             (TransferResponse::Batches(batches), byte_count)
         }
         TransferRequest::Payloads(keys) => {
-            let read_item = |key| Some(read_payload(store, recent_blocks, peer, key));
+            let read_item = |key| read_payload(store, recent_blocks, peer, key);
             let (payloads, byte_count) =
                 read_prefix(keys.iter().take(MAX_PAYLOAD_COUNT), read_item);
             (TransferResponse::Payloads(payloads), byte_count)
