@@ -166,8 +166,11 @@ impl HistoryReader for History {
                 _ => {}
             }
         }
-        let (height, readable) =
-            (height.max(watermark), self.catalog.lock().list_readable_heights());
+        let height = height.max(watermark);
+        if let Ok((time, _)) = self.read_header_summary(height) {
+            return Ok(Some((height, time)));
+        }
+        let readable = self.catalog.lock().list_readable_heights();
         for run in readable.overlapping(height..=Height::MAX) {
             for height in height.max(*run.start())..=*run.end() {
                 match self.read_header_summary(height) {

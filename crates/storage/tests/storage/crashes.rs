@@ -35,6 +35,8 @@ fn run_writer() {
         println!("\nsynced {height}");
         harness.store.require_segments(&chain.list_segments(height));
         harness.store.raise_watermark(height.saturating_sub(RETAINED_HEIGHT_COUNT));
+        // The process may be killed before its background threads have had a turn.
+        harness.store.run_background_step(0).unwrap();
         if height % 20 == 0 {
             harness.commit_snapshot(height - 10);
         }

@@ -1,4 +1,4 @@
-//! Files that are deleted or truncated, and that neither a query nor the scrub reads.
+//! Files that are deleted or truncated, and that no query reads.
 
 use std::fs;
 use std::path::Path;
@@ -72,15 +72,14 @@ fn a_deleted_directory_is_noticed_and_so_is_its_return() {
 
 #[test]
 #[cfg(target_os = "linux")]
-fn a_hole_in_a_segment_makes_its_blocks_damaged() {
+fn a_hole_in_a_segment_makes_its_blocks_damaged_at_the_next_scrub() {
     use rustix::fs::FallocateFlags;
     let mut stepped = SteppedStorage::create_sealed(&Chain::new(1_000), 50);
     let file =
         fs::File::options().write(true).open(&find_files(stepped.directory.path(), "share")[0]);
     let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-    // A file's modification time advances in steps of up to 10 ms.
-    std::thread::sleep(std::time::Duration::from_millis(20));
     rustix::fs::fallocate(file.unwrap(), flags, 16_384, 65_536).unwrap();
+    stepped.now += 3_600 * SECOND;
     stepped.run_for(SECOND);
     assert!((10..20).contains(&stepped.store.get_statistics().history.damaged_height_count));
 }

@@ -83,7 +83,7 @@ fn blocks_that_do_not_lead_to_the_agreed_id_are_not_sealed() {
     stepped
         .store
         .require_segments(&[Segment { id: Some(Digest::default()), ..chain.list_segments(50)[0] }]);
-    stepped.store_blocks(&chain, 1..=50);
+    stepped.store_blocks(&chain, 1..=60);
     assert!(stepped.store.run_background_step(stepped.now).is_err());
     stepped.run_for(10 * SECOND);
     assert_eq!(crate::harness::list_files(&stepped.directory.path().join("segments")).len(), 0);

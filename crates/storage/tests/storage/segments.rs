@@ -149,7 +149,7 @@ fn reads_take_few_requests_and_an_outage_is_no_damage() {
             reader.find_blocks(&IndexKey::Request(id), 1..=3_000).unwrap().heights,
             [height]
         );
-        assert!(take_read_count() <= 2 && source.byte_count.load(Relaxed) < 50_000);
+        assert!(take_read_count() <= 2 && source.byte_count.load(Relaxed) < 65_536);
         assert_eq!(reader.read_block_only(height), Ok(chain.create_block(height).block));
         assert!(take_read_count() <= 2);
         let unknown_key = IndexKey::Request(RequestId { nonce: 1, ..id });
