@@ -8,7 +8,7 @@ use wulan_storage::Storage;
 use wulan_types::{Identity, KeyHistory};
 
 use crate::Home;
-use crate::process::stop_process;
+use crate::process::stop_after_failed_write;
 
 pub(crate) fn list_peers(history: &KeyHistory) -> Vec<Peer> {
     let create_peer = |(member, identity): (_, &Identity)| Peer {
@@ -59,7 +59,7 @@ impl KeyChangeHandler {
         self.unstored_history = match self.stored_file.store_history(history) {
             Ok(()) => None,
             Err(_) if awaits_space => Some(history.clone()),
-            Err(error) => stop_process("a write failed", error),
+            Err(error) => stop_after_failed_write("a write failed", error),
         };
         if let Err(error) = self.public_file.store_history(history) {
             tracing::info!(%error, "only the data directory has the latest key changes");

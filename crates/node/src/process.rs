@@ -3,10 +3,15 @@
 use std::backtrace::Backtrace;
 use std::fmt::Display;
 use std::io;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
 use std::thread::JoinHandle;
+use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{Signal, SignalKind, signal};
+use wulan_storage::StorageError;
+use wulan_storage::file_system::is_space_error;
 
 use crate::logging::flush_log;
 
@@ -14,6 +19,9 @@ use crate::logging::flush_log;
 const RESERVED_FILE_COUNT: usize = 512;
 const MAX_API_CONNECTIONS: usize = 2_048;
 const MAX_OPERATOR_CONNECTIONS: usize = 64;
+/// Set in a process that has restarted itself.
+const RESTART_VARIABLE: &str = "WULAN_RESTARTED";
+const RESTART_DELAY: Duration = Duration::from_secs(1);
 
 /// Raises the soft limit on open files to the hard limit, and returns the limit in force.
 pub fn raise_file_limit() -> u64 {
@@ -60,6 +68,32 @@ pub(crate) fn stop_process(reason: &str, error: impl Display) -> ! {
     tracing::error!(%error, "stopping: {reason}");
     flush_log();
     std::process::exit(1)
+}
+
+/// Stops after a failed write. If only space was lacking, the program starts again in this process:
+/// a start needs no space, and prunes until the log can run.
+pub(crate) fn stop_after_failed_write(reason: &str, error: impl Into<anyhow::Error>) -> ! {
+    let error = error.into();
+    let lacks_space = error.chain().any(|cause| match cause.downcast_ref() {
+        Some(StorageError::Io(cause)) => is_space_error(cause),
+        _ => cause.downcast_ref().is_some_and(is_space_error),
+    });
+    let error = format!("{error:#}");
+    if lacks_space && let Ok(program) = std::env::current_exe() {
+        tracing::error!(%error, "restarting to wait for disk space: {reason}");
+        flush_log();
+        let arguments = std::env::args_os().skip(1);
+        let error = Command::new(program).args(arguments).env(RESTART_VARIABLE, "1").exec();
+        tracing::error!(%error, "cannot restart");
+    }
+    stop_process(reason, error)
+}
+
+/// Limits the rate of restarts under a quota, which the free space of the volume does not show.
+pub(crate) fn delay_restart() {
+    if std::env::var_os(RESTART_VARIABLE).is_some() {
+        std::thread::sleep(RESTART_DELAY);
+    }
 }
 
 pub(crate) fn spawn_thread<T: Send + 'static>(

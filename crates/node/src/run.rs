@@ -24,8 +24,8 @@ use crate::memory_reserve::grow_reserve;
 use crate::operator::serve_operator_port;
 use crate::peers::{Decoder, Peers};
 use crate::process::{
-    ConnectionLimits, ignore_hangups, install_panic_hook, report_readiness, spawn_thread,
-    stop_process,
+    ConnectionLimits, delay_restart, ignore_hangups, install_panic_hook, report_readiness,
+    spawn_thread, stop_after_failed_write,
 };
 use crate::sampler::{ConditionsWatcher, Sampler};
 use crate::status::StatusSource;
@@ -44,6 +44,7 @@ const REPLY_QUEUE_LENGTH: usize = 1_024;
 /// caller should exit after this returns.
 pub fn run_node(home_directory: &Path, wrap: impl FnOnce(Replica) -> Box<dyn Core>) -> Result<()> {
     ignore_hangups()?;
+    delay_restart();
     let home = Home::open(home_directory)?;
     ensure!(
         home.data_directory.is_dir(),
@@ -232,7 +233,7 @@ impl Node {
         let inbox = self.inbox.clone();
         let log = disk.start_log(Box::new(move |result| match result {
             Ok(record_count) => inbox.push_completions([Event::Synced { record_count }]),
-            Err(error) => stop_process("a sync of the log failed", error),
+            Err(error) => stop_after_failed_write("a sync of the log failed", error),
         }))?;
         let now = self.clock.get_time();
         tracing::info!(duration_ms = now / 1_000, is_damaged = summary.is_damaged, "recovered");

@@ -15,7 +15,7 @@ use crate::activity::Activity;
 use crate::history::HistoryWriter;
 use crate::inbox::Inbox;
 use crate::peers::Peers;
-use crate::process::{lower_thread_priority, spawn_thread, stop_process};
+use crate::process::{lower_thread_priority, spawn_thread, stop_after_failed_write, stop_process};
 
 const SHORT_JOB_THREADS: usize = 3;
 const READ_JOB_THREADS: usize = 2;
@@ -83,7 +83,7 @@ fn run_jobs(jobs: &Receiver<Job>, storage: &Storage, inbox: &Inbox) {
             Ok(result) => inbox.push_completions([Event::JobFinished(result)]),
             // The log may already be shut down, and the next start repeats the job.
             Err(_) if inbox.is_closed() => return,
-            Err(error) => stop_process("a write to the store failed", error),
+            Err(error) => stop_after_failed_write("a write to the store failed", error),
         }
     }
 }

@@ -1,0 +1,53 @@
+# History in segment files
+
+## Problem
+
+Until f09f054 the log was the history. Slot files pointed into it, and three more kinds of file held what arrived late: fills, payloads and
+skipped batches. An archive inside the replica copied all of them. Each kind had its own handling of damage, four places defined "complete",
+and the manifest had 34 fields and no bound on its size. `Store` had 41 methods, and a read returned `None` for pruned, missing and damaged
+data alike, so callers guessed the cause from side channels. 49 recorded bugs lay in the archive and in the handling of damage.
+
+## Design
+
+A closed range of blocks is copied into two immutable files. One type, the catalog, knows where the copies of a height are and what is wrong
+with each. One function merges copies, and one verifies files. The catalog is rebuilt from file names at each start, so no stored list can
+disagree with the disk.
+
+## Options
+
+**Where do blocks wait for their segment?** The first plan left the open segment in the log. But a segment may stay open for an hour, so
+recovery would have read an hour of log, or needed the slot files again. And a member that installs a snapshot lacks the start of the open
+segment, which no file of a peer holds yet. Closing a segment at every snapshot solves both, but makes 5,760 segments a day at any load.
+Fragments solve both with the format that exists anyway. Their price is a third write for the open part of a segment at each snapshot. That is
+every block at a low load, where it costs nothing, and on average half a segment in each snapshot interval at a high one.
+
+**Repair by byte range or by block?** The `.blocks` files are equal everywhere, so copying ranges looked natural. But a share must be rebuilt
+batch by batch in any case, and the open segment has no file to copy. With fragments, repair by block covers all cases, and needs no new message.
+
+**Checksums in frames or in references?** Frames can be found without a table, so a truncated file keeps its first blocks. Checksums in the
+references also detect misplaced bytes, and need no scan on an object store. We chose those. A lost footer therefore costs a whole segment,
+which is at most 256 MiB to fetch.
+
+**The index** maps a 32-bit hash to blocks, not to entries: a proof needs the whole block anyway. Its seed is fixed, since the file must be the
+same everywhere. Someone who forges collisions with an account gains no more than by paying that account.
+
+**The scrub checks only checksums.** Decoding a batch hashes every request. At a period equal to the retention, the scrub reads as fast as the
+ledger writes, so that would double the hashing. The archive and the audit verify contents. Sealing copies batches undecoded for the same reason.
+
+**The cache of remittances** is not a third immutable file in the data directory. Its contents arrive after their blocks, for as long as a
+payee is behind, and each arrival would rewrite the file. It is an append-only file without syncs. The archive writes the immutable form.
+
+**A disk without a free byte** could keep voting if it dropped history, but it has acknowledged those shards. It could wait inside the failed
+write, but its core thread would soon block on the log's queue, and never learn a higher watermark. So it restarts into the state that a start
+without space already had.
+
+## Wrong guesses
+
+- Known damage seemed safe in memory, since the scrub finds it again. But a restart would show a healthy member with a young scrub age. Hence the `.damaged` file.
+- A file's existence seemed to prove that old blocks were converted. A crash between the two renames leaves half a pair, which would have released the only copy.
+- Reading 4 MiB ahead would have turned one unreadable sector into 4 MiB of damaged blocks. A failed large read is now repeated for the item alone.
+
+## What was given up
+
+A hole in a file no longer has a quick check. Holes came from appends after a truncation, and nothing appends to a segment. The scrub finds one.
+A start lists the names of all segments and keeps them in memory, so both now grow with the retained history.

@@ -1,0 +1,46 @@
+"""A member whose disk fills up while it runs."""
+
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from .cluster import Cluster
+
+# The mounts are in a private namespace, so they need no privileges and end with the replica.
+START_SCRIPT = 'mount -t tmpfs -o size=60m,mode=700 tmpfs data && exec "$0" start --home .'
+
+
+@pytest.mark.parametrize("remedy", ["pruning", "deletion"])
+def test_member_without_a_free_byte_recovers_in_the_same_process(tmp_path, remedy):
+    with Cluster(tmp_path, 4, "fixed:pbft:full") as cluster:
+        home, binary = cluster.get_home(1), os.path.abspath(os.environ["WULAN_BINARY"])
+        command = ["unshare", "--map-root-user", "--mount", "sh", "-c", START_SCRIPT, binary]
+        with (home / "start.log").open("a") as log:
+            process = cluster.processes[1] = subprocess.Popen(command, cwd=home, stderr=log)
+        cluster.start_replicas([0, 2, 3])
+        cluster.pay_transfers(1, 2, 300, 50_000)
+        for _ in range(3):
+            cluster.wait_for_snapshot(1)
+        filler = Path(f"/proc/{process.pid}/cwd/data/filler")
+
+        def exhaust_disk():
+            with pytest.raises(OSError, match="No space"), filler.open("ab") as file:
+                file.write(bytes(60 << 20))
+            cluster.pay_transfers(2, 1, 5, 50_000)
+            status = cluster.get_status(1)
+            is_waiting = status.get("problem") == "starting" and status["is_disk_full"]
+            return is_waiting and "restarting to wait" in (home / "start.log").read_text()
+
+        cluster.wait_until("member 1 waits for space", exhaust_disk)
+        assert "disk space is low" in cluster.get_status(1)["summary"]
+        if remedy == "pruning":
+            cluster.start_pruning("--waive-archives")
+        else:
+            filler.unlink()
+        cluster.pay_until("member 1 is ready", lambda: cluster.get_status(1).get("is_ready"))
+        cluster.wait_for_full_margin()
+        assert process.poll() is None
+        if remedy == "deletion":
+            assert cluster.assert_payments(1) > 300
