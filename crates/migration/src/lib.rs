@@ -3,5 +3,7 @@
 //! Only the start of a replica, the audit and the readers of old data call it.
 
 mod disk;
+mod history;
 #[expect(dead_code, reason = "the upgrade that calls it follows")]
 mod rules;
+pub use history::{LegacyArchive, LegacyDirectory, open_legacy_archive, open_legacy_history};

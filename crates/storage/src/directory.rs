@@ -38,6 +38,31 @@ impl HistoryDirectory {
         Self::open_on_file_system(Arc::new(OsFileSystem), data_directory, false)
     }
 
+    /// Opens a directory of `member` that has only the files of `legacy`.
+    pub fn open_legacy(
+        data_directory: &Path,
+        cluster_id: Digest,
+        member: ReplicaId,
+        legacy: Arc<dyn LegacyHistory>,
+    ) -> Result<Self, StorageError> {
+        let watermark = legacy.list_heights().first().map_or(1, |run| *run.start());
+        let manifest = Manifest { cluster_id, owner: member, watermark, ..Manifest::default() };
+        let layout = Layout {
+            file_system: Arc::new(OsFileSystem),
+            root: data_directory.into(),
+            secret: manifest.secret,
+        };
+        let history = History::open_directory(layout.clone(), &manifest, false)?;
+        history.attach_legacy_history(legacy);
+        Ok(Self {
+            chunks: ChunkStore::new(layout.clone()),
+            layout,
+            manifest,
+            history,
+            log_damage: None,
+        })
+    }
+
     pub fn open_on_file_system(
         file_system: Arc<dyn FileSystem>,
         data_directory: &Path,

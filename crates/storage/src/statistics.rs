@@ -34,6 +34,8 @@ pub struct HistoryHealth {
     pub damaged_height_count: u64,
     /// The count of readable blocks that lack the assigned form of a batch.
     pub missing_share_count: u64,
+    /// The count of blocks that are still in the files of an earlier release.
+    pub unconverted_block_count: u64,
     /// The count of passes that the scrub has finished since the start.
     pub scrub_pass_count: u64,
     /// Every stored block was written or verified within this time.

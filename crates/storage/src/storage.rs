@@ -122,6 +122,7 @@ impl Storage {
                 missing_height_count: count_heights(&gaps.missing) + damaged_height_count,
                 damaged_height_count,
                 missing_share_count: count_heights(&gaps.missing_shares),
+                unconverted_block_count: self.history.count_unconverted_blocks(),
                 scrub_pass_count: gauges.scrub_pass_count,
                 scrub_age_s: gauges.scrub_age_s,
                 failed_step_count: gauges.failed_step_count,

@@ -46,14 +46,17 @@ impl History {
         SegmentVerifier::check_footers(source, self.cluster_id, segment)
     }
 
-    fn verify_files(&self, pair: FilePair) {
+    /// Returns whether the files are intact.
+    pub(super) fn verify_files(&self, pair: FilePair) -> bool {
         let report = self.start_verification(pair).and_then(|mut verifier| {
             while verifier.verify_next_height(VerificationDepth::Checksums, &mut |_| {})?.is_some()
             {
             }
             verifier.finish_report(VerificationDepth::Checksums)
         });
+        let is_intact = report.as_ref().is_ok_and(|report| report.damaged_files.is_empty());
         self.record_report(pair, report, true);
+        is_intact
     }
 
     /// Only a report that `is_complete` for the present state of the files clears known damage.
@@ -140,7 +143,7 @@ impl History {
         for height in damaged.into_iter().flatten() {
             let logged = self.catalog.lock().logged_blocks.get(&height).cloned();
             let is_intact = match self.legacy.get().filter(|_| source == Source::Legacy) {
-                Some((legacy, _)) => legacy.read_stored_block(height).is_ok(),
+                Some(legacy) => legacy.files.read_stored_block(height).is_ok(),
                 None => logged.is_none_or(|logged| logged.verify_frames(&self.layout).is_ok()),
             };
             if is_intact {
@@ -162,7 +165,7 @@ impl History {
             Some((source, defects.damaged.clone()))
         });
         match due {
-            Some((Source::Files(pair), _)) => self.verify_files(pair),
+            Some((Source::Files(pair), _)) => _ = self.verify_files(pair),
             Some((source, damaged)) => self.retry_heights(source, damaged),
             None => return false,
         }

@@ -49,7 +49,7 @@ impl<'a> BlockCopies<'a> {
                     BlockCopy::Files(history.get_reader(cache, pair, segment))
                 }
                 Source::Log => BlockCopy::Log(catalog.logged_blocks.get(&height)?.clone()),
-                Source::Legacy => BlockCopy::Legacy(history.legacy.get()?.0.clone()),
+                Source::Legacy => BlockCopy::Legacy(history.legacy.get()?.files.clone()),
             })
         };
         let sources = catalog.list_sources(height).into_iter();
@@ -139,6 +139,13 @@ impl<'a> BlockCopies<'a> {
             forms.extend(form);
             forms.iter().any(EncodedBatch::is_full)
         });
+        if let Some(legacy) = self.history.legacy.get().filter(|own| self.height <= own.max_height)
+            && !legacy.listed_heights.contains(&self.height)
+            && !forms.iter().any(|form| form.label.has_share())
+        {
+            let batch = legacy.files.read_unlisted_batch(id).with_height(self.height)?;
+            forms.extend(batch.map(|batch| EncodedBatch::new(&batch, *member)));
+        }
         match (forms.into_iter().max_by_key(|form| form.label.get_rank()), result) {
             (_, Err(error @ ReadError::Unavailable { .. })) | (None, Err(error)) => Err(error),
             (form, _) => form.ok_or(ReadError::Missing { height: self.height }),

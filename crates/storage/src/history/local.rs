@@ -9,9 +9,9 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use wulan_types::{Digest, Height, ReplicaId};
 
-use super::catalog::{Catalog, HeightSet, HistoryGaps, Source, subtract_heights};
+use super::catalog::{Catalog, HistoryGaps, Source, count_heights, subtract_heights};
 use super::files::{FilePair, list_file_pairs};
-use super::legacy::LegacyHistory;
+use super::legacy::{AttachedLegacyHistory, LegacyHistory};
 use super::logged_block::CertifiedHeight;
 use super::reader::HistoryReader;
 use super::request_cache::RequestCache;
@@ -53,7 +53,7 @@ pub(crate) struct History {
     pub(super) skipped_batches: SkippedBatches,
     pub(super) request_cache: RequestCache,
     /// With the heights that it has listed.
-    pub(super) legacy: OnceLock<(Arc<dyn LegacyHistory>, HeightSet)>,
+    pub(super) legacy: OnceLock<AttachedLegacyHistory>,
     pub(super) archive: OnceLock<Arc<dyn HistoryReader>>,
     pub(super) last_sequence: AtomicU64,
 }
@@ -100,23 +100,30 @@ impl History {
     }
 
     pub fn attach_legacy_history(&self, legacy: Arc<dyn LegacyHistory>) {
-        let heights = legacy.list_heights();
-        let (_, heights) = self.legacy.get_or_init(|| (legacy, heights));
+        let listed_heights = legacy.list_heights();
         // Every file that was written has received all that the old copy had. A crash may have left
         // only one file of a pair, which must not release that copy.
         let mut pairs = Vec::from_iter(self.catalog.lock().files.keys().copied());
         pairs.retain(|&pair| {
-            heights.overlaps(&pair.get_heights()) && self.check_files(pair).is_ok()
+            listed_heights.overlaps(&pair.get_heights()) && self.verify_files(pair)
         });
-        let mut catalog = self.catalog.lock();
-        catalog.latest_height =
-            heights.iter().map(|run| *run.end()).fold(catalog.latest_height, Ord::max);
-        let get_defects = |pair| catalog.defects.get(&Source::Files(pair));
-        pairs.retain(|&pair| get_defects(pair).is_none_or(|defects| defects.damaged.is_empty()));
         let converted = pairs.iter().map(FilePair::get_heights).collect();
-        catalog
-            .unsealed_heights
-            .insert(Source::Legacy, subtract_heights(heights.clone(), &converted));
+        let unconverted = subtract_heights(listed_heights.clone(), &converted);
+        let mut catalog = self.catalog.lock();
+        let max_height =
+            listed_heights.iter().map(|run| *run.end()).fold(catalog.latest_height, Ord::max);
+        self.legacy.get_or_init(|| AttachedLegacyHistory {
+            files: legacy,
+            listed_heights,
+            max_height,
+        });
+        catalog.latest_height = max_height;
+        catalog.unsealed_heights.insert(Source::Legacy, unconverted);
+    }
+
+    /// Counts the blocks that only files of an earlier disk format hold.
+    pub fn count_unconverted_blocks(&self) -> u64 {
+        self.catalog.lock().unsealed_heights.get(&Source::Legacy).map_or(0, count_heights)
     }
 
     pub fn attach_archive(&self, archive: Arc<dyn HistoryReader>) {

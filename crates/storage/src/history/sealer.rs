@@ -33,6 +33,7 @@ pub(crate) struct Sealer {
     /// Files that have left the catalog, and have yet to be deleted.
     unused_files: Vec<FilePair>,
     released_legacy_heights: Option<HeightSet>,
+    has_deleted_legacy_files: bool,
     flushed_height: Height,
     pruned_watermark: Height,
 }
@@ -198,12 +199,21 @@ impl Sealer {
             self.unused_files.pop();
         }
         history.skipped_batches.delete_unused_files(|| history.list_gaps())?;
-        let Some((legacy, listed)) = history.legacy.get() else { return Ok(()) };
+        self.delete_legacy_files(history)
+    }
+
+    fn delete_legacy_files(&mut self, history: &History) -> io::Result<()> {
+        let legacy = history.legacy.get().filter(|_| !self.has_deleted_legacy_files);
         let remaining = history.catalog.lock().unsealed_heights.get(&Source::Legacy).cloned();
-        let converted = remaining.map(|remaining| subtract_heights(listed.clone(), &remaining));
-        if converted != self.released_legacy_heights {
-            converted.iter().try_for_each(|converted| legacy.release_heights(converted))?;
-            self.released_legacy_heights = converted;
+        let Some((legacy, remaining)) = legacy.zip(remaining) else { return Ok(()) };
+        let converted = subtract_heights(legacy.listed_heights.clone(), &remaining);
+        if self.released_legacy_heights.as_ref() != Some(&converted) {
+            legacy.files.release_heights(&converted)?;
+            self.released_legacy_heights = Some(converted);
+        }
+        if remaining.is_empty() && !history.list_gaps().overlaps_heights(&(0..=legacy.max_height)) {
+            legacy.files.delete_files()?;
+            self.has_deleted_legacy_files = true;
         }
         Ok(())
     }

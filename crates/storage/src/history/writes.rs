@@ -58,6 +58,15 @@ impl History {
         catalog.set_lengths(pair, lengths);
         catalog
             .update_defects(Source::Files(pair), |defects| defects.missing_shares = missing_shares);
+        let heights = pair.get_heights();
+        let is_conversion = catalog.list_unsealed_sources(&heights).contains(&Source::Legacy);
+        drop(catalog);
+        // The old copy is deleted next, and may be the only one of its requests.
+        if is_conversion && !self.verify_files(pair) {
+            return Err(create_data_error(format!(
+                "the converted blocks {heights:?} are unreadable"
+            )));
+        }
         Ok(())
     }
 

@@ -2,13 +2,14 @@
 //! learner's state, from which an audit replays decisions once the earlier blocks are pruned.
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use wulan_types::{Height, SnapshotCertificate, encode};
 
 use super::chunks::ChunkStore;
 use crate::error::PathContext;
-use crate::file_system::allow_missing;
+use crate::file_system::{OsFileSystem, allow_missing};
 use crate::layout::Layout;
 
 fn get_state_path(layout: &Layout, height: Height) -> PathBuf {
@@ -24,6 +25,19 @@ pub(super) fn write_chain_state(
     let (path, chunk) = (get_state_path(layout, height), chunks.read_chunk(height, 0)?);
     layout.create_parents(&path)?;
     layout.file_system.replace_file(&path, &encode(&(certificate, &chunk[..])))
+}
+
+/// Moves the file `source`, which an earlier release wrote for `height`, among the chain states.
+pub fn adopt_chain_state(data_directory: &Path, height: Height, source: &Path) -> io::Result<()> {
+    let layout = Layout {
+        file_system: Arc::new(OsFileSystem),
+        root: data_directory.into(),
+        secret: Default::default(),
+    };
+    let path = get_state_path(&layout, height);
+    layout.create_parents(&path)?;
+    std::fs::rename(source, &path).with_path(source)?;
+    layout.file_system.sync_parent(&path)
 }
 
 pub(crate) fn list_chain_states(layout: &Layout) -> io::Result<Vec<Height>> {

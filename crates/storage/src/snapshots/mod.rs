@@ -7,6 +7,7 @@ mod commit;
 mod leases;
 mod store;
 
+pub use chain_states::adopt_chain_state;
 pub(crate) use chain_states::{list_chain_states, read_chain_state};
 pub(crate) use checkpoints::CheckpointFiles;
 pub(crate) use chunks::ChunkStore;

@@ -225,11 +225,7 @@ impl Forger<'_> {
             TransferRequestKind::Batches => TransferRequest::Batches(vec![(height, batch)]),
             TransferRequestKind::Payloads => {
                 let request_indexes = vec![0, u32::MAX];
-                TransferRequest::Payloads(vec![PayloadKey {
-                    height,
-                    batch,
-                    request_indexes,
-                }])
+                TransferRequest::Payloads(vec![PayloadKey { height, batch, request_indexes }])
             }
             TransferRequestKind::SnapshotCertificate => TransferRequest::SnapshotCertificate,
             TransferRequestKind::Chunk => {
