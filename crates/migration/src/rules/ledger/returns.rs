@@ -72,6 +72,28 @@ pub(crate) enum ReturnItem {
 }
 
 impl ReturnTable {
+    /// Returns the time from which every credit is returnable, and every settlement has its reference.
+    pub fn compute_horizon(&self, window_us: Micros, ledger_time: Micros) -> Micros {
+        (self.replaced_windows.iter())
+            .map(|old| ledger_time.saturating_sub(old.window_us).min(old.replaced_at + 1))
+            .fold(ledger_time.saturating_sub(window_us), Micros::max)
+    }
+
+    pub fn find_shortest_window(&self, window_us: Micros) -> Micros {
+        self.replaced_windows.iter().map(|old| old.window_us).fold(window_us, Micros::min)
+    }
+
+    pub fn convert_amounts(&self, bank: BankId) -> impl Iterator<Item = wulan_ledger::ReturnItem> {
+        self.returned_amounts.into_iter().map(move |(&key, &ReturnedAmount { total, key_row })| {
+            let CreditKey { credited_at, position, account_number } = key;
+            (
+                bank,
+                wulan_ledger::CreditKey { credited_at, position, account_number },
+                wulan_ledger::ReturnedAmount { total, key_row },
+            )
+        })
+    }
+
     fn get_key_count(&self, key_row: u32) -> u32 {
         self.key_counts.get(&key_row).copied().unwrap_or(0)
     }

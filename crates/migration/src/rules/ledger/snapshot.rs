@@ -71,8 +71,8 @@ impl From<Chunk> for SnapshotChunk {
 
 /// The ledger at one height. It shares unchanged pages with the live ledger.
 pub struct LedgerSnapshot {
-    totals: Totals,
-    keys: Rows<PublicKey, Authority>,
+    pub(super) totals: Totals,
+    pub(super) keys: Rows<PublicKey, Authority>,
     enrolment_times: Rows<PublicKey, Micros>,
     opened: Rows<AccountKey, ()>,
     frozen: Rows<AccountKey, bool>,
@@ -82,7 +82,7 @@ pub struct LedgerSnapshot {
     balance_offsets: PagedArray<u64>,
     pub executions: ExecutionPages,
     pub references: Vec<TableSnapshot>,
-    key_usages: PagedArray<KeyUsage>,
+    pub(super) key_usages: PagedArray<KeyUsage>,
 }
 
 impl LedgerSnapshot {

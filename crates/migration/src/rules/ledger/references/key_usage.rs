@@ -10,8 +10,8 @@ const BUCKET_COUNT: usize = 4;
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct KeyUsage {
     /// The last ledger time at which each bucket counts, latest first.
-    expiries: [Micros; BUCKET_COUNT],
-    counts: [u32; BUCKET_COUNT],
+    pub(super) expiries: [Micros; BUCKET_COUNT],
+    pub(super) counts: [u32; BUCKET_COUNT],
 }
 
 impl KeyUsage {

@@ -1,6 +1,7 @@
 //! One bank's reference table: a log of settled references, in pages. The full pages that a
 //! snapshot has written are only on disk, behind a filter. The rest has a hash index in memory.
 
+mod conversion;
 mod filter;
 mod key_usage;
 pub(crate) mod log;

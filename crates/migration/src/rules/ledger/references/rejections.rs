@@ -14,7 +14,7 @@ const FINAL_NONCE_TAG: u32 = u32::from_le_bytes(*b"last");
 const REJECTION_RENEWALS_PER_WINDOW: u64 = 32;
 
 /// Returns whether a record with `reason` was made because a payment had settled under its reference.
-fn implies_settlement(reason: Rejection) -> bool {
+pub(super) fn implies_settlement(reason: Rejection) -> bool {
     matches!(reason, Rejection::ReferenceConflict | Rejection::SameAccount)
 }
 
@@ -40,9 +40,9 @@ fn compute_rejection_key(reference: &Reference) -> ReferenceKey {
 }
 
 /// A record's content starts with the reason and the number of the debited account.
-const CONTENT_BYTES: usize = 5;
+pub(super) const CONTENT_BYTES: usize = 5;
 
-fn decode_content(record: Record) -> (Rejection, u32) {
+pub(super) fn decode_content(record: Record) -> (Rejection, u32) {
     decode(&record.content[..CONTENT_BYTES]).unwrap_or((Rejection::ReferenceConflict, 0))
 }
 
