@@ -1,6 +1,6 @@
 """Pay through the HTTP API without the SDK, as a client in any language would.
 
-Usage: http_terminal.py API_URL CLUSTER_ID KEY_FILE FROM TO AMOUNT [REFERENCE [REMITTANCE]]
+Usage: http_terminal.py API_URL CLUSTER_ID KEY_FILE FROM TO AMOUNT [REFERENCE [REMITTANCE [DATE]]]
 
 It prints the result. Trust its receipt only after verifying it, as `wulan verify-receipt` does.
 """
@@ -12,6 +12,7 @@ import struct
 import sys
 import time
 import urllib.request
+from datetime import date
 from itertools import accumulate
 from pathlib import Path
 
@@ -89,6 +90,7 @@ class Signer:
         amount: int,
         reference: str | None = None,
         remittance: str = "",
+        day: str | None = None,
     ) -> str:
         fields = encode_account(from_account) + encode_account(to_account)
         fields += struct.pack("<Q", amount)
@@ -97,6 +99,10 @@ class Signer:
         else:
             remittance_digest = compute_hash(b"remittance", remittance.encode())
             operation = b"\x04" + fields + encode_bytes(reference.encode()) + remittance_digest
+            if day is not None:
+                # The terms: this day, no deadline, no final rejection and no content tag.
+                day_number = int(date.fromisoformat(day).strftime("%Y%m%d"))
+                operation = b"\x06" + operation[1:] + struct.pack("<BBI3x", 1, 0, day_number)
         request_id = self.create_id(reference is not None)
         head = self.cluster_id + request_id + operation
         data = remittance.encode()

@@ -10,6 +10,7 @@ import ssl
 import struct
 import subprocess
 import sys
+from datetime import UTC, datetime
 
 import http_terminal
 import jsonschema
@@ -123,17 +124,22 @@ def test_reads_cover_only_the_own_bank(api):
 
 
 def test_a_reference_pays_once_and_can_be_looked_up(api, network):
+    today = datetime.now(UTC).date().isoformat()
+
     def send_transfer(amount):
-        request = api.signer.sign_transfer("0-7", "1-7", amount, "INV-7", "chairs")
+        request = api.signer.sign_transfer("0-7", "1-7", amount, "INV-7", "chairs", today)
         return api.send_json("/v1/requests", {"request": request})
 
-    lookup = b"\x04" + struct.pack("<H", 0) + http_terminal.encode_bytes(b"INV-7")
-    assert api.send_query(lookup)["status"] == "unused_reference"
+    lookup = struct.pack("<BIB", 16, 1, 0) + http_terminal.encode_bytes(b"INV-7")
+    assert api.send_query(lookup)["statuses"] == ["unused"]
     first, repeat = send_transfer(70), send_transfer(70)
     assert "first_position" not in first and repeat["status"] == "settled"
     query = api.signer.sign_receipts_query([repeat["first_position"]])
     (receipt,) = api.send_json("/v1/queries", {"query": query})["receipts"]
     assert receipt["proof"] == first["receipt"]["proof"]
+    assert api.send_query(lookup)["statuses"] == [{"settled": repeat["first_position"]}]
+    assert api.send_query(b"\x12")["time_zone"] == "UTC0"
+    lookup = struct.pack("<BQI", 17, *repeat["first_position"].values())
     assert api.send_query(lookup)["receipt"]["proof"] == first["receipt"]["proof"]
     assert send_transfer(71)["code"] == "reference_conflict"
     assert network.read_credit("1-7") == 70

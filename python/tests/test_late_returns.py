@@ -24,7 +24,8 @@ def settle_old_return(network, account):
 
     wait_until(try_prompt_return)
     time.sleep(WINDOW_S)
-    wait_until(lambda: payee.read_balance(account).is_final and not payee.look_up_reference("R1"))
+    expires_at = results[-1].receipt.ledger_time_us + WINDOW_S * 10**6
+    wait_until(lambda: payee.read_balance(account).receipt.ledger_time_us > expires_at)
     return payee, sign_return, credits, results[-1]
 
 

@@ -157,9 +157,8 @@ components:
         - $ref: "#/components/schemas/Absent"
         - $ref: "#/components/schemas/Page"
         - $ref: "#/components/schemas/Receipts"
-        - $ref: "#/components/schemas/UnusedReference"
-        - $ref: "#/components/schemas/ReferenceStatuses"
-        - $ref: "#/components/schemas/TransactionStatuses"
+        - $ref: "#/components/schemas/PaymentStatuses"
+        - $ref: "#/components/schemas/ReferenceRules"
         - $ref: "#/components/schemas/NetPositions"
         - $ref: "#/components/schemas/InvalidRemittance"
         - $ref: "#/components/schemas/LeafProof"
@@ -249,48 +248,56 @@ components:
       properties:
         status: {const: receipts}
         receipts: {type: array, minItems: 1, items: {$ref: "#/components/schemas/Receipt"}}
-    UnusedReference:
-      description: This replica's unverified response that no transfer holds the reference after block `height`. Not final.
+    PaymentStatuses:
+      description: This replica's unverified statuses of the query's first subjects, after block `height`. Ask again for the rest.
       type: object
-      required: [status, height]
-      properties: {status: {const: unused_reference}, height: {$ref: "#/components/schemas/Integer"}}
-    ReferenceStatuses:
-      description: This replica's unverified response for each transfer of the query, after block `height`.
-      type: object
-      required: [status, height, window_us, statuses]
+      required: [status, height, statuses]
       properties:
-        status: {const: reference_statuses}
+        status: {const: payment_statuses}
         height: {$ref: "#/components/schemas/Integer"}
-        window_us: {$ref: "#/components/schemas/Integer"}
-        statuses: {type: array, items: {$ref: "#/components/schemas/ReferenceStatus"}}
-    ReferenceStatus:
+        statuses: {type: array, minItems: 1, items: {$ref: "#/components/schemas/PaymentStatus"}}
+    PaymentStatus:
       oneOf:
-        - const: unused
-        - {type: object, required: [settled], properties: {settled: {$ref: "#/components/schemas/Position"}}}
-        - {type: object, required: [conflict], properties: {conflict: {$ref: "#/components/schemas/Position"}}}
-    TransactionStatuses:
-      description: Like `ReferenceStatuses`, with the latest recorded rejection of each reference, if the key may read it.
+        - enum: [unused, not_comparable, postdated, expired, needs_renewal]
+        - type: object
+          minProperties: 1
+          maxProperties: 1
+          properties:
+            settled: {$ref: "#/components/schemas/Position"}
+            rejected:
+              type: object
+              required: [reason, position]
+              properties:
+                reason: {$ref: "#/components/schemas/Rejection"}
+                position: {oneOf: [{$ref: "#/components/schemas/Position"}, {type: "null"}]}
+            conflict:
+              type: object
+              required: [is_settled, position]
+              properties: {is_settled: {type: boolean}, position: {$ref: "#/components/schemas/Position"}}
+    ReferenceRules:
+      description: This replica's unverified time zone, as a POSIX rule, and the lifetimes of the key's bank.
       type: object
-      required: [status, height, window_us, statuses]
+      required: [status, time_zone, standard_lifetime_us, instant_lifetime_us]
       properties:
-        status: {const: transaction_statuses}
-        height: {$ref: "#/components/schemas/Integer"}
-        window_us: {$ref: "#/components/schemas/Integer"}
-        statuses:
-          type: array
-          items:
-            type: object
-            required: [settlement, rejection]
-            properties:
-              settlement: {$ref: "#/components/schemas/ReferenceStatus"}
-              rejection:
-                type: [object, "null"]
-                required: [reason, position, expires_at, window_us]
-                properties:
-                  reason: {$ref: "#/components/schemas/Rejection"}
-                  position: {$ref: "#/components/schemas/Position"}
-                  expires_at: {$ref: "#/components/schemas/Integer"}
-                  window_us: {$ref: "#/components/schemas/Integer"}
+        status: {const: reference_rules}
+        time_zone: {type: string}
+        standard_lifetime_us: {$ref: "#/components/schemas/Integer"}
+        instant_lifetime_us: {$ref: "#/components/schemas/Integer"}
+    PaymentTerms:
+      description: Absent for an undated payment without any of these fields.
+      type: object
+      properties:
+        date:
+          type: object
+          minProperties: 1
+          maxProperties: 1
+          properties: {day: {type: string, format: date}, accepted_at: {$ref: "#/components/schemas/Integer"}}
+        deadline: {$ref: "#/components/schemas/Integer"}
+        is_rejection_final: {const: true}
+        content_tag:
+          type: object
+          required: [rule, digest]
+          properties: {rule: {$ref: "#/components/schemas/Integer"}, digest: {$ref: "#/components/schemas/Digest"}}
     NetPositions:
       type: object
       required: [status, height, positions]
@@ -438,6 +445,9 @@ components:
             amount: {$ref: "#/components/schemas/Amount"}
             reference: {type: string, minLength: 1, maxLength: 36}
             remittance_digest: {$ref: "#/components/schemas/Digest"}
+            terms: {$ref: "#/components/schemas/PaymentTerms"}
+        declare_list: {type: object, required: [list_id, date, rows]}
+        import_verdict: {type: object, required: [from, reference, date, rejection]}
         return:
           type: object
           required: [transfer, reason, original, header, signatures]
