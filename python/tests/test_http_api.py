@@ -10,7 +10,6 @@ import ssl
 import struct
 import subprocess
 import sys
-from datetime import UTC, datetime
 
 import http_terminal
 import jsonschema
@@ -124,7 +123,7 @@ def test_reads_cover_only_the_own_bank(api):
 
 
 def test_a_reference_pays_once_and_can_be_looked_up(api, network):
-    today = datetime.now(UTC).date().isoformat()
+    today = datetime.datetime.now(datetime.UTC).date().isoformat()
 
     def send_transfer(amount):
         request = api.signer.sign_transfer("0-7", "1-7", amount, "INV-7", "chairs", today)

@@ -30,11 +30,17 @@ pub fn create_testnet_with_references(path: &Path, synthetic_reference_count: us
 }
 
 fn create_testnet_with(path: &Path, snapshot_interval_us: u64, synthetic_reference_count: usize) {
+    create_edited_testnet(path, |parameters| {
+        parameters["snapshot_interval_us"] = snapshot_interval_us.into();
+        parameters["synthetic_reference_count"] = synthetic_reference_count.into();
+    });
+}
+
+pub fn create_edited_testnet(path: &Path, edit_parameters: impl FnOnce(&mut Value)) {
     Testnet::start_with_options(path, "--max-segment-duration-s 1").stop_cluster();
     let mut genesis: Value =
         serde_json::from_slice(&fs::read(path.join("genesis.json")).unwrap()).unwrap();
-    genesis["parameters"]["snapshot_interval_us"] = snapshot_interval_us.into();
-    genesis["parameters"]["synthetic_reference_count"] = synthetic_reference_count.into();
+    edit_parameters(&mut genesis["parameters"]);
     fs::write(path.join("genesis.json"), genesis.to_string()).unwrap();
     for bank in 0..4 {
         let home = path.join(format!("bank-{bank}"));

@@ -9,6 +9,7 @@ mod feeds;
 mod harness;
 mod history;
 mod idle;
+mod lifetimes;
 mod lying_replica;
 mod members;
 mod operator;
