@@ -29,6 +29,8 @@ const MIN_DURATION_US: Micros = 100_000;
 const MAX_LOAD: u64 = 1 << 34;
 /// A lowered limit recovers by one permille in this many epochs.
 const DECAY_EPOCHS: Epoch = 8;
+/// Full replication is tried again after this many epochs without an overload of the CPU.
+const CPU_OVERLOAD_EPOCHS: Epoch = 256;
 /// A wait this far above the prediction and a quarter shows queueing, and twice as far an overload.
 const QUEUEING_US: u32 = 20_000;
 
@@ -70,6 +72,9 @@ pub(crate) struct Capacity {
     cpu_cost: CpuCost,
     link_limit: Limit,
     cpu_limit: Limit,
+    /// The latest load that has overloaded the CPU, and its epoch. Coding saves packets, and so
+    /// CPU time, but too little for one curve of the costs to tell the modes apart.
+    cpu_overload: Option<(u64, Epoch)>,
     queueing: Queueing,
     mode_penalty_us: u32,
     /// A moving average, which rises faster than it falls.
@@ -89,6 +94,7 @@ impl Capacity {
             cpu_cost: CpuCost::new(),
             link_limit: Limit::LINKS,
             cpu_limit: Limit::CPU,
+            cpu_overload: None,
             queueing: Queueing::Unknown,
             mode_penalty_us: MIN_MODE_PENALTY_US,
             host_jitter_us: 0,
@@ -105,6 +111,7 @@ impl Capacity {
             self.link_limit.decay_to_prior();
             self.cpu_limit.decay_to_prior();
         }
+        self.cpu_overload.take_if(|(_, epoch)| input.epoch >= *epoch + CPU_OVERLOAD_EPOCHS);
         self.is_work_steady = false;
         if input.duration_us < MIN_DURATION_US {
             return;
@@ -165,6 +172,9 @@ impl Capacity {
             }
             _ => {}
         }
+        if matches!(queueing, Queueing::Overload { .. }) && cpu_permille > self.cpu_limit.permille {
+            self.cpu_overload = Some((self.load, epoch));
+        }
     }
 
     /// Charges the resource that the load has brought nearer to its limit.
@@ -213,7 +223,9 @@ impl Capacity {
     }
 
     fn is_coding_faster(&self, load: u64) -> bool {
-        self.predict_delay(Replication::Coded, load) < self.predict_delay(Replication::Full, load)
+        self.cpu_overload.is_some_and(|(limit, _)| load >= limit * 9 / 10)
+            || self.predict_delay(Replication::Coded, load)
+                < self.predict_delay(Replication::Full, load)
     }
 
     pub fn choose_mode(&self, running: Replication) -> Replication {

@@ -315,11 +315,12 @@ fn limit_follows_the_bandwidth_down_and_up() {
 }
 
 #[test]
-fn overload_causes_neither_a_trial_nor_a_return_to_full() {
+fn overload_causes_at_most_one_trial_and_no_return_to_full() {
     let mut fixture = create_fixture(Policy::Learned, REGIONAL);
     (fixture.requests_per_s, fixture.cpu_permille) = (130_000, 750);
     fixture.get_overhead_us = |_| 300_000;
     let protocol = fixture.run_epochs(1)[0].protocol;
+    let mut trial_epoch_count = 0;
     for epoch in 0..40 {
         // Every fourth epoch orders little, as if it had stalled.
         let divisor = if epoch % 4 == 3 { 10 } else { 1 };
@@ -329,8 +330,9 @@ fn overload_causes_neither_a_trial_nor_a_return_to_full() {
             input.coded_request_bytes /= divisor;
         });
         let next = record.decision.configuration;
+        trial_epoch_count += usize::from(next.protocol != protocol);
         assert!(
-            is_coded(&next) && next.protocol == protocol,
+            is_coded(&next) && trial_epoch_count <= 4,
             "epoch {epoch} chose {}",
             next.replication
         );

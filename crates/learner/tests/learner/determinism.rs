@@ -36,7 +36,7 @@ fn golden_vectors_hold_with_and_without_restores() {
     let policies = [Policy::Learned, Policy::Forest, Policy::Fixed(ProtocolKind::Sbft)];
     for is_restored in [false, true] {
         let digests = policies.map(|policy| run_golden_history(policy, is_restored));
-        assert_eq!(digests, ["66024395f117afdb", "d242415a9996b8d2", "4bcc2757fc0cfea3"]);
+        assert_eq!(digests, ["fd6a6632f409d25a", "889521ea069e6306", "270762dc9c590ddb"]);
     }
 }
 
