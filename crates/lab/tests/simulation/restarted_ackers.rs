@@ -1,5 +1,4 @@
-//! Replicas restart after acking a certified batch that no voted cut covers yet. Those that got only
-//! its compact form have had to fetch their shards.
+//! Replicas restart after acking a certified batch that no voted cut covers yet.
 
 use wulan_lab::scenario::FaultKind;
 use wulan_lab::simulation::{DisruptionKind, NEVER, Plan, Traffic, Transit, run_scripted_plan};
@@ -24,9 +23,10 @@ fn create_coded_batch(transit: &Transit, parent: Tip) -> Batch {
     Batch::sign_coded(&keys.create_keyring(0), parent, time, Vec::new(), vec![request.unwrap()])
 }
 
-/// Member 0 sends a valid batch in full to f correct members, and in `form` to the other f + 1, who
+/// Member 0 sends a valid batch in full to f correct members, and as shards if `sends_shards`
+/// to the other f + 1, who
 /// restart. The first f members are Byzantine, and send nothing more.
-fn run_restart_of_ackers(protocol: ProtocolKind, form: BatchForm) {
+fn run_restart_of_ackers(protocol: ProtocolKind, sends_shards: bool) {
     for replica_count in [4, 31] {
         let members = Vec::from_iter(0..replica_count as ReplicaId);
         let (byzantine_members, correct_members) = members.split_at(get_fault_bound(replica_count));
@@ -36,7 +36,7 @@ fn run_restart_of_ackers(protocol: ProtocolKind, form: BatchForm) {
         plan.parameters.epoch_duration_us = 2 * SECOND;
         plan.scenario.terminals = plan.scenario.terminals.max(replica_count as u32);
         // With 31 replicas this stage takes 20 s more. Only `leaderless` slows down without a stall.
-        let needs_stable_stage = (protocol, form) == (ProtocolKind::Leaderless, BatchForm::Compact);
+        let needs_stable_stage = protocol == ProtocolKind::Leaderless && sends_shards;
         plan.stable_duration_us = (replica_count == 4 || needs_stable_stage).then_some(SECOND);
         mark_byzantine(&mut plan, byzantine_members);
         let restart_at = PARTITION_START + 50 * MILLISECOND;
@@ -50,9 +50,8 @@ fn run_restart_of_ackers(protocol: ProtocolKind, form: BatchForm) {
                 let full = create_coded_batch(transit, tip);
                 batch_id = Some(full.id);
                 for &to in correct_members {
-                    let batch = match form == BatchForm::Compact && restarting_members.contains(&to)
-                    {
-                        true => full.create_compact_form().unwrap(),
+                    let batch = match sends_shards && restarting_members.contains(&to) {
+                        true => full.create_forms(&[full.get_assigned_form(to)]).unwrap().remove(0),
                         false => full.clone(),
                     };
                     transit.injections.push((0, to, PeerMessage::Batch(batch.into())));
@@ -81,24 +80,24 @@ fn run_restart_of_ackers(protocol: ProtocolKind, form: BatchForm) {
 }
 
 #[test]
-fn restart_of_the_compact_ackers_of_a_certified_batch_does_not_halt_pbft() {
-    run_restart_of_ackers(ProtocolKind::Pbft, BatchForm::Compact);
+fn restart_of_the_shard_ackers_of_a_certified_batch_does_not_halt_pbft() {
+    run_restart_of_ackers(ProtocolKind::Pbft, true);
 }
 
 #[test]
-fn restart_of_the_compact_ackers_of_a_certified_batch_does_not_slow_leaderless() {
-    run_restart_of_ackers(ProtocolKind::Leaderless, BatchForm::Compact);
+fn restart_of_the_shard_ackers_of_a_certified_batch_does_not_slow_leaderless() {
+    run_restart_of_ackers(ProtocolKind::Leaderless, true);
 }
 
 #[test]
-fn restart_of_the_compact_ackers_of_a_certified_batch_does_not_halt_hotstuff2() {
-    run_restart_of_ackers(ProtocolKind::HotStuff2, BatchForm::Compact);
+fn restart_of_the_shard_ackers_of_a_certified_batch_does_not_halt_hotstuff2() {
+    run_restart_of_ackers(ProtocolKind::HotStuff2, true);
 }
 
 #[test]
 fn control_restart_of_the_full_ackers_of_a_certified_batch_halts_no_protocol() {
     for protocol in [ProtocolKind::Pbft, ProtocolKind::Leaderless, ProtocolKind::HotStuff2] {
-        run_restart_of_ackers(protocol, BatchForm::Full);
+        run_restart_of_ackers(protocol, false);
     }
 }
 

@@ -5,6 +5,8 @@ use super::segments::PAGE_LENGTH;
 use super::*;
 
 struct Fixture {
+    /// Of the next block.
+    decision: Option<wulan_types::DecisionRecord>,
     state: HistoryState,
     height: Height,
 }
@@ -30,6 +32,7 @@ fn create_batch(lane: ReplicaId) -> Arc<Batch> {
 impl Fixture {
     fn new(member_count: usize, policy: RetentionPolicy, last_old_height: Height) -> Self {
         Self {
+            decision: None,
             state: HistoryState::new(member_count, policy, last_old_height),
             height: last_old_height,
         }
@@ -48,7 +51,7 @@ impl Fixture {
             cut: Default::default(),
             batches: Vec::new(),
             net_positions: Vec::new(),
-            decision: Default::default(),
+            decision: self.decision.take().into(),
         };
         self.state.add_block(&block, Digest::default(), batches, time_step)
     }
@@ -111,6 +114,23 @@ fn ten_members_neither_raise_nor_hold_back_the_watermark() {
 }
 
 #[test]
+fn segments_close_before_and_after_a_key_change() {
+    let mut fixture = Fixture::new(4, RetentionPolicy::default(), 0);
+    let key_change =
+        Some(wulan_types::KeyChange { number: 1, closed_day_count: 0, members: Vec::new() });
+    let input = wulan_types::DecisionInput { key_change, ..Default::default() };
+    let decision = wulan_learner::Learner::new(&TestCluster::new(4).genesis).decide(&input);
+    fixture.run_for(5);
+    for _ in 0..2 {
+        fixture.decision =
+            Some(wulan_types::DecisionRecord { input: input.clone(), decision: decision.clone() });
+        fixture.run_for(1);
+    }
+    fixture.run_for(5);
+    assert_eq!(fixture.list_segment_heights(), [1..=5, 6..=6, 7..=7]);
+}
+
+#[test]
 fn clock_jumps_expire_nothing() {
     let mut fixture = Fixture::new(4, create_policy(30, true), 0);
     fixture.run_for(20);
@@ -166,10 +186,10 @@ fn snapshot_pages_stay_small_and_restore_every_segment() {
 
 #[test]
 fn quota_refuses_the_flooding_bank_but_not_one_that_a_faulty_lane_blames() {
-    let policy = RetentionPolicy { quota_bytes: Some(40_000_000), ..create_policy(16, true) };
+    let policy = RetentionPolicy { quota_bytes: Some(43_000_000), ..create_policy(16, true) };
     let (mut fixture, batches) = (Fixture::new(4, policy, 0), [0, 1, 2, 3].map(create_batch));
     let mut refusal_counts = Vec::new();
-    for _ in 0..9 {
+    for _ in 0..10 {
         (0..3).for_each(|lane| {
             fixture.state.add_usage_report(lane, &[(BankId(2), 950_000), (BankId(1), 10_000)])
         });
@@ -177,7 +197,7 @@ fn quota_refuses_the_flooding_bank_but_not_one_that_a_faulty_lane_blames() {
         fixture.add_block(SECOND, Vec::new(), &batches);
         refusal_counts.push(fixture.state.list_refused_banks(0).len());
     }
-    assert_eq!(refusal_counts, [0, 0, 0, 0, 0, 0, 0, 0, 1]);
+    assert_eq!(refusal_counts, [0, 0, 0, 0, 0, 0, 0, 0, 0, 1]);
     assert_eq!(fixture.state.list_refused_banks(0), [BankId(2)].into());
     assert!(!(0..4).any(|lane| fixture.state.is_lane_over_quota(lane)));
     fixture.run_for(16);
