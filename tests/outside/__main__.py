@@ -13,7 +13,6 @@ from pathlib import Path
 
 from .checker import check_record
 from .conditions import SECOND_US
-from .genesis import REPLICATION_MODES
 from .lab import load_conditions, start_lab, wait_for_genesis
 from .record import load_record, save_record
 from .traffic import STAGE_TIMEOUT_S, KeyReplacement, Schedule, record_traffic
@@ -25,9 +24,6 @@ def parse_arguments() -> argparse.Namespace:
     recording.add_argument("scenario", type=Path, help="its last phase is for the verification")
     recording.add_argument("--output-directory", type=Path, required=True)
     recording.add_argument("--rate", type=float, default=20, help="actions a second")
-    recording.add_argument(
-        "--replication", choices=("partial", "coded"), default="coded", help="during most faults"
-    )
     options = {"parents": [recording], "formatter_class": argparse.ArgumentDefaultsHelpFormatter}
     commands = parser.add_subparsers(dest="command", required=True)
     run = commands.add_parser("run", epilog="Other options go to `wulan lab run`.", **options)
@@ -47,7 +43,7 @@ def parse_arguments() -> argparse.Namespace:
     return arguments
 
 
-def create_schedule(scenario_path: Path, rate: float, start_s: float, mode: int) -> Schedule:
+def create_schedule(scenario_path: Path, rate: float, start_s: float: int) -> Schedule:
     """Replaces keys in the middle of the scenario's `replace_keys` fault, or else an admin key."""
     *phases, last_phase = tomllib.loads(scenario_path.read_text())["phase"]
     duration_s, replacement = 0, None
@@ -59,12 +55,11 @@ def create_schedule(scenario_path: Path, rate: float, start_s: float, mode: int)
         duration_s += phase["duration_s"]
     replacement = replacement or KeyReplacement(0, duration_s / 2, includes_replica_keys=False)
     drain_s = last_phase["duration_s"] / 3
-    return Schedule(duration_s, replacement, rate, drain_s, int(start_s * SECOND_US), mode)
+    return Schedule(duration_s, replacement, rate, drain_s, int(start_s * SECOND_US))
 
 
 def write_record(arguments: argparse.Namespace, genesis_path: Path, start_s: float = 0) -> None:
-    mode = REPLICATION_MODES.index(arguments.replication)
-    schedule = create_schedule(arguments.scenario, arguments.rate, start_s, mode)
+    schedule = create_schedule(arguments.scenario, arguments.rate, start_s)
     genesis = wait_for_genesis(genesis_path, max(time.time(), start_s) + STAGE_TIMEOUT_S)
     save_record(asyncio.run(record_traffic(genesis, schedule)), arguments.output_directory)
 

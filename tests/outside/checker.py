@@ -7,7 +7,7 @@ from itertools import pairwise
 
 from . import consortium_promises, payment_promises, promises
 from .conditions import Conditions
-from .genesis import PROTOCOLS, REPLICATION_MODES
+from .genesis import PROTOCOLS
 from .history import History
 from .messages import Refusal
 from .model import Ledger
@@ -159,8 +159,8 @@ def check_coverage(history: History, counts: Counter[str]) -> Iterator[str]:
         "served_banks": len(history.genesis.members) - len(history.byzantine_members),
     }
     if history.conditions.summary is not None:
-        minimum_counts |= {f"{mode}_epochs": 3 for mode in REPLICATION_MODES}
-        minimum_counts |= {f"{mode}_remittances": 10 for mode in REPLICATION_MODES}
+        minimum_counts |= {f"{mode}_epochs": 3 for mode in ("full", "coded")}
+        minimum_counts |= {f"{mode}_remittances": 10 for mode in ("full", "coded")}
     for name, minimum in minimum_counts.items():
         if counts[name] < minimum:
             yield f"{name}={counts[name]} is below the minimum of {minimum}"

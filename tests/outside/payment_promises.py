@@ -84,7 +84,7 @@ def check_remittances(history: History) -> Iterator[str]:
     """After all faults, each payee obtains a proof of each remittance, and no payload is lost.
 
     For an inconsistent encoding, that is the proof of the payer's fault. The audits cover the lab's
-    own requests too: any n - f - 2 members include a holder of each, and any k decode a coded one.
+    own requests too: each member has a full batch, and any k decode a coded one.
     """
     for row in history.rows:
         is_inconsistent = row.entry.request_digest in history.inconsistent_digests

@@ -290,4 +290,4 @@ def test_rejects_violation_that_the_lab_found(tampered: TamperedRun) -> None:
     summary = {"check": {"passed": False, "violations": ["Fork at height 7"]}, "epochs": []}
     tampered.conditions = replace(tampered.conditions, summary=summary)
     assert "Fork at height 7" in tampered.find_violations("lab")
-    assert "partial_epochs=0 is below the minimum" in tampered.find_violations("coverage")
+    assert "coded_epochs=0 is below the minimum" in tampered.find_violations("coverage")

@@ -45,7 +45,7 @@ BURST_SIZE = 6
 FINAL_LOOKUP_REPLICA_COUNT = 3
 FINAL_LOOKUP_CONCURRENCY = 64
 PROBE_INTERVAL_S = 1.0
-FULL, PARTIAL, CODED = map(REPLICATION_MODES.index, ("full", "partial", "coded"))
+FULL, CODED = map(REPLICATION_MODES.index, ("full", "coded"))
 DAY_COUNT = 3
 STAGE_TIMEOUT_S = 120
 
@@ -64,8 +64,6 @@ class Schedule(NamedTuple):
     drain_s: float = STAGE_TIMEOUT_S
     start_us: int = 0
     """Unix time. 0 is as soon as the accounts exist."""
-    replication: int = PARTIAL
-    """The mode during most faults: `PARTIAL` or `CODED`."""
 
 
 def find_payee_bank(receipt: Receipt) -> int | None:
@@ -146,15 +144,13 @@ class Traffic:
         await self.execute_action(CloseDay(day, self.client.get_time_us() + 3600 * SECOND_US))
         await asyncio.gather(*(self.execute_action(CloseDay(day)) for _ in range(2)))
 
-    async def run_administration(self, start_us: int, mode: int) -> None:
+    async def run_administration(self, start_us: int) -> None:
         """Starts each step at its fraction of the traffic's duration.
 
-        In scenarios/outside-check.toml, `mode` then applies during the wipes, the power loss and
+        In scenarios/outside-check.toml, `coded` then applies during the wipes, the power loss and
         most of each Byzantine phase.
         """
-        other_mode = CODED if mode == PARTIAL else PARTIAL
-        pins = {0.0: mode, 0.33: FULL, 0.42: None, 0.5: other_mode}
-        pins |= {0.58: mode, 0.85: None, 0.92: mode}
+        pins = {0.0: CODED, 0.33: FULL, 0.42: None, 0.5: CODED, 0.85: None, 0.92: CODED}
         steps = {time: partial(self.execute_action, PinReplication(pins[time])) for time in pins}
         steps |= {0.27 * day: partial(self.close_day, day) for day in range(1, DAY_COUNT + 1)}
         for fraction, run_step in sorted(steps.items()):
@@ -465,7 +461,7 @@ async def record_traffic(genesis: Genesis, schedule: Schedule) -> Record:
         with log_stage(client, "traffic"):
             timeout = asyncio.timeout(schedule.duration_s + schedule.drain_s)
             async with timeout, asyncio.TaskGroup() as tasks:
-                tasks.create_task(traffic.run_administration(start_us, schedule.replication))
+                tasks.create_task(traffic.run_administration(start_us))
                 tasks.create_task(traffic.replace_keys(start_us, schedule.key_replacement))
                 tasks.create_task(traffic.send_probes(tasks))
                 await traffic.send_bursts(tasks, schedule.rate)

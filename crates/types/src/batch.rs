@@ -204,7 +204,7 @@ impl Batch {
     }
 
     /// Like [`Self::sign`], but partially replicated if it has `holders` and its requests have a
-    /// compact form. Returns the full form.
+    /// compact form, as earlier releases sealed it. No lane accepts that, so only tests need it.
     pub fn sign_with_holders(
         keyring: &Keyring,
         parent: Tip,

@@ -42,7 +42,7 @@ impl PageScope {
 }
 
 impl Entry {
-    /// Returns the money that this entry moved. Statements, feeds, their index, payload custody and
+    /// Returns the money that this entry moved. Statements, feeds, their index, the cache and
     /// read permissions all derive from it.
     // No arm is a wildcard, so a new outcome, operation or action does not compile until it is here.
     #[deny(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]

@@ -1,4 +1,4 @@
-//! Remittances under partial replication, on seven replicas of which five hold each batch.
+//! Remittances under coded replication, on seven replicas of which any three decode.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -57,7 +57,7 @@ fn run_audit(path: &Path, bank: usize) -> Value {
 fn every_remittance_is_retrieved_after_all_replicas_were_wiped_in_turn() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path();
-    let testnet = Testnet::start_with_options(path, "--replicas 7 --policy fixed:pbft:partial");
+    let testnet = Testnet::start_with_options(path, "--replicas 7 --policy fixed:pbft:coded");
     let (mut replicas, mut round_count) = (Vec::new(), 0);
     for banks in Vec::from_iter(0..BANK_COUNT).chunks(2) {
         pay_round(path, round_count);

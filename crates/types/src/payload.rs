@@ -1,4 +1,4 @@
-//! What members store and declare of the payloads of partially replicated batches.
+//! What members fetch of executed batches.
 
 use std::sync::Arc;
 
@@ -14,8 +14,7 @@ pub enum Payload {
     Batch(Arc<Batch>),
     /// Single requests of one block.
     Requests(Vec<Request>),
-    /// One member's records of single requests of a coded batch. Only proofs of an
-    /// inconsistency are stored.
+    /// One member's records of single requests of a coded batch.
     Shards(Vec<ShardRecord>),
 }
 
@@ -38,7 +37,7 @@ impl Payload {
     }
 }
 
-/// A member's acknowledgement of its synced shares.
+/// A member's acknowledgement of its shares. It occurs only in batches of earlier releases.
 #[derive(
     Debug,
     Clone,
