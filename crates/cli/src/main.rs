@@ -159,6 +159,7 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitCode> {
 }
 
 fn main() -> ExitCode {
+    wulan_node::exit_on_signals().expect("SIGTERM and SIGINT can have handlers");
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, NO_PURGE);
     let arguments = match Arguments::try_parse() {
         Ok(arguments) => arguments,

@@ -30,6 +30,7 @@ mod peers;
 mod process;
 mod run;
 mod sampler;
+mod signals;
 mod status;
 mod summary;
 mod switches;
@@ -49,8 +50,9 @@ pub use home::{
     Home, ReplicaSecrets, create_home, create_home_with_config_text, read_genesis_file,
     read_private_file, write_new_file,
 };
-pub use process::{TerminationSignals, raise_file_limit};
+pub use process::raise_file_limit;
 pub use run::run_node;
+pub use signals::{TerminationSignals, exit_on_signals};
 pub use status::{NodeStatus, fetch_status};
 pub use terminals::Gateway;
 pub use verifier::MemberWork;

@@ -9,7 +9,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::signal::unix::{SignalKind, signal};
 use wulan_storage::StorageError;
 use wulan_storage::file_system::is_space_error;
 
@@ -128,24 +128,5 @@ pub(crate) fn ignore_hangups() -> io::Result<()> {
 pub(crate) fn report_readiness() {
     if let Err(error) = sd_notify::notify(false, &[sd_notify::NotifyState::Ready]) {
         tracing::warn!(%error, "cannot report the start to the service manager");
-    }
-}
-
-/// Handlers for SIGTERM and SIGINT.
-pub struct TerminationSignals([Signal; 2]);
-
-impl TerminationSignals {
-    /// Installs the handlers. It must be called inside a tokio runtime.
-    pub fn install_handlers() -> io::Result<Self> {
-        Ok(Self([signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?]))
-    }
-
-    /// Returns once either signal has arrived.
-    pub async fn wait_for_signal(&mut self) {
-        let [terminate, interrupt] = &mut self.0;
-        tokio::select! {
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
-        }
     }
 }
