@@ -6,7 +6,7 @@ use std::time::Duration;
 use pyo3::exceptions::PyTimeoutError;
 use pyo3::prelude::*;
 use wulan_client::{Client, ClientError, ClientOptions, Lookup, Settlement};
-use wulan_payment_file::{ClusterLedger, RerunOptions, RunError};
+use wulan_payment_file::{ClusterLedger, RunError};
 use wulan_types::{
     BankAction, BankId, EntryPosition, Operation, PageScope, PaymentDate, PaymentStatus,
     PaymentTerms, Period, PermissionUpdate, Permissions, Posting, Reference, Rejection, ReplicaId,
@@ -253,13 +253,9 @@ impl Terminal {
         python: Python<'_>,
         path: PathBuf,
         account_map: PathBuf,
-        new_list: Option<&str>,
-        allow_old_file: bool,
     ) -> PyResult<RawReport> {
         let ledger = ClusterLedger { client: self.client.clone(), cluster: self.cluster.clone() };
-        let options =
-            RerunOptions { new_list: new_list.map(parse_text).transpose()?, allow_old_file };
-        let payment = pay_message(ledger, &path, &account_map, options);
+        let payment = pay_message(ledger, &path, &account_map);
         self.runtime.run_future(python, payment)?.map_err(|error| match error {
             RunError::Query(error) => convert_client_error(error),
             error => create_value_error(format!("cannot pay {}: {error:#}", path.display())),

@@ -1,26 +1,33 @@
 //! Pays ISO 20022 messages.
 
+use std::fs::File;
 use std::future::pending;
 use std::path::{Path, PathBuf};
 
-use wulan_payment_file::iso20022::{AccountMap, archive_stale_report, read_message};
-use wulan_payment_file::{ClusterLedger, RerunOptions, Run, RunError};
+use anyhow::Context;
+use wulan_migration::{OldRunOptions, continue_old_run};
+use wulan_payment_file::iso20022::{AccountMap, read_message};
+use wulan_payment_file::{ClusterLedger, OutputFiles, Plan, RunError, archive_stale_report};
 
 /// The fields of `wulan.TransactionResult`.
 type RawTransaction = (String, String, Option<String>, Option<(u64, u32)>, bool);
 /// The fields of `wulan.MessageReport`.
-pub type RawReport = (Vec<RawTransaction>, PathBuf, Option<PathBuf>, Option<String>);
+pub type RawReport = (Vec<RawTransaction>, Option<PathBuf>, Option<PathBuf>, Option<String>);
 
 pub async fn pay_message(
     ledger: ClusterLedger,
     path: &Path,
     account_map_path: &Path,
-    options: RerunOptions,
 ) -> Result<RawReport, RunError> {
     archive_stale_report(path)?;
-    let list = read_message(&ledger, path, &AccountMap::read_file(account_map_path)?).await?;
-    let run = Run::prepare_payments(ledger, path, list, options, &|_| {}).await?;
-    let report = run.pay_rows(pending(), &|_| {}).await;
+    let file = File::open(path).context("cannot open it")?;
+    let list = read_message(&ledger, file, &AccountMap::read_file(account_map_path)?).await?;
+    let files = OutputFiles::lock_path(path, &|_| {}).await?;
+    let mut plan = Plan::read_statuses(&ledger, list).await?;
+    continue_old_run(&ledger, path, &mut plan, OldRunOptions::default()).await?;
+    files.archive_outdated_files(&plan)?;
+    let report = plan.pay_rows(&ledger, pending(), &|_| {}).await?;
+    let files = files.write_files(&report);
     let transactions = report.list.get_rows().iter().zip(&report.results).map(|(row, result)| {
         (
             row.reference.to_string(),
@@ -30,7 +37,7 @@ pub async fn pay_message(
             result.is_from_earlier_run,
         )
     });
-    let error = (report.write_error.map(|error| format!("{error:#}")))
+    let error = (files.error.map(|error| format!("{error:#}")))
         .or(report.stop_reason.map(|reason| reason.to_string()));
-    Ok((transactions.collect(), report.results_path, report.status_report_path, error))
+    Ok((transactions.collect(), files.results, files.status_report, error))
 }

@@ -249,20 +249,15 @@ class Client:
         return parse_net_positions(self._terminal.read_net_positions(height))
 
     def pay_message(
-        self,
-        path: str | os.PathLike[str],
-        *,
-        account_map: str | os.PathLike[str],
-        new_list: str | None = None,
-        allow_old_file: bool = False,
+        self, path: str | os.PathLike[str], *, account_map: str | os.PathLike[str]
     ) -> MessageReport:
         """Pay the pacs.008 or pacs.004 at `path`, as `wulan transfer --file` does.
 
         A repeat pays nothing twice. After ValueError, RefusedError, SignerError or TimeoutError,
-        this call has sent nothing.
+        this call has sent no payment.
         """
         with close_lock_after_forks(path):
-            rows, *fields = self._terminal.pay_message(path, account_map, new_list, allow_old_file)
+            rows, *fields = self._terminal.pay_message(path, account_map)
         return MessageReport([TransactionResult(*row) for row in rows], *fields)
 
     def export_statement(

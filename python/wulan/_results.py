@@ -158,7 +158,7 @@ def create_page(
 class TransactionResult:
     """The result of one transaction of a message. A refused or unknown one may be paid.
 
-    A rerun may also pay a rejected one, unless the pacs.002 reports it as RJCT.
+    A rejected one is RJCT in the pacs.002, and no delivery pays it.
     """
 
     reference: str
@@ -173,7 +173,7 @@ class MessageReport:
     """The result of an ISO 20022 message."""
 
     transactions: list[TransactionResult]
-    results_path: Path
+    results_path: Path | None
     status_report_path: Path | None
     """The pacs.002, unless it could not be written."""
     error: str | None

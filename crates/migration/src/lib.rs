@@ -4,6 +4,8 @@
 
 mod disk;
 mod history;
+mod payment_files;
 #[expect(dead_code, reason = "the upgrade that calls it follows")]
 mod rules;
 pub use history::{LegacyArchive, LegacyDirectory, open_legacy_archive, open_legacy_history};
+pub use payment_files::{OldRunOptions, continue_old_run};

@@ -1,52 +1,33 @@
-//! Pays a file of transfers, so that no rerun pays a row twice. See `journal/payment-file-reruns.md`.
+//! Pays lists of transfers. The ledger alone decides what is paid, so any copy of a list is safe to
+//! run. See `journal/immutable-payment-files.md`.
 //!
-//! 1. A reader, such as [`read_csv`], passes each row to a [`ListBuilder`]. No later stage depends
-//!    on the file's format.
-//! 2. [`Plan`] reconciles the [`PaymentList`] with the earlier results and the [`Ledger`].
-//! 3. [`Run`] syncs the results, pays the plan's unpaid rows, and writes the results again.
+//! 1. [`read_csv`] or [`iso20022::read_message`] checks the input, and returns a [`PaymentList`].
+//! 2. [`Plan`] reads each row's status from the [`Ledger`], and pays the rows without a verdict.
+//! 3. [`OutputFiles`] writes the [`Report`] beside the input. No other step needs a file.
 
 mod amount;
-mod batch;
-mod conflicts;
-mod csv_reader;
-mod deadlines;
-mod file_lock;
+mod csv_input;
 pub mod iso20022;
-mod journal;
-mod leading_zeros;
-mod ledger;
 mod list;
-mod payer;
-mod plan;
-mod reconciliation;
-mod request_window;
-mod results;
-mod row_result;
-mod run;
-mod sheet;
+mod output;
+mod payment;
 pub mod spreadsheet;
 
 pub use amount::AmountFormat;
-pub use batch::BatchId;
-pub use csv_reader::{CsvOptions, read_csv};
-pub use ledger::{Answer, ClusterLedger, Ledger, SettledTransfer};
-pub use list::{ListBuilder, ListId, ListOptions, Payment, PaymentList, Row};
-pub use payer::StopReason;
-pub use plan::{Action, Plan, RerunOptions};
-pub use row_result::{Code, RowCounts, RowResult, RowStatus};
-pub use run::{Progress, Report, Run};
+pub use csv_input::{CsvOptions, read_csv, sheet};
+pub use list::{ListOptions, Payment, PaymentList, Row};
+pub use output::{FileLock, OutputFiles, OutputPaths, WrittenFiles, archive_stale_report};
+pub use payment::{
+    Action, Answer, ClusterLedger, Code, Ledger, Plan, Progress, Report, RowCounts, RowResult,
+    RowStatus, StopReason, preview_statuses,
+};
 
-/// Why a run sent nothing. Rows of earlier runs may be paid.
+/// Why a run paid nothing. Rows of earlier runs may be paid.
 #[derive(Debug, thiserror::Error)]
 pub enum RunError {
     /// The ledger did not tell which rows are paid.
     #[error(transparent)]
     Query(#[from] wulan_client::ClientError),
-    /// The rerun rule stopped the run. [`RerunOptions::new_list`] overrides it.
-    #[error(
-        "{description}. Restore the earlier rows and their references or batch id. If the new and changed rows are to be paid in addition to those, pass --new-list {list_id}"
-    )]
-    ListChanged { description: String, list_id: ListId },
     #[error(transparent)]
     Other(#[from] anyhow::Error),
 }

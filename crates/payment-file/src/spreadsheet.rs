@@ -9,6 +9,36 @@ pub const DELIMITERS: [u8; 4] = *b",;\t|";
 /// A spreadsheet may split a cell at any of these, whatever the file's delimiter is.
 const SEPARATORS: [char; 5] = [',', ';', '\t', '|', '\n'];
 const FORMULA_PREFIXES: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
+const MONTHS: [&str; 12] = [
+    "january",
+    "february",
+    "march",
+    "april",
+    "may",
+    "june",
+    "july",
+    "august",
+    "september",
+    "october",
+    "november",
+    "december",
+];
+
+/// Returns the number of the month whose English name starts with the lower-case `word`.
+pub(crate) fn parse_month(word: &str) -> Option<i8> {
+    let mut months = (1..).zip(MONTHS).filter(|_| word.len() >= 3);
+    months.find(|(_, name)| name.starts_with(word)).map(|(number, _)| number)
+}
+
+/// Returns whether a spreadsheet may read `text` as a number, a date or a time, and save it otherwise.
+pub(crate) fn may_be_reformatted(text: &str) -> bool {
+    let has_digit = text.contains(|symbol: char| symbol.is_ascii_digit());
+    let is_notation =
+        |word: &str| parse_month(word).is_some() || ["e", "t", "z", "am", "pm"].contains(&word);
+    let text = text.to_lowercase();
+    let mut words = text.split(|symbol: char| !symbol.is_alphabetic());
+    words.all(|word| word.is_empty() || (has_digit && is_notation(word)))
+}
 
 /// Yields each character's offset, the character, and whether a formula could start with it.
 fn mark_formula_starts(

@@ -9,11 +9,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use wulan_migration::{OldRunOptions, continue_old_run};
 use wulan_node::TerminationSignals;
-use wulan_payment_file::iso20022::{AccountMap, archive_stale_report, read_message};
+use wulan_payment_file::iso20022::{AccountMap, read_message};
 use wulan_payment_file::{
-    AmountFormat, BatchId, ClusterLedger, CsvOptions, ListId, ListOptions, PaymentList, Plan,
-    Progress, RerunOptions, Run, RunError, read_csv,
+    AmountFormat, ClusterLedger, CsvOptions, ListOptions, OutputFiles, OutputPaths, PaymentList,
+    Plan, Progress, RunError, archive_stale_report, read_csv,
 };
 
 use crate::output::{Exit, Printer};
@@ -26,17 +27,15 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_millis(500);
 #[derive(Args)]
 #[command(next_help_heading = "Many payments")]
 pub struct FileArguments {
-    /// Pay a CSV with the columns from, to, amount, reference and optionally remittance and
-    /// currency, or a pacs.008 or pacs.004. A rerun pays no row twice. Results go to FILE.results.csv
+    /// Pay a CSV, a pacs.008 or a pacs.004. A CSV has the lines `list,UNIQUE-NAME` and
+    /// `date,YYYY-MM-DD`, then the columns from, to, amount, and optionally reference, remittance and
+    /// currency. No rerun or copy pays a row twice. Results go to FILE.results.csv
     #[arg(long, value_name = "FILE", conflicts_with_all = ["from", "to", "amount", "remittance", "reference", "receipt"])]
     pub file: Option<PathBuf>,
     /// Read --file as ISO 20022, and write FILE.pacs.002.xml. This CSV has the columns identifier
     /// (a BIC or an IBAN) and account
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["from", "batch_id", "amount_format", "expected_count", "expected_total", "ignore_column"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["from", "continue_old_run", "amount_format", "expected_count", "expected_total", "ignore_column"])]
     account_map: Option<PathBuf>,
-    /// A unique name for a file that has no reference column, such as wages-2027-01
-    #[arg(long, value_name = "TEXT", conflicts_with = "from")]
-    batch_id: Option<BatchId>,
     /// How the file writes 123456 minor units, such as 1,234.56 or 1.234,56 [default: digits only]
     #[arg(long, value_name = "EXAMPLE", conflicts_with = "from")]
     amount_format: Option<AmountFormat>,
@@ -49,13 +48,9 @@ pub struct FileArguments {
     /// Pay every row whatever this column says. Needed for each filled column that is not sent
     #[arg(long, value_name = "NAME", conflicts_with = "from")]
     ignore_column: Vec<String>,
-    /// Declare that the unpaid rows are new payments, although paid rows have left the file or
-    /// changed. ID is that of the file's content, which the stopped run prints
-    #[arg(long, value_name = "ID", conflicts_with = "from")]
-    new_list: Option<ListId>,
-    /// Pay a file that is older than the reference window, after checking that it is unpaid
+    /// Finish the CSV that a release before 0.5.0 began, whose results or journal are beside it
     #[arg(long, conflicts_with = "from")]
-    allow_old_file: bool,
+    continue_old_run: bool,
     /// Print which rows a real run would pay, skip or reject, and send no request
     #[arg(long, conflicts_with = "from")]
     dry_run: bool,
@@ -75,7 +70,8 @@ impl FileArguments {
         }
         let account_map = AccountMap::read_file(map_path)?;
         let Terminal { client, cluster, .. } = terminal.create_terminal(None)?;
-        read_message(&ClusterLedger { client, cluster }, path, &account_map).await
+        let file = File::open(OutputPaths::new(path)?.input).context("cannot open it")?;
+        read_message(&ClusterLedger { client, cluster }, file, &account_map).await
     }
 
     fn read_csv_file(&self, path: &Path, bank_count: usize) -> Result<PaymentList> {
@@ -92,12 +88,24 @@ impl FileArguments {
             self.expected_total.as_ref().map(|text| amount_format.parse_amount(text));
         let list_options = ListOptions {
             bank_count,
-            batch_id: self.batch_id.clone(),
             expected_count: self.expected_count,
             expected_total: expected_total.transpose().context("--expected-total")?,
         };
         let options = CsvOptions { amount_format, ignored_columns: self.ignore_column.clone() };
         read_csv(File::open(path)?, &options, &list_options)
+    }
+
+    async fn read_plan(
+        &self,
+        ledger: &ClusterLedger,
+        path: &Path,
+        list: PaymentList,
+    ) -> Result<Plan, RunError> {
+        let mut plan = Plan::read_statuses(ledger, list).await?;
+        let options =
+            OldRunOptions { is_confirmed: self.continue_old_run, is_dry_run: self.dry_run };
+        continue_old_run(ledger, path, &mut plan, options).await?;
+        Ok(plan)
     }
 
     async fn pay_list(
@@ -107,21 +115,19 @@ impl FileArguments {
         list: PaymentList,
         printer: Printer,
     ) -> Result<Exit, RunError> {
-        let options = RerunOptions { new_list: self.new_list, allow_old_file: self.allow_old_file };
         if self.dry_run {
-            let plan = Plan::reconcile_list(&ledger, path, list, options).await?;
-            return Ok(report::print_plan(&plan, printer));
+            let plan = self.read_plan(&ledger, path, list).await?;
+            return Ok(report::print_plan(
+                &plan.list,
+                &plan.preview_results(&ledger).await?,
+                printer,
+            ));
         }
         let style = ProgressStyle::with_template("Paying {wide_bar} {human_pos}/{human_len} {eta}")
             .context("invalid progress template")?;
         let bar = ProgressBar::new(0).with_style(style).with_finish(ProgressFinish::AndClear);
         let report_progress = |progress| match progress {
             Progress::WaitingForLock => printer.print_note("waiting for another run of this file"),
-            Progress::WaitingForExpiry(delay) => bar.suspend(|| {
-                printer.print_note(&format!(
-                    "waiting {delay:.0?} for the requests of an earlier run to expire"
-                ));
-            }),
             Progress::Paying { finished_count, row_count } => {
                 if bar.length() == Some(0) {
                     bar.set_length(row_count as u64);
@@ -129,12 +135,16 @@ impl FileArguments {
                 bar.set_position(finished_count as u64);
             }
         };
-        let run = Run::prepare_payments(ledger, path, list, options, &report_progress).await?;
+        let files = OutputFiles::lock_path(path, &report_progress).await?;
+        let plan = self.read_plan(&ledger, path, list).await?;
+        files.archive_outdated_files(&plan)?;
         let mut signals =
             TerminationSignals::install_handlers().context("cannot install the signal handlers")?;
-        let report = run.pay_rows(signals.wait_for_signal(), &report_progress).await;
+        // The first signal drops `signals`, so a second one ends the process at once.
+        let interrupt = async move { signals.wait_for_signal().await };
+        let report = plan.pay_rows(&ledger, interrupt, &report_progress).await?;
         bar.finish_and_clear();
-        Ok(report::print_summary(&report, printer))
+        Ok(report::print_summary(&report, &files.write_files(&report), printer))
     }
 }
 

@@ -1,48 +1,68 @@
 //! What a run and a dry run print.
 
+use std::collections::BTreeSet;
 use std::io::{self, BufWriter, Write};
 
 use anyhow::Result;
 use serde::{Serialize, Serializer};
 use serde_json::json;
-use wulan_payment_file::{Action, Code, Payment, Plan, Report, Row, RowCounts, RunError};
-use wulan_types::{AccountId, Reference};
+use wulan_payment_file::{
+    Action, Code, Payment, PaymentList, Report, Row, RowCounts, RowResult, RowStatus, RunError,
+    WrittenFiles,
+};
+use wulan_types::{AccountId, Reference, Rejection};
 
 use crate::output::{Exit, Printer};
 use crate::receipts::RequestResult;
 
-fn get_conflict_advice(mut codes: impl Iterator<Item = Option<Code>>) -> &'static str {
-    if codes.any(|code| code == Some(Code::BatchConflict)) {
-        "For each batch_conflict, the same accounts, amount and remittance settled under this --batch-id, but for a different list. If the row is a new payment, pay it in a new batch.\n"
-    } else {
-        ""
-    }
+/// Returns a line of advice for each kind of result that needs the user.
+fn format_advice(list: &PaymentList, results: &[RowResult]) -> String {
+    let is_message = list.get_declaration().is_none();
+    let get_advice = |result: &RowResult| match (result.status, result.code) {
+        (RowStatus::Settled, _) => "",
+        (RowStatus::Rejected, _) if result.is_conflict() && !is_message => {
+            "A row with reference_conflict was not paid, because another payment has its reference. That may be an edit of the row, or come from this list id with another date. Check it with `wulan lookup --reference`.\n"
+        }
+        (RowStatus::Rejected, _) if is_message => {
+            "Rejected transactions had no effect, and no delivery pays them. To pay one, give it a new UETR or RtrId.\n"
+        }
+        (RowStatus::Rejected, _) => {
+            "Rejected rows had no effect. Correct them in the file of unpaid rows, keep their references, and pay that file.\n"
+        }
+        (_, Some(Code::Rejection(Rejection::PaymentExpired))) => {
+            "A payment with payment_expired can no longer be paid, but may have been. Check it with `wulan find-payment` before you send it with a new date, which makes it a new payment.\n"
+        }
+        (_, Some(Code::Rejection(Rejection::ContentNotComparable))) => {
+            "A payment with content_not_comparable may be the one that has its reference. Check it with `wulan lookup --reference` or `wulan find-payment`.\n"
+        }
+        _ if is_message => {
+            "A transaction with status PDNG may be paid, so keep its UETR or RtrId. Remove the cause, and run the same command again.\n"
+        }
+        _ => {
+            "A refused or unknown row may be paid. Remove the cause, and run the same command again to continue.\n"
+        }
+    };
+    BTreeSet::from_iter(results.iter().map(get_advice).filter(|line| !line.is_empty()))
+        .into_iter()
+        .collect()
 }
 
-/// Reports a run that sent nothing. `context` starts an error's message.
+/// Reports a run that sent no payment. `context` starts an error's message.
 pub fn print_failure(error: RunError, context: String, printer: Printer) -> Result<Exit> {
     match error {
         RunError::Query(error) => {
-            let advice = "This run sent nothing. Rows of earlier runs may be paid.";
+            let advice = "This run sent no payment. Rows of earlier runs may be paid.";
             Ok(RequestResult::from_error(None, error).print_with_advice(advice, printer))
-        }
-        RunError::ListChanged { list_id, .. } if printer.is_json => {
-            let message = format!("{context}: {error}");
-            printer.print_note(&format!("error: {message}"));
-            let value =
-                json!({"status": "error", "error": message, "list_id": list_id.to_string()});
-            printer.print_result(&value, "");
-            Ok(Exit::Error)
         }
         error => Err(anyhow::Error::new(error).context(context)),
     }
 }
 
 /// Returns the status and the exit code of the least certain row.
-fn get_status(counts: &RowCounts, needs_rerun: bool) -> (&'static str, Exit) {
+fn get_status(counts: &RowCounts) -> (&'static str, Exit) {
     if counts.refused > 0 && counts.unknown == 0 {
         ("refused", Exit::Refused)
-    } else if counts.unknown + counts.not_sent > 0 || needs_rerun {
+    } else if counts.unknown + counts.not_sent > 0 {
         ("unknown", Exit::Unknown)
     } else if counts.rejected > 0 {
         ("rejected", Exit::Rejected)
@@ -51,49 +71,38 @@ fn get_status(counts: &RowCounts, needs_rerun: bool) -> (&'static str, Exit) {
     }
 }
 
-pub fn print_summary(report: &Report, printer: Printer) -> Exit {
+pub fn print_summary(report: &Report, files: &WrittenFiles, printer: Printer) -> Exit {
     let counts = RowCounts::from_results(&report.results);
-    let has_pending_rejection = report.has_pending_rejection();
-    let (status, exit) =
-        get_status(&counts, has_pending_rejection || report.is_recording_incomplete);
+    let (status, exit) = get_status(&counts);
     let RowCounts { settled, settled_earlier, rejected, refused, unknown, not_sent } = counts;
-    let results_path = report.results_path.display().to_string();
     let mut text = format!(
-        "{} rows: {settled} settled ({settled_earlier} by an earlier run), {rejected} rejected, {refused} refused, {unknown} unknown, {not_sent} not sent\nResults: {results_path}\n",
+        "{} rows: {settled} settled ({settled_earlier} by an earlier run), {rejected} rejected, {refused} refused, {unknown} unknown, {not_sent} not sent\n",
         report.results.len()
     );
-    let mut value = json!({"status": status, "rows": counts, "results_file": results_path});
-    if let Some(path) = &report.status_report_path {
-        text += &format!("Status report: {}\n", path.display());
-        value["status_report_file"] = path.display().to_string().into();
+    let mut value = json!({"status": status, "rows": counts});
+    for (label, key, path) in [
+        ("Results", "results_file", &files.results),
+        ("Unpaid rows", "unpaid_file", &files.unpaid_rows),
+        ("Status report", "status_report_file", &files.status_report),
+    ] {
+        if let Some(path) = path {
+            text += &format!("{label}: {}\n", path.display());
+            value[key] = path.display().to_string().into();
+        }
     }
-    if let Some(error) = &report.write_error {
+    if let Some(error) = &files.error {
         printer.report_write_failure(error);
-        text += "The results are out of date. Run the same command again to write them.\n";
+        text += "An output file is missing. Run the same command again to write it.\n";
     }
     if let Some(reason) = &report.stop_reason {
         text += &format!("Stopped: {reason}.\n");
     }
-    text += get_conflict_advice(report.results.iter().map(|result| result.code));
-    text += match exit {
-        Exit::Success => "",
-        _ if has_pending_rejection => {
-            "A transaction with status PDNG may be paid, even if this run rejected it, so keep its UETR or RtrId. Remove the cause, and run the same command again."
-        }
-        _ if report.is_recording_incomplete => {
-            "The ledger may lack the record of an earlier RJCT or ACSC, so a delivery to another path may pay that transaction. Remove the cause, and run the same command again first."
-        }
-        Exit::Rejected if report.status_report_path.is_some() => {
-            "Rejected transactions had no effect, and a rerun does not send them. To pay one, give it a new UETR or RtrId."
-        }
-        Exit::Rejected => {
-            "Rejected rows had no effect. A rerun tries them again, except for conflicts."
-        }
-        _ => "A refused or unknown row may be paid. Run the same command again to continue.",
-    };
-    printer.print_result(&value, &text);
+    printer.print_result(&value, &(text + &format_advice(&report.list, &report.results)));
     exit
 }
+
+/// A list and the results of its dry run.
+type Preview<'a> = (&'a PaymentList, &'a [RowResult]);
 
 #[derive(Serialize)]
 struct PlannedPayment<'a> {
@@ -108,20 +117,21 @@ struct PlannedPayment<'a> {
     code: Option<Code>,
 }
 
-fn list_payments(plan: &Plan) -> impl Iterator<Item = PlannedPayment<'_>> + Clone {
-    plan.list_actions().map(|(row, action, code)| {
+fn list_payments((list, results): Preview<'_>) -> impl Iterator<Item = PlannedPayment<'_>> + Clone {
+    list.get_rows().iter().zip(results).map(|(row, result)| {
+        let (action, code) = (result.status.into(), result.code);
         let &Row { line, ref reference, .. } = row;
         let Payment { from, to, amount, ref remittance } = row.payment;
         PlannedPayment { line, from, to, amount, remittance, reference, action, code }
     })
 }
 
-fn serialize_payments<S: Serializer>(plan: &Plan, serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.collect_seq(list_payments(plan))
+fn serialize_payments<S: Serializer>(plan: &Preview, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq(list_payments(*plan))
 }
 
 /// Streams the rows, because `format_table` needs about 2 KB for each.
-fn write_payments(plan: &Plan) -> io::Result<()> {
+fn write_payments(plan: Preview) -> io::Result<()> {
     let format_cells = |payment: PlannedPayment| {
         let PlannedPayment { line, from, to, amount, remittance, reference, action, code } =
             payment;
@@ -158,8 +168,7 @@ struct Subtotal {
 #[derive(Serialize)]
 struct PlanSummary<'a> {
     #[serde(serialize_with = "serialize_payments")]
-    payments: &'a Plan,
-    list_id: String,
+    payments: Preview<'a>,
     total: String,
     pay: Subtotal,
     skip: Subtotal,
@@ -169,27 +178,26 @@ struct PlanSummary<'a> {
 }
 
 /// Prints what a real run would do with each row.
-pub fn print_plan(plan: &Plan, printer: Printer) -> Exit {
+pub fn print_plan(list: &PaymentList, results: &[RowResult], printer: Printer) -> Exit {
+    let plan = (list, results);
     let [pay, skip, reject] = [Action::Pay, Action::Skip, Action::Reject].map(|action| {
         let selected = list_payments(plan).filter(|payment| payment.action == action);
         let total: u128 = selected.clone().map(|payment| u128::from(payment.amount)).sum();
         Subtotal { count: selected.count(), total: total.to_string() }
     });
-    let list = plan.get_list();
-    let (list_id, total) = (list.get_id().to_string(), list.compute_total().to_string());
-    let unknown_count = plan.count_unknown_rows();
+    let total = list.compute_total().to_string();
+    let unknown_count = RowCounts::from_results(results).unknown;
     let unknown_text = match unknown_count {
         0 => String::new(),
         _ => format!(" and {unknown_count} that are unknown"),
     };
     let text = format!(
-        "{} payments of {total} minor units in total. A real run would pay {} of {} if the accounts allow it, skip {} that have settled{unknown_text}, and reject {}. Nothing was sent.\n{}",
+        "{} payments of {total} minor units in total. A real run would pay {} of {} if the accounts allow it, skip {} that have settled{unknown_text}, and reject {}. Nothing was sent.",
         list.get_rows().len(),
         pay.count,
         pay.total,
         skip.count - unknown_count,
         reject.count,
-        get_conflict_advice(list_payments(plan).map(|payment| payment.code))
     );
     let exit = match (unknown_count, reject.count) {
         (1.., _) => Exit::Unknown,
@@ -198,7 +206,7 @@ pub fn print_plan(plan: &Plan, printer: Printer) -> Exit {
     };
     if printer.is_json || printer.check_write(write_payments(plan)) {
         printer.print_result(
-            &PlanSummary { payments: plan, list_id, total, pay, skip, reject, unknown_count },
+            &PlanSummary { payments: plan, total, pay, skip, reject, unknown_count },
             &text,
         );
     }

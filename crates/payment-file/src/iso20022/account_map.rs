@@ -7,8 +7,8 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use wulan_types::{AccountId, BankId};
 
-use crate::csv_reader::parse_account;
-use crate::sheet::{Sheet, SheetRow, count_accounts, find_columns};
+use crate::csv_input::parse_account;
+use crate::csv_input::sheet::{Sheet, SheetRow, count_accounts, find_columns};
 
 const COLUMNS: [&str; 2] = ["identifier", "account"];
 const BIC_LENGTH: usize = 11;

@@ -2,31 +2,33 @@
 //! See `journal/iso-20022.md`.
 
 mod account_map;
+mod content;
+mod elements;
 mod feed_scan;
 mod group_header;
 mod returns;
 mod statement;
 mod status_report;
+mod terms;
 mod transfers;
 mod xml_reader;
 mod xml_writer;
 
-use std::fs::File;
-use std::path::Path;
+use std::io::{Read, Seek};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use csv::StringRecord;
-use wulan_types::{AccountId, Currency, Digest, Micros, Reference};
+use wulan_types::{AccountId, Currency, Reference, TimeZone};
 
 pub use self::account_map::AccountMap;
+pub use self::returns::{ReturnMessage, resolve_returns};
 pub use self::statement::{CamtWriter, format_statement};
-pub use self::status_report::archive_stale_report;
-pub(crate) use self::status_report::{
-    archive_report_of_replaced_input, remove_earlier_report, write_status_report,
-};
+pub(crate) use self::status_report::is_report_on;
+pub use self::status_report::write_status_report;
 use self::xml_reader::MessageReader;
-use crate::plan::FilePaths;
-use crate::{ClusterLedger, ListBuilder, ListOptions, PaymentList, RunError};
+pub(crate) use self::xml_reader::hash_input;
+use crate::list::ListBuilder;
+use crate::{ClusterLedger, ListOptions, PaymentList, RunError};
 
 const NAMESPACE_PREFIX: &str = "urn:iso:std:iso:20022:tech:xsd:";
 /// The length of the schemas' `Max35Text`.
@@ -34,54 +36,76 @@ const MAX_ID_CHARACTERS: usize = 35;
 /// The input columns of the results: the payment, then [`TransactionIds`].
 const COLUMNS: [&str; 7] =
     ["from", "to", "amount", "instruction_id", "end_to_end_id", "transaction_id", "original_uetr"];
-const PAYMENT_COLUMNS: [usize; 3] = [0, 1, 2];
+const PAYMENT_COLUMN_COUNT: usize = 3;
 
 /// The ids that the status report repeats. An absent one is empty.
 type TransactionIds<'a> = [&'a str; 4];
 
-/// How a status report names the message that it answers.
-#[derive(Debug, Default)]
-pub(crate) struct MessageIdentity {
-    id: String,
-    /// Such as `pacs.008.001.08`.
-    definition: String,
-    /// The hash of the file.
-    pub digest: Digest,
-    /// `CreDtTm`, which a second delivery keeps, unlike the file's modification time.
-    pub created_at: Option<Micros>,
+/// What reading a message needs to know of the ledger. One value serves any number of messages.
+#[derive(Debug, Clone)]
+pub struct MessageRules {
+    pub currency: Currency,
+    pub time_zone: TimeZone,
+    pub bank_count: usize,
 }
 
-/// Reads the pacs.008 or pacs.004 at `path`. It sends no request. A [`crate::Run`] of the list also
-/// writes a pacs.002.
-pub async fn read_message(
-    ledger: &ClusterLedger,
-    path: &Path,
+impl MessageRules {
+    pub async fn read_ledger(
+        ClusterLedger { client, cluster }: &ClusterLedger,
+    ) -> Result<Self, RunError> {
+        let (currency, rules) =
+            tokio::try_join!(client.read_currency(), client.read_reference_rules())?;
+        Ok(Self {
+            currency: require_currency(currency)?,
+            time_zone: rules.time_zone,
+            bank_count: cluster.get_genesis().members.len(),
+        })
+    }
+
+    fn create_builder(&self) -> ListBuilder {
+        let options = ListOptions { bank_count: self.bank_count, ..ListOptions::default() };
+        ListBuilder::new(options, COLUMNS[..].into(), b',')
+    }
+}
+
+pub enum Message {
+    /// A pacs.008.
+    Transfers(PaymentList),
+    /// A pacs.004, for [`resolve_returns`].
+    Returns(ReturnMessage),
+}
+
+/// Checks a whole message, without access to the ledger.
+pub fn parse_message(
+    input: impl Read + Seek,
+    rules: &MessageRules,
     account_map: &AccountMap,
-) -> Result<PaymentList, RunError> {
-    let file = File::open(FilePaths::new(path)?.input).context("cannot open it")?;
-    let reader = MessageReader::new(file)?;
-    let currency = require_currency(ledger.client.read_currency().await?)?;
-    let bank_count = ledger.cluster.get_genesis().members.len();
-    let options = ListOptions { bank_count, ..ListOptions::default() };
-    let mut builder = ListBuilder::new(&options, &COLUMNS[..].into(), &PAYMENT_COLUMNS, b',');
-    let definition =
-        reader.definition.rsplit_once('.').map(|(name, version)| (name, version.as_bytes()));
-    let identity = match definition {
+) -> Result<Message> {
+    let reader = MessageReader::new(input)?;
+    match reader.definition.rsplit_once('.').map(|(name, version)| (name, version.as_bytes())) {
         Some(("pacs.008.001", [b'0', b'8' | b'9'] | [b'1'..=b'9', b'0'..=b'9'])) => {
-            transfers::read_transfers(reader, currency, account_map, &mut builder)?
+            transfers::read_transfers(reader, rules, account_map).map(Message::Transfers)
         }
         Some(("pacs.004.001", [b'0'..=b'9', b'0'..=b'9'])) => {
-            returns::read_returns(reader, currency, account_map, ledger, &mut builder).await?
+            returns::parse_returns(reader, rules, account_map).map(Message::Returns)
         }
-        _ => Err(anyhow!(
+        _ => bail!(
             "it is a {:?}, expected pacs.008.001.08 or later, or pacs.004.001",
             reader.definition
-        ))?,
-    };
-    let mut list = builder.build_list()?;
-    list.message = Some(identity);
-    list.rows.iter_mut().for_each(|row| row.has_status_report = true);
-    Ok(list)
+        ),
+    }
+}
+
+/// Reads a pacs.008 or a pacs.004. It sends no request.
+pub async fn read_message(
+    ledger: &ClusterLedger,
+    input: impl Read + Seek,
+    account_map: &AccountMap,
+) -> Result<PaymentList, RunError> {
+    match parse_message(input, &MessageRules::read_ledger(ledger).await?, account_map)? {
+        Message::Transfers(list) => Ok(list),
+        Message::Returns(message) => resolve_returns(ledger, message).await,
+    }
 }
 
 fn require_currency(currency: Option<Currency>) -> Result<Currency> {

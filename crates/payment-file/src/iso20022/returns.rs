@@ -1,21 +1,23 @@
 //! pacs.004: returns. Their accounts come from the receipts of the original credits.
 
 use std::collections::{BTreeMap, HashMap};
+use std::io::{Read, Seek};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::StringRecord;
 use wulan_client::{Client, ClientError};
 use wulan_types::{
-    BankId, Committee, CreditReturn, Currency, EntryPosition, Operation, Page, PageScope, Receipt,
-    Reference, Refusal, ReturnOrder,
+    BankId, Committee, CreditReturn, Currency, EntryPosition, Operation, Page, PageScope,
+    PaymentTerms, Receipt, Reference, ReferencedTransfer, Refusal, ReturnOrder,
 };
 
 use super::feed_scan::scan_feed;
 use super::group_header::{AGENT_PATHS, Agent, ElementNames, Transaction, read_transactions};
 use super::xml_reader::MessageReader;
-use super::{AccountMap, MessageIdentity, fill_cells, parse_uetr};
-use crate::ledger::RECEIPT_CHUNK_LENGTH;
-use crate::{ClusterLedger, ListBuilder, RunError};
+use super::{AccountMap, MessageRules, fill_cells, parse_uetr};
+use crate::list::{ListBuilder, MessageIdentity, Payment, PaymentList, Row, Source};
+use crate::payment::RECEIPT_CHUNK_LENGTH;
+use crate::{ClusterLedger, RunError};
 
 const NAMES: ElementNames = ElementNames {
     transaction: "TxInf",
@@ -54,13 +56,14 @@ struct Instruction {
     /// Those of [`ORIGINAL_AMOUNT_PATHS`].
     original_amounts: [Option<u64>; 2],
     order: ReturnOrder,
+    terms: PaymentTerms,
     remittance: String,
     end_to_end_id: String,
 }
 
 impl Instruction {
     fn parse_transaction(transaction: Transaction, currency: Currency) -> Result<Self> {
-        let Transaction { record, amount, agents } = transaction;
+        let Transaction { record, amount, terms, agents } = transaction;
         let [payee_bank, payer_bank] = [0, 1].map(|index| match agents[index] {
             Some(Agent::Bank(bank)) => Ok(bank),
             _ => Err(anyhow!("{} is missing, or not in the account map", AGENT_PATHS[index])),
@@ -86,6 +89,7 @@ impl Instruction {
                 reason: record.require_text("RtrRsnInf/Rsn/Cd")?.parse()?,
                 reference: record.get_id("RtrId")?.parse()?,
             },
+            terms,
             remittance: Vec::from_iter(record.list_texts("RtrRsnInf/AddtlInf")).join("\n"),
             end_to_end_id: record.get_id("OrgnlEndToEndId")?.into(),
         })
@@ -129,10 +133,18 @@ impl Instruction {
                 bail!("it has {credited_amount} minor units, but {path} has {amount}");
             }
         }
-        let (transfer, mut cells) = (&credit_return.transfer, StringRecord::new());
-        let ids = ["", &self.end_to_end_id, transfer.reference.as_str(), self.get_uetr()];
-        fill_cells(&mut cells, (transfer.from, transfer.to, transfer.amount), ids);
-        builder.add_return(self.line, credit_return, self.remittance.clone(), &cells)
+        let (ReferencedTransfer { from, to, amount, .. }, mut cells) =
+            (credit_return.transfer.clone(), StringRecord::new());
+        let ids = ["", &self.end_to_end_id, self.order.reference.as_str(), self.get_uetr()];
+        fill_cells(&mut cells, (from, to, amount), ids);
+        let row = Row {
+            line: self.line,
+            payment: Payment { from, to, amount, remittance: self.remittance.clone() },
+            reference: self.order.reference.clone(),
+            terms: self.terms,
+            credit_return: Some(credit_return.into()),
+        };
+        builder.add_row(row, &cells)
     }
 }
 
@@ -168,17 +180,22 @@ async fn locate_credits(
     scan_feed(oldest, read_page, visit_page).await
 }
 
-pub async fn read_returns(
-    reader: MessageReader,
-    currency: Currency,
+/// A valid pacs.004 whose credits are not looked up yet.
+pub struct ReturnMessage {
+    identity: MessageIdentity,
+    instructions: Vec<Instruction>,
+    builder: ListBuilder,
+}
+
+pub fn parse_returns(
+    reader: MessageReader<impl Read + Seek>,
+    rules: &MessageRules,
     account_map: &AccountMap,
-    ClusterLedger { client, cluster }: &ClusterLedger,
-    builder: &mut ListBuilder<'_>,
-) -> Result<MessageIdentity, RunError> {
+) -> Result<ReturnMessage> {
     let mut instructions = Vec::new();
-    let identity = read_transactions(reader, &NAMES, currency, account_map, |transaction| {
+    let identity = read_transactions(reader, &NAMES, rules, account_map, |transaction| {
         ensure!(instructions.len() < MAX_RETURN_COUNT, "the limit is {MAX_RETURN_COUNT} returns");
-        let instruction = Instruction::parse_transaction(transaction, currency)?;
+        let instruction = Instruction::parse_transaction(transaction, rules.currency)?;
         let bank = instruction.credit_key.payee_bank;
         instructions.push(instruction);
         let first_bank = instructions[0].credit_key.payee_bank;
@@ -188,6 +205,14 @@ pub async fn read_returns(
         );
         Ok(())
     })?;
+    Ok(ReturnMessage { identity, instructions, builder: rules.create_builder() })
+}
+
+/// Creates the returns from the receipts of their credits.
+pub async fn resolve_returns(
+    ClusterLedger { client, cluster }: &ClusterLedger,
+    ReturnMessage { identity, mut instructions, mut builder }: ReturnMessage,
+) -> Result<PaymentList, RunError> {
     locate_credits(client, &mut instructions).await?;
     let positions =
         instructions.iter().map(Instruction::get_position).collect::<Result<Vec<_>>>()?;
@@ -202,7 +227,7 @@ pub async fn read_returns(
             }
             let result = match receipts.get(position) {
                 // The fetch may have brought the key change whose new key signed the credit.
-                Some(credit) => instruction.add_row(credit, &cluster.get_committee(), builder),
+                Some(credit) => instruction.add_row(credit, &cluster.get_committee(), &mut builder),
                 None => Err(anyhow!(
                     "no replica supplies its receipt to this key; `wulan return --original-receipt` takes a stored one"
                 )),
@@ -211,7 +236,7 @@ pub async fn read_returns(
                 .with_context(|| format!("line {}, the credit at {position}", instruction.line))?;
         }
     }
-    Ok(identity)
+    Ok(builder.build_list(Source::Message(identity))?)
 }
 
 /// A message may name a position beyond the latest block. The caller's error then names its line.

@@ -1,14 +1,17 @@
 //! pacs.008: customer credit transfers.
 
+use std::io::{Read, Seek};
+
 use anyhow::{Context, Result, bail, ensure};
 use csv::StringRecord;
-use wulan_types::{AccountId, Currency};
+use wulan_types::AccountId;
 
 use super::account_map::normalize_identifier;
+use super::content::format_remittance;
 use super::group_header::{AGENT_PATHS, Agent, ElementNames, Transaction, read_transactions};
 use super::xml_reader::{MessageReader, Record};
-use super::{AccountMap, MessageIdentity, fill_cells, parse_uetr};
-use crate::{ListBuilder, Payment};
+use super::{AccountMap, MessageRules, fill_cells, parse_uetr};
+use crate::list::{Payment, PaymentList, Row, Source};
 
 const NAMES: ElementNames = ElementNames {
     transaction: "CdtTrfTxInf",
@@ -62,23 +65,19 @@ fn resolve_account(record: &Record, account_map: &AccountMap, side: usize) -> Re
 }
 
 pub fn read_transfers(
-    reader: MessageReader,
-    currency: Currency,
+    reader: MessageReader<impl Read + Seek>,
+    rules: &MessageRules,
     account_map: &AccountMap,
-    builder: &mut ListBuilder,
-) -> Result<MessageIdentity> {
-    let mut cells = StringRecord::new();
-    read_transactions(reader, &NAMES, currency, account_map, |transaction| {
-        let Transaction { record, amount, agents } = transaction;
+) -> Result<PaymentList> {
+    let (mut builder, mut cells) = (rules.create_builder(), StringRecord::new());
+    let identity = read_transactions(reader, &NAMES, rules, account_map, |transaction| {
+        let Transaction { record, amount, terms, agents } = transaction;
         let reference = parse_uetr(record.require_text("PmtId/UETR")?)?;
         let [from, to] = [0, 1].map(|side| resolve_account(record, account_map, side));
         let (from, to) = (from?, to?);
         for (side, (agent, account)) in agents.into_iter().zip([from, to]).enumerate() {
             agent.map_or(Ok(()), |agent| check_agent(record, side, agent, account))?;
         }
-        let lines: Vec<_> = (record.list_texts("RmtInf/Ustrd"))
-            .chain(record.list_texts("RmtInf/Strd/CdtrRefInf/Ref"))
-            .collect();
         let ids = [
             record.get_id("PmtId/InstrId")?,
             record.get_id("PmtId/EndToEndId")?,
@@ -86,7 +85,11 @@ pub fn read_transfers(
             "",
         ];
         fill_cells(&mut cells, (from, to, amount), ids);
-        let payment = Payment { from, to, amount, remittance: lines.join("\n") };
-        builder.add_row(record.line, payment, Some(reference), &cells)
-    })
+        let payment = Payment { from, to, amount, remittance: format_remittance(record) };
+        builder.add_row(
+            Row { line: record.line, payment, reference, terms, credit_return: None },
+            &cells,
+        )
+    })?;
+    builder.build_list(Source::Message(identity))
 }

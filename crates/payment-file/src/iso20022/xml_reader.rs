@@ -1,6 +1,5 @@
 //! Streams a message as records: its group header, and then each transaction.
 
-use std::fs::File;
 use std::io::{BufRead, BufReader, Read, Seek, Take};
 use std::ops::Range;
 
@@ -20,16 +19,33 @@ const MAX_DEPTH: usize = 32;
 /// Limits a tag, a text and a record.
 const MAX_ELEMENT_BYTES: usize = 1024 * 1024;
 const HASH_CHUNK_BYTES: u64 = 256 * 1024;
-const BUFFER_BYTES: usize = 256 * 1024;
+const BUFFER_BYTES: usize = 16 * 1024;
+
+/// A leaf element, or the `Ccy` attribute that precedes one.
+pub struct Field<'a> {
+    /// Relative to the record.
+    pub path: &'a str,
+    pub text: &'a str,
+    /// How many elements of `path` also contain the previous field.
+    pub shared_depth: usize,
+}
+
+impl Field<'_> {
+    pub fn get_top_name(&self) -> &str {
+        self.path.split_once('/').map_or(self.path, |(name, _)| name)
+    }
+}
 
 /// A child of the message's element, with the texts of its leaf elements by relative path.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Record {
     pub name: String,
     pub line: u64,
     arena: String,
-    /// The ranges of each path and its text in `arena`.
-    fields: Vec<(Range<usize>, Range<usize>)>,
+    /// The ranges of each path and its text in `arena`, and its [`Field::shared_depth`].
+    fields: Vec<(Range<usize>, Range<usize>, usize)>,
+    /// The lowest depth since the last field.
+    shared_depth: usize,
 }
 
 impl Record {
@@ -38,21 +54,30 @@ impl Record {
         self.arena.extend([path, path_suffix, text]);
         let end = self.arena.len();
         ensure!(end <= MAX_ELEMENT_BYTES, "{} exceeds {MAX_ELEMENT_BYTES} bytes", self.name);
-        self.fields.push((start..end - text.len(), end - text.len()..end));
+        let shared_depth = std::mem::replace(&mut self.shared_depth, usize::MAX);
+        self.fields.push((start..end - text.len(), end - text.len()..end, shared_depth));
         Ok(())
+    }
+
+    pub fn list_all_fields(&self) -> impl Iterator<Item = Field<'_>> {
+        self.fields.iter().cloned().map(|(path, text, shared_depth)| Field {
+            path: &self.arena[path],
+            text: &self.arena[text],
+            shared_depth,
+        })
     }
 
     pub fn list_texts(&self, path: &str) -> impl Iterator<Item = &str> {
         (self.fields.iter())
-            .filter(move |(range, _)| {
+            .filter(move |(range, ..)| {
                 range.len() == path.len() && self.arena[range.clone()] == *path
             })
-            .map(|(_, range)| &self.arena[range.clone()])
+            .map(|(_, range, _)| &self.arena[range.clone()])
     }
 
     /// Lists the rest of each path that starts with `prefix`, with its trimmed text.
     pub fn list_fields(&self, prefix: &str) -> Vec<(String, String)> {
-        let fields = self.fields.iter().filter_map(|(path, text)| {
+        let fields = self.fields.iter().filter_map(|(path, text, _)| {
             let path = self.arena[path.clone()].strip_prefix(prefix)?;
             Some((path.into(), self.arena[text.clone()].trim_ascii().into()))
         });
@@ -60,7 +85,7 @@ impl Record {
     }
 
     pub fn has_path_prefix(&self, prefix: &str) -> bool {
-        self.fields.iter().any(|(range, _)| self.arena[range.clone()].starts_with(prefix))
+        self.fields.iter().any(|(range, ..)| self.arena[range.clone()].starts_with(prefix))
     }
 
     /// Returns the trimmed text of an element that may occur once.
@@ -104,16 +129,16 @@ enum Token {
     EndOfFile,
 }
 
-pub struct MessageReader {
+pub struct MessageReader<R> {
     /// The end of the namespace of `Document`, such as `pacs.008.001.08`.
     pub definition: String,
-    /// The [`hash_file`] of the message.
+    /// The [`hash_input`] of the message.
     pub digest: Digest,
     /// The number of open elements at the start of that `Document`'s content, while it is open.
     document_depth: Option<usize>,
     /// Whether a `Document` in any namespace has ended.
     has_closed_document: bool,
-    reader: NsReader<Take<BufReader<File>>>,
+    reader: NsReader<Take<BufReader<R>>>,
     buffer: Vec<u8>,
     line: u64,
     /// `/NAME` for each open element.
@@ -132,22 +157,22 @@ pub struct MessageReader {
     is_leaf: bool,
 }
 
-/// Hashes the bytes of `file`, and rewinds it.
-pub fn hash_file(file: &mut File) -> Result<Digest> {
+/// Hashes the bytes of `input`, and rewinds it.
+pub fn hash_input(input: &mut (impl Read + Seek)) -> Result<Digest> {
     let (mut digest, mut chunk) = (Digest::default(), Vec::new());
-    while file.by_ref().take(HASH_CHUNK_BYTES).read_to_end(&mut chunk)? > 0 {
+    while input.by_ref().take(HASH_CHUNK_BYTES).read_to_end(&mut chunk)? > 0 {
         digest = hash_value("message", &(digest, hash_bytes("message-chunk", &chunk)));
         chunk.clear();
     }
-    file.rewind()?;
+    input.rewind()?;
     Ok(digest)
 }
 
-impl MessageReader {
+impl<R: Read + Seek> MessageReader<R> {
     /// Reads up to `Document`, which may be inside an envelope.
-    pub fn new(mut file: File) -> Result<Self> {
-        let digest = hash_file(&mut file)?;
-        let mut input = BufReader::with_capacity(BUFFER_BYTES, file);
+    pub fn new(mut input: R) -> Result<Self> {
+        let digest = hash_input(&mut input)?;
+        let mut input = BufReader::with_capacity(BUFFER_BYTES, input);
         if let Some((encoding, _)) = encoding_rs::Encoding::for_bom(input.fill_buf()?) {
             check_encoding(encoding.name())?;
         }
@@ -290,7 +315,7 @@ impl MessageReader {
             _ => "".into(),
         };
         let definition = namespace.strip_prefix(NAMESPACE_PREFIX).unwrap_or_default();
-        // The schemas allow any content in supplementary data, which is not read.
+        // The schemas allow any content in supplementary data.
         let is_supplementary = || self.path.contains("/SplmtryData/");
         ensure!(
             self.document_depth.is_none() || definition == self.definition || is_supplementary(),
@@ -327,6 +352,8 @@ impl MessageReader {
             self.record.add_field(path, "", &self.text)?;
         }
         self.path.truncate(self.path_lengths.pop().context("an end tag has no start tag")?);
+        let depth = self.path_lengths.len().saturating_sub(self.record_depth);
+        self.record.shared_depth = self.record.shared_depth.min(depth);
         Ok(())
     }
 }
@@ -351,12 +378,12 @@ fn the_limit_of_a_record_counts_its_markup() {
     let read_record = |byte_count: usize| {
         let elements = "<A>x</A>".repeat(130_000);
         let padding = " ".repeat(byte_count - elements.len() - "<Tx></Tx>".len());
-        let file = tempfile::NamedTempFile::new()?;
         let message = format!(
             "<Document xmlns='{NAMESPACE_PREFIX}pacs.008.001.08'><M> <Tx>{elements}{padding}</Tx> </M></Document>"
         );
-        std::fs::write(&file, message)?;
-        MessageReader::new(file.reopen()?)?.read_record().map(|record| record.is_some())
+        MessageReader::new(std::io::Cursor::new(message))?
+            .read_record()
+            .map(|record| record.is_some())
     };
     assert!(read_record(MAX_ELEMENT_BYTES).unwrap());
     let error = read_record(MAX_ELEMENT_BYTES + 1).unwrap_err();

@@ -1,6 +1,6 @@
 //! A CSV's currency column and amount format must match the ledger's currency.
 
-use crate::harness::Harness;
+use crate::harness::{Harness, add_titles};
 
 #[tokio::test(start_paused = true)]
 async fn a_currency_column_must_match_the_ledger() {
@@ -8,25 +8,26 @@ async fn a_currency_column_must_match_the_ledger() {
         (Some("EUR:2"), "EUR", "settled"),
         (Some("EUR:2"), " eur", "settled"),
         (None, "", "settled"),
-        (Some("EUR:2"), "USD", "line 2: currency is \"USD\", but the ledger's is EUR:2"),
-        (None, "EUR", "line 2: currency is \"EUR\", but the ledger has no currency"),
+        (Some("EUR:2"), "USD", "line 4: currency is \"USD\", but the ledger's is EUR:2"),
+        (None, "EUR", "line 4: currency is \"EUR\", but the ledger has no currency"),
     ] {
-        let harness = Harness::new(None);
+        let harness = Harness::new();
         harness.ledger.0.lock().currency = ledger_currency.map(|text| text.parse().unwrap());
         let text = format!("reference,from,to,amount,Currency\nA,0-1,1-1,5,{cell}\n");
-        let result = harness.pay_text(&text).await;
+        let result = harness.pay_text(&add_titles("may", &text)).await;
         assert!(result.starts_with(expected), "{result}");
-        assert_eq!(harness.compute_paid_total(), if expected == "settled" { 5 } else { 0 });
+        assert_eq!(harness.ledger.compute_paid_total(), if expected == "settled" { 5 } else { 0 });
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn the_decimals_of_the_amount_format_must_match_the_exponent() {
-    let (mut harness, text) = (Harness::new(None), "reference,from,to,amount\nA,0-1,1-1,12\n");
+    let (mut harness, text) =
+        (Harness::new(), &add_titles("may", "reference,from,to,amount\nA,0-1,1-1,12\n"));
     harness.amount_format = "1234.56".parse().unwrap();
     harness.ledger.0.lock().currency = "JPY:0".parse().ok();
     assert!(harness.pay_text(text).await.starts_with("--amount-format has 2 decimals"));
     harness.ledger.0.lock().currency = "EUR:2".parse().ok();
     assert_eq!(harness.pay_text(text).await, "settled");
-    assert_eq!(harness.compute_paid_total(), 1200);
+    assert_eq!(harness.ledger.compute_paid_total(), 1200);
 }

@@ -1,127 +1,105 @@
-//! A directory with a payment file, and the ledger that pays it.
+//! One machine, with its own directory.
 
-use std::fs::{self, File};
+use std::fs;
 use std::future::pending;
+use std::io::Cursor;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use tempfile::TempDir;
+use wulan_payment_file::iso20022::{AccountMap, Message, MessageRules, parse_message};
 use wulan_payment_file::{
-    AmountFormat, CsvOptions, ListId, ListOptions, PaymentList, Report, RerunOptions, Run,
-    RunError, read_csv,
+    AmountFormat, CsvOptions, ListOptions, OutputFiles, PaymentList, Plan, Report, RowResult,
+    RowStatus, RunError, read_csv,
 };
 
-use crate::model_ledger::ModelLedger;
+use crate::model_ledger::{ModelLedger, START_DATE};
 
-pub const RESULTS_NAME: &str = "payments.csv.results.csv";
+pub const LIST_OPTIONS: ListOptions =
+    ListOptions { bank_count: 4, expected_count: None, expected_total: None };
+pub const ONE_DAY: Duration = Duration::from_secs(86_400);
 
-pub fn create_list_options(batch_id: Option<&str>) -> ListOptions {
-    let batch_id = batch_id.map(|id| id.parse().unwrap());
-    ListOptions { bank_count: 4, batch_id, ..ListOptions::default() }
-}
-
-/// Returns each row's code or status, with `earlier` for a row that an earlier run settled.
-pub fn format_results(report: &Report) -> String {
-    let words: Vec<_> = (report.results.iter())
-        .map(|result| match result.code {
-            Some(code) => code.to_string(),
-            None if result.is_from_earlier_run => "earlier".into(),
-            None => result.status.to_string(),
-        })
-        .collect();
-    words.join(" ")
+pub fn add_titles(id: &str, table: &str) -> String {
+    format!("list,{id}\ndate,{START_DATE}\n{table}")
 }
 
 pub struct Harness {
     pub ledger: ModelLedger,
     pub amount_format: AmountFormat,
-    pub list_options: ListOptions,
-    pub rerun_options: RerunOptions,
+    /// The account of the creditor's agent in the account map.
+    pub creditor_account: &'static str,
     directory: TempDir,
 }
 
 impl Harness {
-    pub fn new(batch_id: Option<&str>) -> Self {
-        // Thousands of runs sync their results, which is free on tmpfs.
-        let directory = TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).unwrap();
-        let (ledger, list_options) = (ModelLedger::new(0), create_list_options(batch_id));
-        Self {
-            ledger,
-            amount_format: AmountFormat::default(),
-            list_options,
-            rerun_options: RerunOptions::default(),
-            directory,
-        }
+    pub fn new() -> Self {
+        Self::from_ledger(ModelLedger::new())
+    }
+
+    pub fn from_ledger(ledger: ModelLedger) -> Self {
+        let (amount_format, directory) = (AmountFormat::default(), TempDir::new().unwrap());
+        Self { ledger, amount_format, creditor_account: "1-1", directory }
     }
 
     pub fn get_path(&self, name: &str) -> PathBuf {
         self.directory.path().join(name)
     }
 
-    pub fn read_results(&self) -> String {
-        fs::read_to_string(self.get_path(RESULTS_NAME)).unwrap()
+    /// Reads the file whose name is that of the input, then `suffix`.
+    pub fn read_output(&self, suffix: &str) -> Option<String> {
+        fs::read_to_string(self.get_path(&format!("input.{suffix}"))).ok()
     }
 
-    pub fn remove_results(&self) {
-        fs::remove_file(self.get_path(RESULTS_NAME)).unwrap();
-    }
-
-    pub fn write_file(&self, name: &str, content: impl AsRef<[u8]>) {
-        fs::write(self.get_path(name), content).unwrap();
-        let time = self.ledger.0.lock().get_system_time();
-        File::open(self.get_path(name)).unwrap().set_modified(time).unwrap();
-    }
-
-    pub fn read_list(&self) -> anyhow::Result<PaymentList> {
-        let options = CsvOptions {
-            ignored_columns: vec!["invoice".into()],
-            amount_format: self.amount_format,
+    pub fn parse_text(&self, text: &str) -> anyhow::Result<PaymentList> {
+        if !text.starts_with('<') {
+            let options = CsvOptions {
+                amount_format: self.amount_format,
+                ignored_columns: vec!["note".into()],
+            };
+            return read_csv(Cursor::new(text), &options, &LIST_OPTIONS);
+        }
+        let (path, account) = (self.get_path("map.csv"), self.creditor_account);
+        fs::write(&path, format!("identifier,account\nAAAADEFF,0-1\nBBBBFRPP,{account}\n"))?;
+        let rules = MessageRules {
+            currency: "JPY:0".parse()?,
+            time_zone: Default::default(),
+            bank_count: 4,
         };
-        read_csv(File::open(self.get_path("payments.csv"))?, &options, &self.list_options)
+        match parse_message(Cursor::new(text), &rules, &AccountMap::read_file(&path)?)? {
+            Message::Transfers(list) => Ok(list),
+            Message::Returns(_) => panic!("expected a pacs.008"),
+        }
     }
 
-    pub async fn prepare_run(&self) -> Result<Run<ModelLedger>, RunError> {
-        let (path, list) = (self.get_path("payments.csv"), self.read_list()?);
-        Run::prepare_payments(self.ledger.clone(), &path, list, self.rerun_options, &|_| {}).await
+    pub async fn run_text(
+        &self,
+        text: &str,
+        interrupt: impl Future<Output = ()> + Send,
+    ) -> Result<Report, RunError> {
+        let path = self.get_path("input");
+        fs::write(&path, text).unwrap();
+        let (list, files) = (self.parse_text(text)?, OutputFiles::lock_path(&path, &|_| {}).await?);
+        let plan = Plan::read_statuses(&self.ledger, list).await?;
+        files.archive_outdated_files(&plan)?;
+        let report = plan.pay_rows(&self.ledger, interrupt, &|_| {}).await?;
+        files.write_files(&report).error.map_or(Ok(report), |error| Err(error.into()))
     }
 
-    /// Pays `text`, and returns [`format_results`] or the error's message.
+    /// Returns a word for each row, or the error.
     pub async fn pay_text(&self, text: &str) -> String {
-        self.write_file("payments.csv", text);
-        self.pay_file().await
-    }
-
-    /// Pays `text`, and leaves the results of a run that was killed before its last write.
-    pub async fn pay_and_crash(&self, text: &str) {
-        self.write_file("payments.csv", text);
-        let run = self.prepare_run().await.unwrap();
-        let results = self.read_results();
-        run.pay_rows(pending(), &|_| {}).await;
-        self.write_file(RESULTS_NAME, results);
-    }
-
-    pub async fn pay_file(&self) -> String {
-        match self.prepare_run().await {
-            Ok(run) => format_results(&run.pay_rows(pending(), &|_| {}).await),
+        match self.run_text(text, pending()).await {
+            Ok(report) => format_results(&report.results),
             Err(error) => format!("{error:#}"),
         }
     }
+}
 
-    /// Checks that the rerun rule stops `text` with a message that has all `expected_parts`.
-    pub async fn expect_stop(&self, text: &str, expected_parts: &[&str]) -> ListId {
-        self.write_file("payments.csv", text);
-        match self.prepare_run().await.err() {
-            Some(RunError::ListChanged { description, list_id }) => {
-                assert!(
-                    expected_parts.iter().all(|part| description.contains(part)),
-                    "{description}"
-                );
-                list_id
-            }
-            error => panic!("expected a stop for {text:?}, got {error:?}"),
-        }
-    }
-
-    pub fn compute_paid_total(&self) -> u64 {
-        self.ledger.0.lock().settlements.iter().map(|(_, transfer)| transfer.payment.amount).sum()
-    }
+pub fn format_results(results: &[RowResult]) -> String {
+    let format_result = |result: &RowResult| match (result.status, result.code) {
+        _ if result.is_from_earlier_run => "earlier".into(),
+        (RowStatus::Rejected, Some(code)) => code.to_string(),
+        (status, Some(code)) => format!("{status}:{code}"),
+        (status, None) => status.to_string(),
+    };
+    Vec::from_iter(results.iter().map(format_result)).join(" ")
 }

@@ -4,18 +4,23 @@ use std::io::Cursor;
 
 use anyhow::Result;
 use wulan_payment_file::spreadsheet::escape_cell;
-use wulan_payment_file::{AmountFormat, BatchId, CsvOptions, ListOptions, Payment, Row, read_csv};
+use wulan_payment_file::{AmountFormat, CsvOptions, ListOptions, Payment, Row, read_csv};
 
-use crate::harness::create_list_options;
+use crate::harness::{LIST_OPTIONS, add_titles};
 
-fn read_rows(bytes: impl AsRef<[u8]>, ignored: &[&str], options: &ListOptions) -> Result<Vec<Row>> {
+fn read_file(bytes: impl AsRef<[u8]>, ignored: &[&str], options: &ListOptions) -> Result<Vec<Row>> {
     let ignored_columns = ignored.iter().map(|&name| name.into()).collect();
     let csv_options = CsvOptions { ignored_columns, ..CsvOptions::default() };
     Ok(read_csv(Cursor::new(bytes), &csv_options, options)?.get_rows().to_vec())
 }
 
+/// Reads `table` below two title lines.
+fn read_rows(table: impl AsRef<[u8]>, ignored: &[&str], options: &ListOptions) -> Result<Vec<Row>> {
+    read_file([add_titles("may", "").as_bytes(), table.as_ref()].concat(), ignored, options)
+}
+
 fn parse_table(bytes: impl AsRef<[u8]>) -> Result<Vec<Row>> {
-    read_rows(bytes, &["note"], &create_list_options(Some("may")))
+    read_rows(bytes, &["note"], &LIST_OPTIONS)
 }
 
 fn parse_rows(text: &str) -> Vec<Row> {
@@ -35,12 +40,16 @@ fn spreadsheet_exports_equal_the_clean_file() {
     let clean = "from,to,amount,remittance\n0-1,1-2,1250,café\n0-1,2-3,7,\n";
     let expected = list_payments(parse_table(clean).unwrap());
     assert_eq!((expected[0].amount, expected[0].remittance.as_str()), (1250, "café"));
-    let utf16 = format!("\u{feff}{}", clean.replace(',', "\t"));
-    let variants: [Vec<u8>; 8] = [
-        format!("\u{feff}{}", clean.replace('\n', "\r\n")).into(),
+    let utf16 = format!("\u{feff}{}", add_titles("may", clean).replace(',', "\t"));
+    for bytes in [
+        format!("\u{feff}{}", add_titles("may", clean).replace('\n', "\r\n")).into(),
+        Vec::from_iter(utf16.encode_utf16().flat_map(u16::to_le_bytes)),
+    ] {
+        assert_eq!(list_payments(read_file(bytes, &[], &LIST_OPTIONS).unwrap()), expected);
+    }
+    let variants: [Vec<u8>; 6] = [
         clean.replace('\n', "\r").into(),
         format!("sep=;\nPayroll, May\n\n{}", clean.replace(',', ";")).into(),
-        utf16.encode_utf16().flat_map(u16::to_le_bytes).collect(),
         "Amount , To Account,Note,FROM,Remittance,,\n1250, 1-2 ,A,0-1,café,,\n,,,\n\n7,2-3,B,0-1,,,"
             .into(),
         "\"from\",\"to\",\"amount\",\"remittance\"\n\"0-1\",\"1-2\",\"1250\",\"café\"\n0-1,2-3,7,"
@@ -56,23 +65,23 @@ fn spreadsheet_exports_equal_the_clean_file() {
 #[test]
 fn an_ambiguous_file_is_an_error_that_names_the_cause() {
     let cases: [(&[u8], &str); _] = [
-        (b"from,to,amount\n\n\n0-1,1-1,12.50", "line 4: amount \"12.50\""),
+        (b"from,to,amount\n\n\n0-1,1-1,12.50", "line 6: amount \"12.50\""),
         (
             b"from,to,amount\r\n0-1,1-1,1\r\n0-1,1-1,1,000",
-            "line 3: it has 4 cells, the header has 3",
+            "line 5: it has 4 cells, the header has 3",
         ),
-        (b"from,to,amount,remittance\n0-1,1-1,7,250,", "line 2: it has 5 cells"),
-        (b"from,to,amount,remittance\n0-1,1-1,7", "line 2: it has 3 cells"),
-        (b"from,to,amount\n0-1,1-1,\"12\"00", "line 2: \"00\" follows the closing quotation mark"),
-        (b"from,to,amount\n0-1,1-1,\"125", "line 2: the quotation mark of cell 3 is not closed"),
-        (b"from,to,amount,remittance\n0-1,1-1,5,a\"b", "line 2: the unquoted cell"),
+        (b"from,to,amount,remittance\n0-1,1-1,7,250,", "line 4: it has 5 cells"),
+        (b"from,to,amount,remittance\n0-1,1-1,7", "line 4: it has 3 cells"),
+        (b"from,to,amount\n0-1,1-1,\"12\"00", "line 4: \"00\" follows the closing quotation mark"),
+        (b"from,to,amount\n0-1,1-1,\"125", "line 4: the quotation mark of cell 3 is not closed"),
+        (b"from,to,amount,remittance\n0-1,1-1,5,a\"b", "line 4: the unquoted cell"),
         (
             b"remittance,from,to,amount\n\"a,0-7,1-7,10\n\"b\",0-7,2-7,20",
-            "line 2: \"b\\\"\" follows",
+            "line 4: \"b\\\"\" follows",
         ),
-        (b"from,remittance,to,amount\n0-7,\"a,1-7,10\n0-7,b\",2-7,20", "line 2: a quotation mark"),
+        (b"from,remittance,to,amount\n0-7,\"a,1-7,10\n0-7,b\",2-7,20", "line 4: a quotation mark"),
         (b"from,to,amount,State,Hold\n0-1,1-1,5,REVERTED,yes", "--ignore-column \"Hold\""),
-        (b"from,to,amount,\n0-1,1-1,7,250", "line 2: column \"\" is \"250\""),
+        (b"from,to,amount,\n0-1,1-1,7,250", "line 4: column \"\" is \"250\""),
         (b"from,to,amount\n0-1,1-1,1E+3", "exponent"),
         (b"from,to,amount\n0-1,1-1,0", "amount is zero"),
         (b"from,to,amount\n0-1,1-Jan,5", "date"),
@@ -81,21 +90,20 @@ fn an_ambiguous_file_is_an_error_that_names_the_cause() {
         (b"from,to,amount,Amount\n0-1,1-1,5,6", "2 columns named amount"),
         (b"0-1,1-1,5\nfrom,to,amount\n0-1,1-2,5", "precedes the header"),
         (b"from,to,amount,remittance\n0-1,1-1,5,\"a\n0-1,1-2,5,b", "not closed"),
-        (b"from,to,amount,remittance\n0-1,1-1,5,caf\xe9", "line 2 is not UTF-8"),
-        (b"May\nfrom;to;sum\n0-1;1-1;5", "line 2: the header lacks the column amount"),
-        (b"from,to,amount,Currency\n0-1,1-1,5,EUR\n0-1,1-1,5,USD", "line 3: currency is \"USD\""),
-        (b"from,to,amount,Ccy\n0-1,1-1,5,\n0-1,1-1,5,USD", "line 3: column \"Ccy\""),
+        (b"from,to,amount,remittance\n0-1,1-1,5,caf\xe9", "line 4 is not UTF-8"),
+        (b"May\nfrom;to;sum\n0-1;1-1;5", "line 4: the header lacks the column amount"),
+        (b"from,to,amount,Currency\n0-1,1-1,5,EUR\n0-1,1-1,5,USD", "line 5: currency is \"USD\""),
+        (b"from,to,amount,Ccy\n0-1,1-1,5,\n0-1,1-1,5,USD", "line 5: column \"Ccy\""),
         (b"from,to,amount,Value Date\n0-1,1-1,5,2030-01-01", "--ignore-column \"Value Date\""),
         (b"from,to,amount,status\n0-1,1-1,5,cancelled", "\"cancelled\""),
-        (b"from,to,amount\n0-1,1-1,5\n2-1,1-1,5", "line 3: from is 2-1, but line 2 debits bank 0"),
-        (b"from,to,amount,reference\n0-1,1-1,5,a", "remove --batch-id"),
+        (b"from,to,amount\n0-1,1-1,5\n2-1,1-1,5", "line 5: from is 2-1, but line 4 debits bank 0"),
         (b"0-1,Jan-07,5\nfrom,to,amount\n0-1,1-2,5", "precedes the header"),
         (b"0-1;1-7;5\nfrom,to,amount\n0-1,1-2,5", "precedes the header"),
         ("from,to,Amount (£)\n0-1,1-1,5".as_bytes(), "lacks the column amount"),
         (b"from,to,Amount $\n0-1,1-1,5", "lacks the column amount"),
         (b"from,to,Amount %\n0-1,1-1,5", "lacks the column amount"),
         (b"from,to,Account amount\n0-1,1-1,5", "lacks the column amount"),
-        (b"from,to,amount,wulan_request_id\n0-1,1-1,5,", "results"),
+        (b"from,to,amount,wulan_reference\n0-1,1-1,5,", "results"),
     ];
     for (bytes, expected) in cases {
         let message = format!("{:#}", parse_table(bytes).unwrap_err());
@@ -129,16 +137,16 @@ fn amounts_follow_the_named_format_exactly() {
 }
 
 #[test]
-fn only_unquoted_text_is_trimmed() {
+fn quoting_does_not_change_a_remittance() {
     let text = "note,from,to,amount,remittance\n\"a \"\"b\"\"\", 0-1 ,\" 1-1\",5,\" rent \"\n\n x ,0-1,1-1,5, rent ";
     let remittances: Vec<_> =
         parse_rows(text).into_iter().map(|row| row.payment.remittance).collect();
-    assert_eq!(remittances, [" rent ", "rent"]);
+    assert_eq!(remittances, ["rent", "rent"]);
 }
 
 #[test]
 fn an_unsent_column_is_accepted_if_it_is_empty_or_named() {
-    let options = create_list_options(Some("may"));
+    let options = LIST_OPTIONS;
     let is_accepted = |text: &str| read_rows(text, &["CURRENCY", "#"], &options).is_ok();
     assert!(is_accepted("from,to,amount,status\n0-1,1-1,5,"));
     assert!(is_accepted("#,from,to,amount,currency\n1,0-1,1-1,5,EUR"));
@@ -150,15 +158,14 @@ fn an_unsent_column_is_accepted_if_it_is_empty_or_named() {
 fn ignoring_a_column_ignores_no_other_with_a_similar_name() {
     for (ignored_name, other_name) in [("Account hold", "Hold"), ("Hold*", "Hold"), ("$", "£")] {
         let text = format!("from,to,amount,{ignored_name},{other_name}\n0-1,1-1,5,no,yes");
-        let error =
-            read_rows(text, &[ignored_name], &create_list_options(Some("may"))).unwrap_err();
+        let error = read_rows(text, &[ignored_name], &LIST_OPTIONS).unwrap_err();
         assert!(error.to_string().contains(&format!("column {other_name:?}")), "{error}");
     }
 }
 
 #[test]
 fn an_expected_total_detects_every_truncation_that_changes_a_payment() {
-    let options = ListOptions { expected_total: Some(130), ..create_list_options(Some("may")) };
+    let options = ListOptions { expected_total: Some(130), ..LIST_OPTIONS };
     for (text, accepted_count) in [
         ("from,to,amount\n0-1,1-1,5\n0-1,1-17,125\n", 1),
         ("from,amount,to\n0-1,5,1-1\n0-1,125,1-17\n", 0),
@@ -179,24 +186,20 @@ fn a_character_or_a_line_terminator_may_span_two_chunks() {
         let rows =
             parse_rows(&format!("{padding}from,to,amount,remittance\r\n{}", row.repeat(4_000)));
         assert!(rows.iter().all(|row| row.payment.remittance == "é\n😀"));
-        assert_eq!((rows.len(), rows[3_999].line), (4_000, 8_000));
+        assert_eq!((rows.len(), rows[3_999].line), (4_000, 8_002));
     }
 }
 
 #[test]
 fn every_row_needs_its_own_valid_reference() {
-    let parse_text = |text: &str| read_rows(text, &[], &create_list_options(None));
+    let parse_text = |text: &str| read_rows(text, &[], &LIST_OPTIONS);
     let table =
         parse_text("from,to,amount,Reference\n0-1,1-1,5,\" INV-1\"\n0-1,1-1,5,007").unwrap();
     assert_eq!(list_references(&table), ["INV-1", "007"]);
     let long_row = format!(",reference\n0-1,1-1,5,{}", "é".repeat(37));
     for (text, expected) in [
-        (
-            ",invoice\n0-1,1-1,5,a",
-            "needs a reference column with a unique name for each payment, or --batch-id",
-        ),
-        (",reference\n0-1,1-1,5,", "line 2: reference is empty"),
-        (",reference\n0-1,1-1,5,a\n0-1,1-1,5,a", "line 3: reference \"a\" is also on line 2"),
+        (",reference\n0-1,1-1,5,", "line 4: reference is empty"),
+        (",reference\n0-1,1-1,5,a\n0-1,1-1,5,a", "line 5: reference \"a\" is also on line 4"),
         (",reference\n0-1,1-1,5,1.23457E+15", "rounded"),
         (",reference\n0-1,1-1,5,e\u{301}", "NFC"),
         (",reference\n0-1,1-1,5,a\u{a0}b", "plain spaces"),
@@ -221,7 +224,7 @@ fn a_batch_row_keeps_its_reference_when_the_file_changes() {
     assert_eq!(list_references(&parse_rows(edited))[1..], [first[2], first[0], first[1]]);
     let accents = parse_rows("from,to,amount,remittance\n0-1,1-1,5,é a\n0-1,1-1,5,e\u{301}\u{a0}a");
     assert!(accents[1].reference.as_str().ends_with("-2"), "both forms are one payment");
-    let other_batch = read_rows(edited, &["note"], &create_list_options(Some("june"))).unwrap();
+    let other_batch = read_file(add_titles("june", edited), &["note"], &LIST_OPTIONS).unwrap();
     assert!(list_references(&other_batch).iter().all(|reference| !first.contains(reference)));
 }
 
@@ -238,9 +241,41 @@ fn no_formula_survives_any_separator() {
 }
 
 #[test]
-fn a_batch_id_that_renders_like_another_is_refused() {
-    assert!("löhne 2027".parse::<BatchId>().is_ok());
-    for text in ["lo\u{308}hne", "\u{feff}löhne", "löhne\u{a0}2027"] {
-        assert!(text.parse::<BatchId>().unwrap_err().to_string().contains("looks the same"));
+fn a_list_id_that_may_change_unnoticed_is_refused() {
+    let read_id = |id| read_file(add_titles(id, "from,to,amount\n0-1,1-1,5"), &[], &LIST_OPTIONS);
+    assert!(read_id("löhne 2027").is_ok());
+    for id in ["lo\u{308}hne", "\u{feff}löhne", "löhne\u{a0}2027"] {
+        assert!(format!("{:#}", read_id(id).unwrap_err()).contains("looks the same"));
+    }
+    for id in ["2027-01", "Jan-27", "0042", "1E5", "9:30 AM", "-"] {
+        assert!(format!("{:#}", read_id(id).unwrap_err()).contains("a spreadsheet could rewrite"));
+    }
+}
+
+#[test]
+fn the_list_id_and_the_date_are_titles_or_columns() {
+    let read_declaration = |text: &str| {
+        let list = read_csv(Cursor::new(text), &CsvOptions::default(), &LIST_OPTIONS);
+        list.map(|list| list.get_declaration().cloned()).map_err(|error| format!("{error:#}"))
+    };
+    let table = "from,to,amount\n0-1,1-1,5\n0-1,1-1,6";
+    let expected = read_declaration(&add_titles("may", table)).unwrap();
+    let columns = "List,Date,from,to,amount\nmay,2027-01-10,0-1,1-1,5\nmay,10.1.2027,0-1,1-1,6";
+    for text in [
+        &format!("Payroll\nDate: January 10, 2027\n\nList ID:,may,\n{table}"),
+        &add_titles("may", &table.replace(',', ";")),
+        columns,
+    ] {
+        assert_eq!(read_declaration(text), Ok(expected.clone()), "{text}");
+    }
+    for (text, expected) in [
+        (table.into(), "above the header:\nlist,YOUR-UNIQUE-NAME\ndate,20"),
+        (format!("list,may\n{table}"), "above the header:\ndate,20"),
+        (format!("list,may\ndate,1/10/2027\n{table}"), "write 2027-01-10 or 2027-10-01"),
+        (columns.replace("10.1.", "11.1."), "line 3: date is \"11.1.2027\", but"),
+        (add_titles("june", columns), "line 4: list is \"may\", but \"june\" on line 1"),
+    ] {
+        let error = read_declaration(&text).unwrap_err();
+        assert!(error.contains(expected), "{error}");
     }
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use wulan_client::{Client, ClientOptions, Cluster, Lookup, Settlement};
 use wulan_node::{Home, get_unix_time, read_genesis_file};
-use wulan_payment_file::{ClusterLedger, ListOptions, RowResult, Run, read_csv};
+use wulan_payment_file::{ClusterLedger, ListOptions, Plan, RowResult, read_csv};
 use wulan_types::*;
 
 use self::proxy::{Fault, alter_field, list_fields, sign_again, start_proxy};
@@ -80,19 +80,16 @@ async fn run_call(path: &Path, call: Call, payment_count: &Cell<u64>) -> anyhow:
         // Without results, only the replicas show which rows are settled, conflicting and new.
         Call::PayFile => {
             let number = payment_count.replace(payment_count.get() + 1);
-            let file_path = path.join(format!("{number}.csv"));
             let rows = format!("0-1,1-1,1,A,rent\n0-2,1-1,1,B,rent\n0-2,1-1,1,P{number},rent\n");
-            std::fs::write(&file_path, format!("from,to,amount,reference,remittance\n{rows}"))?;
-            let options = ListOptions { bank_count: 4, ..ListOptions::default() };
-            let list = read_csv(std::fs::File::open(&file_path)?, &Default::default(), &options)?;
-            let run = Run::prepare_payments(
-                ledger.clone(),
-                &file_path,
-                list,
-                Default::default(),
-                &|_| {},
+            let (date, header) = (
+                wulan_types::TimeZone::default().get_date(get_unix_time()),
+                "from,to,amount,reference,remittance",
             );
-            let report = run.await?.pay_rows(std::future::pending(), &|_| {}).await;
+            let text = format!("list,rent-{number}\ndate,{date}\n{header}\n{rows}");
+            let options = ListOptions { bank_count: 4, ..ListOptions::default() };
+            let list = read_csv(std::io::Cursor::new(text), &Default::default(), &options)?;
+            let plan = Plan::read_statuses(&ledger, list).await?;
+            let report = plan.pay_rows(&ledger, std::future::pending(), &|_| {}).await?;
             let describe_result = |row: &RowResult| {
                 format!("{} {:?} {}", row.status, row.code, row.is_from_earlier_run)
             };

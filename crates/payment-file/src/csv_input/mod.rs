@@ -1,16 +1,27 @@
 //! Turns the rows of a CSV into a list of payments. Every row is checked before any is paid.
 
+mod date;
+mod properties;
+pub mod sheet;
+
+use std::collections::BTreeSet;
 use std::io::{Read, Seek, SeekFrom};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use csv::StringRecord;
 use wulan_types::{AccountId, Reference};
 
+pub(crate) use self::properties::{DATE_NAME, LIST_NAME, UNPAID_TITLE};
+use self::properties::{ListProperties, list_title_values};
+use self::sheet::{Sheet, SheetRow, count_accounts, find_columns, is_payment_row};
 use crate::amount::{AmountFormat, DeclaredCurrency};
-use crate::list::{ListBuilder, ListOptions, Payment, PaymentList};
-use crate::results::REQUEST_ID_COLUMN;
-use crate::sheet::{Sheet, SheetRow, count_accounts, find_columns, is_payment_row};
+use crate::list::{IdentityBuilder, ListBuilder, ListOptions, Payment, PaymentList, Row, Source};
+use crate::spreadsheet::decode_text_cell;
 
+/// The last column of a results file.
+pub(crate) const REFERENCE_COLUMN: &str = "wulan_reference";
+/// Only results have a column whose name starts with this.
+const RESULT_COLUMN_PREFIX: &str = "wulan_";
 const MAX_FILE_BYTES: u64 = 512 * 1024 * 1024;
 const REQUIRED_COLUMNS: [&str; 3] = ["from", "to", "amount"];
 const MAX_REPORTED_ERRORS: usize = 10;
@@ -30,7 +41,9 @@ struct Columns {
     remittance: Option<usize>,
     reference: Option<usize>,
     currency: Option<usize>,
-    sent: Vec<usize>,
+    /// Those of the list id and the date.
+    properties: [Option<usize>; 2],
+    ignored: Vec<usize>,
     /// The columns that are not sent, checked or ignored, and so must be empty.
     unknown: Vec<usize>,
 }
@@ -43,12 +56,13 @@ fn find_ignored_columns(header: &StringRecord, name: &str) -> Vec<usize> {
 }
 
 impl Columns {
-    fn new(header: &StringRecord, ignored_names: &[String], has_batch_id: bool) -> Result<Self> {
-        ensure!(
-            find_columns(header, REQUEST_ID_COLUMN).is_empty(),
-            "it has the column {REQUEST_ID_COLUMN}, so it holds the results of payments; to continue those, pass the original file"
-        );
-        let ignored: Vec<_> =
+    fn new(header: &StringRecord, ignored_names: &[String]) -> Result<Self> {
+        if let Some(name) = header.iter().find(|name| name.starts_with(RESULT_COLUMN_PREFIX)) {
+            bail!(
+                "it has the column {name}, so it holds the results of payments; to continue those, pass the original file"
+            );
+        }
+        let ignored: BTreeSet<_> =
             ignored_names.iter().flat_map(|name| find_ignored_columns(header, name)).collect();
         let mut sent = Vec::new();
         let mut find_column = |name| {
@@ -65,33 +79,34 @@ impl Columns {
         let amount = require_column("amount")?;
         let (remittance, reference) = (find_column("remittance")?, find_column("reference")?);
         let currency = find_column("currency")?;
-        ensure!(
-            reference.is_none() || !has_batch_id,
-            "it has a reference column, which names each payment; remove --batch-id, or pass --ignore-column reference"
-        );
-        ensure!(
-            reference.is_some() || has_batch_id,
-            "it needs a reference column with a unique name for each payment, or --batch-id with a unique name for the whole list, such as wages-2027-01; the ledger uses either to pay each row once"
-        );
+        let properties = [find_column(LIST_NAME)?, find_column(DATE_NAME)?];
         let is_unknown = |index: &usize| !sent.contains(index) && !ignored.contains(index);
         let unknown = (0..header.len()).filter(is_unknown).collect();
-        sent.retain(|&index| Some(index) != currency);
-        Ok(Self { from, to, amount, remittance, reference, currency, sent, unknown })
+        let ignored = Vec::from_iter(ignored);
+        Ok(Self { from, to, amount, remittance, reference, currency, properties, ignored, unknown })
     }
 
     fn parse_row(
         &self,
-        cells: &StringRecord,
+        &SheetRow { line, ref cells }: &SheetRow,
         amount_format: AmountFormat,
-    ) -> Result<(Payment, Option<Reference>)> {
+        identity: &mut IdentityBuilder,
+    ) -> Result<Row> {
         let payment = Payment {
             from: parse_account("from", cells[self.from].trim())?,
             to: parse_account("to", cells[self.to].trim())?,
             amount: amount_format.parse_amount(cells[self.amount].trim())?,
-            remittance: self.remittance.map_or("", |index| &cells[index]).into(),
+            // Saving a file again may add or remove the quotes that keep white space.
+            remittance: self.remittance.map_or("", |index| cells[index].trim()).into(),
         };
-        let reference = self.reference.map(|index| parse_reference(cells[index].trim()));
-        Ok((payment, reference.transpose()?))
+        match self.reference {
+            Some(index) => {
+                Ok(identity.create_row(line, payment, parse_reference(cells[index].trim())?))
+            }
+            None => {
+                identity.derive_row(line, payment, self.ignored.iter().map(|&index| &cells[index]))
+            }
+        }
     }
 }
 
@@ -128,8 +143,22 @@ fn check_merged_rows(cells: &StringRecord, delimiter: char) -> Result<()> {
     Ok(())
 }
 
-/// Reads a CSV with the columns `from`, `to`, `amount`, and optionally `reference`, `remittance` and
-/// `currency`. [`crate::Plan`] compares the currency with the ledger's.
+/// Reads the next filled row. In a file that `is_encoded`, a corrected cell may be plain text.
+fn read_row(
+    sheet: &mut Sheet<impl Read + Seek>,
+    row: &mut SheetRow,
+    is_encoded: bool,
+) -> Result<bool> {
+    let has_row = sheet.read_filled_row(row)?;
+    if is_encoded {
+        let decode_cell = |cell| decode_text_cell(cell).unwrap_or_else(|| cell.into());
+        row.cells = row.cells.iter().map(decode_cell).collect();
+    }
+    Ok(has_row)
+}
+
+/// Reads a CSV with a list id, a date, the columns `from`, `to` and `amount`, and optionally
+/// `reference`, `remittance` and `currency`. [`crate::Plan`] compares the currency with the ledger's.
 pub fn read_csv(
     mut input: impl Read + Seek,
     options: &CsvOptions,
@@ -137,54 +166,20 @@ pub fn read_csv(
 ) -> Result<PaymentList> {
     let byte_count = input.seek(SeekFrom::End(0))?;
     ensure!(byte_count <= MAX_FILE_BYTES, "it exceeds {MAX_FILE_BYTES} bytes; split it");
-    let mut sheet = Sheet::read_header(&mut input, &REQUIRED_COLUMNS, is_payment_row)?;
-    let mut list = read_rows(&mut sheet, options, list_options)?;
-    if sheet.has_padded_quotes {
-        list.version_2_list = read_version_2_rows(input, options, list_options)?.map(Box::new);
-    }
-    Ok(list)
-}
-
-/// Returns the rows that release 0.2.0 may have paid, so it applies none of the later checks. That
-/// release also split a cell at a delimiter between its padded quotation marks.
-fn read_version_2_rows(
-    input: impl Read + Seek,
-    options: &CsvOptions,
-    list_options: &ListOptions,
-) -> Result<Option<PaymentList>> {
     let mut sheet = Sheet::read_header(input, &REQUIRED_COLUMNS, is_payment_row)?;
-    sheet.keeps_padded_quotes = true;
-    let list_options =
-        ListOptions { expected_count: None, expected_total: None, ..list_options.clone() };
-    let has_batch_id = list_options.batch_id.is_some();
-    let columns = Columns::new(&sheet.header, &options.ignored_columns, has_batch_id)?;
-    let mut builder =
-        ListBuilder::new(&list_options, &sheet.header, &columns.sent, sheet.delimiter);
-    let (mut row, column_count) = (SheetRow::default(), sheet.header.len());
-    while sheet.read_filled_row(&mut row).unwrap_or(false) {
-        if row.cells.iter().skip(column_count).all(|cell| cell.trim().is_empty()) {
-            let cells = row.cells.iter().chain(std::iter::repeat("")).take(column_count).collect();
-            // A run does not continue a list that lacks a row.
-            _ = (columns.parse_row(&cells, options.amount_format)).and_then(
-                |(payment, reference)| builder.add_row(row.line, payment, reference, &cells),
-            );
-        }
-    }
-    Ok(builder.build_list().ok())
-}
-
-fn read_rows(
-    sheet: &mut Sheet<impl Read + Seek>,
-    options: &CsvOptions,
-    list_options: &ListOptions,
-) -> Result<PaymentList> {
-    let has_batch_id = list_options.batch_id.is_some();
-    let mut columns = Columns::new(&sheet.header, &options.ignored_columns, has_batch_id)?;
-    let mut builder = ListBuilder::new(list_options, &sheet.header, &columns.sent, sheet.delimiter);
-    let (mut row, mut errors) = (SheetRow::default(), Vec::new());
-    let mut invalid_row_count = 0;
+    let mut columns = Columns::new(&sheet.header, &options.ignored_columns)?;
+    let mut properties = ListProperties::new(&sheet.titles, columns.properties)?;
+    let is_encoded = list_title_values(&sheet.titles, UNPAID_TITLE).next().is_some();
+    let mut row = SheetRow::default();
+    ensure!(read_row(&mut sheet, &mut row, is_encoded)?, "no payment follows the header");
+    (sheet.check_cell_count(&row).and_then(|()| properties.add_row(&row)))
+        .with_context(|| format!("line {}", row.line))?;
+    let (id, date) = properties.get_values()?;
+    let mut identity = IdentityBuilder::new(id, date);
+    let mut builder = ListBuilder::new(*list_options, sheet.header.clone(), sheet.delimiter);
+    let (mut errors, mut invalid_row_count, mut has_row) = (Vec::new(), 0, true);
     let mut currency = DeclaredCurrency::new(options.amount_format);
-    while sheet.read_filled_row(&mut row)? {
+    while has_row {
         let SheetRow { line, ref cells } = row;
         let result = sheet.check_cell_count(&row).and_then(|()| {
             check_merged_rows(cells, sheet.delimiter.into())?;
@@ -206,8 +201,8 @@ fn read_rows(
             if !code.is_empty() {
                 currency.add_code(code, line)?;
             }
-            let (payment, reference) = columns.parse_row(cells, options.amount_format)?;
-            builder.add_row(line, payment, reference, cells)
+            properties.add_row(&row)?;
+            builder.add_row(columns.parse_row(&row, options.amount_format, &mut identity)?, cells)
         });
         if let Err(error) = result {
             invalid_row_count += 1;
@@ -215,10 +210,11 @@ fn read_rows(
                 errors.push(format!("line {line}: {error:#}"));
             }
         }
+        has_row = read_row(&mut sheet, &mut row, is_encoded)?;
     }
     let error_count = errors.len() + invalid_row_count.saturating_sub(MAX_REPORTED_ERRORS);
     ensure!(errors.is_empty(), "errors: {error_count}\n  {}", errors.join("\n  "));
-    let mut list = builder.build_list()?;
+    let mut list = builder.build_list(Source::Csv(identity.build_identity()))?;
     list.currency = currency;
     Ok(list)
 }

@@ -19,7 +19,7 @@ const CHUNK_BYTES: u64 = 64 * 1024;
 
 /// Returns a column's name without case, spacing and punctuation. Symbols stay, because they may
 /// state a currency or a unit.
-fn normalize_name(name: &str) -> String {
+pub(crate) fn normalize_name(name: &str) -> String {
     let name = name.trim().to_lowercase();
     let is_padding = |symbol: char| {
         symbol.is_whitespace() || "_-–.,:;/*#?!'\"()[]<>{}\u{200b}\u{feff}".contains(symbol)
@@ -28,6 +28,7 @@ fn normalize_name(name: &str) -> String {
         "" => name,
         "fromaccount" | "accountfrom" => "from".into(),
         "toaccount" | "accountto" => "to".into(),
+        "listid" => "list".into(),
         "accountidentifier" => "identifier".into(),
         short_name => short_name.into(),
     }
@@ -130,10 +131,8 @@ pub struct SheetRow {
 pub struct Sheet<R> {
     pub delimiter: u8,
     pub header: StringRecord,
-    /// Reads a quotation mark that follows white space as text, as release 0.2.0 did.
-    pub keeps_padded_quotes: bool,
-    /// Whether a quoted cell so far followed white space.
-    pub has_padded_quotes: bool,
+    /// The filled rows above the header.
+    pub titles: Vec<SheetRow>,
     lines: LineReader<R>,
     quoted_cell: String,
 }
@@ -153,14 +152,7 @@ impl<R: Read + Seek> Sheet<R> {
             terminator: None,
         };
         let (header, quoted_cell) = Default::default();
-        Ok(Self {
-            delimiter,
-            header,
-            keeps_padded_quotes: false,
-            has_padded_quotes: false,
-            lines,
-            quoted_cell,
-        })
+        Ok(Self { delimiter, header, titles: Vec::new(), lines, quoted_cell })
     }
 
     /// Reads `input` from its start to the first row that has the columns `required_names`.
@@ -179,6 +171,7 @@ impl<R: Read + Seek> Sheet<R> {
                 "line {}: a row of data precedes the header",
                 row.line
             );
+            sheet.titles.push(row.clone());
         }
         sheet.header = row.cells;
         Ok(sheet)
@@ -204,10 +197,7 @@ impl<R: Read + Seek> Sheet<R> {
         row.cells.clear();
         loop {
             let number = row.cells.len() + 1;
-            let start =
-                if self.keeps_padded_quotes { rest } else { rest.trim_start_matches(is_padding) };
-            if let Some(quoted) = start.strip_prefix('"') {
-                self.has_padded_quotes |= start.len() < rest.len();
+            if let Some(quoted) = rest.trim_start_matches(is_padding).strip_prefix('"') {
                 rest = quoted;
                 cell.clear();
                 loop {
@@ -238,7 +228,7 @@ impl<R: Read + Seek> Sheet<R> {
                 let text;
                 (text, rest) = rest.split_at(rest.find(delimiter).unwrap_or(rest.len()));
                 ensure!(
-                    self.keeps_padded_quotes || !text.contains('"'),
+                    !text.contains('"'),
                     "line {line}: the unquoted cell {text:?} contains a quotation mark; quote the whole cell, and double the quotation marks inside it"
                 );
                 row.cells.push_field(text.trim());

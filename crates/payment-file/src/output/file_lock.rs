@@ -3,7 +3,7 @@
 use std::fs::{File, TryLockError};
 
 /// Closing the file would not release the lock while a forked child shares the descriptor.
-pub(crate) struct FileLock(File);
+pub struct FileLock(File);
 
 impl FileLock {
     pub fn acquire_lock(file: &File) -> Result<Self, TryLockError> {

@@ -1,30 +1,24 @@
 //! The journal that release 0.1.0 kept beside a payment file.
 //!
-//! Its requests have no reference, so the ledger would not recognise their rows. A run assigns each
-//! settled request to a row, and appends that row's reference. Each line is a checksum and a JSON
-//! record.
+//! Its requests have no reference, so the ledger would not recognise their rows. Releases 0.2.0 to
+//! 0.4.0 appended the reference of each paid row. Each line is a checksum and a JSON record.
 
 use std::collections::HashMap;
 use std::fs::{File, TryLockError};
 use std::io::{BufRead, BufReader, ErrorKind, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
-use wulan_client::ClientError;
+use wulan_client::{Client, ClientError};
+use wulan_payment_file::{FileLock, Payment};
 use wulan_types::{
-    Digest, EntryPosition, Micros, Reference, Rejection, Request, RequestId, SECOND, hash_bytes,
+    Digest, EntryPosition, Outcome, QueryAnswer, QueryKind, Reference, Rejection, Request,
+    hash_bytes,
 };
 
-use crate::file_lock::FileLock;
-use crate::ledger::{Answer, Ledger};
-use crate::list::Payment;
-use crate::plan::get_modification_time;
-
 const CHECKSUM_BYTES: usize = 4;
-/// The coarsest resolution of a file system's modification times.
-const TIMESTAMP_RESOLUTION: Micros = 2 * SECOND;
 /// A replica queues few reads of its disk.
 const LOOKUP_CONCURRENCY: usize = 16;
 
@@ -51,7 +45,7 @@ impl Attempt {
     fn decode_request(bytes: Vec<u8>) -> Option<Self> {
         let request = Request::decode(bytes.into()).ok()?;
         let (from, to, amount) = request.operation.get_transfer()?;
-        let remittance = str::from_utf8(request.get_remittance()).ok()?.into();
+        let remittance = str::from_utf8(request.get_remittance()).ok()?.trim().into();
         let payment = Payment { from, to, amount, remittance };
         Some(Self { payment, request, reference: None, result: None })
     }
@@ -77,18 +71,9 @@ enum Record {
 
 /// An open journal. Its lock keeps release 0.1.0 from paying the file meanwhile.
 pub struct Journal {
-    /// Whether the payment file was written after the journal. Equal rows are then no
-    /// evidence that it is the same list.
-    pub is_superseded: bool,
-    /// Whether every request had a result when the journal was opened.
-    pub was_finished: bool,
-    file: File,
+    path: PathBuf,
     _lock: FileLock,
-    /// The length of the complete lines. An incomplete last line was never synced, so its request
-    /// was never sent.
-    length: u64,
     attempts: Vec<Attempt>,
-    new_records: Vec<Record>,
 }
 
 fn compute_checksum(json: &[u8]) -> String {
@@ -101,13 +86,23 @@ fn parse_record(line: &[u8]) -> Option<Record> {
     (checksum == compute_checksum(json).as_bytes()).then(|| serde_json::from_slice(json).ok())?
 }
 
+/// Waits until `request` has expired, and returns its result.
+async fn look_up_request(client: &Client, request: &Request) -> Result<FinalResult, ClientError> {
+    tokio::time::sleep(client.get_remaining_validity(request)).await;
+    Ok(match client.repeat_query(QueryKind::Lookup { id: request.id }).await? {
+        QueryAnswer::Receipt(receipt) if receipt.is_result_of(request) => {
+            match receipt.proof.entry.outcome {
+                Outcome::Rejected(reason) => FinalResult::Rejected(reason, receipt.get_position()),
+                _ => FinalResult::Settled(receipt.get_position()),
+            }
+        }
+        _ => FinalResult::NeverExecuted,
+    })
+}
+
 impl Journal {
-    /// Returns `None` if `path` does not exist.
-    pub fn open_file(
-        path: &Path,
-        cluster_id: Digest,
-        input_modified_at: Micros,
-    ) -> Result<Option<Self>> {
+    /// Returns `None` if `path` does not exist, or has no request.
+    pub fn open_file(path: &Path, cluster_id: Digest) -> Result<Option<Self>> {
         let file = match File::options().read(true).append(true).open(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             result => result?,
@@ -116,33 +111,21 @@ impl Journal {
             Err(TryLockError::WouldBlock) => bail!("another process is paying this file"),
             result => result?,
         };
-        let new_records = vec![Record::Upgraded];
-        let mut journal = Self {
-            is_superseded: false,
-            was_finished: false,
-            file,
-            _lock: lock,
-            length: 0,
-            attempts: Vec::new(),
-            new_records,
-        };
-        journal.read_records(cluster_id)?;
-        journal.was_finished = journal.attempts.iter().all(|attempt| attempt.result.is_some());
-        journal.is_superseded = input_modified_at
-            > get_modification_time(&journal.file.metadata()?)? + TIMESTAMP_RESOLUTION;
-        Ok(Some(journal))
+        let mut journal = Self { path: path.into(), _lock: lock, attempts: Vec::new() };
+        journal.read_records(&file, cluster_id)?;
+        Ok((!journal.attempts.is_empty()).then_some(journal))
     }
 
-    fn read_records(&mut self, cluster_id: Digest) -> Result<()> {
-        let (mut reader, mut line) = (BufReader::new(&self.file), Vec::new());
+    fn read_records(&mut self, file: &File, cluster_id: Digest) -> Result<()> {
+        let (mut reader, mut line) = (BufReader::new(file), Vec::new());
         let mut indexes = HashMap::new();
         for line_number in 1u64.. {
             line.clear();
             reader.read_until(b'\n', &mut line)?;
+            // An incomplete last line was never synced, so its request was never sent.
             if !line.ends_with(b"\n") {
                 break;
             }
-            self.length += line.len() as u64;
             let describe_damage = || {
                 format!("line {line_number} is damaged; use `wulan statement` to see what was paid")
             };
@@ -164,7 +147,7 @@ impl Journal {
                 Record::Assigned(digest, reference) => {
                     self.attempts[find_index(digest)?].reference = Some(reference);
                 }
-                Record::Upgraded => self.new_records.clear(),
+                Record::Upgraded => {}
             }
         }
         Ok(())
@@ -172,22 +155,16 @@ impl Journal {
 
     /// Finds the result of every request that has none. It submits none, because its row may have
     /// left the file.
-    pub async fn resolve_attempts(&mut self, ledger: &impl Ledger) -> Result<(), ClientError> {
+    pub async fn resolve_attempts(&mut self, client: &Client) -> Result<(), ClientError> {
         let unresolved = self.attempts.iter_mut().filter(|attempt| attempt.result.is_none());
         let lookups: Vec<_> = unresolved
-            .map(|attempt| async move { (ledger.look_up_request(&attempt.request).await, attempt) })
+            .map(
+                |attempt| async move { (look_up_request(client, &attempt.request).await, attempt) },
+            )
             .collect();
         let mut lookups = stream::iter(lookups).buffer_unordered(LOOKUP_CONCURRENCY);
         while let Some((result, attempt)) = lookups.next().await {
-            let result = match result? {
-                Answer::Settled { position, .. } => FinalResult::Settled(position),
-                Answer::Rejected { reason, position, .. } => {
-                    FinalResult::Rejected(reason, position)
-                }
-                _ => FinalResult::NeverExecuted,
-            };
-            attempt.result = Some(result);
-            self.new_records.push(Record::Finished(attempt.request.digest, result));
+            attempt.result = Some(result?);
         }
         Ok(())
     }
@@ -200,25 +177,12 @@ impl Journal {
         })
     }
 
-    /// Records the reference of the row that each request paid.
-    pub fn assign_references(&mut self, references: &HashMap<RequestId, &Reference>) {
-        for attempt in self.attempts.iter().filter(|attempt| attempt.reference.is_none()) {
-            if let Some(&reference) = references.get(&attempt.request.id) {
-                self.new_records.push(Record::Assigned(attempt.request.digest, reference.clone()));
-            }
-        }
-    }
-
-    /// Durably appends what this run has found out.
-    pub fn write_records(&mut self) -> Result<()> {
-        let mut lines = Vec::new();
-        for record in self.new_records.drain(..) {
-            let json = serde_json::to_string(&record)?;
-            writeln!(lines, "{} {json}", compute_checksum(json.as_bytes()))?;
-        }
-        self.file.set_len(self.length)?;
-        self.file.write_all(&lines)?;
-        self.length += lines.len() as u64;
-        Ok(self.file.sync_data()?)
+    /// Moves the journal to `new_path`, and leaves one that stops release 0.1.0.
+    pub fn move_records(self, new_path: &Path) -> Result<()> {
+        std::fs::rename(&self.path, new_path)?;
+        let (json, mut file) =
+            (serde_json::to_string(&Record::Upgraded)?, File::create(&self.path)?);
+        writeln!(file, "{} {json}", compute_checksum(json.as_bytes()))?;
+        Ok(file.sync_data()?)
     }
 }

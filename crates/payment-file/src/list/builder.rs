@@ -1,0 +1,112 @@
+//! The checks that apply to the rows of every file format.
+
+use std::collections::HashMap;
+
+use anyhow::{Context, Result, bail, ensure};
+use csv::StringRecord;
+use wulan_types::{
+    Digest, MAX_REMITTANCE_BYTES, PublicKey, Reference, Request, RequestId, Signature,
+};
+
+use super::{InputCells, Payment, PaymentList, Row, Source};
+use crate::amount::DeclaredCurrency;
+
+/// The requirements on a list.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct ListOptions {
+    pub bank_count: usize,
+    pub expected_count: Option<usize>,
+    /// In minor units.
+    pub expected_total: Option<u64>,
+}
+
+/// Collects the rows that a reader finds.
+pub(crate) struct ListBuilder {
+    options: ListOptions,
+    rows: Vec<Row>,
+    cells: InputCells,
+    reference_lines: HashMap<Reference, u64>,
+}
+
+/// The proof of the credit leaves less space for the remittance than a transfer has.
+fn check_request_size(row: &Row) -> Result<()> {
+    let id = RequestId { terminal: PublicKey::default(), created_at: 1, nonce: 1 };
+    let (operation, remittance) = (row.create_operation(), row.payment.remittance.as_bytes());
+    let create_signature = |_: &Digest| anyhow::Ok(Signature::default());
+    Request::create_signed(&Digest::default(), None, id, operation, remittance, create_signature)
+        .map(drop)
+        .with_context(|| {
+            format!("a remittance of {} bytes does not fit this return", remittance.len())
+        })
+}
+
+impl ListBuilder {
+    /// The results repeat `header` and each row's cells, separated by `delimiter`.
+    pub fn new(options: ListOptions, header: StringRecord, delimiter: u8) -> Self {
+        let cells = InputCells { header, delimiter, ..InputCells::default() };
+        Self { options, rows: Vec::new(), cells, reference_lines: HashMap::new() }
+    }
+
+    pub fn add_row(&mut self, row: Row, cells: &StringRecord) -> Result<()> {
+        if row.credit_return.is_some() {
+            check_request_size(&row)?;
+        }
+        self.check_payment(&row.payment)?;
+        assert_eq!(cells.len(), self.cells.header.len(), "the cell counts of row and header");
+        if let Some(line) = self.reference_lines.insert(row.reference.clone(), row.line) {
+            bail!("reference {:?} is also on line {line}", row.reference.as_str());
+        }
+        for cell in cells {
+            self.cells.text.push_str(cell);
+            self.cells.end_offsets.push(self.cells.text.len().try_into()?);
+        }
+        self.rows.push(row);
+        Ok(())
+    }
+
+    fn check_payment(&self, Payment { from, to, amount, remittance }: &Payment) -> Result<()> {
+        let bank_count = self.options.bank_count;
+        for (name, account) in [("from", from), ("to", to)] {
+            ensure!(
+                usize::from(account.bank) < bank_count,
+                "{name} is {account}, expected a bank below {bank_count}"
+            );
+        }
+        ensure!(*amount > 0, "amount is zero");
+        ensure!(from != to, "from and to are both {to}");
+        ensure!(
+            remittance.len() <= MAX_REMITTANCE_BYTES,
+            "remittance has {} bytes, the limit is {MAX_REMITTANCE_BYTES}",
+            remittance.len()
+        );
+        if let Some(first) = self.rows.first() {
+            ensure!(
+                from.bank == first.payment.from.bank,
+                "from is {from}, but line {} debits bank {}, and a key pays for one bank only",
+                first.line,
+                first.payment.from.bank
+            );
+        }
+        Ok(())
+    }
+
+    pub fn build_list(self, source: Source) -> Result<PaymentList> {
+        let Self { options, rows, cells, .. } = self;
+        let list = PaymentList { source, rows, currency: DeclaredCurrency::default(), cells };
+        let (row_count, total) = (list.rows.len(), list.compute_total());
+        ensure!(row_count > 0, "no payment follows the header");
+        if let Some(expected) = options.expected_count {
+            ensure!(
+                row_count == expected,
+                "it has {row_count} rows, --expected-count is {expected}"
+            );
+        }
+        if let Some(expected) = options.expected_total {
+            ensure!(
+                total == u128::from(expected),
+                "its total is {total} minor units, --expected-total is {expected}"
+            );
+        }
+        Ok(list)
+    }
+}

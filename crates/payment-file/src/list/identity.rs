@@ -1,0 +1,131 @@
+//! What identifies a CSV and its rows in the ledger.
+//!
+//! The ledger stores these hashes. After a change of one, a half-paid list cannot be finished.
+
+use std::borrow::Cow;
+use std::collections::HashMap;
+use std::str::FromStr;
+
+use anyhow::{Error, Result, anyhow, ensure};
+use unicode_normalization::UnicodeNormalization;
+use wulan_types::{
+    ContentRule, ContentTag, Date, Digest, ListDeclaration, PaymentDate, PaymentTerms, Reference,
+    check_unambiguous_text, hash_value,
+};
+
+use super::{Payment, Row};
+use crate::spreadsheet::may_be_reformatted;
+
+pub fn normalize_text(text: &str) -> Cow<'_, str> {
+    if text.is_ascii() { text.into() } else { text.nfkc().collect::<String>().into() }
+}
+
+/// The payer's name for a list of payments.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ListId(pub String);
+
+impl FromStr for ListId {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        ensure!(
+            !may_be_reformatted(text),
+            "list id {text:?} has no word, so a spreadsheet could rewrite it as a number or a date; expected a unique name, such as wages-2027-01"
+        );
+        check_unambiguous_text("list id", text).map_err(|error| anyhow!(error.0))?;
+        Ok(Self(text.into()))
+    }
+}
+
+#[derive(Debug)]
+pub struct CsvIdentity {
+    pub id: ListId,
+    pub declaration: ListDeclaration,
+    pub has_derived_references: bool,
+}
+
+impl CsvIdentity {
+    /// Returns the reference with which a rejected row is tried again. The rejection of a derived
+    /// reference is final, so it gets a successor, which is equal on every machine.
+    pub fn create_retry_reference(&self, reference: &Reference) -> String {
+        if !self.has_derived_references {
+            return reference.to_string();
+        }
+        let digest = hash_value("unpaid-row", &(reference, self.declaration.date));
+        format!("U{}", hex::encode(&digest.0[..15]))
+    }
+}
+
+/// Gives each row of a CSV its reference and terms, and hashes the rows.
+pub struct IdentityBuilder {
+    id: ListId,
+    date: Date,
+    reference_prefix: String,
+    /// Makes a derived reference of another date a conflict, instead of a repeat that pays nothing.
+    date_tag: ContentTag,
+    occurrence_counts: HashMap<[u8; 10], u32>,
+    row_digests: Vec<Digest>,
+}
+
+impl IdentityBuilder {
+    pub fn new(id: ListId, date: Date) -> Self {
+        let digest = hash_value("list-date", &date);
+        Self {
+            reference_prefix: format!("B{:.5}", hash_value("batch-id", &id.0).to_string()),
+            date_tag: ContentTag { rule: ContentRule::LIST_ROWS, digest },
+            id,
+            date,
+            occurrence_counts: HashMap::new(),
+            row_digests: Vec::new(),
+        }
+    }
+
+    pub fn create_row(&mut self, line: u64, payment: Payment, reference: Reference) -> Row {
+        let Payment { from, to, amount, remittance } = &payment;
+        self.row_digests.push(hash_value("list-row", &(&reference, from, to, amount, remittance)));
+        let terms = PaymentTerms::from_date(PaymentDate::Day(self.date));
+        Row { line, payment, reference, terms, credit_return: None }
+    }
+
+    /// Derives the reference from the payment and its number among equal ones, so sorting keeps it.
+    /// Only the `ignored_cells`, such as an invoice number, distinguish rows with equal payments.
+    pub fn derive_row<'a>(
+        &mut self,
+        line: u64,
+        payment: Payment,
+        ignored_cells: impl Iterator<Item = &'a str>,
+    ) -> Result<Row> {
+        let (Payment { from, to, amount, .. }, text) =
+            (&payment, normalize_text(&payment.remittance));
+        let digest = hash_value("batch-row", &(&self.id.0, from, to, amount, &*text));
+        let key = std::array::from_fn(|index| digest.0[index]);
+        let count = self.occurrence_counts.entry(key).or_default();
+        *count += 1;
+        let reference = format!("{}{}-{count}", self.reference_prefix, hex::encode(key));
+        let filled_cells = ignored_cells.map(str::trim).filter(|cell| !cell.is_empty());
+        let mut cells = Vec::from_iter(filled_cells.map(normalize_text));
+        cells.sort_unstable();
+        self.row_digests.push(hash_value("derived-row", &(&reference, cells)));
+        let terms = PaymentTerms {
+            is_rejection_final: true,
+            content_tag: Some(self.date_tag),
+            ..PaymentTerms::from_date(PaymentDate::Day(self.date))
+        };
+        Ok(Row { line, payment, reference: reference.try_into()?, terms, credit_return: None })
+    }
+
+    pub fn build_identity(mut self) -> CsvIdentity {
+        self.row_digests.sort_unstable();
+        let digest = hash_value("list-rows", &self.row_digests);
+        // A retyped id names the same list.
+        let id = self.id.0.to_lowercase();
+        let words = id.split(|symbol: char| !symbol.is_alphanumeric());
+        let declaration = ListDeclaration {
+            list_id: hash_value("list-id", &Vec::from_iter(words.filter(|word| !word.is_empty()))),
+            date: self.date,
+            rows: ContentTag { rule: ContentRule::LIST_ROWS, digest },
+        };
+        let has_derived_references = !self.occurrence_counts.is_empty();
+        CsvIdentity { id: self.id, declaration, has_derived_references }
+    }
+}

@@ -1,0 +1,123 @@
+//! A list of payments, whatever its file format.
+
+mod builder;
+mod identity;
+
+use csv::StringRecord;
+use wulan_types::{
+    AccountId, BankId, CreditReturn, Digest, ListDeclaration, Operation, PaymentTerms, Reference,
+    ReferencedTransfer, StatusSubject,
+};
+
+pub(crate) use self::builder::ListBuilder;
+pub use self::builder::ListOptions;
+pub(crate) use self::identity::{CsvIdentity, IdentityBuilder, ListId, normalize_text};
+use crate::amount::DeclaredCurrency;
+
+/// What a row pays.
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+pub struct Payment {
+    pub from: AccountId,
+    pub to: AccountId,
+    pub amount: u64,
+    pub remittance: String,
+}
+
+#[derive(Debug, Clone)]
+pub struct Row {
+    pub line: u64,
+    pub payment: Payment,
+    pub reference: Reference,
+    /// They always have a date.
+    pub terms: PaymentTerms,
+    /// Present if the payment returns a credit.
+    pub credit_return: Option<Box<CreditReturn>>,
+}
+
+impl Row {
+    pub fn create_operation(&self) -> Operation {
+        let Payment { from, to, amount, ref remittance } = self.payment;
+        let operation = match &self.credit_return {
+            Some(credit_return) => Operation::Return(credit_return.clone()),
+            None => {
+                let (reference, remittance) = (self.reference.clone(), remittance.as_bytes());
+                let transfer = ReferencedTransfer::new(from, to, amount, reference, remittance);
+                Operation::ReferencedTransfer(transfer.into())
+            }
+        };
+        operation.with_terms(self.terms)
+    }
+
+    pub fn create_subject(&self) -> StatusSubject {
+        StatusSubject::from_operation(&self.create_operation()).expect("a row has a reference")
+    }
+}
+
+/// How a status report names the message that it answers.
+#[derive(Debug)]
+pub(crate) struct MessageIdentity {
+    pub id: String,
+    /// Such as `pacs.008.001.08`.
+    pub definition: String,
+    /// The hash of the message's bytes.
+    pub digest: Digest,
+}
+
+#[derive(Debug)]
+pub(crate) enum Source {
+    Csv(CsvIdentity),
+    Message(MessageIdentity),
+}
+
+/// The input's cells, which the results repeat. They are stored without an allocation for each.
+#[derive(Debug, Default)]
+pub(crate) struct InputCells {
+    pub header: StringRecord,
+    pub delimiter: u8,
+    text: String,
+    end_offsets: Vec<u32>,
+}
+
+/// At least one row. All are valid, have distinct references, and debit one bank.
+#[derive(Debug)]
+pub struct PaymentList {
+    pub(crate) source: Source,
+    pub(crate) rows: Vec<Row>,
+    pub(crate) currency: DeclaredCurrency,
+    pub(crate) cells: InputCells,
+}
+
+impl PaymentList {
+    pub fn get_rows(&self) -> &[Row] {
+        &self.rows
+    }
+
+    pub fn get_bank(&self) -> BankId {
+        self.rows[0].payment.from.bank
+    }
+
+    pub fn compute_total(&self) -> u128 {
+        self.rows.iter().map(|row| u128::from(row.payment.amount)).sum()
+    }
+
+    /// Returns what binds a CSV's list id and date to its rows, or `None` for an ISO 20022 message.
+    pub fn get_declaration(&self) -> Option<&ListDeclaration> {
+        match &self.source {
+            Source::Csv(identity) => Some(&identity.declaration),
+            Source::Message(_) => None,
+        }
+    }
+
+    /// Returns the names of the input's columns.
+    pub fn get_header(&self) -> &StringRecord {
+        &self.cells.header
+    }
+
+    pub fn list_cells(&self, row_index: usize) -> impl Iterator<Item = &str> {
+        let InputCells { header, text, end_offsets, .. } = &self.cells;
+        (row_index * header.len()..(row_index + 1) * header.len()).map(|index| {
+            let start = index.checked_sub(1).map_or(0, |previous| end_offsets[previous]);
+            &text[start as usize..end_offsets[index] as usize]
+        })
+    }
+}

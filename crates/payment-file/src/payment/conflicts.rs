@@ -1,0 +1,70 @@
+//! Tells a conflicting transaction of a message from a repeated one.
+//!
+//! The ledger compares accounts, and the credit of a return. Neither is in the message: they come
+//! from the account map and the feed, which may have changed since the first delivery.
+
+use futures_util::{StreamExt, stream};
+use wulan_client::ClientError;
+use wulan_types::{Height, Outcome, PaymentStatus, Rejection};
+
+use super::{Ledger, RowResult};
+use crate::list::{PaymentList, Row, Source};
+
+/// A replica queues few reads of its disk.
+const FETCH_CONCURRENCY: usize = 16;
+
+async fn resolve_conflict(
+    ledger: &impl Ledger,
+    row: &Row,
+    status: PaymentStatus,
+) -> Result<Option<RowResult>, ClientError> {
+    let PaymentStatus::Conflict { is_settled, position } = status else { return Ok(None) };
+    Ok(match ledger.fetch_payment(position).await? {
+        Some(first) if first.operation.get_terms().content_tag == row.terms.content_tag => {
+            Some(match first.outcome {
+                Outcome::Rejected(reason) => RowResult::from_rejection(reason),
+                _ => RowResult::from_settlement(position, true),
+            })
+        }
+        None if is_settled => None,
+        _ => Some(RowResult::from_status(status)),
+    })
+}
+
+/// Gives each conflict of a message the verdict on the first payment if that is the same
+/// transaction. `row_indexes` come from [`take_conflicts`].
+pub async fn resolve_conflicts(
+    ledger: &impl Ledger,
+    list: &PaymentList,
+    results: &mut [RowResult],
+    row_indexes: &[usize],
+    min_height: Height,
+) -> Result<(), ClientError> {
+    let subjects =
+        Vec::from_iter(row_indexes.iter().map(|&index| list.rows[index].create_subject()));
+    let statuses = ledger.read_statuses(subjects.into_iter(), min_height).await?;
+    let resolutions =
+        (row_indexes.iter().copied().zip(statuses)).map(|(index, status)| async move {
+            (index, resolve_conflict(ledger, &list.rows[index], status).await)
+        });
+    let mut resolutions = stream::iter(resolutions).buffer_unordered(FETCH_CONCURRENCY);
+    while let Some((index, resolution)) = resolutions.next().await {
+        results[index] = resolution?.unwrap_or(results[index]);
+    }
+    Ok(())
+}
+
+/// Makes the conflicts of a message among `row_indexes` unknown, and returns their indexes.
+pub fn take_conflicts(
+    list: &PaymentList,
+    results: &mut [RowResult],
+    row_indexes: impl IntoIterator<Item = usize>,
+) -> Vec<usize> {
+    let Source::Message(_) = list.source else { return Vec::new() };
+    let indexes =
+        Vec::from_iter(row_indexes.into_iter().filter(|&index| results[index].is_conflict()));
+    for &index in &indexes {
+        results[index] = RowResult::from_inconclusive(Rejection::ContentNotComparable);
+    }
+    indexes
+}

@@ -1,0 +1,133 @@
+//! What a run needs from the cluster.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::task::{JoinError, spawn_blocking};
+use wulan_client::{Client, ClientError, Cluster, Settlement};
+use wulan_types::{
+    Currency, Entry, EntryPosition, Height, Operation, Outcome, PaymentStatus, QueryAnswer,
+    QueryKind, Refusal, Rejection, Request, StatusSubject,
+};
+
+const MAX_RECEIPT_CHUNK_BYTES: usize = 64 << 20;
+/// The receipts in memory at a time. Their sizes are unknown before they arrive, and a request
+/// includes its remittance.
+pub(crate) const RECEIPT_CHUNK_LENGTH: usize =
+    MAX_RECEIPT_CHUNK_BYTES / wulan_types::MAX_REQUEST_BYTES;
+
+/// What became of a request.
+#[derive(Debug, Clone, Copy)]
+pub enum Answer {
+    /// The operation took effect, through this request unless it `is_repeat`.
+    Settled {
+        position: EntryPosition,
+        is_repeat: bool,
+    },
+    Rejected {
+        reason: Rejection,
+        height: Height,
+    },
+    /// The request had no effect, but that says nothing about other requests for its operation.
+    Inconclusive(Rejection),
+    Refused(Refusal),
+    Unknown,
+}
+
+/// [`ClusterLedger`] implements it for a real cluster. Tests inject faults through it.
+pub trait Ledger: Clone + Send + Sync + 'static {
+    /// Returns how long after its creation a request may execute.
+    fn get_request_validity(&self) -> Duration;
+
+    fn read_currency(&self) -> impl Future<Output = Result<Option<Currency>, ClientError>> + Send;
+
+    /// Returns the statuses that f + 1 replicas state at `min_height` or later.
+    fn read_statuses(
+        &self,
+        subjects: impl Iterator<Item = StatusSubject> + Send,
+        min_height: Height,
+    ) -> impl Future<Output = Result<Vec<PaymentStatus>, ClientError>> + Send;
+
+    /// Returns the verified entry of a payment, unless it is pruned or the key may not read it.
+    fn fetch_payment(
+        &self,
+        position: EntryPosition,
+    ) -> impl Future<Output = Result<Option<Entry>, ClientError>> + Send;
+
+    fn sign_request(
+        &self,
+        operation: Operation,
+        remittance: String,
+    ) -> impl Future<Output = Result<Request, ClientError>> + Send;
+
+    fn submit_request(&self, request: Request) -> impl Future<Output = Answer> + Send;
+}
+
+/// A client and the cluster that it was created with.
+#[derive(Clone)]
+pub struct ClusterLedger {
+    pub client: Client,
+    pub cluster: Arc<Cluster>,
+}
+
+impl Ledger for ClusterLedger {
+    fn get_request_validity(&self) -> Duration {
+        Duration::from_micros(self.cluster.get_genesis().parameters.validity_after_us)
+    }
+
+    async fn read_currency(&self) -> Result<Option<Currency>, ClientError> {
+        self.client.read_currency().await
+    }
+
+    fn read_statuses(
+        &self,
+        subjects: impl Iterator<Item = StatusSubject> + Send,
+        min_height: Height,
+    ) -> impl Future<Output = Result<Vec<PaymentStatus>, ClientError>> + Send {
+        self.client.read_payment_statuses(subjects, min_height)
+    }
+
+    async fn fetch_payment(&self, position: EntryPosition) -> Result<Option<Entry>, ClientError> {
+        match self.client.repeat_query(QueryKind::PaymentReceipt { position }).await {
+            Ok(QueryAnswer::Receipt(receipt)) => Ok(Some(receipt.proof.entry)),
+            Ok(_) | Err(ClientError::Refused(Refusal::TooOld | Refusal::NotAuthorized)) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    async fn sign_request(
+        &self,
+        operation: Operation,
+        remittance: String,
+    ) -> Result<Request, ClientError> {
+        if !self.client.has_blocking_signer() {
+            return Ok(self.client.sign_request(operation, remittance.as_bytes())?);
+        }
+        let client = self.client.clone();
+        let sign_request = move || client.sign_request(operation, remittance.as_bytes());
+        match spawn_blocking(sign_request).await.map_err(JoinError::try_into_panic) {
+            Ok(result) => Ok(result?),
+            Err(Ok(payload)) => std::panic::resume_unwind(payload),
+            // The runtime is shutting down.
+            Err(Err(_)) => Err(ClientError::Timeout),
+        }
+    }
+
+    async fn submit_request(&self, request: Request) -> Answer {
+        let receipt = match self.client.resolve_outcome(&request).await {
+            Settlement::Saved(receipt) => receipt,
+            Settlement::NeverExecuted => return Answer::Inconclusive(Rejection::Expired),
+            Settlement::Inconclusive(reason) => return Answer::Inconclusive(reason),
+            Settlement::Refused(reason) => return Answer::Refused(reason),
+            Settlement::Unknown => return Answer::Unknown,
+        };
+        let (entry, position) = (&receipt.proof.entry, receipt.get_position());
+        match entry.outcome {
+            Outcome::Rejected(reason) => Answer::Rejected { reason, height: position.height },
+            _ => Answer::Settled {
+                position: receipt.get_first_position().unwrap_or(position),
+                is_repeat: entry.is_repeat() || entry.id != request.id,
+            },
+        }
+    }
+}

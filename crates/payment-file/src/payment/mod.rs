@@ -1,0 +1,15 @@
+//! Pays a list through the ledger, without any file.
+
+mod conflicts;
+mod declaration;
+mod ledger;
+mod payer;
+mod plan;
+mod request_window;
+mod row_result;
+
+pub(crate) use self::ledger::RECEIPT_CHUNK_LENGTH;
+pub use self::ledger::{Answer, ClusterLedger, Ledger};
+pub use self::payer::{Progress, StopReason};
+pub use self::plan::{Action, Plan, Report, preview_statuses};
+pub use self::row_result::{Code, RowCounts, RowResult, RowStatus};
