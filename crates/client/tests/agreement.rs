@@ -42,12 +42,17 @@ async fn settle_expired_order(
             (QueryKind::Lookup { id }, _) => {
                 Ok(QueryAnswer::Absence(keyring.sign_value(Absence { id })))
             }
-            (QueryKind::ReferenceStatuses { .. }, holder) => {
-                let status = holder.map(|row| ReferenceStatus::Settled(row.position));
-                let statuses = vec![status.unwrap_or(ReferenceStatus::Unused)];
-                Ok(QueryAnswer::ReferenceStatuses { height: 99, window_us: 7 * DAY, statuses })
+            (QueryKind::PaymentStatuses { .. }, holder) => {
+                let status = holder
+                    .map_or(PaymentStatus::Unused, |row| PaymentStatus::Settled(row.position));
+                Ok(QueryAnswer::PaymentStatuses { height: 99, statuses: vec![status] })
             }
-            (_, None) => Ok(QueryAnswer::UnusedReference { height: 99 }),
+            (QueryKind::ReferenceRules, _) => Ok(QueryAnswer::ReferenceRules(ReferenceRules {
+                time_zone: TimeZone::default(),
+                standard_lifetime_us: 7 * DAY,
+                instant_lifetime_us: SECOND,
+            })),
+            (_, None) => Err(Refusal::NotAuthorized),
             _ if pruned_replicas.contains(&keyring.own_id) => Err(Refusal::TooOld),
             (_, Some(row)) => Ok(QueryAnswer::Receipt(certify_row(keyring, row).into())),
         }

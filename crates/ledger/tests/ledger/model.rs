@@ -436,7 +436,7 @@ impl Model {
             )])?,
             ConsortiumAction::PinReplication(mode) => self.pinned_replication = mode,
             ConsortiumAction::ActivateRules { version } => {
-                find_rejection(&[(version < 2, InvalidArgument)])?;
+                find_rejection(&[(version < BASE_RULES_VERSION, InvalidArgument)])?;
                 self.approved_rules_version = version;
             }
             ConsortiumAction::SetProtocolRules(rules) => {

@@ -154,7 +154,7 @@ impl Generator<'_> {
     }
 
     fn sample_consortium_request(&mut self, account: AccountId, amount: u64) -> Operation {
-        let version = self.sample_item(&[1, 2, 3]);
+        let version = self.sample_item(&[4, 5, 6]);
         let rules = ProtocolRules {
             pinned: self.sample_item(&[None, Some(ProtocolKind::Pbft)]),
             barred: vec![self.sample_item(&ProtocolKind::ALL[..2])],
@@ -175,7 +175,7 @@ impl Generator<'_> {
             ConsortiumAction::CloseDay { day: day + 1, not_before },
             ConsortiumAction::SetReferenceLimits { bank: account.bank, limits },
             ConsortiumAction::SetReferenceShare { bank: account.bank, percent },
-            ConsortiumAction::SetCurrency(Currency::new("EUR", version as u8).unwrap()),
+            ConsortiumAction::SetCurrency(Currency::new("EUR", version as u8 % 3).unwrap()),
             ConsortiumAction::Issue { account, amount },
             ConsortiumAction::Withdraw { account, amount },
             ConsortiumAction::SetDebitCap { bank: account.bank, cap },

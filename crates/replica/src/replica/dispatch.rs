@@ -3,7 +3,7 @@
 use wulan_ledger::Admission;
 use wulan_mempool::Message as MempoolMessage;
 use wulan_types::{
-    Author, Control, Digest, MAX_STATUS_TRANSFERS, MILLISECOND, Micros, Observation, Period, Query,
+    Author, Control, Digest, MAX_STATUS_SUBJECTS, MILLISECOND, Micros, Observation, Period, Query,
     QueryKind, Recipients, Rejoin, ReplicaId, Replication, Request,
 };
 
@@ -137,10 +137,8 @@ impl Replica {
                 until
             }
             // Any held reference may have expired since the latest block.
-            QueryKind::Reference { .. } if is_enrolled => min_reference_time,
-            QueryKind::ReferenceStatuses { ref transfers }
-            | QueryKind::TransactionStatuses { ref transfers }
-                if is_enrolled && transfers.len() <= MAX_STATUS_TRANSFERS =>
+            QueryKind::PaymentStatuses { ref subjects }
+                if is_enrolled && subjects.len() <= MAX_STATUS_SUBJECTS =>
             {
                 min_reference_time
             }
