@@ -1,5 +1,7 @@
 //! The operator's settings.
 
+use std::path::PathBuf;
+
 use serde::{Deserialize, Serialize};
 
 use crate::StorageError;
@@ -20,6 +22,10 @@ pub struct StorageConfig {
     pub reserve_bytes: Option<u64>,
     /// Writes the log with `O_DIRECT` on Linux, except on tmpfs.
     pub direct_io: bool,
+    /// The absolute path of a file that records the log's progress, so that a replica on an old copy of its
+    /// data directory rejoins before it signs (`journal/bug-k5-old-disk-votes.md`). It is off because it
+    /// needs a second volume. Set it wherever the data directory can be restored from a snapshot or backup.
+    pub marker_file: Option<PathBuf>,
 }
 
 impl Default for StorageConfig {
@@ -29,6 +35,7 @@ impl Default for StorageConfig {
             log_file_bytes: 64 * MEBIBYTE,
             reserve_bytes: None,
             direct_io: true,
+            marker_file: None,
         }
     }
 }

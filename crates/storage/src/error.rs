@@ -30,6 +30,10 @@ pub enum StorageError {
         "{0} is missing or damaged; start the replica with an empty data directory to restore its state from its peers"
     )]
     InvalidManifest(PathBuf),
+    #[error(
+        "marker_file {0} is damaged or is not a marker; correct the setting, or delete the file if the data directory is current or empty"
+    )]
+    InvalidMarker(PathBuf),
 }
 
 /// Adds a path to an I/O error and keeps its kind.

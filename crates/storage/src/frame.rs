@@ -6,7 +6,6 @@
 //!
 //! Integers are little-endian. `header_crc` also covers the frame's offset in its file.
 
-use std::fs::File;
 use std::io::{self, IoSlice};
 use std::sync::Arc;
 
@@ -15,6 +14,7 @@ use bytes::Bytes;
 use wulan_types::{Batch, encode_into};
 
 use crate::error::create_data_error;
+use crate::file_system::File;
 
 pub(crate) const HEADER_BYTES: usize = 29;
 const CHECKED_HEADER_BYTES: usize = HEADER_BYTES - 4;
@@ -72,7 +72,7 @@ impl FrameHeader {
 
 /// Reads and verifies the payload of the frame at `offset`, which must be of `kind`.
 pub(crate) fn read_frame(
-    file: &dyn crate::file_system::File,
+    file: &dyn File,
     marker: Marker,
     offset: u64,
     kind: FrameKind,
@@ -137,19 +137,10 @@ impl FrameGroup {
     }
 
     /// Writes the frames at their offsets and discards them.
-    pub fn write_frames(&mut self, file: &File) -> io::Result<()> {
+    pub fn write_frames(&mut self, file: &dyn File) -> io::Result<()> {
         let mut slices: Vec<_> =
             self.iterate_slices().filter(|slice| !slice.is_empty()).map(IoSlice::new).collect();
-        let (mut remaining, mut offset) = (&mut slices[..], self.start_offset);
-        while !remaining.is_empty() {
-            let written =
-                rustix::io::retry_on_intr(|| rustix::io::pwritev(file, remaining, offset))?;
-            if written == 0 {
-                return Err(io::ErrorKind::WriteZero.into());
-            }
-            IoSlice::advance_slices(&mut remaining, written);
-            offset += written as u64;
-        }
+        file.write_slices_at(&mut slices, self.start_offset)?;
         self.clear_frames();
         Ok(())
     }

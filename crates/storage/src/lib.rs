@@ -3,12 +3,10 @@
 //! Call [`Recovery::open_directory`], [`Recovery::replay_records`] and [`Recovery::start_log`], in this order.
 //! `docs/storage.md` describes the files and what happens when they are damaged.
 
-mod background;
 mod config;
 mod directory;
 mod error;
 pub mod file_system;
-mod files;
 mod frame;
 pub mod history;
 mod layout;
@@ -25,7 +23,7 @@ mod store;
 pub use config::StorageConfig;
 pub use directory::HistoryDirectory;
 pub use error::StorageError;
-pub use log::{Log, Recovery, ReplaySummary};
+pub use log::{Log, Recovery, ReplaySummary, SteppedLog};
 pub use snapshots::{CheckpointStore, SnapshotLeases, SnapshotStore, adopt_chain_state};
 pub use statistics::{HistoryHealth, StorageStatistics};
 pub use storage::Storage;

@@ -17,13 +17,13 @@ pub(crate) struct LogDamage {
     lost_byte_counts: BTreeMap<LogFileId, u128>,
     /// The latest snapshot, if neither it nor its predecessor is usable.
     pub lost_snapshot_height: Option<Height>,
-    /// The first segment after that start. A rejoin that is logged from there on voids the lost records.
-    pub next_segment: LogFileId,
+    /// The first file after that start. A rejoin that is logged from there on voids the lost records.
+    pub next_file: LogFileId,
 }
 
 impl LogDamage {
-    pub fn add_range(&mut self, segment: LogFileId, offsets: Range<u64>) {
-        *self.lost_byte_counts.entry(segment).or_default() +=
+    pub fn add_range(&mut self, file_id: LogFileId, offsets: Range<u64>) {
+        *self.lost_byte_counts.entry(file_id).or_default() +=
             u128::from(offsets.end - offsets.start);
     }
 
@@ -40,7 +40,7 @@ impl LogDamage {
     /// Returns whether `other` has lost nothing more.
     pub fn covers_damage(&self, other: &Self) -> bool {
         (other.lost_byte_counts.iter())
-            .all(|(segment, count)| self.lost_byte_counts.get(segment) >= Some(count))
+            .all(|(file_id, count)| self.lost_byte_counts.get(file_id) >= Some(count))
             && other.lost_snapshot_height <= self.lost_snapshot_height
     }
 }

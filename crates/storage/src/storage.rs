@@ -65,7 +65,10 @@ impl Storage {
             space: SpaceMonitor::new(&config, layout.file_system.measure_space(&layout.root)?)
                 .into(),
             maintenance: Maintenance::new(&config, &stored),
-            checkpoints: CheckpointFiles::new(layout.get_checkpoints_directory()),
+            checkpoints: CheckpointFiles::new(
+                layout.file_system.clone(),
+                layout.get_checkpoints_directory(),
+            ),
             config,
             layout,
             manifest,

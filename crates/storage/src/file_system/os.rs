@@ -1,14 +1,17 @@
 //! The operating system's file system. Only the owner has access to what it creates.
 
-use std::fs::{self, DirBuilder, OpenOptions};
+use std::fs::{self, DirBuilder, OpenOptions, Permissions};
 use std::io::{self, IoSlice};
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use super::{DiskSpace, File, FileSystem, Metadata, OpenMode};
 use crate::error::PathContext;
+
+/// The permission bits of the group and of others.
+const SHARED_MODE: u32 = 0o077;
 
 #[derive(Debug, Clone, Copy, Default)]
 pub struct OsFileSystem;
@@ -162,4 +165,25 @@ impl Drop for OsFile {
             self.file.unlock().ok();
         }
     }
+}
+
+/// Takes away the access of the group and of others to `path` and its contents. A failure is
+/// only logged: a volume's root may have another owner, and some file systems have no permissions.
+pub(crate) fn restrict_permissions(path: &Path) {
+    let entries = fs::read_dir(path).into_iter().flatten().flatten();
+    for entry in entries.filter(|entry| entry.metadata().is_ok_and(|metadata| is_shared(&metadata)))
+    {
+        // A directory is restricted after its contents, so one that is private needs no visit.
+        restrict_permissions(&entry.path());
+    }
+    if let Some(metadata) = fs::metadata(path).ok().filter(is_shared) {
+        let permissions = Permissions::from_mode(metadata.permissions().mode() & !SHARED_MODE);
+        if let Err(error) = fs::set_permissions(path, permissions) {
+            tracing::warn!(path = %path.display(), %error, "cannot restrict access to the owner");
+        }
+    }
+}
+
+fn is_shared(metadata: &fs::Metadata) -> bool {
+    !metadata.is_symlink() && metadata.permissions().mode() & SHARED_MODE != 0
 }

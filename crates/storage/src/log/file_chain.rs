@@ -1,30 +1,29 @@
-//! Tells from their seals whether consecutive segments are complete.
+//! Tells from their seals whether consecutive log files are complete.
 
 use crate::layout::LogFileId;
 
 #[derive(Default)]
-pub(crate) struct SegmentChain {
-    /// The trailing segments that lack a seal, with their valid lengths.
-    pub open_segments: Vec<(LogFileId, u64)>,
+pub(crate) struct LogFileChain {
+    /// The trailing files that lack a seal, with their valid lengths.
+    pub open_files: Vec<(LogFileId, u64)>,
 }
 
-impl SegmentChain {
-    /// Returns the earlier segments that `segment` proves to be truncated.
-    pub fn add_segment(
+impl LogFileChain {
+    /// Returns the earlier files that `file_id` proves to be truncated.
+    pub fn add_file(
         &mut self,
-        segment: LogFileId,
+        file_id: LogFileId,
         length: u64,
         is_sealed: bool,
     ) -> Vec<(LogFileId, u64)> {
-        // A segment is written only after its predecessor's seal is synced.
-        let truncated =
-            if length > 0 { std::mem::take(&mut self.open_segments) } else { Vec::new() };
-        self.open_segments.extend((!is_sealed).then_some((segment, length)));
+        // A file is written only after its predecessor's seal is synced.
+        let truncated = if length > 0 { std::mem::take(&mut self.open_files) } else { Vec::new() };
+        self.open_files.extend((!is_sealed).then_some((file_id, length)));
         truncated
     }
 
     /// A seal is written only once its successor exists.
-    pub fn lacks_last_segment(&self) -> bool {
-        self.open_segments.is_empty()
+    pub fn lacks_last_file(&self) -> bool {
+        self.open_files.is_empty()
     }
 }

@@ -1,14 +1,12 @@
-//! Finds the valid frames of a segment, and tells a torn tail from damage.
+//! Finds the valid frames of a log file, and tells a torn tail from damage.
 //!
 //! A power loss may keep any subset of the unsynced pages, so valid frames after an invalid one
 //! prove nothing by themselves. They prove damage only if their `synced_offset` lies past it.
 
-use std::fs::File;
 use std::io;
 use std::ops::Range;
 
-use crate::error::PathContext;
-use crate::files::{allow_missing, read_intact_sectors};
+use crate::file_system::{OpenMode, allow_missing};
 use crate::frame::{FrameHeader, FrameKind, HEADER_BYTES, Marker};
 use crate::layout::{Layout, LogFileId};
 
@@ -17,7 +15,7 @@ pub(crate) struct ScannedFrame {
     pub range: Range<usize>,
 }
 
-pub(crate) struct SegmentScan {
+pub(crate) struct LogFileScan {
     bytes: Vec<u8>,
     /// The valid frames before the torn tail.
     pub frames: Vec<ScannedFrame>,
@@ -28,22 +26,22 @@ pub(crate) struct SegmentScan {
     pub damaged_ranges: Vec<Range<u64>>,
 }
 
-impl SegmentScan {
+impl LogFileScan {
     /// Returns `None` if the file does not exist.
-    pub fn read_segment(layout: &Layout, segment: LogFileId) -> io::Result<Option<Self>> {
-        Self::read_into(layout, segment, Vec::new())
+    pub fn read_file(layout: &Layout, file_id: LogFileId) -> io::Result<Option<Self>> {
+        Self::read_into(layout, file_id, Vec::new())
     }
 
-    /// Like [`Self::read_segment`], with the allocation of `buffer`.
+    /// Like [`Self::read_file`], with the allocation of `buffer`.
     pub fn read_into(
         layout: &Layout,
-        segment: LogFileId,
+        file_id: LogFileId,
         mut buffer: Vec<u8>,
     ) -> io::Result<Option<Self>> {
-        let path = layout.get_log_file_path(segment);
-        let marker = layout.get_marker(segment);
-        let result = File::open(&path).and_then(|file| read_intact_sectors(&file, &mut buffer));
-        let result = allow_missing(result).with_path(&path)?;
+        let path = layout.get_log_file_path(file_id);
+        let marker = layout.get_marker(file_id);
+        let result = layout.file_system.open_file(&path, OpenMode::Read);
+        let result = allow_missing(result.and_then(|file| file.read_intact_sectors(&mut buffer)))?;
         Ok(result.map(|unreadable_end| Self::scan_bytes(buffer, marker, unreadable_end)))
     }
 
@@ -56,12 +54,12 @@ impl SegmentScan {
         self.bytes
     }
 
-    /// Like [`Self::read_segment`], beside a running log. A read that the log overtakes sees a gap
+    /// Like [`Self::read_file`], beside a running log. A read that the log overtakes sees a gap
     /// before synced frames. The gap is filled by the next read, which real damage is not.
-    pub fn read_settled_segment(layout: &Layout, segment: LogFileId) -> io::Result<Option<Self>> {
+    pub fn read_settled_file(layout: &Layout, file_id: LogFileId) -> io::Result<Option<Self>> {
         let mut previous_offset = None;
         loop {
-            let scan = Self::read_segment(layout, segment)?;
+            let scan = Self::read_file(layout, file_id)?;
             let damage_offset =
                 scan.as_ref().and_then(|scan| Some(scan.damaged_ranges.first()?.start));
             if damage_offset.is_none() || damage_offset == previous_offset {

@@ -2,8 +2,8 @@
 
 use std::io;
 
-use super::file_chain::SegmentChain;
-use super::file_scan::SegmentScan;
+use super::file_chain::LogFileChain;
+use super::file_scan::LogFileScan;
 use super::records::decode_record;
 use super::tracker::Tracker;
 use crate::error::PathContext;
@@ -18,10 +18,10 @@ pub(crate) fn scan_certified_heights(
     manifest: &Manifest,
 ) -> io::Result<(Vec<CertifiedHeight>, Option<String>)> {
     let start = Location { file: manifest.get_replay_file(), offset: manifest.replay_offset };
-    let (mut tracker, mut chain) = (Tracker::new(manifest.owner), SegmentChain::default());
+    let (mut tracker, mut chain) = (Tracker::new(manifest.owner), LogFileChain::default());
     let (mut heights, mut losses, mut file) = (Vec::new(), Vec::new(), start.file);
     while layout.find_last_log_file(file)?.is_some() {
-        let Some(scan) = SegmentScan::read_settled_segment(layout, file)? else {
+        let Some(scan) = LogFileScan::read_settled_file(layout, file)? else {
             losses.push(Location { file, offset: 0 });
             file += 1;
             continue;
@@ -35,9 +35,9 @@ pub(crate) fn scan_certified_heights(
             let location = Location { file, offset: frame.range.start as u64 };
             heights.extend(record.and_then(|record| tracker.track_record(&record, location)));
         }
-        for (file, offset) in chain.add_segment(file, scan.end_offset, scan.is_sealed()) {
+        for (file, offset) in chain.add_file(file, scan.end_offset, scan.is_sealed()) {
             // The replica may have ended that file since it was read.
-            if SegmentScan::read_segment(layout, file)?.is_some_and(|scan| scan.is_sealed()) {
+            if LogFileScan::read_file(layout, file)?.is_some_and(|scan| scan.is_sealed()) {
                 heights.retain(|own| {
                     own.logged.as_ref().is_some_and(|own| own.certificate.file <= file)
                 });
@@ -47,7 +47,7 @@ pub(crate) fn scan_certified_heights(
         }
         file += 1;
     }
-    if chain.lacks_last_segment() && (file > start.file || !manifest.snapshots.is_empty()) {
+    if chain.lacks_last_file() && (file > start.file || !manifest.snapshots.is_empty()) {
         losses.push(Location { file, offset: 0 });
     }
     Ok((select_unflushed(heights, manifest), describe_loss(layout, &losses)))

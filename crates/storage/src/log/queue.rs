@@ -1,14 +1,15 @@
-//! The way to the log thread, and what it reports of its work.
+//! The commands for the log's writer, and what it reports of its work.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::mpsc::Sender;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 use wulan_types::{Batch, Height, Micros, Record, SnapshotManifest};
 
+use super::marker::LogProgress;
 use super::tracker::Checkpoint;
 
 pub(crate) enum Command {
@@ -18,7 +19,14 @@ pub(crate) enum Command {
     /// Syncs all earlier records, then replies.
     Checkpoint(SnapshotManifest, Sender<Checkpoint>),
     Fail(io::Error),
+    /// Syncs all earlier records, and is the last command.
     Stop,
+}
+
+type CommandSink = Box<dyn Fn(Command) -> io::Result<()> + Send + Sync>;
+
+pub(super) fn create_stopped_error() -> io::Error {
+    io::Error::other("the log is not running")
 }
 
 /// The heights of the highest certificates.
@@ -34,28 +42,26 @@ struct Progress {
 pub(crate) struct LogQueue {
     progress: Mutex<Progress>,
     progress_changed: Condvar,
-    /// `None` until the log starts.
-    sender: Mutex<Option<Sender<Command>>>,
+    /// The driver sets it when the log starts.
+    sink: OnceLock<CommandSink>,
+    pub(super) synced_progress: Mutex<LogProgress>,
     queued_bytes: AtomicU64,
     sync_us: AtomicU64,
 }
 
 impl LogQueue {
-    pub fn open_channel(&self) -> Receiver<Command> {
-        let (sender, receiver) = mpsc::channel();
-        *self.sender.lock() = Some(sender);
-        receiver
+    pub fn set_sink(&self, sink: impl Fn(Command) -> io::Result<()> + Send + Sync + 'static) {
+        self.sink.get_or_init(|| Box::new(sink));
     }
 
     pub fn send_command(&self, command: Command) -> io::Result<()> {
         if let Command::Append(records) = &command {
             self.queued_bytes.fetch_add(estimate_bytes(records), Relaxed);
         }
-        let sent = self.sender.lock().as_ref().and_then(|sender| sender.send(command).ok());
-        sent.ok_or_else(|| io::Error::other("the log is not running"))
+        self.sink.get().ok_or_else(create_stopped_error)?(command)
     }
 
-    /// Notes that the log thread has taken the records of an [`Command::Append`].
+    /// Notes that the writer has taken the records of an [`Command::Append`].
     pub fn release_records(&self, records: &[Record]) {
         self.queued_bytes.fetch_sub(estimate_bytes(records), Relaxed);
     }

@@ -4,19 +4,19 @@
 //! buffers are reused, and only a few megabytes are decoded ahead.
 
 use std::ops::Range;
-use std::sync::mpsc::{SyncSender, sync_channel};
+use std::sync::mpsc::sync_channel;
 use std::{io, thread};
 
 use rayon::prelude::*;
 use wulan_types::{Record, SnapshotManifest};
 
-use super::file_scan::{ScannedFrame, SegmentScan};
+use super::file_scan::{LogFileScan, ScannedFrame};
 use super::records::decode_record;
 use crate::error::{PathContext, create_data_error};
-use crate::files::{evict_file_pages, sync_path};
+use crate::file_system::OpenMode;
 use crate::layout::{Layout, LogFileId};
 
-/// One segment is replayed while the next is read.
+/// One file is replayed while the next is read.
 const READER_COUNT: usize = 2;
 const MAX_DECODER_COUNT: usize = 4;
 /// The frames that start within one multiple of this size are decoded together.
@@ -30,7 +30,7 @@ pub(crate) enum LogItem {
     },
     /// The synced records at these offsets are lost, for this cause.
     Damage(Range<u64>, String),
-    /// The valid frames of a segment that exists end at `offset`.
+    /// The valid frames of a file that exists end at `offset`.
     End {
         offset: u64,
         is_sealed: bool,
@@ -39,43 +39,51 @@ pub(crate) enum LogItem {
     },
 }
 
-/// Carries groups of items, and `None` after each segment.
-type GroupSender = SyncSender<Option<io::Result<Vec<LogItem>>>>;
-
 struct LogReader<'a> {
     layout: &'a Layout,
     snapshot: Option<&'a SnapshotManifest>,
-    decoders: rayon::ThreadPool,
+    decoders: Option<rayon::ThreadPool>,
 }
 
-/// Visits the items of `segments` in order, without the records that `snapshot` covers.
+/// Visits the items of `file_ids` in order, without the records that `snapshot` covers.
 pub(crate) fn read_log(
     layout: &Layout,
-    segments: Range<LogFileId>,
+    file_ids: Range<LogFileId>,
     snapshot: Option<&SnapshotManifest>,
     mut visit: impl FnMut(LogFileId, LogItem),
 ) -> io::Result<()> {
-    let core_count = thread::available_parallelism().map_or(1, usize::from);
-    let decoders = rayon::ThreadPoolBuilder::new().num_threads(core_count.min(MAX_DECODER_COUNT));
-    let reader =
-        &LogReader { layout, snapshot, decoders: decoders.build().map_err(io::Error::other)? };
+    let thread_count = layout.file_system.get_max_thread_count().min(MAX_DECODER_COUNT);
+    let create_pool = || rayon::ThreadPoolBuilder::new().num_threads(thread_count).build();
+    let decoders = (thread_count > 1).then(create_pool).transpose().map_err(io::Error::other)?;
+    let reader = &LogReader { layout, snapshot, decoders };
+    if thread_count == 1 {
+        let mut buffer = Vec::new();
+        return file_ids.into_iter().try_for_each(|file_id| {
+            reader.send_file(file_id, &mut buffer, |items| {
+                items.into_iter().for_each(|item| visit(file_id, item));
+                Ok(())
+            })
+        });
+    }
     thread::scope(|scope| {
         let receivers: [_; READER_COUNT] = std::array::from_fn(|index| {
             let (sender, receiver) = sync_channel(QUEUED_GROUP_COUNT);
-            let mut segments = segments.clone().skip(index).step_by(READER_COUNT);
+            let mut file_ids = file_ids.clone().skip(index).step_by(READER_COUNT);
             scope.spawn(move || {
                 let mut buffer = Vec::new();
                 // A send fails once the replay has returned an error.
-                _ = segments.try_for_each(|segment| {
-                    let result = reader.send_segment(segment, &mut buffer, &sender);
+                _ = file_ids.try_for_each(|file_id| {
+                    let send_group = |items| sender.send(Some(Ok(items))).map_err(io::Error::other);
+                    let result = reader.send_file(file_id, &mut buffer, send_group);
+                    // `None` ends the file.
                     sender.send(result.err().map(Err))
                 });
             });
             receiver
         });
-        for (segment, receiver) in segments.zip(receivers.iter().cycle()) {
+        for (file_id, receiver) in file_ids.zip(receivers.iter().cycle()) {
             while let Some(group) = receiver.recv().map_err(io::Error::other)? {
-                group?.into_iter().for_each(|item| visit(segment, item));
+                group?.into_iter().for_each(|item| visit(file_id, item));
             }
         }
         Ok(())
@@ -83,28 +91,31 @@ pub(crate) fn read_log(
 }
 
 impl LogReader<'_> {
-    fn send_segment(
+    fn send_file(
         &self,
-        segment: LogFileId,
+        file_id: LogFileId,
         buffer: &mut Vec<u8>,
-        sender: &GroupSender,
+        mut send_group: impl FnMut(Vec<LogItem>) -> io::Result<()>,
     ) -> io::Result<()> {
-        let send_group = |items| sender.send(Some(Ok(items))).map_err(io::Error::other);
-        let Some(scan) = SegmentScan::read_into(self.layout, segment, std::mem::take(buffer))?
+        let Some(scan) = LogFileScan::read_into(self.layout, file_id, std::mem::take(buffer))?
         else {
-            return send_group(vec![LogItem::Damage(0..u64::MAX, "the segment is missing".into())]);
+            return send_group(vec![LogItem::Damage(
+                0..u64::MAX,
+                "the log file is missing".into(),
+            )]);
         };
         for offsets in &scan.damaged_ranges {
             send_group(vec![LogItem::Damage(offsets.clone(), "a synced frame is invalid".into())])?;
         }
-        let path = self.layout.get_log_file_path(segment);
+        let path = self.layout.get_log_file_path(file_id);
+        let file = self.layout.file_system.open_file(&path, OpenMode::Read)?;
         if !scan.frames.is_empty() {
             // After a process crash the records may be in the page cache only.
-            sync_path(&path)?;
+            file.sync_data()?;
         }
         let get_group = |frame: &ScannedFrame| frame.range.start / GROUP_BYTES;
         for frames in scan.frames.chunk_by(|left, right| get_group(left) == get_group(right)) {
-            let items = frames.par_iter().filter_map(|frame| {
+            let decode_item = |frame: &ScannedFrame| {
                 let item = self.decode_frame(&scan, frame).map_err(|error| {
                     create_data_error(format!(
                         "cannot decode the record at offset {}, although its checksum is valid: {error}",
@@ -112,10 +123,12 @@ impl LogReader<'_> {
                     ))
                 });
                 item.transpose()
-            });
-            send_group(
-                self.decoders.install(|| items.collect::<io::Result<_>>()).with_path(&path)?,
-            )?;
+            };
+            let items: io::Result<_> = match &self.decoders {
+                Some(pool) => pool.install(|| frames.par_iter().filter_map(decode_item).collect()),
+                None => frames.iter().filter_map(decode_item).collect(),
+            };
+            send_group(items.with_path(&path)?)?;
         }
         send_group(vec![LogItem::End {
             offset: scan.end_offset,
@@ -123,13 +136,13 @@ impl LogReader<'_> {
             unsynced_bytes: scan.get_unsynced_bytes().into(),
         }])?;
         *buffer = scan.into_buffer();
-        evict_file_pages(&path);
+        file.evict_pages();
         Ok(())
     }
 
     fn decode_frame(
         &self,
-        scan: &SegmentScan,
+        scan: &LogFileScan,
         frame: &ScannedFrame,
     ) -> io::Result<Option<LogItem>> {
         let offset = frame.range.start as u64;

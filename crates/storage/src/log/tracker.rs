@@ -8,6 +8,7 @@ use wulan_types::{
     SnapshotManifest,
 };
 
+use super::marker::LogProgress;
 use crate::history::{BatchLabel, CertifiedHeight, LoggedBatch, LoggedBlock};
 use crate::layout::Location;
 
@@ -38,6 +39,7 @@ pub(crate) struct Tracker {
     height_positions: BTreeMap<Height, Location>,
     epoch_positions: BTreeMap<Epoch, Location>,
     pub is_rejoining: Option<bool>,
+    pub progress: LogProgress,
 }
 
 impl Tracker {
@@ -51,6 +53,7 @@ impl Tracker {
 
     /// Notes that `record` is at `location`. Returns what a certificate adds to the history.
     pub fn track_record(&mut self, record: &Record, location: Location) -> Option<CertifiedHeight> {
+        self.progress.add_record(record);
         match record {
             Record::Batch(batch) => self.track_batch(batch, location),
             Record::Block(block) => self.track_block(block, location),

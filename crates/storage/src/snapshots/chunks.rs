@@ -1,9 +1,7 @@
 //! Snapshot chunks, one file each. Snapshots share an unchanged chunk through a hard link.
 
-use std::collections::{BTreeMap, HashMap};
-use std::fs::{self, File};
+use std::collections::BTreeMap;
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use bytes::Bytes;
@@ -13,10 +11,7 @@ use wulan_types::{
 };
 
 use crate::error::{PathContext, create_data_error};
-use crate::file_system::OpenMode;
-use crate::files::{
-    allow_missing, create_parents, list_numbered_entries, open_for_writing, sync_parent, sync_path,
-};
+use crate::file_system::{OpenMode, allow_missing};
 use crate::frame::{FrameGroup, FrameKind, HEADER_BYTES, Marker, read_frame};
 use crate::layout::Layout;
 use crate::manifest::StoredSnapshot;
@@ -28,7 +23,7 @@ const SCRUB_PERIOD: u8 = 64;
 #[derive(Default)]
 struct ChunkIndex {
     /// Each chunk's index and the length of its file.
-    snapshots: BTreeMap<Height, HashMap<Digest, (u32, u64)>>,
+    snapshots: BTreeMap<Height, BTreeMap<Digest, (u32, u64)>>,
     /// Selects the chunks that the next snapshot reads back.
     scrub_phase: u8,
 }
@@ -110,25 +105,32 @@ impl ChunkStore {
         if self.link_chunk(height, index, &chunk.digest) {
             return Ok(());
         }
-        let path = self.get_chunk_path(height, index);
-        // A restarted replica writes the snapshots of replayed heights again.
-        let result = if self.read_chunk(height, index).is_ok_and(|bytes| bytes == chunk.bytes) {
-            sync_path(&path)
-        } else {
-            let mut group = FrameGroup::new(self.get_chunk_marker(), 0);
-            group.push_frame(FrameKind::Chunk, chunk.bytes.clone())?;
-            // Another snapshot may link to the old file, so it must not be overwritten.
-            allow_missing(fs::remove_file(&path)).with_path(&path)?;
-            // The sync paces the snapshot: a log sync never queues behind more than one chunk.
-            open_for_writing(&path).and_then(|file| {
-                group.write_frames(&file).and_then(|()| file.sync_data()).with_path(&path)
-            })
-        };
         // The file is missing if a commit of a newer snapshot has deleted the directory.
-        if allow_missing(result)?.is_some() {
+        if allow_missing(self.write_file(height, index, chunk))?.is_some() {
             self.index_chunk(height, index, chunk.digest);
         }
         Ok(())
+    }
+
+    fn write_file(&self, height: Height, index: u32, chunk: &Chunk) -> io::Result<()> {
+        let (file_system, path) = (&self.layout.file_system, self.get_chunk_path(height, index));
+        // A restarted replica writes the snapshots of replayed heights again.
+        if let Some(file) = allow_missing(file_system.open_file(&path, OpenMode::Read))? {
+            file.sync_data()?;
+            // The cached pages may be those of a failed sync.
+            file.evict_pages();
+            if self.read_chunk(height, index).is_ok_and(|bytes| bytes == chunk.bytes) {
+                return Ok(());
+            }
+            // Another snapshot may link to the old file, so it must not be overwritten.
+            file_system.remove_file(&path)?;
+        }
+        let mut group = FrameGroup::new(self.get_chunk_marker(), 0);
+        group.push_frame(FrameKind::Chunk, chunk.bytes.clone())?;
+        self.layout.create_parents(&path)?;
+        let file = file_system.open_file(&path, OpenMode::Create)?;
+        // The sync paces the snapshot: a log sync never queues behind more than one chunk.
+        group.write_frames(&*file).and_then(|()| file.sync_data())
     }
 
     /// Every failure yields false, after which the caller writes or fetches the chunk.
@@ -140,14 +142,18 @@ impl ChunkStore {
         let Some((source_height, (source_index, length))) = source else { return false };
         let source_path = self.get_chunk_path(source_height, source_index);
         let path = self.get_chunk_path(height, index);
-        let Ok(metadata) = fs::metadata(&source_path) else { return false };
-        let is_trusted = metadata.len() == length && !is_scrub_due;
+        let Ok(metadata) = self.layout.file_system.get_metadata(&source_path) else { return false };
+        let is_trusted = metadata.length == length && !is_scrub_due;
         let is_linked = (is_trusted
             || self.verify_chunk(source_height, source_index, digest).is_ok())
             && (source_path == path
-                || create_parents(&path).and_then(|()| fs::hard_link(&source_path, &path)).is_ok());
+                || self
+                    .layout
+                    .create_parents(&path)
+                    .and_then(|()| self.layout.file_system.link_file(&source_path, &path))
+                    .is_ok());
         if is_linked {
-            self.chunk_index.lock().insert_chunk(height, index, *digest, metadata.len());
+            self.chunk_index.lock().insert_chunk(height, index, *digest, metadata.length);
         }
         is_linked
     }
@@ -175,9 +181,8 @@ impl ChunkStore {
         let (height, (index, _)) = location
             .ok_or_else(|| io::Error::other(format!("no snapshot has an intact chunk {digest}")))?;
         let (path, mut bytes) = (self.get_chunk_path(height, index), vec![0; range.len()]);
-        File::open(&path)
-            .and_then(|file| file.read_exact_at(&mut bytes, (HEADER_BYTES + range.start) as u64))
-            .with_path(&path)?;
+        let file = self.layout.file_system.open_file(&path, OpenMode::Read)?;
+        file.read_exact_at(&mut bytes, (HEADER_BYTES + range.start) as u64)?;
         Ok(bytes.into())
     }
 
@@ -198,23 +203,25 @@ impl ChunkStore {
         for index in 0..manifest.chunk_digests.len() as u32 {
             // Its contents were synced when they were written.
             let path = self.get_chunk_path(manifest.height, index);
-            fs::metadata(&path).with_path(&path)?;
+            self.layout.file_system.get_metadata(&path)?;
         }
         if !manifest.chunk_digests.is_empty() {
             let directory = self.get_snapshot_directory(manifest.height);
-            sync_path(&directory)?;
-            sync_parent(&directory)?;
+            self.layout.file_system.sync_directory(&directory)?;
+            self.layout.file_system.sync_parent(&directory)?;
         }
         Ok(())
     }
 
     /// Deletes the snapshots whose height fails `is_kept`.
     pub fn retain_snapshots(&self, is_kept: impl Fn(Height) -> bool) -> io::Result<()> {
-        let directories = list_numbered_entries(&self.layout.get_snapshots_directory())?;
+        let file_system = &self.layout.file_system;
+        let directories =
+            file_system.list_numbered_entries(&self.layout.get_snapshots_directory())?;
         for (height, path) in directories.into_iter().filter(|&(height, _)| !is_kept(height)) {
             self.chunk_index.lock().snapshots.remove(&height);
             // A job may be adding chunks to it. The next commit tries again.
-            if let Err(error) = fs::remove_dir_all(path) {
+            if let Err(error) = file_system.remove_directory(&path) {
                 tracing::warn!(height, %error, "cannot delete an old snapshot");
             }
         }

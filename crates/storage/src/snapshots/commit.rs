@@ -127,7 +127,7 @@ impl Snapshots {
             manifest.save_change(|manifest| manifest.first_log_file = replay_file)?;
             allocator.recycle_files(replay_file)?;
         }
-        if is_disk_full { allocator.delete_recycled_segments() } else { Ok(()) }
+        if is_disk_full { allocator.delete_recycled_files() } else { Ok(()) }
     }
 
     /// Deletes the snapshots below `height_limit` that are neither in `manifest` nor leased.

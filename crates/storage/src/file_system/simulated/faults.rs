@@ -8,7 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
 use super::contents::Contents;
-use super::{SimulatedFileSystem, Volume};
+use super::{DEFAULT_TOTAL_BYTES, SimulatedFileSystem, Volume};
 use crate::error::PathContext;
 use crate::file_system::SECTOR_BYTES;
 
@@ -114,11 +114,11 @@ impl SimulatedFileSystem {
         self.0.lock().tree.get_used_bytes()
     }
 
-    /// Lets another user of the volume take all but `free_bytes`. `None` returns that space.
+    /// Shrinks the volume until `free_bytes` are left. `None` restores its size of 1 TiB.
     pub fn set_free_bytes(&self, free_bytes: Option<u64>) {
         let volume = &mut *self.0.lock();
         let used_bytes = volume.tree.get_used_bytes();
-        volume.usable_bytes = free_bytes.map_or(Self::TOTAL_BYTES, |bytes| used_bytes + bytes);
+        volume.total_bytes = free_bytes.map_or(DEFAULT_TOTAL_BYTES, |bytes| used_bytes + bytes);
     }
 
     /// Lists the files beneath `path` at any depth, whatever faults are active.

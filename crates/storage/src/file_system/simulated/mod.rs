@@ -25,6 +25,8 @@ use self::tree::{InodeId, Tree};
 use super::{DiskSpace, File, FileSystem, Metadata, OpenMode, PAGE_BYTES};
 use crate::error::PathContext;
 
+const DEFAULT_TOTAL_BYTES: u64 = 1 << 40;
+
 /// One machine's disk. Clones refer to the same one.
 #[derive(Clone)]
 pub struct SimulatedFileSystem(Arc<Mutex<Volume>>);
@@ -32,8 +34,7 @@ pub struct SimulatedFileSystem(Arc<Mutex<Volume>>);
 struct Volume {
     tree: Tree,
     rng: ChaCha8Rng,
-    /// The bytes that other users of the volume leave to the files of `tree`.
-    usable_bytes: u64,
+    total_bytes: u64,
     /// Counts the ended processes. The handles of earlier ones are invalid.
     process_number: u64,
     locked_inodes: BTreeSet<InodeId>,
@@ -49,7 +50,7 @@ struct Volume {
 
 impl Volume {
     fn get_free_bytes(&self) -> u64 {
-        self.usable_bytes.saturating_sub(self.tree.get_used_bytes())
+        self.total_bytes.saturating_sub(self.tree.get_used_bytes())
     }
 
     /// Returns the length to which the free space lets `inode` grow.
@@ -81,14 +82,12 @@ impl Volume {
 }
 
 impl SimulatedFileSystem {
-    pub const TOTAL_BYTES: u64 = 1 << 40;
-
     /// Creates an empty disk. `seed` determines what each fault loses.
     pub fn new(seed: u64) -> Self {
         Self(Arc::new(Mutex::new(Volume {
             tree: Tree::default(),
             rng: ChaCha8Rng::seed_from_u64(seed),
-            usable_bytes: Self::TOTAL_BYTES,
+            total_bytes: DEFAULT_TOTAL_BYTES,
             process_number: 0,
             locked_inodes: BTreeSet::new(),
             halt_countdown: None,
@@ -190,7 +189,7 @@ impl FileSystem for SimulatedFileSystem {
 
     fn measure_space(&self, path: &Path) -> io::Result<DiskSpace> {
         self.access_volume(path, |volume| {
-            Ok(DiskSpace { free_bytes: volume.get_free_bytes(), total_bytes: Self::TOTAL_BYTES })
+            Ok(DiskSpace { free_bytes: volume.get_free_bytes(), total_bytes: volume.total_bytes })
         })
     }
 

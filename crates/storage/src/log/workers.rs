@@ -3,19 +3,19 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::thread::{self, JoinHandle, Thread};
 use std::time::{Duration, UNIX_EPOCH};
 
+use super::marker::MarkerFile;
+use super::queue::Command;
 use crate::Storage;
-use crate::log::Command;
 use crate::maintenance::MaintenanceTask;
 
-const STEP_INTERVAL: Duration = Duration::from_millis(100);
+pub(super) const STEP_INTERVAL: Duration = Duration::from_millis(100);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A thread that repeats a step until it is dropped.
-pub(crate) struct Worker {
+pub(super) struct Worker {
     is_stopping: Arc<AtomicBool>,
     thread: Thread,
     handle: Option<JoinHandle<()>>,
@@ -56,25 +56,15 @@ impl Drop for Worker {
     }
 }
 
-/// Waits until the log has space. Returns `false` if `stop_signal` is closed first.
-pub(crate) fn wait_for_space(storage: &Storage, stop_signal: &Receiver<()>) -> bool {
-    while storage.awaits_space() {
-        if stop_signal.recv_timeout(STEP_INTERVAL) != Err(RecvTimeoutError::Timeout) {
-            return false;
-        }
-    }
-    true
-}
-
-pub(crate) struct Workers {
+pub(super) struct Workers {
     pub allocator: Worker,
     _others: Vec<Worker>,
 }
 
 impl Workers {
-    pub fn start_threads(storage: &Arc<Storage>) -> io::Result<Self> {
+    pub fn start_threads(storage: &Arc<Storage>, marker: Option<MarkerFile>) -> io::Result<Self> {
         // Each step returns whether more work waits.
-        let start_worker = |name, failure_message, run_step: Step| {
+        let start_worker = |name, failure_message, mut run_step: Step| {
             let storage = storage.clone();
             Worker::start_thread(name, failure_message, move || {
                 Ok(if run_step(&storage)? { Duration::ZERO } else { STEP_INTERVAL })
@@ -100,13 +90,26 @@ impl Workers {
                 Box::new(move |storage| storage.run_maintenance_task(task, get_time())),
             )
         });
-        Ok(Self { allocator, _others: others.into_iter().collect::<io::Result<_>>()? })
+        // Its own thread keeps a slow second volume from delaying anything else.
+        let marker_worker = marker.map(|mut marker| {
+            let run_step = Box::new(move |storage: &Storage| run_marker_step(storage, &mut marker));
+            start_worker("wulan-marker", "cannot write marker_file", run_step)
+        });
+        Ok(Self {
+            allocator,
+            _others: others.into_iter().chain(marker_worker).collect::<io::Result<_>>()?,
+        })
     }
 }
 
-type Step = Box<dyn Fn(&Storage) -> io::Result<bool> + Send>;
+type Step = Box<dyn FnMut(&Storage) -> io::Result<bool> + Send>;
 
-fn run_allocator_step(storage: &Storage) -> io::Result<bool> {
+pub(super) fn run_marker_step(storage: &Storage, marker: &mut MarkerFile) -> io::Result<bool> {
+    let synced_progress = *storage.log_queue.synced_progress.lock();
+    marker.store_progress(synced_progress).map(|()| false)
+}
+
+pub(super) fn run_allocator_step(storage: &Storage) -> io::Result<bool> {
     if let Err(error) = storage.check_directory() {
         storage.log_queue.send_command(Command::Fail(error)).ok();
         return Ok(false);

@@ -1,0 +1,172 @@
+//! The node's driver: the log thread and its timers. That thread does no other disk work.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
+use std::thread::{self, JoinHandle, Thread};
+use std::time::{Duration, Instant};
+
+use wulan_types::Record;
+
+use super::marker::MarkerFile;
+use super::queue::{Command, create_stopped_error};
+use super::workers::{STEP_INTERVAL, Workers};
+use super::writer::{LogObserver, LogOpener, LogWriter, SyncUrgency};
+use crate::{Storage, StorageError};
+
+/// How long a certificate waits for another record's sync.
+const LAZY_SYNC_DELAY: Duration = Duration::from_millis(5);
+/// How long a sync waits for another record to report it, before a `SyncPoint` frame does.
+const SYNC_POINT_DELAY: Duration = Duration::from_millis(50);
+
+type SyncCallback = Box<dyn Fn(Result<u64, StorageError>) + Send>;
+
+/// The running write-ahead log. Dropping it is the same as [`Log::shut_down`].
+pub struct Log {
+    storage: Arc<Storage>,
+    thread: Option<JoinHandle<()>>,
+    /// Dropping it ends the wait of a start without space.
+    stop_sender: Option<Sender<()>>,
+    /// They outlast a failure of the log.
+    _workers: Workers,
+}
+
+impl Log {
+    pub(super) fn start_threads(
+        storage: Arc<Storage>,
+        mut open_writer: LogOpener,
+        marker: Option<MarkerFile>,
+        on_synced: SyncCallback,
+    ) -> io::Result<Self> {
+        let ((sender, commands), (stop_sender, stop_signal)) = (channel(), channel());
+        storage
+            .log_queue
+            .set_sink(move |command| sender.send(command).map_err(|_| create_stopped_error()));
+        if !storage.awaits_space() {
+            let writer = open_writer()?;
+            open_writer = Box::new(|| Ok(writer));
+        }
+        let workers = Workers::start_threads(&storage, marker)?;
+        let log_thread = LogThread {
+            storage: storage.clone(),
+            allocator_thread: workers.allocator.get_thread(),
+            on_synced,
+            synced_count: 0,
+            write_started_at: Instant::now(),
+            lazy_sync_deadline: None,
+        };
+        let thread = (thread::Builder::new().name("wulan-log".into()))
+            .spawn(move || log_thread.run_thread(open_writer, commands, &stop_signal))?;
+        Ok(Self {
+            storage,
+            thread: Some(thread),
+            stop_sender: Some(stop_sender),
+            _workers: workers,
+        })
+    }
+
+    /// Queues `records` without blocking. After a failure, which `on_synced` has reported, it drops them.
+    pub fn append(&self, records: Vec<Record>) {
+        for record in &records {
+            if let Record::Certificate(certificate) = record {
+                self.storage.log_queue.record_appended(certificate.header.height);
+            }
+        }
+        self.storage.log_queue.send_command(Command::Append(records)).ok();
+    }
+
+    /// Syncs all appended records and stops the threads.
+    pub fn shut_down(self) {}
+}
+
+impl Drop for Log {
+    fn drop(&mut self) {
+        self.stop_sender = None;
+        self.storage.log_queue.send_command(Command::Stop).ok();
+        if let Some(Err(_)) = self.thread.take().map(JoinHandle::join) {
+            tracing::error!("the log thread panicked");
+        }
+    }
+}
+
+struct LogThread {
+    storage: Arc<Storage>,
+    allocator_thread: Thread,
+    on_synced: SyncCallback,
+    synced_count: u64,
+    write_started_at: Instant,
+    lazy_sync_deadline: Option<Instant>,
+}
+
+impl LogThread {
+    fn run_thread(
+        mut self,
+        open_writer: LogOpener,
+        commands: Receiver<Command>,
+        stop_signal: &Receiver<()>,
+    ) {
+        while self.storage.awaits_space() {
+            if stop_signal.recv_timeout(STEP_INTERVAL) != Err(RecvTimeoutError::Timeout) {
+                return;
+            }
+        }
+        // Dropping `commands` releases the callers that wait for a reply.
+        let result = open_writer().and_then(|writer| self.process_commands(writer, commands));
+        self.storage.log_queue.set_running(false);
+        if let Err(error) = result {
+            (self.on_synced)(Err(error.into()));
+        }
+    }
+
+    fn process_commands(
+        &mut self,
+        mut writer: LogWriter,
+        commands: Receiver<Command>,
+    ) -> io::Result<()> {
+        loop {
+            let timeout = (self.lazy_sync_deadline)
+                .map(|deadline| deadline.saturating_duration_since(Instant::now()))
+                .or(writer.needs_sync_point.then_some(SYNC_POINT_DELAY));
+            let first_command = match timeout {
+                Some(timeout) => commands.recv_timeout(timeout).ok(),
+                None => commands.recv().ok(),
+            };
+            if first_command.is_none() && writer.sync_urgency.is_none() {
+                writer.write_sync_point(self)?;
+            }
+            for command in first_command.into_iter().chain(commands.try_iter()) {
+                let is_last = matches!(command, Command::Stop);
+                writer.handle_command(command, self)?;
+                if is_last {
+                    return Ok(());
+                }
+            }
+            let is_sync_due = writer.sync_urgency.is_some_and(|urgency| {
+                let now = Instant::now();
+                urgency == SyncUrgency::Immediate
+                    || now >= *self.lazy_sync_deadline.get_or_insert(now + LAZY_SYNC_DELAY)
+            });
+            if is_sync_due {
+                writer.sync_group(self)?;
+            }
+        }
+    }
+}
+
+impl LogObserver for LogThread {
+    fn on_write_started(&mut self) {
+        self.write_started_at = Instant::now();
+    }
+
+    fn on_synced(&mut self, record_count: u64) {
+        self.lazy_sync_deadline = None;
+        self.storage.log_queue.record_sync_duration(self.write_started_at.elapsed());
+        if std::mem::replace(&mut self.synced_count, record_count) < record_count {
+            (self.on_synced)(Ok(record_count));
+        }
+    }
+
+    fn on_spare_requested(&mut self) {
+        self.allocator_thread.unpark();
+    }
+}
