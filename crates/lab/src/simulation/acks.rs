@@ -7,7 +7,7 @@ use wulan_types::{
 };
 
 use super::check::{CheckResult, require};
-use super::disk::DiskContents;
+use super::storage::DiskModel;
 
 struct LoggedBatch {
     parent_digest: Digest,
@@ -89,7 +89,7 @@ impl AckCheck {
     pub fn check_acks(
         &mut self,
         sender: ReplicaId,
-        disk: &DiskContents,
+        disk: &DiskModel,
         acks: &[BatchId],
     ) -> CheckResult {
         let is_required = |record: &Record| {
@@ -140,7 +140,7 @@ mod tests {
         let mut check = AckCheck::new(4);
         let [first, fork] = [1, 2].map(|time| log_batch(&mut check, Tip::default(), time));
         let child = log_batch(&mut check, first.get_tip(), 3);
-        check.check_acks(1, &DiskContents::default(), &[child]).unwrap();
+        check.check_acks(1, &DiskModel::default(), &[child]).unwrap();
         assert_eq!([first, fork].map(|id| check.is_weakly_certified(2, &id)), [true, false]);
     }
 

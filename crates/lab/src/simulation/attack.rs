@@ -36,10 +36,8 @@ fn finish_repair(world: &mut World, index: MachineIndex) {
     let Some(repair) = machine.repair.as_mut().filter(|_| is_ready) else { return };
     let height = *repair.ready_height.get_or_insert(world.invariants.chain.len() as Height);
     let is_informed = |machine: &Machine| {
-        let disk = machine.disk.lock_contents();
-        machine.is_byzantine
-            || disk.has_durable_certificate(height)
-            || disk.get_snapshot_height() >= height
+        let disk = &machine.disk.model;
+        machine.is_byzantine || disk.has_durable_certificate(height)
     };
     if world.machines.iter().all(is_informed) {
         let machine = &mut world.machines[index];

@@ -1,15 +1,18 @@
 //! Checks that a correct replica holds every batch of the next committed cut.
 
-use wulan_types::{BatchForm, BatchId, Height, Tip, get_data_shard_count};
+use std::sync::Arc;
+
+use wulan_types::{Batch, BatchForm, BatchId, Height, Tip, get_data_shard_count};
 
 use super::check::{CheckResult, require};
+use super::storage::DiskModel;
 use super::world::World;
 
 /// Checks the first block that no correct replica has executed. Each later one follows in turn,
 /// and an unavailable one stays first.
 pub(super) fn check_availability(world: &World) -> CheckResult {
     let correct = || world.machines.iter().filter(|machine| !machine.is_byzantine);
-    let heights = correct().map(|machine| machine.disk.lock_contents().get_executed_height());
+    let heights = correct().map(|machine| machine.disk.model.get_executed_height());
     let height: Height = heights.max().unwrap_or(0);
     let Some(cut) = world.invariants.find_committed_cut(height + 1) else { return Ok(()) };
     let mut statuses = correct().filter_map(|machine| machine.get_status(world.queue.now));
@@ -20,8 +23,11 @@ pub(super) fn check_availability(world: &World) -> CheckResult {
         while !member.is_lane_closed && tip.position > member.lane_position {
             let id = BatchId { lane, position: tip.position, digest: tip.digest };
             let parent = correct().find_map(|machine| {
-                let disk = machine.disk.lock_contents();
-                disk.find_batch(height + 1, &id).map(|batch| batch.header.value.parent)
+                let disk = &machine.disk.model;
+                let batch = disk
+                    .find_open_batch(&id)
+                    .or_else(|| find_executed_batch(world, disk, height + 1, &id));
+                batch.map(|batch| batch.header.value.parent)
             });
             let digest = parent.ok_or_else(|| {
                 format!("no correct replica holds {id:?}, which block {} commits", height + 1)
@@ -37,16 +43,26 @@ pub(super) fn check_availability(world: &World) -> CheckResult {
     Ok(())
 }
 
+fn find_executed_batch<'a>(
+    world: &'a World,
+    disk: &DiskModel,
+    height: Height,
+    id: &BatchId,
+) -> Option<&'a Arc<Batch>> {
+    let stored = world.certified_blocks.get(&height).filter(|_| height <= disk.certified_height)?;
+    stored.batches.iter().find(|batch| batch.id == *id)
+}
+
 /// Returns false if the batch `id` is coded, and the correct replicas have fewer than k shards of it.
 fn is_decodable(world: &World, height: Height, id: &BatchId) -> bool {
     let mut shard_count = 0;
     for machine in world.machines.iter().filter(|machine| !machine.is_byzantine) {
-        let disk = machine.disk.lock_contents();
+        let disk = &machine.disk.model;
         match disk.find_open_batch(id) {
             Some(batch) if batch.is_full() || !batch.is_coded() => return true,
             Some(batch) => shard_count += usize::from(batch.get_form() != BatchForm::Compact),
-            // The block is certified, so the custody check covers it.
-            None if disk.find_batch(height, id).is_some() => return true,
+            // The block is certified, so the history check covers it.
+            None if find_executed_batch(world, disk, height, id).is_some() => return true,
             None => {}
         }
     }

@@ -5,11 +5,11 @@ use std::collections::BTreeSet;
 use rand::RngExt;
 use wulan_types::ReplicaId;
 
-use super::disk::DiskContents;
 use super::machine::PendingCrash;
 use super::plan::{DisruptionKind, NEVER, Plan, Traffic};
 use super::queue::{MachineIndex, WorldEvent};
 use super::stage::Stage;
+use super::storage::{DiskCopy, StorageFault, end_storage_fault, start_storage_fault};
 use super::world::World;
 use crate::byzantine::FaultSet;
 use crate::records::FaultRecord;
@@ -21,7 +21,7 @@ struct DisruptionState {
     /// The machines that the disruption affects now.
     targets: Vec<MachineIndex>,
     /// The disks that a rollback restores, by machine.
-    copies: Vec<DiskContents>,
+    copies: Vec<DiskCopy>,
 }
 
 pub(super) struct Disruptions {
@@ -43,7 +43,7 @@ impl Disruptions {
     }
 
     pub fn copy_disks(&mut self, world: &mut World, index: usize) {
-        let copies = world.machines.iter().map(|machine| machine.disk.lock_contents().clone());
+        let copies = world.machines.iter().map(|machine| machine.disk.create_copy());
         self.states[index].copies = copies.collect();
     }
 
@@ -72,13 +72,15 @@ impl Disruptions {
                 world.machines[usize::from(replica)].extra_sync_us += extra_us;
             }
             &DisruptionKind::FullDisk { replica } => {
-                world.machines[usize::from(replica)].full_disk_count += 1
+                start_storage_fault(world, replica.into(), create_space_limit(world.plan))
             }
             &DisruptionKind::LogDamage { replica } => {
                 self.stop_machine(world, index, replica.into(), false);
-                damage_log(world, replica);
+                start_storage_fault(world, replica.into(), StorageFault::LostRecords);
             }
-            &DisruptionKind::DiscardPayloads { replica } => set_discarding(world, replica, true),
+            &DisruptionKind::Storage { replica, fault } => {
+                start_storage_fault(world, replica.into(), fault)
+            }
             DisruptionKind::TwinPartition { recipients } => {
                 world.twin_partition = recipients;
                 (0..world.machines.len()).for_each(|machine| world.reconnect_machine(machine));
@@ -104,7 +106,7 @@ impl Disruptions {
                 self.end_fault(world, FaultKind::Crash, targets)
             }
             &DisruptionKind::FullDisk { replica } => {
-                world.machines[usize::from(replica)].full_disk_count -= 1
+                end_storage_fault(world, replica.into(), create_space_limit(world.plan))
             }
             &DisruptionKind::CrashAtWrite { replica, .. } => {
                 let pending_crash = &mut world.machines[usize::from(replica)].pending_crash;
@@ -117,7 +119,9 @@ impl Disruptions {
             &DisruptionKind::SlowDisk { replica, extra_us } => {
                 world.machines[usize::from(replica)].extra_sync_us -= extra_us;
             }
-            &DisruptionKind::DiscardPayloads { replica } => set_discarding(world, replica, false),
+            &DisruptionKind::Storage { replica, fault } => {
+                end_storage_fault(world, replica.into(), fault)
+            }
             // The last partition stays, so the twins stay Byzantine.
             DisruptionKind::TwinPartition { .. } => {}
         }
@@ -161,12 +165,7 @@ impl Disruptions {
             match fault.kind {
                 FaultKind::Crash | FaultKind::SlowHost | FaultKind::ReplaceKeys => {}
                 FaultKind::Wipe | FaultKind::Rollback => {
-                    let mut contents =
-                        self.states[index].copies.get(target).cloned().unwrap_or_default();
-                    contents.drop_unsynced_records();
-                    *machine.disk.lock_contents() = contents;
-                    world.custody.record_disk_loss(world.queue.now, target);
-                    (machine.has_lost_disk, machine.has_state_loss) = (true, true);
+                    world.restore_disk(target, self.states[index].copies.get(target))
                 }
                 FaultKind::Pause => machine.pause_count += 1,
                 FaultKind::Isolate => machine.isolation_count += 1,
@@ -263,20 +262,8 @@ pub(super) fn schedule_disruptions(world: &mut World) {
     }
 }
 
-fn set_discarding(world: &mut World, replica: ReplicaId, is_discarding: bool) {
-    world.machines[usize::from(replica)].disk.lock_contents().set_discarding(is_discarding);
-    world.custody.record_disk_loss(world.queue.now, replica.into());
-}
-
-fn damage_log(world: &mut World, replica: ReplicaId) {
-    world.custody.record_disk_loss(world.queue.now, replica.into());
-    let machine = &mut world.machines[usize::from(replica)];
-    (machine.has_lost_disk, machine.has_state_loss) = (true, true);
-    let mut disk = machine.disk.lock_contents();
-    let record_count = disk.synced_records.len();
-    let start = world.rng.random_range(0..=record_count);
-    let length = 1 << world.rng.random_range(0..8);
-    disk.damage_records(start..record_count.min(start + length));
+fn create_space_limit(plan: &Plan) -> StorageFault {
+    StorageFault::LimitedSpace { free_bytes: plan.storage.reserve_bytes / 2 }
 }
 
 fn list_pairs<'a>(

@@ -5,16 +5,19 @@ use std::rc::Rc;
 use rand::RngExt;
 use wulan_node::MemberWork;
 use wulan_replica::{Action, Event};
-use wulan_types::{ClientMessage, Record, ServerMessage, decode, encode};
+use wulan_types::{ClientMessage, MILLISECOND, Micros, Record, ServerMessage, decode, encode};
 
 use super::check::{CheckResult, require};
 use super::cpu::{EVENT_COST, JOB_COST, PACKET_COST};
 use super::machine::PendingCrash;
 use super::operator::apply_key_history;
-use super::queue::{MachineIndex, ProcessEvent, TerminalEvent};
+use super::queue::{MachineIndex, ProcessEvent, TerminalEvent, UNIX_START};
 use super::routing::Router;
 use super::world::World;
 use crate::workload::TerminalIndex;
+
+/// That of the node's storage threads.
+const BACKGROUND_INTERVAL: Micros = 100 * MILLISECOND;
 
 pub(super) fn handle_process_event(
     world: &mut World,
@@ -51,13 +54,15 @@ pub(super) fn handle_process_event(
         ProcessEvent::FinishSync { record_count } => {
             let new_count =
                 record_count - std::mem::replace(&mut process.synced_count, record_count);
-            machine.disk.lock_contents().sync_records(new_count as usize);
+            if !machine.disk.sync_records(new_count as usize) {
+                return Ok(());
+            }
             process.is_syncing = false;
             Event::Synced { record_count }
         }
         ProcessEvent::FinishJob(job) => {
-            let describe_error = |error| format!("failed in a job: {error}");
-            Event::JobFinished(job.run(&machine.disk).map_err(describe_error)?)
+            let Some(result) = machine.disk.run_job(*job) else { return Ok(()) };
+            Event::JobFinished(result)
         }
         ProcessEvent::FinishVerification(work) => {
             return finish_verification(world, index, *work);
@@ -67,6 +72,16 @@ pub(super) fn handle_process_event(
             return Ok(());
         }
         ProcessEvent::Measure => {
+            if now >= process.background_work_at {
+                process.background_work_at = now + BACKGROUND_INTERVAL;
+                let unix_time = (UNIX_START + now).saturating_add_signed(machine.clock_skew_us);
+                machine.disk.run_background_work(unix_time)?;
+                if world.plan.storage.has_archives {
+                    machine
+                        .archive
+                        .copy_new_segments(&machine.disk, world.keys.committee.cluster_id);
+                }
+            }
             world.measure_environment(index);
             return Ok(());
         }
@@ -116,7 +131,10 @@ pub(super) fn poll_replica(
 fn start_sync(world: &mut World, index: MachineIndex) {
     let machine = &mut world.machines[index];
     let Some(process) = &mut machine.process else { return };
-    if !process.is_syncing && process.appended_count > process.synced_count {
+    if !process.is_syncing
+        && process.appended_count > process.synced_count
+        && machine.disk.write_records()
+    {
         process.is_syncing = true;
         let event = ProcessEvent::FinishSync { record_count: process.appended_count };
         let delay = machine.extra_sync_us + world.sample_duration(world.plan.noise.mean_sync_us);
@@ -215,11 +233,7 @@ fn finish_verification(world: &mut World, index: MachineIndex, work: MemberWork)
 
 fn append_record(world: &mut World, index: MachineIndex, mut record: Record) -> CheckResult {
     if let Record::Batch(batch) = &record {
-        world.custody.check_logged_batch(&world.machines, &world.archive, index, batch)?;
-        let is_unverified = batch.header.value.partial.is_some()
-            && !batch.is_coded()
-            && !world.custody.is_valid_batch(&batch.id);
-        world.invariants.acks.record_batch(batch, is_unverified);
+        world.invariants.record_logged_batch(batch);
     }
     let machine = &mut world.machines[index];
     match &mut record {
@@ -227,7 +241,6 @@ fn append_record(world: &mut World, index: MachineIndex, mut record: Record) -> 
             machine.cpu.charge_execution(world.queue.now, block.entries.len());
             *block = world.invariants.check_block(block)?;
             world.keys.committee = world.invariants.get_committee().clone();
-            world.custody.set_committee(world.keys.committee.clone());
         }
         Record::Consensus { epoch, payload } => {
             if let Some(cut) = wulan_consensus::decode_voted_cut(payload) {
@@ -242,12 +255,13 @@ fn append_record(world: &mut World, index: MachineIndex, mut record: Record) -> 
         _ => {}
     }
     machine.process.iter_mut().for_each(|process| process.appended_count += 1);
-    let archived_count = world.archive.len();
-    machine.disk.lock_contents().append_record(record, &mut world.archive)?;
-    let new_blocks = world.archive.values().rev().take(world.archive.len() - archived_count);
-    new_blocks.flat_map(|stored| &stored.batches).try_for_each(|batch| {
-        world.invariants.check_batch(batch, world.custody.is_valid_batch(&batch.id))
-    })
+    let certified_count = world.certified_blocks.len();
+    machine.disk.append_record(record, &mut world.certified_blocks)?;
+    let new_blocks =
+        world.certified_blocks.values().rev().take(world.certified_blocks.len() - certified_count);
+    new_blocks
+        .flat_map(|stored| &stored.batches)
+        .try_for_each(|batch| world.invariants.check_batch(batch))
 }
 
 fn send_reply(

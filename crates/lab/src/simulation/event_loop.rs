@@ -56,9 +56,12 @@ impl<'a> Simulation<'a> {
             self.world.counts.event_count += events.len() as u64;
             (self.world.queue.now, events.len()).hash(&mut self.schedule_hasher);
             events.drain(..).try_for_each(|event| self.handle_event(event))?;
+            self.world.start_violation.take().map_or(Ok(()), Err)?;
             for machine in 0..self.world.machines.len() {
                 let id = self.world.machines[machine].id;
-                self.run_machine(machine).map_err(|problem| format!("replica {id} {problem}"))?;
+                (self.run_machine(machine))
+                    .and_then(|()| self.world.handle_storage_failure(machine))
+                    .map_err(|problem| format!("replica {id} {problem}"))?;
             }
             self.router.poll_adversary(&mut self.world);
         }
@@ -109,6 +112,7 @@ impl<'a> Simulation<'a> {
                 self.disruptions.end_disruption(&mut self.world, index)
             }
             WorldEvent::CopyDisks(index) => self.disruptions.copy_disks(&mut self.world, index),
+            WorldEvent::Restart(machine) => self.world.start_process(machine),
             WorldEvent::Tick => {}
             WorldEvent::CheckProgress => {
                 self.world.queue.schedule_after(CHECK_INTERVAL, WorldEvent::CheckProgress);

@@ -16,7 +16,7 @@ use wulan_types::{
 use super::acks::AckCheck;
 use super::check::require;
 use super::choices::{Choices, ReplicaSet};
-use super::disk::DiskContents;
+use super::storage::DiskModel;
 use super::unused_keys::UnusedKeys;
 use super::wire::check_entry_encoding;
 
@@ -62,6 +62,8 @@ pub(super) struct Invariants {
     statements: Vec<Statements>,
     /// The batches that a faulty member has sent for its own lane. After its repair it may relay them.
     faulty_batches: HashSet<BatchId>,
+    /// The coded batches that a member has logged in a form with valid signatures.
+    valid_batches: HashSet<BatchId>,
     /// The members that may ever have signed conflicting or invalid statements.
     past_faulty_members: ReplicaSet,
 }
@@ -99,6 +101,7 @@ impl Invariants {
             configurations: vec![Learner::new(genesis).get_configuration().clone()],
             decision_slot: None,
             faulty_batches: HashSet::new(),
+            valid_batches: HashSet::new(),
             past_faulty_members: 0,
         }
     }
@@ -239,11 +242,21 @@ impl Invariants {
         Ok(())
     }
 
+    pub fn record_logged_batch(&mut self, batch: &Batch) {
+        if batch.is_coded()
+            && !self.valid_batches.contains(&batch.id)
+            && batch.verify_signatures(&self.committee)
+        {
+            self.valid_batches.insert(batch.id);
+        }
+        self.acks.record_batch(batch, batch.is_partial());
+    }
+
     /// Checks that an executed batch carries only valid signatures, and no proof against a correct
     /// member.
-    pub fn check_batch(&self, batch: &Batch, has_valid_full_form: bool) -> Result<(), String> {
+    pub fn check_batch(&self, batch: &Batch) -> Result<(), String> {
         require!(
-            has_valid_full_form || batch.verify_signatures(&self.committee),
+            self.valid_batches.contains(&batch.id) || batch.verify_signatures(&self.committee),
             "executed {batch:?} with an invalid signature"
         );
         for control in &batch.controls {
@@ -312,7 +325,7 @@ impl Invariants {
     pub fn check_message(
         &mut self,
         sender: ReplicaId,
-        disk: &DiskContents,
+        disk: &DiskModel,
         message: &PeerMessage,
     ) -> Result<(), String> {
         match message {
@@ -452,9 +465,8 @@ mod tests {
             let mut invariants = Invariants::new(&cluster.genesis, cluster.committee.clone());
             invariants.record_faulty_message(2, &stolen);
             invariants.record_faulty_message(1, &second);
-            let results = messages.map(|message| {
-                invariants.check_message(2, &DiskContents::default(), message).is_ok()
-            });
+            let results = messages
+                .map(|message| invariants.check_message(2, &DiskModel::default(), message).is_ok());
             assert_eq!(results, [true, true, false]);
         }
     }

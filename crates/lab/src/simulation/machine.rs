@@ -9,8 +9,8 @@ use wulan_replica::{Action, Core, ReplicaStatus};
 use wulan_types::{Block, Height, LinkMeasurement, Micros, ReplicaId};
 
 use super::cpu::Cpu;
-use super::disk::Disk;
 use super::queue::ProcessEvent;
+use super::storage::{Archive, Disk};
 use crate::byzantine::SharedFaults;
 use crate::workload::TerminalIndex;
 
@@ -24,6 +24,7 @@ pub(super) struct Process {
     pub appended_count: u64,
     pub synced_count: u64,
     pub is_syncing: bool,
+    pub background_work_at: Micros,
     pub links: Vec<LinkMeasurement>,
     /// When each peer was last reachable.
     pub reached_at: Vec<Micros>,
@@ -76,6 +77,9 @@ pub(super) struct Machine {
     /// How many changes the links of the latest process have followed.
     pub known_change_count: usize,
     pub disk: Disk,
+    pub archive: Arc<Archive>,
+    /// The latest error of its storage.
+    pub stop_cause: String,
     pub cpu: Cpu,
     /// The latest time for which a busy CPU has scheduled a wake-up.
     pub resumes_at: Micros,
@@ -83,7 +87,7 @@ pub(super) struct Machine {
     pub stop_count: u32,
     pub pause_count: u32,
     pub isolation_count: u32,
-    pub full_disk_count: u32,
+    pub space_limit_count: u32,
     pub pending_crash: Option<PendingCrash>,
     pub clock_skew_us: i64,
     pub extra_sync_us: Micros,

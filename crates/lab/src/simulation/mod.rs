@@ -1,4 +1,4 @@
-//! The deterministic simulator: the production replica and terminal on virtual time, network and
+//! The deterministic simulator: the production replica, storage and terminal on virtual time, network and
 //! disk. A [`Plan`] determines a run exactly. `docs/simulator.md` describes the model.
 
 mod acks;
@@ -10,13 +10,12 @@ mod choices;
 mod client_port;
 mod command;
 mod cpu;
-mod custody;
-mod disk;
 mod disruptions;
 mod driver;
 mod event_loop;
 mod hardware;
 mod invariants;
+mod lifecycle;
 mod links;
 mod machine;
 mod operator;
@@ -31,6 +30,7 @@ mod script;
 mod stability;
 mod stage;
 mod statements;
+mod storage;
 mod stored_plans;
 mod sweep;
 mod terminals;
@@ -52,5 +52,6 @@ pub(crate) use queue::UNIX_START;
 pub use sampling::{SampleOptions, sample_plan};
 pub use script::Transit;
 pub use stability::Bounds;
+pub use storage::{FileClass, StorageFault, StorageSettings};
 pub use sweep::{Sweep, run_sweep};
 pub use thief::ThiefStrategy;

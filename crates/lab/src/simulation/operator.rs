@@ -178,7 +178,7 @@ impl Operator {
             world.stolen_keys.push(MemberKey { member: bank, index: old_index });
             world.mark_byzantine(bank);
             // It holds none of the payloads that the thief has signed or acked.
-            world.custody.record_disk_loss(now, bank.into());
+            world.history.record_disk_loss(now, bank.into());
             let machine = &mut world.machines[usize::from(bank)];
             // The adversary may compromise the member again.
             machine.faults.take_if(|_| world.plan.adversary.is_none());
@@ -268,7 +268,7 @@ fn complete_change(world: &mut World, change: &mut Change, number: usize) {
         kind == ChangeKind::Rotation && witness.is_some() && !is_confirmed,
     );
     if let Some(witness) = witness.filter(|_| is_confirmed || kind != ChangeKind::Rotation) {
-        let history = witness.disk.lock_contents().key_history.clone();
+        let history = witness.disk.key_history.clone();
         keep_longer_history(&mut world.change_file, history);
         install_keys(world, bank, change.key_index);
         world.machines[usize::from(bank)].is_byzantine &= kind != ChangeKind::Theft;
@@ -318,7 +318,7 @@ fn copy_change_file(world: &mut World) {
             && !indexes.clone().any(is_source)
         {
             world.restart_process(index, |world| {
-                world.machines[index].disk.lock_contents().key_history = Some(file.clone());
+                world.machines[index].disk.key_history = Some(file.clone());
             });
         }
     }
@@ -335,7 +335,7 @@ pub(super) fn apply_key_history(
         require!(executed.next() == Some(change), "adopted {change:?}, which no block executed");
     }
     world.machines[index].known_change_count = history.get_changes().len();
-    world.machines[index].disk.lock_contents().key_history = Some(history);
+    world.machines[index].disk.key_history = Some(history);
     world.reconnect_machine(index);
     Ok(())
 }

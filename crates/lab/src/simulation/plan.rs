@@ -11,6 +11,7 @@ use wulan_types::{MILLISECOND, Micros, Parameters, Policy, ReplicaId, SECOND, Vo
 
 use super::adversary::Strategy;
 use super::hardware::Hardware;
+use super::storage::{StorageFault, StorageSettings};
 use super::thief::ThiefStrategy;
 use crate::scenario::{Fault, Scenario};
 
@@ -30,6 +31,8 @@ pub struct Plan {
     pub noise: Noise,
     #[serde(default)]
     pub hardware: Hardware,
+    #[serde(default)]
+    pub storage: StorageSettings,
     pub disruptions: Vec<Disruption>,
     /// Its members are the only faulty ones, so `disruptions` must hold no Byzantine fault or disk
     /// loss.
@@ -170,6 +173,7 @@ pub enum DisruptionKind {
         replica: ReplicaId,
         extra_us: Micros,
     },
+    /// The free space falls below the reserve, but no write fails.
     FullDisk {
         replica: ReplicaId,
     },
@@ -177,9 +181,9 @@ pub enum DisruptionKind {
     LogDamage {
         replica: ReplicaId,
     },
-    /// The replica drops the payloads of executed batches, and keeps acknowledging them.
-    DiscardPayloads {
+    Storage {
         replica: ReplicaId,
+        fault: StorageFault,
     },
     /// `recipients` talk to the second copy of every twin, and all others to the first.
     TwinPartition {
@@ -318,6 +322,7 @@ impl Plan {
             config: ReplicaConfig::default(),
             noise: Noise::default(),
             hardware: Hardware::default(),
+            storage: StorageSettings::default(),
             disruptions: disruptions.collect(),
             adversary: None,
             stable_duration_us: None,

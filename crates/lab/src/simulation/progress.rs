@@ -42,7 +42,16 @@ impl Progress {
         open_change_count: usize,
     ) -> CheckResult {
         check_availability(world)?;
-        world.custody.check_payloads(world.queue.now, &world.machines, &world.archive)?;
+        world.pruning.check_watermarks(&world.machines, &world.invariants)?;
+        world.history.record_watermark(world.pruning.watermark);
+        let healed_duration =
+            if matches!(world.stage, Stage::Startup) { 0 } else { world.get_recovery_time() };
+        world.history.check_history(
+            world.queue.now,
+            healed_duration,
+            &world.machines,
+            &world.certified_blocks,
+        )?;
         match world.stage {
             Stage::Phases => return Ok(()),
             Stage::Stable(_) => return self.check_stability(world, terminals),
@@ -50,14 +59,13 @@ impl Progress {
         }
         let statuses = list_correct_statuses(world);
         let open_count = terminals.count_open_submissions() + open_change_count;
-        let is_settled = open_count == 0 && statuses.iter().all(|status| status.is_ready);
+        let failing_machine = (world.machines.iter())
+            .find(|own| own.process.is_none() && own.stop_count == 0 && !own.stop_cause.is_empty())
+            .map(|own| format!("replica {} stops for {}", own.id, own.stop_cause));
+        let is_settled = open_count == 0
+            && failing_machine.is_none()
+            && statuses.iter().all(|status| status.is_ready);
         let mut waiting_time = world.get_recovery_time();
-        let missing_payload = match world.stage {
-            Stage::Probing { height, .. } => {
-                world.custody.find_missing_payload(&world.machines, &world.archive, height)
-            }
-            _ => None,
-        };
         match &world.stage {
             Stage::Startup if world.queue.now < world.plan.idle_start_us => {}
             Stage::Startup if is_settled || world.plan.skips_startup => {
@@ -65,7 +73,9 @@ impl Progress {
             }
             Stage::Startup => waiting_time = world.queue.now,
             Stage::Recovery if is_settled => start_probing(world, terminals, &statuses)?,
-            Stage::Probing { epoch, lane_positions, first_record_index, .. } if is_settled => {
+            Stage::Probing { epoch, lane_positions, first_record_index, history_heights }
+                if is_settled =>
+            {
                 let probes = &terminals.records[*first_record_index..];
                 let has_advanced = |status: &ReplicaStatus| {
                     let has_lane_advanced = |owner: &ReplicaStatus| {
@@ -78,8 +88,14 @@ impl Progress {
                 if probes.iter().any(|probe| !matches!(probe.answer, Answer::Receipt { .. })) {
                     world.stage = Stage::Recovery;
                 } else if statuses.iter().all(has_advanced)
-                    && missing_payload.is_none()
                     && !has_suspended_link(world, &statuses)
+                    && (world.plan.storage.permits_gaps
+                        || world.history.is_history_complete(
+                            world.queue.now,
+                            &world.machines,
+                            &world.certified_blocks,
+                            *history_heights,
+                        ))
                 {
                     // A further probe would add a block that the slowest replica lacks again.
                     if statuses.iter().all(|status| has_exported(world, status.replica_id, probes))
@@ -101,7 +117,9 @@ impl Progress {
             waiting_time < PROGRESS_TIMEOUT,
             "stall: no progress for {} s, with {open_count} open submissions{}{}",
             PROGRESS_TIMEOUT / SECOND,
-            missing_payload.map_or(String::new(), |description| format!("; {description}")),
+            failing_machine
+                .or(world.history.missing_part.clone())
+                .map_or(String::new(), |description| format!("; {description}")),
             statuses.iter().map(describe_status).collect::<String>()
         );
         Ok(())
@@ -212,7 +230,11 @@ fn start_probing(
         epoch: statuses.iter().map(|status| status.epoch).max().unwrap_or(0),
         lane_positions: (0..world.plan.scenario.replicas).map(get_position).collect(),
         first_record_index: records.len(),
-        height: statuses.iter().map(|status| status.certified_height).max().unwrap_or(0),
+        history_heights: (statuses
+            .iter()
+            .map(|status| (status.certified_height, status.history.closed_height)))
+        .max()
+        .unwrap_or_default(),
     };
     // The oldest request, and those without a final execution.
     let lookups: Vec<_> = (0..records.len())

@@ -80,6 +80,8 @@ pub(super) enum WorldEvent {
     StartPhase(usize),
     StartDisruption(usize),
     EndDisruption(usize),
+    /// Starts a process that has stopped for an error of its disk.
+    Restart(MachineIndex),
     /// Takes the copies that a rollback restores.
     CopyDisks(usize),
     /// Causes a tick, in which the adversary and every machine with pending work run.

@@ -82,7 +82,7 @@ impl<'a> Router<'a> {
         let is_ack = matches!(message, PeerMessage::Mempool(wulan_mempool::Message::Acks { .. }));
         wulan_types::mark_coverage("rejoining_member_acks", is_ack && machine.has_state_loss);
         if !is_faulty || (is_ack && !machine.is_byzantine) {
-            world.invariants.check_message(from, &machine.disk.lock_contents(), &message)?;
+            world.invariants.check_message(from, &machine.disk.model, &message)?;
         }
         if machine.isolation_count > 0 {
             return Ok(());

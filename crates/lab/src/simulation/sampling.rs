@@ -2,6 +2,7 @@
 //! and any number crash, pause or are cut off.
 
 mod changes;
+mod storage;
 mod strategy;
 
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -171,13 +172,15 @@ pub fn sample_plan(seed: u64, options: SampleOptions) -> Plan {
         },
         thief: sampler.sample_thief(),
         required_marks: Vec::new(),
-        disruptions: sampler.disruptions,
+        storage: Default::default(),
+        disruptions: std::mem::take(&mut sampler.disruptions),
         adversary,
         stable_duration_us,
         reads_statements: true,
         client_port: super::PortSettings::from_seed(seed),
         twins,
     };
+    sampler.add_storage(&mut plan);
     if sampler.has_clock_jump {
         start_with_wrong_clocks(&mut plan);
     }

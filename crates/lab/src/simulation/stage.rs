@@ -15,8 +15,8 @@ pub(super) enum Stage {
         epoch: Epoch,
         lane_positions: Vec<u64>,
         first_record_index: usize,
-        /// Every correct replica must also hold its payloads up to this height.
-        height: Height,
+        /// Every correct replica must also store its forms up to the first height, and seal up to the second.
+        history_heights: (Height, Height),
     },
     /// Checks the bounds of a stable network under load.
     Stable(Box<StabilityCheck>),

@@ -5,26 +5,21 @@ use std::sync::Arc;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use wulan_client::ConnectionFailure;
-use wulan_node::Violators;
-use wulan_replica::{Core, Event, Recovery, Setup};
+use wulan_replica::Event;
 use wulan_types::testing::{HashScheme, TestCluster};
 use wulan_types::{
-    Digest, Environment, KeyHistory, Keyring, LinkMeasurement, MILLISECOND, Micros, ReplicaId,
-    ReplicaSet, SECOND,
+    Environment, Height, KeyHistory, LinkMeasurement, MILLISECOND, Micros, ReplicaId, ReplicaSet,
+    SECOND,
 };
 
-use super::custody::CustodyCheck;
-use super::disk::Archive;
 use super::invariants::Invariants;
 use super::links::Links;
-use super::machine::{Machine, Process};
-use super::operator::keep_longer_history;
+use super::machine::Machine;
 use super::plan::{DisruptionKind, Plan};
 use super::queue::{EventQueue, MachineIndex, ProcessEvent, TerminalEvent, UNIX_START, WorldEvent};
 use super::stage::Stage;
+use super::storage::{CertifiedBlocks, Disk, HistoryCheck, PruningCheck};
 use super::thief::MemberKey;
-use crate::byzantine::{ByzantineReplica, FloodRate};
 use crate::records::Observations;
 use crate::workload::{TerminalIndex, Workload};
 
@@ -33,8 +28,6 @@ const MEASUREMENT_INTERVAL: Micros = 50 * MILLISECOND;
 const LINK_TIMEOUT: Micros = SECOND;
 /// From this utilisation on, a sample counts as saturated.
 const SATURATED_CPU_PERMILLE: u16 = 800;
-/// Virtual time has no "as fast as it can".
-const FLOOD_RATE: FloodRate = FloodRate { interval: 20 * MILLISECOND, message_count: 4 };
 
 #[derive(Default)]
 pub(super) struct Counts {
@@ -49,6 +42,8 @@ pub(super) struct Counts {
     pub adversary_request_count: usize,
     pub recovered_member_count: usize,
     pub saturated_sample_count: usize,
+    pub storage_stop_count: usize,
+    pub damage_count: usize,
 }
 
 pub(super) struct World<'a> {
@@ -59,8 +54,11 @@ pub(super) struct World<'a> {
     pub queue: EventQueue,
     pub links: Links,
     pub machines: Vec<Machine>,
-    pub archive: Archive,
-    pub custody: CustodyCheck,
+    pub certified_blocks: CertifiedBlocks,
+    pub history: HistoryCheck,
+    pub pruning: PruningCheck,
+    /// What a recovery in this tick has violated.
+    pub start_violation: Option<String>,
     pub workload: Arc<Workload>,
     pub invariants: Invariants,
     /// The replicas that talk to the second copy of every twin.
@@ -97,15 +95,17 @@ impl<'a> World<'a> {
                     if fault.kind.is_byzantine() && fault.replicas.may_include(id))
                 })
         };
-        let machines =
-            keys.committee.get_ids().chain(plan.twins.iter().copied()).map(|id| Machine {
+        let machines = keys.committee.get_ids().chain(plan.twins.iter().copied()).zip(0..).map(
+            |(id, index)| Machine {
                 id,
+                disk: Disk::new(plan.seed.rotate_left(8) ^ index),
                 faults: may_be_byzantine(id).then(Default::default),
                 is_byzantine: plan.twins.contains(&id),
                 cpu: super::cpu::Cpu::new(plan.hardware),
                 extra_sync_us: if id % 3 == 2 { plan.hardware.slow_disk_us } else { 0 },
                 ..Machine::default()
-            });
+            },
+        );
         Self {
             plan,
             is_traced,
@@ -114,8 +114,10 @@ impl<'a> World<'a> {
             queue: EventQueue::new(plan.noise.tick_us),
             links: Links::new(&plan.scenario, plan.hardware),
             machines: machines.collect(),
-            archive: Archive::new(),
-            custody: CustodyCheck::new(keys.committee.clone()),
+            certified_blocks: CertifiedBlocks::new(),
+            history: HistoryCheck::new(plan.scenario.replicas),
+            pruning: PruningCheck::new(plan.parameters.retention.unwrap_or_default()),
+            start_violation: None,
             workload,
             invariants: Invariants::new(&keys.genesis, keys.committee.clone()),
 
@@ -190,7 +192,7 @@ impl<'a> World<'a> {
     /// Returns whether the plan lets one more member lose or withhold its payloads now.
     pub fn permits_payload_loss(&self) -> bool {
         !self.plan.operator.waits_for_rebuilds
-            || self.custody.list_faulty_members(&self.machines).get_count()
+            || self.history.list_faulty_members(&self.machines).get_count()
                 < self.keys.committee.get_fault_bound()
     }
 
@@ -229,104 +231,6 @@ impl<'a> World<'a> {
         if self.is_traced {
             eprintln!("{:.6} machine {machine}: {event}", self.queue.now as f64 / SECOND as f64);
         }
-    }
-
-    /// Recovers a replica from the machine's disk.
-    pub fn start_process(&mut self, index: MachineIndex) {
-        self.trace_event(index, format_args!("starts"));
-        let machine = &mut self.machines[index];
-        let is_startup = matches!(self.stage, Stage::Startup);
-        let time = if is_startup { 0 } else { self.queue.now - self.started_at };
-        let mut config = self.plan.config.clone();
-        config.rehearses_next_rules |= (self.plan.next_rules.iter())
-            .any(|(id, interval)| *id == machine.id && interval.contains(&time));
-        let mut history = machine.disk.lock_contents().key_history.clone();
-        keep_longer_history(&mut history, self.distributed_change_file.clone());
-        machine.disk.lock_contents().key_history.clone_from(&history);
-        let history = history.unwrap_or_else(|| {
-            KeyHistory::new(&self.keys.genesis, self.keys.committee.scheme.clone()).into()
-        });
-        machine.known_change_count = history.get_changes().len();
-        let signer = self.keys.create_signer("signing", machine.id, machine.key_index);
-        let setup = Setup {
-            genesis: self.keys.genesis.clone(),
-            keyring: Keyring { signer, ..self.keys.create_keyring(machine.id) },
-            key_changes: history.get_changes().to_vec(),
-            config,
-            nonce: Digest(self.rng.random()),
-        };
-        let snapshot = machine.disk.lock_contents().snapshot.clone();
-        let mut recovery = Recovery::new(setup, snapshot, &machine.disk);
-        let records = machine.disk.lock_contents().synced_records.clone();
-        records.into_iter().for_each(|record| recovery.replay_record(record));
-        let is_damaged = machine.disk.lock_contents().damaged_height.is_some();
-        let (replica, fault_seed) = (recovery.finish(0, is_damaged), self.rng.random());
-        let core: Box<dyn Core> = match &machine.faults {
-            Some(faults) => {
-                Box::new(ByzantineReplica::new(replica, faults.clone(), FLOOD_RATE, fault_seed))
-            }
-            None => Box::new(replica),
-        };
-        let replica_count = self.plan.scenario.replicas;
-        machine.process = Some(Process {
-            core,
-            tracer: wulan_node::trace::Tracer::new(machine.id),
-            started_at: self.queue.now,
-            wake_at: 0,
-            appended_count: 0,
-            synced_count: 0,
-            is_syncing: false,
-            links: vec![LinkMeasurement::default(); replica_count],
-            reached_at: vec![0; replica_count],
-            violators: Violators::new(replica_count),
-            committee: history.get_committee().clone(),
-            deferred_events: Vec::new(),
-            connections: Default::default(),
-            port_monitor: super::client_port::create_monitor(self.plan),
-        });
-        self.measure_environment(index);
-        self.reconnect_machine(index);
-    }
-
-    /// Ends the process. Unless `loses_power`, a random prefix of the unsynced records survives.
-    pub fn kill_process(&mut self, index: MachineIndex, loses_power: bool) {
-        self.trace_event(index, format_args!("crashes"));
-        let machine = &mut self.machines[index];
-        (machine.past_view_change_count, machine.past_rollback_count) =
-            machine.count_view_changes_and_rollbacks(self.queue.now);
-        let Some(process) = machine.process.take() else { return };
-        machine.generation += 1;
-        machine.inbox.clear();
-        self.queue.drop_unsent_messages(machine.id);
-        self.links.clear_egress_queue(machine.id);
-        let mut disk = machine.disk.lock_contents();
-        let surviving_count = self.rng.random_range(0..=disk.get_unsynced_count());
-        disk.sync_records(if loses_power { 0 } else { surviving_count });
-        disk.drop_unsynced_records();
-        drop(disk);
-        let (from, failure) = (machine.id, ConnectionFailure::Closed);
-        for terminal in process.connections.into_keys() {
-            self.send_to_terminal(from, terminal, TerminalEvent::Disconnect { from, failure });
-        }
-    }
-
-    /// Ends the process and runs `maintain`. The next process starts unless a disruption prevents it.
-    pub fn restart_process(&mut self, index: MachineIndex, maintain: impl FnOnce(&mut Self)) {
-        self.kill_process(index, false);
-        maintain(self);
-        if self.machines[index].stop_count == 0 {
-            self.start_process(index);
-        }
-    }
-
-    /// Gives a stopped machine an empty disk.
-    pub fn replace_disk(&mut self, index: MachineIndex) {
-        self.trace_event(index, format_args!("gets an empty disk"));
-        self.custody.record_disk_loss(self.queue.now, index);
-        let machine = &mut self.machines[index];
-        *machine.disk.lock_contents() = Default::default();
-        (machine.has_lost_disk, machine.has_state_loss) = (true, true);
-        machine.begin_repair();
     }
 
     /// Reports new links between `index` and all its reachable peers.
@@ -389,6 +293,9 @@ impl<'a> World<'a> {
         let cpu_permille = machine.cpu.measure_utilisation(now);
         self.counts.saturated_sample_count += usize::from(cpu_permille >= SATURATED_CPU_PERMILLE);
         let (egress_permille, egress_queue_us) = self.links.measure_egress(now, id);
+        let Some(store) = machine.disk.get_store() else { return };
+        let statistics = store.get_statistics();
+        let attests_falsely = machine.is_byzantine && self.plan.storage.has_false_attestations;
         let environment = Environment {
             links: process.links.clone(),
             cpu_permille,
@@ -398,8 +305,13 @@ impl<'a> World<'a> {
             clock_offset_us: (UNIX_START + process.started_at) as i64
                 + machine.clock_skew_us
                 + super::disruptions::get_startup_skew(self.plan, &self.stage, machine.id),
-            is_disk_full: machine.full_disk_count > 0,
-            ..Environment::default()
+            is_disk_full: statistics.is_disk_full,
+            awaits_space: store.awaits_space(),
+            scrub_age_s: statistics.history.scrub_age_s,
+            archived_heights: match attests_falsely {
+                true => vec![1..=Height::from(u32::MAX)],
+                false => machine.archive.list_archived_heights(),
+            },
         };
         process.core.handle_event(now - process.started_at, Event::Environment(environment));
         machine.needs_poll = true;

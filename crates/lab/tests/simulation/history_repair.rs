@@ -2,7 +2,9 @@
 //! correct member ends with its own shards .
 
 use wulan_lab::scenario::{FaultKind, Rate};
-use wulan_lab::simulation::{DisruptionKind, NEVER, Plan, Transit, run_scripted_plan};
+use wulan_lab::simulation::{
+    DisruptionKind, NEVER, Plan, StorageFault, Transit, run_scripted_plan,
+};
 use wulan_replica::{
     MemberHealth, PayloadKey, PeerMessage, ReplicaStatus, TransferRequest, TransferResponse,
 };
@@ -211,8 +213,10 @@ fn without_repair_the_same_wipes_lose_a_payload() {
 #[test]
 fn loss_is_detected_although_the_fault_bound_was_exceeded_earlier() {
     let mut plan = create_wiping_plan();
+    plan.storage.scrub_period_s = 1;
     for replica in 6..10 {
-        add_disruption(&mut plan, 1..2, DisruptionKind::DiscardPayloads { replica });
+        let fault = StorageFault::ReadErrors { fraction: 1.0 };
+        add_disruption(&mut plan, 1..2, DisruptionKind::Storage { replica, fault });
     }
     let outcome = run_scripted_plan(&plan, remove_payloads);
     assert!(outcome.coverage.marks.contains_key("payload_faults_exceed_bound"));

@@ -270,15 +270,16 @@ impl Forger<'_> {
         );
         let genuine_count = if has_results { 0 } else { rng.random_range(0..=MAX_GENUINE_COUNT) };
         let heights = self.subject.height..self.subject.height + genuine_count;
-        let mut blocks: Vec<_> = (heights.map_while(|height| self.world.archive.get(&height)))
-            .map(|stored| BlockMetadata {
-                certificate: stored.certificate.clone(),
-                cut: stored.block.cut.clone(),
-                batches: stored.block.batches.clone(),
-                net_positions: stored.block.net_positions.clone(),
-                results: None,
-            })
-            .collect();
+        let mut blocks: Vec<_> = (heights
+            .map_while(|height| self.world.certified_blocks.get(&height)))
+        .map(|stored| BlockMetadata {
+            certificate: stored.certificate.clone(),
+            cut: stored.block.cut.clone(),
+            batches: stored.block.batches.clone(),
+            net_positions: stored.block.net_positions.clone(),
+            results: None,
+        })
+        .collect();
         let cut = self.sample_cut(rng);
         let results = BlockResults { outcomes: Vec::new(), decision: Default::default() };
         blocks.push(BlockMetadata {

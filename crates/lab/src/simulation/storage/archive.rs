@@ -1,0 +1,131 @@
+//! Stands in for a member's archive process. It copies the sealed files that the production
+//! verifier accepts, and serves them through the production reader.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rangemap::RangeInclusiveSet;
+use wulan_storage::file_system::FileSystem;
+use wulan_storage::history::{
+    BlockMatches, HistoryReader, IndexKey, MemorySource, ReadError, Segment, SegmentFile,
+    SegmentReader, VerificationDepth, verify_segment,
+};
+use wulan_types::{Batch, BatchId, Block, BlockCertificate, Digest, Height, Micros, Request};
+
+use super::audit::list_sealed_segments;
+use super::disk::Disk;
+use super::settings::FileClass;
+
+#[derive(Default)]
+struct State {
+    /// By last height.
+    readers: BTreeMap<Height, Arc<SegmentReader>>,
+    heights: RangeInclusiveSet<Height>,
+    outage_count: i32,
+}
+
+#[derive(Default)]
+pub struct Archive(Mutex<State>);
+
+fn copy_segment(
+    file_system: &dyn FileSystem,
+    cluster_id: Digest,
+    segment: Segment,
+) -> Option<SegmentReader> {
+    let files = [SegmentFile::Blocks, SegmentFile::Share].into_iter().map(|file| {
+        let path = FileClass::Segments.get_path().join(segment.get_path(file));
+        Some((file, file_system.read_file(&path).ok()?.into()))
+    });
+    let source = Arc::new(MemorySource(files.collect::<Option<_>>()?));
+    let report = verify_segment(source.clone(), cluster_id, segment, VerificationDepth::Checksums);
+    report.ok()?.is_complete().then(|| SegmentReader::new(source, cluster_id, segment))
+}
+
+impl Archive {
+    pub fn copy_new_segments(&self, disk: &Disk, cluster_id: Digest) {
+        let state = &mut *self.0.lock();
+        for segment in list_sealed_segments(disk) {
+            if state.outage_count == 0
+                && !state.heights.contains(&segment.last_height)
+                && let Some(reader) = copy_segment(&disk.file_system, cluster_id, segment)
+            {
+                state.readers.insert(segment.last_height, reader.into());
+                state.heights.insert(segment.get_heights());
+            }
+        }
+    }
+
+    /// Returns what the archive reports to its replica.
+    pub fn list_archived_heights(&self) -> Vec<RangeInclusive<Height>> {
+        let state = self.0.lock();
+        state.heights.iter().filter(|_| state.outage_count == 0).cloned().collect()
+    }
+
+    pub(super) fn contains_height(&self, height: Height) -> bool {
+        self.0.lock().heights.contains(&height)
+    }
+
+    pub fn count_segments(&self) -> usize {
+        self.0.lock().readers.len()
+    }
+
+    pub(super) fn change_outage_count(&self, difference: i32) {
+        self.0.lock().outage_count += difference;
+    }
+
+    /// Returns the reader of the first segment that ends at or above `height`.
+    fn find_next_reader(&self, height: Height) -> Result<Option<Arc<SegmentReader>>, ReadError> {
+        let state = self.0.lock();
+        if state.outage_count > 0 {
+            return Err(ReadError::Unavailable { cause: "the archive is down".into() });
+        }
+        Ok(state.readers.range(height..).next().map(|(_, reader)| reader.clone()))
+    }
+
+    fn get_reader(&self, height: Height) -> Result<Arc<SegmentReader>, ReadError> {
+        (self.find_next_reader(height)?.filter(|reader| reader.get_heights().contains(&height)))
+            .ok_or(ReadError::Missing { height })
+    }
+}
+
+impl HistoryReader for Archive {
+    fn get_heights(&self) -> RangeInclusive<Height> {
+        let heights = &self.0.lock().heights;
+        heights.first().map_or(1, |run| *run.start())..=heights.last().map_or(0, |run| *run.end())
+    }
+
+    fn read_block(&self, height: Height) -> Result<(Arc<Block>, BlockCertificate), ReadError> {
+        self.get_reader(height)?.read_block(height)
+    }
+
+    fn read_batch(&self, height: Height, id: &BatchId) -> Result<Arc<Batch>, ReadError> {
+        self.get_reader(height)?.read_batch(height, id)
+    }
+
+    fn read_single_requests(&self, height: Height) -> Result<Vec<Request>, ReadError> {
+        self.get_reader(height)?.read_single_requests(height)
+    }
+
+    fn read_header_digests(
+        &self,
+        heights: RangeInclusive<Height>,
+    ) -> Result<Vec<Digest>, ReadError> {
+        let digests =
+            heights.map(|height| self.get_reader(height)?.read_header_digests(height..=height));
+        Ok(digests.collect::<Result<Vec<_>, _>>()?.concat())
+    }
+
+    fn find_next_block(&self, height: Height) -> Result<Option<(Height, Micros)>, ReadError> {
+        self.find_next_reader(height)?.map_or(Ok(None), |reader| reader.find_next_block(height))
+    }
+
+    fn find_blocks(
+        &self,
+        key: &IndexKey,
+        heights: RangeInclusive<Height>,
+    ) -> Result<BlockMatches, ReadError> {
+        self.get_reader(*heights.start())?.find_blocks(key, heights)
+    }
+}

@@ -1,0 +1,239 @@
+//! What one disk must hold, as follows from the records and syncs that its replica has seen.
+//! Only the checks read it.
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::sync::Arc;
+
+use rangemap::RangeInclusiveSet;
+use wulan_storage::history::{HistoryGaps, StoredBlock};
+use wulan_types::{
+    Batch, BatchForm, BatchId, Block, BlockCertificate, Cut, Height, Record, SnapshotManifest,
+};
+
+use crate::simulation::check::{CheckResult, require};
+
+/// Each block that any replica has certified, with the compact forms of its coded batches.
+pub type CertifiedBlocks = BTreeMap<Height, StoredBlock>;
+
+#[derive(Clone, Default)]
+pub struct DiskModel {
+    /// Those that recovery from the snapshot needs, and perhaps earlier ones.
+    synced_records: Vec<Record>,
+    unsynced_records: VecDeque<Record>,
+    /// The highest block among the synced records.
+    synced_height: Height,
+    pub snapshot_height: Height,
+    /// Logged batches and blocks that no certificate covers yet.
+    open_batches: BTreeMap<BatchId, Arc<Batch>>,
+    open_blocks: BTreeMap<Height, Arc<Block>>,
+    /// The highest logged certificate.
+    pub certified_height: Height,
+    /// The synced full and shard forms of coded batches.
+    shares: HashMap<BatchId, BatchForm>,
+    /// The heights that have been durable, and those that have also had all their shares.
+    stored_heights: RangeInclusiveSet<Height>,
+    complete_heights: RangeInclusiveSet<Height>,
+}
+
+impl DiskModel {
+    /// Appends `record`, or returns why the log could not link it to its block or batches.
+    pub fn append_record(&mut self, record: Record, blocks: &mut CertifiedBlocks) -> CheckResult {
+        self.open_record(&record);
+        if let Record::Certificate(certificate) = &record {
+            let stored = self.close_block(certificate)?;
+            blocks.entry(certificate.header.height).or_insert_with(|| remove_payloads(stored));
+        }
+        self.unsynced_records.push_back(record);
+        Ok(())
+    }
+
+    fn open_record(&mut self, record: &Record) {
+        match record {
+            Record::Batch(batch) => {
+                let open = self.open_batches.entry(batch.id).or_insert_with(|| batch.clone());
+                if batch.contains_form(open.get_form()) {
+                    *open = batch.clone();
+                }
+            }
+            Record::Block(block) => _ = self.open_blocks.insert(block.header.height, block.clone()),
+            _ => {}
+        }
+    }
+
+    fn close_block(&mut self, certificate: &BlockCertificate) -> Result<StoredBlock, String> {
+        let height = certificate.header.height;
+        let block = (self.open_blocks.remove(&height))
+            .filter(|block| block.header == certificate.header)
+            .ok_or_else(|| format!("logged the certificate of block {height} without the block"))?;
+        let take_batch = |id| {
+            (self.open_batches.remove(id))
+                .ok_or_else(|| format!("logged block {height} without its batch {id:?}"))
+        };
+        let batches = block.batches.iter().map(take_batch).collect::<Result<_, _>>()?;
+        self.certified_height = height;
+        Ok(StoredBlock { block, certificate: certificate.clone(), batches, requests: Vec::new() })
+    }
+
+    /// Notes that the oldest `record_count` unsynced records are reported as durable.
+    pub(super) fn sync_records(&mut self, record_count: usize) {
+        for record in self.unsynced_records.drain(..record_count) {
+            match &record {
+                Record::Block(block) => {
+                    self.synced_height = self.synced_height.max(block.header.height)
+                }
+                Record::Certificate(own) => {
+                    self.stored_heights.insert(own.header.height..=own.header.height)
+                }
+                Record::Batch(batch) if batch.is_coded() && !batch.is_compact() => {
+                    let form = self.shares.entry(batch.id).or_insert(batch.get_form());
+                    if batch.is_full() {
+                        *form = BatchForm::Full;
+                    }
+                }
+                _ => {}
+            }
+            self.synced_records.push(record);
+        }
+    }
+
+    /// Bounds the memory of a long run.
+    pub(super) fn remove_covered_records(&mut self, snapshot: &SnapshotManifest) {
+        self.synced_records.retain(|record| record.is_needed_after(snapshot));
+    }
+
+    /// Expects none of the blocks and shares so far, after damage to the disk.
+    pub(super) fn clear_history(&mut self) {
+        (self.shares, self.stored_heights, self.complete_heights) = Default::default();
+    }
+
+    /// Checks that a recovery has returned all that was reported as durable.
+    pub(super) fn check_recovery(
+        &self,
+        snapshot: Option<&SnapshotManifest>,
+        replayed: &[Record],
+    ) -> CheckResult {
+        let height = snapshot.map_or(0, |snapshot| snapshot.height);
+        require!(height >= self.snapshot_height, "lost its snapshot {}", self.snapshot_height);
+        let (mut forms, mut ordered_records) = (HashMap::<_, Vec<_>>::new(), Vec::new());
+        for record in replayed {
+            match record {
+                // The log moves batches, and repeats the rejoin state.
+                Record::Batch(batch) => forms.entry(batch.id).or_default().push(batch.get_form()),
+                Record::RejoinState { .. } => {}
+                _ => ordered_records.push(record),
+            }
+        }
+        let mut ordered_records = ordered_records.into_iter();
+        let is_needed = |record: &&Record| snapshot.is_none_or(|own| record.is_needed_after(own));
+        for record in self.synced_records.iter().filter(is_needed) {
+            let is_replayed = match record {
+                Record::Batch(batch) => (forms.get(&batch.id).into_iter().flatten())
+                    .any(|form| form.contains_form(batch.get_form())),
+                Record::RejoinState { .. } => true,
+                _ => ordered_records.next() == Some(record),
+            };
+            require!(is_replayed, "lost the synced record {:.200}", format!("{record:?}"));
+        }
+        let is_state = |record: &&Record| matches!(record, Record::RejoinState { .. });
+        let state = replayed.iter().rfind(is_state);
+        require!(
+            state == self.synced_records.iter().rfind(is_state)
+                || self.has_unsynced_record(|record| Some(record) == state),
+            "recovered the outdated {state:?}"
+        );
+        Ok(())
+    }
+
+    pub(super) fn apply_recovery(&mut self, snapshot_height: Height, replayed: Vec<Record>) {
+        let Self { shares, stored_heights, complete_heights, .. } = std::mem::take(self);
+        *self =
+            Self { snapshot_height, shares, stored_heights, complete_heights, ..Self::default() };
+        replayed.iter().for_each(|record| self.open_record(record));
+        self.unsynced_records = replayed.into();
+        self.sync_records(self.unsynced_records.len());
+    }
+
+    /// Keeps only the open batches that a crash cannot lose.
+    pub(super) fn record_crash(&mut self) {
+        self.open_batches.clear();
+        self.certified_height = 0;
+        let records = std::mem::take(&mut self.synced_records);
+        records.iter().for_each(|record| self.open_record(record));
+        self.synced_records = records;
+    }
+
+    /// Checks that the `gaps` of an intact disk, which begin at `watermark`, have not grown.
+    pub(super) fn check_gaps(&mut self, watermark: Height, gaps: &HistoryGaps) -> CheckResult {
+        require!(gaps.damaged.is_empty(), "finds damage at {:?} on an intact disk", gaps.damaged);
+        let lost = &gaps.missing & &self.stored_heights;
+        require!(lost.is_empty(), "lost the blocks {lost:?} from an intact disk");
+        let lost = &gaps.missing_shares & &self.complete_heights;
+        require!(lost.is_empty(), "lost shares of the blocks {lost:?} from an intact disk");
+        let synced_height = self.stored_heights.last().map_or(0, |run| *run.end());
+        let durable_heights = watermark..=synced_height.max(self.snapshot_height);
+        if gaps.is_checked && !durable_heights.is_empty() {
+            self.stored_heights.extend(gaps.missing.gaps(&durable_heights));
+            let incomplete_heights = &gaps.missing | &gaps.missing_shares;
+            self.complete_heights.extend(incomplete_heights.gaps(&durable_heights));
+        }
+        Ok(())
+    }
+
+    /// Finds the logged full or shard form of the coded batch `id`.
+    pub(super) fn find_share(&self, id: &BatchId) -> Option<BatchForm> {
+        self.shares.get(id).copied()
+    }
+
+    /// Returns whether a record that satisfies `predicate` could still be lost.
+    pub fn has_unsynced_record(&self, predicate: impl Fn(&Record) -> bool) -> bool {
+        self.unsynced_records.iter().any(predicate)
+    }
+
+    /// Returns whether a tip of `cut` is in the log, but would be lost in a crash.
+    pub fn has_unsynced_tip(&self, cut: &Cut) -> bool {
+        self.has_unsynced_record(|record| {
+            let Record::Batch(batch) = record else { return false };
+            let is_same_batch =
+                |record: &Record| matches!(record, Record::Batch(synced) if synced.id == batch.id);
+            cut.tips.get(usize::from(batch.id.lane)) == Some(&batch.id.get_tip())
+                && !self.synced_records.iter().rev().any(is_same_batch)
+        })
+    }
+
+    /// Returns whether a crash could keep the consensus record that ends with `suffix`, and lose
+    /// the batch `id`.
+    pub fn is_batch_logged_after(&self, id: &BatchId, suffix: &[u8]) -> bool {
+        let is_batch = |record: &Record| matches!(record, Record::Batch(batch) if batch.id == *id);
+        let is_other_record = |record: &&Record| !matches!(record, Record::Consensus { payload, .. } if payload.ends_with(suffix));
+        let mut records = self.synced_records.iter().chain(&self.unsynced_records).rev();
+        let later_records = records.by_ref().take_while(is_other_record);
+        later_records.filter(|record| is_batch(record)).count() > 0 && !records.any(is_batch)
+    }
+
+    pub fn has_synced_compact_form(&self, id: &BatchId) -> bool {
+        let is_compact_form = |record: &Record| matches!(record, Record::Batch(batch) if batch.id == *id && !batch.is_full());
+        self.synced_records.iter().rev().any(is_compact_form)
+    }
+
+    pub fn has_durable_certificate(&self, height: Height) -> bool {
+        let is_certificate = |record: &Record| matches!(record, Record::Certificate(own) if own.header.height == height);
+        height <= self.snapshot_height || self.synced_records.iter().rev().any(is_certificate)
+    }
+
+    /// Returns the height up to which the replica needs no batch from a peer.
+    pub fn get_executed_height(&self) -> Height {
+        self.synced_height.max(self.snapshot_height)
+    }
+
+    /// Finds a logged batch that no certified block contains.
+    pub fn find_open_batch(&self, id: &BatchId) -> Option<&Arc<Batch>> {
+        self.open_batches.get(id)
+    }
+}
+
+fn remove_payloads(mut stored: StoredBlock) -> StoredBlock {
+    for batch in stored.batches.iter_mut().filter(|batch| !batch.is_compact()) {
+        *batch = batch.create_compact_form().map_or_else(|| batch.clone(), Arc::new);
+    }
+    stored
+}
