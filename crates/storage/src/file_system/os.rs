@@ -105,6 +105,9 @@ impl File for OsFile {
     }
 
     fn write_slices_at(&self, mut slices: &mut [IoSlice<'_>], mut offset: u64) -> io::Result<()> {
+        if let [slice] = slices {
+            return self.file.write_all_at(slice, offset).with_path(&self.path);
+        }
         // This skips the leading empty slices.
         IoSlice::advance_slices(&mut slices, 0);
         while !slices.is_empty() {

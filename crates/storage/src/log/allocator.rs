@@ -63,6 +63,8 @@ impl Allocator {
             file.sync_data()?;
         }
         file_system.sync_parent(&path)?;
+        // An earlier process may have crashed between the creation of the subdirectory and its sync.
+        file_system.sync_directory(&self.layout.get_log_directory())?;
         LogFileWriter::open_file(&self.layout, file_id, &self.config)
     }
 

@@ -20,5 +20,6 @@ mod queries;
 mod scrub;
 mod segments;
 mod shares;
+mod simulated_disk;
 mod snapshots;
 mod stepped;
