@@ -295,6 +295,7 @@ fn install_keys(world: &mut World, bank: ReplicaId, key_index: u32) {
         if replaces_disk {
             world.replace_disk(index);
             // The new keys have signed nothing that the disk could lack.
+            world.machines[index].disk.delete_marker();
             world.machines[index].has_state_loss = false;
         }
     });

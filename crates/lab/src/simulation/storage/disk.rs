@@ -7,7 +7,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use wulan_replica::{Job, JobResult};
-use wulan_storage::file_system::{FileSystem, SimulatedFileSystem};
+use wulan_storage::file_system::{Damage, FileSystem, SimulatedFileSystem};
 use wulan_storage::history::{HistoryReader, HistoryStore};
 use wulan_storage::{Recovery, SteppedLog, Storage, StorageError};
 use wulan_types::{
@@ -296,6 +296,10 @@ impl Disk {
         if copy.is_some_and(|own| own.is_damaged) || self.has_read_errors {
             self.record_damage();
         }
+    }
+
+    pub fn delete_marker(&self) {
+        self.file_system.damage_file(MARKER_FILE.as_ref(), Damage::Deletion).ok();
     }
 
     pub(super) fn set_read_error_fraction(&mut self, fraction: f64) {
