@@ -98,7 +98,9 @@ def test_pruning_waits_for_the_archives_of_a_quorum(tmp_path):
         archive = cluster.get_home(0) / "archive"
 
         def wait_for_error(text):
-            cluster.wait_until(text, lambda: text in (cluster.get_status(0)["archive"]["error"] or ""))
+            cluster.wait_until(
+                text, lambda: text in (cluster.get_status(0)["archive"]["error"] or "")
+            )
 
         with cluster.interrupt_archive(0):
             wait_for_error("has no identity.json")

@@ -75,7 +75,9 @@ def test_audit_reports_damaged_and_lost_files_although_another_copy_is_intact(tm
             assert path.name in cluster.expect_exit(6, 0, "audit")["message"]
             path.unlink()
             audit = cluster.expect_exit(5, 0, "audit")
-            key = "missing_own_request_count" if path.suffix == ".remittances" else "missing_heights"
+            key = (
+                "missing_own_request_count" if path.suffix == ".remittances" else "missing_heights"
+            )
             assert audit[key], audit
             path.write_bytes(content)
         cluster.expect_exit(0, 0, "audit")

@@ -71,7 +71,7 @@ def test_history_that_all_have_pruned_is_owed_by_nobody(tmp_path):
 
 @pytest.mark.parametrize("has_old_backup", [False, True])
 def test_oldest_block_of_a_restored_member_follows_its_lost_remittances(tmp_path, has_old_backup):
-    """The archive of member 1 supplies the pruned blocks, but its one shard yields no remittance."""
+    """The archive of member 1 has the pruned blocks, but its one shard yields no remittance."""
     with Cluster(tmp_path, 4, "fixed:pbft:coded") as cluster:
         cluster.start_replicas(cluster.members)
         cluster.start_archives([1])
@@ -87,7 +87,8 @@ def test_oldest_block_of_a_restored_member_follows_its_lost_remittances(tmp_path
         cluster.replace_disks([0])
         cluster.start_archives([0])
         cluster.wait_until(
-            "the archive has the rows", lambda: cluster.get_archive_status(0)["heights_without_share"]
+            "the archive has the rows",
+            lambda: cluster.get_archive_status(0)["heights_without_share"],
         )
         cluster.pay_transfers(1, 0, 3, 100)
         cluster.wait_for_full_margin()

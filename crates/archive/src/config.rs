@@ -17,6 +17,8 @@ pub struct ArchiveConfig {
     pub s3_region: String,
     /// A JSON file of mode 600 with `access_key_id` and `secret_access_key`. An `s3://` location requires it.
     pub s3_credentials_file: Option<PathBuf>,
+    /// An archive in the format of an [earlier release](upgrades.md). Its blocks are copied to `location`.
+    pub import_directory: Option<PathBuf>,
     /// The Unix socket through which the replica reads the archive.
     pub socket_file: PathBuf,
     /// Lower heights that the archive lacks are neither reported nor fetched. Set it if the
@@ -37,6 +39,7 @@ impl Default for ArchiveConfig {
             s3_endpoint: None,
             s3_region: "us-east-1".into(),
             s3_credentials_file: None,
+            import_directory: None,
             socket_file: "archive.sock".into(),
             start_height: 1,
             scrub_period_s: 30 * 86_400,
@@ -57,7 +60,8 @@ impl ArchiveConfig {
         if let Some(directory) = self.get_directory() {
             self.location = home_directory.join(directory).to_string_lossy().into();
         }
-        for path in self.s3_credentials_file.iter_mut().chain([&mut self.socket_file]) {
+        let optional_paths = [&mut self.s3_credentials_file, &mut self.import_directory];
+        for path in optional_paths.into_iter().flatten().chain([&mut self.socket_file]) {
             *path = home_directory.join(&path);
         }
     }

@@ -11,6 +11,7 @@
 mod archiver;
 mod assembly;
 mod config;
+mod legacy;
 mod reader;
 mod remote;
 mod status;
@@ -19,6 +20,7 @@ mod store;
 pub use archiver::{ArchiveProcess, Member};
 pub use assembly::{LocalHistory, RemittanceCollector};
 pub use config::ArchiveConfig;
+pub use legacy::LegacyArchiveReader;
 pub use reader::{ArchiveReader, SegmentCatalog};
 pub use remote::{
     ARCHIVE_PROTOCOL, LocalArchive, connect_to_peers, forward_peer, read_peer_access,

@@ -73,7 +73,7 @@ struct Search<'a> {
 impl Search<'_> {
     /// Returns `None` if the block is unreadable, or lacks a valid certificate.
     fn read_receipts(&self, height: Height) -> Option<Vec<Receipt>> {
-        let (block, certificate) = self.history.directory.read_block(height).ok()?;
+        let (block, certificate) = self.history.reader.read_block(height).ok()?;
         verify_block(self.history.key_history.get_committee(), &block, &certificate).ok()?;
         let certified = CertifiedBlock::new(block, certificate);
         let entries = (0..).zip(&certified.block.entries);
@@ -84,7 +84,7 @@ impl Search<'_> {
 
     fn search_heights(&self, heights: RangeInclusive<Height>) -> Result<Findings> {
         let (reader, key) =
-            (&self.history.directory, IndexKey::Reference(self.bank, self.reference.clone()));
+            (&self.history.reader, IndexKey::Reference(self.bank, self.reference.clone()));
         let ((mut height, last_height), mut findings) = (heights.into_inner(), Findings::default());
         while height <= last_height {
             let matches = match reader.find_blocks(&key, height..=last_height) {
@@ -123,7 +123,7 @@ fn search_history(
     let stored_height = *history.directory.get_heights().end();
     // A running member's archive soon passes `stored_height`, so this precedes the search.
     let may_lack_latest_blocks = history.may_lack_latest_blocks();
-    let (first_height, end_height) = history.directory.find_heights(times.clone())?.into_inner();
+    let (first_height, end_height) = history.reader.find_heights(times)?.into_inner();
     let last_height = end_height.min(stored_height);
     let length = last_height.saturating_sub(first_height) / THREAD_COUNT as u64 + 1;
     let tasks = (first_height..=last_height).step_by(length as usize).flat_map(|height| {

@@ -42,7 +42,7 @@ mod verifier;
 mod violators;
 mod workers;
 
-pub use archive::{create_archive, has_archive, run_archive, start_archive};
+pub use archive::{create_archive, has_archive, open_imported_archive, run_archive, start_archive};
 pub use clock::get_unix_time;
 pub use codes::get_code;
 pub use config::{ApiConfig, ClientPortConfig, LogFormat, NodeConfig};

@@ -50,10 +50,17 @@ pub(crate) fn describe_health(status: &NodeStatus) -> String {
     for (count, description) in [
         (history.damaged_height_count, "damaged blocks"),
         (history.missing_height_count - history.damaged_height_count, "blocks to fetch"),
+        (
+            status.archive.as_ref().map_or(0, |own| own.count_incomplete_heights()),
+            "blocks that the archive lacks",
+        ),
     ] {
         if count > 0 {
             text += &format!("; {description}: {count}");
         }
+    }
+    if let Some(error) = status.archive.as_ref().and_then(|archive| archive.error.as_ref()) {
+        text += &format!("; the archive fails: {error}");
     }
     if status.is_space_low {
         text += &format!("; disk space is low: {} MB free", status.free_bytes / 1_000_000);

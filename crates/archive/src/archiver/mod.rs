@@ -24,8 +24,8 @@ use self::state::{State, Task};
 use crate::assembly::{Assembler, Peers};
 use crate::remote::{Server, Service};
 use crate::{
-    ArchiveConfig, ArchiveIdentity, ArchiveStatus, ArchiveStore, CheckDepth, LocalHistory,
-    SegmentCatalog,
+    ArchiveConfig, ArchiveIdentity, ArchiveStatus, ArchiveStore, CheckDepth, LegacyArchiveReader,
+    LocalHistory, SegmentCatalog,
 };
 
 const MONITOR_INTERVAL: Duration = Duration::from_secs(1);
@@ -37,6 +37,9 @@ pub trait Member: Send + Sync + 'static {
     fn get_identity(&self) -> ArchiveIdentity;
     fn get_replica_id(&self) -> ReplicaId;
     fn open_history(&self) -> Result<LocalHistory>;
+    fn get_imported_archive(&self) -> Option<Arc<LegacyArchiveReader>> {
+        None
+    }
     fn read_key_history(&self) -> Result<KeyHistory>;
     fn connect_to_peers(&self, history: &KeyHistory) -> Result<Vec<Arc<dyn SegmentCatalog>>>;
 }
@@ -90,6 +93,10 @@ impl Archiver {
         let mut state = State::default();
         state.start_height = config.start_height;
         state.record_local_history(&member.open_history().unwrap_or_default());
+        for run in member.get_imported_archive().iter().flat_map(|archive| archive.heights.iter()) {
+            state.last_height = state.last_height.max(*run.end());
+            state.attempted_heights.insert(run.clone());
+        }
         Ok(Self {
             config: config.clone(),
             store: ArchiveStore::open(config)?,
@@ -162,7 +169,8 @@ impl Archiver {
     }
 
     /// A replica stores a key change before any later certificate, so the keys cover all of `local`.
-    fn create_assembler(&self, local: LocalHistory) -> Result<Assembler> {
+    fn create_assembler(&self, mut local: LocalHistory) -> Result<Assembler> {
+        local.readers.extend(self.member.get_imported_archive().map(|archive| archive as _));
         Ok(Assembler {
             member: self.member.get_replica_id(),
             key_history: self.merge_key_history(&self.member.read_key_history()?)?,

@@ -37,12 +37,21 @@ impl ArchiveStore {
             create_directory().with_context(|| format!("cannot create {}", config.location))?;
         }
         let store = Self::open(config)?;
-        if store.objects.read_json::<ArchiveIdentity>(OBJECT_NAME)?.is_none() {
+        if !store.has_identity()? {
             store.check_first_segment(identity)?;
             store.objects.write_object(OBJECT_NAME, serde_json::to_vec(&identity)?.into())?;
         }
         store.check_identity(identity)?;
         Ok(store)
+    }
+
+    fn read_identity_object(&self) -> Result<Option<ArchiveIdentity>> {
+        (self.objects.read_json(OBJECT_NAME))
+            .with_context(|| format!("cannot read the archive {}", self.get_location()))
+    }
+
+    pub fn has_identity(&self) -> Result<bool> {
+        Ok(self.read_identity_object()?.is_some())
     }
 
     fn check_first_segment(&self, identity: ArchiveIdentity) -> Result<()> {
@@ -63,8 +72,7 @@ impl ArchiveStore {
     /// Fails unless the location is an archive of the cluster `cluster_id`.
     pub fn read_identity(&self, cluster_id: Digest) -> Result<ArchiveIdentity> {
         let location = self.get_location();
-        let identity = (self.objects.read_json::<ArchiveIdentity>(OBJECT_NAME))
-            .with_context(|| format!("cannot read the archive {location}"))?
+        let identity = self.read_identity_object()?
             .with_context(|| format!(
                 "{location} has no {OBJECT_NAME}; mount the archive's volume, or create an archive there with `wulan archive init`"
             ))?;

@@ -58,15 +58,15 @@ fn find_decision(reader: &dyn HistoryReader, epoch: Epoch) -> Result<Option<Cert
 }
 
 pub fn run_explain(arguments: ExplainArguments, printer: Printer) -> Result<Exit> {
-    let StoredHistory { genesis, key_history, directory, .. } = arguments.source.open_history()?;
-    let (_, latest_epoch) = find_epoch_start(&directory, Epoch::MAX)?;
+    let StoredHistory { genesis, key_history, reader, .. } = arguments.source.open_history()?;
+    let (_, latest_epoch) = find_epoch_start(&*reader, Epoch::MAX)?;
     let latest_epoch = latest_epoch.context("the history holds no block yet")?;
     let epoch = arguments.epoch.unwrap_or(latest_epoch);
     let deciding_epoch = epoch
         .checked_sub(1)
         .context("epoch 0 has no decision: the genesis fixes its configuration")?;
-    let (first_height, parent_epoch) = find_epoch_start(&directory, epoch)?;
-    if directory.read_block(first_height).is_ok_and(|(first, _)| first.header.epoch == epoch) {
+    let (first_height, parent_epoch) = find_epoch_start(&*reader, epoch)?;
+    if reader.read_block(first_height).is_ok_and(|(first, _)| first.header.epoch == epoch) {
         let gap = parent_epoch.map(|parent_epoch| epoch - parent_epoch);
         if matches!(gap, Some(version_1::EPOCH_GAP | UPGRADE_EPOCH_GAP)) {
             bail!(
@@ -74,7 +74,7 @@ pub fn run_explain(arguments: ExplainArguments, printer: Printer) -> Result<Exit
             );
         }
     }
-    let (block, certificate) = find_decision(&directory, deciding_epoch)?.with_context(|| {
+    let (block, certificate) = find_decision(&*reader, deciding_epoch)?.with_context(|| {
         format!("the decision for epoch {epoch} is pruned or not yet made; the newest stored block is in epoch {latest_epoch}")
     })?;
     if let Err(error) = verify_block(key_history.get_committee(), &block, &certificate) {

@@ -115,7 +115,9 @@ impl<'a> Audit<'a> {
             "the archive holds another block at height {height}"
         );
         match origin {
-            Origin::Archive => self.archived_heights.insert(height..=height),
+            Origin::Archive | Origin::LegacyArchive => {
+                self.archived_heights.insert(height..=height)
+            }
             Origin::Sealed | Origin::Unsealed => self.retained_heights.insert(height..=height),
         }
         let totals = &mut self.totals;

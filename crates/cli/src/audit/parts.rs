@@ -20,6 +20,7 @@ const MAX_UNSEALED_BLOCKS: u64 = 64;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Origin {
     Archive,
+    LegacyArchive,
     Sealed,
     /// The log, fragments and files of earlier formats.
     Unsealed,
@@ -40,6 +41,15 @@ pub struct BlockSummary {
     pub payloads: PayloadTotals,
 }
 
+fn split_heights(heights: RangeInclusiveSet<Height>, origin: Origin) -> impl Iterator<Item = Part> {
+    heights.into_iter().flat_map(move |run| {
+        run.clone().step_by(MAX_UNSEALED_BLOCKS as usize).map(move |first_height| {
+            let last_height = (first_height + MAX_UNSEALED_BLOCKS - 1).min(*run.end());
+            Part { segment: Segment { first_height, last_height, id: None }, origin }
+        })
+    })
+}
+
 /// Returns the parts by their first heights. Those of different origins may overlap.
 pub fn list_parts(history: &StoredHistory) -> Result<Vec<Part>> {
     let retained = history.directory.get_heights();
@@ -52,20 +62,19 @@ pub fn list_parts(history: &StoredHistory) -> Result<Vec<Part>> {
             parts.push(Part { segment, origin: Origin::Sealed });
         }
     }
-    for run in unsealed {
-        for first_height in run.clone().step_by(MAX_UNSEALED_BLOCKS as usize) {
-            let last_height = (first_height + MAX_UNSEALED_BLOCKS - 1).min(*run.end());
-            let segment = Segment { first_height, last_height, id: None };
-            parts.push(Part { segment, origin: Origin::Unsealed });
-        }
-    }
+    parts.extend(split_heights(unsealed, Origin::Unsealed));
+    let legacy_archive = history.archives.legacy.as_ref();
+    let mut unimported = legacy_archive.map(|archive| archive.heights.clone()).unwrap_or_default();
     let mut next_height = 1;
-    while let Some(archive) = &history.archive
-        && let Some(segment) = archive.store.find_segment(next_height)?
+    while let Some(archive) = &history.archives.current
+        && let Some(segment) = (archive.store.find_segment(next_height))
+            .map_err(|error| ReadError::Unavailable { cause: error.to_string() })?
     {
         next_height = segment.last_height + 1;
+        unimported.remove(segment.get_heights());
         parts.push(Part { segment, origin: Origin::Archive });
     }
+    parts.extend(split_heights(unimported, Origin::LegacyArchive));
     parts.sort_unstable();
     Ok(parts)
 }
@@ -74,10 +83,11 @@ impl Part {
     pub fn describe_file(&self, history: &StoredHistory, file: SegmentFile) -> String {
         let data_directory = history.config.data_directory.clone().unwrap_or_default();
         let path = self.segment.get_path(file);
-        match (self.origin, &history.archive) {
+        match (self.origin, &history.archives.current) {
             (Origin::Archive, Some(archive)) => {
                 format!("{}/segments/{path}", archive.store.get_location())
             }
+            (Origin::LegacyArchive, _) => "the archive of an earlier format".into(),
             (Origin::Sealed, _) => format!("{}/segments/{path}", data_directory.display()),
             _ => data_directory.display().to_string(),
         }
@@ -85,15 +95,19 @@ impl Part {
 
     /// Returns the blocks that exist, and fails at any damage. It verifies no certificate.
     pub fn verify_blocks(&self, history: &StoredHistory) -> Result<Vec<BlockSummary>> {
+        let reader: &dyn HistoryReader = match (self.origin, &history.archives.legacy) {
+            (Origin::LegacyArchive, Some(archive)) => &**archive,
+            _ => &*history.directory,
+        };
         let verify_unsealed = || {
-            verify_single_blocks(history, self.segment.get_heights())
+            verify_single_blocks(history, reader, self.segment.get_heights())
                 .with_context(|| self.describe_file(history, SegmentFile::Blocks))
         };
         // A repair may replace an archived file between two reads.
         let verify_files = || self.verify_files(history).or_else(|_| self.verify_files(history));
         match self.origin {
             Origin::Archive => verify_files().map(Option::unwrap_or_default),
-            Origin::Unsealed => verify_unsealed(),
+            Origin::Unsealed | Origin::LegacyArchive => verify_unsealed(),
             // The replica may be sealing or pruning the segment.
             Origin::Sealed => {
                 verify_files()?.map_or_else(|| Ok(verify_unsealed().unwrap_or_default()), Ok)
@@ -104,7 +118,7 @@ impl Part {
     /// Returns `None` if a required file is absent.
     fn verify_files(&self, history: &StoredHistory) -> Result<Option<Vec<BlockSummary>>> {
         let committee = history.key_history.get_committee();
-        let archive = history.archive.as_ref().filter(|_| self.origin == Origin::Archive);
+        let archive = history.archives.current.as_ref().filter(|_| self.origin == Origin::Archive);
         let (source, member) = match archive {
             Some(archive) => {
                 (archive.store.open_source(self.segment), committee.find_replica(archive.bank))
@@ -143,11 +157,12 @@ impl Part {
 
 fn verify_single_blocks(
     history: &StoredHistory,
+    reader: &dyn HistoryReader,
     heights: RangeInclusive<Height>,
 ) -> Result<Vec<BlockSummary>> {
     let (directory, mut summaries) = (&history.directory, Vec::new());
     for height in heights {
-        let stored = match directory.read_stored_block(height) {
+        let stored = match reader.read_stored_block(height) {
             Err(ReadError::Missing { .. } | ReadError::Pruned { .. }) => continue,
             result => result?,
         };

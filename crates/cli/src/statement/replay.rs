@@ -15,7 +15,7 @@ use wulan_types::{
     Posting, PostingVerifier, Signable, StatementError, StatementSummary,
 };
 
-use crate::stored_history::{StoredArchive, StoredHistory};
+use crate::stored_history::{Archives, StoredHistory};
 
 #[derive(Args)]
 #[group(id = "history", multiple = true)]
@@ -54,11 +54,13 @@ pub(super) struct Replay<'a> {
 impl HistoryArguments {
     pub(super) fn open_replay<'a>(&self, cluster: &'a Cluster) -> Result<Option<Replay<'a>>> {
         let reader: Arc<dyn HistoryReader> = match (&self.home, self.archive.as_deref()) {
-            (Some(home), location) => Arc::new(StoredHistory::open(home, location)?.directory),
+            (Some(home), location) => StoredHistory::open(home, location)?.reader,
             (None, Some(location)) => {
                 let config =
                     ArchiveConfig { location: location.into(), ..ArchiveConfig::default() };
-                StoredArchive::open(&config, cluster.get_committee().cluster_id)?.reader
+                let cluster_id = cluster.get_committee().cluster_id;
+                let archives = Archives::open(&config, true, cluster_id, None)?;
+                archives.create_reader(cluster_id).context("--archive names no archive")?
             }
             (None, None) => {
                 ensure!(self.after.is_none(), "--after needs --home or --archive");

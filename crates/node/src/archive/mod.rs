@@ -4,4 +4,6 @@ mod link;
 mod process;
 
 pub(crate) use self::link::ArchiveLink;
-pub use self::process::{create_archive, has_archive, run_archive, start_archive};
+pub use self::process::{
+    create_archive, has_archive, open_imported_archive, run_archive, start_archive,
+};

@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use wulan_archive::{
-    ArchiveConfig, ArchiveIdentity, ArchiveProcess, ArchiveStore, LocalHistory, Member,
-    SegmentCatalog, connect_to_peers,
+    ArchiveConfig, ArchiveIdentity, ArchiveProcess, ArchiveStore, LegacyArchiveReader,
+    LocalHistory, Member, SegmentCatalog, connect_to_peers,
 };
+use wulan_migration::open_legacy_archive;
 use wulan_storage::HistoryDirectory;
 use wulan_storage::history::HistoryReader;
-use wulan_types::{KeyHistory, ReplicaId};
+use wulan_types::{Digest, KeyHistory, ReplicaId};
 
 use crate::logging::{flush_log, start_logging};
 use crate::process::{ignore_hangups, install_panic_hook, lower_thread_priority};
@@ -23,6 +24,24 @@ struct HomeMember {
     home_directory: PathBuf,
     home: Home,
     identity: ArchiveIdentity,
+    imported_archive: Option<Arc<LegacyArchiveReader>>,
+}
+
+/// Returns `None` unless `import_directory` is set.
+pub fn open_imported_archive(
+    config: &ArchiveConfig,
+    cluster_id: Digest,
+    member: Option<ReplicaId>,
+) -> Result<Option<Arc<LegacyArchiveReader>>> {
+    let Some(path) = &config.import_directory else { return Ok(None) };
+    let open_files = || {
+        open_legacy_archive(path, cluster_id, member)?.context(
+            "it has no archive of an earlier release; mount its volume, or remove the setting",
+        )
+    };
+    let files =
+        open_files().with_context(|| format!("archive.import_directory {}", path.display()))?;
+    Ok(Some(Arc::new(LegacyArchiveReader::new(files, cluster_id))))
 }
 
 impl HomeMember {
@@ -32,7 +51,12 @@ impl HomeMember {
             home.genesis.compute_cluster_id(),
             home.create_keyring().get_own_bank(),
         );
-        Ok(Self { home_directory: home_directory.into(), home, identity })
+        let imported_archive = open_imported_archive(
+            &home.config.archive,
+            identity.cluster_id,
+            Some(home.replica_id),
+        )?;
+        Ok(Self { home_directory: home_directory.into(), home, identity, imported_archive })
     }
 }
 
@@ -60,6 +84,10 @@ impl Member for HomeMember {
             sealed_segments: directory.list_segments().into(),
             readers: vec![Arc::new(directory)],
         })
+    }
+
+    fn get_imported_archive(&self) -> Option<Arc<LegacyArchiveReader>> {
+        self.imported_archive.clone()
     }
 
     fn read_key_history(&self) -> Result<KeyHistory> {

@@ -36,6 +36,7 @@ trace_file = "trace.bin"
 api.listen_address = "127.0.0.1:7403"
 api.tls_certificate_file = "api.crt"
 api.tls_key_file = "api.key"
+archive.import_directory = "old-archive"
 archive.s3_endpoint = "https://s3.example.com"
 archive.s3_credentials_file = "s3-credentials.json"
 network.thread_count = 1

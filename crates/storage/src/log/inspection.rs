@@ -31,7 +31,12 @@ pub(crate) fn scan_certified_heights(
         losses.extend(damaged.map(|offsets| Location { file, offset: offsets.start }));
         for frame in &scan.frames {
             let record = decode_record(frame.kind, scan.get_payload(frame));
-            let record = record.with_path(&layout.get_log_file_path(file))?;
+            let record = match record.with_path(&layout.get_log_file_path(file)) {
+                Ok(record) => record,
+                Err(error) => {
+                    return Ok((select_unflushed(heights, manifest), Some(error.to_string())));
+                }
+            };
             let location = Location { file, offset: frame.range.start as u64 };
             heights.extend(record.and_then(|record| tracker.track_record(&record, location)));
         }

@@ -1,0 +1,141 @@
+//! Opens a member's data directory and archive for the offline commands. They need no key, and work
+//! beside running processes.
+
+mod archives;
+mod fallback_reader;
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use wulan_archive::ArchiveIdentity;
+use wulan_migration::open_legacy_history;
+use wulan_node::{Home, NodeConfig, has_archive};
+use wulan_storage::history::HistoryReader;
+use wulan_storage::{HistoryDirectory, StorageError};
+use wulan_types::{Block, BlockCertificate, Committee, Digest, Genesis, KeyHistory};
+
+pub use self::archives::Archives;
+use self::fallback_reader::join_readers;
+use crate::HomeArguments;
+
+#[derive(Args)]
+pub struct SourceArguments {
+    #[command(flatten)]
+    home: HomeArguments,
+    /// A directory or s3://BUCKET/PREFIX with any member's archive [default: the home's archive]
+    #[arg(long, alias = "archive-directory", value_name = "LOCATION")]
+    archive: Option<String>,
+}
+
+impl SourceArguments {
+    pub fn open_history(&self) -> Result<StoredHistory> {
+        StoredHistory::open(&self.home.home_directory, self.archive.as_deref())
+    }
+}
+
+pub struct StoredHistory {
+    pub genesis: Genesis,
+    pub config: NodeConfig,
+    pub key_history: KeyHistory,
+    /// Reads below its watermark go to the archive.
+    pub directory: Arc<HistoryDirectory>,
+    pub archives: Archives,
+    /// Also reads from the archives what the data directory has lost.
+    pub reader: Arc<dyn HistoryReader>,
+    /// Whether the archive is at another location than the home's.
+    pub is_archive_copy: bool,
+}
+
+fn is_same_location(first: &str, second: &str) -> bool {
+    let resolve_path = |location: &str| std::fs::canonicalize(location).unwrap_or(location.into());
+    resolve_path(first) == resolve_path(second)
+}
+
+/// The directory may have unconverted files of an earlier format, or only those.
+fn open_data_directory(path: &Path, cluster_id: Digest) -> Result<HistoryDirectory> {
+    // Blocks move from the old files to segments, so the old ones are opened first.
+    let directory = match (open_legacy_history(path)?, HistoryDirectory::open(path)) {
+        (Some(legacy), Err(StorageError::UnsupportedVersion { .. })) => {
+            // Format 1 names no member, and every member has each of its batches whole.
+            let member = legacy.get_member().unwrap_or_default();
+            HistoryDirectory::open_legacy(path, legacy.get_cluster_id(), member, Arc::new(legacy))?
+        }
+        (legacy, directory) => {
+            let directory = directory?;
+            legacy.into_iter().for_each(|legacy| directory.attach_legacy_history(Arc::new(legacy)));
+            directory
+        }
+    };
+    ensure!(
+        directory.get_cluster_id() == cluster_id,
+        "{} belongs to cluster {}, but the genesis has digest {cluster_id}",
+        path.display(),
+        directory.get_cluster_id(),
+    );
+    Ok(directory)
+}
+
+impl StoredHistory {
+    pub fn open(home_directory: &Path, archive_location: Option<&str>) -> Result<Self> {
+        let (config, genesis) = Home::read_public_files(home_directory)?;
+        let data_directory = config.data_directory.clone().unwrap_or_default();
+        let cluster_id = genesis.compute_cluster_id();
+        let directory = Arc::new(open_data_directory(&data_directory, cluster_id)?);
+        // A replica stores a change before any later certificate, so this covers all of `directory`.
+        let key_history = Home::read_key_history(home_directory, &config, &genesis)?;
+        let (mut archive_config, member) = (config.archive.clone(), directory.get_member());
+        let copy =
+            archive_location.filter(|other| !is_same_location(other, &config.archive.location));
+        if let Some(location) = copy {
+            (archive_config.location, archive_config.import_directory) = (location.into(), None);
+        }
+        let is_required =
+            archive_location.is_some() || has_archive(home_directory, &config.archive);
+        let archives = Archives::open(&archive_config, is_required, cluster_id, Some(member))?;
+        if let (Some(archive), None) = (&archives.current, copy) {
+            let bank = key_history.get_committee().get_bank(member);
+            archive.store.check_identity(ArchiveIdentity::new(cluster_id, bank))?;
+        }
+        let mut reader: Arc<dyn HistoryReader> = directory.clone();
+        if let Some(archive_reader) = archives.create_reader(cluster_id) {
+            directory.attach_archive(archive_reader.clone());
+            reader = join_readers(reader, archive_reader);
+        }
+        let is_archive_copy = copy.is_some();
+        Ok(Self { genesis, config, key_history, directory, archives, reader, is_archive_copy })
+    }
+
+    /// Returns whether the data directory is empty, has lost the end of its log, or is behind the
+    /// archive, as after a restore.
+    pub fn may_lack_latest_blocks(&self) -> bool {
+        let stored_height = *self.directory.get_heights().end();
+        stored_height == 0
+            || self.directory.get_log_damage().is_some()
+            || !matches!(self.reader.find_next_block(stored_height + 1), Ok(None))
+    }
+}
+
+pub fn verify_certificate(committee: &Committee, certificate: &BlockCertificate) -> Result<()> {
+    ensure!(
+        certificate.verify_signatures(committee),
+        "block {} lacks a valid certificate after {} known key changes; if earlier blocks are pruned, genesis.changes.json must list their changes",
+        certificate.header.height,
+        committee.get_change_count()
+    );
+    Ok(())
+}
+
+pub fn verify_block(
+    committee: &Committee,
+    block: &Block,
+    certificate: &BlockCertificate,
+) -> Result<()> {
+    ensure!(
+        block.header == certificate.header && block.verify_contents(),
+        "the contents of block {} do not match its header",
+        certificate.header.height
+    );
+    verify_certificate(committee, certificate)
+}
