@@ -13,9 +13,7 @@ mod pages;
 mod payments;
 mod positions;
 mod proof_json;
-mod reference_statuses;
 mod references;
-mod return_cache;
 mod returns;
 mod selector;
 mod settlement;
@@ -28,7 +26,6 @@ pub use client::{Client, ClientOptions, DelayFunction, create_nonce, tag_idempot
 pub use cluster::Cluster;
 pub use payments::FetchedReceipts;
 pub use proof_json::{ProofJsonError, ProofPart, parse_proof_json};
-pub use reference_statuses::ReferenceStatuses;
 pub use references::ReferenceLookup;
 pub use settlement::{SETTLEMENT_WINDOW, Settlement};
 pub use terminal::{Completion, ConnectionFailure, Output, Terminal, Ticket};

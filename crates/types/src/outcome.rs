@@ -138,33 +138,6 @@ impl Rejection {
             && !matches!(self, Self::NotAuthorized | Self::BankSuspended | Self::ReferenceTableFull)
     }
 
-    /// Returns whether a record with this reason was made because a payment had settled under its
-    /// reference. It outlasts that reference, and does not show which payment it was.
-    pub fn implies_settlement(self) -> bool {
-        matches!(self, Self::ReferenceConflict | Self::SameAccount)
-    }
-
-    /// Returns the upper half of the nonce with which a request for an amount of zero asks to be
-    /// recorded with this reason, which the ledger may have forgotten.
-    pub fn encode_renewal_tag(self) -> u32 {
-        u32::from_le_bytes([b'r', b's', b'n', self as u8])
-    }
-
-    /// Accepts only reasons that reject a payment's content. Clients infer more from the others.
-    pub fn decode_renewal_tag(tag: u32) -> Option<Self> {
-        let reasons = [
-            Self::InsufficientFunds,
-            Self::UnknownAccount,
-            Self::AccountFrozen,
-            Self::DebitCapExceeded,
-            Self::LimitReached,
-            Self::ReferenceConflict,
-            Self::AmountLimitExceeded,
-            Self::ReturnExceedsOriginal,
-        ];
-        reasons.into_iter().find(|reason| reason.encode_renewal_tag() == tag)
-    }
-
     /// Returns what every interface says if this rejection leaves the operation's result unknown.
     pub fn get_inconclusive_message(self) -> &'static str {
         match self {

@@ -5,17 +5,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, BankId, BlockReceipts, ClientSigner, ClosedDay, Day, Digest, Entry, Height,
-    LedgerTable, Micros, PageScope, Period, PublicKey, Receipt, Reference, ReferenceStatus,
-    ReferencedTransfer, RequestId, Signable, Signature, SignatureCheck, Signed, SignerError,
-    StatementProgress, StatementSummary, TablePage,
+    LedgerTable, Micros, PageScope, Period, PublicKey, Receipt, Reference, ReferencedTransfer,
+    RequestId, Signable, Signature, SignatureCheck, Signed, SignerError, StatementProgress,
+    StatementSummary, TablePage,
 };
 
 /// The most rows in one page.
 pub const MAX_PAGE_ROWS: u32 = 1_000;
 /// Stands for `None` in [`QueryAnswer::LegacyNetPositions`]. No real position reaches it.
 pub const LEGACY_UNDISCLOSED_POSITION: i128 = i128::MIN;
-/// The most transfers in one [`QueryKind::ReferenceStatuses`] or [`QueryKind::TransactionStatuses`].
-pub const MAX_STATUS_TRANSFERS: usize = 100;
 /// The most subjects in one [`QueryKind::PaymentStatuses`].
 pub const MAX_STATUS_SUBJECTS: usize = 100;
 
@@ -53,9 +51,11 @@ pub enum QueryKind {
     /// `NetPositions`, as terminals of versions 1 and 2 send it.
     #[doc(hidden)]
     LegacyNetPositions { height: Option<Height> },
-    /// The receipt of the transfer that holds `reference` in `bank`, or `UnusedReference`.
+    /// Retired: it decodes only so that it can be refused.
+    #[doc(hidden)]
     Reference { bank: BankId, reference: Reference },
-    /// How each transfer relates to the reference table. It needs no history.
+    /// Retired: it decodes only so that it can be refused.
+    #[doc(hidden)]
     ReferenceStatuses { transfers: Vec<ReferencedTransfer> },
     /// The receipts and remittances of up to [`MAX_PAGE_ROWS`] of the bank's debits and credits.
     Receipts { positions: Vec<EntryPosition> },
@@ -79,7 +79,8 @@ pub enum QueryKind {
     /// The receipt of one of the bank's debits and credits, without its remittance. So any replica
     /// that lists a row can prove it. Any other position gets a `LeafProof`, which refutes a false row.
     RowReceipt { position: EntryPosition },
-    /// Like `ReferenceStatuses`, with the recorded rejection of each transfer's reference.
+    /// Retired: it decodes only so that it can be refused.
+    #[doc(hidden)]
     TransactionStatuses { transfers: Vec<ReferencedTransfer> },
     /// An empty page whose `next` is the first block above `height` that the replica has neither
     /// pruned nor missed. Any key may ask.
@@ -165,9 +166,12 @@ pub struct Page {
     pub is_complete: bool,
 }
 
-/// The answer to a query. Only one with a receipt or a signature can be verified.
+/// The answer to a query. Only one with a receipt or a signature can be verified. The
+/// numbers 4, 5 and 15 are retired.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum QueryAnswer {
     Receipt(Box<Receipt>),
     Absence(Signed<Absence>),
@@ -177,19 +181,8 @@ pub enum QueryAnswer {
         height: Height,
         positions: Vec<i128>,
     },
-    /// No transfer holds the reference after block `height`. One may settle later.
-    UnusedReference {
-        height: Height,
-    },
-    /// One status for each transfer of the query, after block `height`.
-    ReferenceStatuses {
-        height: Height,
-        /// The terminal's bank's [`crate::ReferenceLimits::compute_assured_window`].
-        window_us: Micros,
-        statuses: Vec<ReferenceStatus>,
-    },
     /// At least one of the receipts that the query names. Ask again for the others.
-    Receipts(Vec<BlockReceipts>),
+    Receipts(Vec<BlockReceipts>) = 6,
     ClosedDay(Box<ClosedDay>),
     StatementSummary(Box<Signed<StatementSummary>>),
     /// Repeat the query with this value, at the same replica.
@@ -206,17 +199,11 @@ pub enum QueryAnswer {
     Currency(Option<Signed<crate::Currency>>),
     /// Answers one position of a `Receipts` query. Ask again for the others.
     InvalidRemittance(Box<crate::InvalidRemittance>),
-    /// Its fields mean the same as those of `ReferenceStatuses`.
-    TransactionStatuses {
-        height: Height,
-        window_us: Micros,
-        statuses: Vec<crate::TransactionStatus>,
-    },
-    LeafProof(Box<crate::LeafProof>),
+    LeafProof(Box<crate::LeafProof>) = 16,
     /// The statuses of the query's first subjects after block `height`. Ask again for the others.
     PaymentStatuses {
         height: Height,
         statuses: Vec<crate::PaymentStatus>,
-    },
+    } = 17,
     ReferenceRules(crate::ReferenceRules),
 }

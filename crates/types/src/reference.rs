@@ -8,9 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
 
-use crate::{
-    AccountId, DecodeError, Digest, EntryPosition, Micros, PaymentTerms, Rejection, hash_bytes,
-};
+use crate::{AccountId, DecodeError, Digest, PaymentTerms, hash_bytes};
 
 pub(crate) const REMITTANCE_DOMAIN: &str = "remittance";
 
@@ -155,41 +153,4 @@ impl ReferencedTransfer {
 /// Returns the value of [`ReferencedTransfer::remittance_digest`].
 pub fn hash_remittance(remittance: &[u8]) -> Digest {
     hash_bytes(REMITTANCE_DOMAIN, remittance)
-}
-
-/// How a transfer relates to its bank's reference table.
-#[derive(
-    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
-#[serde(rename_all = "snake_case")]
-pub enum ReferenceStatus {
-    /// No transfer with this reference has settled within the window.
-    Unused,
-    /// The same payment settled at this position.
-    Settled(EntryPosition),
-    /// Another payment with this reference settled at this position.
-    Conflict(EntryPosition),
-}
-
-/// The latest record of a rejection that a request with [`crate::FINAL_NONCE_TAG`] got.
-#[derive(
-    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
-pub struct RecordedRejection {
-    pub reason: Rejection,
-    /// That of the rejected entry.
-    pub position: EntryPosition,
-    /// The last ledger time at which the record is held.
-    pub expires_at: Micros,
-    /// The bank's current reference window, for which a renewal would be held.
-    pub window_us: Micros,
-}
-
-/// All that a request with [`crate::FINAL_NONCE_TAG`] finds in the reference table, in one state.
-#[derive(
-    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
-pub struct TransactionStatus {
-    pub settlement: ReferenceStatus,
-    pub rejection: Option<RecordedRejection>,
 }

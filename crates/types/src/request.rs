@@ -1,6 +1,6 @@
 //! Signed client requests.
 
-use std::borrow::{Borrow, Cow};
+use std::borrow::Borrow;
 use std::fmt;
 use std::io;
 use std::ops::Deref;
@@ -274,14 +274,6 @@ impl Operation {
         match self {
             Self::ReferencedTransfer(transfer) => Some(transfer),
             _ => Some(&self.get_return()?.transfer),
-        }
-    }
-
-    /// Returns what the reference table compares. Equal values are the same payment.
-    pub fn get_payment(&self) -> Option<Cow<'_, ReferencedTransfer>> {
-        match self {
-            Self::ReferencedTransfer(transfer) => Some(Cow::Borrowed(transfer)),
-            _ => Some(Cow::Owned(self.get_return()?.create_payment())),
         }
     }
 

@@ -12,13 +12,9 @@ use crate::{DecodeError, Micros, PublicKey};
 /// The bytes that a nonce adds to an id.
 pub const NONCE_BYTES: usize = 8;
 
-/// The lower half of the nonce of a referenced transfer or a return whose rejection is final for its
-/// reference: for a reference window, every request with this tag gets the same rejection.
-pub const FINAL_NONCE_TAG: u32 = u32::from_le_bytes(*b"last");
-
-/// A repeat of a final rejection is recorded again at most this often in a reference window, because
-/// a lookup visits every record of its key. So it may last for that fraction less than a window.
-pub const REJECTION_RENEWALS_PER_WINDOW: u64 = 32;
+/// The lower half of a nonce that once asked for a final rejection. A referenced request with it is
+/// refused, because its terminal would misread the result.
+pub const RETIRED_NONCE_TAG: u32 = u32::from_le_bytes(*b"last");
 
 /// The top byte of the encoded `created_at` if a nonce follows it.
 const NONCE_FLAG: u64 = 0x80 << 56;
@@ -62,11 +58,9 @@ impl RequestId {
         Self { terminal, created_at, nonce: 0 }
     }
 
-    /// Returns whether the nonce starts with `last`, which once asked for a final rejection of a
-    /// referenced `operation`. Such a request is refused, because its terminal would misread the result.
+    /// Returns whether this is the id of a referenced `operation` with [`RETIRED_NONCE_TAG`].
     pub fn has_retired_tag(&self, operation: &crate::Operation) -> bool {
-        self.nonce.to_le_bytes().starts_with(b"last")
-            && operation.get_referenced_transfer().is_some()
+        self.nonce as u32 == RETIRED_NONCE_TAG && operation.get_referenced_transfer().is_some()
     }
 
     /// Returns whether its binary form decodes to this id. It does not for a version 1 request whose

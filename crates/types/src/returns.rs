@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Approval, BlockCertificate, BlockHeader, Committee, DecodeError, Digest, EntryPosition,
     EntryProof, Outcome, Receipt, Reference, ReferencedTransfer, RequestId, ReturnedCredit,
-    Signable, SignatureCheck, Threshold, encode, hash_value,
+    Signable, SignatureCheck, Threshold, encode,
 };
 
 /// The numbers of `Operation::Transfer` and `Operation::ReferencedTransfer`.
@@ -152,15 +152,6 @@ impl CreditReturn {
 
     pub fn get_original_amount(&self) -> u64 {
         self.original.entry.operation.get_transfer().map_or(0, |(.., amount)| amount)
-    }
-
-    /// Returns what the reference table compares. It omits the proof, whose signers vary.
-    pub fn create_payment(&self) -> ReferencedTransfer {
-        let content = (self.get_original_position(), self.reason, self.transfer.remittance_digest);
-        ReferencedTransfer {
-            remittance_digest: hash_value("return", &content),
-            ..self.transfer.clone()
-        }
     }
 
     pub(crate) fn list_checks(&self, cluster_id: &Digest) -> impl Iterator<Item = SignatureCheck> {

@@ -2,9 +2,9 @@
 
 use serde::Serialize;
 use wulan_types::{
-    Absence, BlockReceipts, ClosedDay, EntryPosition, Height, LEGACY_UNDISCLOSED_POSITION, Micros,
-    Outcome, Page, QueryAnswer, Receipt, ReferenceStatus, Refusal, Rejection, ServerMessage,
-    Signed, StatementSummary, TablePage, encode,
+    Absence, BlockReceipts, ClosedDay, EntryPosition, Height, LEGACY_UNDISCLOSED_POSITION, Outcome,
+    Page, QueryAnswer, Receipt, Refusal, Rejection, ServerMessage, Signed, StatementSummary,
+    TablePage, encode,
 };
 
 /// The reply to one request or query.
@@ -41,19 +41,6 @@ pub(super) enum ApiResult {
     NetPositions {
         height: Height,
         positions: Vec<Option<String>>,
-    },
-    UnusedReference {
-        height: Height,
-    },
-    ReferenceStatuses {
-        height: Height,
-        window_us: Micros,
-        statuses: Vec<ReferenceStatus>,
-    },
-    TransactionStatuses {
-        height: Height,
-        window_us: Micros,
-        statuses: Vec<wulan_types::TransactionStatus>,
     },
     PaymentStatuses {
         height: Height,
@@ -127,13 +114,6 @@ impl ApiResult {
         match answer {
             QueryAnswer::Receipt(receipt) => Self::from_receipt(receipt),
             QueryAnswer::Absence(absence) => Self::Absent { absence },
-            QueryAnswer::UnusedReference { height } => Self::UnusedReference { height },
-            QueryAnswer::ReferenceStatuses { height, window_us, statuses } => {
-                Self::ReferenceStatuses { height, window_us, statuses }
-            }
-            QueryAnswer::TransactionStatuses { height, window_us, statuses } => {
-                Self::TransactionStatuses { height, window_us, statuses }
-            }
             QueryAnswer::PaymentStatuses { height, statuses } => {
                 Self::PaymentStatuses { height, statuses }
             }

@@ -20,7 +20,7 @@ use crate::harness::{Testnet, run_wulan, submit_proposal, wait_until};
 use crate::history::edit_config;
 
 /// The variants of [`QueryAnswer`].
-const ANSWER_KIND_COUNT: u8 = 15;
+const ANSWER_KINDS: &[u8] = &[0, 1, 2, 3, 6, 7, 8, 9, 10, 11, 12, 13, 14, 17, 18];
 const TIMEOUT: Duration = Duration::from_secs(60);
 const ACCOUNT: PageScope = PageScope::Account(AccountId { bank: BankId(0), number: 1 });
 
@@ -308,6 +308,6 @@ fn no_altered_or_replayed_answer_of_one_replica_changes_a_result() {
         }
         old_answers.extend(answers);
     }
-    assert_eq!(tested_kinds, (0..ANSWER_KIND_COUNT).collect());
+    assert_eq!(tested_kinds, ANSWER_KINDS.iter().copied().collect());
     assert_eq!(initial_balance - read_balance(), payment_count.get());
 }

@@ -22,8 +22,9 @@ impl State {
         let is_applied = match operation {
             // Another bank's key must not learn what this bank has paid.
             Operation::ReferencedTransfer(_) | Operation::Return(_) => {
-                let transfer =
-                    &operation.get_payment().filter(|payment| payment.from.bank == bank)?;
+                let transfer = &(operation.get_return().map(super::returns::create_payment))
+                    .or_else(|| operation.get_referenced_transfer().cloned())
+                    .filter(|payment| payment.from.bank == bank)?;
                 let payment = PaymentDigests::new(transfer);
                 let status = self.get_reference_status(payment).ok()?;
                 let ReferenceStatus::Settled(EntryPosition { height, index }) = status else {

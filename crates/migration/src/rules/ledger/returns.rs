@@ -4,7 +4,10 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use immutable_chunkmap::map::MapS;
-use wulan_types::{BankId, CreditReturn, DecodeError, EntryPosition, Micros, Outcome, Rejection};
+use wulan_types::{
+    BankId, CreditReturn, DecodeError, EntryPosition, Micros, Outcome, ReferencedTransfer,
+    Rejection, hash_value,
+};
 
 use crate::rules::ledger::operations::{compute_share, require_condition};
 use crate::rules::ledger::state::State;
@@ -153,6 +156,12 @@ pub(crate) fn iterate_return_items(
     })
 }
 
+/// Returns what the reference table compares of a return.
+pub(super) fn create_payment(own: &CreditReturn) -> ReferencedTransfer {
+    let content = (own.get_original_position(), own.reason, own.transfer.remittance_digest);
+    ReferencedTransfer { remittance_digest: hash_value("return", &content), ..own.transfer.clone() }
+}
+
 impl State {
     fn get_return_table_mut(&mut self, bank: usize) -> &mut ReturnTable {
         &mut Arc::make_mut(&mut self.totals.returns)[bank]
@@ -171,7 +180,7 @@ impl State {
             credit_return.verify_original(&self.committee),
             Rejection::InvalidOriginal,
         )?;
-        let payment = credit_return.create_payment();
+        let payment = create_payment(credit_return);
         let bank = usize::from(payment.from.bank);
         let table = &self.totals.returns[bank];
         let key = CreditKey::from_return(credit_return);
