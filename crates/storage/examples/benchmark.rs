@@ -126,7 +126,9 @@ fn append_records(
                     for (index, mut bytes) in (0..).zip(chunks.iter().cloned()) {
                         // A repeated chunk would only be linked.
                         encode_into(&mut bytes, &(height, index));
-                        store.write_chunk(height, index, &Chunk::new(bytes))?;
+                        let chunk = Chunk::new(bytes);
+                        snapshot.manifest.chunk_digests[index as usize] = chunk.digest;
+                        store.write_chunk(height, index, &chunk)?;
                     }
                     snapshot.manifest.height = height;
                     snapshot.manifest.next_epoch = height;

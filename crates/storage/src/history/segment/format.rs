@@ -146,12 +146,22 @@ impl<W: Write> ItemWriter<W> {
         self.append_item(|buffer| encode_into(buffer, value))
     }
 
-    fn append_item(&mut self, fill_buffer: impl FnOnce(&mut Vec<u8>)) -> io::Result<Extent> {
+    /// Appends an item whose extent the caller has computed.
+    pub fn append_unhashed_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.write_full_buffer().map(|()| self.buffer.extend_from_slice(bytes))
+    }
+
+    fn write_full_buffer(&mut self) -> io::Result<()> {
         if self.buffer.len() >= WRITE_BUFFER_BYTES {
             self.output.write_all(&self.buffer)?;
             self.written_bytes += self.buffer.len() as u64;
             self.buffer.clear();
         }
+        Ok(())
+    }
+
+    fn append_item(&mut self, fill_buffer: impl FnOnce(&mut Vec<u8>)) -> io::Result<Extent> {
+        self.write_full_buffer()?;
         let start = self.buffer.len();
         fill_buffer(&mut self.buffer);
         Extent::new(self.written_bytes + start as u64, &self.buffer[start..])

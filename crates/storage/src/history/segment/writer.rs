@@ -86,7 +86,7 @@ impl<W: Write> SegmentWriter<W> {
         };
         self.share.append_row(block.header.ledger_time, header_digest, &record)?;
         let mut items = batches.iter().map(|batch| &*batch.bytes).chain(request_bytes.as_deref());
-        items.try_for_each(|bytes| self.share.items.append_bytes(bytes).map(drop))
+        items.try_for_each(|bytes| self.share.items.append_unhashed_bytes(bytes))
     }
 
     /// Returns the description, and the outputs for the blocks and for the share.
