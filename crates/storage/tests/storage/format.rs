@@ -1,11 +1,37 @@
 //! The stability of the disk format. The migration crate has the samples of earlier versions.
 
 use std::fs;
+use std::sync::Arc;
 
 use tempfile::tempdir;
+use wulan_storage::history::{
+    MemorySource, Segment, SegmentFile, VerificationDepth, verify_segment_with,
+};
 use wulan_storage::{FORMAT_VERSION, Recovery, StorageConfig, StorageError};
 
 use crate::chain::CLUSTER_ID;
+
+/// The verifier rebuilds the index, so this also freezes the hashes of its four kinds of key.
+#[test]
+fn the_stored_segment_of_version_5_is_valid() {
+    let files = [
+        (SegmentFile::Blocks, &include_bytes!("../samples/version-5.blocks")[..]),
+        (SegmentFile::Share, include_bytes!("../samples/version-5.share")),
+    ];
+    let source = Arc::new(MemorySource(files.map(|(file, bytes)| (file, bytes.into())).into()));
+    let (segment, mut reference_count) = (Segment { first_height: 1, last_height: 3, id: None }, 0);
+    let report = verify_segment_with(
+        source,
+        CLUSTER_ID,
+        segment,
+        VerificationDepth::Contents,
+        &mut |stored| {
+            let entries = stored.block.entries.iter();
+            reference_count += entries.filter_map(|entry| entry.operation.get_reference()).count();
+        },
+    );
+    assert!(report.as_ref().unwrap().is_complete() && reference_count == 1, "{report:?}");
+}
 
 #[test]
 fn refuses_another_version() {
