@@ -68,11 +68,14 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "Member {{ $labels.member }} counts as a fault. `wulan status` names the cause."}
-      - alert: WulanPayloadsUnderReplicated
-        expr: wulan_replicated_height < wulan_certified_height offset 1m
-        for: 10m
+      - alert: WulanHistoryQuotaNearlyUsed
+        expr: wulan_retained_bytes / (wulan_history_quota_bytes > 0) > 0.7
         labels: {severity: ticket}
-        annotations: {summary: "Some payloads above height {{ $value }} have fewer than f + 3 acknowledged copies. The status names the late_substitutes."}
+        annotations: {summary: "The history is at {{ $value | humanizePercentage }} of the agreed quota. From 80% on, the largest banks can be refused."}
+      - alert: WulanHistoryQuotaRefusesBanks
+        expr: wulan_refused_banks > 0
+        labels: {severity: page}
+        annotations: {summary: "The quota of the history refuses {{ $value }} banks. `wulan status` names them."}
       - alert: WulanMemberClockSkewed
         expr: wulan_member_clock_offset_seconds < -1.5 or wulan_member_clock_offset_seconds > 2
         for: 2m

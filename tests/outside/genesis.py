@@ -86,6 +86,23 @@ def encode_genesis(fields: dict[str, Any]) -> bytes:
         + encode_list([encode_member(member) for member in fields["members"]])
         + encode_currency(parameters.get("currency"))
         + encode_rules_version(parameters.get("rules_version"))
+        + encode_retention(parameters.get("retention"))
+    )
+
+
+def encode_retention(retention: dict[str, Any] | None) -> bytes:
+    def encode_optional(value: int | None) -> bytes:
+        return b"\0" if value is None else b"\1" + encode_integer(value, 8)
+
+    if retention is None:
+        return b""
+    return (
+        encode_bytes(b"retention")
+        + encode_optional(retention["duration_s"])
+        + bytes([retention["waives_archives"]])
+        + encode_integer(retention["max_segment_duration_s"], 8)
+        + encode_optional(retention["quota_bytes"])
+        + encode_integer(retention["first_retained_old_height"], 8)
     )
 
 

@@ -3,7 +3,6 @@
 #![allow(clippy::unwrap_used)]
 
 mod business_day;
-mod custody;
 mod deployment;
 mod feeds;
 mod harness;
@@ -18,5 +17,6 @@ mod ports;
 mod process;
 mod recovery;
 mod references;
+mod remittances;
 mod setup;
 mod whole_day;

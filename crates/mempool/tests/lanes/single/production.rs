@@ -60,6 +60,32 @@ fn full_disk_refuses_requests_and_forwards() {
 }
 
 #[test]
+fn full_disk_seals_only_what_can_free_it() {
+    use wulan_types::{ConsortiumAction, Control};
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    fixture.mempool.set_producing(fixture.now, true);
+    fixture.run_iteration(0);
+    fixture.mempool.set_environment(&Environment { is_disk_full: true, ..Environment::default() });
+    let signer = fixture.keys.create_signer("admin", 0, 0);
+    let action = ConsortiumAction::SetRetention(Default::default());
+    let operation = fixture.keys.approve_action(action, 0, [signer.clone()]);
+    let proposal =
+        Request::sign(&*signer, &fixture.keys.committee.cluster_id, 0, operation, &[]).unwrap();
+    let get_position = |fixture: &mut Fixture, delay| {
+        fixture.run_iteration(delay);
+        fixture.mempool.get_own_tip().position
+    };
+    fixture.mempool.submit_control(fixture.now, Control::TerminalTime(1));
+    assert_eq!([29 * SECOND, SECOND].map(|delay| get_position(&mut fixture, delay)), [1, 2]);
+    fixture.mempool.submit_control(fixture.now, Control::ArchivedHeight(1));
+    assert_eq!(get_position(&mut fixture, SECOND), 3);
+    let results = [1, 0, 0]
+        .map(|bank| fixture.mempool.submit_request(fixture.now, BankId(bank), proposal.clone()));
+    assert_eq!(results, [Err(Refusal::Busy), Ok(()), Err(Refusal::Busy)]);
+    assert_eq!([SECOND; 2].map(|delay| get_position(&mut fixture, delay)), [4, 4]);
+}
+
+#[test]
 fn passive_replica_does_not_refill_its_lane_and_continues_after_a_jump() {
     let mut fixture = Fixture::new(MempoolConfig::default());
     let lost = fixture.create_batch(0, Tip::default());
