@@ -12,12 +12,14 @@ import subprocess
 import sys
 import tempfile
 import time
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parent.parent / "python/tests"))
 
 from local_cluster import run_cluster
+from payment_lists import write_list
 
 import wulan
 
@@ -79,7 +81,9 @@ def sign_transfers(client, count):
 def write_payments(path, count):
     transfers = enumerate(draw_transfers(count))
     rows = (f"{a},{b},{n},{path.name}/{i},invoice {i}\n" for i, (a, b, n) in transfers)
-    path.write_text("from,to,amount,reference,remittance\n" + "".join(rows))
+    write_list(
+        path, f"list-{uuid.uuid4()}", "from,to,amount,reference,remittance\n" + "".join(rows)
+    )
     return path
 
 

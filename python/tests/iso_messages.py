@@ -23,7 +23,7 @@ def format_message(definition, root_name, transactions, total_element=""):
     return f"""<?xml version="1.0" encoding="UTF-8"?>
 <Document xmlns="urn:iso:std:iso:20022:tech:xsd:{definition}"><{root_name}>
 <GrpHdr><MsgId>M&amp;1</MsgId><CreDtTm>{CREATION_TIME}</CreDtTm>
-<NbOfTxs>{len(transactions)}</NbOfTxs>{total_element}<IntrBkSttlmDt>2025-01-08</IntrBkSttlmDt>
+<NbOfTxs>{len(transactions)}</NbOfTxs>{total_element}<IntrBkSttlmDt>{CREATION_TIME[:10]}</IntrBkSttlmDt>
 <SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>
 {"".join(transactions)}</{root_name}></Document>
 """

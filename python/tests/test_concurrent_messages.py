@@ -45,7 +45,7 @@ def test_a_run_does_not_leave_its_report_beside_the_next_message(network, paths)
     (path, map_path), client = paths, network.create_client(timeout_s=120)
     path.write_text(format_pacs_008((1, "1")))
     with ThreadPoolExecutor() as executor:
-        with network.pause_replicas(0, 1, 2, 3):
+        with network.pause_replicas(2, 3):
             first = executor.submit(client.pay_message, path, account_map=map_path)
             wait_until(lambda: is_locked(path))
             path.write_text(format_pacs_008((2, "1.001")))
@@ -56,16 +56,14 @@ def test_a_run_does_not_leave_its_report_beside_the_next_message(network, paths)
     assert not path.with_name("in.xml.pacs.002.xml").exists()
 
 
-@pytest.mark.parametrize("is_new_list", [False, True])
-def test_a_waiting_run_keeps_the_report_that_was_written_meanwhile(network, paths, is_new_list):
+def test_a_waiting_run_keeps_the_report_that_was_written_meanwhile(network, paths):
     path, map_path = paths
     report_path, client = path.with_name("in.xml.pacs.002.xml"), network.create_client()
-    path.write_text(format_pacs_008((10 + is_new_list, "1")))
+    path.write_text(format_pacs_008((10, "1")))
     report = client.pay_message(path, account_map=map_path).status_report_path.read_text()
-    path.write_text(format_pacs_008((20 + is_new_list, "2")))
+    path.write_text(format_pacs_008((20, "2")))
     arguments = ["transfer", "--file", path, "--account-map", map_path]
-    list_id = network.run_command(*arguments, "--dry-run", exit_code=1)["list_id"]
-    command = network.create_command(*arguments, *["--new-list", list_id] * is_new_list)
+    command = network.create_command(*arguments)
     command.remove("--json")
     report_path.unlink()
     with open(f"{path}.results.lock") as lock_file:
@@ -74,7 +72,7 @@ def test_a_waiting_run_keeps_the_report_that_was_written_meanwhile(network, path
         assert "waiting for another run" in process.stderr.readline()
         report_path.write_text(report)
     process.communicate()
-    assert (process.returncode == 0, report_path.exists()) == (is_new_list, is_new_list)
+    assert process.returncode == 0 and report_path.exists()
     assert path.with_name("in.xml.pacs.002.1.xml").read_text() == report
 
 
@@ -84,7 +82,7 @@ def test_a_forked_child_does_not_keep_the_lock_of_its_killed_parent(network, pat
     arguments = [network.genesis_path, network.key_path, path, map_path]
     command = [sys.executable, "-c", FORKING_PAYER, *map(os.fspath, arguments)]
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
-    with network.pause_replicas(0, 1, 2, 3), subprocess.Popen(command, **pipes) as parent:
+    with network.pause_replicas(2, 3), subprocess.Popen(command, **pipes) as parent:
         try:
             wait_until(lambda: is_locked(path))
             print(file=parent.stdin, flush=True)

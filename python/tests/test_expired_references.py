@@ -15,14 +15,13 @@ def test_a_reference_expires_in_an_idle_cluster(tmp_path):
     with run_cluster(tmp_path) as network:
         client = network.create_client(timeout_s=120)
 
-        def pay_file(name, power_amount):
-            path = tmp_path / name
-            rows = f"0-1,1-1,1000,RENT\n0-1,2-1,{power_amount},POWER\n"
-            path.write_text("from,to,amount,reference\n" + rows)
-            network.run_command("transfer", "--file", path, "--allow-old-file")
+        for power_amount in (50, 60):
+            for account, amount, reference in [
+                ("1-1", 1_000, "RENT"),
+                ("2-1", power_amount, "POWER"),
+            ]:
+                client.submit_request(
+                    client.sign_transfer("0-1", account, amount, reference=reference)
+                )
             time.sleep(WINDOW_S + 1)
-
-        pay_file("first.csv", 50)
-        pay_file("second.csv", 60)
-        assert client.look_up_reference("RENT") is None
         assert [network.read_credit(account) for account in ("1-1", "2-1")] == [2_000, 110]

@@ -1,11 +1,9 @@
 """pacs.008, pacs.004, pacs.002 and camt.053, through the command line and the package."""
 
 import datetime
-import itertools
 import os
 import re
 import subprocess
-import time
 from xml.etree import ElementTree
 
 import pytest
@@ -25,6 +23,7 @@ from local_cluster import create_cluster, run_cluster
 import wulan
 
 GENESIS_PARAMETERS = {"currency": {"code": "EUR", "exponent": 2}}
+DATE = CREATION_TIME[:10]
 MESSAGE = format_pacs_008((1, "12.50", "invoice", IBAN), (2, "1"))
 
 
@@ -77,9 +76,9 @@ INVALID_EDITS = [
     ],
     ("<Dbtr>", "<SttlmTmReq><TillTm>00:00:01</TillTm></SttlmTmReq><Dbtr>", "TillTm"),
     ("CLRG", "COVE", 'SttlmMtd is "COVE"'),
-    ("Dt>2025", "Dt>2999", "expected a date up to today"),
+    (f"<IntrBkSttlmDt>{DATE}</IntrBkSttlmDt>", "", "IntrBkSttlmDt is missing"),
     ("pacs.008", "pacs.009", 'it is a "pacs.009.001.08"'),
-    ("08</IntrBk", "0899</IntrBk", 'IntrBkSttlmDt is "2025-01-0899"'),
+    ("</IntrBkSttlmDt", "99</IntrBkSttlmDt", f'IntrBkSttlmDt is "{DATE}99"'),
     ("<ChrgBr>", "<CdtTrfTxInf/><ChrgBr>", "it contains another CdtTrfTxInf"),
     ("\n<Document", "\r\r<!DOCTYPE a><Document", "line 3: a DOCTYPE"),
     ("001.08", "001.02", "expected pacs.008.001.08 or later"),
@@ -87,7 +86,6 @@ INVALID_EDITS = [
     ("<Document", "<Document/><Document", "line 2: a second Document"),
     ("<RmtInf>", '<RmtInf xmlns="urn:other">', 'RmtInf has the namespace "urn:other"'),
     ("invoice", "&#1;", "XML does not allow the character"),
-    (CREATION_TIME, "today", 'CreDtTm is "today"'),
     ("urn:iso", "urn:other", "no element Document"),
     ("</Document>", "", "truncated"),
     ("</Document>", "</Document><Document/>", "a second Document"),
@@ -128,7 +126,6 @@ def test_every_serialization_of_a_message_is_the_same_payment(pay_text):
             MESSAGE.replace("invoice", "<![CDATA[in]]>v&#111;ice").replace("XXX", ""),
             MESSAGE.replace(create_uetr(1), create_uetr(1).upper()),
             MESSAGE.replace("urn:iso", "urn:is&#111;").replace("+00:00", ""),
-            MESSAGE.replace("</RmtInf>", '</RmtInf><SplmtryData><a xmlns="urn:a"/></SplmtryData>'),
         ]
     ):
         rows = pay_text(text, name=f"{index}.xml").transactions
@@ -177,38 +174,9 @@ def test_white_space_in_a_remittance_does_not_reject_a_settled_transaction(pay_t
         assert report.transactions[0].code == "reference_conflict"
 
 
-def test_white_space_does_not_reject_a_settled_return_after_its_window(tmp_path):
-    window_s, directory = 3, tmp_path / "cluster"
-    references = {"window_us": window_s * 10**6, "capacity": 1_000}
-    create_cluster(directory, references=references, **GENESIS_PARAMETERS)
-    (tmp_path / "map.csv").write_text(ACCOUNT_MAP)
-    with run_cluster(directory) as network:
-        clients, path_numbers = [network.create_client(bank) for bank in (0, 1)], itertools.count()
-
-        def pay_transaction(bank, text):
-            path = tmp_path / f"{next(path_numbers)}.xml"
-            path.write_text(re.sub("<CreDtTm>[^<]*", "<CreDtTm>2025-01-08T09:00:00Z", text))
-            options = {"account_map": tmp_path / "map.csv", "allow_old_file": True}
-            return clients[bank].pay_message(path, **options).transactions[0]
-
-        # On a slow machine a return can miss its window.
-        for number in range(10):
-            pay_transaction(0, format_pacs_008((number, "5")))
-            text = format_pacs_004(f"R{number}", number, "1").replace("closed", "invoice 7")
-            if (first := pay_transaction(1, text)).status == "settled":
-                break
-        time.sleep(window_s + 1)
-        pay_transaction(0, format_pacs_008((99, "5")))
-        repeat = pay_transaction(1, text.replace("invoice 7", "invoice\n  7"))
-        assert (repeat.status, repeat.position) == ("settled", first.position)
-        assert pay_transaction(1, text.replace("invoice 7", "invoice 8")).status == "rejected"
-
-
-def test_the_rerun_rule_covers_messages(pay_text):
+def test_one_path_takes_any_sequence_of_messages(pay_text):
     pay_text(format_pacs_008((10, "1")))
-    with pytest.raises(ValueError, match="may or may not be the same payment") as error:
-        pay_text(format_pacs_008((11, "1")))
-    report = pay_text(format_pacs_008((11, "1")), new_list=str(error.value).split()[-1])
+    report = pay_text(format_pacs_008((11, "1")))
     assert [(row.status, row.is_repeat) for row in report.transactions] == [("settled", False)]
     path = pay_text(format_pacs_008((10, "2")), name="conflict.xml").status_report_path
     assert read_fields(path, "FIToFIPmtStsRpt", "GrpSts", "TxSts", "Cd") == [
@@ -221,8 +189,7 @@ def test_a_changed_map_does_not_reject_a_settled_transaction(pay_text, tmp_path)
     path = pay_text(text).status_report_path
     (tmp_path / "map.csv").write_text(ACCOUNT_MAP.replace("1-2", "1-3"))
     for name in ["message.xml", "copy.xml"]:
-        with pytest.raises(ValueError, match="to 1-2, and the account map now gives 0-1 and 1-3"):
-            pay_text(text, name=name)
+        assert pay_text(text, name=name).transactions[0].is_repeat
     assert read_fields(path, "TxInfAndSts", "TxSts") == [("ACSC",)]
 
 
@@ -263,22 +230,6 @@ def test_the_advice_for_a_pending_rejection_is_a_rerun(network, pay_text, tmp_pa
     assert pay_text(text).transactions[0].status == "settled"
 
 
-def test_a_rerun_fails_until_it_has_recorded_an_earlier_rejection(network, pay_text, tmp_path):
-    text, path = format_pacs_008((182, "1", "invoice", IBAN)), tmp_path / "message.xml"
-    path.write_text(text)
-    (tmp_path / "wrong.csv").write_text(ACCOUNT_MAP.replace("1-2", "1-999999"))
-    arguments = ["transfer", "--file", path, "--account-map", tmp_path / "wrong.csv"]
-    # Another cluster rejects it, so this one lacks the record, as after rules version 3.
-    create_cluster(tmp_path / "other", **GENESIS_PARAMETERS)
-    with run_cluster(tmp_path / "other") as other_network:
-        other_network.run_command(*arguments, exit_code=3)
-    for action, exit_code in [("suspend", 5), ("reinstate", 3)]:
-        (tmp_path / action).mkdir()
-        network.submit_proposal(tmp_path / action, action, "--bank", 0)
-        network.run_command(*arguments, exit_code=exit_code)
-    assert pay_text(text, name="copy.xml").transactions[0].status == "rejected"
-
-
 def test_a_dry_run_of_another_delivery_reports_a_recorded_rejection(network, pay_text, tmp_path):
     text, path = format_pacs_008((187, "1", "invoice", IBAN)), tmp_path / "copy.xml"
     (tmp_path / "map.csv").write_text(ACCOUNT_MAP.replace("1-2", "1-999999"))
@@ -301,8 +252,8 @@ def test_a_key_reads_no_rejection_of_another_account(network, pay_text, tmp_path
     (tmp_path / "map.csv").write_text(ACCOUNT_MAP.replace("0-1", "0-50"))
     (tmp_path / "copy.xml").write_text(text)
     arguments = ["--file", tmp_path / "copy.xml", "--account-map", tmp_path / "map.csv"]
-    command = network.create_command("transfer", *arguments, "--dry-run", key_path=key_path)
-    assert b"unknown_account" not in subprocess.run(command, capture_output=True, check=True).stdout
+    plan = network.run_command("transfer", *arguments, "--dry-run", key_path=key_path, exit_code=3)
+    assert plan["payments"][0]["code"] == "reference_conflict"
 
 
 def test_a_rejection_outlasts_other_messages_at_its_path(pay_text, tmp_path):
@@ -313,41 +264,46 @@ def test_a_rejection_outlasts_other_messages_at_its_path(pay_text, tmp_path):
             assert [item.code for item in pay_text(text).transactions] == ["unknown_account"]
 
 
-def test_a_rejection_outlasts_a_new_list(pay_text, tmp_path):
-    text = format_pacs_008((81, "1"), (82, "1", "invoice", IBAN))
-    expected = [None, "unknown_account"]
-    (tmp_path / "map.csv").write_text(ACCOUNT_MAP.replace("1-2", "1-999999"))
-    assert [item.code for item in pay_text(text).transactions] == expected
-    (tmp_path / "map.csv").write_text(ACCOUNT_MAP)
-    correction = format_pacs_008((83, "1", "invoice", IBAN))
-    with pytest.raises(ValueError, match="--new-list") as error:
-        pay_text(correction)
-    report = pay_text(correction, new_list=str(error.value).split()[-1])
-    assert report.transactions[0].status == "settled"
-    assert [item.code for item in pay_text(text).transactions] == expected
-
-
-@pytest.mark.parametrize("allow_old_file", [False, True])
-def test_no_option_pays_a_future_message(network, pay_text, allow_old_file):
-    creation_time = time.strftime("%FT%TZ", time.gmtime(time.time() + 25 * 3_600))
-    text = format_pacs_008((84, "1")).replace(CREATION_TIME, creation_time)
+def test_a_postdated_message_is_refused(network, pay_text):
     credit = network.read_credit("1-1")
-    with pytest.raises(ValueError, match="ahead of this machine's clock"):
-        pay_text(text, allow_old_file=allow_old_file)
+    with pytest.raises(ValueError, match="in the ledger's future"):
+        pay_text(format_pacs_008((84, "1")).replace(f"Dt>{DATE}", "Dt>2999-01-01"))
     assert network.read_credit("1-1") == credit
 
 
-def test_the_age_of_a_message_includes_the_clock_tolerance(pay_text):
-    creation_time = time.strftime("%FT%TZ", time.gmtime(time.time() - 145 * 3_600))
-    with pytest.raises(ValueError, match="--allow-old-file"):
-        pay_text(format_pacs_008((85, "1")).replace(CREATION_TIME, creation_time))
+def test_an_expired_message_is_not_paid(network, pay_text):
+    credit = network.read_credit("1-1")
+    for old_text, new_text, expected in [
+        (f"Dt>{DATE}", "Dt>2025-01-08", ("PDNG", "payment_expired")),
+        (
+            "<NbOfTxs>",
+            "<XpryDtTm>2025-01-08T09:00:00Z</XpryDtTm><NbOfTxs>",
+            ("RJCT", "deadline_passed"),
+        ),
+    ]:
+        path = pay_text(format_pacs_008((33, "1")).replace(old_text, new_text)).status_report_path
+        assert read_fields(path, "TxInfAndSts", "TxSts", "AddtlInf") == [expected]
+    assert network.read_credit("1-1") == credit
 
 
-def test_a_late_delivery_has_the_age_of_its_message(pay_text):
-    text = format_pacs_008((33, "1")).replace(CREATION_TIME, "2025-01-08T09:00:00Z")
-    with pytest.raises(ValueError, match="--allow-old-file"):
-        pay_text(text)
-    assert pay_text(text, allow_old_file=True).transactions[0].status == "settled"
+def test_a_settled_uetr_with_another_creditor_is_rejected(pay_text):
+    text = format_pacs_008((86, "1", "invoice", "FR7630006000011234567890189"))
+    assert pay_text(text).transactions[0].status == "settled"
+    for old_text, new_text in [
+        ("FR7630006000011234567890189", "DE02120300000000202051"),
+        (">E86<", ">E87<"),
+        ("</RmtInf>", '</RmtInf><SplmtryData><a xmlns="urn:a">1</a></SplmtryData>'),
+    ]:
+        path = pay_text(text.replace(old_text, new_text)).status_report_path
+        assert read_fields(path, "TxInfAndSts", "TxSts", "Cd") == [("RJCT", "AM05")]
+
+
+def test_the_payee_receives_a_structured_remittance(network, pay_text):
+    details = "<Strd><RfrdDocInf><Nb>INV-4711</Nb></RfrdDocInf></Strd>"
+    pay_text(format_pacs_008((88, "1")).replace("<Ustrd>invoice</Ustrd>", details))
+    start = datetime.datetime.fromtimestamp(0, datetime.UTC)
+    rows = network.create_client(1).export_statement("1-1", start=start).list_rows()
+    assert rows[-1].remittance == b"Strd/RfrdDocInf/Nb: INV-4711"
 
 
 def test_an_invalid_message_does_not_keep_the_report_of_another(pay_text, tmp_path):
@@ -418,12 +374,14 @@ def test_a_return_must_match_its_credit(pay_text):
         (message.replace("<RtrId>R20</RtrId>", ""), "RtrId is missing"),
         (message.replace("<Rtrd", "<SttlmTmReq><FrTm>23:00:00</FrTm></SttlmTmReq><Rtrd"), "FrTm"),
         (message.replace("<Rtrd", chain + "<Rtrd"), "it has RtrChain/IntrmyAgt"),
+        (message.replace("</NbOfTxs>", "</NbOfTxs><GrpRtr>true</GrpRtr>"), "GrpRtr"),
         (message.replace("closed", "x" * 130_697), "does not fit this return"),
     ]:
         with pytest.raises(ValueError, match=expected):
             pay_text(text, bank=1)
-    (first,) = pay_text(re.sub("<OrgnlUETR>.*", position, message), bank=1).transactions
-    (repeat,) = pay_text(message, bank=1).transactions
+    message = re.sub("<OrgnlUETR>.*", position, message)
+    (first,) = pay_text(message, bank=1).transactions
+    (repeat,) = pay_text(message, bank=1, name="copy.xml").transactions
     assert (first.status, repeat.is_repeat, repeat.position) == ("settled", True, first.position)
     for text, expected in [
         (message.replace("AC04", "AM05"), "reference_conflict"),
@@ -454,21 +412,7 @@ def test_a_statement_has_every_kind_of_row_and_any_text(network, tmp_path):
     assert lines == ["hex:ff00", "hex:ff00", "\ufffd" + "é" * 139, "é", "]]>"]
 
 
-@pytest.mark.parametrize(
-    ("number", "element"), [(74, ""), (75, "<CreDtTm>9999-12-31T00:00:00+00:00</CreDtTm>")]
-)
-def test_a_message_of_unknown_age_needs_the_option(pay_text, number, element):
-    text = re.sub("<CreDtTm>.*</CreDtTm>", element, format_pacs_008((number, "1")))
-    with pytest.raises(ValueError, match=r"unknown age.*--allow-old-file"):
-        pay_text(text)
-    assert pay_text(text, allow_old_file=True).transactions[0].status == "settled"
-
-
-@pytest.mark.parametrize(
-    ("number", "lead_hours", "pattern"),
-    [(76, -24, "%FT24:00:00Z"), (77, -5, "%FT%T.123456789012-05:00"), (78, 12, "%FT%T")],
-)
-def test_any_recent_creation_time_is_paid(pay_text, number, lead_hours, pattern):
-    creation_time = time.strftime(pattern, time.gmtime(time.time() + 3_600 * lead_hours))
-    text = format_pacs_008((number, "1")).replace(CREATION_TIME, creation_time)
-    assert pay_text(text).transactions[0].status == "settled"
+def test_the_creation_time_has_no_effect(pay_text):
+    for number, creation_time in enumerate(["2001-01-01T00:00:00", "9999-12-31T00:00:00Z"], 76):
+        text = format_pacs_008((number, "1")).replace(CREATION_TIME, creation_time)
+        assert pay_text(text).transactions[0].status == "settled"

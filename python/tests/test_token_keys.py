@@ -5,6 +5,7 @@ import json
 
 import pytest
 from local_cluster import MODULE, PIN, TOKEN_OPTIONS
+from payment_lists import write_list
 
 import wulan
 
@@ -24,7 +25,7 @@ def write_private_file(path, text):
 
 def test_a_token_key_pays_a_file(network, desk_key_path, tmp_path):
     rows = "".join(f"T{index},0-1,1-1,1\n" for index in range(200))
-    (tmp_path / "list.csv").write_text("reference,from,to,amount\n" + rows)
+    write_list(tmp_path / "list.csv", "token", "reference,from,to,amount\n" + rows)
     network.run_command("transfer", "--file", tmp_path / "list.csv", key_path=desk_key_path)
     assert network.read_credit("1-1") == 200
 
