@@ -71,7 +71,6 @@ def test_start_on_a_full_disk_defers_a_write_until_it_has_pruned(tmp_path, file_
             cluster.listen_settings[0].append(f'history_file = "data/{file_name}"')
         cluster.start_pruning("--waive-archives")
         cluster.wait_for_pruning(height)
-        (home / "data/start-space").unlink()
         start_on_full_disk(cluster, 0)
         cluster.wait_until("member 0 is ready", lambda: cluster.get_status(0).get("is_ready"))
         # The disk is mounted only in the replica's namespace.

@@ -215,7 +215,8 @@ impl History {
             }
             is_new
         });
-        if is_new == Some(true) {
+        // In another process, a file that the replica has pruned looks the same.
+        if is_new == Some(true) && self.is_writable {
             tracing::error!(?source, %cause, "a part of the history is damaged");
         }
     }
