@@ -214,11 +214,11 @@ impl Ledger {
                 key_row.map(|row| self.duplicates.find_execution(row, &request.id)),
             );
         }
-        for ((_, digests), key_row) in requests.iter().zip(key_rows) {
-            if let (Some(digests), Some(key_row)) = (digests, key_row) {
-                self.state.prefetch_claim(digests, key_row);
-            }
-        }
+        let claims = requests
+            .iter()
+            .zip(key_rows)
+            .filter_map(|((_, digests), row)| digests.as_ref().zip(row));
+        self.state.prefetch_claims(claims);
         let transfers = requests.iter().filter_map(|(request, _)| request.operation.get_transfer());
         self.state.accounts.prefetch_accounts(transfers.flat_map(|(from, to, _)| [from, to]));
     }

@@ -101,12 +101,17 @@ impl ReferencePrefetch {
 }
 
 impl State {
-    /// Loads what the execution of a claim reads into the CPU's cache.
-    pub fn prefetch_claim(&self, digests: &ClaimDigests, key_row: u32) {
-        for lifetime in Lifetime::ALL {
-            self.references[TableId { bank: digests.bank, lifetime }].prefetch_key(digests.key);
+    /// Loads what the execution of `claims`, each with its key's row, reads into the CPU's cache.
+    pub fn prefetch_claims<'a>(&self, claims: impl Iterator<Item = (&'a ClaimDigests, u32)>) {
+        let mut probes = Vec::new();
+        for ((digests, key_row), lifetime) in claims.cartesian_product(Lifetime::ALL) {
+            probes.extend(
+                self.references[TableId { bank: digests.bank, lifetime }].hash_key(digests.key),
+            );
             self.key_usages[lifetime as usize].prefetch_element(key_row as usize);
         }
+        // A loop of its own is short enough for its cache misses to overlap.
+        probes.into_iter().for_each(|(index, hash)| index.prefetch_hash(hash));
     }
 }
 

@@ -94,11 +94,9 @@ impl ReferenceTable {
         }
     }
 
-    /// Loads the part of the index that a lookup of `key` reads into the CPU's cache.
-    pub(super) fn prefetch_key(&self, key: ReferenceKey) {
-        if self.log.count_records() > 0 {
-            self.index.prefetch_hash(self.hasher.hash_one(key));
-        }
+    /// Returns the index in memory with the hash of `key`, unless it is empty.
+    pub(super) fn hash_key(&self, key: ReferenceKey) -> Option<(&HashIndex, u64)> {
+        (self.log.count_records() > 0).then(|| (&self.index, self.hasher.hash_one(key)))
     }
 
     #[inline]
@@ -109,8 +107,8 @@ impl ReferenceTable {
         horizon: Micros,
     ) -> TableLookup {
         let mut lookup = TableLookup { key, horizon, record: None, candidates: Vec::new() };
-        if self.log.count_records() > 0 {
-            let rows = self.index.iterate_rows(self.hasher.hash_one(key));
+        if let Some((index, hash)) = self.hash_key(key) {
+            let rows = index.iterate_rows(hash);
             lookup.record = lookup.select_latest(rows.map(|row| self.log.get_record(row as usize)));
         }
         if may_be_stored && lookup.record.is_none() {
