@@ -200,7 +200,7 @@ components:
         status: {const: refused}
         code:
           enum: [busy, not_ready, too_early, unknown_terminal, too_old, invalid_signature, malformed,
-                 not_authorized, undecided, unknown_account, period_open]
+                 not_authorized, undecided, unknown_account, period_open, damaged]
         message: {type: string}
     Unknown:
       description: >-
