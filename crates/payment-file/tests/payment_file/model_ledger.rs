@@ -97,6 +97,9 @@ impl State {
 
     fn execute_request(&mut self, request: Request) -> Answer {
         let (height, time) = (self.entries.len() + 1, self.get_time());
+        if time > request.id.created_at + VALIDITY.as_micros() as Micros {
+            return Answer::Inconclusive(Rejection::Expired);
+        }
         let entry = execute_block(&mut self.ledger, height, time, &request);
         self.entries.push((time, request, entry.clone()));
         let position = EntryPosition { height: height as Height, index: 0 };
