@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -51,9 +52,33 @@ impl ReceiptChunk {
             QueryAnswer::InvalidRemittance(invalid) => vec![invalid.receipt],
             _ => return Err(ClientError::Timeout),
         };
-        let entries = receipts.into_iter().map(|receipt| (receipt.get_position(), receipt));
-        self.receipts.lock().extend(entries);
+        let mut stored = self.receipts.lock();
+        for receipt in receipts {
+            if receipt.remittance.is_some() || !stored.contains_key(&receipt.get_position()) {
+                stored.insert(receipt.get_position(), receipt);
+            }
+        }
         Ok(())
+    }
+
+    /// Asks one replica for each remittance in whose place a proof of the payer's fault has arrived.
+    /// Such a proof does not rule out a valid remittance.
+    async fn find_remittances<F: Future<Output = Result<QueryAnswer, ClientError>>>(
+        &self,
+        send_query: impl Fn(QueryKind) -> F,
+    ) {
+        for &position in &self.positions {
+            if self
+                .receipts
+                .lock()
+                .get(&position)
+                .is_some_and(|receipt| receipt.remittance.is_none())
+            {
+                _ = self.add_result(
+                    send_query(QueryKind::Receipts { positions: vec![position] }).await,
+                );
+            }
+        }
     }
 }
 
@@ -182,6 +207,13 @@ impl Client {
             result = fetch_with_failover => result.err().filter(|_| chunk.create_query().is_some()),
             () = self.hedge_chunk(&chunk) => None,
         };
+        if chunk.receipts.lock().values().any(|receipt| receipt.remittance.is_none()) {
+            let searches =
+                Vec::from_iter(self.0.cluster.get_committee().get_ids().map(|replica| {
+                    chunk.find_remittances(move |query| self.send_query_to(query, Some(replica)))
+                }));
+            _ = timeout(STRAGGLER_TIMEOUT, join_all(searches)).await;
+        }
         FetchedReceipts { receipts: chunk.receipts.into_inner(), error }
     }
 
@@ -245,5 +277,31 @@ impl Client {
                 receipt.clone_from(first);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wulan_types::{InvalidRemittance, Remittance, decode};
+
+    use super::*;
+
+    /// No collision is known, so the two answers bypass the verifier.
+    #[tokio::test]
+    async fn a_remittance_prevails_over_a_proof_of_the_payers_fault() {
+        let vectors = include_str!("../../../tests/outside/invalid_remittances.txt");
+        let invalid: InvalidRemittance =
+            decode(&hex::decode(vectors.lines().next().unwrap()).unwrap()).unwrap();
+        let (receipt, remittance) = (invalid.receipt.clone(), Remittance(b"rent".to_vec()));
+        let (position, proof) =
+            (receipt.get_position(), QueryAnswer::InvalidRemittance(invalid.into()));
+        let proofs = vec![(receipt.proof, remittance.clone())];
+        let complete =
+            QueryAnswer::Receipts(vec![BlockReceipts { certificate: receipt.certificate, proofs }]);
+        let chunk = ReceiptChunk { positions: vec![position], receipts: Mutex::default() };
+        chunk.add_result(Ok(proof.clone())).unwrap();
+        chunk.find_remittances(|_| async { Ok(complete.clone()) }).await;
+        chunk.add_result(Ok(proof)).unwrap();
+        assert_eq!(chunk.receipts.lock()[&position].remittance, Some(remittance));
     }
 }

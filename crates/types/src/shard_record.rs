@@ -69,8 +69,10 @@ impl ShardRecord {
     }
 }
 
-/// Shows that the request with this `digest` has a root that is not its remittance's. It holds
-/// either the remittance, or shards under the root that yield other bytes. In JSON it is hexadecimal.
+/// Shows that the terminal of the request with this `digest` is faulty. It holds either a remittance
+/// that does not have the signed root, or shards under the root that yield other bytes. After a
+/// collision of the tree's short nodes, other shards yield a valid remittance, which prevails.
+/// In JSON it is hexadecimal.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, serde::Serialize, serde::Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct InconsistencyProof(ShardRecord);

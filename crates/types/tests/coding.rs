@@ -293,11 +293,3 @@ fn recovered_form_of_the_largest_batch_decodes_if_packing_lengthens_every_record
     let recovered = Batch::recover_share(&forms, 3).unwrap();
     assert_eq!(decode_form(&recovered).get_form(), BatchForm::Shard(3));
 }
-
-/// A collision of nodes with `bit_count` bits takes 2^(`bit_count` / 2) steps.
-#[test]
-#[should_panic(expected = "a collision takes 2^64 steps")] // journal/bug-k28-short-shard-nodes.md
-fn nodes_of_the_shard_tree_resist_collisions() {
-    let bit_count = 8 * (wulan_types::SHARD_ROOT_BYTES - 1);
-    assert!(bit_count / 2 >= 128, "a collision takes 2^{} steps", bit_count / 2);
-}
