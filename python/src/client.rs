@@ -281,8 +281,9 @@ impl Terminal {
         accounts: Option<(u32, u32)>,
         max_amount: Option<u64>,
     ) -> PyResult<Request> {
-        let action =
-            PermissionUpdate { accounts, max_amount }.create_action(parse_text(enrolment)?);
+        let action = PermissionUpdate { accounts, max_amount }
+            .parse_enrolment(enrolment)
+            .map_err(create_value_error)?;
         self.sign_operation(Operation::Bank(action.into()), &[])
     }
 
@@ -291,8 +292,9 @@ impl Terminal {
         self.sign_operation(Operation::Bank(BankAction::SetAddresses(addresses).into()), &[])
     }
 
-    fn sign_admin_payment_bar(&self) -> PyResult<Request> {
-        self.sign_operation(Operation::Bank(BankAction::BarAdminPayments.into()), &[])
+    fn sign_admin_payment_bar(&self, approver: &str) -> PyResult<Request> {
+        let action = BankAction::BarWithApprover { approver: parse_text(approver)? };
+        self.sign_operation(Operation::Bank(action.into()), &[])
     }
 
     fn sign_consortium_request(&self, request_json: &str) -> PyResult<Request> {

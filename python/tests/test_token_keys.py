@@ -46,7 +46,8 @@ def test_an_admin_key_moves_to_the_token_and_stays_barred(network, tmp_path):
     old_path, new_path = network.directory / "bank-2/admin.key", tmp_path / "admin.key"
     transfer = ["transfer", "--from", "2-1", "--to", "1-3", "--amount", 1, "--reference"]
     network.run_command(*transfer, "A1", key_path=old_path)
-    network.run_command("admin", "bar-payments", key_path=old_path)
+    approver = wulan.read_key(network.key_path).public_key
+    network.run_command("admin", "bar-payments", "--approver", approver, key_path=old_path)
     assert network.run_command(*transfer, "A1", key_path=old_path)["is_repeat"]
     network.run_command("keygen", "--terminal", new_path, *TOKEN_OPTIONS, "admin-2")
     options = ["--bank", 2, "--new-admin-key", new_path, "--keep-all-terminals"]
@@ -62,11 +63,30 @@ def test_an_admin_key_moves_to_the_token_and_stays_barred(network, tmp_path):
     assert network.read_credit("1-3") == 10
 
 
-def test_the_package_bars_an_admin_key(network):
+def test_the_package_bars_an_admin_key(network, tmp_path):
+    paths = [tmp_path / f"{name}.key" for name in ("desk", "lost", "approver")]
+    for path in paths:
+        network.run_command("keygen", "--terminal", path)
+    desk, lost, approver = map(wulan.read_key, paths)
     admin = wulan.Client(network.cluster, wulan.read_key(network.directory / "bank-3/admin.key"))
-    assert admin.submit_request(admin.sign_admin_payment_bar()).status == "settled"
+    assert admin.submit_request(admin.sign_admin_payment_bar(lost.public_key)).status == "settled"
     assert admin.submit_request(admin.sign_transfer("3-1", "1-4", 1)).code == "not_authorized"
     assert admin.read_balance("3-1").status == "settled"
+    enrolment = desk.request_enrolment(network.cluster, 3)
+    options = ["approve-enrolment", enrolment, "--max-amount", 5]
+    approved = network.run_command("admin", *options, key_path=paths[2])["enrolment"]
+    for text in (enrolment, approved):
+        assert admin.submit_request(admin.sign_enrolment(text)).code == "insufficient_approvals"
+    network.submit_proposal(tmp_path, "approver", "--bank", 3, approver.public_key)
+    altered = admin.sign_enrolment(approved.replace("/5/", "/6/"))
+    assert admin.submit_request(altered).code == "invalid_signature"
+    network.run_command("admin", "enrol", approved, key_path=network.directory / "bank-3/admin.key")
+    client = wulan.Client(network.cluster, desk)
+    requests = [client.sign_transfer("3-1", "1-4", amount) for amount in (5, 6)]
+    assert [item.code for item in client.submit_requests(requests)] == [
+        None,
+        "amount_limit_exceeded",
+    ]
 
 
 def test_a_new_member_has_its_admin_key_in_the_token(network, tmp_path, monkeypatch):

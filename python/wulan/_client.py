@@ -298,7 +298,7 @@ class Client:
     def sign_enrolment(
         self, enrolment: str, *, accounts: range | None = None, max_amount: int | None = None
     ) -> Request:
-        """Sign the enrolment that `Key.request_enrolment` returned.
+        """Sign an enrolment from `Key.request_enrolment` or `wulan admin approve-enrolment`.
 
         The key may read and debit the account numbers in `accounts`, by at most `max_amount` in
         one transfer. A `max_amount` of 0 makes it read-only. If you pass one of the two for a key
@@ -313,9 +313,12 @@ class Client:
         """Sign the move of the bank's replica. Each address is HOST:PORT."""
         return self._terminal.sign_addresses(peer_address, client_address)
 
-    def sign_admin_payment_bar(self) -> Request:
-        """Sign the action that permanently stops this admin key and its successors from paying."""
-        return self._terminal.sign_admin_payment_bar()
+    def sign_admin_payment_bar(self, approver: str) -> Request:
+        """Sign the permanent bar on payments of the bank's admin keys.
+
+        A terminal that pays then needs an enrolment that the public key `approver` has signed.
+        """
+        return self._terminal.sign_admin_payment_bar(approver)
 
     def list_terminals(self) -> list[TerminalRow]:
         """List the bank's terminal keys, on which f + 1 replicas agree."""

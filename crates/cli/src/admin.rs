@@ -7,8 +7,8 @@ use clap::{Args, Subcommand};
 use serde_json::json;
 use wulan_client::Cluster;
 use wulan_types::{
-    AccountId, BankAction, BankId, Ed25519, Enrolment, Genesis, KeyRole, MemberChange, Operation,
-    PermissionUpdate, PublicKey, SignatureScheme,
+    AccountId, ApprovedEnrolment, BankAction, BankId, DAY, Ed25519, Enrolment, Genesis, KeyRole,
+    MemberChange, Micros, Operation, PermissionUpdate, Permissions, PublicKey, SignatureScheme,
 };
 
 use crate::files::{GenesisFile, read_key_file};
@@ -22,6 +22,8 @@ use crate::tables::{ListArguments, run_list};
 use crate::terminal::{SubmissionArguments, Terminal, check_bank};
 use crate::transfer::parse_amount;
 
+const APPROVAL_VALIDITY: Micros = 7 * DAY;
+
 #[derive(Subcommand)]
 pub enum AdminCommand {
     /// Open an account of the key's bank, with a balance of zero
@@ -34,10 +36,19 @@ pub enum AdminCommand {
     RequestEnrolment(RequestEnrolmentArguments),
     /// Let a terminal key debit and read the bank's accounts, or change the limits that the options name
     Enrol(EnrolmentArguments),
+    /// Sign an enrolment and its limits with the approver's key, for a barred admin key to submit; offline
+    ApproveEnrolment(ApproveEnrolmentArguments),
     /// Withdraw a terminal key's rights
     Revoke(RevocationArguments),
-    /// Stop this admin key and its successors from paying; it cannot be reversed
-    BarPayments(SubmissionArguments),
+    /// Stop this admin key and its successors from paying, and from letting a terminal pay without the
+    /// approver; it cannot be reversed
+    BarPayments {
+        /// The public key of the approver, from `wulan keygen --terminal`
+        #[arg(long, value_name = "KEY")]
+        approver: PublicKey,
+        #[command(flatten)]
+        submission: SubmissionArguments,
+    },
     /// List the bank's terminals or accounts, or every bank's debit cap; trusts one replica
     List(ListArguments),
     /// Announce that the bank's replica moves
@@ -80,8 +91,30 @@ pub struct RequestEnrolmentArguments {
 
 #[derive(Args)]
 pub struct EnrolmentArguments {
+    /// The line that `wulan admin request-enrolment` or `approve-enrolment` printed
+    #[arg(value_parser = check_enrolment_text)]
+    enrolment: String,
+    #[command(flatten)]
+    limits: LimitArguments,
+    #[command(flatten)]
+    submission: SubmissionArguments,
+}
+
+#[derive(Args)]
+pub struct ApproveEnrolmentArguments {
     /// The line that `wulan admin request-enrolment` printed
     enrolment: Enrolment,
+    #[command(flatten)]
+    limits: LimitArguments,
+    /// The approver's key
+    #[arg(long, env = "WULAN_KEY", value_name = "FILE")]
+    key: PathBuf,
+    #[command(flatten)]
+    genesis: GenesisFile,
+}
+
+#[derive(Args)]
+struct LimitArguments {
     /// Let the key read, but not debit
     #[arg(long, conflicts_with = "max_amount")]
     read_only: bool,
@@ -91,8 +124,11 @@ pub struct EnrolmentArguments {
     /// The largest amount of one transfer, in minor units
     #[arg(long, value_name = "AMOUNT", value_parser = parse_amount)]
     max_amount: Option<u64>,
-    #[command(flatten)]
-    submission: SubmissionArguments,
+}
+
+fn check_enrolment_text(text: &str) -> Result<String> {
+    PermissionUpdate { accounts: None, max_amount: None }.parse_enrolment(text)?;
+    Ok(text.into())
 }
 
 fn parse_account_range(text: &str) -> Result<(AccountId, AccountId)> {
@@ -102,20 +138,12 @@ fn parse_account_range(text: &str) -> Result<(AccountId, AccountId)> {
     Ok((first, last))
 }
 
-impl EnrolmentArguments {
-    fn create_action(&self) -> Result<BankAction> {
-        if let Some((first, last)) = self.accounts {
-            let bank = self.enrolment.bank;
-            ensure!(
-                first.bank == bank && last.bank == bank,
-                "--accounts is {first}..{last}, expected accounts of bank {bank}"
-            );
-        }
-        let update = PermissionUpdate {
+impl LimitArguments {
+    fn create_update(&self) -> PermissionUpdate {
+        PermissionUpdate {
             accounts: self.accounts.map(|(first, last)| (first.number, last.number)),
             max_amount: self.read_only.then_some(0).or(self.max_amount),
-        };
-        Ok(update.create_action(self.enrolment))
+        }
     }
 }
 
@@ -139,17 +167,20 @@ pub async fn run_admin(command: AdminCommand, printer: Printer) -> Result<Exit> 
             (BankAction::SetFrozen { account, is_frozen: false }, submission)
         }
         AdminCommand::RequestEnrolment(arguments) => return request_enrolment(arguments, printer),
-        AdminCommand::Enrol(arguments) => {
-            check_enrolment(
-                &arguments.enrolment,
-                &arguments.submission.terminal.genesis.read_genesis()?,
-            )?;
-            (arguments.create_action()?, arguments.submission)
+        AdminCommand::Enrol(EnrolmentArguments { enrolment, limits, submission }) => {
+            let action = limits.create_update().parse_enrolment(&enrolment)?;
+            if let Some(enrolment) = Operation::Bank(action.clone().into()).get_enrolment() {
+                check_enrolment(enrolment, &limits, &submission.terminal.genesis.read_genesis()?)?;
+            }
+            (action, submission)
         }
+        AdminCommand::ApproveEnrolment(arguments) => return approve_enrolment(arguments, printer),
         AdminCommand::Revoke(RevocationArguments { public_key, submission }) => {
             (BankAction::RevokeTerminal { terminal: public_key }, submission)
         }
-        AdminCommand::BarPayments(submission) => (BankAction::BarAdminPayments, submission),
+        AdminCommand::BarPayments { approver, submission } => {
+            (BankAction::BarWithApprover { approver }, submission)
+        }
         AdminCommand::List(arguments) => return run_list(arguments, printer).await,
         AdminCommand::SetAddresses { addresses, submission } => {
             (BankAction::SetAddresses(addresses.into_addresses()?), submission)
@@ -173,8 +204,38 @@ fn request_enrolment(arguments: RequestEnrolmentArguments, printer: Printer) -> 
     Ok(Exit::Success)
 }
 
+fn approve_enrolment(arguments: ApproveEnrolmentArguments, printer: Printer) -> Result<Exit> {
+    let ApproveEnrolmentArguments { enrolment, limits, key, genesis } = arguments;
+    let genesis = genesis.read_genesis()?;
+    check_enrolment(&enrolment, &limits, &genesis)?;
+    let permissions = limits.create_update().apply_to(Permissions::UNRESTRICTED);
+    let (cluster_id, expires_at) =
+        (genesis.compute_cluster_id(), wulan_node::get_unix_time() + APPROVAL_VALIDITY);
+    let text = ApprovedEnrolment::sign(
+        &*read_key_file(&key)?,
+        &cluster_id,
+        enrolment,
+        permissions,
+        expires_at,
+    )?
+    .to_string();
+    printer.print_result(&json!({"enrolment": text}), &text);
+    Ok(Exit::Success)
+}
+
 /// Replicas would refuse the whole request as `invalid_signature`, which does not name the proof.
-fn check_enrolment(enrolment: &Enrolment, genesis: &Genesis) -> Result<()> {
+fn check_enrolment(
+    enrolment: &Enrolment,
+    limits: &LimitArguments,
+    genesis: &Genesis,
+) -> Result<()> {
+    if let Some((first, last)) = limits.accounts {
+        let bank = enrolment.bank;
+        ensure!(
+            first.bank == bank && last.bank == bank,
+            "--accounts is {first}..{last}, expected accounts of bank {bank}"
+        );
+    }
     ensure!(
         Ed25519.verify_all(&[enrolment.create_check(&genesis.compute_cluster_id())]),
         "the proof is not the signature of key {} for bank {} of cluster {:?}",

@@ -88,6 +88,15 @@ pub enum ProposeCommand {
         #[command(flatten)]
         proposal: ProposalArguments,
     },
+    /// Name or replace the key that approves the enrolments of a barred admin key
+    Approver {
+        #[arg(long, value_name = "INDEX")]
+        bank: BankId,
+        /// The public key of the approver
+        approver: wulan_types::PublicKey,
+        #[command(flatten)]
+        proposal: ProposalArguments,
+    },
     /// Set the time zone of payments' dates, from the next day on
     TimeZone {
         /// A name such as Europe/Berlin, or a POSIX rule
@@ -314,6 +323,9 @@ pub fn run_propose(command: ProposeCommand, printer: Printer) -> Result<Exit> {
                 Lifetime::Instant => ConsortiumAction::SetInstantReferenceLimits { bank, limits },
             };
             (action, Some(bank), proposal)
+        }
+        ProposeCommand::Approver { bank, approver, proposal } => {
+            (ConsortiumAction::SetApprover { bank, approver }, Some(bank), proposal)
         }
         ProposeCommand::TimeZone { zone, proposal } => {
             (ConsortiumAction::SetTimeZone(zone), None, proposal)

@@ -295,7 +295,7 @@ pub fn describe_operation(operation: &Operation) -> String {
             )
         }
         Operation::Balance { account } => format!("balance of {account}"),
-        Operation::Bank(action) => match **action {
+        Operation::Bank(action) | Operation::RenewedBank(action, _) => match **action {
             BankAction::OpenAccount { account } => format!("open account {account}"),
             BankAction::SetFrozen { account, is_frozen: true } => {
                 format!("freeze account {account}")
@@ -303,7 +303,12 @@ pub fn describe_operation(operation: &Operation) -> String {
             BankAction::SetFrozen { account, .. } => format!("unfreeze account {account}"),
             BankAction::EnrolTerminal { terminal }
             | BankAction::Enrol(Enrolment { terminal, .. }) => format!("enrol terminal {terminal}"),
-            BankAction::EnrolRestricted { enrolment: Enrolment { terminal, .. }, permissions } => {
+            BankAction::EnrolRestricted { enrolment: Enrolment { terminal, .. }, permissions }
+            | BankAction::EnrolApproved(wulan_types::ApprovedEnrolment {
+                enrolment: Enrolment { terminal, .. },
+                permissions,
+                ..
+            }) => {
                 format!("enrol terminal {terminal} ({})", describe_permissions(permissions))
             }
             BankAction::EnrolPartial { enrolment: Enrolment { terminal, .. }, update } => {
@@ -314,6 +319,9 @@ pub fn describe_operation(operation: &Operation) -> String {
                 new.peer_address, new.client_address
             ),
             BankAction::BarAdminPayments => "bar the admin key from paying".into(),
+            BankAction::BarWithApprover { approver } => {
+                format!("bar the admin key from paying, with the approver {approver}")
+            }
             BankAction::RevokeTerminal { terminal } => format!("revoke terminal {terminal}"),
         },
         Operation::Consortium(request) => describe_consortium_action(&request.proposal.action),
@@ -361,6 +369,9 @@ pub fn describe_consortium_action(action: &ConsortiumAction) -> String {
             limits.capacity,
             limits.window_us as f64 / 6e7
         ),
+        ConsortiumAction::SetApprover { bank, approver } => {
+            format!("let key {approver} approve the enrolments of bank {bank}")
+        }
         ConsortiumAction::SetTimeZone(zone) => {
             format!("date payments in the time zone {zone}, from the next day on")
         }

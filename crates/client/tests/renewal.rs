@@ -23,6 +23,9 @@ fn is_renewed(operation: Operation, age_us: Micros) -> bool {
     let cluster = Cluster::new(keys.genesis.clone()).unwrap();
     let mut request = original.clone();
     Client::new(cluster, signer, 0, ClientOptions::default()).renew_unsent_request(&mut request);
+    let [expected, actual] =
+        [&original, &request].map(|request| request.operation.get_setting_write(&request.id));
+    assert_eq!(actual, expected, "the order among the changes of a setting");
     request.id != original.id
 }
 
@@ -34,18 +37,7 @@ fn a_request_is_renewed_only_if_a_later_creation_time_keeps_its_meaning() {
     assert!(is_renewed(create_transfer("RENT".parse().ok()), DAY));
     assert!(!is_renewed(create_transfer("RENT".parse().ok()), DEFAULT_REFERENCE_WINDOW));
     let action = BankAction::SetFrozen { account: from, is_frozen: false };
-    assert!(!is_renewed(Operation::Bank(action.into()), 10 * SECOND));
+    assert!(is_renewed(Operation::Bank(action.into()), 10 * SECOND));
     let action = BankAction::OpenAccount { account: from };
     assert!(is_renewed(Operation::Bank(action.into()), 10 * SECOND));
-}
-
-/// An open bug: see `journal/bug-b144-renewal-reorders-changes.md`.
-#[test]
-#[should_panic(expected = "the waiting request expires")]
-fn a_waiting_administrative_request_is_renewed() {
-    let action = BankAction::SetFrozen {
-        account: AccountId { bank: BankId(0), number: 7 },
-        is_frozen: true,
-    };
-    assert!(is_renewed(Operation::Bank(action.into()), 10 * SECOND), "the waiting request expires");
 }

@@ -8,6 +8,7 @@ mod accounts;
 mod checkpoint;
 mod committed;
 mod duplicates;
+mod enrolments;
 mod execution_pages;
 mod hash_index;
 mod ledger;

@@ -1,8 +1,8 @@
 //! An administrative action that has taken effect is never rejected, whatever has changed since.
 
 use wulan_types::{
-    BankAction, BankId, CompactRequest, ConsortiumAction, ConsortiumProposal, Enrolment, Operation,
-    Outcome, Permissions, Signable,
+    ApprovedEnrolment, BankAction, BankId, CompactRequest, ConsortiumAction, ConsortiumProposal,
+    Enrolment, Operation, Outcome, Permissions, Signable,
 };
 
 use crate::accounts::pack_account;
@@ -17,7 +17,7 @@ impl State {
     ) -> Option<Outcome> {
         let is_applied = match operation {
             // A terminal must not learn the state of accounts that it may not read.
-            Operation::Bank(action)
+            Operation::Bank(action) | Operation::RenewedBank(action, _)
                 if role == Role::Admin && self.is_bank_action_in_effect(bank, action) =>
             {
                 // The admin gets a confirmation, which no older request may undo.
@@ -48,11 +48,15 @@ impl State {
             BankAction::SetAddresses(ref addresses) => {
                 self.totals.members[usize::from(bank)].identity.addresses == *addresses
             }
-            BankAction::BarAdminPayments => self.get_admin(bank).1.permissions.max_amount == 0,
+            BankAction::BarAdminPayments => self.is_admin_barred(bank),
+            BankAction::BarWithApprover { approver } => {
+                self.is_admin_barred(bank) && self.find_approver(bank) == Some(approver)
+            }
             BankAction::Enrol(enrolment) => {
                 find_permissions(enrolment) == Some(Permissions::UNRESTRICTED)
             }
-            BankAction::EnrolRestricted { enrolment, permissions } => {
+            BankAction::EnrolRestricted { enrolment, permissions }
+            | BankAction::EnrolApproved(ApprovedEnrolment { enrolment, permissions, .. }) => {
                 find_permissions(enrolment) == Some(permissions)
             }
             BankAction::EnrolPartial { enrolment, update } => find_permissions(enrolment)

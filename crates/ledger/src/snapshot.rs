@@ -51,6 +51,7 @@ enum Item {
     SettingTime(Digest, WriteTime),
     Currency(wulan_types::Currency),
     Return(ReturnItem),
+    Approver(BankId, PublicKey),
 }
 
 /// One chunk of a snapshot that is being written.
@@ -71,6 +72,7 @@ pub struct LedgerSnapshot {
     totals: Totals,
     keys: Rows<PublicKey, Authority>,
     enrolment_times: Rows<PublicKey, Micros>,
+    approvers: Rows<BankId, PublicKey>,
     opened: Rows<AccountKey, ()>,
     frozen: Rows<AccountKey, bool>,
     applied_proposals: Rows<Digest, ()>,
@@ -132,6 +134,7 @@ impl LedgerSnapshot {
                     .map(|row| Item::Member(BankId(row.0), row.1)),
             )
             .chain(self.setting_times.iterate_rows().map(|row| Item::SettingTime(row.0, row.1)))
+            .chain(self.approvers.iterate_rows().map(|(bank, key)| Item::Approver(bank, key)))
             .chain(balances)
             .chain(self.references.iterate_items(&self.totals, &self.keys).map(Item::Reference))
             .chain([Item::ApprovedRulesVersion(self.totals.approved_rules_version)])
@@ -150,6 +153,7 @@ impl Ledger {
             totals: state.totals.clone(),
             keys: state.keys.share_rows(),
             enrolment_times: state.enrolment_times.share_rows(),
+            approvers: state.approvers.share_rows(),
             opened: state.accounts.opened.share_rows(),
             frozen: state.accounts.frozen.share_rows(),
             applied_proposals: state.applied_proposals.share_rows(),
@@ -233,6 +237,7 @@ impl Ledger {
             }
             Item::ClosedDay(day, height) => _ = state.closed_days.set_value(day, height),
             Item::EnrolmentTime(key, time) => _ = state.enrolment_times.set_value(key, time),
+            Item::Approver(bank, key) => _ = state.approvers.set_value(bank, key),
             Item::SettingTime(digest, time) => _ = state.setting_times.set_value(digest, time),
             Item::Member(bank, record) => {
                 let describe_error = |_| DecodeError(format!("member {bank} does not exist"));

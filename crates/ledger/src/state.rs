@@ -94,6 +94,8 @@ pub(crate) enum Undo {
     Frozen(Change<bool>),
     Key(Change<Authority>),
     EnrolmentTime(Change<Micros>),
+    /// Boxed, so that it does not enlarge the entries of transfers.
+    Approver(Box<Change<PublicKey>>),
     Proposal(Change<()>),
     SettingTime(Change<WriteTime>),
     ClosedDay(Change<Height>),
@@ -112,7 +114,9 @@ pub(crate) struct State {
     pub keys: Registry<PublicKey, Authority>,
     /// The ledger time of each terminal's latest enrolment.
     pub enrolment_times: Registry<PublicKey, Micros>,
-    /// The digests of consortium proposals that took effect.
+    /// The key that approves each bank's enrolments.
+    pub approvers: Registry<BankId, PublicKey>,
+    /// The digests of the consortium proposals and the approved enrolments that took effect.
     pub applied_proposals: Registry<Digest, ()>,
     /// The time of the latest write of each [`wulan_types::Setting`], by its digest.
     pub setting_times: Registry<Digest, WriteTime>,
@@ -163,6 +167,7 @@ impl State {
             accounts: Accounts::from_genesis(genesis),
             keys,
             enrolment_times: Registry::default(),
+            approvers: Registry::default(),
             applied_proposals: Registry::default(),
             setting_times: Registry::default(),
             may_have_unrecorded_writes: genesis.parameters.rules_version.is_none(),
@@ -211,6 +216,7 @@ impl State {
                 Undo::Frozen(change) => self.accounts.frozen.revert_change(change),
                 Undo::Key(change) => self.keys.revert_change(change),
                 Undo::EnrolmentTime(change) => self.enrolment_times.revert_change(change),
+                Undo::Approver(change) => self.approvers.revert_change(*change),
                 Undo::Proposal(change) => self.applied_proposals.revert_change(change),
                 Undo::SettingTime(change) => self.setting_times.revert_change(change),
                 Undo::ClosedDay(change) => self.closed_days.revert_change(change),

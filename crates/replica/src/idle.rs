@@ -233,7 +233,9 @@ impl IdleDetector {
         self.request_count = (second, earlier_count + block.entries.len() + refusals.len());
         // A change of the consortium's rules may take effect only with the next epoch.
         let needs_epoch = |entry: &Entry| match &entry.operation {
-            Operation::Bank(action) => matches!(**action, wulan_types::BankAction::SetAddresses(_)),
+            Operation::Bank(action) | Operation::RenewedBank(action, _) => {
+                matches!(**action, wulan_types::BankAction::SetAddresses(_))
+            }
             operation => matches!(operation, Operation::Consortium(_)),
         };
         if self.request_count.1 >= BUSY_REQUEST_COUNT || block.entries.iter().any(needs_epoch) {

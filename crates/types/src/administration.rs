@@ -42,8 +42,14 @@ pub enum BankAction {
         enrolment: Enrolment,
         update: crate::PermissionUpdate,
     },
-    /// Makes the admin key and its successors read-only for payments. Nothing reverses it.
+    /// Makes the admin key and its successors read-only for payments. Nothing reverses it. From then
+    /// on, only `EnrolApproved` lets a terminal pay more than it could before.
     BarAdminPayments,
+    /// Like `BarAdminPayments`, and names the key that approves enrolments. Only a quorum can change it.
+    BarWithApprover {
+        approver: PublicKey,
+    },
+    EnrolApproved(crate::ApprovedEnrolment),
 }
 
 /// A terminal key's signed request to belong to `bank`. Its text form is `BANK:KEY:PROOF`.
@@ -168,6 +174,11 @@ pub enum ConsortiumAction {
     SetRetention(crate::RetentionPolicy),
     /// Replaces the list of lost blocks, which no member has to store or to archive.
     ExcludeHistory(Vec<crate::HeightRange>),
+    /// Names the key that approves the enrolments of a bank whose admin key is barred.
+    SetApprover {
+        bank: BankId,
+        approver: PublicKey,
+    },
 }
 
 /// The consortium's limits on the learner's choice.

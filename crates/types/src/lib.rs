@@ -3,6 +3,7 @@
 //! Everything that is hashed or signed is encoded with Borsh. `docs/wire-format.md` has the layouts.
 
 mod administration;
+mod approved_enrolment;
 mod bank;
 mod batch;
 mod batch_header;
@@ -60,6 +61,7 @@ pub mod version_1;
 pub mod version_2;
 
 pub use administration::*;
+pub use approved_enrolment::*;
 pub use bank::BankId;
 pub use batch::*;
 pub use batch_header::*;

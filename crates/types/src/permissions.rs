@@ -19,6 +19,13 @@ pub struct Permissions {
 }
 
 impl Permissions {
+    /// Returns whether these permit a payment that `other` does not.
+    pub fn permits_more_payments(self, other: Self) -> bool {
+        let has_other_account =
+            self.first_account < other.first_account || self.last_account > other.last_account;
+        self.max_amount > other.max_amount || (self.max_amount > 0 && has_other_account)
+    }
+
     pub const UNRESTRICTED: Self =
         Self { first_account: 0, last_account: u32::MAX, max_amount: u64::MAX };
 

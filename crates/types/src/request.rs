@@ -116,6 +116,9 @@ pub enum Operation {
     Return(Box<CreditReturn>),
     DeclareList(Box<ListDeclaration>),
     ImportVerdict(Box<VerdictImport>),
+    /// A `Bank` that was signed again. The time of its first signature orders it among the changes
+    /// of its setting.
+    RenewedBank(Box<BankAction>, Micros),
 }
 
 /// The numbers of a referenced transfer and a return that are followed by their terms.
@@ -148,6 +151,9 @@ impl BorshSerialize for Operation {
             }
             Self::DeclareList(list) => write_variant(writer, 8, list),
             Self::ImportVerdict(import) => write_variant(writer, 9, import),
+            Self::RenewedBank(action, decided_at) => {
+                write_variant(writer, 10, (action, decided_at))
+            }
         }
     }
 }
@@ -176,6 +182,10 @@ impl BorshDeserialize for Operation {
             }
             8 => Self::DeclareList(<_>::deserialize_reader(reader)?),
             9 => Self::ImportVerdict(<_>::deserialize_reader(reader)?),
+            10 => Self::RenewedBank(
+                <_>::deserialize_reader(reader)?,
+                <_>::deserialize_reader(reader)?,
+            ),
             tag => return Err(io::Error::other(format!("operation {tag} does not exist"))),
         })
     }
@@ -232,6 +242,7 @@ impl Operation {
                 size_of::<ReferencedTransfer>() + MAX_REFERENCE_BYTES / 2
             }
             Self::Bank(_)
+            | Self::RenewedBank(..)
             | Self::Consortium(_)
             | Self::Return(_)
             | Self::DeclareList(_)
@@ -255,6 +266,7 @@ impl Operation {
                 .map(|transfer| (transfer.from, transfer.to, transfer.amount)),
             Self::Balance { .. }
             | Self::Bank(_)
+            | Self::RenewedBank(..)
             | Self::Consortium(_)
             | Self::DeclareList(_)
             | Self::ImportVerdict(_) => None,
@@ -296,6 +308,7 @@ impl Operation {
             Self::ReferencedTransfer(_)
             | Self::Return(_)
             | Self::Bank(_)
+            | Self::RenewedBank(..)
             | Self::Consortium(_)
             | Self::DeclareList(_)
             | Self::ImportVerdict(_) => true,
@@ -303,9 +316,14 @@ impl Operation {
         }
     }
 
+    pub fn get_bank_action(&self) -> Option<&BankAction> {
+        let (Self::Bank(action) | Self::RenewedBank(action, _)) = self else { return None };
+        Some(action)
+    }
+
     pub fn get_enrolment(&self) -> Option<&crate::Enrolment> {
-        let Self::Bank(action) = self else { return None };
-        match &**action {
+        match self.get_bank_action()? {
+            BankAction::EnrolApproved(approved) => Some(&approved.enrolment),
             BankAction::Enrol(enrolment)
             | BankAction::EnrolRestricted { enrolment, .. }
             | BankAction::EnrolPartial { enrolment, .. } => Some(enrolment),
@@ -345,6 +363,11 @@ impl CompactRequest {
                 1 + request.approvals.len() + replacement.map_or(0, |keys| keys.list_keys().count())
             }
             Operation::Return(credit_return) => 1 + credit_return.signatures.len(),
+            operation
+                if matches!(operation.get_bank_action(), Some(BankAction::EnrolApproved(_))) =>
+            {
+                3
+            }
             operation => 1 + usize::from(operation.get_enrolment().is_some()),
         }
     }
@@ -373,6 +396,9 @@ impl CompactRequest {
         }
         if let Some(enrolment) = self.operation.get_enrolment() {
             checks.push(enrolment.create_check(cluster_id));
+            if let Some(BankAction::EnrolApproved(approved)) = self.operation.get_bank_action() {
+                checks.push(approved.create_check(cluster_id));
+            }
         }
     }
 }

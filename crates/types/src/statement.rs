@@ -66,7 +66,7 @@ impl Entry {
             Operation::Balance { .. } | Operation::DeclareList(_) | Operation::ImportVerdict(_) => {
                 return None;
             }
-            Operation::Bank(action) => match **action {
+            Operation::Bank(action) | Operation::RenewedBank(action, _) => match **action {
                 BankAction::OpenAccount { .. }
                 | BankAction::SetFrozen { .. }
                 | BankAction::EnrolTerminal { .. }
@@ -75,6 +75,8 @@ impl Entry {
                 | BankAction::EnrolPartial { .. }
                 | BankAction::SetAddresses(_)
                 | BankAction::BarAdminPayments
+                | BankAction::BarWithApprover { .. }
+                | BankAction::EnrolApproved(_)
                 | BankAction::Enrol(_) => return None,
             },
             Operation::Consortium(request) => match request.proposal.action {
@@ -93,6 +95,7 @@ impl Entry {
                 | ConsortiumAction::SetReferenceShare { .. }
                 | ConsortiumAction::SetInstantReferenceLimits { .. }
                 | ConsortiumAction::SetTimeZone(_)
+                | ConsortiumAction::SetApprover { .. }
                 | ConsortiumAction::SetReferenceLimits { .. } => return None,
             },
         };

@@ -103,7 +103,7 @@ fn find_new_currency(block: &Block) -> Option<Currency> {
 
 fn opens_account(block: &Block, scope: PageScope) -> bool {
     block.entries.iter().filter(|entry| entry.outcome == Outcome::Applied).any(|entry| {
-        matches!(&entry.operation, Operation::Bank(action)
+        matches!(&entry.operation, Operation::Bank(action) | Operation::RenewedBank(action, _)
             if matches!(**action, BankAction::OpenAccount { account } if scope.contains_account(account)))
     })
 }

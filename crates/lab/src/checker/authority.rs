@@ -3,9 +3,9 @@
 use std::collections::{HashMap, HashSet};
 
 use wulan_types::{
-    AccountId, BankAction, BankId, ConsortiumAction, ConsortiumProposal, ConsortiumRequest, Day,
-    Genesis, KeyReplacement, Micros, Operation, PermissionUpdate, Permissions, PublicKey,
-    Rejection, Setting, WriteTime, get_quorum,
+    AccountId, ApprovedEnrolment, BankAction, BankId, ConsortiumAction, ConsortiumProposal,
+    ConsortiumRequest, Day, Genesis, KeyReplacement, Micros, Operation, PermissionUpdate,
+    Permissions, PublicKey, Rejection, Setting, WriteTime, get_quorum,
 };
 
 use super::members::MemberModel;
@@ -22,6 +22,8 @@ pub(super) struct AuthorityModel {
     restrictions: HashMap<PublicKey, Permissions>,
     /// The banks whose admin keys may not pay.
     barred_banks: HashSet<BankId>,
+    approvers: HashMap<BankId, PublicKey>,
+    used_approvals: Vec<ApprovedEnrolment>,
     enrolment_times: HashMap<PublicKey, Micros>,
     pub setting_times: HashMap<Setting, WriteTime>,
     pub members: MemberModel,
@@ -46,6 +48,8 @@ impl AuthorityModel {
             restrictions: HashMap::new(),
             setting_times: HashMap::new(),
             barred_banks: HashSet::new(),
+            approvers: HashMap::new(),
+            used_approvals: Vec::new(),
             enrolment_times: HashMap::new(),
             members: MemberModel::new(genesis),
             currency: genesis.parameters.currency,
@@ -80,7 +84,7 @@ impl AuthorityModel {
         self.is_suspended(bank)
             && match operation {
                 Operation::Balance { .. } | Operation::Consortium(_) => false,
-                Operation::Bank(action) => {
+                Operation::Bank(action) | Operation::RenewedBank(action, _) => {
                     !matches!(**action, RevokeTerminal { .. } | SetFrozen { is_frozen: true, .. })
                 }
                 _ => true,
@@ -104,7 +108,10 @@ impl AuthorityModel {
     pub fn is_in_effect(&self, bank: BankId, action: &BankAction) -> bool {
         let (enrolment, permissions) = match *action {
             BankAction::Enrol(enrolment) => (enrolment, Permissions::UNRESTRICTED),
-            BankAction::EnrolRestricted { enrolment, permissions } => (enrolment, permissions),
+            BankAction::EnrolRestricted { enrolment, permissions }
+            | BankAction::EnrolApproved(ApprovedEnrolment { enrolment, permissions, .. }) => {
+                (enrolment, permissions)
+            }
             BankAction::EnrolPartial { enrolment, update } => {
                 (enrolment, self.merge_update(&enrolment.terminal, update))
             }
@@ -113,6 +120,10 @@ impl AuthorityModel {
                 return self.keys.get(&terminal) == Some(&(bank, Role::Revoked));
             }
             BankAction::BarAdminPayments => return self.barred_banks.contains(&bank),
+            BankAction::BarWithApprover { approver } => {
+                return self.barred_banks.contains(&bank)
+                    && self.approvers.get(&bank) == Some(&approver);
+            }
             _ => return false,
         };
         enrolment.bank == bank
@@ -145,7 +156,11 @@ impl AuthorityModel {
             return vec![Rejection::NotAuthorized];
         };
         let defects = match operation {
-            Operation::Bank(action) => self.list_bank_defects(bank, action, get_balance),
+            Operation::Bank(action) | Operation::RenewedBank(action, _) => [
+                self.list_bank_defects(bank, action, get_balance),
+                self.list_approval_defects(ledger_time, bank, action),
+            ]
+            .concat(),
             Operation::Consortium(request) => {
                 self.list_proposal_defects(ledger_time, request, get_balance)
             }
@@ -166,12 +181,20 @@ impl AuthorityModel {
     ) {
         let Some(bank) = self.get_bank(signer) else { return };
         let enrolled_key = operation.get_enrolment().map(|enrolment| enrolment.terminal);
+        if let Some(BankAction::EnrolApproved(approved)) = operation.get_bank_action() {
+            self.used_approvals.push(*approved);
+        }
         self.enrolment_times.extend(enrolled_key.zip(Some(ledger_time)));
         match operation {
-            Operation::Bank(action) => match **action {
+            Operation::Bank(action) | Operation::RenewedBank(action, _) => match **action {
                 BankAction::BarAdminPayments => _ = self.barred_banks.insert(bank),
+                BankAction::BarWithApprover { approver } => {
+                    self.barred_banks.insert(bank);
+                    self.approvers.insert(bank, approver);
+                }
                 BankAction::SetAddresses(ref new) => self.members.set_addresses(bank, new),
-                BankAction::EnrolRestricted { enrolment, permissions } => {
+                BankAction::EnrolRestricted { enrolment, permissions }
+                | BankAction::EnrolApproved(ApprovedEnrolment { enrolment, permissions, .. }) => {
                     self.keys.insert(enrolment.terminal, (bank, Role::Terminal));
                     self.restrictions.insert(enrolment.terminal, permissions);
                 }
@@ -195,6 +218,9 @@ impl AuthorityModel {
                 self.applied_proposals.push(request.proposal.clone());
                 match request.proposal.action {
                     ConsortiumAction::SetCurrency(currency) => self.currency = Some(currency),
+                    ConsortiumAction::SetApprover { bank, approver } => {
+                        _ = self.approvers.insert(bank, approver)
+                    }
                     ConsortiumAction::ReplaceKeys(ref replacement) => {
                         self.replace_keys(replacement)
                     }
@@ -225,6 +251,37 @@ impl AuthorityModel {
         self.keys.insert(admin.admin_key.key, (replacement.bank, Role::Admin));
     }
 
+    fn list_approval_defects(
+        &self,
+        ledger_time: Micros,
+        bank: BankId,
+        action: &BankAction,
+    ) -> Vec<(bool, Rejection)> {
+        let (terminal, permissions) = match *action {
+            BankAction::Enrol(enrolment) => (enrolment.terminal, Permissions::UNRESTRICTED),
+            BankAction::EnrolRestricted { enrolment, permissions } => {
+                (enrolment.terminal, permissions)
+            }
+            BankAction::EnrolPartial { enrolment, update } => {
+                (enrolment.terminal, self.merge_update(&enrolment.terminal, update))
+            }
+            BankAction::EnrolApproved(approved) => {
+                let is_valid = self.approvers.get(&bank) == Some(&approved.approval.key)
+                    && !self.used_approvals.contains(&approved);
+                return vec![
+                    (!is_valid, Rejection::InsufficientApprovals),
+                    (ledger_time > approved.expires_at, Rejection::ProposalExpired),
+                ];
+            }
+            _ => return Vec::new(),
+        };
+        let permits_more = match self.keys.get(&terminal) == Some(&(bank, Role::Terminal)) {
+            true => permissions.permits_more_payments(self.get_permissions(&terminal)),
+            false => permissions.max_amount > 0,
+        };
+        vec![(permits_more && self.barred_banks.contains(&bank), Rejection::InsufficientApprovals)]
+    }
+
     fn list_bank_defects(
         &self,
         bank: BankId,
@@ -242,6 +299,13 @@ impl AuthorityModel {
             ],
             BankAction::SetAddresses(ref new) => self.members.list_address_defects(bank, new),
             BankAction::BarAdminPayments => Vec::new(),
+            BankAction::BarWithApprover { approver } => vec![
+                (self.barred_banks.contains(&bank), Rejection::AlreadyExists),
+                (
+                    self.keys.get(&approver) == Some(&(bank, Role::Admin)),
+                    Rejection::InvalidArgument,
+                ),
+            ],
             BankAction::EnrolTerminal { .. } => vec![(true, Rejection::ProofRequired)],
             BankAction::Enrol(enrolment) => {
                 let known = self.keys.get(&enrolment.terminal);
@@ -253,7 +317,8 @@ impl AuthorityModel {
                     ),
                 ]
             }
-            BankAction::EnrolRestricted { enrolment, permissions } => {
+            BankAction::EnrolRestricted { enrolment, permissions }
+            | BankAction::EnrolApproved(ApprovedEnrolment { enrolment, permissions, .. }) => {
                 let known = self.keys.get(&enrolment.terminal);
                 vec![
                     (enrolment.bank != bank, Rejection::NotAuthorized),
@@ -311,7 +376,9 @@ impl AuthorityModel {
         if let ConsortiumAction::SetCurrency(_) = proposal.action {
             defects.push((self.currency.is_some(), Rejection::AlreadyExists));
         }
-        if let ConsortiumAction::SetSuspended { bank, .. } = proposal.action {
+        if let ConsortiumAction::SetSuspended { bank, .. }
+        | ConsortiumAction::SetApprover { bank, .. } = proposal.action
+        {
             defects.push((!self.members.has_bank(bank), Rejection::InvalidArgument));
         }
         if let ConsortiumAction::CloseDay { day, not_before } = proposal.action {

@@ -109,7 +109,7 @@ impl<'a> LedgerModel<'a> {
                     operation if self.authority.is_forbidden(bank, operation) => {
                         [Some(Outcome::Rejected(Rejection::BankSuspended)); OUTCOME_COUNT]
                     }
-                    Operation::Bank(_) | Operation::Consortium(_) => {
+                    Operation::Bank(_) | Operation::RenewedBank(..) | Operation::Consortium(_) => {
                         self.execute_administration(ledger_time, entry)
                     }
                     operation => self.execute_operation(signer, operation),
@@ -119,7 +119,7 @@ impl<'a> LedgerModel<'a> {
                     && let Some(repeat) = self.find_repeat_outcome(terminal, bank, &entry.operation)
                 {
                     expected_outcomes = [Some(repeat); OUTCOME_COUNT];
-                    if let Operation::Bank(_) = entry.operation {
+                    if entry.operation.get_bank_action().is_some() {
                         let write = (entry.operation.get_setting_write(&entry.id))
                             .filter(|write| !self.authority.is_superseded(write));
                         self.authority.setting_times.extend(write);
@@ -150,8 +150,10 @@ impl<'a> LedgerModel<'a> {
         operation: &Operation,
     ) -> Option<Outcome> {
         let is_applied = match operation {
-            Operation::Bank(_) if !self.authority.is_admin(&key) => false,
-            Operation::Bank(action) => match **action {
+            Operation::Bank(_) | Operation::RenewedBank(..) if !self.authority.is_admin(&key) => {
+                false
+            }
+            Operation::Bank(action) | Operation::RenewedBank(action, _) => match **action {
                 BankAction::OpenAccount { account } => {
                     account.bank == bank && self.opened_balances.contains_key(&account)
                 }
@@ -216,7 +218,7 @@ impl<'a> LedgerModel<'a> {
     /// Applies a valid operation to the accounts. `None` if the model lacks its rule.
     fn apply_administration(&mut self, operation: &Operation) -> Option<Outcome> {
         match operation {
-            Operation::Bank(action) => match **action {
+            Operation::Bank(action) | Operation::RenewedBank(action, _) => match **action {
                 BankAction::OpenAccount { account } => {
                     self.opened_balances.insert(account, 0);
                 }
@@ -229,6 +231,8 @@ impl<'a> LedgerModel<'a> {
                 | BankAction::EnrolPartial { .. }
                 | BankAction::SetAddresses(_)
                 | BankAction::BarAdminPayments
+                | BankAction::BarWithApprover { .. }
+                | BankAction::EnrolApproved(_)
                 | BankAction::RevokeTerminal { .. } => {}
             },
             Operation::Consortium(request) => match request.proposal.action {
@@ -244,6 +248,7 @@ impl<'a> LedgerModel<'a> {
                 | ConsortiumAction::SetTimeZone(_) => {
                     self.references.apply_action(&request.proposal.action)
                 }
+                ConsortiumAction::SetApprover { .. } => {}
                 ConsortiumAction::SetDebitCap { bank, cap } => {
                     *self.debit_caps.get_mut(usize::from(bank))? = cap;
                 }
@@ -319,6 +324,7 @@ impl<'a> LedgerModel<'a> {
             }
             Operation::Balance { account } => (account, None),
             Operation::Bank(_)
+            | Operation::RenewedBank(..)
             | Operation::Consortium(_)
             | Operation::DeclareList(_)
             | Operation::ImportVerdict(_) => return [None; OUTCOME_COUNT],

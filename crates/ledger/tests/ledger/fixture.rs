@@ -31,6 +31,7 @@ pub fn create_payment(amount: u64, reference: &str, terms: PaymentTerms) -> Oper
 
 pub const FINAL_TERMS: PaymentTerms =
     PaymentTerms { date: None, deadline: None, is_rejection_final: true, content_tag: None };
+pub const APPROVER: KeyName = ("approver", 0, 0);
 pub const TERMINAL: KeyName = ("terminal", 0, 0);
 pub const ACCESS: Access =
     Access { bank: BankId(0), is_admin: false, permissions: Permissions::UNRESTRICTED };
@@ -94,6 +95,21 @@ impl Fixture {
         let signer = self.cluster.create_signer(key.0, key.1, key.2);
         BankAction::Enrol(
             Enrolment::sign(&*signer, &self.cluster.committee.cluster_id, BankId(bank)).unwrap(),
+        )
+    }
+
+    pub fn approve_enrolment(
+        &self,
+        key: KeyName,
+        enrolment: Enrolment,
+        permissions: Permissions,
+        expires_at: Micros,
+    ) -> BankAction {
+        let (signer, cluster_id) =
+            (self.cluster.create_signer(key.0, key.1, key.2), &self.cluster.committee.cluster_id);
+        BankAction::EnrolApproved(
+            ApprovedEnrolment::sign(&*signer, cluster_id, enrolment, permissions, expires_at)
+                .unwrap(),
         )
     }
 

@@ -23,6 +23,8 @@ pub struct Model {
     pub caps: BTreeMap<BankId, Option<u64>>,
     proposals: Vec<ConsortiumProposal>,
     members: std::sync::Arc<[MemberRecord]>,
+    approvers: std::collections::BTreeMap<BankId, PublicKey>,
+    used_approvals: Vec<(Enrolment, Permissions, Micros)>,
     rules: ProtocolRules,
     approved_rules_version: RulesVersion,
     pinned_replication: Option<Replication>,
@@ -133,7 +135,7 @@ impl Model {
             Ok(Some(Outcome::Rejected(Expired)))
         } else {
             self.executions.insert(id, (request.digest, height));
-            let is_bank_action = matches!(request.operation, Operation::Bank(_));
+            let is_bank_action = request.operation.get_bank_action().is_some();
             let repeat_outcome = (self.find_repeat_outcome(bank, &request.operation))
                 .filter(|_| !is_bank_action || self.admins.contains_key(&id.terminal));
             let write = request.operation.get_setting_write(&id);
@@ -170,7 +172,7 @@ impl Model {
             .filter(|key| !self.revoked.contains(key) && !self.admins.contains_key(key))
             .map(|key| self.get_permissions(key));
         let is_applied = match operation {
-            Operation::Bank(action) => match **action {
+            Operation::Bank(action) | Operation::RenewedBank(action, _) => match **action {
                 BankAction::OpenAccount { account } => {
                     account.bank == bank && self.opened.contains(&account)
                 }
@@ -184,11 +186,11 @@ impl Model {
                 BankAction::RevokeTerminal { terminal } => {
                     self.owners.get(&terminal) == Some(&bank) && self.revoked.contains(&terminal)
                 }
-                BankAction::BarAdminPayments => {
-                    self.get_permissions(&self.members[usize::from(bank)].identity.admin_key)
-                        .max_amount
-                        == 0
+                BankAction::BarAdminPayments => self.is_barred(bank),
+                BankAction::BarWithApprover { approver } => {
+                    self.is_barred(bank) && self.approvers.get(&bank) == Some(&approver)
                 }
+                BankAction::EnrolApproved(approved) => current == Some(approved.permissions),
                 _ => current == Some(Permissions::UNRESTRICTED),
             },
             Operation::Consortium(request) => match request.proposal.action {
@@ -226,7 +228,10 @@ impl Model {
             {
                 Ok(Outcome::Balance(*self.balances.get(account).ok_or(UnknownAccount)?))
             }
-            Operation::Bank(action) if self.admins.contains_key(&request.id.terminal) => {
+            Operation::Bank(action) | Operation::RenewedBank(action, _)
+                if self.admins.contains_key(&request.id.terminal) =>
+            {
+                find_rejection(&[(self.needs_approval(bank, action), InsufficientApprovals)])?;
                 self.apply_bank_action(bank, action).map(|()| Outcome::Applied)
             }
             Operation::Consortium(action) if self.admins.contains_key(&request.id.terminal) => {
@@ -300,6 +305,37 @@ impl Model {
         ])
     }
 
+    fn is_barred(&self, bank: BankId) -> bool {
+        self.get_permissions(&self.members[usize::from(bank)].identity.admin_key).max_amount == 0
+    }
+
+    fn needs_approval(&self, bank: BankId, action: &BankAction) -> bool {
+        let (terminal, new) = match *action {
+            BankAction::Enrol(enrolment) => (enrolment.terminal, Permissions::UNRESTRICTED),
+            BankAction::EnrolRestricted { enrolment, permissions } => {
+                (enrolment.terminal, permissions)
+            }
+            BankAction::EnrolPartial { enrolment, update } => {
+                (enrolment.terminal, update.apply_to(self.get_permissions(&enrolment.terminal)))
+            }
+            _ => return false,
+        };
+        let old = self.get_permissions(&terminal);
+        let is_within_old = self.owners.get(&terminal) == Some(&bank)
+            && !self.revoked.contains(&terminal)
+            && new.max_amount <= old.max_amount
+            && new.first_account >= old.first_account
+            && new.last_account <= old.last_account;
+        self.is_barred(bank) && new.max_amount > 0 && !is_within_old
+    }
+
+    fn set_approver(&mut self, bank: BankId, approver: PublicKey) -> Result<(), Rejection> {
+        let member = self.members.get(usize::from(bank)).ok_or(InvalidArgument)?;
+        find_rejection(&[(member.identity.has_key(&approver), InvalidArgument)])?;
+        self.approvers.insert(bank, approver);
+        Ok(())
+    }
+
     fn apply_bank_action(&mut self, bank: BankId, action: &BankAction) -> Result<(), Rejection> {
         find_rejection(&[(self.is_superseded, Superseded)])?;
         match *action {
@@ -324,6 +360,31 @@ impl Model {
                 let key = self.members[usize::from(bank)].identity.admin_key;
                 self.permissions
                     .insert(key, Permissions { max_amount: 0, ..Permissions::UNRESTRICTED });
+            }
+            BankAction::BarWithApprover { approver } => {
+                find_rejection(&[(self.is_barred(bank), AlreadyExists)])?;
+                self.set_approver(bank, approver)?;
+                self.apply_bank_action(bank, &BankAction::BarAdminPayments)?;
+            }
+            BankAction::EnrolApproved(ApprovedEnrolment {
+                enrolment,
+                permissions,
+                expires_at,
+                approval,
+            }) => {
+                find_rejection(&[
+                    (self.approvers.get(&bank) != Some(&approval.key), InsufficientApprovals),
+                    (
+                        self.used_approvals.contains(&(enrolment, permissions, expires_at)),
+                        InsufficientApprovals,
+                    ),
+                    (self.time > expires_at, ProposalExpired),
+                ])?;
+                self.apply_bank_action(
+                    bank,
+                    &BankAction::EnrolRestricted { enrolment, permissions },
+                )?;
+                self.used_approvals.push((enrolment, permissions, expires_at));
             }
             BankAction::EnrolTerminal { .. } => return Err(ProofRequired),
             BankAction::Enrol(Enrolment { bank: named_bank, terminal, .. }) => {
@@ -421,6 +482,9 @@ impl Model {
                     percent == 0 || percent > 100 || usize::from(bank) >= self.admins.len(),
                     InvalidArgument,
                 )])?;
+            }
+            ConsortiumAction::SetApprover { bank, approver } => {
+                self.set_approver(bank, approver)?
             }
             ConsortiumAction::SetTimeZone(_) => {}
             ConsortiumAction::SetCurrency(currency) => {

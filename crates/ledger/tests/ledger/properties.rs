@@ -131,12 +131,25 @@ impl Generator<'_> {
                         Some((accounts, max_amount)) => {
                             PermissionUpdate { accounts, max_amount }.create_action(enrolment)
                         }
+                        None if self.random.random() => {
+                            let expires_at =
+                                self.sample_item(&[START_TIME + 20 * SECOND, Micros::MAX]);
+                            self.fixture.approve_enrolment(
+                                APPROVER,
+                                enrolment,
+                                permissions,
+                                expires_at,
+                            )
+                        }
                         None => BankAction::EnrolRestricted { enrolment, permissions },
                     }
                 }
                 action => action,
             },
             4 if self.random.random_bool(0.05) => BankAction::BarAdminPayments,
+            4 if self.random.random_bool(0.2) => BankAction::BarWithApprover {
+                approver: self.sample_item(&[self.fixture.get_key(APPROVER), terminal]),
+            },
             4 => BankAction::RevokeTerminal { terminal },
             5..8 => return self.sample_consortium_request(account, amount),
             8 => return Operation::Balance { account },
@@ -150,7 +163,13 @@ impl Generator<'_> {
                 };
             }
         };
-        Operation::Bank(Box::new(bank_action))
+        match self.random.random_bool(0.2) {
+            true => Operation::RenewedBank(
+                bank_action.into(),
+                self.sample_item(&[0, time - SECOND, Micros::MAX]),
+            ),
+            false => Operation::Bank(bank_action.into()),
+        }
     }
 
     fn sample_consortium_request(&mut self, account: AccountId, amount: u64) -> Operation {
@@ -170,6 +189,10 @@ impl Generator<'_> {
         let zone = self.sample_item(&["UTC0", "AAA0:00:40", "AAA-0:00:40"]);
         let action = self.sample_item(&[
             ConsortiumAction::SetInstantReferenceLimits { bank: account.bank, limits },
+            ConsortiumAction::SetApprover {
+                bank: account.bank,
+                approver: self.fixture.get_key(APPROVER),
+            },
             ConsortiumAction::SetTimeZone(zone.parse().unwrap()),
             ConsortiumAction::CloseDay { day, not_before },
             ConsortiumAction::CloseDay { day: day + 1, not_before },

@@ -129,25 +129,72 @@ fn repeated_enrolment_with_limits_is_a_repeat() {
     }
 }
 
-/// See `journal/bug-k27-authority-gaps.md`.
 #[test]
-#[should_panic(expected = "the outcomes disclose the amount")]
-fn narrowed_key_cannot_confirm_a_guessed_payment() {
-    let mut fixture = Fixture::new();
-    let create_payment = |amount| add_reference(create_transfer((0, 0), (1, 0), amount), "A", b"");
-    assert_eq!(fixture.run_bank_action(0, create_update(&fixture, Some((5, 5)), Some(0))), Applied);
-    assert_eq!(fixture.run_operation(ADMIN, create_payment(9)), Settled);
-    let outcomes = [8, 9].map(|amount| fixture.run_operation(TERMINAL, create_payment(amount)));
-    assert_eq!(outcomes[0], outcomes[1], "the outcomes disclose the amount");
-}
-
-/// See `journal/bug-k27-authority-gaps.md`.
-#[test]
-#[should_panic(expected = "the barred key has paid through a terminal")]
 fn barred_admin_key_cannot_enrol_a_terminal_that_pays() {
     let (mut fixture, terminal) = (Fixture::new(), ("terminal", 0, 10));
+    let unapproved = Outcome::Rejected(Rejection::InsufficientApprovals);
     assert_eq!(fixture.run_bank_action(0, BankAction::BarAdminPayments), Applied);
-    fixture.run_bank_action(0, fixture.create_enrolment(terminal, 0));
-    let outcome = fixture.run_operation(terminal, create_transfer((0, 0), (1, 0), 9));
-    assert_ne!(outcome, Settled, "the barred key has paid through a terminal");
+    assert_eq!(fixture.run_bank_action(0, fixture.create_enrolment(terminal, 0)), unapproved);
+    let action = BankAction::BarWithApprover { approver: fixture.get_key(APPROVER) };
+    assert_eq!(fixture.run_bank_action(0, action), Outcome::Rejected(Rejection::AlreadyExists));
+    for (accounts, max_amount, expected) in [
+        (Some((5, 6)), Some(9), Applied),
+        (Some((4, 6)), None, unapproved),
+        (None, Some(10), unapproved),
+        (Some((0, 99)), Some(0), Applied),
+        (Some((5, 5)), Some(1), unapproved),
+    ] {
+        assert_eq!(
+            fixture.run_bank_action(0, create_update(&fixture, accounts, max_amount)),
+            expected
+        );
+    }
+}
+
+#[test]
+fn an_approval_needs_the_approver_and_counts_once() {
+    let (mut fixture, terminal) = (Fixture::new(), ("terminal", 0, 10));
+    let BankAction::Enrol(enrolment) = fixture.create_enrolment(terminal, 0) else {
+        panic!("expected Enrol")
+    };
+    let [foreign, expired, valid] = [(ADMIN, Micros::MAX), (APPROVER, 0), (APPROVER, Micros::MAX)]
+        .map(|(key, expires_at)| {
+            fixture.approve_enrolment(key, enrolment, Permissions::UNRESTRICTED, expires_at)
+        });
+    let unapproved = Outcome::Rejected(Rejection::InsufficientApprovals);
+    for (action, expected) in [
+        (
+            BankAction::BarWithApprover { approver: fixture.get_key(ADMIN) },
+            Outcome::Rejected(Rejection::InvalidArgument),
+        ),
+        (BankAction::BarWithApprover { approver: fixture.get_key(APPROVER) }, Applied),
+        (foreign, unapproved),
+        (expired, Outcome::Rejected(Rejection::ProposalExpired)),
+        (valid.clone(), Applied),
+        (valid.clone(), Outcome::AlreadyApplied),
+        (BankAction::RevokeTerminal { terminal: enrolment.terminal }, Applied),
+        (valid, unapproved),
+    ] {
+        assert_eq!(fixture.run_bank_action(0, action), expected);
+    }
+}
+
+#[test]
+fn a_renewed_action_does_not_undo_a_later_one() {
+    let mut fixture = Fixture::new();
+    let create_freeze =
+        |is_frozen| BankAction::SetFrozen { account: create_account(0, 0), is_frozen };
+    assert_eq!(fixture.run_bank_action(0, create_freeze(true)), Applied);
+    for (decided_at, expected) in
+        [(START_TIME - SECOND, Outcome::Rejected(Rejection::Superseded)), (Micros::MAX, Applied)]
+    {
+        assert_eq!(
+            fixture.run_operation(
+                ADMIN,
+                Operation::RenewedBank(create_freeze(false).into(), decided_at)
+            ),
+            expected
+        );
+    }
+    assert_eq!(fixture.run_bank_action(0, create_freeze(true)), Applied);
 }

@@ -227,6 +227,8 @@ impl State {
                     self.keys.set_value(terminal, Authority { role: Role::Revoked, ..authority }),
                 )
             }
+            // No old block has an action of a later version.
+            _ => return Err(Rejection::InvalidArgument),
         };
         self.undo_log.push(undo);
         Ok(())

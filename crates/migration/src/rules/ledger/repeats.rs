@@ -78,7 +78,7 @@ impl State {
                 .is_some_and(|current| update.apply_to(current) == current),
             BankAction::RevokeTerminal { terminal } => (self.find_authority(&terminal))
                 .is_some_and(|authority| (authority.bank, authority.role) == (bank, Role::Revoked)),
-            BankAction::EnrolTerminal { .. } => false,
+            _ => false,
         }
     }
 
