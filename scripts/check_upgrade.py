@@ -21,7 +21,8 @@ from typing import Any
 # With one of six stopped, partial replication still leaves one running member a compact form.
 BANKS = [f"bank-{index}" for index in range(6)]
 QUORUM = 4
-RULES_VERSION = 4
+RULES_VERSION = 5
+CRASH_COUNT = 3
 ACCOUNT_COUNT = 10
 BALANCE = 100_000_000
 LOG_TAIL_CHARACTERS = 1_000
@@ -42,6 +43,7 @@ class Cluster:
         release = subprocess.check_output([self.binary, "--version"], text=True)
         self.is_legacy = release.split()[-1] == "0.1.0"
         self.is_version_4 = release.split()[-1] == "0.4.0"
+        self.is_current = release.split()[-1] not in ("0.1.0", "0.3.0", "0.4.0")
 
     def run_command(self, arguments: str, expected_code: int | None = 0) -> Any:
         command = [str(self.binary), *arguments.split(), "--json"]
@@ -133,7 +135,7 @@ def create_homes(cluster: Cluster) -> None:
         config_path.write_text(config_path.read_text().replace("[storage]\n", settings))
 
 
-def run_every_operation(cluster: Cluster) -> None:
+def run_every_operation(cluster: Cluster, protocol: str) -> None:
     admin_key = "bank-0/admin.key"
     for name in ("terminal", "revoked"):
         (public_key,) = cluster.run_command(f"keygen --terminal {name}.key").values()
@@ -148,7 +150,7 @@ def run_every_operation(cluster: Cluster) -> None:
     cluster.apply_proposal("issue", "issue --account 0-100 --amount 5000")
     cluster.apply_proposal("withdraw", "withdraw --account 0-100 --amount 700")
     cluster.apply_proposal("cap", "debit-cap --bank 1 --cap 10")
-    cluster.apply_proposal("protocols", "protocols --pin pbft")
+    cluster.apply_proposal("protocols", f"protocols --pin {protocol}")
     payment = "transfer --from 0-100 --to 1-1 --amount 300 --remittance invoice"
     cluster.send_request(f"{payment} --receipt receipt.json", "terminal.key")
     cluster.send_request("transfer --from 0-9 --to 1-1 --amount 1", "terminal.key", 3)
@@ -246,13 +248,13 @@ def save_audits(cluster: Cluster) -> None:
         (cluster.directory / "expected" / f"audit-{index}.json").write_text(json.dumps(audit))
 
 
-def create_history(cluster: Cluster) -> list[subprocess.Popen[bytes]]:
+def create_history(cluster: Cluster, protocol: str) -> list[subprocess.Popen[bytes]]:
     """Bank 3 stops early. One key change precedes the latest snapshot, and one follows it."""
     replicas = cluster.start_replicas()
     # Release 0.4.0 prunes nothing that a stopped member lacks.
     if not cluster.is_version_4:
         kill_processes(replicas[3])
-    run_every_operation(cluster)
+    run_every_operation(cluster, protocol)
     if not cluster.is_legacy:
         return_coded_payment(cluster)
     if cluster.is_version_4:
@@ -308,15 +310,25 @@ def kill_under_load(
     kill_processes(replicas[0], payer)
 
 
-def check_payment_file(cluster: Cluster, amounts: range) -> None:
-    """Continues the killed run. The rows of all runs have distinct amounts."""
+def continue_payment_file(cluster: Cluster, amounts: range) -> Any:
+    if cluster.is_current:
+        path = cluster.directory / f"payments.{amounts.start}.csv"
+        today = time.strftime("%Y-%m-%d", time.gmtime())
+        path.write_text(f"list,{amounts.start}\ndate,{today}\n{path.read_text()}")
+        arguments = f"transfer --file {path.name} --continue-old-run"
+        return cluster.send_request(arguments, "terminal.key")
     arguments = f"transfer --file payments.{amounts.start}.csv --batch-id {amounts.start}"
     # A batch of release 0.2.0 that was killed before it wrote results needs this confirmation.
     error = cluster.send_request(arguments, "terminal.key", None).get("error", "")
     if confirmation := re.search(r" --new-list [0-9a-f]{16}", error):
         arguments += confirmation[0]
     # Its paid rows are then reported as `batch_conflict`.
-    result = cluster.send_request(arguments, "terminal.key", 3 if confirmation else 0)
+    return cluster.send_request(arguments, "terminal.key", 3 if confirmation else 0)
+
+
+def check_payment_file(cluster: Cluster, amounts: range) -> None:
+    """Continues the killed run. The rows of all runs have distinct amounts."""
+    result = continue_payment_file(cluster, amounts)
     paid_amounts, page = [], {"next": "0:0", "is_complete": False}
     while not page["is_complete"]:
         page = cluster.send_request(f"feed 0 --start {page['next']}", "terminal.key")
@@ -331,16 +343,44 @@ def check_payment_file(cluster: Cluster, amounts: range) -> None:
     print("the payment file paid each row once:", result["rows"])
 
 
+def convert_config(cluster: Cluster, bank: str) -> None:
+    """Follows the advice with which the new release refuses the old settings."""
+    error = cluster.run_command(f"start --home {bank}", 1)["error"]
+    if "storage.segment_bytes: rename it to log_file_bytes" not in error:
+        raise RuntimeError(f"the error does not name the old setting: {error}")
+    path = cluster.directory / bank / "config.toml"
+    text = path.read_text().replace("\nsegment_bytes", "\nlog_file_bytes")
+    text, count = re.subn(r"(?m)^(retention_bytes|archive_directory) = .*\n", "", text)
+    if count:
+        text += '\n[archive]\nlocation = "segments"\nimport_directory = "archive"\n'
+    path.write_text(text)
+
+
 def check_refusal(old: Cluster, new: Cluster) -> None:
-    """Runs bank 0 and bank 1 on the new release, and bank 4 on the old one."""
-    releases = {BANKS[4]: old, BANKS[0]: new, BANKS[1]: new}
+    """Runs a quorum, one of whose members has the old release."""
+    releases = {BANKS[4]: old, BANKS[1]: new, BANKS[2]: new, BANKS[5]: new}
     replicas = [own.start_process(f"start --home {bank}", bank) for bank, own in releases.items()]
     time.sleep(3)
-    members = new.run_command("status --home bank-0", None)["members"]
-    is_connected = [members[index]["link"]["is_connected"] for index in (1, 4)]
-    if is_connected != [True, False] or replicas[0].poll() is not None:
-        raise RuntimeError(f"bank 4 exited, or the links to banks 1 and 4 are {is_connected}")
+    error = new.run_command("status --home bank-5", None)["error"]
+    if "members [0, 3, 4] have not reported" not in error or replicas[0].poll() is not None:
+        raise RuntimeError(f"bank 4 exited, or bank 5 has the status {error}")
     kill_processes(*replicas)
+
+
+def check_old_terminal(old: Cluster) -> None:
+    """A terminal of release 0.4.0 still pays and verifies, but gets no final rejection."""
+    payment = "transfer --from 4-5 --to 5-5 --amount 3 --remittance plain --receipt plain.json"
+    old.send_request(payment, "bank-4/admin.key")
+    old.run_command("verify-receipt plain.json --genesis genesis.json")
+    message = (old.directory / "message.xml").read_text().replace("abc00000", "def00000")
+    (old.directory / "later.xml").write_text(message.replace(">M1<", ">M2<"))
+    balance = old.send_request("balance 4-1", "bank-4/admin.key")["balance"]
+    arguments = "transfer --file later.xml --account-map accounts.csv"
+    result = old.send_request(arguments, "bank-4/admin.key", None)
+    reports = "".join(path.read_text() for path in old.directory.glob("later.xml.*.xml"))
+    if "RJCT" in reports or old.send_request("balance 4-1", "bank-4/admin.key")["balance"] != balance:
+        raise RuntimeError(f"a message of release 0.4.0 got a verdict: {result} {reports}")
+    print("a message of release 0.4.0:", result)
 
 
 def check_audits(cluster: Cluster) -> None:
@@ -352,24 +392,40 @@ def check_audits(cluster: Cluster) -> None:
 
 
 def check_upgrade(old: Cluster, new: Cluster, amounts: range) -> None:
+    for bank in BANKS[:4] + BANKS[5:]:
+        convert_config(new, bank)
     check_refusal(old, new)
+    old_config = (new.directory / "bank-4/config.toml").read_text()
+    convert_config(new, BANKS[4])
+    # From release 0.3.0 on, a quorum suffices, even without the longest log.
+    first_banks = BANKS if old.is_legacy else BANKS[1 : 1 + QUORUM]
+    for _ in range(CRASH_COUNT):
+        replicas = [new.start_process(f"start --home {bank}", bank) for bank in first_banks]
+        time.sleep(random.uniform(0, 0.7))
+        kill_processes(*replicas)
     started_at = time.monotonic()
-    replicas = new.start_replicas()
-    print(f"all replicas are ready after {time.monotonic() - started_at:.1f} s")
+    replicas = new.start_replicas(first_banks)
+    print(f"{len(replicas)} replicas are ready after {time.monotonic() - started_at:.1f} s")
+    replicas += new.start_replicas([bank for bank in BANKS if bank not in first_banks])
+    if any("block is void" in (new.directory / f"{bank}.txt").read_text() for bank in BANKS):
+        raise RuntimeError("the upgrade has discarded a logged block")
     new.run_command("verify-receipt receipt.json --genesis genesis.json")
     check_payment_file(new, amounts)
     new.send_request("transfer --from 0-100 --to 2-2 --amount 4000", "terminal.key")
     new.send_request("transfer --from 0-100 --to 2-2 --amount 1", "terminal.key", 3)
     check_audits(new)
-    print("rules version after the upgrade:", new.get_status(BANKS[0])["rules_version"])
-    new.apply_proposal("rules", f"rules --version {RULES_VERSION}")
-    wait_until(lambda: new.get_status(BANKS[0])["rules_version"] == RULES_VERSION)
+    if new.get_status(BANKS[0])["rules_version"] != RULES_VERSION:
+        raise RuntimeError(f"the rules version is not {RULES_VERSION}")
+    if old.is_version_4:
+        check_old_terminal(old)
+    wait_until(lambda: not any(new.directory.glob("*/data/legacy")))
     kill_processes(*replicas)
     replicas = new.start_replicas()
     new.send_request("transfer --from 0-1 --to 2-2 --amount 1 --remittance last", "terminal.key")
     check_audits(new)
     kill_processes(*replicas)
-    print("the earlier release:", old.run_command("start --home bank-0", 1))
+    (new.directory / "bank-4/config.toml").write_text(old_config)
+    print("the earlier release:", old.run_command("start --home bank-4", 1))
 
 
 def main() -> None:
@@ -379,13 +435,14 @@ def main() -> None:
     parser.add_argument("--new", type=Path, help="the binary to upgrade to")
     parser.add_argument("--sample", type=Path, help="the .tar.xz file to write")
     parser.add_argument("--row-count", type=int, default=600)
+    parser.add_argument("--protocol", default="pbft", help="the one that runs at the kill")
     arguments = parser.parse_args()
     with ExitStack() as cleanup:
         directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
         old = Cluster(arguments.old, directory, cleanup)
         create_homes(old)
         amounts = range(1, arguments.row_count + 1)
-        kill_under_load(old, create_history(old), amounts)
+        kill_under_load(old, create_history(old, arguments.protocol), amounts)
         if arguments.via:
             old = Cluster(arguments.via, directory, cleanup)
             replicas = old.start_replicas()

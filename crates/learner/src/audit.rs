@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use wulan_types::{
-    BlockDecision, BlockHeader, Committee, DecisionRecord, Epoch, Genesis, Height, ProtocolKind,
-    ReplicaId, Signable, Signed,
+    BlockDecision, BlockHeader, Committee, Decision, DecisionInput, DecisionRecord, Epoch,
+    EpochConfiguration, Genesis, Height, ProtocolKind, ReplicaId, Signable, Signed,
 };
 
 use crate::{Learner, describe_reasons};
@@ -64,10 +64,26 @@ fn verify_reports<T: Signable>(
     Ok(())
 }
 
+/// The learner of any release. See the methods of [`Learner`].
+pub trait Decider: Send {
+    fn get_configuration(&self) -> &EpochConfiguration;
+    fn decide(&mut self, input: &DecisionInput) -> Decision;
+}
+
+impl Decider for Learner {
+    fn get_configuration(&self) -> &EpochConfiguration {
+        self.get_configuration()
+    }
+
+    fn decide(&mut self, input: &DecisionInput) -> Decision {
+        self.decide(input)
+    }
+}
+
 /// Checks the protocol and the decision of each block. The caller verifies the block certificates.
 pub struct Auditor {
     committee: Arc<Committee>,
-    learner: Learner,
+    learner: Box<dyn Decider>,
     /// The epoch of the next block, and its decided protocol.
     epoch: Epoch,
     protocol: ProtocolKind,
@@ -77,11 +93,11 @@ pub struct Auditor {
 impl Auditor {
     /// Starts before block 1.
     pub fn new(genesis: &Genesis, committee: Arc<Committee>) -> Self {
-        Self::resume_from(Learner::new(genesis), committee)
+        Self::resume_from(Box::new(Learner::new(genesis)), committee)
     }
 
     /// Starts after the last block of an epoch, with the learner of a certified snapshot.
-    pub fn resume_from(learner: Learner, committee: Arc<Committee>) -> Self {
+    pub fn resume_from(learner: Box<dyn Decider>, committee: Arc<Committee>) -> Self {
         let configuration = learner.get_configuration();
         let (epoch, protocol) = (configuration.epoch, configuration.protocol);
         Self { committee, learner, epoch, protocol, decision_count: 0 }

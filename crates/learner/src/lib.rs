@@ -23,7 +23,7 @@ mod reports;
 mod statistics;
 mod tuning;
 
-pub use audit::{AuditError, AuditFinding, Auditor, verify_decision_inputs};
+pub use audit::{AuditError, AuditFinding, Auditor, Decider, verify_decision_inputs};
 pub use capacity::compute_received_permille;
 pub use explain::{describe_arm, describe_reasons, explain_block_decision, explain_decision};
 pub use learner::Learner;

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{Digest, Height, Micros, RequestId};
 
 use crate::hash_index::HashIndex;
@@ -22,15 +21,14 @@ pub(crate) fn get_fingerprint(digest: &Digest) -> Fingerprint {
 }
 
 /// One executed id.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy)]
 pub(crate) struct Execution {
     /// The terminal's row in the key registry.
     pub key_row: u32,
     pub created_at: Micros,
     pub height: Height,
     pub fingerprint: Fingerprint,
-    /// The snapshots of earlier releases store it after the other fields, unless it is zero.
-    #[borsh(skip)]
+
     pub nonce: u64,
 }
 

@@ -35,4 +35,4 @@ pub use references::{
     encode_reference_pages,
 };
 pub use returns::{CreditKey, MAX_RETURNED_CREDITS, ReturnItem, ReturnedAmount};
-pub use snapshot::{LedgerSnapshot, SnapshotChunk};
+pub use snapshot::{Item as SnapshotItem, LedgerSnapshot, SnapshotChunk, encode_snapshot_items};

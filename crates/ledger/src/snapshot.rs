@@ -11,7 +11,6 @@ use wulan_types::{
 
 use crate::Ledger;
 use crate::accounts::AccountKey;
-use crate::duplicates::Execution;
 use crate::execution_pages::{EXECUTION_PAGE_TAG, ExecutionPages, restore_page};
 use crate::paged_array::PagedArray;
 use crate::references::{
@@ -26,8 +25,9 @@ pub(crate) const MAX_ENCODED_CHUNK_BYTES: usize = 1024 * 1024;
 /// Exceeds the largest item, which is the totals of 128 banks.
 const MAX_ITEM_BYTES: usize = 8 * 1024;
 
+/// One value of a snapshot. A migration writes its first snapshot from these.
 #[derive(BorshSerialize, BorshDeserialize)]
-enum Item {
+pub enum Item {
     Key(PublicKey, Authority),
     OpenedAccount(AccountKey),
     Frozen(AccountKey, bool),
@@ -37,12 +37,10 @@ enum Item {
         first_index: u64,
         offsets: Vec<(u8, u64)>,
     },
-    /// Only earlier releases write this and `ExecutionWithNonce`.
-    Execution(Execution),
+
     End(Totals),
     Reference(ReferenceItem),
     ApprovedRulesVersion(RulesVersion),
-    ExecutionWithNonce(Execution, u64),
     PinnedReplication(wulan_types::Replication),
     RestrictedKey(PublicKey, Authority, Permissions),
     ClosedDay(Day, Height),
@@ -52,6 +50,19 @@ enum Item {
     Currency(wulan_types::Currency),
     Return(ReturnItem),
     Approver(BankId, PublicKey),
+}
+
+/// Packs `items` into chunks.
+pub fn encode_snapshot_items(mut items: impl Iterator<Item = Item>) -> impl Iterator<Item = Chunk> {
+    std::iter::from_fn(move || {
+        let mut chunk = Vec::new();
+        while chunk.len() + MAX_ITEM_BYTES <= MAX_ENCODED_CHUNK_BYTES
+            && let Some(item) = items.next()
+        {
+            encode_into(&mut chunk, &item);
+        }
+        (!chunk.is_empty()).then(|| Chunk::new(chunk))
+    })
 }
 
 /// One chunk of a snapshot that is being written.
@@ -88,25 +99,12 @@ impl LedgerSnapshot {
     pub fn encode_chunks(&self) -> impl Iterator<Item = SnapshotChunk> {
         (self.references.tables.iter().flat_map(|table| table.encode_chunks()))
             .chain(self.executions.encode_chunks().map(SnapshotChunk::from))
-            .chain(self.encode_items().map(|bytes| Chunk::new(bytes).into()))
+            .chain(encode_snapshot_items(self.iterate_items()).map(SnapshotChunk::from))
     }
 
     /// Adds the new full reference pages to copies of the filters, for [`Ledger::evict_references`].
     pub fn prepare_evictions(&self) -> Vec<ReferenceEviction> {
         self.references.tables.iter().filter_map(|table| table.prepare_eviction()).collect()
-    }
-
-    fn encode_items(&self) -> impl Iterator<Item = Vec<u8>> {
-        let mut items = self.iterate_items();
-        std::iter::from_fn(move || {
-            let mut chunk = Vec::new();
-            while chunk.len() + MAX_ITEM_BYTES <= MAX_ENCODED_CHUNK_BYTES
-                && let Some(item) = items.next()
-            {
-                encode_into(&mut chunk, &item);
-            }
-            (!chunk.is_empty()).then_some(chunk)
-        })
     }
 
     /// Omits zero offsets, whose presence in memory depends on local history.
@@ -146,6 +144,11 @@ impl LedgerSnapshot {
 }
 
 impl Ledger {
+    /// Returns the sum of each bank's balances. It reads every account.
+    pub fn sum_bank_balances(&self) -> Vec<u64> {
+        self.state.accounts.sum_balances()
+    }
+
     /// Captures the state. The caller has committed or rolled back every block.
     pub fn create_snapshot(&self) -> LedgerSnapshot {
         let state = &self.state;
@@ -258,10 +261,7 @@ impl Ledger {
                     state.accounts.balance_offsets.set_element(index, offset);
                 }
             }
-            Item::Execution(execution) => self.duplicates.insert_execution(execution),
-            Item::ExecutionWithNonce(execution, nonce) => {
-                self.duplicates.insert_execution(Execution { nonce, ..execution });
-            }
+
             Item::Reference(item) => state.restore_reference_item(item)?,
             Item::ApprovedRulesVersion(version) => state.totals.approved_rules_version = version,
             Item::PinnedReplication(mode) => state.totals.pinned_replication = Some(mode),

@@ -27,21 +27,21 @@ pub(crate) enum Role {
 
 /// What a key may do. Its bank never changes, so no other bank can read its history.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Authority {
-    pub bank: BankId,
-    pub role: Role,
+pub struct Authority {
+    pub(crate) bank: BankId,
+    pub(crate) role: Role,
     /// A snapshot item of its own, which version 1 lacks.
     #[borsh(skip)]
-    pub permissions: Permissions,
+    pub(crate) permissions: Permissions,
 }
 
 impl Authority {
-    pub fn new(bank: BankId, role: Role) -> Self {
+    pub(crate) fn new(bank: BankId, role: Role) -> Self {
         Self { bank, role, permissions: Permissions::UNRESTRICTED }
     }
 
     /// Requires that the key is not revoked.
-    pub fn get_access(self) -> Access {
+    pub(crate) fn get_access(self) -> Access {
         Access {
             bank: self.bank,
             is_admin: self.role == Role::Admin,
@@ -64,28 +64,28 @@ pub(crate) struct BankTotals {
 
 /// The state that is small enough to copy for every block.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Totals {
-    pub ledger_time: Micros,
+pub struct Totals {
+    pub(crate) ledger_time: Micros,
     /// The sum of all balances. It fits a `u64`, so no credit overflows.
-    pub supply: u64,
-    pub banks: Vec<BankTotals>,
-    pub protocol_rules: ProtocolRules,
+    pub(crate) supply: u64,
+    pub(crate) banks: Vec<BankTotals>,
+    pub(crate) protocol_rules: ProtocolRules,
     /// Zero before the first proposal. It is a snapshot item of its own, which version 1 lacks.
     #[borsh(skip)]
-    pub approved_rules_version: RulesVersion,
+    pub(crate) approved_rules_version: RulesVersion,
     /// Also a snapshot item of its own.
     #[borsh(skip)]
-    pub pinned_replication: Option<wulan_types::Replication>,
+    pub(crate) pinned_replication: Option<wulan_types::Replication>,
     /// One snapshot item for each member.
     #[borsh(skip)]
-    pub members: Arc<[MemberRecord]>,
+    pub(crate) members: Arc<[MemberRecord]>,
     #[borsh(skip)]
-    pub currency: Option<wulan_types::Currency>,
+    pub(crate) currency: Option<wulan_types::Currency>,
     /// One table for each bank.
     #[borsh(skip)]
-    pub returns: Arc<[ReturnTable]>,
+    pub(crate) returns: Arc<[ReturnTable]>,
     #[borsh(skip)]
-    pub reference_policy: Arc<ReferencePolicy>,
+    pub(crate) reference_policy: Arc<ReferencePolicy>,
 }
 
 pub(crate) enum Undo {

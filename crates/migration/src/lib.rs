@@ -2,10 +2,18 @@
 //!
 //! Only the start of a replica, the audit and the readers of old data call it.
 
+mod config;
 mod disk;
 mod history;
+mod learners;
 mod payment_files;
-#[expect(dead_code, reason = "the upgrade that calls it follows")]
 mod rules;
+mod upgrade;
+
+pub use config::{RemovedSettings, convert_config};
 pub use history::{LegacyArchive, LegacyDirectory, open_legacy_archive, open_legacy_history};
+pub use learners::{create_first_learner, decode_stored_learner};
 pub use payment_files::{OldRunOptions, continue_old_run};
+pub use upgrade::{
+    Upgrade, UpgradeResponder, UpgradeSetup, is_upgrade_message, is_upgrade_pending,
+};

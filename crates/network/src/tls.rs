@@ -29,9 +29,9 @@ const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x
 /// DER that precedes the key in an Ed25519 SubjectPublicKeyInfo (RFC 8410).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 /// The link protocol's ALPN identifier is this prefix and the cluster id.
-const PROTOCOL_PREFIX: &[u8] = b"wulan/4/";
+const PROTOCOL_PREFIX: &[u8] = b"wulan/5/";
 /// The prefix for the `udp` transport, which is used only if both ends offer it.
-pub(crate) const UDP_PROTOCOL_PREFIX: &[u8] = b"wulan-udp/4/";
+pub(crate) const UDP_PROTOCOL_PREFIX: &[u8] = b"wulan-udp/5/";
 
 /// Creates the configuration of the terminals' port, which asks for no client certificate.
 pub fn create_server_config(transport_secret: &[u8; 32]) -> Result<ServerConfig, NetworkError> {

@@ -154,8 +154,8 @@ impl Home {
         let text = fs::read_to_string(&path).with_context(|| {
             format!("cannot read {}; `wulan init` creates a home directory", path.display())
         })?;
-        // `wulan testnet` of release 0.2.0 wrote this line. The setting is now in the genesis.
-        let text = text.replace("\nsynthetic_reference_count = 0\n", "\n\n");
+        let text = wulan_migration::convert_config(&text)
+            .with_context(|| format!("invalid {}", path.display()))?;
         let mut config: NodeConfig =
             toml::from_str(&text).with_context(|| format!("invalid {}", path.display()))?;
         config.data_directory.get_or_insert_with(|| "data".into());

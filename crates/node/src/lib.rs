@@ -38,6 +38,7 @@ mod terminals;
 #[cfg(test)]
 mod tests;
 pub mod trace;
+mod upgrade;
 mod verifier;
 mod violators;
 mod workers;

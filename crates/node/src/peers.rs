@@ -14,6 +14,7 @@ use crate::Home;
 use crate::activity::Counters;
 use crate::clock::Clock;
 use crate::inbox::Inbox;
+use crate::upgrade::UpgradeInbox;
 use crate::violators::Violators;
 
 /// Runs on the network's threads, which thereby do all decoding and hashing of payloads.
@@ -21,6 +22,7 @@ pub(crate) struct Decoder {
     pub inbox: Arc<Inbox>,
     pub counters: Arc<Counters>,
     pub violators: Arc<Violators>,
+    pub upgrade_inbox: Arc<UpgradeInbox>,
     pub clock: Clock,
 }
 
@@ -34,6 +36,9 @@ impl Decoder {
 
 impl Receiver for Decoder {
     fn handle_message(&self, from: ReplicaId, key_generation: KeyGeneration, frame: Bytes) {
+        if wulan_migration::is_upgrade_message(&frame) {
+            return self.upgrade_inbox.handle_message(from, key_generation, frame);
+        }
         let byte_count = frame.len();
         match PeerMessage::decode(frame) {
             Ok(message) => {
@@ -65,22 +70,8 @@ pub(crate) struct Peers {
 
 impl Peers {
     pub fn start_network(home: &Home, keyring: Keyring, decoder: Decoder) -> Result<Self> {
-        let mut peers = crate::key_changes::list_peers(&home.key_history);
-        // A replica may start with its new keys before it knows of their change.
-        peers[usize::from(home.replica_id)].transport_key = home.secrets.derive_public_keys().1.0;
-        let mut options = home.config.network.clone();
-        options.select_thread_count(home.config.get_thread_count(), home.genesis.members.len());
-        let config = NetworkConfig {
-            own_index: home.replica_id,
-            cluster_id: keyring.committee.cluster_id.0,
-            transport_secret: home.secrets.transport_seed,
-            listen_address: home.config.peer_listen_address,
-            resolver: wulan_network::create_system_resolver(),
-            peers,
-            options,
-        };
         let counters = decoder.counters.clone();
-        Ok(Self { network: Network::start(config, Arc::new(decoder))?, counters, keyring })
+        Ok(Self { network: start_links(home, Arc::new(decoder))?, counters, keyring })
     }
 
     /// Encodes `message` once for all its recipients.
@@ -109,6 +100,25 @@ impl Peers {
             })
             .collect()
     }
+}
+
+/// Binds the peer port, and begins to connect.
+pub(crate) fn start_links(home: &Home, receiver: Arc<dyn Receiver>) -> Result<Network> {
+    let mut peers = crate::key_changes::list_peers(&home.key_history);
+    // A replica may start with its new keys before it knows of their change.
+    peers[usize::from(home.replica_id)].transport_key = home.secrets.derive_public_keys().1.0;
+    let mut options = home.config.network.clone();
+    options.select_thread_count(home.config.get_thread_count(), home.genesis.members.len());
+    let config = NetworkConfig {
+        own_index: home.replica_id,
+        cluster_id: home.key_history.get_committee().cluster_id.0,
+        transport_secret: home.secrets.transport_seed,
+        listen_address: home.config.peer_listen_address,
+        resolver: wulan_network::create_system_resolver(),
+        peers,
+        options,
+    };
+    Ok(Network::start(config, receiver)?)
 }
 
 /// Sizes the buffer first, so that a large payload is copied once.

@@ -7,9 +7,10 @@ use std::sync::{Arc, OnceLock};
 use anyhow::{Context, Result, ensure};
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
+use wulan_migration::UpgradeResponder;
 use wulan_replica::{Core, Event, Replica, Setup};
 use wulan_storage::{Log, Recovery, Storage};
-use wulan_types::{Digest, Keyring};
+use wulan_types::{Digest, KeyHistory, Keyring};
 
 use crate::activity::Activity;
 use crate::api::start_api;
@@ -30,6 +31,7 @@ use crate::process::{
 use crate::sampler::{ConditionsWatcher, Sampler};
 use crate::status::StatusSource;
 use crate::terminals::{Reply, bind_listener, create_acceptor, serve_client_port};
+use crate::upgrade::{UpgradeInbox, answer_upgrades, run_upgrade};
 use crate::verifier::Verifier;
 use crate::workers::{JobQueues, Recorder, start_encoder, start_reclaimer};
 use crate::{ClientPortConfig, Gateway, Home, TerminationSignals, raise_file_limit};
@@ -58,9 +60,12 @@ pub fn run_node(home_directory: &Path, wrap: impl FnOnce(Replica) -> Box<dyn Cor
     result
 }
 
-fn run_replica(home: Home, wrap: impl FnOnce(Replica) -> Box<dyn Core>) -> Result<()> {
-    let keyring = home.create_keyring();
+fn run_replica(mut home: Home, wrap: impl FnOnce(Replica) -> Box<dyn Core>) -> Result<()> {
     let limits = ConnectionLimits::new(raise_file_limit(), home.config.client_port.max_connections);
+    if wulan_migration::is_upgrade_pending(&home.data_directory) {
+        home.key_history = run_upgrade(&home, limits.operator)?.into();
+    }
+    let keyring = home.create_keyring();
     let cluster_id = keyring.committee.cluster_id;
     let recovery = Recovery::open_directory(
         &home.data_directory,
@@ -69,6 +74,9 @@ fn run_replica(home: Home, wrap: impl FnOnce(Replica) -> Box<dyn Core>) -> Resul
         home.config.storage.clone(),
     )
     .with_context(|| format!("cannot open {}", home.data_directory.display()))?;
+    if let Some(legacy) = wulan_migration::open_legacy_history(&home.data_directory)? {
+        recovery.get_store().attach_legacy_history(Arc::new(legacy));
+    }
     let node = Node::new(home, keyring, recovery.get_store(), limits)?;
     let _runtime_guard = node.runtime.enter();
     let replies = node.start_servers()?;
@@ -251,7 +259,9 @@ impl Node {
         self.activity
             .open_switch_log(self.home.data_directory.join("switches.json"), decided_epoch);
         let counters = self.activity.counters.clone();
+        let upgrade_inbox = UpgradeInbox::new(self.keyring.committee.get_size());
         let decoder = Decoder {
+            upgrade_inbox: upgrade_inbox.clone(),
             inbox: self.inbox.clone(),
             counters: counters.clone(),
             violators: self.verifier.violators.clone(),
@@ -259,6 +269,11 @@ impl Node {
         };
         let peers = Peers::start_network(&self.home, self.keyring.clone(), decoder)?;
         self.status.network.get_or_init(|| peers.network.clone());
+        let key_history = KeyHistory::clone(&self.home.key_history);
+        let responder =
+            UpgradeResponder::new(&self.home.data_directory, key_history, self.storage.clone());
+        let network = peers.network.clone();
+        spawn_thread("upgrades", move || answer_upgrades(responder, &upgrade_inbox, &network))?;
         if let Some(path) = config.link_conditions_file.clone() {
             let mut watcher = ConditionsWatcher::new(path, peers.clone(), self.gateway.clone());
             watcher.apply_changes();

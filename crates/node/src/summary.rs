@@ -74,10 +74,6 @@ pub(crate) fn describe_health(status: &NodeStatus) -> String {
 fn describe_problem(problem: Problem, status: &NodeStatus) -> String {
     let replica = &status.replica;
     match problem {
-        Problem::Upgrading => format!(
-            "it upgrades from an earlier release: {}",
-            replica.upgrade_progress.as_deref().unwrap_or_default()
-        ),
         Problem::RetiredKey => {
             "the consortium has replaced its keys, so it needs the new replica.key".into()
         }

@@ -28,15 +28,29 @@ pub(crate) struct SnapshotDraft {
     pub ledger: LedgerSnapshot,
 }
 
+impl ChainState {
+    pub fn encode_chunks(&self) -> impl Iterator<Item = Chunk> {
+        let first_chunk = Chunk::new(encode(&(self.configuration.rules_version, self)));
+        std::iter::once(first_chunk).chain(self.history.encode_pages())
+    }
+
+    pub fn create_manifest(&self, chunk_digests: Vec<Digest>) -> SnapshotManifest {
+        SnapshotManifest {
+            height: self.height,
+            header_digest: self.header_digest,
+            next_epoch: self.configuration.epoch,
+            lane_positions: self.members.iter().map(|member| member.executed.position).collect(),
+            chunk_digests,
+        }
+    }
+}
+
 impl SnapshotDraft {
     pub fn write_chunks(&self, store: &dyn SnapshotStore) -> io::Result<SnapshotManifest> {
         let state = &self.state;
-        let state_chunk = encode(&(state.configuration.rules_version, state));
         let mut chunk_digests = Vec::new();
-        let chunks = std::iter::once(Chunk::new(state_chunk))
-            .chain(state.history.encode_pages())
-            .map(SnapshotChunk::from)
-            .chain(self.ledger.encode_chunks());
+        let chunks =
+            state.encode_chunks().map(SnapshotChunk::from).chain(self.ledger.encode_chunks());
         for (index, SnapshotChunk { digest, bytes }) in (0..).zip(chunks) {
             chunk_digests.push(digest);
             let chunk = match bytes {
@@ -46,13 +60,7 @@ impl SnapshotDraft {
             };
             store.write_chunk(state.height, index, &chunk)?;
         }
-        Ok(SnapshotManifest {
-            height: state.height,
-            header_digest: state.header_digest,
-            next_epoch: state.configuration.epoch,
-            lane_positions: state.members.iter().map(|member| member.executed.position).collect(),
-            chunk_digests,
-        })
+        Ok(state.create_manifest(chunk_digests))
     }
 }
 

@@ -24,7 +24,7 @@ use crate::PendingJump;
 )]
 #[serde(rename_all = "snake_case")]
 pub enum ReplicaState {
-    /// It waits for its peers' answers to the start-up handshake, or upgrades its state.
+    /// It waits for its peers' answers to the start-up handshake.
     #[default]
     Starting,
     /// Its disk is intact, and it fetches the blocks that it missed.
@@ -119,8 +119,6 @@ pub struct ReplicaStatus {
     pub rules_version: RulesVersion,
     /// An approved version that is not active yet.
     pub pending_rules_version: Option<RulesVersion>,
-    /// What the upgrade from an earlier release waits for.
-    pub upgrade_progress: Option<String>,
     pub executed_height: Height,
     pub certified_height: Height,
     pub snapshot_height: Height,
@@ -166,8 +164,6 @@ pub enum MemberHealth {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Problem {
-    /// The state is still that of an earlier release.
-    Upgrading,
     /// A change has replaced the keys of this replica.
     RetiredKey,
     /// No known change names the keys of this replica.

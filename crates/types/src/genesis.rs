@@ -261,6 +261,11 @@ impl Parameters {
         self.rules_version.unwrap_or(0).max(BASE_RULES_VERSION)
     }
 
+    /// Returns whether a release before 0.5.0 may have ordered the first blocks.
+    pub fn is_from_earlier_release(&self) -> bool {
+        self.rules_version != Some(self.get_initial_rules_version())
+    }
+
     /// Returns the ledger times at which a request created at `created_at` may execute.
     pub fn get_validity_window(&self, created_at: Micros) -> std::ops::RangeInclusive<Micros> {
         created_at.saturating_sub(self.validity_before_us)

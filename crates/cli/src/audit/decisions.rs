@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use anyhow::{Result, anyhow, ensure};
 use serde::Serialize;
-use wulan_learner::{Auditor, Learner, verify_decision_inputs};
-use wulan_replica::decode_snapshot_learner;
+use wulan_learner::{Auditor, verify_decision_inputs};
+use wulan_migration::{create_first_learner, decode_stored_learner};
 use wulan_types::{
-    BlockDecision, BlockHeader, Committee, Genesis, LATEST_RULES_VERSION, ProtocolRules,
-    RulesVersion, UPGRADE_EPOCH_GAP,
+    BlockDecision, BlockHeader, Committee, Genesis, LATEST_RULES_VERSION, RulesVersion,
+    UPGRADE_EPOCH_GAP,
 };
 
 use super::snapshots::ChainState;
@@ -25,12 +25,14 @@ pub struct DecisionTotals {
 
 pub struct DecisionAudit {
     genesis: Genesis,
-    /// `None` under legacy or unsupported rules, and from a gap to the next stored learner state.
+    /// `None` under versions 1, 2 and unsupported ones, and from a gap to the next stored learner state.
     auditor: Option<Auditor>,
     previous_header: Option<BlockHeader>,
-    /// The headers from height 1 on, until a decision shows their rules version.
+    /// The last header before the latest upgrade.
+    upgrade_parent: Option<BlockHeader>,
+    /// The headers since that upgrade or the genesis, until a decision shows their rules version.
     first_headers: Option<Vec<BlockHeader>>,
-    /// Whether a block is known to follow the last legacy one.
+    /// Whether a block is known to follow those of versions 1 and 2.
     is_after_upgrade: bool,
     pub totals: DecisionTotals,
     /// The activated version at which the replay ended.
@@ -43,6 +45,7 @@ impl DecisionAudit {
             genesis: genesis.clone(),
             auditor: None,
             previous_header: None,
+            upgrade_parent: None,
             first_headers: Some(Vec::new()),
             is_after_upgrade: false,
             totals: DecisionTotals::default(),
@@ -86,13 +89,14 @@ impl DecisionAudit {
         }
         if self.auditor.is_none() && header.ends_epoch {
             let signers = committee.get_at_epoch(header.epoch + 1).clone();
-            let learner = read_state()?.and_then(|(_, chunk)| decode_snapshot_learner(&chunk));
+            let learner = read_state()?
+                .and_then(|(_, chunk)| decode_stored_learner(&self.genesis, header, &chunk));
             self.auditor = learner.map(|learner| Auditor::resume_from(learner, signers));
         }
         Ok(())
     }
 
-    /// Ends the replay at a gap. Starts it at the upgrade, or at a first decision of the current rules.
+    /// Ends the replay at a gap. Starts it at an upgrade or the genesis, once a decision has shown which learner ran.
     fn select_auditor(
         &mut self,
         signers: &Arc<Committee>,
@@ -103,18 +107,23 @@ impl DecisionAudit {
         let (height, epoch) = previous.as_ref().map_or((0, 0), |own| (own.height, own.epoch));
         if header.height != height + 1 {
             (self.auditor, self.first_headers) = (None, None);
-        } else if !self.is_after_upgrade && header.epoch == epoch + UPGRADE_EPOCH_GAP {
-            // The consortium's limits chose this protocol, and only the ledger knows them.
-            let rules = ProtocolRules { pinned: Some(header.protocol), barred: Vec::new() };
-            let learner = Learner::create_after_upgrade(&self.genesis, previous.as_ref(), &rules);
-            self.auditor = Some(Auditor::resume_from(learner, signers.clone()));
-            (self.is_after_upgrade, self.first_headers) = (true, None);
-        } else if header.decision_digest.is_none() {
+        } else if header.epoch == epoch + UPGRADE_EPOCH_GAP {
+            (self.auditor, self.first_headers, self.upgrade_parent) =
+                (None, Some(Vec::new()), previous);
+        }
+        if header.decision_digest.is_none() {
             self.first_headers.iter_mut().for_each(|headers| headers.push(header.clone()));
         } else if let Some(headers) = self.first_headers.take()
-            && !decision.is_legacy()
+            && let Some(record) = decision.get_record()
         {
-            let auditor = self.auditor.insert(Auditor::new(&self.genesis, signers.clone()));
+            let first_header = headers.first().unwrap_or(header);
+            let learner = create_first_learner(
+                &self.genesis,
+                self.upgrade_parent.as_ref(),
+                first_header,
+                record,
+            );
+            let auditor = self.auditor.insert(Auditor::resume_from(learner, signers.clone()));
             headers.iter().try_for_each(|header| auditor.check_block(header, None))?;
         }
         Ok(())

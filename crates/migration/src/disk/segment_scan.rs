@@ -99,16 +99,6 @@ fn find_frames(bytes: &[u8], marker: Marker) -> (Vec<ScannedFrame>, usize) {
 pub(crate) struct FileFrames {
     pub frames: Vec<(FrameHeader, u64)>,
     pub has_invalid_bytes: bool,
-    /// Whether some invalid bytes are not an interrupted append.
-    pub has_damaged_frames: bool,
-    pub has_unreadable_sectors: bool,
-}
-
-/// Returns whether `gap`, which lies between valid frames, is empty or starts a frame that is longer.
-fn is_interrupted_append(bytes: &[u8], marker: Marker, gap: Range<usize>) -> bool {
-    gap.len() < HEADER_BYTES
-        || FrameHeader::parse_bytes(&bytes[gap.start..], marker, gap.start as u64)
-            .is_some_and(|header| header.get_frame_length() > gap.len())
 }
 
 /// Follows the frame headers of a newly opened `file`, and reads all of it only if one is invalid.
@@ -121,19 +111,16 @@ pub(crate) fn list_file_frames(file: &File, marker: Marker) -> io::Result<FileFr
         offset += header.get_frame_length() as u64;
     }
     let has_invalid_bytes = offset != length;
-    let (mut has_damaged_frames, mut has_unreadable_sectors) = (false, false);
+
     if has_invalid_bytes {
         let mut bytes = Vec::new();
-        has_unreadable_sectors = read_intact_sectors(file, &mut bytes)?.is_some();
+        read_intact_sectors(file, &mut bytes)?;
         let (valid, _) = find_frames(&bytes, marker);
-        let gap_starts = [0].into_iter().chain(valid.iter().map(|frame| frame.range.end));
-        let gap_ends = valid.iter().map(|frame| frame.range.start).chain([bytes.len()]);
-        has_damaged_frames = (gap_starts.zip(gap_ends))
-            .any(|(start, end)| !is_interrupted_append(&bytes, marker, start..end));
+
         let parse_header = |start: usize| {
             Some((FrameHeader::parse_bytes(&bytes[start..], marker, start as u64)?, start as u64))
         };
         frames = valid.iter().filter_map(|frame| parse_header(frame.range.start)).collect();
     }
-    Ok(FileFrames { frames, has_invalid_bytes, has_damaged_frames, has_unreadable_sectors })
+    Ok(FileFrames { frames, has_invalid_bytes })
 }

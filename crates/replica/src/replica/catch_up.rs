@@ -1,12 +1,23 @@
 //! Chooses what to fetch, and passes each response or timeout to the fetch that sent the request.
 
-use wulan_types::{Author, Height, MILLISECOND, Micros, ReplicaSet};
+use wulan_types::{Author, Height, MILLISECOND, Micros, ReplicaSet, Threshold};
 
+use crate::context::Context;
 use crate::transfer::{FetchKind, FetchTag, Purpose, take_expired_requests, take_request};
 use crate::{Replica, TransferResponse};
 
 /// With a round trip, how much later than a peer a replica may commit before it fetches the block.
 const EXCLUSION_MARGIN: Micros = 20 * MILLISECOND;
+
+/// Only a snapshot leads past the blocks of an earlier release, which these rules cannot execute.
+/// A correct member of such a cluster has one from its upgrade on.
+fn may_have_legacy_blocks(context: &Context) -> bool {
+    let peers = context
+        .peers
+        .select_peers(|peer| peer.is_progress_current && peer.progress.snapshot_height == 0);
+    context.genesis.parameters.is_from_earlier_release()
+        && peers.get_count() < context.get_committee().get_threshold(Threshold::PeerProgress)
+}
 
 impl Replica {
     /// Fetches the blocks, or the snapshot, that consensus has not delivered in time.
@@ -47,6 +58,9 @@ impl Replica {
             None => return,
         }
         let state = &self.executor.state;
+        if state.height == 0 && may_have_legacy_blocks(context) {
+            return;
+        }
         let has_next_cut = self
             .epochs
             .get_committed_cut(context, state.configuration.epoch, state.slot + 1)

@@ -123,7 +123,8 @@ impl SteppedLog {
     /// Reads the certificate of the current snapshot, if that is above `height`.
     pub fn read_snapshot_above(&self, height: Height) -> Option<SnapshotCertificate> {
         let current = self.storage.manifest.get_manifest().snapshots.pop()?;
-        let read_certificate = || ChunkStore::new(self.storage.layout.clone()).read_certificate(&current);
+        let read_certificate =
+            || ChunkStore::new(self.storage.layout.clone()).read_certificate(&current);
         (current.height > height).then(read_certificate)?.ok()
     }
 

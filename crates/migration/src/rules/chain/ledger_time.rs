@@ -120,16 +120,6 @@ impl LaneClocks {
         self.0[usize::from(lane)] = LaneClock::new(self.get_timestamp(lane).min(ledger_time));
     }
 
-    /// Returns what the owner of `lane` signs when its clock shows `timestamp`.
-    pub fn create_reading(&self, lane: ReplicaId, timestamp: Micros) -> ClockReading {
-        ClockReading { batch_timestamp: self.0[usize::from(lane)].batch_timestamp, timestamp }
-    }
-
-    /// Returns the highest timestamp of any lane, which a faulty member can choose.
-    pub fn get_max_timestamp(&self) -> Micros {
-        self.0.iter().map(|lane| lane.timestamp).max().unwrap_or_default()
-    }
-
     /// Returns the later of `clock_time` and the time that f + 1 lanes have reached, if `ledger_time`
     /// lags behind it. Up to 2f lanes may be down or queue, so the latter can be old too.
     pub fn find_lag_target(
@@ -308,11 +298,6 @@ impl LaneClocks {
             };
             PendingJump { size_us, is_hold_complete }
         })
-    }
-
-    /// Returns whether ledger time has started, or only waits for a terminal to confirm the first.
-    pub fn has_first_time(&self, ledger_time: Micros) -> bool {
-        ledger_time > 0 || self.find_first_time() > 0
     }
 
     /// Returns the median if half of the clocks agree with it, and otherwise zero. While lanes lack

@@ -14,7 +14,6 @@ use wulan_types::{
 
 use super::ledger_time::LaneClocks;
 use super::{ChainState, VERSION_3_LANE_POSITION};
-use crate::disk::files::create_data_error;
 use crate::rules::LAST_LEGACY_VERSION;
 use crate::rules::learner::Learner;
 
@@ -66,9 +65,12 @@ impl ChainState {
             (height, _) if height == header.height => {
                 Ok(Self::create_version_1(genesis, Some(header)))
             }
-            (_, version) => Err(create_data_error(format!(
-                "the snapshot has rules version {version}, expected at most {LAST_LEGACY_VERSION}"
-            ))),
+            (_, version) => Err(io::Error::new(
+                io::ErrorKind::Unsupported,
+                format!(
+                    "the snapshot has rules version {version}, expected at most {LAST_LEGACY_VERSION}"
+                ),
+            )),
         }
     }
 

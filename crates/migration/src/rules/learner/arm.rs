@@ -65,11 +65,6 @@ impl Arm {
         }
     }
 
-    pub fn from_score(score: &CandidateScore) -> Self {
-        let CandidateScore { protocol, tip_mode, replication, waits_for_fast_path, .. } = *score;
-        Self { protocol, tip_mode, replication, waits_for_fast_path }
-    }
-
     /// Lists each protocol that the consortium allows, the preferred first.
     pub fn list_basic_arms(rules: &ProtocolRules) -> Vec<Self> {
         list_allowed_protocols(rules).into_iter().map(Self::from_protocol).collect()

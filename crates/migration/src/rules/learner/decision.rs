@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
-    BlockHeader, Decision, DecisionInput, Digest, Epoch, EpochConfiguration, Genesis, LeaderDelay,
-    ProtocolRules, Reason, ReplicaId, Replication, Report, Signable, Tip, UPGRADE_EPOCH_GAP,
+    BlockHeader, Decision, DecisionInput, Digest, EpochConfiguration, Genesis, LeaderDelay,
+    ProtocolRules, Reason, ReplicaId, Replication, Signable, Tip, UPGRADE_EPOCH_GAP,
     get_fault_bound,
 };
 
@@ -116,11 +116,6 @@ impl Learner {
     /// Returns the latest decided configuration.
     pub fn get_configuration(&self) -> &EpochConfiguration {
         &self.configuration
-    }
-
-    /// Returns each member's latest report that is still in use, clipped.
-    pub fn get_reports(&self) -> &[Option<Report>] {
-        &self.reports.reports
     }
 
     /// Decides the configuration of the epoch after `input.epoch`. Reports may hold any values.
@@ -262,15 +257,6 @@ impl Learner {
             reasons,
             scores: choice.scores,
         }
-    }
-
-    /// Returns an epoch that `member` has entered according to its reports. Rules version 3 records
-    /// none, so `estimate` applies to its epochs.
-    pub fn find_reached_epoch(&self, member: ReplicaId, estimate: Epoch) -> Epoch {
-        let Some(epochs) = &self.reports.latest_epochs else { return estimate };
-        // A report can be for the next epoch, once that is decided.
-        (epochs.by_member[usize::from(member)].checked_sub(1))
-            .unwrap_or(estimate.min(epochs.activation_epoch.saturating_sub(1)))
     }
 
     fn update_measurements(&mut self, conditions: &Conditions, has_failures: bool) {

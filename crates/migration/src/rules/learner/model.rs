@@ -3,14 +3,13 @@
 //! It knows nothing of queues. Rewards supply the rest.
 
 use wulan_types::{
-    DecisionInput, EpochConfiguration, Leadership, Micros, ProtocolKind, ReplicaId, Replication,
-    Report, TipMode, get_fault_bound, get_quorum,
+    Leadership, ProtocolKind, ReplicaId, Replication, TipMode, get_fault_bound, get_quorum,
 };
 
 use crate::rules::learner::arm::Arm;
 use crate::rules::learner::conditions::Conditions;
 use crate::rules::learner::links::DelayMatrix;
-use crate::rules::learner::reports::{MAX_DELAY_US, ReportTable};
+use crate::rules::learner::reports::MAX_DELAY_US;
 use crate::rules::learner::statistics::select_rank;
 
 /// Decoding, verifying and signing in one protocol step.
@@ -254,34 +253,4 @@ impl Model<'_> {
         let latencies = (0..).zip(self.predict_latencies(arm, round)).filter(is_counted);
         latencies.map(|(_, latency)| latency).max().unwrap_or(MAX_DELAY_US)
     }
-}
-
-/// Returns the model's latency of the worst bank under `configuration`, without queueing, given one
-/// report for each member. Returns `None` without a quorum of reports, or if the sizes differ.
-pub fn predict_latency(reports: &[Report], configuration: &EpochConfiguration) -> Option<Micros> {
-    let replica_count = reports.len();
-    let EpochConfiguration { leader_order, active_lanes, .. } = configuration;
-    let is_valid = (wulan_types::MIN_REPLICAS..=wulan_types::MAX_REPLICAS).contains(&replica_count)
-        && leader_order.len() == replica_count
-        && leader_order
-            .iter()
-            .chain(active_lanes)
-            .all(|&member| usize::from(member) < replica_count);
-    if !is_valid {
-        return None;
-    }
-    let conditions =
-        Conditions::from_reports(&ReportTable::from_reports(reports), &DecisionInput::default())?;
-    let clip_duration = |duration: Micros| duration.min(MAX_DELAY_US.into()) as u32;
-    let no_delays = vec![0; replica_count];
-    let model = Model {
-        conditions: &conditions,
-        delays: &conditions.links.upper,
-        voter_delays_us: &no_delays,
-        active_lanes,
-        block_interval_us: clip_duration(configuration.block_interval_us),
-        fast_path_wait_us: clip_duration(configuration.fast_path_wait_us),
-    };
-    let arm = Arm::from_configuration(configuration);
-    Some(model.predict_worst_latency(arm, &model.predict_first_round(arm, leader_order)).into())
 }

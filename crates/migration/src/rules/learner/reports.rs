@@ -13,8 +13,6 @@ pub(crate) const MAX_DELAY_US: u32 = 8_000_000;
 pub(crate) const MAX_EXPLAINED_EXCESS_US: Micros = 50_000;
 /// The most epochs by which a report in use lags the decision.
 pub(crate) const MAX_REPORT_AGE: Epoch = 4;
-/// For this many epochs reports repeat a blocked view, and the bar for a lost view waits for them.
-pub(crate) const BLOCKED_VIEW_EPOCHS: Epoch = 2;
 
 #[derive(Debug, Clone)]
 pub(crate) struct ReportTable {
@@ -62,12 +60,6 @@ impl BorshDeserialize for ReportTable {
 impl ReportTable {
     pub fn new(replica_count: usize) -> Self {
         Self { reports: vec![None; replica_count], latest_epochs: None }
-    }
-
-    /// Takes one report for each member, whatever their epochs.
-    pub fn from_reports(reports: &[Report]) -> Self {
-        let clipped = reports.iter().map(|report| Some(clip_report(report, reports.len())));
-        Self { reports: clipped.collect(), latest_epochs: None }
     }
 
     /// Stores the reports of `input`, and returns the members whose report is new.

@@ -1,7 +1,5 @@
 //! Balances in one dense array, whatever the account numbers are.
 
-use std::ops::Range;
-
 use wulan_types::{AccountId, AccountRange, BankId, Genesis};
 
 use crate::rules::ledger::paged_array::PagedArray;
@@ -59,21 +57,6 @@ impl Accounts {
         }
     }
 
-    /// Loads the balances of `accounts` into the cache.
-    pub fn prefetch_accounts(&self, accounts: impl Iterator<Item = AccountId>) {
-        let mut indexes = Vec::with_capacity(accounts.size_hint().0);
-        let mut opened_keys = Vec::new();
-        for account in accounts {
-            match self.find_genesis_account(account) {
-                Some((index, _)) => indexes.push(index),
-                None => opened_keys.push(pack_account(account)),
-            }
-        }
-        let rows = self.opened.prefetch_rows(opened_keys.iter());
-        indexes.extend(rows.iter().flatten().map(|&row| self.genesis_count + row as usize));
-        indexes.iter().for_each(|&index| self.balance_offsets.prefetch_element(index));
-    }
-
     #[inline(always)]
     pub fn find_account(&self, account: AccountId) -> Option<Account> {
         let (index, genesis_balance) = self.find_genesis_account(account).or_else(|| {
@@ -100,35 +83,6 @@ impl Accounts {
 
     pub fn is_frozen(&self, account: AccountId) -> bool {
         self.frozen.find_row(&pack_account(account)).is_some_and(|(_, is_frozen)| is_frozen)
-    }
-
-    /// Returns the lowest index from `start` on that an account of `bank` may have.
-    pub fn find_next_index(&self, bank: BankId, start: usize) -> usize {
-        (self.genesis_ranges.get(usize::from(bank)).into_iter().flatten())
-            .filter(|(range, first_index)| first_index + range.count as usize > start)
-            .map(|&(_, first_index)| first_index)
-            .fold(self.genesis_count, usize::min)
-            .max(start)
-    }
-
-    /// Returns the accounts of `bank` at `indexes`, which are below [`Self::count_accounts`].
-    pub fn iterate_accounts(
-        &self,
-        bank: BankId,
-        indexes: Range<usize>,
-    ) -> impl Iterator<Item = AccountId> {
-        let Range { start, end } = indexes;
-        let get_offsets =
-            move |first_index| start.saturating_sub(first_index)..end.saturating_sub(first_index);
-        let ranges = self.genesis_ranges.get(usize::from(bank)).into_iter().flatten();
-        let genesis_accounts = ranges.flat_map(move |&(range, first_index)| {
-            (get_offsets(first_index).take_while(move |&offset| offset < range.count as usize))
-                .map(move |offset| AccountId { bank, number: range.first_number + offset as u32 })
-        });
-        let opened_accounts = get_offsets(self.genesis_count)
-            .map(|row| unpack_account(self.opened.get_row(row as u32).0))
-            .filter(move |account| account.bank == bank);
-        genesis_accounts.chain(opened_accounts)
     }
 
     /// Returns the sum of each bank's balances. Its time depends only on the touched accounts.

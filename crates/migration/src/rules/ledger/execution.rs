@@ -1,12 +1,10 @@
 //! Block execution, commit and rollback.
 
-use std::borrow::Borrow;
 use std::collections::VecDeque;
 
 use wulan_types::{
-    Access, AccountId, BankId, CompactRequest, Day, Digest, Entry, EntryPosition, Genesis, Height,
-    Micros, Outcome, Parameters, ProtocolRules, PublicKey, Refusal, Rejection, RequestId,
-    RulesVersion,
+    CompactRequest, Day, Digest, Entry, EntryPosition, Genesis, Height, Micros, Outcome,
+    Parameters, ProtocolRules, PublicKey, Refusal, Rejection, RequestId, RulesVersion,
 };
 
 use crate::rules::ledger::BalanceCheckpoint;
@@ -14,8 +12,6 @@ use crate::rules::ledger::duplicates::{DuplicateTable, Execution, get_fingerprin
 use crate::rules::ledger::references::{ReferenceExtents, ReferenceReads};
 use crate::rules::ledger::state::{Authority, Role, State, Totals, Undo};
 
-/// Few enough requests that their state stays in the first-level cache.
-const PREFETCH_LENGTH: usize = 64;
 /// How long before its creation a request may execute: 1 s for its clock, and 1 s for ledger time's lag.
 pub const MAX_BACKDATING: Micros = 2 * wulan_types::SECOND;
 
@@ -35,23 +31,11 @@ pub struct BlockExecution {
     pub closed_day_count: Day,
 }
 
-/// What an entry replica does with a request.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Admission {
-    /// Ordering the request yields its receipt. Conflicts and expired requests are new.
-    New,
-    /// This id has executed with this body. The block may be uncommitted.
-    Executed {
-        height: Height,
-    },
-    Refused(Refusal),
-}
-
 /// How a request relates to the key registry and the duplicate table.
 enum IdStatus {
     Unused { key_row: u32, authority: Authority },
     Conflict,
-    Executed { height: Height },
+    Executed,
 }
 
 struct UncommittedBlock {
@@ -177,7 +161,7 @@ impl Ledger {
         let (key_row, authority) = match self.classify_request(request)? {
             IdStatus::Unused { key_row, authority } => (key_row, authority),
             IdStatus::Conflict => return Ok(Some(Outcome::Rejected(Rejection::Conflict))),
-            IdStatus::Executed { .. } => return Ok(None),
+            IdStatus::Executed => return Ok(None),
         };
         let RequestId { created_at, nonce, .. } = request.id;
         let window = self.parameters.get_validity_window(created_at);
@@ -226,7 +210,7 @@ impl Ledger {
         match self.duplicates.find_execution(key_row, &request.id) {
             // A revoked terminal still gets the receipt of what it paid before.
             Some(execution) if execution.fingerprint == get_fingerprint(&request.digest) => {
-                Ok(IdStatus::Executed { height: execution.height })
+                Ok(IdStatus::Executed)
             }
             _ if authority.role == Role::Revoked => Err(Refusal::UnknownTerminal),
             Some(_) => Ok(IdStatus::Conflict),
@@ -276,27 +260,6 @@ impl Ledger {
         self.state.totals = previous_totals;
     }
 
-    /// Classifies a request before it is ordered. The caller checks `TooEarly` by its own clock.
-    pub fn check_admission(&self, request: &CompactRequest) -> Admission {
-        match self.classify_request(request) {
-            Ok(IdStatus::Unused { .. } | IdStatus::Conflict) => Admission::New,
-            Ok(IdStatus::Executed { height }) => Admission::Executed { height },
-            Err(refusal) => Admission::Refused(refusal),
-        }
-    }
-
-    /// Returns the height at which `id` executed, if it was created at [`Self::get_horizon`] or later.
-    pub fn find_execution(&self, id: &RequestId) -> Option<Height> {
-        let (key_row, _) = self.state.keys.find_row(&id.terminal)?;
-        let execution = self.duplicates.find_execution(key_row, id)?;
-        (id.created_at >= self.get_horizon()).then_some(execution.height)
-    }
-
-    /// Returns the ledger time of the latest block, committed or not.
-    pub fn get_ledger_time(&self) -> Micros {
-        self.state.totals.ledger_time
-    }
-
     /// Returns the oldest creation time that the duplicate table covers.
     pub fn get_horizon(&self) -> Micros {
         self.compute_horizon(self.state.totals.ledger_time)
@@ -308,44 +271,8 @@ impl Ledger {
             .saturating_sub(self.parameters.duplicate_grace_us)
     }
 
-    /// Returns whether the consortium has suspended `bank`.
-    pub fn is_suspended(&self, bank: BankId) -> bool {
-        self.state.require_active_bank(bank).is_err()
-    }
-
-    /// Returns whether `account` exists.
-    pub fn has_account(&self, account: AccountId) -> bool {
-        self.state.accounts.find_account(account).is_some()
-    }
-
-    /// Returns the replication mode that the consortium has pinned.
-    pub fn get_pinned_replication(&self) -> Option<wulan_types::Replication> {
-        self.state.totals.pinned_replication
-    }
-
-    /// Returns the rules version that the latest proposal names, or zero.
-    pub fn get_approved_rules_version(&self) -> RulesVersion {
-        self.state.totals.approved_rules_version
-    }
-
     /// Returns the number of closed business days.
     pub fn count_closed_days(&self) -> Day {
         self.state.closed_days.get_row_count()
-    }
-
-    /// Returns the bank of an enrolled terminal or an admin key.
-    pub fn get_bank(&self, key: &PublicKey) -> Option<BankId> {
-        self.get_access(key).map(|access| access.bank)
-    }
-
-    /// Returns the rights of an enrolled terminal or an admin key.
-    pub fn get_access(&self, key: &PublicKey) -> Option<Access> {
-        let authority = self.state.find_authority(key)?;
-        (authority.role != Role::Revoked).then_some(authority.get_access())
-    }
-
-    /// Returns the bank of a key, also after its revocation.
-    pub fn get_owner(&self, key: &PublicKey) -> Option<BankId> {
-        self.state.find_authority(key).map(|authority| authority.bank)
     }
 }

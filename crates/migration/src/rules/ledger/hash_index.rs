@@ -63,12 +63,6 @@ impl HashIndex {
             .map(|entry| entry.1)
     }
 
-    /// Starts to load the control bytes of `hash`. No branch depends on them, so cache misses overlap.
-    pub fn prefetch_hash(&self, hash: u64) {
-        let (shard, bits) = split_hash(hash);
-        std::hint::black_box(&self.shards[shard].iter_hash(widen_hash(bits)));
-    }
-
     pub fn insert_row(&mut self, hash: u64, row: u32) {
         let (shard, bits) = split_hash(hash);
         insert_entry(&mut self.shards[shard], (bits, row));

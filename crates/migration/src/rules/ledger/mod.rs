@@ -21,3 +21,5 @@ pub(crate) use checkpoint::BalanceCheckpoint;
 pub(crate) use execution::{BlockExecution, Ledger};
 pub(crate) use members::MemberRecord;
 pub(crate) use snapshot::SnapshotChunk;
+pub(crate) use snapshot::{Item, LedgerSnapshot};
+pub(crate) use state::Role;

@@ -180,7 +180,7 @@ impl State {
             ReferenceStatus::Settled(EntryPosition { height, index }) => {
                 Ok(Outcome::AlreadySettled { height, index })
             }
-            ReferenceStatus::Conflict(_) => Err(Rejection::ReferenceConflict),
+            ReferenceStatus::Conflict => Err(Rejection::ReferenceConflict),
             ReferenceStatus::Unused => {
                 self.require_reference_capacity(payment.bank, key_row)?;
                 self.apply_transfer(transfer.from, transfer.to, transfer.amount, max_amount)?;

@@ -26,13 +26,6 @@ impl<T: Copy + Default> PagedArray<T> {
         self.find_page(index).map_or_else(T::default, |page| page[index % PAGE_LENGTH])
     }
 
-    /// Loads an element and its page's reference count into the cache.
-    pub fn prefetch_element(&self, index: usize) {
-        if let Some(page) = self.find_page(index) {
-            std::hint::black_box((page[index % PAGE_LENGTH], Arc::strong_count(page)));
-        }
-    }
-
     pub fn set_element(&mut self, index: usize, value: T) {
         let page_index = index / PAGE_LENGTH;
         let directory_index = page_index / DIRECTORY_LENGTH;

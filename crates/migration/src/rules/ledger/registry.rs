@@ -46,17 +46,6 @@ impl<K: Copy + Default + Eq + Hash, V: Copy + Default> Registry<K, V> {
         })
     }
 
-    /// Loads the rows of `keys` into the cache, and returns their probable row numbers.
-    pub fn prefetch_rows<'a>(&self, keys: impl Iterator<Item = &'a K>) -> Vec<Option<u32>>
-    where
-        K: 'a,
-    {
-        let hashes: Vec<_> = keys.map(|key| self.hasher.hash_one(key)).collect();
-        let rows: Vec<_> = hashes.iter().map(|&hash| self.index.find_row(hash, Some)).collect();
-        rows.iter().flatten().for_each(|&row| self.rows.array.prefetch_element(row as usize));
-        rows
-    }
-
     pub fn set_value(&mut self, key: K, value: V) -> Change<V> {
         let change = match self.find_row(&key) {
             Some((row, previous_value)) => Change { row, previous_value: Some(previous_value) },

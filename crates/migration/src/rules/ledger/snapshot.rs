@@ -23,8 +23,6 @@ use crate::rules::ledger::state::{Authority, Totals};
 
 /// One peer supplies a whole chunk, so the longest one decides when a transfer ends.
 pub(crate) const MAX_ENCODED_CHUNK_BYTES: usize = 1024 * 1024;
-/// Exceeds the largest item, which is the totals of 128 banks.
-const MAX_ITEM_BYTES: usize = 8 * 1024;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Item {
@@ -137,6 +135,11 @@ impl LedgerSnapshot {
 }
 
 impl Ledger {
+    /// Returns the sum of each bank's balances. It reads every account.
+    pub fn sum_bank_balances(&self) -> Vec<u64> {
+        self.state.accounts.sum_balances()
+    }
+
     /// Captures the state. The caller has committed or rolled back every block.
     pub fn create_snapshot(&self) -> LedgerSnapshot {
         let state = &self.state;

@@ -113,17 +113,6 @@ impl Filter {
         self.runs.iter().flat_map(move |run| run.find_extents(prefix))
     }
 
-    /// Loads the buckets of `keys` into the CPU's cache. The loops have no branch that depends on
-    /// a loaded value, so their cache misses overlap.
-    pub fn prefetch_buckets(&self, keys: &[ReferenceKey]) {
-        for run in &self.runs {
-            let get_bucket = |key| run.get_bucket(get_prefix(key) << run.index_bits >> ENTRY_BITS);
-            for entries in Vec::from_iter(keys.iter().map(get_bucket)) {
-                std::hint::black_box((entries.first().copied(), entries.last().copied()));
-            }
-        }
-    }
-
     /// Adds the keys of the next extent.
     pub fn add_extent(&mut self, keys: impl Iterator<Item = ReferenceKey>) {
         let index = self.pending_extents.end - self.pending_extents.start;
@@ -152,15 +141,5 @@ impl Filter {
             run = Run::new(previous.extents.start..end, elements);
         }
         self.runs.push(run.into());
-    }
-
-    /// Frees the extents below `first_extent`, except up to a quarter of one run.
-    pub fn remove_extents_below(&mut self, first_extent: ExtentNumber) {
-        self.runs.retain(|run| run.extents.end > first_extent);
-        if let Some(run) = self.runs.first_mut()
-            && first_extent > run.extents.start + run.count_extents() / 4
-        {
-            *run = Run::new(first_extent..run.extents.end, run.iterate_elements()).into();
-        }
     }
 }

@@ -24,10 +24,8 @@ pub use self::log::REFERENCE_PAGE_LENGTH;
 use self::log::{Record, ReferenceKey, ReferenceLog};
 use self::reads::EXTENT_LENGTH;
 pub use self::reads::{ReferenceExtents, ReferenceLookup, ReferenceReads};
-pub use self::snapshot::ReferenceEviction;
 pub(crate) use self::snapshot::TableSnapshot;
 use self::stored::StoredPages;
-pub use self::stored::StoredReferences;
 use crate::rules::ledger::duplicates::{Fingerprint, get_fingerprint};
 use crate::rules::ledger::hash_index::HashIndex;
 use crate::rules::ledger::operations::compute_share;
@@ -36,7 +34,7 @@ pub(crate) enum ReferenceStatus {
     Unused,
     /// The same payment settled at this position.
     Settled(EntryPosition),
-    Conflict(EntryPosition),
+    Conflict,
 }
 
 /// All that the table needs to know of a transfer.
@@ -96,11 +94,6 @@ impl ReferenceTable {
         for number in self.synthetic_page_count * REFERENCE_PAGE_LENGTH..count as usize {
             self.push_record(synthetic::create_record(self.log.bank, number));
         }
-    }
-
-    /// Loads the part of the index that a lookup of `payment` reads into the CPU's cache.
-    pub fn prefetch_index(&self, payment: &PaymentDigests) {
-        self.index.prefetch_hash(self.hasher.hash_one(payment.key));
     }
 
     pub fn look_up_key(&self, key: ReferenceKey, ledger_time: Micros) -> ReferenceLookup {

@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use wulan_types::{ChunkRange, Digest, EntryPosition, Micros, ReferencedTransfer};
+use wulan_types::{ChunkRange, Digest, Micros};
 
+use super::ReferenceStatus;
 use super::log::{HEADER_BYTES, RECORD_BYTES, Record, ReferenceKey, decode_record};
-use super::{ReferenceStatus, compute_content};
 use crate::rules::ledger::duplicates::Fingerprint;
 
 /// The records of one extent, which is the unit of a read and is shorter than 4 KiB.
@@ -121,32 +121,6 @@ impl ReferenceLookup {
         Ok(records.find(|record| record.holds_key(self.key, self.ledger_time)))
     }
 
-    /// Returns the position of the settled transfer that holds the reference.
-    pub fn find_position(
-        &self,
-        extents: &ReferenceExtents,
-    ) -> Result<Option<EntryPosition>, ReferenceReads> {
-        Ok(self.find_record(extents)?.map(|record| record.position))
-    }
-
-    /// Returns whether the reference is held, but will be free once ledger time has reached `time`.
-    pub fn expires_before(
-        &self,
-        time: Micros,
-        extents: &ReferenceExtents,
-    ) -> Result<bool, ReferenceReads> {
-        Ok(self.find_record(extents)?.is_some_and(|record| !record.holds_key(self.key, time)))
-    }
-
-    /// Compares `transfer`, which has this reference, with the settled transfer that holds it.
-    pub fn get_status(
-        &self,
-        transfer: &ReferencedTransfer,
-        extents: &ReferenceExtents,
-    ) -> Result<ReferenceStatus, ReferenceReads> {
-        self.compare_content(compute_content(transfer), extents)
-    }
-
     pub(super) fn compare_content(
         &self,
         content: Fingerprint,
@@ -155,7 +129,7 @@ impl ReferenceLookup {
         Ok(match self.find_record(extents)? {
             None => ReferenceStatus::Unused,
             Some(first) if first.content == content => ReferenceStatus::Settled(first.position),
-            Some(first) => ReferenceStatus::Conflict(first.position),
+            Some(_first) => ReferenceStatus::Conflict,
         })
     }
 }

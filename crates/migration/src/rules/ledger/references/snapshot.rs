@@ -18,14 +18,6 @@ pub(crate) struct TableSnapshot {
     log: ReferenceLog,
 }
 
-/// Replaces the pages that a snapshot has written with their summaries.
-pub struct ReferenceEviction {
-    pub(crate) bank: usize,
-    previous: Arc<StoredPages>,
-    next: Arc<StoredPages>,
-    log_page_count: usize,
-}
-
 impl TableSnapshot {
     /// Returns the full pages that no earlier snapshot has stored, unless they have expired.
     fn iterate_new_pages(&self) -> impl Iterator<Item = Arc<Page>> {
@@ -44,20 +36,6 @@ impl TableSnapshot {
             .map(|digest| SnapshotChunk { digest, bytes: None })
             .chain(new_pages.map(|page| page.create_chunk().into()))
     }
-
-    pub fn prepare_eviction(&self) -> Option<ReferenceEviction> {
-        let expired_count = self.stored.count_expired_pages(self.ledger_time);
-        let log_page_count = self.log.full_pages.len();
-        if expired_count + log_page_count + self.synthetic_page_count == 0 {
-            return None;
-        }
-        let mut next = StoredPages::clone(&self.stored);
-        next.remove_first_pages(expired_count);
-        self.iterate_new_pages().for_each(|page| next.add_page(&page));
-        next.flush_pages();
-        let (bank, previous) = (self.log.bank.into(), self.stored.clone());
-        Some(ReferenceEviction { bank, previous, next: next.into(), log_page_count })
-    }
 }
 
 impl ReferenceTable {
@@ -69,15 +47,6 @@ impl ReferenceTable {
             stored: self.stored.clone(),
             synthetic_page_count: self.synthetic_page_count,
             log: self.log.clone(),
-        }
-    }
-
-    /// Ignores an eviction whose snapshot is of another ledger, or precedes another eviction.
-    pub fn apply_eviction(&mut self, eviction: ReferenceEviction) {
-        if Arc::ptr_eq(&self.stored, &eviction.previous) {
-            (self.stored, self.synthetic_page_count) = (eviction.next, 0);
-            self.log.full_pages.drain(..eviction.log_page_count);
-            self.rebuild_index();
         }
     }
 

@@ -1,6 +1,6 @@
 //! What memory keeps of one bank's pages that are only on disk, as chunks of a snapshot.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use wulan_types::{Digest, Micros};
@@ -96,27 +96,5 @@ impl StoredPages {
 
     pub fn flush_pages(&mut self) {
         self.filter.flush_extents();
-    }
-
-    pub(super) fn remove_first_pages(&mut self, page_count: usize) {
-        self.pages.drain(..page_count);
-        self.first_extent += (page_count * PAGE_EXTENTS) as ExtentNumber;
-        self.filter.remove_extents_below(self.first_extent);
-    }
-}
-
-/// The stored pages of each bank. A later snapshot has most of them, and need not read them again.
-#[derive(Clone, Default)]
-pub struct StoredReferences(pub(crate) Vec<Arc<StoredPages>>);
-
-impl StoredReferences {
-    /// Keeps the pages that a later snapshot with `chunk_digests` has, and returns their digests.
-    pub fn retain_pages(&mut self, chunk_digests: &[Digest]) -> BTreeSet<Digest> {
-        let digests: BTreeSet<_> = chunk_digests.iter().collect();
-        for stored in &mut self.0 {
-            let last_absent = stored.pages.iter().rposition(|page| !digests.contains(&page.digest));
-            Arc::make_mut(stored).remove_first_pages(last_absent.map_or(0, |index| index + 1));
-        }
-        self.0.iter().flat_map(|stored| stored.iterate_digests()).collect()
     }
 }

@@ -1,0 +1,37 @@
+//! The settings of `config.toml` that only earlier releases have.
+
+const ARCHIVE_ADVICE: &str = "move its value to import_directory in the [archive] table, set location there to a new directory, and run `wulan archive`";
+const RETENTION_ADVICE: &str = "remove it, and agree on a retention with `wulan admin propose retention` once the upgrade has ended; nothing is pruned until then";
+const SCRUB_ADVICE: &str = "remove it, or set scrub_period_s instead";
+const REMOVAL_ADVICE: &str = "remove it";
+
+/// Each setting's path, and what the operator is to do.
+const REMOVED_SETTINGS: [(&str, &str); 8] = [
+    ("storage.archive_directory", ARCHIVE_ADVICE),
+    ("storage.archive_start_height", REMOVAL_ADVICE),
+    ("storage.retention_bytes", RETENTION_ADVICE),
+    ("storage.scrub_bytes_per_s", SCRUB_ADVICE),
+    ("storage.scrub_interval_s", SCRUB_ADVICE),
+    ("storage.segment_bytes", "rename it to log_file_bytes"),
+    ("replica.mempool.holding_leader_bytes_per_s", REMOVAL_ADVICE),
+    ("replica.mempool.holding_leader_round_trip_us", REMOVAL_ADVICE),
+];
+
+/// A config with settings that this release has removed.
+#[derive(Debug, thiserror::Error)]
+#[error("it has settings of an earlier release (see docs/upgrades.md):{0}")]
+pub struct RemovedSettings(String);
+
+/// Returns the `text` of a config in the form that this release parses.
+pub fn convert_config(text: &str) -> Result<String, RemovedSettings> {
+    // The caller's parser reports a syntax error.
+    let root = toml::Value::Table(text.parse().unwrap_or_default());
+    let removed = REMOVED_SETTINGS
+        .iter()
+        .filter(|(path, _)| path.split('.').try_fold(&root, toml::Value::get).is_some());
+    match String::from_iter(removed.map(|(path, advice)| format!("\n  {path}: {advice}"))) {
+        // `wulan testnet` of release 0.2.0 wrote this line. The setting is now in the genesis.
+        lines if lines.is_empty() => Ok(text.replace("\nsynthetic_reference_count = 0\n", "\n\n")),
+        lines => Err(RemovedSettings(lines)),
+    }
+}
