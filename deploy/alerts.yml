@@ -45,6 +45,20 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "The disk will soon be full. Enlarge it, repair the archives, or shorten the retention."}
+      - alert: WulanArchiveFailing
+        expr: wulan_archive_failing == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The archive is down or cannot write. `wulan status` names the cause."}
+      - alert: WulanArchiveIncomplete
+        expr: wulan_archive_incomplete_blocks > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "The archive lacks data of {{ $value }} blocks. `wulan archive status` lists them."}
+      - alert: WulanArchiveDamaged
+        expr: increase(wulan_archive_damaged_segments_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "Archived files were lost or damaged. Check the volume or the bucket."}
       - alert: WulanStorageFailing
         expr: delta(wulan_storage_failures[15m]) > 0
         for: 20m

@@ -20,6 +20,10 @@ def run_command(home, *arguments):
     return json.loads(subprocess.run(command, capture_output=True, timeout=TIMEOUT_S).stdout)
 
 
+def is_import_finished(status):
+    return status.get("archived_heights") and not status["missing_heights"]
+
+
 def read_files(directory):
     return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
 
@@ -41,7 +45,7 @@ def test_imported_archive_has_all_that_the_old_one_has(tmp_path, version, bank):
     with subprocess.Popen([os.environ["WULAN_BINARY"], "archive", "--home", home]) as process:
         try:
             deadline = time.monotonic() + TIMEOUT_S
-            while (status := run_command(home, "archive", "status"))["status"] != "complete":
+            while not is_import_finished(status := run_command(home, "archive", "status")):
                 assert time.monotonic() < deadline and process.poll() is None, status
                 time.sleep(0.05)
         finally:

@@ -14,7 +14,7 @@ use wulan_migration::open_legacy_history;
 use wulan_node::{Home, NodeConfig, has_archive};
 use wulan_storage::history::HistoryReader;
 use wulan_storage::{HistoryDirectory, StorageError};
-use wulan_types::{Block, BlockCertificate, Committee, Digest, Genesis, KeyHistory};
+use wulan_types::{Block, BlockCertificate, Committee, Digest, Genesis, KeyHistory, ReplicaId};
 
 pub use self::archives::Archives;
 use self::fallback_reader::join_readers;
@@ -53,19 +53,32 @@ fn is_same_location(first: &str, second: &str) -> bool {
     resolve_path(first) == resolve_path(second)
 }
 
-/// The directory may have unconverted files of an earlier format, or only those.
-fn open_data_directory(path: &Path, cluster_id: Digest) -> Result<HistoryDirectory> {
+/// The directory may have unconverted files of an earlier format, or only those. Also returns its
+/// member, which format 1 does not name.
+fn open_data_directory(
+    path: &Path,
+    cluster_id: Digest,
+) -> Result<(HistoryDirectory, Option<ReplicaId>)> {
     // Blocks move from the old files to segments, so the old ones are opened first.
-    let directory = match (open_legacy_history(path)?, HistoryDirectory::open(path)) {
+    let (directory, member) = match (open_legacy_history(path)?, HistoryDirectory::open(path)) {
         (Some(legacy), Err(StorageError::UnsupportedVersion { .. })) => {
-            // Format 1 names no member, and every member has each of its batches whole.
-            let member = legacy.get_member().unwrap_or_default();
-            HistoryDirectory::open_legacy(path, legacy.get_cluster_id(), member, Arc::new(legacy))?
+            // In format 1 every member has each batch whole, so any member's shares are the same.
+            let (stored_id, member) = (legacy.get_cluster_id(), legacy.get_member());
+            (
+                HistoryDirectory::open_legacy(
+                    path,
+                    stored_id,
+                    member.unwrap_or(0),
+                    Arc::new(legacy),
+                )?,
+                member,
+            )
         }
         (legacy, directory) => {
             let directory = directory?;
             legacy.into_iter().for_each(|legacy| directory.attach_legacy_history(Arc::new(legacy)));
-            directory
+            let member = directory.get_member();
+            (directory, Some(member))
         }
     };
     ensure!(
@@ -74,7 +87,7 @@ fn open_data_directory(path: &Path, cluster_id: Digest) -> Result<HistoryDirecto
         path.display(),
         directory.get_cluster_id(),
     );
-    Ok(directory)
+    Ok((directory, member))
 }
 
 impl StoredHistory {
@@ -82,10 +95,11 @@ impl StoredHistory {
         let (config, genesis) = Home::read_public_files(home_directory)?;
         let data_directory = config.data_directory.clone().unwrap_or_default();
         let cluster_id = genesis.compute_cluster_id();
-        let directory = Arc::new(open_data_directory(&data_directory, cluster_id)?);
+        let (directory, member) = open_data_directory(&data_directory, cluster_id)?;
+        let directory = Arc::new(directory);
         // A replica stores a change before any later certificate, so this covers all of `directory`.
         let key_history = Home::read_key_history(home_directory, &config, &genesis)?;
-        let (mut archive_config, member) = (config.archive.clone(), directory.get_member());
+        let mut archive_config = config.archive.clone();
         let copy =
             archive_location.filter(|other| !is_same_location(other, &config.archive.location));
         if let Some(location) = copy {
@@ -93,8 +107,8 @@ impl StoredHistory {
         }
         let is_required =
             archive_location.is_some() || has_archive(home_directory, &config.archive);
-        let archives = Archives::open(&archive_config, is_required, cluster_id, Some(member))?;
-        if let (Some(archive), None) = (&archives.current, copy) {
+        let archives = Archives::open(&archive_config, is_required, cluster_id, member)?;
+        if let (Some(archive), Some(member), None) = (&archives.current, member, copy) {
             let bank = key_history.get_committee().get_bank(member);
             archive.store.check_identity(ArchiveIdentity::new(cluster_id, bank))?;
         }
