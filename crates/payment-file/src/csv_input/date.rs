@@ -34,7 +34,7 @@ fn create_date(year: &str, month: &str, day: &str) -> Option<Date> {
 /// Lists the distinct dates that `text` can mean.
 fn list_readings(text: &str) -> Vec<Date> {
     let text = text.to_lowercase();
-    let text = strip_midnight(text.trim());
+    let text = strip_midnight(text.trim().trim_start_matches('\''));
     let is_weekday =
         |word: &str| word.len() >= 3 && WEEKDAYS.iter().any(|day| day.starts_with(word));
     let parts = text.split(|symbol: char| symbol.is_whitespace() || "-/.,".contains(symbol));

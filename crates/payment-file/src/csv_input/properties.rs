@@ -6,7 +6,7 @@ use wulan_types::Date;
 use super::date::parse_date;
 use super::sheet::{SheetRow, normalize_name};
 use crate::list::ListId;
-use crate::spreadsheet::{DELIMITERS, decode_text_cell};
+use crate::spreadsheet::DELIMITERS;
 
 pub const LIST_NAME: &str = "list";
 pub const DATE_NAME: &str = "date";
@@ -44,7 +44,6 @@ impl<T: PartialEq> Property<T> {
     ) -> Result<Self> {
         let mut property = Self { name, column, parse_text, first: None };
         for (line, text) in list_title_values(titles, name) {
-            let text = decode_text_cell(&text).unwrap_or(text);
             property.add_text(line, &text).with_context(|| format!("line {line}"))?;
         }
         Ok(property)

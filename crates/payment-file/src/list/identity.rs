@@ -14,7 +14,7 @@ use wulan_types::{
 };
 
 use super::{Payment, Row};
-use crate::spreadsheet::may_be_reformatted;
+use crate::spreadsheet::{decode_text_cell, may_be_reformatted};
 
 pub fn normalize_text(text: &str) -> Cow<'_, str> {
     if text.is_ascii() { text.into() } else { text.nfkc().collect::<String>().into() }
@@ -28,9 +28,12 @@ impl FromStr for ListId {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self> {
+        if let Some(id) = decode_text_cell(text).filter(|id| !id.is_empty()) {
+            return Ok(Self(id));
+        }
         ensure!(
             !may_be_reformatted(text),
-            "list id {text:?} has no word, so a spreadsheet could rewrite it as a number or a date; expected a unique name, such as wages-2027-01"
+            "list id {text:?} has no word, so a spreadsheet could rewrite it as a number or a date; use a name such as wages-2027-01, or keep it text with an apostrophe: '{text}"
         );
         check_unambiguous_text("list id", text).map_err(|error| anyhow!(error.0))?;
         Ok(Self(text.into()))

@@ -243,7 +243,8 @@ fn no_formula_survives_any_separator() {
 #[test]
 fn a_list_id_that_may_change_unnoticed_is_refused() {
     let read_id = |id| read_file(add_titles(id, "from,to,amount\n0-1,1-1,5"), &[], &LIST_OPTIONS);
-    assert!(read_id("löhne 2027").is_ok());
+    assert!(read_id("löhne 2027").is_ok() && read_id("'2027-01").is_ok());
+    assert_eq!(read_id("'may").unwrap()[0].reference, read_id("may").unwrap()[0].reference);
     for id in ["lo\u{308}hne", "\u{feff}löhne", "löhne\u{a0}2027"] {
         assert!(format!("{:#}", read_id(id).unwrap_err()).contains("looks the same"));
     }
