@@ -20,13 +20,15 @@ manual promises that a repeat is `settled` despite a narrowed key, whichever key
 | Refuse both guesses | It closes the gap, but a narrowed key's repeat is no longer `settled`, and its other payments no longer `not_authorized`. Both are promised. |
 
 A guess needs the reference, both accounts, the amount and the remittance, and leaves an entry in the ledger.
-Expected failure: `narrowed_key_cannot_confirm_a_guessed_payment`.
+The manual states this limit.
 
-## A barred admin key enrols a terminal that pays: no promise is broken
+## A barred admin key enrols a terminal that pays: fixed in 0.5.0
 
-The manual promises that the barred key's own transfers and returns are `not_authorized`, and that it still administers. The same paragraph says that it can enrol
-a terminal that pays. The ledger cannot tell who holds the enrolled key, so it would have to refuse every paying enrolment of a barred bank. That breaks the promise that
-the key administers. And since the bar is permanent and passes to a replacement, a bank that had revoked or lost its terminals could never pay again.
-Only a second approver for each bank avoids that, which is a new feature.
+The ledger cannot tell who holds an enrolled key, so a barred key now needs a second signature for every enrolment that permits a further payment. The bar names that approver.
 
-`barred_admin_key_cannot_enrol_a_terminal_that_pays` stays as an expected failure, to show the limit.
+- The bar itself imposes the rule. A separate, optional setting would have left every barred bank exposed.
+- Only a quorum replaces the approver. If the admin key could, so could its thief; if nobody could, a lost key would end the bank's enrolments.
+- An approval counts once. Otherwise a thief would replay it to restore a revoked terminal. Comparing its time with the last enrolment's fails while ledger time lags the approver's clock.
+- Another bank's admin key as the approver needs no new state, but one faulty member could then approve for the thief.
+
+Tests: `barred_admin_key_cannot_enrol_a_terminal_that_pays`, `an_approval_needs_the_approver_and_counts_once`.

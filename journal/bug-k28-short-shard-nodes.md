@@ -1,4 +1,4 @@
-# K28: the nodes of the shard tree have 16 bytes (open)
+# K28: the nodes of the shard tree have 16 bytes
 
 **Found by** the models that designed the [coded formats](coded-formats.md), by analysis. Nobody has computed a collision.
 
@@ -7,7 +7,7 @@ replica decode a proof that the request is inconsistent, although other shards d
 No second remittance, no proof against a correct terminal and no change of a balance follows. A faulty terminal with a faulty owner can already settle a
 transfer without any remittance, at no cost.
 
-**Options.** None was built.
+**Options** that keep the verdict unique. None was built.
 
 | Option | Verdict |
 |---|---|
@@ -20,4 +20,8 @@ transfer without any remittance, at no cost.
 The last changes the request, batch and proof formats, every signer, and the independent check. At n = 31 a shard record would grow by 80 of 310 bytes, and
 released clients would lose the saving of `coded`. Released verifiers would still accept the proof.
 
-**Test.** `nodes_of_the_shard_tree_resist_collisions` is expected to fail. It checks only the length of a node.
+**Fix in 0.5.0.** The wrong answer was the claim that no remittance exists. The proof now claims only that the payer is faulty, which a collision does not falsify, since the terminal
+must have chosen both sets of shards. A client that gets a proof asks every replica for the remittance, for at most a second for each page, and a verified one prevails.
+A payer can still withhold its remittance, as it could without a collision.
+
+**Test.** `a_remittance_prevails_over_a_proof_of_the_payers_fault`. It bypasses verification, because no collision is known.
