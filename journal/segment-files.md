@@ -41,6 +41,25 @@ payee is behind, and each arrival would rewrite the file. It is an append-only f
 write, but its core thread would soon block on the log's queue, and never learn a higher watermark. So it restarts into the state that a start
 without space already had.
 
+## The cost of writing twice
+
+`examples/benchmark.rs`, 10 s, requests of 1 KiB under full replication, ext4 in a virtual machine. The two versions ran alternately, three
+times each. Other work kept the 32 cores at a load average of 23 to 47, so the latencies are noisy.
+
+| | f09f054 | Segments |
+|---|---|---|
+| p99 from due to durable at 60,000/s, ms | 8.6, 7.2, 1.0 | 7.9, 9.6, 3.7 |
+| The same at 150,000/s | 8.1, 6.2, 2.2 | 8.3, 4.0, 5.2 |
+| CPU time of the storage threads for a request at 150,000/s, µs | 1.4 to 1.5 | 2.7, of which sealing 1.3 |
+| Lookup by id at 150,000/s: p50; p99, ms | 1.6; 3 to 5 | 0.3; 20 to 33 |
+| Page of a rare account at 150,000/s: p50, ms | 0.9 to 1.9 | 0.12 to 0.26 |
+
+In the quietest pair at each rate, sealing added 3 ms to the log's p99; in the others, noise hid it. The CPU figure omits the fragments that
+snapshots write. This disk sustained the 330 MB/s that 150,000/s now need. One of 200 MB/s would not, except with the smaller shares of `coded`.
+The lookup's tail probably rose because the first search of logged blocks computes their keys.
+
+With 20,000 segments on tmpfs, a test build opened the directory in 0.18 s, and had read all footers after 1.3 s.
+
 ## Wrong guesses
 
 - Known damage seemed safe in memory, since the scrub finds it again. But a restart would show a healthy member with a young scrub age. Hence the `.damaged` file.

@@ -8,7 +8,7 @@ use wulan_storage::history::{
 use wulan_types::{BankId, EntryPosition, PageScope, SECOND};
 
 use crate::chain::{CLUSTER_ID, Chain, TestBlock};
-use crate::harness::{assert_stored, list_unreadable_heights};
+use crate::harness::{assert_stored, list_files, list_unreadable_heights};
 use crate::queries::assert_queries;
 use crate::segments::write_segment;
 use crate::stepped::SteppedStorage;
@@ -61,6 +61,8 @@ fn the_archive_refills_lost_segments_unless_its_blocks_have_another_id() {
         });
         stepped.run_for(3 * SECOND);
         assert_eq!(list_unreadable_heights(&stepped.store), expected_gaps);
+        assert_eq!(stepped.store.get_statistics().history.failed_step_count, 0);
+        assert_eq!(list_files(&stepped.directory.path().join("fragments")).len(), 0);
         assert_stored(&*stepped.restart().store, &chain, 1..=expected_gaps[0].start() - 1);
     }
 }
