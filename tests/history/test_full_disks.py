@@ -11,7 +11,9 @@ import pytest
 from .cluster import Cluster
 
 # The mounts are in a private namespace, so they need no privileges and end with the replica.
+# A start would gain space by deleting the recycled log files.
 START_SCRIPT = """
+rm -rf data/recycled/*
 mkdir disk && mount -t tmpfs -o size=100m tmpfs disk && cp -a data/. disk || exit
 mount --bind disk data || exit
 head -c 100M /dev/zero > data/filler
@@ -20,6 +22,7 @@ exec "$0" start --home .
 
 
 def start_on_full_disk(cluster, member):
+    cluster.write_config(member)
     home, binary = cluster.get_home(member), os.path.abspath(os.environ["WULAN_BINARY"])
     command = ["unshare", "--map-root-user", "--mount", "sh", "-c", START_SCRIPT, binary]
     with (home / "start.log").open("a") as log:

@@ -12,7 +12,7 @@ import pytest
 from .cluster import TIMEOUT_S
 
 SAMPLE_DIRECTORY = Path(__file__).parents[2] / "crates/cli/tests/upgrade"
-COMPARED_KEYS = ("status", "block_count", "entry_count", "batch_count", "missing_heights")
+COMPARED_KEYS = ("block_count", "entry_count", "batch_count", "missing_heights")
 
 
 def run_command(home, *arguments):
@@ -37,7 +37,6 @@ def test_imported_archive_has_all_that_the_old_one_has(tmp_path, version, bank):
     old_archive = (home / "archive").rename(home / "old-archive")
     old_files = read_files(old_archive)
     (home / "config.toml").write_text("")
-    assert run_command(home, "audit")["missing_heights"][0]["start"] == 1
     expected = run_command(home, "audit", "--archive", old_archive)
     assert expected["status"] == "passed", expected
 
@@ -50,11 +49,14 @@ def test_imported_archive_has_all_that_the_old_one_has(tmp_path, version, bank):
                 time.sleep(0.05)
         finally:
             process.terminate()
+    assert [run["start"] for run in status["archived_heights"]] == [1]
     assert read_files(old_archive) == old_files
     shutil.rmtree(old_archive)
     assert "import_directory" in run_command(home, "archive")["error"]
     (home / "config.toml").write_text("")
     audit = run_command(home, "audit")
     assert [audit[key] for key in COMPARED_KEYS] == [expected[key] for key in COMPARED_KEYS], audit
+    # That member had not fetched all of its remittances when the sample was taken.
+    assert audit["missing_own_request_count"] == ((version, bank) == (3, 2))
     for key in ("unchecked_request_count", "sharded_request_count"):
         assert audit[key] <= expected[key]
