@@ -87,7 +87,7 @@ def test_rejects_settlement_after_a_final_rejection(tampered: TamperedRun) -> No
     append_transfer(tampered, payment, late)
     assert tampered.find_violations("linearizability") == ""
     append_transfer(tampered, payment, SETTLED)
-    assert "deadline_passed" in tampered.find_violations("linearizability")
+    assert "DEADLINE_PASSED" in tampered.find_violations("linearizability")
 
 
 def test_rejects_unpaid_reference_reported_as_settled(tampered: TamperedRun) -> None:

@@ -71,7 +71,17 @@ fn the_largest_remittance_fits_the_largest_transfer() {
     let (signer, account) =
         (cluster.create_signer("terminal", 0, 0), AccountId { bank: BankId(0), number: 1 });
     let (reference, remittance) = ("𝄞".repeat(35).parse().ok(), vec![0; MAX_REMITTANCE_BYTES]);
-    let operation = Operation::create_transfer(account, account, 1, reference, &remittance);
+    let terms = PaymentTerms {
+        date: Some(PaymentDate::AcceptedAt(1)),
+        deadline: Some(1),
+        is_rejection_final: true,
+        content_tag: Some(ContentTag {
+            rule: ContentRule::ISO_TRANSACTION,
+            digest: Digest::default(),
+        }),
+    };
+    let operation =
+        Operation::create_transfer(account, account, 1, reference, &remittance).with_terms(terms);
     let request =
         Request::sign_with_nonce(&*signer, &Digest::default(), 7, 1, operation, &remittance);
     assert_eq!(request.unwrap().get_bytes().len(), MAX_REQUEST_BYTES);

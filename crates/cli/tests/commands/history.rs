@@ -99,7 +99,7 @@ pub fn archive_and_prune(path: &Path, height: Height) {
     prune_history(path, height);
 }
 
-fn prune_history(path: &Path, height: Height) {
+pub fn prune_history(path: &Path, height: Height) {
     let retention = "retention --max-segment-duration-s 1";
     submit_proposal(path, &format!("{retention} --duration-s 3 --waive-archives"), 0..3, 0);
     add_blocks_until(path, "every replica has pruned the block", || {

@@ -74,6 +74,38 @@ fn an_expired_payment_gets_its_first_result_or_none() {
 }
 
 #[test]
+fn a_payment_that_a_shorter_lifetime_has_ended_keeps_its_result() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    let _testnet = Testnet::start_cluster(path);
+    let date = wulan_types::TimeZone::default().get_date(wulan_node::get_unix_time()).add_days(-3);
+    let pay = || {
+        get_proof(run_wulan(path, &format!("{TRANSFER} --amount 5 --reference A --date {date}"), 0))
+    };
+    let proof = pay();
+    submit_proposal(path, "reference-limits --bank 0 --capacity 10 --window-hours 1", 0..3, 0);
+    assert_eq!(pay(), proof);
+}
+
+#[test]
+fn nothing_is_called_rejected_once_its_history_is_pruned() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    let _testnet = start_short_lifetimes(path);
+    let accepted_at = jiff::Timestamp::now() + jiff::SignedDuration::from_secs(3);
+    let transfer = format!("{TRANSFER} --amount 9 --reference A --accepted-at {accepted_at}");
+    let credit_return = "return --original-receipt credit.json --reason AC04 --reference R --key bank-1/terminal.key";
+    run_wulan(path, &format!("{transfer} --receipt credit.json"), 0);
+    let height =
+        run_wulan(path, credit_return, 0)["receipt"]["certificate"]["header"]["height"].as_u64();
+    crate::history::prune_history(path, height.unwrap());
+    wait_for_expiry(path, 0, "instant_references");
+    wait_for_expiry(path, 1, "references");
+    assert_eq!(run_wulan(path, &transfer, 5)["code"], "payment_expired");
+    assert_eq!(run_wulan(path, credit_return, 5)["code"], "return_window_ended");
+}
+
+#[test]
 fn a_late_return_is_rejected_only_if_the_history_shows_no_settlement() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path();

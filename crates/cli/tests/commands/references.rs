@@ -185,17 +185,11 @@ fn a_damaged_page_stops_its_replica_and_is_fetched_at_the_next_start() {
     // No snapshot is deleted while the replica is paused. The page's last record is the payment's.
     testnet.send_signal(3, rustix::process::Signal::STOP);
     let snapshots = fs::read_dir(path.join("bank-3/data/snapshots")).unwrap();
-    let find_last_page = |snapshot: fs::DirEntry| {
-        let chunks = fs::read_dir(snapshot.path()).ok()?.flatten().map(|chunk| chunk.path());
-        chunks
-            .filter(|chunk| {
-                chunk.metadata().is_ok_and(|file| file.len() >= REFERENCE_PAGE_BYTES as u64)
-            })
-            .collect::<std::collections::BTreeSet<_>>()
-            .into_iter()
-            .nth(3)
-    };
-    let pages = snapshots.flatten().filter_map(find_last_page);
+    let chunks =
+        snapshots.flat_map(|snapshot| fs::read_dir(snapshot.unwrap().path())).flatten().flatten();
+    let pages = chunks
+        .filter(|chunk| chunk.metadata().unwrap().len() >= REFERENCE_PAGE_BYTES as u64)
+        .map(|chunk| chunk.path());
     for page in pages.filter_map(|page| fs::File::options().write(true).open(page).ok()) {
         page.write_all_at(&[0; 100], REFERENCE_PAGE_BYTES as u64 - 100).unwrap();
     }

@@ -301,6 +301,10 @@ fn assert_status_matches_outcome(ledger: &Ledger, model: &Model, request: &Reque
     references.apply_action(&ConsortiumAction::SetInstantReferenceLimits { bank, limits });
     match references.execute_request(&request, false) {
         Some(Outcome::Rejected(Rejection::ReferenceTableFull)) => assert_eq!(expected, None),
+        // Only a dated status asks for the renewal.
+        Some(Outcome::Rejected(Rejection::RecordNotRenewed)) if transfer.terms.date.is_none() => {
+            assert_ne!(expected, None)
+        }
         outcome => assert_eq!(outcome, expected),
     }
 }

@@ -37,9 +37,13 @@ fn is_conflict(entry: &Entry) -> bool {
     entry.outcome == Outcome::Rejected(Rejection::ReferenceConflict)
 }
 
-/// Returns whether the verdict of `entry`, from the lifetime of `payment`, is on that payment. Equal
-/// content with another date may be another payment, unless it returns the same credit.
-fn is_verdict_on(entry: &Entry, payment: &PaymentView) -> bool {
+/// Returns whether the verdict of `row` is on `payment`. Equal content with another date, or without
+/// one after `expires_at`, may be another payment, unless it returns the same credit.
+fn is_verdict_on(
+    StatementRow { entry, ledger_time, .. }: &StatementRow,
+    payment: &PaymentView,
+    expires_at: Micros,
+) -> bool {
     let date = payment.transfer.terms.date;
     if let Operation::ImportVerdict(import) = &entry.operation {
         return import.date == date;
@@ -48,7 +52,7 @@ fn is_verdict_on(entry: &Entry, payment: &PaymentView) -> bool {
         let other_date = other.transfer.terms.date;
         payment.is_repeat_of(&other)
             && (other_date == date
-                || (other_date.is_none() && !is_conflict(entry))
+                || (other_date.is_none() && *ledger_time <= expires_at && !is_conflict(entry))
                 || (payment.credit.is_some() && entry.outcome == Outcome::Settled))
     })
 }
@@ -102,11 +106,13 @@ impl<'a> HistorySearch<'a> {
         Ok(self.latest_block.insert(block).clone())
     }
 
-    /// Lists the bank's entries with `reference`, oldest first, until `remaining_block_count` is zero.
+    /// Lists the bank's entries with `reference`, oldest first. It stops after a row for which
+    /// `is_last` holds, or when `remaining_block_count` is zero.
     fn list_rows(
         &mut self,
         reference: &Reference,
         heights: RangeInclusive<Height>,
+        is_last: impl Fn(&StatementRow) -> bool,
     ) -> Result<Vec<StatementRow>, Refusal> {
         let (key, mut rows) =
             (IndexKey::Reference(self.access.bank, reference.clone()), Vec::new());
@@ -125,6 +131,9 @@ impl<'a> HistorySearch<'a> {
                         let (position, ledger_time) =
                             (EntryPosition { height, index }, block.header.ledger_time);
                         rows.push(StatementRow { position, ledger_time, entry: entry.clone() });
+                        if rows.last().is_some_and(&is_last) {
+                            return Ok(rows);
+                        }
                     }
                 }
                 self.remaining_block_count -= 1;
@@ -138,20 +147,30 @@ impl<'a> HistorySearch<'a> {
         payment: &PaymentView,
         times: RangeInclusive<Micros>,
     ) -> Result<PaymentStatus, Refusal> {
-        // An undated request may have carried the payment on its date in any time zone.
-        let heights = self
-            .history
-            .find_heights(times.start().saturating_sub(DAY)..=*times.end())
-            .map_err(get_refusal)?;
         let oldest_height = *self.history.get_heights().start();
         let late_credit = payment.credit.filter(|_| payment.transfer.terms.date.is_none());
-        // The window may have been longer than it is now, so only a complete search proves absence.
-        let heights = late_credit.map_or(heights, |credit| credit.position.height..=Height::MAX);
-        let heights =
-            oldest_height.max(*heights.start())..=self.certified_height.min(*heights.end());
-        let rows = self.list_rows(&payment.transfer.reference, heights)?;
-        let verdicts =
-            rows.iter().filter(|row| is_verdict_on(&row.entry, payment)).filter_map(get_verdict);
+        // An undated request may have carried the payment on its date in any time zone.
+        let first_time = times.start().saturating_sub(DAY);
+        let first_height = match late_credit {
+            Some(credit) => credit.position.height,
+            None => {
+                *self.history.find_heights(first_time..=first_time).map_err(get_refusal)?.start()
+            }
+        };
+        let find_verdict = |row: &StatementRow| {
+            get_verdict(row).filter(|_| is_verdict_on(row, payment, *times.end()))
+        };
+        // Only a rejection without a date can precede a settlement.
+        let is_last = |row: &StatementRow| {
+            find_verdict(row).is_some_and(|status| {
+                matches!(status, PaymentStatus::Settled(_))
+                    || row.entry.operation.get_terms().date.is_some()
+            })
+        };
+        // The lifetime may have been longer than it is now, so the search does not end with `times`.
+        let heights = oldest_height.max(first_height)..=self.certified_height;
+        let rows = self.list_rows(&payment.transfer.reference, heights, is_last)?;
+        let verdicts = rows.iter().filter_map(find_verdict);
         if let Some(status) =
             verdicts.min_by_key(|status| !matches!(status, PaymentStatus::Settled(_)))
         {
@@ -181,7 +200,7 @@ impl<'a> HistorySearch<'a> {
         let (mut last_height, mut step) = (self.certified_height, FIRST_STEP_HEIGHTS);
         while last_height >= oldest_height {
             let first_height = last_height.saturating_sub(step).max(oldest_height);
-            let rows = self.list_rows(reference, first_height..=last_height)?;
+            let rows = self.list_rows(reference, first_height..=last_height, |_| false)?;
             if let Some(status) =
                 rows.iter().rev().filter(|row| !is_conflict(&row.entry)).find_map(get_verdict)
             {
