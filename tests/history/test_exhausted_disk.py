@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -10,6 +11,10 @@ from .cluster import Cluster
 
 # The mounts are in a private namespace, so they need no privileges and end with the replica.
 START_SCRIPT = 'mount -t tmpfs -o size=60m,mode=700 tmpfs data && exec "$0" start --home .'
+ARCHIVE_SCRIPT = """{
+until [ -e has-archive ]; do sleep 0.2; done
+mkdir -p archive && "$0" archive init --home . && exec "$0" archive --home .
+}"""
 
 
 @pytest.mark.parametrize("remedy", ["pruning", "deletion"])
@@ -44,3 +49,43 @@ def test_member_without_a_free_byte_recovers_in_the_same_process(tmp_path, remed
         assert process.poll() is None
         if remedy == "deletion":
             assert cluster.assert_payments(1) > 300
+
+
+@pytest.mark.parametrize("remedy", ["proposal", "archives"])
+def test_cluster_whose_disks_are_all_full_resumes_by_pruning(tmp_path, remedy):
+    with Cluster(tmp_path, 4, "learned") as cluster:
+        binary = os.path.abspath(os.environ["WULAN_BINARY"])
+        # The archive must see the replica's mount. It starts once the file `has-archive` exists.
+        script = START_SCRIPT.replace("&& exec", f"|| exit; {ARCHIVE_SCRIPT} & exec")
+        command = ["unshare", "--map-root-user", "--mount", "--pid", "--kill-child", "sh", "-c"]
+        for member in cluster.members:
+            home = cluster.get_home(member)
+            with (home / "start.log").open("a") as log:
+                process = subprocess.Popen([*command, script, binary], cwd=home, stderr=log)
+                cluster.processes[member] = process
+        cluster.wait_for_full_margin()
+        if remedy == "archives":
+            cluster.start_pruning()
+        cluster.pay_transfers(1, 2, 200, 50_000)
+        for _ in range(3):
+            cluster.wait_for_snapshot(1)
+
+        def fill_disks():
+            members = [
+                own for own in cluster.members if not cluster.get_status(own)["is_disk_full"]
+            ]
+            for member in members:
+                with open(f"/proc/{cluster.processes[member].pid}/cwd/data/filler", "ab") as file:
+                    file.write(bytes(max(cluster.get_status(member)["free_bytes"] // 16, 1 << 16)))
+            time.sleep(0.2)
+            return not members
+
+        cluster.wait_until("all disks are full", fill_disks)
+        cluster.wait_until("blocks have stopped", lambda: cluster.get_status(0)["stall_us"] > 5e6)
+        if remedy == "proposal":
+            cluster.start_pruning("--waive-archives")
+        else:
+            for member in cluster.members:
+                (cluster.get_home(member) / "has-archive").touch()
+        cluster.wait_for_full_margin()
+        cluster.pay_transfers(1, 2, 1, 10)
