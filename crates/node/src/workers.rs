@@ -192,7 +192,8 @@ mod tests {
         };
         let (cut, batches, decision, net_positions) = Default::default();
         let (header, entries) = (create_header(1, &[]), vec![entry; 32]);
-        let block = Block { header, cut, batches, entries, decision, net_positions };
+        let block =
+            Block { header, cut, batches, entries, decision, net_positions, commitments: None };
         let (blocks, receiver) = bounded(RECORDER_QUEUE_LENGTH);
         Recorder { blocks, thread: std::thread::spawn(|| {}) }.record_block(block.into(), 0);
         assert!(receiver.len() * RECORDER_SLOT_BYTES >= 32 * 128_000);

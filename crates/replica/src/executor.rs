@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use wulan_ledger::{BlockExecution, Ledger, PrefetchedBatch, ReferenceReads};
 use wulan_types::{
-    Batch, BatchId, Block, BlockHeader, Committee, Cut, DecisionRecord, Digest, Genesis,
+    Batch, BatchId, Block, BlockHeader, BlockRows, Committee, Cut, DecisionRecord, Digest, Genesis,
     MerkleTree, Parameters, Refusal, Signable, Slot, Tip, compute_summary_digest,
 };
 
@@ -22,6 +22,7 @@ struct TentativeBlock {
     frontier: Frontier,
     execution: BlockExecution,
     tree: MerkleTree,
+    rows: BlockRows,
 }
 
 /// What the next block's requests depend on besides the ledger.
@@ -135,7 +136,9 @@ impl Executor {
         self.ledger.set_active_keys(committee.list_active_keys(&frontier.tips));
         let execution = self.ledger.execute_batches(height, frontier.time.ledger_time, requests)?;
         let tree = MerkleTree::new(&execution.entries);
-        self.tentative_blocks.push_back(TentativeBlock { cut, batches, frontier, execution, tree });
+        let rows = BlockRows::new(&execution.entries, &tree, execution.net_positions.len());
+        let block = TentativeBlock { cut, batches, frontier, execution, tree, rows };
+        self.tentative_blocks.push_back(block);
         Ok(())
     }
 
@@ -145,7 +148,7 @@ impl Executor {
         committee: &Committee,
         parameters: &Parameters,
     ) -> Option<ExecutedBlock> {
-        let TentativeBlock { cut, batches, frontier, execution, tree } =
+        let TentativeBlock { cut, batches, frontier, execution, tree, rows } =
             self.tentative_blocks.pop_front()?;
         self.ledger.commit_block();
         let state = &mut self.state;
@@ -165,6 +168,10 @@ impl Executor {
         state.adopt_identities(&execution);
         let (decision, ends_epoch) = state.finish_block(&cut, execution.protocol_rules);
 
+        state.history.raise_watermark();
+        state.commitments.oldest_height = state.history.find_oldest_height();
+        state.commitments.add_block(state.height, state.ledger_time, state.header_digest, &rows);
+        let commitments = Some(&state.commitments);
         let batch_ids: Vec<_> = batches.iter().map(|batch| batch.id).collect();
         let header = BlockHeader {
             height: state.height,
@@ -176,7 +183,11 @@ impl Executor {
             ledger_time: state.ledger_time,
             entry_count: execution.entries.len() as u32,
             entries_root: tree.get_root(),
-            summary_digest: compute_summary_digest(&batch_ids, &execution.net_positions),
+            summary_digest: compute_summary_digest(
+                &batch_ids,
+                &execution.net_positions,
+                commitments,
+            ),
             decision_digest: decision.as_ref().map(DecisionRecord::compute_digest),
             ends_epoch,
         };
@@ -188,6 +199,7 @@ impl Executor {
             batches: batch_ids,
             entries: execution.entries,
             net_positions: execution.net_positions,
+            commitments: commitments.cloned(),
             decision: decision.into(),
         };
         for lane in

@@ -229,6 +229,7 @@ pub struct BlockMetadata {
     pub cut: Cut,
     pub batches: Vec<BatchId>,
     pub net_positions: Vec<i128>,
+    pub commitments: Option<wulan_types::BlockCommitments>,
     /// For a replica that stores the block without executing it.
     pub results: Option<BlockResults>,
 }

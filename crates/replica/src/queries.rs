@@ -1,19 +1,22 @@
 //! Reads of history for terminals.
 
+pub(crate) mod feed;
 mod receipts;
 pub(crate) mod references;
 pub(crate) mod statements;
 
 use std::ops::RangeInclusive;
 
+use rangemap::RangeInclusiveSet;
 use wulan_storage::Store;
 use wulan_storage::history::{ReadError, RequestSearch};
 use wulan_types::{
-    Absence, Access, BankId, Block, CertifiedBlock, ClosedDay, Digest, EntryPosition, Height,
-    Keyring, LEGACY_UNDISCLOSED_POSITION, Micros, Page, PageScope, QueryAnswer, Receipt, Refusal,
-    RequestId, ServerMessage,
+    Absence, Access, BankId, Block, CertifiedBlock, CertifiedSummary, ClosedDay, Digest,
+    EntryPosition, Height, Keyring, LEGACY_UNDISCLOSED_POSITION, Micros, Page, PageScope,
+    QueryAnswer, Receipt, Refusal, RequestId, ServerMessage,
 };
 
+use self::feed::FeedRead;
 pub(crate) use self::receipts::IncompleteReceipts;
 use self::references::StatusQuery;
 use self::statements::SummaryRead;
@@ -59,8 +62,15 @@ pub(crate) enum ReadKind {
         row_limit: u32,
         /// Whether the page may state that no row follows.
         is_current: bool,
-        /// Absent blocks that no peer supplies. The oldest retained block is none of them.
-        unavailable_heights: rangemap::RangeInclusiveSet<Height>,
+        unavailable_heights: RangeInclusiveSet<Height>,
+    },
+    Feed {
+        read: Box<FeedRead>,
+        unavailable_heights: RangeInclusiveSet<Height>,
+    },
+    BlockProof {
+        height: Height,
+        latest: Box<CertifiedSummary>,
     },
     NetPositions(PositionsRead),
     Receipts {
@@ -157,6 +167,14 @@ pub(crate) fn get_refusal(error: ReadError) -> Refusal {
     }
 }
 
+/// Like [`get_refusal`], but no reader should wait for one of `unavailable_heights`.
+fn get_page_refusal(error: ReadError, unavailable_heights: &RangeInclusiveSet<Height>) -> Refusal {
+    match error {
+        ReadError::Missing { height } if unavailable_heights.contains(&height) => Refusal::TooOld,
+        error => get_refusal(error),
+    }
+}
+
 fn read_certified_block(store: &dyn Store, height: Height) -> Result<CertifiedBlock, Refusal> {
     let (block, certificate) = store.read_block(height).map_err(get_refusal)?;
     Ok(CertifiedBlock::new(block, certificate))
@@ -224,13 +242,9 @@ impl Read {
                 RequestSearch::NotIndexed => return Err(Refusal::Undecided.into()),
             },
             ReadKind::Page { scope, start, row_limit, is_current, unavailable_heights } => {
-                let mut page =
-                    store.read_page(scope, start, row_limit).map_err(|error| match error {
-                        ReadError::Missing { height } if unavailable_heights.contains(&height) => {
-                            Refusal::TooOld
-                        }
-                        error => get_refusal(error),
-                    })?;
+                let mut page = store
+                    .read_page(scope, start, row_limit)
+                    .map_err(|error| get_page_refusal(error, &unavailable_heights))?;
                 if start.is_oldest()
                     && let Some(gap) = unavailable_heights.get(&page.next.height)
                 {
@@ -241,6 +255,14 @@ impl Read {
                 }
                 page.is_complete &= is_current;
                 QueryAnswer::Page(page)
+            }
+            ReadKind::Feed { read, unavailable_heights } => read
+                .read_page(store, &keyring.committee)
+                .map_err(|error| get_page_refusal(error, &unavailable_heights))?
+                .ok_or(Refusal::NotReady)?,
+            ReadKind::BlockProof { height, latest } => {
+                let proof = feed::read_block_proof(store, &keyring.committee, height, *latest);
+                QueryAnswer::BlockProof(proof.map_err(get_refusal)?.ok_or(Refusal::TooOld)?.into())
             }
             ReadKind::NetPositions(read) => {
                 read.create_answer(&store.read_block(read.height).map_err(get_refusal)?.0)
@@ -311,6 +333,7 @@ mod tests {
                     batch_count
                 ],
                 net_positions: Default::default(),
+                commitments: None,
                 decision: Default::default(),
             };
             let access = Access { bank: BankId(0), is_admin, permissions: Default::default() };

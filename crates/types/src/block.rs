@@ -1,15 +1,17 @@
 //! Executed blocks, their certificates, and receipts.
 
+use std::io;
 use std::sync::Arc;
 
+use borsh::de::EnumExt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::merkle::{compute_root_from_leaf, hash_leaf};
 use crate::{
-    BatchId, BlockDecision, Committee, Cut, Digest, Entry, Epoch, Height, MerkleTree, Micros,
-    NO_LEADER, ProtocolKind, Remittance, Signable, SignatureSet, Slot, Threshold,
-    compute_merkle_root, hash_value,
+    BatchId, BlockCommitments, BlockDecision, Committee, Cut, Digest, Entry, Epoch, Height,
+    MerkleTree, Micros, NO_LEADER, ProtocolKind, Remittance, Signable, SignatureSet, Slot,
+    Threshold, compute_merkle_root, compute_summary_digest,
 };
 
 /// What every replica signs after it has executed and synced a block. It holds nothing that may
@@ -27,7 +29,7 @@ pub struct BlockHeader {
     pub ledger_time: Micros,
     pub entry_count: u32,
     pub entries_root: Digest,
-    /// Covers the executed batches and the net positions.
+    /// Covers the executed batches, the net positions and the [`BlockCommitments`].
     pub summary_digest: Digest,
     pub decision_digest: Option<Digest>,
     pub ends_epoch: bool,
@@ -66,10 +68,16 @@ impl BlockCertificate {
                 >= signers.get_threshold(Threshold::ExecutionResult)
         })
     }
+
+    /// Returns whether a holder of retired keys cannot have made up the header, if the signatures
+    /// are valid.
+    pub fn is_unforgeable(&self, committee: &Committee) -> bool {
+        self.has_current_signers(committee) || committee.is_change_header(&self.header)
+    }
 }
 
 /// An executed block. Payloads stay in its batches.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub struct Block {
     pub header: BlockHeader,
     pub cut: Cut,
@@ -78,12 +86,37 @@ pub struct Block {
     pub entries: Vec<Entry>,
     /// Each bank's credits minus debits against other banks, after this block.
     pub net_positions: Vec<i128>,
+    /// `None` before rules version 5.
+    pub commitments: Option<BlockCommitments>,
     pub decision: BlockDecision,
 }
 
-/// Returns the value of [`BlockHeader::summary_digest`].
-pub fn compute_summary_digest(batches: &[BatchId], net_positions: &[i128]) -> Digest {
-    hash_value("summary", &(batches, net_positions))
+/// Precedes a block's commitments. No [`BlockDecision`] has this tag, so a block without commitments
+/// keeps the encoding that earlier releases stored.
+const COMMITMENTS_TAG: u8 = 0xff;
+
+impl BorshSerialize for Block {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { header, cut, batches, entries, net_positions, commitments, decision } = self;
+        BorshSerialize::serialize(&(header, cut, batches, entries, net_positions), writer)?;
+        if let Some(commitments) = commitments {
+            BorshSerialize::serialize(&(COMMITMENTS_TAG, commitments), writer)?;
+        }
+        BorshSerialize::serialize(decision, writer)
+    }
+}
+
+impl BorshDeserialize for Block {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (header, cut, batches, entries, net_positions) = <_>::deserialize_reader(reader)?;
+        let (commitments, decision) = match u8::deserialize_reader(reader)? {
+            COMMITMENTS_TAG => {
+                (Some(<_>::deserialize_reader(reader)?), <_>::deserialize_reader(reader)?)
+            }
+            tag => (None, BlockDecision::deserialize_variant(reader, tag)?),
+        };
+        Ok(Self { header, cut, batches, entries, net_positions, commitments, decision })
+    }
 }
 
 impl Block {
@@ -106,7 +139,12 @@ impl Block {
     pub fn verify_contents(&self) -> bool {
         let header = &self.header;
         header.cut_digest == self.cut.compute_digest()
-            && header.summary_digest == compute_summary_digest(&self.batches, &self.net_positions)
+            && header.summary_digest
+                == compute_summary_digest(
+                    &self.batches,
+                    &self.net_positions,
+                    self.commitments.as_ref(),
+                )
             && header.decision_digest == self.decision.compute_digest()
             && header.entry_count as usize == self.entries.len()
             && header.entries_root == MerkleTree::new(&self.entries).get_root()
@@ -163,7 +201,7 @@ impl LeafProof {
     pub fn verify_leaf(&self, index: u32) -> bool {
         let header = &self.certificate.header;
         self.leaf.map_or(index >= header.entry_count, |leaf| {
-            compute_root_from_leaf(leaf, index, header.entry_count, &self.path)
+            compute_root_from_leaf(leaf, index.into(), header.entry_count.into(), &self.path)
                 == Some(header.entries_root)
         })
     }

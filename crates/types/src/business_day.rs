@@ -3,9 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::commitments::hash_positions;
 use crate::{
-    BatchId, CertifiedBlock, ConsortiumAction, Entry, Operation, Outcome, Receipt,
-    compute_summary_digest,
+    BatchId, BlockSummary, CertifiedBlock, ConsortiumAction, Digest, Entry, Operation, Outcome,
+    Receipt, compute_summary_digest,
 };
 
 /// The number of a business day. Day 1 starts at the genesis.
@@ -30,6 +31,17 @@ pub struct ClosedDay {
     pub positions: Vec<i128>,
     pub batches: Vec<BatchId>,
     pub receipt: Receipt,
+    /// `None` for a day that closed before rules version 5.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub positions_proof: Option<PositionsProof>,
+}
+
+/// Links a block's batches and net positions to its `summary_digest`.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PositionsProof {
+    pub salt: Digest,
+    pub summary: BlockSummary,
 }
 
 impl ClosedDay {
@@ -40,13 +52,25 @@ impl ClosedDay {
         let (index, day) =
             entries.find_map(|(index, entry)| Some((index, entry.get_closed_day()?)))?;
         let (positions, batches) = (block.net_positions.clone(), block.batches.clone());
-        Some(Self { day, positions, batches, receipt: certified.create_receipt(index)? })
+        let positions_proof = (block.commitments.as_ref().zip(block.create_summary()))
+            .map(|(own, summary)| PositionsProof { salt: own.compute_salt(), summary });
+        let receipt = certified.create_receipt(index)?;
+        Some(Self { day, positions, batches, receipt, positions_proof })
     }
 
     /// Returns whether `receipt` closes `day` with `positions`, and those sum to zero. The caller
     /// verifies `receipt`.
     pub fn verify_positions(&self) -> bool {
-        let summary_digest = compute_summary_digest(&self.batches, &self.positions);
+        let summary_digest = match &self.positions_proof {
+            Some(PositionsProof { salt, summary }) => {
+                if summary.positions_digest != hash_positions(&self.batches, &self.positions, salt)
+                {
+                    return false;
+                }
+                summary.compute_digest()
+            }
+            None => compute_summary_digest(&self.batches, &self.positions, None),
+        };
         self.receipt.proof.entry.get_closed_day() == Some(self.day)
             && self.receipt.certificate.header.summary_digest == summary_digest
             && self.positions.iter().copied().try_fold(0, i128::checked_add) == Some(0)

@@ -122,6 +122,11 @@ impl Committee {
         self.list_handovers().take_while(|handover| handover.last_header.epoch >= epoch).last()
     }
 
+    /// Returns whether `header` is that of a known change's block.
+    pub fn is_change_header(&self, header: &BlockHeader) -> bool {
+        self.find_retirement(header.epoch).is_some_and(|handover| handover.last_header == *header)
+    }
+
     /// Returns whether a change has followed `epoch`.
     pub fn is_retired_epoch(&self, epoch: Epoch) -> bool {
         self.find_retirement(epoch).is_some()

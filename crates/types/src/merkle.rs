@@ -38,18 +38,26 @@ fn hash_level(level: &[Digest]) -> Vec<Digest> {
     parents
 }
 
-fn hash_children(left: &Digest, right: &Digest) -> Digest {
+pub(crate) fn hash_children(left: &Digest, right: &Digest) -> Digest {
     Hasher::new(NODE_DOMAIN).add_bytes(&left.0).add_bytes(&right.0).finish()
 }
 
 impl MerkleTree {
     /// Builds the tree over `entries`.
     pub fn new(entries: &[Entry]) -> Self {
-        let mut levels = vec![hash_values(LEAF_DOMAIN, entries)];
+        Self::from_leaves(hash_values(LEAF_DOMAIN, entries))
+    }
+
+    pub(crate) fn from_leaves(leaves: Vec<Digest>) -> Self {
+        let mut levels = vec![leaves];
         while let Some(level) = levels.last().filter(|level| level.len() > 1) {
             levels.push(hash_level(level));
         }
         Self { levels }
+    }
+
+    pub(crate) fn get_leaves(&self) -> &[Digest] {
+        &self.levels[0]
     }
 
     /// Returns the root, which is all zeros for an empty tree.
@@ -76,25 +84,29 @@ pub fn compute_merkle_root(
     entry_count: u32,
     path: &[Digest],
 ) -> Option<Digest> {
-    compute_root_from_leaf(hash_leaf(entry), index, entry_count, path)
+    compute_root_from_leaf(hash_leaf(entry), index.into(), entry_count.into(), path)
 }
 
 pub(crate) fn hash_leaf(entry: &Entry) -> Digest {
     hash_value(LEAF_DOMAIN, entry)
 }
 
+pub(crate) fn hash_leaves(entries: &[&Entry]) -> Vec<Digest> {
+    hash_values(LEAF_DOMAIN, entries)
+}
+
 pub(crate) fn compute_root_from_leaf(
     leaf: Digest,
-    mut index: u32,
-    entry_count: u32,
+    mut index: u64,
+    leaf_count: u64,
     path: &[Digest],
 ) -> Option<Digest> {
-    if index >= entry_count {
+    if index >= leaf_count {
         return None;
     }
     let mut siblings = path.iter();
     let mut node = leaf;
-    let mut width = entry_count;
+    let mut width = leaf_count;
     while width > 1 {
         if index % 2 == 1 {
             node = hash_children(siblings.next()?, &node);

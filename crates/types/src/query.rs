@@ -91,6 +91,13 @@ pub enum QueryKind {
     PaymentReceipt { position: EntryPosition },
     /// The time zone, and the lifetimes of the key's bank.
     ReferenceRules,
+    /// Like `Feed`, but the page proves that it omits no row. A `start` before the first block with
+    /// commitments gets the `Summary` that shows this.
+    ProvenFeed(crate::FeedQuery),
+    /// The summary of the latest block. Any key may ask.
+    LatestSummary,
+    /// The proof of header `height` from the latest one. Any key may ask.
+    BlockProof { height: Height },
 }
 
 /// The signed part of a query.
@@ -206,4 +213,7 @@ pub enum QueryAnswer {
         statuses: Vec<crate::PaymentStatus>,
     } = 17,
     ReferenceRules(crate::ReferenceRules),
+    FeedPage(Box<crate::FeedPage>),
+    Summary(Box<crate::CertifiedSummary>),
+    BlockProof(Box<crate::BlockProof>),
 }

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::request_record::RequestRecord;
 use crate::{
-    BlockCertificate, Committee, Digest, EntryPosition, EntryProof, Operation, Outcome, Receipt,
-    Request, RequestId,
+    BlockCertificate, Committee, Digest, Entry, EntryPosition, EntryProof, Operation, Outcome,
+    Receipt, Request, RequestId,
 };
 
 /// The opaque bytes that travel with a request. In JSON they are a string if they are UTF-8, and
@@ -92,11 +92,17 @@ pub struct InvalidRemittance {
     pub proof: crate::InconsistencyProof,
 }
 
+impl Entry {
+    /// Returns whether the entry's request carried `remittance`.
+    pub fn verify_remittance(&self, committee: &Committee, remittance: &Remittance) -> bool {
+        remittance.matches_request(committee, self.id, &self.operation, self.request_digest)
+    }
+}
+
 impl EntryProof {
     /// Returns whether the entry's request carried `remittance`.
     pub fn verify_remittance(&self, committee: &Committee, remittance: &Remittance) -> bool {
-        let entry = &self.entry;
-        remittance.matches_request(committee, entry.id, &entry.operation, entry.request_digest)
+        self.entry.verify_remittance(committee, remittance)
     }
 }
 

@@ -220,6 +220,7 @@ mod tests {
             cut: Default::default(),
             batches: Vec::new(),
             net_positions: Vec::new(),
+            commitments: None,
             decision: Default::default(),
         };
         let (mut next, mut positions) = (EntryPosition { height: 1, index: 0 }, Vec::new());

@@ -487,6 +487,7 @@ mod tests {
             Arc::new(Block {
                 header,
                 cut: Cut::default(),
+                commitments: None,
                 batches,
                 entries,
                 net_positions,

@@ -41,7 +41,8 @@ fn forge_cut(keys: &TestCluster, signers: ReplicaSet, metadata: &mut BlockMetada
     (metadata.cut, metadata.batches) = (Cut { proposer: 0, tips, closes_epoch: false }, Vec::new());
     let BlockCertificate { header, signatures } = &mut metadata.certificate;
     header.cut_digest = metadata.cut.compute_digest();
-    header.summary_digest = compute_summary_digest(&[], &metadata.net_positions);
+    header.summary_digest =
+        compute_summary_digest(&[], &metadata.net_positions, metadata.commitments.as_ref());
     let digest = header.compute_digest(&keys.committee.cluster_id);
     *signatures = sign_with_genesis_keys(keys, signers, digest);
 }

@@ -243,6 +243,7 @@ impl Executor {
             batches: batch_ids,
             entries: execution.entries,
             net_positions: execution.net_positions,
+            commitments: None,
             decision: decision.into(),
         };
         self.end.set_block(&block);

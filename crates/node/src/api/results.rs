@@ -57,6 +57,14 @@ pub(super) enum ApiResult {
     LeafProof {
         proof: Box<wulan_types::LeafProof>,
     },
+    FeedPage {
+        page: Box<wulan_types::FeedPage>,
+        next: EntryPosition,
+    },
+    Summary(Box<wulan_types::CertifiedSummary>),
+    BlockProof {
+        proof: Box<wulan_types::BlockProof>,
+    },
     ClosedDay {
         closed_day: Box<ClosedDay>,
     },
@@ -125,6 +133,9 @@ impl ApiResult {
                 Self::InvalidRemittance { proof: invalid.proof, receipt: Box::new(invalid.receipt) }
             }
             QueryAnswer::LeafProof(proof) => Self::LeafProof { proof },
+            QueryAnswer::FeedPage(page) => Self::FeedPage { next: page.get_end(), page },
+            QueryAnswer::Summary(summary) => Self::Summary(summary),
+            QueryAnswer::BlockProof(proof) => Self::BlockProof { proof },
             QueryAnswer::ClosedDay(closed_day) => Self::ClosedDay { closed_day },
             QueryAnswer::StatementSummary(summary) => Self::StatementSummary { summary },
             QueryAnswer::StatementProgress(progress) => {

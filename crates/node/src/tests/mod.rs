@@ -84,6 +84,7 @@ fn create_block(height: Height, requests: &[Request]) -> Arc<CertifiedBlock> {
         batches: Vec::new(),
         entries,
         net_positions: vec![1, -1],
+        commitments: None,
         decision: Default::default(),
     };
     Arc::new(CertifiedBlock::new(Arc::new(block), certificate))

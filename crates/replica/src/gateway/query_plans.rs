@@ -2,15 +2,16 @@
 
 use std::collections::BTreeSet;
 use wulan_types::{
-    Access, Day, Digest, EntryPosition, Height, MAX_PAGE_ROWS, MemberChange, Micros, PageScope,
-    Period, Query, QueryAnswer, QueryKind, Refusal, RequestId, SECOND, ServerMessage, Signed,
-    StatementProgress,
+    Access, CertifiedSummary, Day, Digest, EntryPosition, Height, MAX_PAGE_ROWS, MemberChange,
+    Micros, PageScope, Period, Query, QueryAnswer, QueryKind, Refusal, RequestId, SECOND,
+    ServerMessage, Signed, StatementProgress,
 };
 
 use crate::ConnectionId;
 use crate::context::Context;
 use crate::gateway::read_queue::Reader;
 use crate::gateway::{Gateway, GatewayInputs, ServiceLevel};
+use crate::queries::feed::FeedRead;
 use crate::queries::references::StatusQuery;
 use crate::queries::statements::{Bounds, SummaryRead};
 use crate::queries::{Plan, PositionsRead, Read, ReadKind, create_payment_answer, find_receipt};
@@ -82,6 +83,8 @@ impl Gateway {
             }
             ReadKind::Search { .. }
             | ReadKind::Page { .. }
+            | ReadKind::Feed { .. }
+            | ReadKind::BlockProof { .. }
             | ReadKind::Receipts { .. }
             | ReadKind::RowReceipt { .. }
             | ReadKind::NextStoredBlock(_)
@@ -90,6 +93,11 @@ impl Gateway {
             | ReadKind::PaymentStatuses(_)
             | ReadKind::Filtered { .. } => None,
         }
+    }
+
+    fn create_latest_summary(&self) -> Result<CertifiedSummary, Refusal> {
+        let latest = self.get_recent_blocks().back().ok_or(Refusal::NotReady)?;
+        CertifiedSummary::new(&latest.block, latest.certificate.clone()).ok_or(Refusal::NotReady)
     }
 
     fn plan_query(
@@ -166,6 +174,27 @@ impl Gateway {
             {
                 plan_page(PageScope::Bank(bank), start, row_limit)
             }
+            QueryKind::ProvenFeed(query) if access.can_read_scope(PageScope::Bank(query.bank)) => {
+                let latest = self.create_latest_summary()?;
+                if query.get_start().height < latest.summary.first_height {
+                    return Ok(Plan::Answer(QueryAnswer::Summary(latest.into())));
+                }
+                Ok(ReadKind::Feed {
+                    read: FeedRead { query, latest, is_current }.into(),
+                    unavailable_heights: context.unavailable_heights.clone(),
+                })
+            }
+            QueryKind::LatestSummary => {
+                return Ok(Plan::Answer(QueryAnswer::Summary(
+                    self.create_latest_summary()?.into(),
+                )));
+            }
+            QueryKind::BlockProof { height } if height > inputs.certified_height => {
+                Err(Refusal::Undecided)
+            }
+            QueryKind::BlockProof { height } => {
+                Ok(ReadKind::BlockProof { height, latest: self.create_latest_summary()?.into() })
+            }
             QueryKind::StatementSummary { scope, period, ref progress }
                 if access.can_read_scope(scope) =>
             {
@@ -215,6 +244,7 @@ impl Gateway {
             | QueryKind::TransactionStatuses { .. } => Err(Refusal::Malformed),
             QueryKind::Statement { .. }
             | QueryKind::Feed { .. }
+            | QueryKind::ProvenFeed(_)
             | QueryKind::StatementSummary { .. }
             | QueryKind::ClosedDay { .. }
             | QueryKind::Table { .. } => Err(Refusal::NotAuthorized),

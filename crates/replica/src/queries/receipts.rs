@@ -211,6 +211,7 @@ mod tests {
             cut: Default::default(),
             batches: Vec::new(),
             net_positions: Default::default(),
+            commitments: None,
             decision: Default::default(),
         };
         let proof = CertifiedBlock::new(block.into(), certificate.clone()).create_proof(0).unwrap();

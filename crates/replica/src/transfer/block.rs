@@ -131,6 +131,7 @@ pub(crate) fn rebuild_entries(metadata: BlockMetadata, batches: &[Arc<Batch>]) -
         batches: metadata.batches,
         entries: entries.collect(),
         net_positions: metadata.net_positions,
+        commitments: metadata.commitments,
         decision: results.decision,
     };
     block.verify_contents().then_some(block)

@@ -65,7 +65,11 @@ fn verify_metadata(committee: &Committee, metadata: &BlockMetadata) -> bool {
     let header = &metadata.certificate.header;
     header.cut_digest == metadata.cut.compute_digest()
         && header.summary_digest
-            == compute_summary_digest(&metadata.batches, &metadata.net_positions)
+            == compute_summary_digest(
+                &metadata.batches,
+                &metadata.net_positions,
+                metadata.commitments.as_ref(),
+            )
         && metadata.certificate.verify_signatures(committee)
 }
 

@@ -39,6 +39,7 @@ pub(crate) fn create_metadata(
         cut: block.cut.clone(),
         batches: block.batches.clone(),
         net_positions: block.net_positions.clone(),
+        commitments: block.commitments.clone(),
         results,
     }
 }

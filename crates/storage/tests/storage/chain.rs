@@ -210,7 +210,7 @@ pub fn create_linked_block(
         ledger_time: get_ledger_time(height),
         entry_count: entries.len() as u32,
         entries_root: MerkleTree::new(&entries).get_root(),
-        summary_digest: compute_summary_digest(&batch_ids, &net_positions),
+        summary_digest: compute_summary_digest(&batch_ids, &net_positions, None),
         decision_digest: None,
         ends_epoch: height.is_multiple_of(EPOCH_HEIGHTS),
     };
@@ -220,6 +220,7 @@ pub fn create_linked_block(
         batches: batch_ids,
         entries,
         net_positions,
+        commitments: None,
         decision: wulan_types::BlockDecision::Version1Absent,
     };
     TestBlock {

@@ -78,14 +78,21 @@ impl Chain {
         header.parent = (self.blocks.last())
             .map_or(cluster_id, |copies| copies[0].block.header.compute_digest(&cluster_id));
         header.cut_digest = cut.compute_digest();
-        header.summary_digest = compute_summary_digest(&batches, &[]);
+        header.summary_digest = compute_summary_digest(&batches, &[], None);
         let signers = committee.get_ids().take(committee.get_fault_bound() + 1);
         let sign = |id| (id, self.cluster.create_keyring(id).sign_value(header.clone()).signature);
         let certificate =
             BlockCertificate { signatures: signers.map(sign).collect(), header: header.clone() };
         let decision = BlockDecision::Absent;
-        let block =
-            Arc::new(Block { header, cut, batches, entries, net_positions: vec![], decision });
+        let block = Arc::new(Block {
+            header,
+            cut,
+            batches,
+            entries,
+            net_positions: vec![],
+            commitments: None,
+            decision,
+        });
         let stored = StoredBlock { block, certificate, batches: vec![], requests: vec![] };
         let create_copy = |form| StoredBlock { batches: vec![form], ..stored.clone() };
         self.blocks.push(forms.into_iter().map(create_copy).collect());

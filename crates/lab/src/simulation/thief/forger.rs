@@ -203,7 +203,7 @@ impl<'a> Forger<'a> {
             None => BlockHeader { epoch, slot, ..testing::create_header(height, &[]) },
         };
         header.cut_digest = cut.compute_digest();
-        header.summary_digest = compute_summary_digest(&[], &[]);
+        header.summary_digest = compute_summary_digest(&[], &[], None);
         let signatures = self.collect_signatures(header.epoch, |_| header.clone());
         BlockCertificate { header, signatures }
     }

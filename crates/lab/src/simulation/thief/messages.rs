@@ -277,6 +277,7 @@ impl Forger<'_> {
             cut: stored.block.cut.clone(),
             batches: stored.block.batches.clone(),
             net_positions: stored.block.net_positions.clone(),
+            commitments: stored.block.commitments.clone(),
             results: None,
         })
         .collect();
@@ -287,6 +288,7 @@ impl Forger<'_> {
             cut,
             batches: Vec::new(),
             net_positions: Vec::new(),
+            commitments: None,
             results: has_results.then_some(results),
         });
         blocks

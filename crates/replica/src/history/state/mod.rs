@@ -136,6 +136,13 @@ impl HistoryState {
         heights
     }
 
+    /// Returns the first height that every member has to store.
+    pub fn find_oldest_height(&self) -> Height {
+        self.list_optional_heights()
+            .first()
+            .map_or(self.watermark, |run| run.end().saturating_add(1))
+    }
+
     /// Returns the heights that need no archive. A segment with a lost block is never sealed.
     pub fn list_unarchivable_heights(&self) -> RangeInclusiveSet<Height> {
         let ends = self.excluded_ranges.iter().flat_map(|own| [own.first_height, own.last_height]);
@@ -227,7 +234,6 @@ impl HistoryState {
             self.close_segment(height, digest);
         }
         self.expired_height = self.find_expired_height();
-        self.raise_watermark();
         violators
     }
 
@@ -315,7 +321,9 @@ impl HistoryState {
         ends.take_while(|&end| end <= max_height).last().unwrap_or(height)
     }
 
-    fn raise_watermark(&mut self) {
+    /// Passes the segments that earlier blocks have made prunable. It precedes a block's header,
+    /// which commits to the result.
+    pub fn raise_watermark(&mut self) {
         if self.expired_height < self.watermark {
             return;
         }

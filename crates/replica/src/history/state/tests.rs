@@ -48,12 +48,15 @@ impl Fixture {
         let block = Block {
             header: create_header(self.height, &entries),
             entries,
+            commitments: None,
             cut: Default::default(),
             batches: Vec::new(),
             net_positions: Vec::new(),
             decision: self.decision.take().into(),
         };
-        self.state.add_block(&block, Digest::default(), batches, time_step)
+        let violators = self.state.add_block(&block, Digest::default(), batches, time_step);
+        self.state.raise_watermark();
+        violators
     }
 
     /// Adds one block a second, and returns the watermark.

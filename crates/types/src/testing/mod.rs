@@ -1,9 +1,11 @@
 //! Reproducible clusters for tests and the lab. Their keys are public, so they protect nothing.
 
+mod chain;
 mod references;
 
 use std::sync::Arc;
 
+pub use self::chain::{TestChain, create_transfer_entry};
 pub use self::references::{ModelRequest, ReferenceModel};
 use crate::coding::{Branch, ShardTree};
 use crate::request_record::{Content, RequestRecord};

@@ -1,0 +1,85 @@
+//! Each bank's running hash, which every block with one of its debits or credits extends.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{Digest, Entry, EntryPosition, Height, MerkleTree, Micros, hash_bytes, hash_value};
+
+/// A block's rows are hashed in groups, so the proof of a part of a large block stays small.
+pub(crate) const GROUP_ROW_COUNT: usize = 64;
+const ROW_HASH_BYTES: usize = 36;
+
+/// A bank's running hash.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct FeedHead {
+    /// The position after the bank's last row.
+    pub end: EntryPosition,
+    pub digest: Digest,
+}
+
+/// What the running hash covers of one row.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct RowHash {
+    pub index: u32,
+    /// The entry's hash in the block's Merkle tree.
+    pub leaf: Digest,
+}
+
+impl FeedHead {
+    /// Returns the digest after block `height`, whose rows have the digests `groups`.
+    pub(crate) fn compute_next_digest(
+        &self,
+        height: Height,
+        ledger_time: Micros,
+        groups: &[Digest],
+    ) -> Digest {
+        hash_value("feed", &(self, height, ledger_time, groups))
+    }
+}
+
+/// Returns the digest of each group of `rows`, which start at a group boundary.
+pub(crate) fn hash_groups(rows: &[RowHash]) -> impl Iterator<Item = Digest> {
+    rows.chunks(GROUP_ROW_COUNT).map(|group| {
+        let mut encodings = [[0; ROW_HASH_BYTES]; GROUP_ROW_COUNT];
+        for (encoding, row) in encodings.iter_mut().zip(group) {
+            encoding[..4].copy_from_slice(&row.index.to_le_bytes());
+            encoding[4..].copy_from_slice(&row.leaf.0);
+        }
+        hash_bytes("feed rows", encodings[..group.len()].as_flattened())
+    })
+}
+
+pub(super) struct BankRows {
+    /// The index after the bank's last row.
+    pub end_index: u32,
+    pub groups: Vec<Digest>,
+}
+
+/// The digests of each bank's rows in one block. They depend on no earlier block, so a speculative
+/// execution computes them and has nothing to undo.
+pub struct BlockRows(pub(super) Vec<BankRows>);
+
+impl BlockRows {
+    /// `tree` is that of `entries`, which move money only in the first `bank_count` banks.
+    pub fn new(entries: &[Entry], tree: &MerkleTree, bank_count: usize) -> Self {
+        let mut bank_rows = vec![Vec::<RowHash>::new(); bank_count];
+        for ((index, entry), &leaf) in (0..).zip(entries).zip(tree.get_leaves()) {
+            for account in entry.get_moved_accounts() {
+                let rows = &mut bank_rows[usize::from(account.bank)];
+                // A transfer within one bank is one row.
+                if rows.last().is_none_or(|row| row.index != index) {
+                    rows.push(RowHash { index, leaf });
+                }
+            }
+        }
+        let hash_rows = |rows: &Vec<RowHash>| BankRows {
+            end_index: rows.last().map_or(0, |row| row.index + 1),
+            groups: hash_groups(rows).collect(),
+        };
+        Self(bank_rows.iter().map(hash_rows).collect())
+    }
+}

@@ -1,0 +1,98 @@
+//! Builds a [`FeedPage`] from stored blocks. Only the omitted rows of a partial block are hashed.
+
+use super::{FeedBlock, FeedPage, FeedQuery, FeedRow, OmittedRows, hash_rows};
+use crate::commitments::running_hash::{GROUP_ROW_COUNT, hash_groups};
+use crate::{
+    Block, BlockCertificate, CertifiedSummary, Digest, EntryPosition, FeedHead,
+    MAX_SERVER_MESSAGE_BYTES, Remittance,
+};
+
+/// A page ends with the row that reaches this size, which leaves room for that row and the proof.
+const MAX_ROW_BYTES: usize = MAX_SERVER_MESSAGE_BYTES / 2;
+
+pub struct FeedPageBuilder {
+    query: FeedQuery,
+    row_count: usize,
+    byte_count: usize,
+    previous_head: Option<FeedHead>,
+    leading: OmittedRows,
+    blocks: Vec<FeedBlock>,
+    trailing: OmittedRows,
+}
+
+impl FeedPageBuilder {
+    pub fn new(query: FeedQuery) -> Self {
+        let (leading, blocks, trailing) = Default::default();
+        Self { query, row_count: 0, byte_count: 0, previous_head: None, leading, blocks, trailing }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.row_count == self.query.get_row_limit() || self.byte_count >= MAX_ROW_BYTES
+    }
+
+    /// Adds the bank's rows in `block`. The caller passes every block that has any, in order, until
+    /// the page is full. `read_remittances` returns one element for each request digest.
+    pub fn append_block(
+        &mut self,
+        block: &Block,
+        read_remittances: impl FnOnce(&[Digest]) -> Vec<Option<Remittance>>,
+    ) {
+        let (FeedQuery { bank, start, with_remittances, .. }, height) =
+            (self.query, block.header.height);
+        let entries = (0..).zip(&block.entries).filter(|(_, entry)| entry.has_party(bank));
+        let entries = Vec::from_iter(entries);
+        let first = entries.partition_point(|&(index, _)| EntryPosition { height, index } < start);
+        let candidates = entries[first..].iter().take(self.query.get_row_limit() - self.row_count);
+        if candidates.len() == 0 {
+            return;
+        }
+        let digests = candidates.clone().map(|(_, entry)| entry.request_digest);
+        let remittances = with_remittances.then(|| read_remittances(&Vec::from_iter(digests)));
+        let mut remittances = remittances.into_iter().flatten();
+        let mut rows = Vec::with_capacity(candidates.len());
+        for &(index, entry) in candidates {
+            let row =
+                FeedRow { index, entry: entry.clone(), remittance: remittances.next().flatten() };
+            self.byte_count += borsh::object_length(&row).unwrap_or(MAX_ROW_BYTES);
+            self.row_count += 1;
+            rows.push(row);
+            if self.is_full() {
+                break;
+            }
+        }
+        if first > 0 {
+            // One row always stays outside the groups, since its index shows that they precede `start`.
+            let mut grouped = hash_rows(entries[..first].iter().copied());
+            let rows = grouped.split_off((first - 1) / GROUP_ROW_COUNT * GROUP_ROW_COUNT);
+            self.leading = OmittedRows { rows, groups: hash_groups(&grouped).collect() };
+        }
+        let end = first + rows.len();
+        if end < entries.len() {
+            let mut rows = hash_rows(entries[end..].iter().copied());
+            let boundary = end.next_multiple_of(GROUP_ROW_COUNT).min(entries.len());
+            let groups = hash_groups(&rows.split_off(boundary - end)).collect();
+            self.trailing = OmittedRows { rows, groups };
+        }
+        if self.blocks.is_empty() {
+            let mut heads = block.commitments.iter().flat_map(|own| &own.previous_heads);
+            self.previous_head = heads.find(|(own, _)| *own == bank).map(|&(_, head)| head);
+        }
+        self.blocks.push(FeedBlock { height, ledger_time: block.header.ledger_time, rows });
+    }
+
+    /// `anchor` is the last appended block, or a later one if the bank has no row in between.
+    /// Returns `None` if it has no head of the bank.
+    pub fn finish_page(self, anchor: &Block, certificate: BlockCertificate) -> Option<FeedPage> {
+        let head_proof = anchor.commitments.as_ref()?.create_head_proof(self.query.bank)?;
+        Some(FeedPage {
+            previous_head: self.previous_head.unwrap_or(head_proof.head),
+            leading: self.leading,
+            blocks: self.blocks,
+            trailing: self.trailing,
+            head_proof,
+            anchor: CertifiedSummary::new(anchor, certificate)?,
+            anchor_proof: None,
+            is_complete: false,
+        })
+    }
+}

@@ -1,0 +1,148 @@
+use super::*;
+use crate::testing::{TestChain, TestCluster, create_transfer_entry};
+use crate::{Block, MAX_SERVER_MESSAGE_BYTES, Outcome, Rejection, decode, encode};
+
+const BANK: BankId = BankId(1);
+
+/// Bank 1 has 3 of every 5 entries, and none in blocks 2 and 5.
+fn create_chain(old_block_count: Height) -> TestChain {
+    let mut chain = TestChain::new(TestCluster::new(4), old_block_count);
+    for (time, entry_count) in [7, 0, 340, 107, 1, 5].into_iter().enumerate() {
+        let create_entry = |amount| match amount % 5 {
+            0 => create_transfer_entry(2, 3, amount),
+            1 => create_transfer_entry(0, 1, amount),
+            2 => create_transfer_entry(1, 1, amount),
+            3 => create_transfer_entry(1, 2, amount),
+            _ => Entry {
+                outcome: Outcome::Rejected(Rejection::InsufficientFunds),
+                ..create_transfer_entry(0, 1, amount)
+            },
+        };
+        chain.append_block(time as Micros, (0..entry_count).map(create_entry).collect());
+    }
+    chain
+}
+
+fn create_query(height: Height, index: u32, row_limit: u32) -> FeedQuery {
+    let start = EntryPosition { height, index };
+    FeedQuery { bank: BANK, start, row_limit, with_remittances: false }
+}
+
+/// Returns whether `page` verifies, and then asserts that it has exactly the true rows.
+fn check_page(chain: &TestChain, query: &FeedQuery, page: FeedPage) -> bool {
+    let is_valid = page.verify_rows(&chain.cluster.committee.cluster_id, query)
+        && page.get_certificate().verify_signatures(&chain.cluster.committee);
+    if is_valid {
+        let mut expected = chain.list_rows(query.bank);
+        expected.retain(|row| (query.start..page.get_end()).contains(&row.position));
+        assert_eq!(Vec::from_iter(page.into_rows().map(|(row, _)| row)), expected, "{query:?}");
+    }
+    is_valid
+}
+
+#[test]
+fn pages_of_any_size_verify_and_list_every_row_once() {
+    let chain = create_chain(0);
+    for row_limit in [1, 2, 63, 64, 65, 128, 1_000] {
+        let (mut query, mut rows) = (create_query(0, 0, row_limit), Vec::new());
+        while query.start.height <= 6 {
+            let page = chain.create_feed_page(query);
+            assert!(check_page(&chain, &query, page.clone()), "{query:?}");
+            query.start = page.get_end();
+            rows.extend(page.into_rows().map(|(row, _)| row));
+        }
+        assert_eq!((rows.len(), rows), (275, chain.list_rows(BANK)));
+    }
+}
+
+#[test]
+fn the_page_of_one_start_never_hides_a_row_from_another() {
+    let chain = create_chain(0);
+    let indexes = [0, 1, 2, 4, 5, 106, 107, 108, 339, u32::MAX];
+    let queries = (1..=8).flat_map(|height| indexes.map(|index| create_query(height, index, 70)));
+    for served in queries.clone() {
+        let page = chain.create_feed_page(served);
+        assert!(check_page(&chain, &served, page.clone()), "{served:?}");
+        queries.clone().for_each(|query| _ = check_page(&chain, &query, page.clone()));
+        assert!(!check_page(&chain, &FeedQuery { bank: BankId(0), ..served }, page));
+    }
+}
+
+#[test]
+fn an_altered_page_does_not_verify() {
+    let (chain, query) = (create_chain(0), create_query(3, 200, 100));
+    let alterations: [fn(&mut FeedPage); 12] = [
+        |page| _ = page.blocks[0].rows.remove(0),
+        |page| _ = page.blocks[1].rows.pop(),
+        |page| page.blocks[0].rows.swap(1, 2),
+        |page| page.blocks[1].rows.clear(),
+        |page| page.blocks[0].ledger_time += 1,
+        |page| page.blocks[0].rows[3].entry.outcome = Outcome::Applied,
+        |page| page.trailing = OmittedRows::default(),
+        |page| (page.leading, _) = (OmittedRows::default(), page.blocks.remove(0)),
+        |page| {
+            let row = page.blocks[0].rows.remove(0);
+            page.leading.rows.extend(hash_rows([(row.index, &row.entry)].into_iter()));
+        },
+        |page| {
+            let hidden = Vec::from_iter(page.blocks[0].rows.drain(..8));
+            page.leading.rows.extend(hash_rows(hidden.iter().map(|row| (row.index, &row.entry))));
+            page.leading.groups.extend(hash_groups(&std::mem::take(&mut page.leading.rows)));
+            assert_eq!(page.compute_head_digest(), Some(page.head_proof.head.digest));
+        },
+        |page| {
+            (page.leading, page.blocks, page.trailing) = Default::default();
+            page.previous_head = page.head_proof.head;
+        },
+        |page| {
+            (page.leading, page.blocks, page.trailing) = Default::default();
+            page.previous_head.digest = page.head_proof.head.digest;
+        },
+    ];
+    for (number, alter_page) in alterations.into_iter().enumerate() {
+        let mut page = chain.create_feed_page(query);
+        alter_page(&mut page);
+        assert!(!check_page(&chain, &query, page), "alteration {number}");
+    }
+}
+
+#[test]
+fn only_the_completeness_claim_can_change_in_a_valid_encoding() {
+    let (chain, query) = (create_chain(0), create_query(1, 3, 4));
+    let bytes = encode(&chain.create_feed_page(query));
+    let is_accepted = |&offset: &usize| {
+        let mut bytes = bytes.clone();
+        bytes[offset] ^= 1;
+        decode(&bytes).is_ok_and(|page| check_page(&chain, &query, page))
+    };
+    assert_eq!(Vec::from_iter((0..bytes.len()).filter(is_accepted)), [bytes.len() - 1]);
+}
+
+#[test]
+fn no_page_covers_a_block_without_commitments() {
+    let (chain, query) = (create_chain(3), create_query(4, 0, 1_000));
+    let page = chain.create_feed_page(query);
+    assert!(check_page(&chain, &query, page.clone()));
+    assert!(!check_page(&chain, &create_query(3, u32::MAX, 1_000), page));
+    for height in [3, 4] {
+        let block = &**chain.get_block(height);
+        assert!(block.verify_contents() && block.commitments.is_some() == (height == 4));
+        assert_eq!(decode::<Block>(&encode(block)).unwrap(), *block);
+    }
+    let Block { header, cut, batches, entries, net_positions, decision, .. } =
+        &**chain.get_block(3);
+    let old_encoding = encode(&(header, cut, batches, entries, net_positions, decision));
+    assert_eq!(encode(&**chain.get_block(3)), old_encoding);
+}
+
+#[test]
+fn a_page_of_the_largest_remittances_fits_a_server_message() {
+    let (chain, query) = (create_chain(0), create_query(3, 0, 1_000));
+    let mut builder = FeedPageBuilder::new(FeedQuery { with_remittances: true, ..query });
+    let remittance = Some(Remittance(vec![0; 128 << 10]));
+    builder.append_block(chain.get_block(3), |digests| vec![remittance; digests.len()]);
+    assert!(builder.is_full());
+    let page = builder.finish_page(chain.get_block(3), chain.certify_block(3)).unwrap();
+    assert!(encode(&page).len() < MAX_SERVER_MESSAGE_BYTES);
+    assert!(check_page(&chain, &query, page));
+}
