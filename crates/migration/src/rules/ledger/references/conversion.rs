@@ -179,3 +179,6 @@ impl LedgerSnapshot {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;
