@@ -26,6 +26,8 @@ pub(super) struct AuthorityModel {
     used_approvals: Vec<ApprovedEnrolment>,
     enrolment_times: HashMap<PublicKey, Micros>,
     pub setting_times: HashMap<Setting, WriteTime>,
+    /// Whether the genesis is so old that an undated proposal may precede a write without a time.
+    requires_exact_times: bool,
     pub members: MemberModel,
     currency: Option<wulan_types::Currency>,
     open_day: Day,
@@ -47,6 +49,7 @@ impl AuthorityModel {
             keys: keys.collect(),
             restrictions: HashMap::new(),
             setting_times: HashMap::new(),
+            requires_exact_times: genesis.parameters.rules_version.is_none(),
             barred_banks: HashSet::new(),
             approvers: HashMap::new(),
             used_approvals: Vec::new(),
@@ -72,6 +75,7 @@ impl AuthorityModel {
 
     pub fn is_superseded(&self, (setting, time): &(Setting, WriteTime)) -> bool {
         self.setting_times.get(setting).is_some_and(|&latest| time.is_superseded_by(latest))
+            || (self.requires_exact_times && !time.is_exact())
     }
 
     pub fn is_suspended(&self, bank: BankId) -> bool {

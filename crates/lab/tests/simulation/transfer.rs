@@ -219,7 +219,8 @@ fn altered_snapshot_is_rejected_and_fetched_elsewhere() {
 #[test]
 fn snapshot_that_nobody_serves_does_not_block_the_catch_up() {
     for serves_blocks in [true, false] {
-        let plan = plan_outage(FaultKind::Wipe, 500 * MILLISECOND, 4 * SECOND);
+        let mut plan = plan_outage(FaultKind::Wipe, 500 * MILLISECOND, 4 * SECOND);
+        plan.storage.permits_gaps = !serves_blocks;
         let (mut old_certificate, mut caught_up_at) = (None, None);
         run_scripted(&plan, |transit| {
             let (is_byzantine, time) = (BYZANTINE_IDS.contains(&transit.from), transit.time);
@@ -349,6 +350,7 @@ fn a_peer_is_asked_even_if_all_are_in_back_off() {
 #[test]
 fn heights_without_a_source_do_not_stop_the_repair_of_older_ones() {
     let mut plan = plan_outage(FaultKind::Wipe, 500 * MILLISECOND, 35 * SECOND);
+    plan.storage.permits_gaps = true;
     plan.scenario.phases[0].rate = Rate::Constant(5.0);
     let (mut lost_height, mut lowest_height) = (None, u64::MAX);
     run_scripted(&plan, |transit| match &mut transit.message {
@@ -599,6 +601,7 @@ fn members_that_return_together_supply_each_other_with_chunks() {
 #[test]
 fn refusals_for_the_served_rate_do_not_restart_a_snapshot_fetch() {
     let mut plan = create_plan(4, Policy::Fixed(ProtocolKind::Pbft), RETURN_TIME + 20 * SECOND);
+    plan.storage.permits_gaps = true;
     plan.scenario.phases[0].rate = Rate::Constant(5.0);
     plan.parameters.snapshot_interval_us = SECOND;
     plan.parameters.synthetic_reference_count = 24 * REFERENCE_PAGE_LENGTH as u32;
