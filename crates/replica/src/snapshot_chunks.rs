@@ -1,6 +1,7 @@
 //! Writes and reads a snapshot's chunks. Chunk 0 is the chain state. The pages of its history
 //! follow, and then the ledger's chunks.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
@@ -9,6 +10,7 @@ use wulan_ledger::{
     ExecutionPages, Ledger, LedgerSnapshot, REFERENCE_PAGE_BYTES, SnapshotChunk, StoredReferences,
 };
 use wulan_storage::SnapshotStore;
+use wulan_storage::history::ReadError;
 use wulan_types::{
     Chunk, Digest, Genesis, RulesVersion, SnapshotCertificate, SnapshotManifest, decode, encode,
 };
@@ -74,6 +76,8 @@ fn read_page(store: &dyn SnapshotStore, digest: Digest) -> io::Result<Chunk> {
 pub(crate) enum LoadError {
     /// A chunk or a certified key change is missing or damaged.
     Damaged,
+    /// A read has failed for this transient cause.
+    Unavailable(String),
     Unsupported(RulesVersion),
 }
 
@@ -106,7 +110,8 @@ pub(crate) fn load_snapshot(
     mut known_references: StoredReferences,
 ) -> Result<Executor, LoadError> {
     let manifest = &certificate.manifest;
-    let mut valid_count = 0;
+    let (mut valid_count, transient_cause) = (0, Cell::new(None));
+    let create_error = || transient_cause.take().map_or(LoadError::Damaged, LoadError::Unavailable);
     let known_digests = known_references.retain_pages(&manifest.chunk_digests);
     let (indexes, digests): (Vec<u32>, Vec<&Digest>) = (0..)
         .zip(&manifest.chunk_digests)
@@ -116,18 +121,21 @@ pub(crate) fn load_snapshot(
         .chunks(READ_GROUP_LENGTH)
         .flat_map(|group| store.read_chunks(manifest.height, group));
     let mut chunks = stored_chunks.zip(digests).map_while(|(chunk, digest)| {
+        if let Err(ReadError::Unavailable { cause }) = &chunk {
+            transient_cause.set(Some(cause.clone()));
+        }
         chunk.ok().filter(|chunk| chunk.digest == *digest).inspect(|_| valid_count += 1)
     });
-    let state_chunk = chunks.next().ok_or(LoadError::Damaged)?;
+    let state_chunk = chunks.next().ok_or_else(create_error)?;
     let mut state = decode_state(&state_chunk.bytes, supported_version)?;
-    state.history.restore_pages(&mut chunks).ok_or(LoadError::Damaged)?;
+    state.history.restore_pages(&mut chunks).ok_or_else(create_error)?;
     if state.key_change_count > known_change_count {
         return Err(LoadError::Damaged);
     }
-    let ledger = Ledger::restore_stored(genesis, known_references, chunks)
-        .map_err(|_| LoadError::Damaged)?;
+    let ledger =
+        Ledger::restore_stored(genesis, known_references, chunks).map_err(|_| create_error())?;
     let is_complete = valid_count == indexes.len();
-    is_complete.then(|| Executor::new(ledger, state)).ok_or(LoadError::Damaged)
+    is_complete.then(|| Executor::new(ledger, state)).ok_or_else(create_error)
 }
 
 /// Adds the chunks that other stored snapshots have to the snapshot of `manifest`. Returns the

@@ -178,12 +178,13 @@ fn perform_action(
             let block = world.invariants.check_block(&certified.block)?;
             world.machines[index].history.push((world.queue.now, block));
         }
-        Action::Stop(reason) => {
-            let lacks_rules = !world.plan.next_rules.is_empty() && reason.contains("rules version");
-            require!(lacks_rules, "stops: {reason}");
+        Action::Stop(reason)
+            if !world.plan.next_rules.is_empty() && reason.contains("rules version") =>
+        {
             world.counts.stops.push((world.machines[index].id, reason));
             world.kill_process(index, false);
         }
+        Action::Stop(reason) => world.machines[index].disk.record_stop(reason)?,
         Action::SetCommittee(committee) => world.machines[index]
             .process
             .iter_mut()

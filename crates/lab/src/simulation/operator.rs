@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use wulan_replica::ReplicaState;
 use wulan_types::{
-    Addresses, BankAction, BankId, ClientMessage, ConsortiumAction, KeyHistory, MILLISECOND,
-    MemberChange, Micros, Operation, Outcome, Rejection, ReplicaId, ReplicaSet, Request,
+    Addresses, BankAction, BankId, ClientMessage, ConsortiumAction, ConsortiumProposal, KeyHistory,
+    MILLISECOND, MemberChange, Micros, Operation, Outcome, Rejection, ReplicaId, ReplicaSet,
+    Request,
 };
 
 use super::check::{CheckResult, require};
@@ -66,7 +67,15 @@ impl Change {
             Operation::Bank(Box::new(BankAction::SetAddresses(self.create_addresses())))
         } else if let Some(bank) = self.blocking_member {
             let action = ConsortiumAction::SetSuspended { bank: BankId(bank), is_suspended: true };
-            keys.approve_action(action, 0, admins)
+            keys.approve_proposal(
+                ConsortiumProposal {
+                    created_at: Some(created_at),
+                    action,
+                    nonce: 0,
+                    expires_at: Micros::MAX,
+                },
+                admins,
+            )
         } else {
             let replacement = keys.create_key_replacement(bank, self.key_index);
             keys.approve_action(ConsortiumAction::ReplaceKeys(replacement.into()), 0, admins)

@@ -340,6 +340,32 @@ fn old_disk_signs_nothing_while_the_only_peer_with_a_proof_is_unreachable() {
     run_with_one_witness(3 * SECOND).assert_rejoin_is_first();
 }
 
+/// Beyond the fault bound: the only member with the later blocks is down.
+#[test]
+fn two_old_disks_fork_the_ledger_unless_they_have_markers() {
+    let mut plan = create_plan(4, POLICY, 8 * SECOND);
+    add_disruption(&mut plan, SECOND / 4..SECOND, create_fault(FaultKind::Crash, &[2]));
+    add_disruption(&mut plan, 990 * MILLISECOND..8 * SECOND, create_fault(FaultKind::Crash, &[0]));
+    add_rollback(&mut plan, &[1, 3], 990 * MILLISECOND..SECOND, SECOND / 2);
+    // No quorum can order the two rejoins, so the cluster stops.
+    for (has_markers, expected) in [(false, "chosen"), (true, "stall")] {
+        plan.storage.has_markers = has_markers;
+        let violations = run_scripted_plan(&plan, |_| {}).summary.check.violations;
+        assert!(violations[0].contains(expected), "{violations:?}");
+    }
+}
+
+#[test]
+fn old_disk_with_a_marker_rejoins_before_it_signs_although_no_peer_has_a_proof() {
+    let mut plan = create_plan(4, POLICY, 5 * SECOND);
+    plan.storage.has_markers = true;
+    add_disruption(&mut plan, SECOND / 2..SECOND, create_partition(&[3], &[0, 1, 2], Traffic::All));
+    add_rollback(&mut plan, &[3], 990 * MILLISECOND..SECOND, 300 * MILLISECOND);
+    Restart::run(&plan, SECOND, |_| {}).assert_rejoin_is_first();
+    plan.storage.has_markers = false;
+    assert!(!Restart::run(&plan, SECOND, |_| {}).has_requested_rejoin);
+}
+
 /// Beyond the fault bound: with the stale replica 2, the two old disks would be a quorum.
 #[test]
 fn two_old_disks_sign_nothing_while_a_slower_peer_has_later_blocks() {

@@ -11,7 +11,7 @@ use crate::support::{
     add_disruption, assert_no_violation, create_fault, create_plan, mark_byzantine,
 };
 
-const WAIVED: RetentionPolicy = RetentionPolicy {
+pub const WAIVED: RetentionPolicy = RetentionPolicy {
     duration_s: Some(8),
     waives_archives: true,
     max_segment_duration_s: 3_600,
@@ -19,7 +19,7 @@ const WAIVED: RetentionPolicy = RetentionPolicy {
     first_retained_old_height: 0,
 };
 
-fn create_retention_plan(
+pub fn create_retention_plan(
     replica_count: usize,
     duration_s: u64,
     retention: Option<RetentionPolicy>,

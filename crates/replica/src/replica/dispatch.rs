@@ -372,7 +372,7 @@ impl Replica {
                     Err(LoadError::Unsupported(version)) => {
                         _ = context.require_rules_version(version)
                     }
-                    Err(LoadError::Damaged) => {}
+                    Err(LoadError::Damaged | LoadError::Unavailable(_)) => {}
                 }
             }
             TaskResult::ChunksLinked { height, missing } => {

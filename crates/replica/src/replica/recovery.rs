@@ -45,8 +45,15 @@ impl<'a> Recovery<'a> {
             Executor::from_genesis(&setup.genesis, setup.keyring.committee.cluster_id)
         });
         let mut replica = Replica::new(setup, executor);
-        if let Some(LoadError::Unsupported(version)) = error {
-            replica.context.require_rules_version(version);
+        match error {
+            Some(LoadError::Unsupported(version)) => {
+                _ = replica.context.require_rules_version(version)
+            }
+            // The next start may read it, whereas a rejoin needs a quorum of the other members.
+            Some(LoadError::Unavailable(cause)) => {
+                replica.context.stop_replica(format!("cannot read the snapshot: {cause}"))
+            }
+            Some(LoadError::Damaged) | None => {}
         }
         replica.snapshots.committed = snapshot.filter(|_| !is_damaged).map(Arc::new);
         Self { store, replica, is_snapshot_damaged: is_damaged, is_damaged: false }

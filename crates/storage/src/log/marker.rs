@@ -15,34 +15,40 @@ use crate::file_system::{FileSystem, OpenMode, allow_missing};
 
 const MAGIC: [u8; 8] = *b"WULANMRK";
 
-/// The highest epoch and height in a log. Unlike file offsets, they compare across data directories.
+/// How far a log reaches. Unlike a file offset, it compares across data directories.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct LogProgress {
-    epoch: Epoch,
+    /// The highest epoch, and the count of its consensus records.
+    votes: (Epoch, u64),
     height: Height,
 }
 
 impl From<&SnapshotManifest> for LogProgress {
     fn from(snapshot: &SnapshotManifest) -> Self {
-        Self { epoch: snapshot.next_epoch.saturating_sub(1), height: snapshot.height }
+        Self { votes: (snapshot.next_epoch, 0), height: snapshot.height }
     }
 }
 
 impl LogProgress {
     pub fn merge_progress(&mut self, other: Self) {
-        *self = Self { epoch: self.epoch.max(other.epoch), height: self.height.max(other.height) };
+        *self = Self { votes: self.votes.max(other.votes), height: self.height.max(other.height) };
     }
 
     pub fn add_record(&mut self, record: &Record) {
         self.merge_progress(match record {
-            Record::Block(block) => Self { epoch: block.header.epoch, height: block.header.height },
-            &Record::Consensus { epoch, .. } => Self { epoch, height: 0 },
+            Record::Block(block) => {
+                Self { votes: (block.header.epoch, 0), height: block.header.height }
+            }
+            &Record::Consensus { epoch, .. } => {
+                let earlier_count = if epoch == self.votes.0 { self.votes.1 } else { 0 };
+                Self { votes: (epoch, earlier_count + 1), height: 0 }
+            }
             _ => return,
         })
     }
 
     fn is_behind(&self, other: &Self) -> bool {
-        self.epoch < other.epoch || self.height < other.height
+        self.votes < other.votes || self.height < other.height
     }
 }
 

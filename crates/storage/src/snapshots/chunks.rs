@@ -51,6 +51,11 @@ impl ChunkIndex {
     }
 }
 
+/// An unreadable sector is damage, whereas a file that cannot be opened may be intact.
+fn convert_to_damage(error: io::Error) -> io::Error {
+    create_data_error(error.to_string())
+}
+
 pub(crate) struct ChunkStore {
     layout: Layout,
     chunk_index: Mutex<ChunkIndex>,
@@ -87,7 +92,9 @@ impl ChunkStore {
 
     pub fn read_certificate(&self, snapshot: &StoredSnapshot) -> io::Result<SnapshotCertificate> {
         let path = self.get_certificate_path(snapshot.height);
-        let bytes = self.layout.file_system.read_file(&path)?;
+        let (file, mut bytes) =
+            (self.layout.file_system.open_file(&path, OpenMode::Read)?, Vec::new());
+        file.read_intact_sectors(&mut bytes).map_err(convert_to_damage)?;
         if hash_chunk(&bytes) != snapshot.certificate_digest {
             return Err(create_data_error("the digest differs from the manifest's"))
                 .with_path(&path);
@@ -162,6 +169,7 @@ impl ChunkStore {
         let path = self.get_chunk_path(height, index);
         let file = self.layout.file_system.open_file(&path, OpenMode::Read)?;
         read_frame(&*file, self.get_chunk_marker(), 0, FrameKind::Chunk)
+            .map_err(convert_to_damage)
             .with_path(&path)
             .inspect_err(|_| self.chunk_index.lock().remove_chunk(height, index))
     }

@@ -11,7 +11,7 @@ use super::chain_states::write_chain_state;
 use super::chunks::ChunkStore;
 use super::leases::SnapshotLeases;
 use crate::frame::{FrameKind, decode_batch};
-use crate::history::{History, Sealer};
+use crate::history::{History, Sealer, is_transient_error};
 use crate::layout::{Layout, Location};
 use crate::log::{Allocator, Command, LogQueue};
 use crate::manifest::{Manifest, ManifestFile, StoredSnapshot};
@@ -63,6 +63,7 @@ impl Snapshots {
                     selected = has_log.then_some((snapshot, certificate));
                     break;
                 }
+                Err(error) if is_transient_error(&error) => return Err(error),
                 Err(error) => {
                     tracing::error!(snapshot.height, %error, "a snapshot is damaged");
                     self.damaged_heights.lock().insert(snapshot.height);

@@ -33,6 +33,10 @@ fn open_recovery(
     Recovery::open_on_file_system(file_system, secret, "/data".as_ref(), CLUSTER_ID, owner, config)
 }
 
+fn create_vote(epoch: u64) -> Record {
+    Record::Consensus { epoch, payload: Vec::new() }
+}
+
 struct Process {
     log: SteppedLog,
     store: Arc<Storage>,
@@ -76,7 +80,7 @@ impl Process {
     }
 
     fn append_vote(&mut self, epoch: u64) {
-        self.log.append(vec![Record::Consensus { epoch, payload: Vec::new() }]).unwrap();
+        self.log.append(vec![create_vote(epoch)]).unwrap();
         self.log.sync_records().unwrap();
         self.log.run_background_step(0).unwrap();
     }
@@ -124,15 +128,15 @@ fn no_synced_block_is_lost_wherever_the_process_or_the_power_fails() {
 }
 
 #[test]
-fn marker_detects_a_copy_that_lacks_one_block_or_the_votes_of_an_epoch() {
+fn marker_detects_a_copy_that_lacks_one_block_or_one_vote() {
     let block = Record::Block(Chain::new(0).create_block(1).block);
-    for lost_record in [block, Record::Consensus { epoch: 4, payload: Vec::new() }] {
+    for lost_record in [block, create_vote(3), create_vote(4)] {
         let disk = create_disk(0);
         let mut process = Process::start(&disk).unwrap();
         process.append_vote(3);
         let old_copies = [disk.create_copy(), create_disk(0)];
         process.log.append(vec![lost_record]).unwrap();
-        process.append_vote(3);
+        process.append_vote(2);
         disk.lose_power(1.0);
         assert!(!Process::start(&disk).unwrap().is_damaged);
         let marker = (&disk as &dyn FileSystem).read_file(MARKER_PATH.as_ref()).unwrap();
@@ -144,7 +148,7 @@ fn marker_detects_a_copy_that_lacks_one_block_or_the_votes_of_an_epoch() {
             for _ in 0..2 {
                 let mut process = Process::start(&copy).unwrap();
                 assert!(process.is_damaged);
-                process.append_vote(3);
+                process.append_vote(2);
             }
         }
     }
@@ -154,7 +158,7 @@ fn marker_detects_a_copy_that_lacks_one_block_or_the_votes_of_an_epoch() {
 fn marker_never_precedes_the_sync_of_the_log() {
     let disk = create_disk(0);
     let mut process = Process::start(&disk).unwrap();
-    process.log.append(vec![Record::Consensus { epoch: 4, payload: Vec::new() }]).unwrap();
+    process.log.append(vec![create_vote(4)]).unwrap();
     process.log.write_records().unwrap();
     process.log.run_background_step(0).unwrap();
     disk.lose_power(1.0);

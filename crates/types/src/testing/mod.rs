@@ -141,6 +141,14 @@ impl TestCluster {
     ) -> Operation {
         let proposal =
             ConsortiumProposal { created_at: None, action, nonce, expires_at: Micros::MAX };
+        self.approve_proposal(proposal, admins)
+    }
+
+    pub fn approve_proposal(
+        &self,
+        proposal: ConsortiumProposal,
+        admins: impl IntoIterator<Item = Arc<dyn Signer>>,
+    ) -> Operation {
         let digest = proposal.compute_digest(&self.committee.cluster_id);
         let approvals = (admins.into_iter())
             .map(|admin| Approval {

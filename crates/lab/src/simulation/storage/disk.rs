@@ -14,6 +14,7 @@ use wulan_types::{
     Digest, KeyHistory, Micros, Record, ReplicaId, SnapshotCertificate, mark_coverage,
 };
 
+use super::audit::inspect_disk;
 use super::model::{CertifiedBlocks, DiskModel};
 use super::settings::{DATA_DIRECTORY, MARKER_FILE, StorageSettings};
 use crate::simulation::check::{CheckResult, require};
@@ -126,7 +127,7 @@ impl Disk {
         let mut state = self.open_storage(settings, cluster_id, owner).map_err(|error| {
             self.stop_storage(false);
             match error {
-                StorageError::InvalidManifest(_) if self.is_damaged => StartError::Unusable,
+                _ if self.is_damaged && inspect_disk(self, false).is_none() => StartError::Unusable,
                 StorageError::Io(error) if self.has_fault() => {
                     StartError::Transient(error.to_string())
                 }
@@ -196,11 +197,18 @@ impl Disk {
         run(running).map_err(|error| running.failure = Some(error.to_string())).ok()
     }
 
+    /// Notes that the replica has stopped itself. Only a fault of the disk excuses that.
+    pub fn record_stop(&mut self, reason: String) -> CheckResult {
+        require!(reason.contains(DATA_DIRECTORY), "stops: {reason}");
+        self.run_storage(|_| Err::<(), _>(reason));
+        Ok(())
+    }
+
     /// Returns the cause for which the process must stop, or a violation if no fault explains it.
     pub fn find_failure(&self) -> Result<Option<String>, String> {
         let Some(running) = &self.running else { return Ok(None) };
         if let Some(cause) = &running.failure {
-            require!(self.has_fault(), "fails on a disk without faults: {cause}");
+            require!(self.has_fault(), "stops: {cause}");
         }
         let is_halted = self.file_system.is_halted();
         mark_coverage("crash_inside_storage_operation", is_halted);
@@ -261,7 +269,14 @@ impl Disk {
         if self.is_damaged || self.file_system.is_halted() {
             return Ok(());
         }
-        self.model.check_gaps(*store.get_heights().start(), &store.list_gaps())
+        let gaps = store.list_gaps();
+        // A file that cannot be opened counts as damaged until a later attempt succeeds.
+        require!(
+            gaps.damaged.is_empty() || self.has_fault(),
+            "finds damage at {:?} on an intact disk",
+            gaps.damaged
+        );
+        self.model.check_gaps(*store.get_heights().start(), &gaps)
     }
 
     pub(super) fn record_damage(&mut self) {

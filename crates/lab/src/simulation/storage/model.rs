@@ -164,7 +164,6 @@ impl DiskModel {
 
     /// Checks that the `gaps` of an intact disk, which begin at `watermark`, have not grown.
     pub(super) fn check_gaps(&mut self, watermark: Height, gaps: &HistoryGaps) -> CheckResult {
-        require!(gaps.damaged.is_empty(), "finds damage at {:?} on an intact disk", gaps.damaged);
         let lost = &gaps.missing & &self.stored_heights;
         require!(lost.is_empty(), "lost the blocks {lost:?} from an intact disk");
         let lost = &gaps.missing_shares & &self.complete_heights;
