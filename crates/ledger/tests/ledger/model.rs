@@ -231,7 +231,10 @@ impl Model {
             Operation::Bank(action) | Operation::RenewedBank(action, _)
                 if self.admins.contains_key(&request.id.terminal) =>
             {
-                find_rejection(&[(self.needs_approval(bank, action), InsufficientApprovals)])?;
+                find_rejection(&[
+                    (self.is_superseded, Superseded),
+                    (self.needs_approval(bank, action), InsufficientApprovals),
+                ])?;
                 self.apply_bank_action(bank, action).map(|()| Outcome::Applied)
             }
             Operation::Consortium(action) if self.admins.contains_key(&request.id.terminal) => {
