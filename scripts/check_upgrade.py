@@ -301,7 +301,7 @@ def kill_under_load(
         csv.writer(file).writerows([("from", "to", "amount", "remittance"), *rows])
     arguments = f"transfer --file {name} --genesis genesis.json --key terminal.key"
     if not cluster.is_version_1:
-        arguments += f" --batch-id {amounts.start}"
+        arguments += f" --batch-id batch-{amounts.start}"
     payer = cluster.start_process(arguments, "payer")
     while payer.poll() is None and not cluster.get_status(BANKS[0])["pending_request_count"]:
         pass
@@ -314,10 +314,10 @@ def continue_payment_file(cluster: Cluster, amounts: range) -> Any:
     if cluster.is_current:
         path = cluster.directory / f"payments.{amounts.start}.csv"
         today = time.strftime("%Y-%m-%d", time.gmtime())
-        path.write_text(f"list,{amounts.start}\ndate,{today}\n{path.read_text()}")
+        path.write_text(f"list,batch-{amounts.start}\ndate,{today}\n{path.read_text()}")
         arguments = f"transfer --file {path.name} --continue-old-run"
         return cluster.send_request(arguments, "terminal.key")
-    arguments = f"transfer --file payments.{amounts.start}.csv --batch-id {amounts.start}"
+    arguments = f"transfer --file payments.{amounts.start}.csv --batch-id batch-{amounts.start}"
     # A batch of release 0.2.0 that was killed before it wrote results needs this confirmation.
     error = cluster.send_request(arguments, "terminal.key", None).get("error", "")
     if confirmation := re.search(r" --new-list [0-9a-f]{16}", error):

@@ -55,6 +55,8 @@ pub struct Cluster {
     /// No replica serves bank 3 a block up to this height.
     pub withheld_height: Height,
 
+    /// `Some` collects the banks whose upgrade has failed for lack of space.
+    pub full_disk_banks: Option<Vec<ReplicaId>>,
     /// `Some` collects the refusals, which are otherwise unexpected.
     pub refusals: Option<Vec<Refusal>>,
     receipts: BTreeMap<Digest, Receipt>,
@@ -101,6 +103,7 @@ impl Cluster {
 
             withheld_height: 0,
 
+            full_disk_banks: None,
             refusals: None,
             receipts: BTreeMap::new(),
             answer: None,
@@ -173,14 +176,26 @@ impl Cluster {
             absent_members: self.absent_members.iter().copied().collect(),
             report_progress: Arc::new(move |text| *shared_progress.lock().unwrap() = text.into()),
         };
-        self.upgrades.insert(bank, (Upgrade::open_directory(setup).unwrap(), progress));
+        match Upgrade::open_directory(setup) {
+            Ok(upgrade) => _ = self.upgrades.insert(bank, (upgrade, progress)),
+            Err(error) => self.abort_upgrade(bank, &error),
+        }
+    }
+
+    fn abort_upgrade(&mut self, bank: ReplicaId, error: &std::io::Error) {
+        assert_eq!(error.kind(), std::io::ErrorKind::StorageFull, "bank {bank}: {error}");
+        self.full_disk_banks.as_mut().unwrap().push(bank);
+        self.stop_replica(bank);
     }
 
     fn advance_upgrade(&mut self, bank: ReplicaId) {
         let (now, unix_time, home_path) =
             (self.now, self.get_unix_time(), self.get_home_path(bank));
         let Some((upgrade, _)) = self.upgrades.get_mut(&bank) else { return };
-        let frames = upgrade.run_step(now, unix_time).unwrap();
+        let frames = match upgrade.run_step(now, unix_time) {
+            Ok(frames) => frames,
+            Err(error) => return self.abort_upgrade(bank, &error),
+        };
         if upgrade.is_finished() {
             Home::get_public_change_file(&home_path)
                 .store_history(upgrade.get_key_history())

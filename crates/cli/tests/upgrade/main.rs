@@ -20,11 +20,11 @@ macro_rules! test_samples {
 mod checks;
 mod cluster;
 mod faults;
+mod full_disks;
 mod history_gaps;
 mod invented_blocks;
 mod legacy_log;
 mod logged_votes;
-mod processes;
 mod reported_logs;
 mod stored_data;
 

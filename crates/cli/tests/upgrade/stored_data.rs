@@ -1,5 +1,8 @@
 //! Each release's data opens whole.
 
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
 use serde_json::Value;
 use wulan_types::*;
 
@@ -30,7 +33,7 @@ fn audit_totals_and_receipts_are_equal_before_and_after_the_upgrade(sample: Samp
         [sample.certified_height, sample.logged_height]
     );
     assert_eq!(run_wulan(&cluster, 0, "verify-receipt receipt.json").0, 0);
-    let check_totals = |cluster: &Cluster, blocks: &[std::sync::Arc<Block>]| {
+    let check_totals = |cluster: &Cluster, blocks: &[Arc<Block>]| {
         let (code, audit) = run_wulan(cluster, 0, "audit");
         let decisions = blocks.iter().filter(|block| block.header.decision_digest.is_some());
         let (verified, replayed): (Vec<_>, Vec<_>) =
@@ -162,8 +165,30 @@ fn receipts_remittances_and_the_closed_day_are_served(sample: Sample) {
     cluster.run_until(|cluster| {
         sample.banks.iter().all(|&bank| cluster.get_status(bank).unwrap().fault_margin == 1)
     });
-    let mut remittances = Vec::new();
-    for block in &old_blocks {
+    check_served_history(&mut cluster, &old_blocks);
+    wait_for_converted_history(&mut cluster);
+    cluster.start_all();
+    check_served_history(&mut cluster, &old_blocks);
+}
+
+/// The storage threads convert it in real time.
+fn wait_for_converted_history(cluster: &mut Cluster) {
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while cluster
+        .sample
+        .banks
+        .iter()
+        .any(|&bank| cluster.get_data_path(bank).join("legacy").exists())
+    {
+        assert!(Instant::now() < deadline, "a legacy directory remains after 120 s");
+        cluster.run_for(50 * MILLISECOND);
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+fn check_served_history(cluster: &mut Cluster, old_blocks: &[Arc<Block>]) {
+    let (sample, mut remittances) = (cluster.sample, Vec::new());
+    for block in old_blocks {
         let transfers =
             (0..).zip(&block.entries).filter(|(_, entry)| entry.outcome == Outcome::Settled);
         for ((index, entry), bank) in
