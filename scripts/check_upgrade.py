@@ -351,9 +351,12 @@ def convert_config(cluster: Cluster, bank: str) -> None:
     path = cluster.directory / bank / "config.toml"
     text = path.read_text().replace("\nsegment_bytes", "\nlog_file_bytes")
     text, count = re.subn(r"(?m)^(retention_bytes|archive_directory) = .*\n", "", text)
+    text += '\n[archive]\nlocation = "new-archive"\n'
     if count:
-        text += '\n[archive]\nlocation = "segments"\nimport_directory = "archive"\n'
+        text += 'import_directory = "archive"\n'
     path.write_text(text)
+    (cluster.directory / bank / "new-archive").mkdir()
+    cluster.run_command(f"archive init --home {bank}")
 
 
 def check_refusal(old: Cluster, new: Cluster) -> None:
@@ -407,6 +410,7 @@ def check_upgrade(old: Cluster, new: Cluster, amounts: range) -> None:
     replicas = new.start_replicas(first_banks)
     print(f"{len(replicas)} replicas are ready after {time.monotonic() - started_at:.1f} s")
     replicas += new.start_replicas([bank for bank in BANKS if bank not in first_banks])
+    archives = [new.start_process(f"archive --home {bank}", "archives") for bank in BANKS]
     if any("block is void" in (new.directory / f"{bank}.txt").read_text() for bank in BANKS):
         raise RuntimeError("the upgrade has discarded a logged block")
     new.run_command("verify-receipt receipt.json --genesis genesis.json")
@@ -423,7 +427,10 @@ def check_upgrade(old: Cluster, new: Cluster, amounts: range) -> None:
     replicas = new.start_replicas()
     new.send_request("transfer --from 0-1 --to 2-2 --amount 1 --remittance last", "terminal.key")
     check_audits(new)
-    kill_processes(*replicas)
+    new.apply_proposal("retention", "retention --duration-s 1")
+    wait_until(lambda: order_read(new) and new.get_status(BANKS[1])["history"]["watermark"] > 1)
+    check_audits(new)
+    kill_processes(*replicas, *archives)
     (new.directory / "bank-4/config.toml").write_text(old_config)
     print("the earlier release:", old.run_command("start --home bank-4", 1))
 

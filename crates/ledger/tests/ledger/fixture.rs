@@ -63,7 +63,13 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn new() -> Self {
-        Self::from_cluster(TestCluster::new(BANK_COUNT.into()))
+        Self::with_rules_version(Some(LATEST_RULES_VERSION))
+    }
+
+    pub fn with_rules_version(rules_version: Option<RulesVersion>) -> Self {
+        let mut genesis = Genesis::clone(&TestCluster::new(BANK_COUNT.into()).genesis);
+        genesis.parameters.rules_version = rules_version;
+        Self::from_cluster(TestCluster::from_genesis(genesis, Arc::new(HashScheme)))
     }
 
     pub fn with_reference_limits(window_us: Micros, capacity: u32) -> Self {

@@ -59,7 +59,7 @@ fn bank_action_that_is_in_effect_is_not_rejected() {
     assert_eq!(run_actions(&mut fixture), [Applied; 5]);
     assert_eq!(
         run_actions(&mut fixture),
-        [AlreadyApplied, AlreadyApplied, Applied, Applied, Applied]
+        [AlreadyApplied, AlreadyApplied, AlreadyApplied, Applied, Applied]
     );
     let in_genesis = BankAction::OpenAccount { account: create_account(0, 0) };
     assert_eq!(fixture.run_bank_action(0, in_genesis), Rejected(AlreadyExists));

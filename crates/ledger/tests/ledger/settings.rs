@@ -57,11 +57,10 @@ fn proposal_that_is_submitted_late_undoes_no_later_one() {
         ConsortiumAction::PinReplication(None),
     ] {
         let mut fixture = Fixture::new();
-        // A creation time in the future counts as the time of the submission.
         let steps = [
             (20, Applied),
             (10, Rejected(Superseded)),
-            (Micros::MAX, Applied),
+            (Micros::MAX, Rejected(Rejection::InvalidArgument)),
             (START_TIME + 3, Applied),
         ];
         for (submitted_at, (created_at, expected)) in (START_TIME..).zip(steps) {
@@ -132,10 +131,10 @@ fn proposal_without_a_creation_time_undoes_none_that_has_one() {
     }
 }
 
-/// The fixture's genesis names no rules version, so earlier decisions may have no recorded time.
+/// This genesis names no rules version, so earlier decisions may have no recorded time.
 #[test]
 fn held_proposal_undoes_no_decision_of_an_earlier_release() {
-    let mut fixture = Fixture::new();
+    let mut fixture = Fixture::with_rules_version(None);
     let action = ConsortiumAction::SetSuspended { bank: BankId(0), is_suspended: false };
     let proposal =
         ConsortiumProposal { created_at: None, action, nonce: 0, expires_at: Micros::MAX };
