@@ -82,6 +82,10 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "Member {{ $labels.member }} counts as a fault. `wulan status` names the cause."}
+      - alert: WulanPruningWaitsForArchives
+        expr: wulan_expired_height offset 1h >= wulan_watermark_height
+        labels: {severity: ticket}
+        annotations: {summary: "Expired history is not deleted, because no quorum has archived it. `wulan status --json` has each member's archived_height."}
       - alert: WulanHistoryQuotaNearlyUsed
         expr: wulan_retained_bytes / (wulan_history_quota_bytes > 0) > 0.7
         labels: {severity: ticket}

@@ -16,9 +16,14 @@ fn changes_retention(request: &Request) -> bool {
 }
 
 impl Mempool {
-    /// Sets whether the own lane has used up its quota of the history, and which banks have.
-    pub fn set_quota_state(&mut self, is_over_quota: bool, refused_banks: BTreeSet<BankId>) {
-        (self.producer.is_over_quota, self.refused_banks) = (is_over_quota, refused_banks);
+    /// Sets whether the own lane has used up its quota of the history.
+    pub fn set_over_quota(&mut self, is_over_quota: bool) {
+        self.producer.is_over_quota = is_over_quota;
+    }
+
+    /// Sets the banks that have used up theirs.
+    pub fn set_refused_banks(&mut self, banks: BTreeSet<BankId>) {
+        self.refused_banks = banks;
     }
 
     pub fn get_refused_banks(&self) -> &BTreeSet<BankId> {

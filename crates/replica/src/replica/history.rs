@@ -20,9 +20,9 @@ impl Replica {
         let (context, state) = (&mut self.context, &self.executor.state);
         context.unavailable_heights = state.history.list_excluded_heights();
         self.history.poll(context, &state.history, certified_height, watermark);
-        if let Some(refused_banks) = self.history.update_refused_banks(context, &state.history) {
-            let is_over_quota = state.history.is_lane_over_quota(context.keyring.own_id);
-            self.mempool.set_quota_state(is_over_quota, refused_banks);
+        self.mempool.set_over_quota(state.history.is_lane_over_quota(context.keyring.own_id));
+        if let Some(banks) = self.history.update_refused_banks(context, &state.history) {
+            self.mempool.set_refused_banks(banks);
         }
         if self.membership.is_admitted() && !self.is_behind {
             for control in self.history.reporter.create_controls(context, state) {

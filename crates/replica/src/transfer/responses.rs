@@ -163,3 +163,50 @@ pub(crate) fn read_response(
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use wulan_storage::{Recovery, StorageConfig};
+    use wulan_types::testing::{TestCluster, create_header};
+    use wulan_types::{BlockDecision, Cut, Digest, Record};
+
+    use super::*;
+    use crate::transfer::payloads_tests::create_coded_batch;
+
+    #[test]
+    fn payload_of_a_damaged_block_is_not_denied() {
+        let (directory, header) = (tempfile::tempdir().unwrap(), create_header(1, &[]));
+        let batch = create_coded_batch(&TestCluster::new(4), 1);
+        let config = StorageConfig { log_file_bytes: 1 << 20, ..StorageConfig::default() };
+        let recovery =
+            Recovery::open_directory(directory.path(), Digest::default(), 1, config).unwrap();
+        let store = recovery.get_store();
+        let log = recovery.start_log(Box::new(drop)).unwrap();
+        let block = Block {
+            header: header.clone(),
+            cut: Cut::default(),
+            batches: vec![batch.id],
+            entries: Vec::new(),
+            net_positions: vec![0; 4],
+            decision: BlockDecision::Version1Absent,
+            commitments: None,
+        };
+        let certificate = Record::Certificate(BlockCertificate { header, signatures: Vec::new() });
+        log.append(vec![Record::Batch(batch.clone()), Record::Block(block.into()), certificate]);
+        let read_answers = |height| {
+            let key = PayloadKey { height, batch: batch.id, request_indexes: vec![] };
+            let request = TransferRequest::Payloads(vec![key]);
+            let (TransferResponse::Payloads(payloads), _) =
+                read_response(&*store, &RecentBlocks::default(), 0, request)
+            else {
+                panic!("the response has another kind")
+            };
+            Vec::from_iter(payloads.iter().map(Option::is_some))
+        };
+        assert_eq!([1, 2].map(read_answers), [[true], [false]]);
+        let path = directory.path().join("log/00000000/000000000000.log");
+        std::fs::File::create(path).unwrap();
+        // The first read marks the block, and the second one does not reach the disk.
+        assert_eq!([1, 1].map(read_answers), [[false; 0]; 2]);
+    }
+}

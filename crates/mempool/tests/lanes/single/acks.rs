@@ -191,7 +191,7 @@ fn approvals_count_against_the_request_rate_of_a_lane() {
     let approval = Approval { key: Default::default(), signature: Default::default() };
     let operation = Operation::Consortium(Box::new(ConsortiumRequest {
         proposal: ConsortiumProposal { created_at: None, action, nonce: 0, expires_at: 0 },
-        approvals: vec![approval; 999],
+        approvals: vec![approval; 19],
     }));
     let (signer, mut tip) = (fixture.keys.create_signer("admin", 1, 0), Tip::default());
     for created_at in 0..10 {
@@ -202,7 +202,7 @@ fn approvals_count_against_the_request_rate_of_a_lane() {
             tip,
             0,
             Vec::new(),
-            vec![request.unwrap()],
+            vec![request.unwrap(); 50],
         );
         tip = batch.id.get_tip();
         fixture.mempool.handle_batch(fixture.now, 1.into(), Arc::new(batch));
