@@ -7,7 +7,8 @@ use wulan_storage::history::SegmentFile;
 
 use super::harness::*;
 use crate::archiver::scrub::ScrubSchedule;
-use crate::{ArchiveConfig, ArchiveStore, CheckDepth, Member};
+use crate::store::create_segment;
+use crate::{ArchiveConfig, ArchiveStore, CheckDepth, Member, SegmentCatalog};
 
 #[test]
 fn nothing_is_written_to_or_attested_from_another_volume() {
@@ -114,5 +115,27 @@ fn invalid_locations_are_refused_before_any_request() {
         };
         let message = format!("{:#}", ArchiveStore::open(&config).err().unwrap());
         assert!(message.contains(expected) && !message.contains("hunter2"), "{message}");
+    }
+}
+
+#[test]
+fn segments_are_found_across_directories_and_gaps() {
+    let archive = Chain::new(4).create_empty_archive(PAYEE);
+    let store = &archive.archiver.store;
+    let segments = [99_999..=165_534, 165_535..=200_000, 9_000_000..=9_000_000];
+    for heights in &segments {
+        store.write_file(&create_segment(heights), SegmentFile::Share, "-".into()).unwrap();
+    }
+    for (height, expected_index) in [
+        (165_534, 0),
+        (200_000, 1),
+        (1, 0),
+        (165_535, 1),
+        (200_001, 2),
+        (9_000_001, 3),
+        (u64::MAX, 3),
+    ] {
+        let expected = segments.get(expected_index).map(create_segment);
+        assert_eq!(store.find_segment(height).unwrap(), expected, "height {height}");
     }
 }
