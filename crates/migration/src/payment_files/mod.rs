@@ -7,6 +7,8 @@ mod journal;
 mod paths;
 mod remittances;
 mod results;
+#[cfg(test)]
+mod tests;
 mod verdicts;
 
 use std::path::Path;
