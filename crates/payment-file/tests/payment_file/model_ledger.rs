@@ -229,7 +229,8 @@ impl Ledger for ModelLedger {
             if Instant::now() > deadline {
                 return Answer::Unknown;
             }
-            sleep(backoff).await;
+            // The client spreads its retries in the same way.
+            sleep(backoff.mul_f32(0.5 + f32::from(request.digest.0[0]) / 256.0)).await;
             backoff = (2 * backoff).min(Duration::from_secs(1));
         }
         let fault = self.0.lock().faults.pop_front().flatten();
