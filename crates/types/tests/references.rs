@@ -68,7 +68,7 @@ fn text_that_renders_like_another_reference_is_refused_as_input_but_decodes() {
 }
 
 fn create_payment(terms: PaymentTerms) -> Operation {
-    let [from, to] = ["0-1", "1-2"].map(|account| account.parse().unwrap());
+    let [from, to] = [0, 1].map(|bank| AccountId { bank: BankId(bank), number: 1 });
     Operation::create_transfer(from, to, 3, "A".parse().ok(), b"").with_terms(terms)
 }
 
