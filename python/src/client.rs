@@ -148,20 +148,26 @@ impl Terminal {
         scope: PageScope,
         (height, index): (u64, u32),
         row_limit: u32,
-        with_receipts: bool,
+        (with_receipts, with_remittances): (bool, bool),
     ) -> PyResult<RawPage> {
         let start = EntryPosition { height, index };
-        let mut page = self.run_read(python, self.client.read_page(scope, start, row_limit))?;
+        let (mut page, remittances) = if with_remittances && !with_receipts {
+            let read = self.client.read_page_with_remittances(scope, start, row_limit);
+            self.run_read(python, read).map(|own| (own.page, own.remittances))?
+        } else {
+            (self.run_read(python, self.client.read_page(scope, start, row_limit))?, Vec::new())
+        };
         let receipts = match with_receipts {
             true => self.run_read(python, self.client.prove_page(&mut page))?,
             false => Vec::new(),
         };
-        let mut receipts = receipts.into_iter();
+        let (mut receipts, mut remittances) = (receipts.into_iter(), remittances.into_iter());
         let rows = page.rows.iter().map(|row| {
             let (posting, receipt) = (Posting::from_row(row), receipts.next());
             let posting =
                 posting.ok_or_else(|| convert_client_error(ClientError::FalseRow(row.position)))?;
-            let remittance = receipt.as_ref().and_then(|receipt| receipt.remittance.clone());
+            let remittance =
+                remittances.next().unwrap_or_else(|| receipt.as_ref()?.remittance.clone());
             let link = convert_link(&posting);
             Ok((
                 convert_posting(&Posting { remittance, ..posting }),
@@ -389,15 +395,9 @@ impl Terminal {
         account: &str,
         start: (u64, u32),
         row_limit: u32,
-        with_receipts: bool,
+        contents: (bool, bool),
     ) -> PyResult<RawPage> {
-        self.read_page(
-            python,
-            PageScope::Account(parse_text(account)?),
-            start,
-            row_limit,
-            with_receipts,
-        )
+        self.read_page(python, PageScope::Account(parse_text(account)?), start, row_limit, contents)
     }
 
     fn read_feed(
@@ -406,9 +406,9 @@ impl Terminal {
         bank: u16,
         start: (u64, u32),
         row_limit: u32,
-        with_receipts: bool,
+        contents: (bool, bool),
     ) -> PyResult<RawPage> {
-        self.read_page(python, PageScope::Bank(BankId(bank)), start, row_limit, with_receipts)
+        self.read_page(python, PageScope::Bank(BankId(bank)), start, row_limit, contents)
     }
 
     fn confirm_replacement(

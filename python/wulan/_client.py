@@ -211,13 +211,16 @@ class Client:
         row_limit: int = 100,
         *,
         with_receipts: bool = True,
+        with_remittances: bool = False,
     ) -> Page:
         """Read an account's debits and credits, each with its remittance and verified receipt.
 
-        f + 1 replicas agree on unpruned rows. Like the other reads of history, it raises
-        RefusedError or TimeoutError; and InvalidReceiptError for a row that its receipt refutes.
+        Without receipts, `with_remittances` keeps the verified remittances. No row is missing
+        before the page's `next`. Like the other reads of history, it raises RefusedError or
+        TimeoutError; and InvalidReceiptError for a row that its receipt refutes.
         """
-        return create_page(*self._terminal.read_statement(account, start, row_limit, with_receipts))
+        contents = (with_receipts, with_remittances)
+        return create_page(*self._terminal.read_statement(account, start, row_limit, contents))
 
     def read_feed(
         self,
@@ -226,9 +229,11 @@ class Client:
         row_limit: int = 100,
         *,
         with_receipts: bool = True,
+        with_remittances: bool = False,
     ) -> Page:
         """Like `read_statement`, for all accounts of `bank`."""
-        return create_page(*self._terminal.read_feed(bank, start, row_limit, with_receipts))
+        contents = (with_receipts, with_remittances)
+        return create_page(*self._terminal.read_feed(bank, start, row_limit, contents))
 
     def refresh_keys(self) -> int:
         """Fetch the certified changes of the members' keys now, and return their total count."""

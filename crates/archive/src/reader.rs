@@ -11,7 +11,7 @@ use wulan_storage::history::{
 };
 use wulan_types::{Batch, BatchId, Block, BlockCertificate, Digest, Height, Micros, Request};
 
-use crate::{ArchiveStatus, Heights};
+use crate::Heights;
 
 const MAX_OPEN_SEGMENTS: usize = 64;
 /// A repair may add remittances to a segment, which its cached footers would hide.
@@ -23,11 +23,6 @@ pub trait SegmentCatalog: Send + Sync {
     fn find_segment(&self, height: Height) -> io::Result<Option<Segment>>;
 
     fn open_source(&self, segment: Segment) -> Arc<dyn SegmentSource>;
-
-    /// Returns `None` unless a process reports the archive's gaps.
-    fn read_status(&self) -> io::Result<Option<ArchiveStatus>> {
-        Ok(None)
-    }
 }
 
 /// A height that no segment has is [`ReadError::Pruned`].
@@ -121,24 +116,6 @@ impl HistoryReader for ArchiveReader {
 
     fn find_next_block(&self, height: Height) -> Result<Option<(Height, Micros)>, ReadError> {
         Ok(self.read_next_segment(height, |reader| reader.find_next_block(height))?.flatten())
-    }
-
-    fn find_oldest_height(
-        &self,
-        end_height: Height,
-        needs_remittances: bool,
-    ) -> Result<Height, ReadError> {
-        let find_height = || {
-            let first_height =
-                self.catalog.find_segment(1)?.map_or(end_height, |own| own.first_height);
-            let status = self.catalog.read_status()?.unwrap_or_default();
-            io::Result::Ok(
-                first_height.max(status.find_last_gap_end(end_height, needs_remittances) + 1),
-            )
-        };
-        let height =
-            find_height().map_err(|error| ReadError::Unavailable { cause: error.to_string() })?;
-        Ok(height.min(end_height))
     }
 
     fn find_blocks(&self, key: &IndexKey, heights: Heights) -> Result<BlockMatches, ReadError> {

@@ -51,13 +51,6 @@ impl ArchiveStatus {
             .sum()
     }
 
-    /// Returns the last height of the last gap that starts below `end_height`, or 0.
-    pub(crate) fn find_last_gap_end(&self, end_height: Height, needs_remittances: bool) -> Height {
-        let incomplete = self.heights_without_share.iter().chain(&self.heights_without_remittances);
-        let gaps = self.missing_heights.iter().chain(incomplete.filter(|_| needs_remittances));
-        gaps.filter(|gap| *gap.start() < end_height).map(|gap| *gap.end()).max().unwrap_or(0)
-    }
-
     pub fn count_pending_heights(&self) -> u64 {
         count_heights(&self.pending_heights)
     }

@@ -5,10 +5,10 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::Args;
 use serde::Serialize;
-use wulan_client::{ClientError, Lookup};
+use wulan_client::{ClientError, Lookup, PageWithRemittances};
 use wulan_types::{
-    BankId, EntryPosition, MAX_PAGE_ROWS, Page, PageScope, Receipt, Reference, Refusal, Rejection,
-    Remittance, RequestId, StatementRow,
+    BankId, EntryPosition, MAX_FEED_PAGE_ROWS, MAX_PAGE_ROWS, Page, PageScope, Receipt, Reference,
+    Refusal, Rejection, Remittance, RequestId, StatementRow,
 };
 
 use crate::output::{Exit, Printer, format_table, format_time};
@@ -37,12 +37,13 @@ pub struct LookupArguments {
 
 #[derive(Args)]
 struct PageArguments {
-    /// Continue from the `next` position of an earlier page. `oldest` skips the blocks that the
-    /// replica has pruned [default: the first block]
+    /// Continue from the `next` position of an earlier page. `oldest` skips the blocks that
+    /// only archives have [default: the first block]
     #[arg(long, value_name = "HEIGHT:INDEX", value_parser = parse_start)]
     start: Option<EntryPosition>,
-    /// The most rows in one page [default: 100, or 1000 with --all or --follow]
-    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=i64::from(MAX_PAGE_ROWS)))]
+    /// The most rows in one page [default: 100, or with --all or --follow 1000 with
+    /// receipts and 10000 without]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=i64::from(MAX_FEED_PAGE_ROWS)))]
     limit: Option<u32>,
     /// Print pages up to the latest block
     #[arg(long)]
@@ -50,8 +51,10 @@ struct PageArguments {
     /// Keep printing pages as new rows appear
     #[arg(long, conflicts_with = "all")]
     follow: bool,
-    /// Omit each row's remittance and receipt, which is faster. Only a statement of a period stays
-    /// verified
+    /// Omit each row's receipt, which is faster. Rows and remittances are still verified
+    #[arg(long, conflicts_with = "without_receipts")]
+    compact: bool,
+    /// Omit each row's remittance and receipt
     #[arg(long)]
     without_receipts: bool,
     #[command(flatten)]
@@ -59,7 +62,7 @@ struct PageArguments {
 }
 
 #[derive(Args)]
-#[command(group = clap::ArgGroup::new("period").conflicts_with_all(["start", "limit", "all", "follow"]))]
+#[command(group = clap::ArgGroup::new("period").conflicts_with_all(["start", "limit", "all", "follow", "compact"]))]
 pub struct StatementArguments {
     /// An account of the key's bank such as 7-1042, or the whole bank, such as 7
     #[arg(value_name = "ACCOUNT_OR_BANK", value_parser = parse_scope)]
@@ -165,39 +168,72 @@ impl OutageTracker {
     }
 }
 
+impl PageArguments {
+    fn get_row_limit(&self) -> u32 {
+        // Each page makes the replica read its blocks' requests, so small pages read them repeatedly.
+        self.limit.unwrap_or(
+            match (self.all || self.follow, self.compact || self.without_receipts) {
+                (false, _) => DEFAULT_PAGE_ROWS,
+                (true, false) => MAX_PAGE_ROWS,
+                (true, true) => MAX_FEED_PAGE_ROWS,
+            },
+        )
+    }
+}
+
+/// `remittances` and `receipts` each have one element for each row, or none.
+#[derive(Default)]
+struct PrintedPage {
+    page: Page,
+    remittances: Vec<Option<Remittance>>,
+    receipts: Vec<Receipt>,
+}
+
+async fn read_printed_page(
+    terminal: &Terminal,
+    arguments: &PageArguments,
+    scope: PageScope,
+    start: EntryPosition,
+) -> Result<PrintedPage, ClientError> {
+    let (client, row_limit) = (&terminal.client, arguments.get_row_limit());
+    if arguments.compact {
+        let PageWithRemittances { page, remittances } =
+            client.read_page_with_remittances(scope, start, row_limit).await?;
+        return Ok(PrintedPage { page, remittances, receipts: Vec::new() });
+    }
+    let mut page = client.read_page(scope, start, row_limit).await?;
+    if arguments.without_receipts {
+        return Ok(PrintedPage { page, ..PrintedPage::default() });
+    }
+    let receipts = client.prove_page(&mut page).await?;
+    let remittances = receipts.iter().map(|receipt| receipt.remittance.clone()).collect();
+    Ok(PrintedPage { page, remittances, receipts })
+}
+
 async fn print_pages(
     terminal: &Terminal,
     arguments: &PageArguments,
     scope: PageScope,
     printer: Printer,
 ) -> Result<Exit> {
-    let first_start = match arguments.start.unwrap_or_default() {
-        EntryPosition::OLDEST_RETAINED if !arguments.without_receipts => {
-            EntryPosition::OLDEST_WITH_REMITTANCES
-        }
-        start => start,
-    };
-    let mut start = first_start;
-    // Each page makes the replica read its blocks' requests, so small pages read them repeatedly.
-    let default_limit =
-        if arguments.all || arguments.follow { MAX_PAGE_ROWS } else { DEFAULT_PAGE_ROWS };
-    let row_limit = arguments.limit.unwrap_or(default_limit);
+    let mut start = arguments.start.unwrap_or_default();
     let (mut oldest_position, mut has_oldest_risen) = (None, false);
     let mut outage = OutageTracker { is_following: arguments.follow, is_ongoing: false, printer };
     loop {
-        // The replica may have pruned further, or given up remittances, since it named its oldest block.
-        let may_restart = has_oldest_risen && oldest_position == Some(start);
-        let mut page = match terminal.client.read_page(scope, start, row_limit).await {
-            Ok(page) => page,
-            Err(ClientError::Refused(Refusal::TooOld)) if may_restart => {
-                start = first_start;
+        let printed = match read_printed_page(terminal, arguments, scope, start).await {
+            Ok(printed) => printed,
+            // The watermark may have risen again since it was read.
+            Err(ClientError::Refused(Refusal::TooOld))
+                if has_oldest_risen && oldest_position == Some(start) =>
+            {
+                start = EntryPosition::OLDEST_RETAINED;
                 continue;
             }
             Err(error) if outage.wait_before_retry(&error).await => continue,
             Err(error) => {
                 let advice = match error {
                     ClientError::Refused(Refusal::TooOld) => format!(
-                        "The replicas asked have pruned or lack block {}, or too few hold it to confirm its rows. Name a replica whose archive you trust with --replica, or skip pruned blocks with --start oldest. A clock that is over 60 s slow has the same effect.",
+                        "Block {} or one of its remittances is pruned, and too few archives have it. --start oldest skips pruned blocks, and --without-receipts needs no remittances. rebuild-statement reads a single archive. A clock that is over 60 s slow has the same effect.",
                         start.height.max(1)
                     ),
                     _ => String::new(),
@@ -207,7 +243,8 @@ async fn print_pages(
                 );
             }
         };
-        if start.is_oldest() && page.next != start {
+        let page = &printed.page;
+        if start == EntryPosition::OLDEST_RETAINED {
             start = page.next;
             has_oldest_risen = oldest_position < Some(start);
             oldest_position = Some(start);
@@ -215,31 +252,9 @@ async fn print_pages(
                 .print_note(&format!("Starting at block {}, the oldest retained.", start.height));
             continue;
         }
-        let receipts = match arguments.without_receipts {
-            true => Ok(Vec::new()),
-            false => terminal.client.prove_page(&mut page).await,
-        };
-        let receipts = match receipts {
-            Ok(receipts) => receipts,
-            Err(ClientError::Refused(Refusal::TooOld)) if may_restart => {
-                start = first_start;
-                continue;
-            }
-            Err(error) if outage.wait_before_retry(&error).await => continue,
-            Err(error) => {
-                let advice = format!(
-                    "The receipts of the rows from {} on could not be read. Try another --replica, or --without-receipts.",
-                    start
-                );
-                return Ok(
-                    RequestResult::from_error(None, error).print_with_advice(&advice, printer)
-                );
-            }
-        };
         outage.record_success();
         let is_last = !arguments.follow && (page.is_complete || !arguments.all);
-        let is_output_open =
-            (page.rows.is_empty() && !is_last) || print_page(&page, &receipts, printer);
+        let is_output_open = (page.rows.is_empty() && !is_last) || print_page(&printed, printer);
         if is_last || !is_output_open {
             return Ok(Exit::Success);
         }
@@ -268,12 +283,13 @@ struct PrintedRow<'a> {
 }
 
 impl<'a> PrintedRow<'a> {
-    fn new(row: &'a StatementRow, receipt: Option<&'a Receipt>) -> Self {
+    fn new(printed: &'a PrintedPage, index: usize) -> Self {
+        let (row, receipt) = (&printed.page.rows[index], printed.receipts.get(index));
         let (request_id, reference) =
             (row.entry.id.to_string(), row.entry.operation.get_reference());
-        let remittance = receipt.and_then(|receipt| receipt.remittance.as_ref());
+        let remittance = printed.remittances.get(index).and_then(Option::as_ref);
         let return_link = row.entry.operation.get_return().map(|own| own.create_link());
-        let has_invalid_remittance = receipt.is_some() && remittance.is_none();
+        let has_invalid_remittance = printed.remittances.get(index) == Some(&None);
         Self {
             row,
             request_id,
@@ -318,16 +334,15 @@ fn format_rows(rows: &[PrintedRow]) -> String {
     lines.collect::<Vec<_>>().join("\n")
 }
 
-/// `receipts` has one element for each row, or none.
-fn print_page(page: &Page, receipts: &[Receipt], printer: Printer) -> bool {
+fn print_page(printed: &PrintedPage, printer: Printer) -> bool {
     #[derive(Serialize)]
     struct PageResult<'a> {
         rows: Vec<PrintedRow<'a>>,
         next: String,
         is_complete: bool,
     }
-    let rows = page.rows.iter().enumerate();
-    let rows: Vec<_> = rows.map(|(index, row)| PrintedRow::new(row, receipts.get(index))).collect();
+    let page = &printed.page;
+    let rows = Vec::from_iter((0..page.rows.len()).map(|index| PrintedRow::new(printed, index)));
     let (next, mut text) = (page.next.to_string(), String::new());
     if !printer.is_json {
         text = format!(

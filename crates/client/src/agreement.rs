@@ -172,17 +172,15 @@ impl<'a> ReplicaPoll<'a> {
         results.filter_map(|(_, result)| result.as_ref().ok()).collect()
     }
 
-    /// Lists the results of all but the home replica.
-    pub(crate) fn list_peer_results(&self) -> impl Iterator<Item = (ReplicaId, &QueryResult)> {
-        let results = self.results.iter().map(|(&id, result)| (id, result));
-        results.filter(|&(id, _)| id != self.home_replica)
+    pub(crate) fn list_results(&self) -> impl Iterator<Item = (ReplicaId, &QueryResult)> {
+        self.results.iter().map(|(&id, result)| (id, result))
     }
 
     pub(crate) fn get_home_result(&self) -> Option<&QueryResult> {
         self.results.get(&self.home_replica)
     }
 
-    pub(crate) fn has_final_home_reply(&self) -> bool {
+    fn has_final_home_reply(&self) -> bool {
         self.has_final_reply(self.home_replica)
     }
 

@@ -24,6 +24,7 @@ mod verifier;
 pub use change_file::{ChangeFile, ChangeFileError};
 pub use client::{Client, ClientOptions, DelayFunction, create_nonce, tag_idempotent_nonce};
 pub use cluster::Cluster;
+pub use pages::PageWithRemittances;
 pub use payments::FetchedReceipts;
 pub use proof_json::{ProofJsonError, ProofPart, parse_proof_json};
 pub use references::ReferenceLookup;
@@ -84,9 +85,9 @@ pub enum ClientError {
     #[error("the replica's row at height {}, index {} differs from its receipt", .0.height, .0.index)]
     FalseRow(EntryPosition),
     #[error(
-        "replica {replica} lists a row at {position} that the home replica omits, and neither proved its answer; retry, or use an admin key"
+        "the feed may be stale at {0}: no replica served later blocks, and too few confirmed that there are none"
     )]
-    DisputedRow { replica: ReplicaId, position: EntryPosition },
+    StaleFeed(EntryPosition),
     #[error("no replica served the rows of the statement: {0}")]
     InvalidStatement(#[from] wulan_types::StatementError),
     #[error("the replica serves the rows of the statement too slowly")]
@@ -99,7 +100,7 @@ impl ClientError {
     /// Returns whether the same call may succeed once an outage or an overload has ended.
     pub fn is_transient(&self) -> bool {
         match self {
-            Self::Connection { .. } | Self::Timeout | Self::DisputedRow { .. } => true,
+            Self::Connection { .. } | Self::Timeout | Self::StaleFeed(_) => true,
             Self::Refused(reason) => reason.is_transient(),
             Self::Remittances(cause) => cause.is_transient(),
             _ => false,

@@ -128,13 +128,21 @@ impl Verifier {
             (QueryKind::RowReceipt { position }, QueryAnswer::Receipt(receipt)) => {
                 receipt.get_position() == *position && self.verify_receipt(receipt)
             }
-            (QueryKind::RowReceipt { position }, QueryAnswer::LeafProof(proof)) => {
-                proof.certificate.header.height == position.height
-                    && proof.verify_leaf(position.index)
-                    && self.verify_certificate(&self.get_committee(), &proof.certificate)
+            (QueryKind::ProvenFeed(query), QueryAnswer::FeedPage(page)) => {
+                page.verify_rows(&self.cluster_id, query)
+                    && self.verify_current_certificate(page.get_certificate())
             }
-            (QueryKind::NextStoredBlock { height }, QueryAnswer::Page(page)) => {
-                page.rows.is_empty() && page.next.index == 0 && page.next.height > *height
+            (QueryKind::ProvenFeed(query), QueryAnswer::Summary(latest)) => {
+                query.get_start().height < latest.summary.first_height
+                    && self.verify_report(replica, &QueryKind::LatestSummary, answer)
+            }
+            (QueryKind::LatestSummary, QueryAnswer::Summary(latest)) => {
+                latest.verify_summary() && self.verify_current_certificate(&latest.certificate)
+            }
+            (QueryKind::BlockProof { height }, QueryAnswer::BlockProof(proof)) => {
+                proof.height == *height
+                    && proof.verify_path(&self.cluster_id)
+                    && self.verify_current_certificate(&proof.anchor.certificate)
             }
             (QueryKind::PaymentReceipt { position }, QueryAnswer::Receipt(receipt)) => {
                 receipt.get_position() == *position && self.verify_receipt(receipt)
@@ -163,6 +171,19 @@ impl Verifier {
         committee
             .create_signed_check(signed)
             .is_some_and(|check| committee.scheme.verify_strictly(&check))
+    }
+
+    /// Also rejects a certificate that a holder of retired keys could have made.
+    fn verify_current_certificate(&self, certificate: &BlockCertificate) -> bool {
+        let committee = self.get_committee();
+        certificate.is_unforgeable(&committee) && self.verify_certificate(&committee, certificate)
+    }
+
+    /// Returns the highest block whose certificate this process has verified with the current keys.
+    pub(crate) fn get_latest_height(&self) -> Height {
+        let (change_count, cache) = (self.get_committee().get_change_count(), self.cache.read());
+        let latest = cache.values().rfind(|known| known.change_count == change_count);
+        latest.map_or(0, |known| known.header.height)
     }
 
     fn verify_certificate(&self, committee: &Committee, certificate: &BlockCertificate) -> bool {

@@ -6,7 +6,7 @@ mod servers;
 
 use std::time::Duration;
 
-use servers::{certify_row, create_client, create_provable_row, start_refusing_servers};
+use servers::{certify_row, create_client, start_refusing_servers};
 use wulan_client::{ClientError, Settlement};
 use wulan_types::*;
 
@@ -89,12 +89,9 @@ fn create_page(start: EntryPosition) -> Page {
 type AlterPage = fn(&mut Page, EntryPosition);
 
 async fn start_feed_servers(liar: ReplicaId, alter_page: AlterPage) -> wulan_client::Client {
-    let keys = start_refusing_servers(move |keyring, kind| {
+    let keys = servers::start_old_feed_servers(move |keyring, kind| {
         let QueryKind::Feed { start, .. } = kind else { return Err(Refusal::Malformed) };
-        let mut page = match start {
-            EntryPosition::OLDEST_RETAINED => Page { next: create_position(1), ..Page::default() },
-            _ => create_page(start),
-        };
+        let mut page = create_page(start);
         if keyring.own_id == liar {
             alter_page(&mut page, start);
         }
@@ -154,7 +151,7 @@ async fn one_replica_cannot_omit_invent_skip_or_stall_rows() {
             let (client, start) = (start_feed_servers(liar, alter_page).await, create_position(1));
             let oldest =
                 client.read_page(PageScope::Bank(BankId(0)), EntryPosition::OLDEST_RETAINED, 1);
-            assert_eq!(oldest.await.unwrap().next, start, "{index}");
+            assert_eq!(oldest.await.unwrap().next, create_position(3), "{index}");
             let page = client.read_page(PageScope::Bank(BankId(0)), start, 100).await;
             assert_eq!(page.unwrap(), create_page(start), "{index}");
         }
@@ -166,7 +163,7 @@ async fn one_replica_cannot_omit_invent_skip_or_stall_rows() {
 async fn a_page_completes_while_rows_keep_arriving() {
     for liar in [None, Some(0), Some(1)] {
         let latest_height = std::sync::Arc::new(std::sync::atomic::AtomicU64::new(5));
-        let keys = start_refusing_servers(move |keyring, kind| {
+        let keys = servers::start_old_feed_servers(move |keyring, kind| {
             let QueryKind::Feed { start, row_limit, .. } = kind else {
                 return Err(Refusal::Malformed);
             };
@@ -191,7 +188,7 @@ async fn a_page_is_too_old_only_if_the_home_replica_lacks_it_too() {
     for (holder, home_refusal) in
         [(Some(0), None), (Some(3), None), (None, None), (None, Some(Refusal::NotReady))]
     {
-        let keys = start_refusing_servers(move |keyring, _| match keyring.own_id {
+        let keys = servers::start_old_feed_servers(move |keyring, _| match keyring.own_id {
             id if Some(id) == holder => Ok(QueryAnswer::Page(create_page(create_position(1)))),
             id => Err(home_refusal.filter(|_| id == 0).unwrap_or(Refusal::TooOld)),
         })
@@ -200,11 +197,11 @@ async fn a_page_is_too_old_only_if_the_home_replica_lacks_it_too() {
         let client = create_client(&keys, timeout);
         let (scope, start) = (PageScope::Bank(BankId(0)), create_position(1));
         let result = match holder {
-            Some(3) => client.search_page(scope, start, 2).await,
+            Some(_) => client.search_page(scope, start, 2).await,
             _ => client.read_page(scope, start, 2).await,
         };
         match result {
-            Ok(page) if holder.is_some() => assert_eq!(page.rows.len(), 2),
+            Ok(page) if holder.is_some() => assert_eq!(page.next, create_position(3)),
             Err(ClientError::Timeout) if home_refusal.is_some() => {}
             Err(ClientError::Refused(Refusal::TooOld))
                 if (holder, home_refusal) == (None, None) => {}
@@ -332,7 +329,7 @@ async fn one_replica_cannot_invent_a_currency() {
 #[tokio::test]
 async fn one_archive_cannot_skip_blocks_that_others_retain() {
     for (liar, false_height) in [(0, 10), (2, 10), (2, Height::MAX)] {
-        let keys = start_refusing_servers(move |keyring, kind| match kind {
+        let keys = servers::start_old_feed_servers(move |keyring, kind| match kind {
             QueryKind::Feed { start, .. } if start.height >= 3 => Ok(QueryAnswer::Page(Page {
                 next: start.max(create_position(10)),
                 ..create_page(start)
@@ -345,11 +342,9 @@ async fn one_archive_cannot_skip_blocks_that_others_retain() {
         })
         .await;
         let (client, start) = (create_client(&keys, TIMEOUT), create_position(1));
-        let result = match liar {
-            0 => client.read_page(PageScope::Bank(BankId(0)), start, 100).await,
-            _ => client.search_page(PageScope::Bank(BankId(0)), start, 100).await,
-        };
-        assert_eq!(result.unwrap(), create_page(start));
+        let search_page = |start| client.search_page(PageScope::Bank(BankId(0)), start, 100);
+        let next = search_page(start).await.unwrap().next;
+        assert_eq!(search_page(next).await.unwrap(), create_page(start));
     }
 }
 
@@ -358,14 +353,11 @@ async fn one_archive_cannot_skip_blocks_that_others_retain() {
 #[tokio::test]
 async fn a_poll_asks_a_substitute_for_a_replica_that_was_late() {
     let (sender, mut queries) = tokio::sync::mpsc::unbounded_channel();
-    let keys = servers::start_message_servers(move |keyring, message| {
-        let digest = message.compute_digest(&keyring.committee.cluster_id);
-        let ClientMessage::Query(signed) = message else { return None };
-        let QueryKind::Feed { start, .. } = signed.query.kind else { return None };
+    let keys = servers::start_upgraded_servers(1, move |keyring, kind| {
+        let QueryKind::Feed { start, .. } = kind else { return None };
         _ = sender.send((keyring.own_id, start.height));
-        let answer = QueryAnswer::Page(create_page(start));
         ((keyring.own_id, start.height) != (1, 1))
-            .then(|| encode(&ServerMessage::Answer { digest, answer }))
+            .then(|| Ok(QueryAnswer::Page(create_page(start))))
     })
     .await;
     let client = create_client(&keys, TIMEOUT);
@@ -379,7 +371,7 @@ async fn a_poll_asks_a_substitute_for_a_replica_that_was_late() {
 #[tokio::test]
 async fn an_empty_page_of_one_archive_must_finish_a_block() {
     for liar in [0, 2] {
-        let keys = start_refusing_servers(move |keyring, kind| match kind {
+        let keys = servers::start_old_feed_servers(move |keyring, kind| match kind {
             QueryKind::Feed { start, .. } if keyring.own_id == liar && start.index < 100 => {
                 let next = EntryPosition { index: start.index + 1, ..start };
                 Ok(QueryAnswer::Page(Page { next, ..Page::default() }))
@@ -402,169 +394,49 @@ async fn one_archive_cannot_omit_rows_of_pruned_blocks() {
     check_omission_of_pruned_rows(2).await;
 }
 
-/// Reads blocks that only replicas 0 and 3 hold. Replica 3 refuses its first two queries as busy,
-/// and ends each page after one block. No replica supplies a remittance, and only `provers` send receipts.
-async fn read_from_two_archives(
-    liar: ReplicaId,
-    alter_page: AlterPage,
-    provers: &'static [ReplicaId],
-) -> Vec<StatementRow> {
-    let query_count = std::sync::Arc::new(std::sync::atomic::AtomicU32::new(0));
-    let keys = start_refusing_servers(move |keyring, kind| match (keyring.own_id, kind) {
-        (3, _) if query_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed) < 2 => {
-            Err(Refusal::Busy)
-        }
-        (id @ (0 | 3), QueryKind::Feed { start, .. }) if start.height < 10 => {
-            let next = create_position(if id == 3 { start.height + 1 } else { 10 });
-            let rows = [3, 5].map(|height| create_provable_row(&keyring.committee, height));
-            let rows = rows.into_iter().filter(|row| (start..next).contains(&row.position));
-            let mut page = Page { rows: rows.collect(), next, is_complete: false };
-            if id == liar {
-                alter_page(&mut page, start);
-            }
-            Ok(QueryAnswer::Page(page))
-        }
-        (id, QueryKind::RowReceipt { position }) if provers.contains(&id) => {
-            let row = create_provable_row(&keyring.committee, position.height);
-            Ok(match position.height {
-                3 | 5 => QueryAnswer::Receipt(certify_row(keyring, row).into()),
-                _ => QueryAnswer::LeafProof(create_leaf_proof(keyring, row).into()),
-            })
-        }
-        _ => Err(Refusal::TooOld),
-    })
-    .await;
-    let client = create_client(&keys, TIMEOUT);
-    let page = client.read_page(PageScope::Bank(BankId(0)), create_position(1), 100).await.unwrap();
-    let expected = [3, 5].map(|height| create_provable_row(&keys.committee, height));
-    let expected = Vec::from_iter(expected.into_iter().filter(|row| row.position < page.next));
-    assert_eq!(page.rows, expected, "the page is not a prefix of the correct rows");
-    page.rows
-}
-
-fn create_leaf_proof(keyring: &Keyring, row: StatementRow) -> LeafProof {
-    let certificate = certify_row(keyring, row).certificate;
-    LeafProof { leaf: Some(certificate.header.entries_root), path: Vec::new(), certificate }
-}
-
-const ARCHIVE_ALTERATIONS: [AlterPage; 4] = [
-    |page, _| page.rows.clear(),
-    |page, _| page.rows.retain(|row| row.position.height != 3),
-    |page, _| page.rows.retain(|row| row.position.height != 5),
-    |page, _| page.rows.iter_mut().for_each(|row| row.ledger_time += 1),
-];
-
+/// Replica 2 has no archive. Replica 3 refuses its first two queries as busy, and ends each page
+/// after one block.
 #[tokio::test]
-async fn the_home_archive_cannot_omit_a_row_that_another_archive_holds() {
-    for alter_page in ARCHIVE_ALTERATIONS {
-        for (liar, provers) in [(0, &[0, 3][..]), (3, &[0, 3]), (0, &[3]), (3, &[0])] {
-            assert_eq!(read_from_two_archives(liar, alter_page, provers).await.len(), 2);
-        }
-    }
-}
-
-#[tokio::test]
-async fn the_home_archive_cannot_omit_a_row_that_another_archive_lists_without_a_receipt() {
-    for alter_page in ARCHIVE_ALTERATIONS {
-        read_from_two_archives(0, alter_page, &[]).await;
-    }
-}
-
-/// Replica 3 lists the row once, and refuses every other query.
-#[tokio::test]
-async fn neither_a_false_leaf_proof_nor_a_retry_skips_a_disputed_row() {
-    let alterations: [fn(&Keyring, &mut LeafProof); 5] = [
-        |_, _| {},
-        |_, proof| proof.leaf = None,
-        |_, proof| proof.leaf = Some(Digest::default()),
-        |_, proof| (proof.leaf, proof.certificate.header.entry_count) = (None, 0),
-        |keyring, proof| *proof = create_leaf_proof(keyring, create_row(4)),
+async fn one_of_three_archives_can_neither_falsify_nor_stop_a_read() {
+    let alterations: [AlterPage; 5] = [
+        |page, _| page.rows.clear(),
+        |page, _| page.rows.retain(|row| row.position.height != 3),
+        |page, _| page.rows.retain(|row| row.position.height != 5),
+        |page, _| page.rows.iter_mut().for_each(|row| row.ledger_time += 1),
+        |page, start| page.rows = vec![create_row(start.height)],
     ];
-    for (index, alter_proof) in alterations.into_iter().enumerate() {
-        let answered_ids =
-            std::sync::Arc::new(std::sync::Mutex::new(std::collections::BTreeSet::new()));
-        let keys = start_refusing_servers(move |keyring, kind| {
-            let is_first_answer = || answered_ids.lock().unwrap().insert(keyring.own_id);
-            let page = Page { next: create_position(4), ..Page::default() };
-            match (keyring.own_id, kind) {
-                (0, QueryKind::Feed { .. }) => Ok(QueryAnswer::Page(page)),
-                (0, QueryKind::RowReceipt { .. }) if is_first_answer() => {
-                    let mut proof = create_leaf_proof(keyring, create_row(3));
-                    alter_proof(keyring, &mut proof);
-                    Ok(QueryAnswer::LeafProof(proof.into()))
+    for (alter_page, liar) in alterations.into_iter().flat_map(|own| [(own, 0), (own, 3)]) {
+        let query_count = std::sync::Arc::new(std::sync::atomic::AtomicU32::new(0));
+        let keys =
+            servers::start_old_feed_servers(move |keyring, kind| match (keyring.own_id, kind) {
+                (3, _) if query_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed) < 2 => {
+                    Err(Refusal::Busy)
                 }
-                (3, QueryKind::Feed { .. }) if is_first_answer() => {
-                    Ok(QueryAnswer::Page(Page { rows: vec![create_row(3)], ..page }))
-                }
-                _ => Err(Refusal::TooOld),
-            }
-        })
-        .await;
-        let client = create_client(&keys, TIMEOUT);
-        for _ in 0..2 {
-            let result = client.read_page(PageScope::Bank(BankId(0)), create_position(3), 1).await;
-            let is_disputed = matches!(result, Err(ClientError::DisputedRow { replica: 3, .. }));
-            assert!(is_disputed, "{index}: {result:?}");
-        }
-    }
-}
-
-#[tokio::test]
-async fn an_invented_row_of_another_archive_does_not_stop_the_read() {
-    let invent_row: AlterPage = |page, start| page.rows = vec![create_row(start.height)];
-    for provers in [&[0][..], &[0, 3]] {
-        assert_eq!(read_from_two_archives(3, invent_row, provers).await.len(), 2);
-    }
-}
-
-/// Replica 3 lists the row once, and then refuses every query with `reason`.
-#[tokio::test]
-async fn a_dispute_without_a_leaf_proof_ends_only_if_the_peer_lacks_the_block() {
-    for reason in [Refusal::TooOld, Refusal::Malformed] {
-        let has_listed = std::sync::Arc::new(std::sync::atomic::AtomicBool::new(false));
-        let keys = start_refusing_servers(move |keyring, kind| {
-            let page = Page { next: create_position(4), ..Page::default() };
-            match (keyring.own_id, kind) {
-                (0, QueryKind::Feed { start, .. }) if start.height == 3 => {
+                (id @ (0 | 1 | 3), QueryKind::Feed { start, .. }) if start.height < 10 => {
+                    let next = create_position(if id == 3 { start.height + 1 } else { 10 });
+                    let mut page = Page { next, is_complete: false, ..create_page(start) };
+                    page.rows.retain(|row| row.position < next);
+                    if id == liar {
+                        alter_page(&mut page, start);
+                    }
                     Ok(QueryAnswer::Page(page))
                 }
-                (0, QueryKind::RowReceipt { .. }) => Err(Refusal::NotAuthorized),
-                (3, _) if has_listed.swap(true, std::sync::atomic::Ordering::Relaxed) => {
-                    Err(reason)
-                }
-                (3, _) => Ok(QueryAnswer::Page(Page { rows: vec![create_row(3)], ..page })),
                 _ => Err(Refusal::TooOld),
-            }
-        })
-        .await;
-        let client = create_client(&keys, TIMEOUT);
-        let read_page = || client.read_page(PageScope::Bank(BankId(0)), create_position(3), 1);
-        assert!(matches!(read_page().await, Err(ClientError::DisputedRow { replica: 3, .. })));
-        match (reason, read_page().await) {
-            (Refusal::TooOld, Ok(page)) => assert_eq!(page.next, create_position(4)),
-            (Refusal::Malformed, Err(ClientError::DisputedRow { replica: 3, .. })) => {}
-            unexpected => panic!("{unexpected:?}"),
-        }
+            })
+            .await;
+        let (client, start) = (create_client(&keys, TIMEOUT), create_position(1));
+        let page = client.read_page(PageScope::Bank(BankId(0)), start, 100).await.unwrap();
+        assert_eq!(page, Page { is_complete: false, ..create_page(start) });
     }
 }
 
-/// Known issue: `journal/bug-b248-listed-row-without-a-receipt.md`. The correct home replica withholds
-/// the leaf proof of a block without batches.
 #[tokio::test]
-#[should_panic(expected = "DisputedRow")]
-async fn an_invented_row_in_a_block_without_batches_does_not_stop_the_read() {
-    read_from_two_archives(3, |page, start| page.rows = vec![create_row(start.height)], &[]).await;
-}
-
-/// Known issue: `journal/bug-b20-false-credits.md`.
-#[tokio::test]
-#[should_panic(expected = "pruned rows are skipped")]
 async fn the_home_archive_cannot_omit_rows_of_pruned_blocks() {
     check_omission_of_pruned_rows(0).await;
 }
 
 async fn check_omission_of_pruned_rows(liar: ReplicaId) {
-    let keys = start_refusing_servers(move |keyring, _| match keyring.own_id {
+    let keys = servers::start_old_feed_servers(move |keyring, _| match keyring.own_id {
         id if id == liar => {
             Ok(QueryAnswer::Page(Page { next: create_position(10), ..Page::default() }))
         }
@@ -586,20 +458,19 @@ async fn a_search_of_pruned_blocks_waits_once_for_a_silent_replica() {
     );
 }
 
-/// A poll repeats its queries while it waits. The eighth query of the second poll gets a page.
+/// A poll repeats its queries while it waits. The second search makes two polls, and gets a page
+/// once they have sent seven queries each.
 async fn check_search_with_silent_replica(query_timeout: Duration) {
     let query_count = std::sync::Arc::new(std::sync::atomic::AtomicU32::new(0));
-    let keys = servers::start_message_servers(move |keyring, message| {
-        let digest = message.compute_digest(&keyring.committee.cluster_id);
-        let ClientMessage::Query(signed) = message else { return None };
-        let QueryKind::Feed { start, .. } = signed.query.kind else { return None };
-        Some(encode(&match (keyring.own_id, start.height) {
-            (3, _) => return None,
-            (0, 2) if query_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed) >= 7 => {
-                ServerMessage::Answer { digest, answer: QueryAnswer::Page(create_page(start)) }
+    let keys = servers::start_upgraded_servers(10, move |keyring, kind| {
+        let QueryKind::Feed { start, .. } = kind else { return None };
+        match (keyring.own_id, start.height) {
+            (3, _) => None,
+            (0, 2) if query_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed) >= 14 => {
+                Some(Ok(QueryAnswer::Page(create_page(start))))
             }
-            _ => ServerMessage::Refusal { digest, reason: Refusal::TooOld },
-        }))
+            _ => Some(Err(Refusal::TooOld)),
+        }
     })
     .await;
     let client = create_client(&keys, query_timeout);

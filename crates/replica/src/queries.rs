@@ -12,8 +12,8 @@ use wulan_storage::Store;
 use wulan_storage::history::{ReadError, RequestSearch};
 use wulan_types::{
     Absence, Access, BankId, Block, CertifiedBlock, CertifiedSummary, ClosedDay, Digest,
-    EntryPosition, Height, Keyring, LEGACY_UNDISCLOSED_POSITION, Micros, Page, PageScope,
-    QueryAnswer, Receipt, Refusal, RequestId, ServerMessage,
+    EntryPosition, Height, Keyring, LEGACY_UNDISCLOSED_POSITION, Micros, PageScope, QueryAnswer,
+    Receipt, Refusal, RequestId, ServerMessage,
 };
 
 use self::feed::FeedRead;
@@ -81,7 +81,6 @@ pub(crate) enum ReadKind {
         access: Access,
         position: EntryPosition,
     },
-    NextStoredBlock(Height),
     /// A lookup whose receipt is disclosed only if it moved money in an account of `access`.
     Filtered {
         access: Access,
@@ -102,25 +101,6 @@ pub(crate) fn create_payment_answer(
         .create_receipt(index)
         .filter(|receipt| access.can_read_payment(&receipt.proof.entry));
     Ok(QueryAnswer::Receipt(receipt.ok_or(Refusal::NotAuthorized)?.into()))
-}
-
-fn create_receipt_answer(block: &CertifiedBlock, index: u32) -> Option<QueryAnswer> {
-    block.create_receipt(index).map(Box::new).map(QueryAnswer::Receipt)
-}
-
-/// Returns the receipt of entry `index` if `access` may read it, and otherwise its leaf proof.
-fn create_row_answer(
-    certified: &CertifiedBlock,
-    index: u32,
-    access: Access,
-) -> Option<QueryAnswer> {
-    let block = &certified.block;
-    if block.entries.get(index as usize).is_some_and(|entry| access.can_read_entry(entry)) {
-        return create_receipt_answer(certified, index);
-    }
-    // Without a batch's digest, the header's `summary_digest` confirms a guess of all net positions.
-    (access.is_admin || !block.batches.is_empty())
-        .then(|| QueryAnswer::LeafProof(certified.create_leaf_proof(index).into()))
 }
 
 #[derive(Clone, Copy)]
@@ -245,11 +225,6 @@ impl Read {
                 let mut page = store
                     .read_page(scope, start, row_limit)
                     .map_err(|error| get_page_refusal(error, &unavailable_heights))?;
-                if start.is_oldest()
-                    && let Some(gap) = unavailable_heights.get(&page.next.height)
-                {
-                    page.next.height = gap.end() + 1;
-                }
                 if page.is_complete && !is_current && page.rows.is_empty() {
                     return Err(Refusal::NotReady.into());
                 }
@@ -282,21 +257,11 @@ impl Read {
                 }
                 receipts.create_answer(false)?
             }
-            ReadKind::RowReceipt { access, position } => create_row_answer(
-                &read_certified_block(store, position.height)?,
-                position.index,
-                access,
-            )
-            .ok_or(Refusal::NotAuthorized)?,
-            ReadKind::NextStoredBlock(height) => {
-                let height = height.saturating_add(1);
-                let found = store.find_next_block(height).map_err(get_refusal)?;
-                let height =
-                    found.map_or(height.max(store.get_heights().end() + 1), |(height, _)| height);
-                QueryAnswer::Page(Page {
-                    next: EntryPosition { height, index: 0 },
-                    ..Page::default()
-                })
+            ReadKind::RowReceipt { access, position } => {
+                let receipt = (read_certified_block(store, position.height)?
+                    .create_receipt(position.index))
+                .filter(|receipt| access.can_read_entry(&receipt.proof.entry));
+                QueryAnswer::Receipt(receipt.ok_or(Refusal::NotAuthorized)?.into())
             }
             ReadKind::Filtered { access, lookup } => match (Self { kind: *lookup, ..self })
                 .read_answer(store, keyring)?
@@ -307,39 +272,5 @@ impl Read {
                 _ => return Err(Refusal::NotAuthorized.into()),
             },
         })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use wulan_types::{BatchId, BlockCertificate, testing::create_header};
-
-    use super::*;
-
-    #[test]
-    fn only_an_admin_key_gets_the_header_of_a_block_without_batches() {
-        for (batch_count, is_admin, is_answered) in
-            [(0, false, false), (0, true, true), (1, false, true)]
-        {
-            let header = create_header(1, &[]);
-            let certificate =
-                BlockCertificate { header: header.clone(), signatures: Default::default() };
-            let block = Block {
-                header,
-                entries: Vec::new(),
-                cut: Default::default(),
-                batches: vec![
-                    BatchId { lane: 0, position: 1, digest: Digest::default() };
-                    batch_count
-                ],
-                net_positions: Default::default(),
-                commitments: None,
-                decision: Default::default(),
-            };
-            let access = Access { bank: BankId(0), is_admin, permissions: Default::default() };
-            let answer =
-                create_row_answer(&CertifiedBlock::new(block.into(), certificate), 0, access);
-            assert_eq!(answer.is_some(), is_answered);
-        }
     }
 }

@@ -7,7 +7,6 @@ use borsh::de::EnumExt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::merkle::{compute_root_from_leaf, hash_leaf};
 use crate::{
     BatchId, BlockCommitments, BlockDecision, Committee, Cut, Digest, Entry, Epoch, Height,
     MerkleTree, Micros, NO_LEADER, ProtocolKind, Remittance, Signable, SignatureSet, Slot,
@@ -177,38 +176,6 @@ impl CertifiedBlock {
     /// Returns the receipt for entry `index`, if it exists.
     pub fn create_receipt(&self, index: u32) -> Option<Receipt> {
         Some(Receipt::new(self.create_proof(index)?, self.certificate.clone()))
-    }
-
-    /// Returns the proof of the hash of entry `index`, or of its absence.
-    pub fn create_leaf_proof(&self, index: u32) -> LeafProof {
-        let leaf = self.block.entries.get(index as usize).map(hash_leaf);
-        let path = leaf.map_or_else(Vec::new, |_| self.tree.create_path(index));
-        LeafProof { leaf, path, certificate: self.certificate.clone() }
-    }
-}
-
-/// Proves whether a given entry is at an index of a block, without disclosing the true entry.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-pub struct LeafProof {
-    /// The entry's hash. `None` if the index is not below the header's `entry_count`.
-    pub leaf: Option<Digest>,
-    pub path: Vec<Digest>,
-    pub certificate: BlockCertificate,
-}
-
-impl LeafProof {
-    /// Returns whether the certificate's header has `leaf` at `index`. It checks no signature.
-    pub fn verify_leaf(&self, index: u32) -> bool {
-        let header = &self.certificate.header;
-        self.leaf.map_or(index >= header.entry_count, |leaf| {
-            compute_root_from_leaf(leaf, index.into(), header.entry_count.into(), &self.path)
-                == Some(header.entries_root)
-        })
-    }
-
-    /// Returns whether `leaf` is the hash of `entry`.
-    pub fn has_entry(&self, entry: &Entry) -> bool {
-        self.leaf == Some(hash_leaf(entry))
     }
 }
 

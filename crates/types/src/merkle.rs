@@ -87,7 +87,7 @@ pub fn compute_merkle_root(
     compute_root_from_leaf(hash_leaf(entry), index.into(), entry_count.into(), path)
 }
 
-pub(crate) fn hash_leaf(entry: &Entry) -> Digest {
+fn hash_leaf(entry: &Entry) -> Digest {
     hash_value(LEAF_DOMAIN, entry)
 }
 

@@ -38,9 +38,11 @@ pub struct EntryPosition {
     pub index: u32,
 }
 
-/// What a terminal asks about its own bank.
+/// What a terminal asks about its own bank. The number 15 is retired.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum QueryKind {
     /// The receipt of a request, or a signed statement that it never executed.
     Lookup { id: RequestId },
@@ -76,17 +78,13 @@ pub enum QueryKind {
     NetPositions { height: Option<Height> },
     /// The ledger's currency. Any key may ask.
     Currency,
-    /// The receipt of one of the bank's debits and credits, without its remittance. So any replica
-    /// that lists a row can prove it. Any other position gets a `LeafProof`, which refutes a false row.
+    /// The receipt of one of the bank's debits and credits, without its remittance.
     RowReceipt { position: EntryPosition },
     /// Retired: it decodes only so that it can be refused.
     #[doc(hidden)]
     TransactionStatuses { transfers: Vec<ReferencedTransfer> },
-    /// An empty page whose `next` is the first block above `height` that the replica has neither
-    /// pruned nor missed. Any key may ask.
-    NextStoredBlock { height: Height },
     /// What the records of the key's bank, or else the retained history, show of each subject.
-    PaymentStatuses { subjects: Vec<crate::StatusSubject> },
+    PaymentStatuses { subjects: Vec<crate::StatusSubject> } = 16,
     /// The receipt of a payment that a status names, whatever its outcome, without its remittance.
     PaymentReceipt { position: EntryPosition },
     /// The time zone, and the lifetimes of the key's bank.
@@ -174,7 +172,7 @@ pub struct Page {
 }
 
 /// The answer to a query. Only one with a receipt or a signature can be verified. The
-/// numbers 4, 5 and 15 are retired.
+/// numbers 4, 5, 15 and 16 are retired.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 #[borsh(use_discriminant = true)]
@@ -206,7 +204,6 @@ pub enum QueryAnswer {
     Currency(Option<Signed<crate::Currency>>),
     /// Answers one position of a `Receipts` query. Ask again for the others.
     InvalidRemittance(Box<crate::InvalidRemittance>),
-    LeafProof(Box<crate::LeafProof>) = 16,
     /// The statuses of the query's first subjects after block `height`. Ask again for the others.
     PaymentStatuses {
         height: Height,

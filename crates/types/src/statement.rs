@@ -121,17 +121,9 @@ impl Entry {
 }
 
 impl EntryPosition {
-    /// The `start` that asks for an empty page, whose `next` is the first position that the replica
-    /// has not pruned.
+    /// The `start` for which an SDK returns an empty page, whose `next` is the first block that every
+    /// member must store. Other positions at height 0 stand for block 1.
     pub const OLDEST_RETAINED: Self = Self { height: 0, index: u32::MAX };
-    /// Like [`Self::OLDEST_RETAINED`], but `next` also follows the remittances that were pruned
-    /// before the bank's replica was restored. Other positions at height 0 stand for block 1.
-    pub const OLDEST_WITH_REMITTANCES: Self = Self { height: 0, index: u32::MAX - 1 };
-
-    /// Returns whether this `start` asks for a position instead of rows.
-    pub fn is_oldest(self) -> bool {
-        [Self::OLDEST_RETAINED, Self::OLDEST_WITH_REMITTANCES].contains(&self)
-    }
 }
 
 impl std::fmt::Display for EntryPosition {

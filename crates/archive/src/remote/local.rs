@@ -112,10 +112,6 @@ impl SegmentCatalog for LocalArchive {
         if self.is_installed() { self.0.find_segment(height) } else { Ok(None) }
     }
 
-    fn read_status(&self) -> io::Result<Option<ArchiveStatus>> {
-        self.is_installed().then(|| self.fetch_status()).transpose()
-    }
-
     fn open_source(&self, segment: Segment) -> Arc<dyn SegmentSource> {
         self.0.open_source(segment)
     }

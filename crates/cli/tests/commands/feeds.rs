@@ -11,7 +11,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use serde_json::Value;
 use wulan_types::*;
 
-use self::servers::{certify_row, create_provable_row, start_refusing_servers};
+use self::servers::{
+    certify_row, create_provable_row, create_upgraded_summary, start_refusing_servers,
+};
 use crate::harness::create_command;
 
 /// Serves one row at each of the heights 1 to 4, and no remittance for `lost_height`.
@@ -22,6 +24,7 @@ fn answer_query(
 ) -> Result<QueryAnswer, Refusal> {
     let create_row = |height| create_provable_row(&keyring.committee, height);
     match kind {
+        QueryKind::ProvenFeed(_) => Ok(create_upgraded_summary(keyring, 1)),
         QueryKind::Feed { start, .. } => {
             let rows = (start.height.max(1)..5).map(create_row).collect();
             let next = EntryPosition { height: 5, index: 0 };
@@ -56,7 +59,9 @@ fn run_feed(genesis: &Genesis, options: &str) -> (i32, Vec<Height>) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_feed_prints_the_rows_before_a_lost_remittance_and_then_fails() {
     let keys = start_refusing_servers(|keyring, kind| answer_query(keyring, kind, 3)).await;
-    assert_eq!(run_feed(&keys.genesis, "--all"), (4, vec![1, 2]));
+    for options in ["--all", "--all --compact"] {
+        assert_eq!(run_feed(&keys.genesis, options), (4, vec![1, 2]));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
@@ -64,9 +69,8 @@ async fn a_feed_asks_for_the_oldest_block_again_if_its_first_remittance_is_lost(
     for (later_height, expected) in [(2, (0, vec![2, 3, 4])), (1, (4, Vec::new()))] {
         let oldest_height = Arc::new(AtomicU64::new(1));
         let keys = start_refusing_servers(move |keyring, kind| match kind {
-            QueryKind::Feed { start, .. } if start.is_oldest() => {
-                let next = EntryPosition { height: oldest_height.load(Relaxed), index: 0 };
-                Ok(QueryAnswer::Page(Page { next, ..Page::default() }))
+            QueryKind::LatestSummary => {
+                Ok(create_upgraded_summary(keyring, oldest_height.load(Relaxed)))
             }
             QueryKind::Receipts { .. } => {
                 oldest_height.store(later_height, Relaxed);

@@ -268,8 +268,13 @@ fn audit_detects_altered_bytes_with_valid_checksums_and_statements_report_prunin
     });
     for (bank, index) in [(2, position.index), (0, u32::MAX)] {
         let result = read_row_receipt(path, bank, EntryPosition { index, ..position });
-        let Ok(QueryAnswer::LeafProof(proof)) = result else { panic!("{result:?}") };
-        assert_eq!(proof.has_entry(&receipt.proof.entry), index == position.index);
+        assert!(
+            matches!(
+                result,
+                Err(wulan_client::ClientError::Refused(wulan_types::Refusal::NotAuthorized))
+            ),
+            "{result:?}"
+        );
     }
     testnet.stop_cluster();
     run_wulan(path, "audit", 0);
@@ -290,13 +295,9 @@ fn audit_detects_altered_bytes_with_valid_checksums_and_statements_report_prunin
     archive_and_prune(path, report["summary"]["closing_height"].as_u64().unwrap());
     let answer = read_row_receipt(path, 1, position).unwrap();
     assert!(matches!(answer, QueryAnswer::Receipt(archived) if archived.proof == receipt.proof));
-    for bank in [0, 1] {
-        // After a failover, the answer is another replica's.
-        wait_until("only the replica with an archive stores block 2", || {
-            let query = QueryKind::NextStoredBlock { height: 1 };
-            let result = Payer::new(path, bank, "terminal.key").send_query(query);
-            matches!(result, Ok(QueryAnswer::Page(page)) if (page.next.height == 2) == (bank == 0))
-        });
+    for arguments in ["feed 0", "statement 0-1", "feed 1 --key bank-1/terminal.key"] {
+        let page = run_wulan(path, &format!("{arguments} --compact --limit 1"), 0);
+        assert_eq!(page["rows"][0]["position"], serde_json::json!(position), "{arguments}");
     }
     // One archive serves pages, but a certificate needs two replicas.
     assert_eq!(run_wulan(path, "statement 0-1 --day 1", 4)["code"], "too_old");

@@ -25,6 +25,48 @@ pub async fn start_refusing_servers(
     start_partly_silent_servers(move |keyring, kind| Some(create_result(keyring, kind))).await
 }
 
+/// Returns the latest summary of a ledger whose blocks below 1,000 have no commitments.
+pub fn create_upgraded_summary(keyring: &Keyring, oldest_height: Height) -> QueryAnswer {
+    let (feeds_root, history_root, positions_digest) = Default::default();
+    let (first_height, bank_count) = (1_000, 4);
+    let summary = BlockSummary {
+        first_height,
+        oldest_height,
+        bank_count,
+        feeds_root,
+        history_root,
+        positions_digest,
+    };
+    let header = create_header(first_height + oldest_height, &[]);
+    let certificate =
+        certify_header(keyring, BlockHeader { summary_digest: summary.compute_digest(), ..header });
+    QueryAnswer::Summary(CertifiedSummary { summary, certificate }.into())
+}
+
+/// Like [`start_partly_silent_servers`], with [`create_upgraded_summary`] in place of any proof.
+pub async fn start_upgraded_servers(
+    oldest_height: Height,
+    create_result: impl Fn(&Keyring, QueryKind) -> Option<Result<QueryAnswer, Refusal>>
+    + Clone
+    + Send
+    + 'static,
+) -> TestCluster {
+    start_partly_silent_servers(move |keyring, kind| match kind {
+        QueryKind::ProvenFeed(_) | QueryKind::LatestSummary => {
+            Some(Ok(create_upgraded_summary(keyring, oldest_height)))
+        }
+        kind => create_result(keyring, kind),
+    })
+    .await
+}
+
+/// Like [`start_upgraded_servers`], with blocks 1 and 2 pruned and no silent replica.
+pub async fn start_old_feed_servers(
+    create_result: impl Fn(&Keyring, QueryKind) -> Result<QueryAnswer, Refusal> + Clone + Send + 'static,
+) -> TestCluster {
+    start_upgraded_servers(3, move |keyring, kind| Some(create_result(keyring, kind))).await
+}
+
 /// `create_result` returns `None` to stay silent.
 pub async fn start_partly_silent_servers(
     create_result: impl Fn(&Keyring, QueryKind) -> Option<Result<QueryAnswer, Refusal>>
@@ -97,11 +139,14 @@ pub fn certify_row(keyring: &Keyring, row: StatementRow) -> Receipt {
     let StatementRow { position, ledger_time, entry } = row;
     let header =
         BlockHeader { ledger_time, ..create_header(position.height, std::slice::from_ref(&entry)) };
+    Receipt::new(EntryProof { entry, index: 0, path: Vec::new() }, certify_header(keyring, header))
+}
+
+fn certify_header(keyring: &Keyring, header: BlockHeader) -> BlockCertificate {
     let digest = header.compute_digest(&keyring.committee.cluster_id);
     let sign_header =
         |id| (id, Ed25519.create_signer(&derive_seed("signing", id, 0)).sign_digest(&digest));
-    let certificate = BlockCertificate { header, signatures: [2, 3].map(sign_header).into() };
-    Receipt::new(EntryProof { entry, index: 0, path: Vec::new() }, certificate)
+    BlockCertificate { header, signatures: [2, 3].map(sign_header).into() }
 }
 
 /// Returns a debit of bank 0 whose request has an empty remittance.

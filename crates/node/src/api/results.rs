@@ -54,9 +54,6 @@ pub(super) enum ApiResult {
         receipt: Box<Receipt>,
         proof: wulan_types::InconsistencyProof,
     },
-    LeafProof {
-        proof: Box<wulan_types::LeafProof>,
-    },
     FeedPage {
         page: Box<wulan_types::FeedPage>,
         next: EntryPosition,
@@ -132,7 +129,6 @@ impl ApiResult {
             QueryAnswer::InvalidRemittance(invalid) => {
                 Self::InvalidRemittance { proof: invalid.proof, receipt: Box::new(invalid.receipt) }
             }
-            QueryAnswer::LeafProof(proof) => Self::LeafProof { proof },
             QueryAnswer::FeedPage(page) => Self::FeedPage { next: page.get_end(), page },
             QueryAnswer::Summary(summary) => Self::Summary(summary),
             QueryAnswer::BlockProof(proof) => Self::BlockProof { proof },

@@ -87,7 +87,6 @@ impl Gateway {
             | ReadKind::BlockProof { .. }
             | ReadKind::Receipts { .. }
             | ReadKind::RowReceipt { .. }
-            | ReadKind::NextStoredBlock(_)
             | ReadKind::ClosedDay(_)
             | ReadKind::Summary(_)
             | ReadKind::PaymentStatuses(_)
@@ -160,7 +159,6 @@ impl Gateway {
                 Err(Refusal::Undecided)
             }
             QueryKind::RowReceipt { position } => Ok(ReadKind::RowReceipt { access, position }),
-            QueryKind::NextStoredBlock { height } => Ok(ReadKind::NextStoredBlock(height)),
             QueryKind::Statement { account, start, row_limit }
                 if access.can_read_account(account) =>
             {

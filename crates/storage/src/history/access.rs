@@ -48,14 +48,6 @@ impl<A: HistoryAccess> HistoryReader for A {
         self.access_history(height, |history| history.find_next_block(height))
     }
 
-    fn find_oldest_height(
-        &self,
-        end_height: Height,
-        needs_remittances: bool,
-    ) -> Result<Height, ReadError> {
-        self.access_history(0, |history| history.find_oldest_height(end_height, needs_remittances))
-    }
-
     fn find_blocks(
         &self,
         key: &IndexKey,

@@ -71,16 +71,6 @@ pub trait HistoryReader: Send + Sync {
         heights: RangeInclusive<Height>,
     ) -> Result<BlockMatches, ReadError>;
 
-    /// Returns the height from which every block below `end_height` is stored. With
-    /// `needs_remittances`, those of the own bank are stored too.
-    fn find_oldest_height(
-        &self,
-        end_height: Height,
-        _needs_remittances: bool,
-    ) -> Result<Height, ReadError> {
-        Ok(end_height.min(*self.get_heights().start()))
-    }
-
     fn read_stored_block(&self, height: Height) -> Result<StoredBlock, ReadError> {
         let (block, certificate) = self.read_block(height)?;
         let batches = block.batches.iter().map(|id| self.read_batch(height, id));
@@ -170,13 +160,7 @@ pub trait HistoryReader: Send + Sync {
         start: EntryPosition,
         row_limit: u32,
     ) -> Result<Page, ReadError> {
-        let (watermark, last_height) = self.get_heights().into_inner();
-        if start.is_oldest() {
-            // A gap above the watermark is being repaired, so a reader must not start after it.
-            let needs_remittances = start == EntryPosition::OLDEST_WITH_REMITTANCES;
-            let height = self.find_oldest_height(watermark, needs_remittances)?;
-            return Ok(Page { next: get_block_start(height), ..Page::default() });
-        }
+        let last_height = *self.get_heights().end();
         let start = start.max(get_block_start(1));
         let mut page = Page { next: start, ..Page::default() };
         let row_limit = row_limit.clamp(1, MAX_PAGE_ROWS) as usize;

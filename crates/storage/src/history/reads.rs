@@ -183,16 +183,6 @@ impl HistoryReader for History {
         Ok(None)
     }
 
-    fn find_oldest_height(
-        &self,
-        end_height: Height,
-        needs_remittances: bool,
-    ) -> Result<Height, ReadError> {
-        let height = end_height.min(*self.get_heights().start());
-        let archive = self.archive.get().filter(|_| height > 1);
-        archive.map_or(Ok(height), |archive| archive.find_oldest_height(height, needs_remittances))
-    }
-
     fn find_blocks(
         &self,
         key: &IndexKey,

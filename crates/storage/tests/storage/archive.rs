@@ -5,7 +5,7 @@ use std::sync::Arc;
 use wulan_storage::history::{
     HistoryReader, HistoryStore, ReadError, RequestSearch, SegmentFile, SegmentReader,
 };
-use wulan_types::{BankId, EntryPosition, PageScope, SECOND};
+use wulan_types::SECOND;
 
 use crate::chain::{CLUSTER_ID, Chain, TestBlock};
 use crate::harness::{assert_stored, list_files, list_unreadable_heights};
@@ -30,8 +30,6 @@ fn the_archive_serves_what_it_has_below_the_watermark() {
         stepped.run_for(1);
         let store = &*stepped.store;
         assert_stored(store, &chain, first_height..=200);
-        let oldest = store.read_page(PageScope::Bank(BankId(0)), EntryPosition::OLDEST_RETAINED, 1);
-        assert_eq!(oldest.unwrap().next.height, first_height);
         let digests = Vec::from_iter((90..=110).map(|height| chain.compute_digest(height)));
         assert_eq!(store.read_header_digests(90..=110), Ok(digests));
         if first_height == 1 {

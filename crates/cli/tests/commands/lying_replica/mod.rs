@@ -20,7 +20,7 @@ use crate::harness::{Testnet, run_wulan, submit_proposal, wait_until};
 use crate::history::edit_config;
 
 /// The variants of [`QueryAnswer`].
-const ANSWER_KINDS: &[u8] = &[0, 1, 2, 3, 6, 7, 8, 9, 10, 11, 12, 13, 14, 17, 18];
+const ANSWER_KINDS: &[u8] = &[0, 1, 2, 3, 6, 7, 8, 9, 10, 11, 12, 13, 14, 17, 18, 19, 20, 21];
 const TIMEOUT: Duration = Duration::from_secs(60);
 const ACCOUNT: PageScope = PageScope::Account(AccountId { bank: BankId(0), number: 1 });
 
@@ -34,6 +34,8 @@ enum Call {
     LookUp(RequestId),
     LookUpReference(&'static str),
     ReadRows,
+    ReadFeed,
+    ConfirmHeader(&'static BlockHeader),
     ExportStatement,
     ReadClosedDay,
     ReadNetPositions(Option<Height>),
@@ -127,6 +129,19 @@ async fn run_call(path: &Path, call: Call, payment_count: &Cell<u64>) -> anyhow:
                 page.next
             );
             client.prove_rows(&page.rows).await?.iter().map(describe_receipt).collect()
+        }
+        // The page is full, since a replay of the last second's latest page would be no lie.
+        Call::ReadFeed => {
+            let (scope, start) = (PageScope::Bank(BankId(0)), EntryPosition::default());
+            let read = client.read_page_with_remittances(scope, start, 1).await?;
+            format!("{:?} {:?}", read.page.rows, read.remittances)
+        }
+        Call::ConfirmHeader(header) => {
+            let forged = BlockHeader { entries_root: Digest::default(), ..header.clone() };
+            let results =
+                [client.confirm_header(header).await?, client.confirm_header(&forged).await?];
+            anyhow::ensure!(results == [true, false], "{results:?}");
+            String::new()
         }
         Call::ExportStatement => {
             let statement =
@@ -248,11 +263,15 @@ fn no_altered_or_replayed_answer_of_one_replica_changes_a_result() {
         assert_ne!(get_result(call).unwrap(), old_result.unwrap(), "{call:?}");
     }
     let absent_id = RequestId::new(id.terminal, id.created_at - 3_600 * SECOND);
+    let closed_day =
+        runtime.block_on(async { create_ledger(path, 1).client.read_closed_day(1).await }).unwrap();
     let late_calls = [
         LookUp(id),
         LookUp(absent_id),
         LookUpReference("D"),
         ReadReferenceRules,
+        ReadFeed,
+        ConfirmHeader(Box::leak(closed_day.receipt.certificate.header.into())),
         ReadClosedDay,
         ReadNetPositions(None),
         ReadNetPositions(Some(1)),

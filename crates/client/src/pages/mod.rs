@@ -1,0 +1,197 @@
+//! Pages of a feed or of an account's rows.
+//!
+//! A bank's page proves that it omits no row, so one replica supplies it. No such proof exists for
+//! one account alone, or for blocks before rules version 5. There, f + 1 replicas must agree.
+
+mod agreed;
+mod latest;
+mod proven;
+mod source;
+
+use wulan_types::{
+    EntryPosition, FeedQuery, MAX_FEED_PAGE_ROWS, Page, PageScope, Receipt, Refusal, Remittance,
+    ReplicaId, StatementRow,
+};
+
+pub(crate) use self::agreed::is_valid_page;
+pub(crate) use self::source::FeedSource;
+use crate::payments::is_receipt_of_row;
+use crate::{Client, ClientError};
+
+/// A page with one element of `remittances` for each row.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct PageWithRemittances {
+    pub page: Page,
+    /// `None` if the payer signed an invalid remittance.
+    pub remittances: Vec<Option<Remittance>>,
+}
+
+impl PageWithRemittances {
+    fn new(page: Page) -> Self {
+        Self { remittances: vec![None; page.rows.len()], page }
+    }
+
+    /// Appends those of `rows` that follow `next`, and then advances it to `end`. Returns false if
+    /// the page has instead reached `row_limit`.
+    fn append_rows(
+        &mut self,
+        rows: impl Iterator<Item = (StatementRow, Option<Remittance>)>,
+        end: EntryPosition,
+        row_limit: usize,
+    ) -> bool {
+        let start = self.page.next;
+        for (row, remittance) in rows.filter(|(row, _)| row.position >= start) {
+            if self.page.rows.len() == row_limit {
+                self.page.next = row.position;
+                return false;
+            }
+            self.page.rows.push(row);
+            self.remittances.push(remittance);
+        }
+        self.page.next = end.max(start);
+        true
+    }
+
+    fn select_rows(self, scope: PageScope, row_limit: usize) -> Self {
+        let (mut selected, Page { rows, next, is_complete }) =
+            (Self::new(Page::default()), self.page);
+        let rows = rows.into_iter().zip(self.remittances);
+        let rows = rows.filter(|(row, _)| row.entry.is_in_scope(scope));
+        selected.page.is_complete = selected.append_rows(rows, next, row_limit) && is_complete;
+        selected
+    }
+}
+
+fn get_rows_before(page: &Page, end: EntryPosition) -> &[StatementRow] {
+    &page.rows[..page.rows.partition_point(|row| row.position < end)]
+}
+
+fn truncate_page(page: &mut Page, end: EntryPosition) {
+    if end < page.next {
+        (page.next, page.is_complete) = (end, false);
+        page.rows.truncate(get_rows_before(page, end).len());
+    }
+}
+
+impl Client {
+    /// Reads up to `row_limit` rows. No row is missing before the page's `next`: a page ends before
+    /// blocks that cannot be read, and the call for the next one fails.
+    pub async fn read_page(
+        &self,
+        scope: PageScope,
+        start: EntryPosition,
+        row_limit: u32,
+    ) -> Result<Page, ClientError> {
+        Ok(self.read_rows(scope, start, row_limit, false).await?.page)
+    }
+
+    /// Like [`Self::read_page`], with each row's verified remittance. The page ends before a later
+    /// row whose remittance no replica has, and the call for the next page reports that error.
+    pub async fn read_page_with_remittances(
+        &self,
+        scope: PageScope,
+        start: EntryPosition,
+        row_limit: u32,
+    ) -> Result<PageWithRemittances, ClientError> {
+        let PageWithRemittances { mut page, mut remittances } =
+            self.read_rows(scope, start, row_limit, true).await?;
+        let committee = self.0.cluster.get_committee();
+        for (row, remittance) in page.rows.iter().zip(&mut remittances) {
+            remittance.take_if(|own| !row.entry.verify_remittance(&committee, own));
+        }
+        let absent_indexes =
+            Vec::from_iter((0..remittances.len()).filter(|&index| remittances[index].is_none()));
+        let receipts = self.fetch_page_receipts(&mut page, &absent_indexes).await?;
+        for (index, receipt) in absent_indexes.into_iter().zip(receipts) {
+            remittances[index] = receipt.remittance;
+        }
+        remittances.truncate(page.rows.len());
+        Ok(PageWithRemittances { page, remittances })
+    }
+
+    /// Like [`Self::read_page`], but any one archive may supply pruned blocks for which no proof
+    /// exists, and so omit or invent rows. It serves to find a row, not to show that there is none.
+    pub async fn search_page(
+        &self,
+        scope: PageScope,
+        start: EntryPosition,
+        row_limit: u32,
+    ) -> Result<Page, ClientError> {
+        match self.read_page(scope, start, row_limit).await {
+            Err(ClientError::Refused(Refusal::TooOld)) => {
+                self.read_unconfirmed_page(scope, start, row_limit).await
+            }
+            result => result,
+        }
+    }
+
+    /// Like [`Self::prove_rows`], but ends `page` before a later row whose remittance no replica has.
+    /// The call for the next page reports that error.
+    pub async fn prove_page(&self, page: &mut Page) -> Result<Vec<Receipt>, ClientError> {
+        let indexes = Vec::from_iter(0..page.rows.len());
+        self.fetch_page_receipts(page, &indexes).await
+    }
+
+    /// Like [`Self::prove_page`], for the rows with the ascending `indexes`.
+    async fn fetch_page_receipts(
+        &self,
+        page: &mut Page,
+        indexes: &[usize],
+    ) -> Result<Vec<Receipt>, ClientError> {
+        let positions = Vec::from_iter(indexes.iter().map(|&index| page.rows[index].position));
+        let (mut fetched, mut receipts) = (self.fetch_receipts(positions).await, Vec::new());
+        for &index in indexes {
+            let (row, position) = (&page.rows[index], page.rows[index].position);
+            match (fetched.receipts.remove(&position), &fetched.error) {
+                (Some(receipt), _) if is_receipt_of_row(&receipt, row) => receipts.push(receipt),
+                (None, Some(ClientError::Refused(Refusal::TooOld))) if index > 0 => {
+                    truncate_page(page, position);
+                    break;
+                }
+                _ => return Err(fetched.error.unwrap_or(ClientError::FalseRow(position))),
+            }
+        }
+        Ok(receipts)
+    }
+
+    /// The remittances of the result are unverified, and any may be absent.
+    async fn read_rows(
+        &self,
+        scope: PageScope,
+        start: EntryPosition,
+        row_limit: u32,
+        with_remittances: bool,
+    ) -> Result<PageWithRemittances, ClientError> {
+        if start == EntryPosition::OLDEST_RETAINED {
+            let next = EntryPosition { height: self.read_oldest_height().await?, index: 0 };
+            return Ok(PageWithRemittances::new(Page { next, ..Page::default() }));
+        }
+        let query = FeedQuery { bank: scope.get_bank(), start, row_limit, with_remittances };
+        if let PageScope::Bank(_) = scope {
+            match self.read_proven_page(query).await {
+                Ok(Some(page)) => return Ok(page),
+                // Lost blocks can break the path from a retired committee's header to a current one.
+                Ok(None) | Err(ClientError::Refused(Refusal::TooOld)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        match (self.read_agreed_page(scope, start, row_limit).await, scope) {
+            // Too few archives have the blocks, but a key for the whole bank needs only one.
+            (
+                Err(error @ ClientError::Refused(Refusal::TooOld | Refusal::NotReady)),
+                PageScope::Account(_),
+            ) => {
+                let bank_query = FeedQuery { row_limit: MAX_FEED_PAGE_ROWS, ..query };
+                let page = self.read_proven_page(bank_query).await.ok().flatten();
+                Ok(page.ok_or(error)?.select_rows(scope, query.get_row_limit()))
+            }
+            (result, _) => result.map(PageWithRemittances::new),
+        }
+    }
+
+    /// Returns the replica that is asked first for a page of `scope`.
+    fn select_page_home(&self, scope: PageScope) -> ReplicaId {
+        let bank_replica = self.0.cluster.get_committee().find_replica(scope.get_bank());
+        bank_replica.filter(|_| self.0.options.is_home_arbitrary).unwrap_or(self.0.home_replica)
+    }
+}

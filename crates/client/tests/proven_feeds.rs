@@ -1,0 +1,272 @@
+//! Feeds with proofs, from scripted servers that share one chain of blocks.
+#![allow(clippy::unwrap_used)]
+
+#[path = "support/servers.rs"]
+mod servers;
+
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::{Duration, SystemTime};
+
+use servers::{create_client, create_provable_row, start_partly_silent_servers};
+use wulan_client::{Client, ClientError, ClientOptions, Cluster};
+use wulan_types::testing::{TestChain, create_transfer_entry};
+use wulan_types::*;
+
+const TIMEOUT: Duration = Duration::from_secs(120);
+const BANK: BankId = BankId(0);
+const FEED: PageScope = PageScope::Bank(BANK);
+const BLOCK_COUNT: Height = 200;
+const OLDEST_HEIGHT: Height = 150;
+
+type Reply = Option<Result<QueryAnswer, Refusal>>;
+
+fn create_position(height: Height) -> EntryPosition {
+    EntryPosition { height, index: 0 }
+}
+
+/// Returns the reply of a correct replica whose latest block is `height`.
+fn reply_at(chain: &TestChain, height: Height, kind: &QueryKind) -> Reply {
+    let create_receipts = |position: &EntryPosition| {
+        let (block, certificate) =
+            (chain.get_block(position.height).clone(), chain.certify_block(position.height));
+        let proof = CertifiedBlock::new(block, certificate.clone()).create_proof(position.index);
+        BlockReceipts { certificate, proofs: vec![(proof.unwrap(), Remittance(Vec::new()))] }
+    };
+    Some(Ok(match kind {
+        QueryKind::ProvenFeed(query) => {
+            QueryAnswer::FeedPage(chain.create_feed_page_at(height, *query).into())
+        }
+        QueryKind::LatestSummary => QueryAnswer::Summary(chain.certify_summary(height).into()),
+        QueryKind::Receipts { positions } => {
+            QueryAnswer::Receipts(positions.iter().map(create_receipts).collect())
+        }
+        _ => return Some(Err(Refusal::TooOld)),
+    }))
+}
+
+fn reply_truly(chain: &TestChain, kind: &QueryKind) -> Reply {
+    reply_at(chain, BLOCK_COUNT, kind)
+}
+
+fn alter_reply(mut reply: Reply, alter_page: impl Fn(&mut FeedPage)) -> Reply {
+    if let Some(Ok(QueryAnswer::FeedPage(page))) = &mut reply {
+        alter_page(page);
+    }
+    reply
+}
+
+struct Fixture {
+    chain: Arc<TestChain>,
+    /// The replica of each `ProvenFeed` query.
+    sources: Arc<Mutex<Vec<ReplicaId>>>,
+}
+
+impl Fixture {
+    /// Each block has a debit of account 0-0 and a credit of 0-1, and is a minute old.
+    async fn start(
+        create_reply: impl Fn(&TestChain, ReplicaId, &QueryKind) -> Reply + Clone + Send + 'static,
+    ) -> Self {
+        let (cell, sources) =
+            (Arc::new(OnceLock::<Arc<_>>::new()), Arc::<Mutex<Vec<_>>>::default());
+        let (shared_cell, shared_sources) = (cell.clone(), sources.clone());
+        let keys = start_partly_silent_servers(move |keyring, kind| {
+            if matches!(kind, QueryKind::ProvenFeed(_)) {
+                shared_sources.lock().unwrap().push(keyring.own_id);
+            }
+            create_reply(shared_cell.get().unwrap(), keyring.own_id, &kind)
+        });
+        let mut chain = TestChain::new(keys.await, 0);
+        let time = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_micros() as Micros - 60 * SECOND;
+        for height in 1..=BLOCK_COUNT {
+            let debit = create_provable_row(&chain.cluster.committee, height).entry;
+            chain.commitments.oldest_height = if height > 180 { OLDEST_HEIGHT } else { 1 };
+            chain.append_block(time, vec![debit, create_transfer_entry(2, 0, height)]);
+        }
+        Self { chain: cell.get_or_init(|| chain.into()).clone(), sources }
+    }
+
+    fn create_client(&self) -> Client {
+        create_client(&self.chain.cluster, TIMEOUT)
+    }
+
+    async fn check_whole_feed(&self, client: &Client) {
+        let page = client.read_page(FEED, create_position(0), 1_000).await.unwrap();
+        let (rows, next) = (self.chain.list_rows(BANK), create_position(BLOCK_COUNT + 1));
+        assert!(page == Page { rows, next, is_complete: true }, "the page ends at {}", page.next);
+    }
+
+    fn take_sources(&self) -> Vec<ReplicaId> {
+        std::mem::take(&mut self.sources.lock().unwrap())
+    }
+}
+
+const OMISSIONS: [fn(&mut FeedPage); 5] = [
+    |page| page.blocks.clear(),
+    |page| page.blocks.retain(|block| block.height != 3),
+    |page| page.blocks.iter_mut().for_each(|block| block.rows.truncate(1)),
+    |page| (page.blocks, page.previous_head) = (Vec::new(), page.head_proof.head),
+    |page| page.anchor.certificate.header.height += 10,
+];
+
+#[tokio::test]
+async fn a_replica_that_omits_or_invents_rows_causes_a_failover() {
+    let invent_row: fn(&mut FeedPage) = |page| {
+        let row = FeedRow { index: 2, entry: create_transfer_entry(1, 0, 5), remittance: None };
+        page.blocks.iter_mut().take(1).for_each(|block| block.rows.push(row.clone()));
+    };
+    for alter_page in OMISSIONS.into_iter().chain([invent_row]) {
+        let fixture = Fixture::start(move |chain, id, kind| match id {
+            0 => alter_reply(reply_truly(chain, kind), alter_page),
+            _ => reply_truly(chain, kind),
+        });
+        let fixture = fixture.await;
+        fixture.check_whole_feed(&fixture.create_client()).await;
+    }
+}
+
+#[tokio::test]
+async fn the_only_archive_cannot_omit_rows() {
+    for alter_page in OMISSIONS {
+        let fixture = Fixture::start(move |chain, id, kind| match id {
+            3 => alter_reply(reply_truly(chain, kind), alter_page),
+            _ => Some(Err(Refusal::TooOld)),
+        });
+        let result = fixture.await.create_client().read_page(FEED, create_position(1), 10).await;
+        assert!(matches!(result, Err(ClientError::Refused(Refusal::TooOld))), "{result:?}");
+    }
+}
+
+#[tokio::test]
+async fn any_one_archive_suffices_although_another_replica_is_silent_or_busy() {
+    for (archive, reason) in [(0, None), (3, None), (3, Some(Refusal::Busy))] {
+        let fixture = Fixture::start(move |chain, id, kind| match id {
+            _ if id == archive || *kind == QueryKind::LatestSummary => reply_truly(chain, kind),
+            2 => reason.map(Err),
+            _ => Some(Err(Refusal::TooOld)),
+        });
+        let fixture = fixture.await;
+        fixture.check_whole_feed(&fixture.create_client()).await;
+    }
+}
+
+#[tokio::test]
+async fn an_account_is_read_from_the_only_archive_with_a_key_for_the_whole_bank() {
+    for has_all_accounts in [true, false] {
+        let fixture = Fixture::start(move |chain, id, kind| match (id, kind) {
+            (_, QueryKind::ProvenFeed(_)) if !has_all_accounts => Some(Err(Refusal::NotAuthorized)),
+            (3, _) | (_, QueryKind::LatestSummary) => reply_truly(chain, kind),
+            _ => Some(Err(Refusal::TooOld)),
+        });
+        let scope = PageScope::Account(AccountId { bank: BANK, number: 0 });
+        match fixture.await.create_client().read_page(scope, create_position(5), 2).await {
+            Ok(page) if has_all_accounts => {
+                let positions = page.rows.iter().map(|row| row.position).chain([page.next]);
+                assert!(positions.eq([5, 6, 7].map(create_position)) && !page.is_complete);
+            }
+            Err(ClientError::Refused(Refusal::TooOld)) if !has_all_accounts => {}
+            result => panic!("{has_all_accounts}: {result:?}"),
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_stale_source_is_replaced() {
+    let fixture = Fixture::start(|chain, id, kind| match id {
+        0 => reply_at(chain, 120, kind),
+        _ => reply_truly(chain, kind),
+    });
+    let fixture = fixture.await;
+    let client = fixture.create_client();
+    fixture.check_whole_feed(&client).await;
+    let page = client.read_page(FEED, create_position(190), 1_000).await.unwrap();
+    assert_eq!((page.rows.len(), page.is_complete), (22, true));
+}
+
+#[tokio::test]
+async fn an_old_block_that_no_other_replica_confirms_is_not_the_end_of_the_feed() {
+    let fixture = Fixture::start(|chain, id, kind| reply_at(chain, 5, kind).filter(|_| id == 0));
+    let client = create_client(&fixture.await.chain.cluster, Duration::from_secs(4));
+    let page = client.read_page(FEED, create_position(1), 1_000).await.unwrap();
+    assert_eq!((page.rows.len(), page.is_complete), (10, false));
+    let result = client.read_page(FEED, page.next, 1_000).await;
+    assert!(matches!(result, Err(ClientError::StaleFeed(next)) if next == page.next), "{result:?}");
+}
+
+#[tokio::test]
+async fn a_page_ends_before_a_gap_and_the_next_one_fails() {
+    let fixture = Fixture::start(|chain, _, kind| match kind {
+        QueryKind::ProvenFeed(query) if query.start.height == 50 => Some(Err(Refusal::TooOld)),
+        _ => alter_reply(reply_at(chain, 49, kind), |page| page.is_complete = false),
+    });
+    let client = fixture.await.create_client();
+    let page = client.read_page(FEED, create_position(1), 1_000).await.unwrap();
+    assert_eq!((page.rows.len(), page.next, page.is_complete), (98, create_position(50), false));
+    let result = client.read_page(FEED, page.next, 1_000).await;
+    assert!(matches!(result, Err(ClientError::Refused(Refusal::TooOld))), "{result:?}");
+}
+
+#[tokio::test]
+async fn the_home_replica_cannot_lower_raise_or_withhold_the_oldest_block() {
+    for false_height in [Some(1), Some(199), None] {
+        for latest_height in [100, BLOCK_COUNT] {
+            let fixture = Fixture::start(move |chain, id, kind| {
+                if id != 0 {
+                    return reply_truly(chain, kind);
+                }
+                let mut latest = chain.certify_summary(latest_height);
+                latest.summary.oldest_height = false_height?;
+                Some(Ok(QueryAnswer::Summary(latest.into())))
+            });
+            let client = fixture.await.create_client();
+            let page = client.read_page(FEED, EntryPosition::OLDEST_RETAINED, 1).await.unwrap();
+            assert_eq!(page, Page { next: create_position(OLDEST_HEIGHT), ..Page::default() });
+            assert_eq!(client.read_page(FEED, page.next, 1).await.unwrap().rows.len(), 1);
+        }
+    }
+}
+
+#[tokio::test]
+async fn another_replica_finishes_the_page_if_the_source_sends_one_row_per_answer() {
+    let fixture = Fixture::start(|chain, id, kind| match (id, kind) {
+        (0, &QueryKind::ProvenFeed(query)) => {
+            std::thread::sleep(Duration::from_millis(50));
+            reply_truly(chain, &QueryKind::ProvenFeed(FeedQuery { row_limit: 1, ..query }))
+        }
+        _ => reply_truly(chain, kind),
+    });
+    let fixture = fixture.await;
+    fixture.check_whole_feed(&fixture.create_client()).await;
+    assert!(fixture.take_sources().len() < BLOCK_COUNT as usize);
+}
+
+#[tokio::test]
+async fn a_client_of_an_unknown_bank_first_asks_the_replica_of_the_feeds_bank() {
+    let fixture = Fixture::start(|chain, _, kind| reply_truly(chain, kind)).await;
+    let keys = &fixture.chain.cluster;
+    let options =
+        ClientOptions { timeout: Some(TIMEOUT), is_home_arbitrary: true, ..Default::default() };
+    let cluster = Cluster::new(keys.genesis.clone()).unwrap();
+    let client = Client::new(cluster, keys.create_signer("terminal", 2, 0), 0, options);
+    client.read_page(PageScope::Bank(BankId(2)), create_position(1), 1).await.unwrap();
+    assert_eq!(fixture.take_sources()[0], 2);
+}
+
+#[tokio::test]
+async fn false_and_absent_remittances_of_a_page_are_replaced_from_receipts() {
+    let fixture = Fixture::start(|chain, _, kind| match kind {
+        QueryKind::Receipts { positions } if positions.contains(&create_position(1)) => {
+            Some(Err(Refusal::TooOld))
+        }
+        _ => alter_reply(reply_truly(chain, kind), |page| {
+            let block = &mut page.blocks[0];
+            let remittances = [Some(Vec::new()), Some(b"false".into()), None];
+            block.rows[0].remittance =
+                remittances[block.height as usize - 1].clone().map(Remittance);
+        }),
+    });
+    let client = fixture.await.create_client();
+    for height in 1..=3 {
+        let page = client.read_page_with_remittances(FEED, create_position(height), 1).await;
+        assert_eq!(page.unwrap().remittances, [Some(Remittance(Vec::new()))], "{height}");
+    }
+}
