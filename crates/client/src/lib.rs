@@ -90,8 +90,6 @@ pub enum ClientError {
     StaleFeed(EntryPosition),
     #[error("no replica served the rows of the statement: {0}")]
     InvalidStatement(#[from] wulan_types::StatementError),
-    #[error("the replica serves the rows of the statement too slowly")]
-    SlowRows,
     #[error("cannot read the remittances of the statement: {0}")]
     Remittances(Box<ClientError>),
 }

@@ -1,26 +1,21 @@
 //! Certified statements, the positions of closed days, and the ledger's tables.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use wulan_types::{
-    ClosedDay, Day, EntryPosition, LedgerTable, MAX_PAGE_ROWS, PageScope, Period, Posting,
-    PostingVerifier, QueryAnswer, QueryKind, Refusal, ReplicaId, Signable, Signed, Statement,
-    StatementCertificate, StatementError, StatementRow, StatementSummary, TableRow, Threshold,
+    ClosedDay, Day, EntryPosition, LedgerTable, PageScope, Period, Posting, PostingVerifier,
+    QueryAnswer, QueryKind, Refusal, ReplicaId, Signable, Signed, Statement, StatementCertificate,
+    StatementSummary, TableRow, Threshold,
 };
 
 use crate::payments::RECEIPT_CONCURRENCY;
-use crate::{Client, ClientError};
+use crate::settlement::MAX_BACKOFF;
+use crate::{Client, ClientError, PageWithRemittances};
 
-/// What each row adds to the time in which a replica must serve a statement's rows.
-const ROW_TIMEOUT: Duration = Duration::from_millis(1);
-/// How long a signer may at first refuse a page as busy.
-const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
-/// An archive may need long for few rows. So once the other signers have been tried, a slow one
-/// gets ten times as long, up to this factor.
-const MAX_TIMEOUT_FACTOR: u32 = 1_000;
+/// How often an export tries one page, for a query timeout each time.
+const PAGE_ATTEMPT_COUNT: usize = 6;
 
 impl Client {
     /// Reads and verifies the statement of `scope` for `period`. For one that does not fit in
@@ -32,13 +27,12 @@ impl Client {
         with_remittances: bool,
     ) -> Result<Statement, ClientError> {
         let certificate = self.certify_statement(scope, period).await?;
-        let append_rows = |rows: &mut Vec<Posting>, page| {
+        let mut rows = Vec::new();
+        let append_rows = |page| {
             rows.extend(page);
             Ok::<_, ClientError>(())
         };
-        let rows = self
-            .stream_postings(&certificate, with_remittances, || Ok(Vec::new()), append_rows)
-            .await?;
+        self.stream_postings(&certificate, with_remittances, append_rows).await?;
         self.read_currency().await?;
         Ok(Statement { certificate, rows, currency: self.0.cluster.get_certified_currency() })
     }
@@ -136,54 +130,57 @@ impl Client {
         }
     }
 
-    /// Passes the rows of a verified `certificate` to `append_rows`, a page at a time, and returns
-    /// the output once all rows are verified. If a replica fails or serves other rows, it drops the
-    /// output and starts again with the next signer. At least one signer is correct.
-    pub async fn stream_postings<T, E: From<ClientError>>(
+    /// Passes the rows of a verified `certificate` to `append_rows`, a page at a time. Each page is
+    /// verified by itself, so after a failure the export continues at the same row, with any replica.
+    pub async fn stream_postings<E: From<ClientError>>(
         &self,
         certificate: &StatementCertificate,
         with_remittances: bool,
-        mut create_output: impl FnMut() -> Result<T, E>,
-        mut append_rows: impl FnMut(&mut T, Vec<Posting>) -> Result<(), E>,
-    ) -> Result<T, E> {
+        mut append_rows: impl FnMut(Vec<Posting>) -> Result<(), E>,
+    ) -> Result<(), E> {
         let summary = &certificate.summary;
-        let mut signers: Vec<_> =
-            certificate.signatures.iter().map(|&(signer, _)| signer).collect();
-        signers.sort_by_key(|&signer| signer != self.0.home_replica);
-        let rows_timeout =
-            ROW_TIMEOUT.saturating_mul(summary.row_count.try_into().unwrap_or(u32::MAX));
-        let timeout = self.get_query_timeout().saturating_add(rows_timeout);
-        let mut attempts: VecDeque<_> = signers.into_iter().map(|replica| (replica, 1)).collect();
-        let mut last_error = ClientError::Timeout;
-        while let Some((replica, factor)) = attempts.pop_front() {
-            let reader = RowReader {
-                client: self.clone(),
-                replica,
-                summary: summary.clone(),
-                next: summary.get_start(),
-                missing_count: summary.row_count,
-                remaining_time: timeout.saturating_mul(factor),
-                refusal_timeout: (factor * REFUSAL_TIMEOUT).min(self.get_query_timeout()),
+        let read_rows = move |(start, missing_count): (EntryPosition, u64)| async move {
+            if missing_count == 0 || start.height > summary.closing_height {
+                return Ok(None);
+            }
+            let row_limit = missing_count.try_into().unwrap_or(u32::MAX);
+            let rows =
+                retry_read(|| self.read_rows(summary.scope, start, row_limit, with_remittances))
+                    .await?;
+            let rest = (rows.page.next, missing_count - rows.page.rows.len() as u64);
+            Ok::<_, ClientError>(Some((rows, rest)))
+        };
+        let mut pages = stream::try_unfold((summary.get_start(), summary.row_count), read_rows)
+            .map_ok(|rows| self.create_postings(rows, with_remittances))
+            .try_buffered(RECEIPT_CONCURRENCY)
+            .boxed();
+        let mut verifier = PostingVerifier::new(&self.0.cluster.get_committee(), summary);
+        while let Some(postings) = pages.try_next().await? {
+            let result = postings.iter().try_for_each(|posting| verifier.add_posting(posting));
+            result.map_err(ClientError::from)?;
+            append_rows(postings)?;
+        }
+        Ok(verifier.verify_totals().map_err(ClientError::from)?)
+    }
+
+    async fn create_postings(
+        &self,
+        rows: PageWithRemittances,
+        with_remittances: bool,
+    ) -> Result<Vec<Posting>, ClientError> {
+        let mut postings: Vec<_> = rows.page.rows.iter().filter_map(Posting::from_row).collect();
+        if with_remittances {
+            let remittances = match retry_read(|| self.complete_remittances(rows.clone())).await {
+                Ok(complete) if complete.page.next == rows.page.next => Ok(complete.remittances),
+                result => Err(result.err().unwrap_or(ClientError::Refused(Refusal::TooOld))),
             };
-            let mut pages = reader.stream_pages(with_remittances);
-            let mut verifier = PostingVerifier::new(&self.0.cluster.get_committee(), summary);
-            let mut output = Ok(create_output()?);
-            last_error = loop {
-                match verify_page(&mut verifier, pages.next().await) {
-                    // A false row may be the cause of a failure, so that counts once all are verified.
-                    Ok(Some(rows)) => {
-                        output =
-                            output.and_then(|mut own| append_rows(&mut own, rows).map(|()| own))
-                    }
-                    Ok(None) => return output,
-                    Err(error) => break error,
-                }
-            };
-            if matches!(last_error, ClientError::SlowRows) && factor < MAX_TIMEOUT_FACTOR {
-                attempts.push_back((replica, 10 * factor));
+            let remittances =
+                remittances.map_err(|error| ClientError::Remittances(error.into()))?;
+            for (posting, remittance) in postings.iter_mut().zip(remittances) {
+                posting.remittance = posting.from.and(posting.to).and(remittance);
             }
         }
-        Err(last_error.into())
+        Ok(postings)
     }
 
     /// Reads the verified positions of `day`. It needs an admin key.
@@ -224,86 +221,16 @@ fn remove_balances(answer: &QueryAnswer) -> QueryAnswer {
     answer
 }
 
-/// Returns `None` after the last page, once all rows are verified.
-fn verify_page(
-    verifier: &mut PostingVerifier,
-    page: Option<Result<Vec<Posting>, ClientError>>,
-) -> Result<Option<Vec<Posting>>, ClientError> {
-    let page = page.transpose()?;
-    match &page {
-        Some(postings) => postings.iter().try_for_each(|posting| verifier.add_posting(posting))?,
-        None => verifier.verify_totals()?,
-    }
-    Ok(page)
-}
-
-/// Reads the unverified rows of a summary from one replica.
-struct RowReader {
-    client: Client,
-    replica: ReplicaId,
-    summary: StatementSummary,
-    next: EntryPosition,
-    missing_count: u64,
-    /// For all remaining pages, so that a replica cannot stall the statement with empty ones.
-    remaining_time: Duration,
-    refusal_timeout: Duration,
-}
-
-impl RowReader {
-    async fn read_rows(mut self) -> Result<Option<(Vec<StatementRow>, Self)>, ClientError> {
-        if self.missing_count == 0 || self.next.height > self.summary.closing_height {
-            return Ok(None);
+/// Repeats `read` after a transient error, up to [`PAGE_ATTEMPT_COUNT`] times in all.
+async fn retry_read<T, F: Future<Output = Result<T, ClientError>>>(
+    read: impl Fn() -> F,
+) -> Result<T, ClientError> {
+    for _ in 1..PAGE_ATTEMPT_COUNT {
+        match read().await {
+            Err(error) if error.is_transient() => {}
+            result => return result,
         }
-        let (query, started_at) =
-            (self.summary.scope.create_query(self.next, MAX_PAGE_ROWS), Instant::now());
-        let result =
-            self.client.repeat_query_to(query, Some(self.replica), self.refusal_timeout).await;
-        let mut page = match result {
-            Ok(QueryAnswer::Page(page)) if page.next > self.next => page,
-            Ok(_) => return Err(StatementError::WrongRows.into()),
-            Err(ClientError::Refused(reason))
-                if reason.is_transient()
-                    && self.refusal_timeout < self.client.get_query_timeout() =>
-            {
-                return Err(ClientError::SlowRows);
-            }
-            Err(error) => return Err(error),
-        };
-        self.remaining_time =
-            self.remaining_time.checked_sub(started_at.elapsed()).ok_or(ClientError::SlowRows)?;
-        page.rows.truncate(self.missing_count.try_into().unwrap_or(usize::MAX));
-        // The receipt of a block that does not exist would be awaited until the timeout.
-        if page.rows.last().is_some_and(|row| row.position.height > self.summary.closing_height) {
-            return Err(StatementError::WrongRows.into());
-        }
-        (self.next, self.missing_count) = (page.next, self.missing_count - page.rows.len() as u64);
-        Ok(Some((page.rows, self)))
+        tokio::time::sleep(MAX_BACKOFF).await;
     }
-
-    fn stream_pages(
-        self,
-        with_remittances: bool,
-    ) -> BoxStream<'static, Result<Vec<Posting>, ClientError>> {
-        let client = self.client.clone();
-        stream::try_unfold(self, Self::read_rows)
-            .map_ok(move |rows| create_postings(client.clone(), rows, with_remittances))
-            .try_buffered(RECEIPT_CONCURRENCY)
-            .boxed()
-    }
-}
-
-async fn create_postings(
-    client: Client,
-    rows: Vec<StatementRow>,
-    with_remittances: bool,
-) -> Result<Vec<Posting>, ClientError> {
-    let mut postings: Vec<_> = rows.iter().filter_map(Posting::from_row).collect();
-    if with_remittances {
-        let receipts = client.prove_rows(&rows).await;
-        let receipts = receipts.map_err(|error| ClientError::Remittances(error.into()))?;
-        for (posting, receipt) in postings.iter_mut().zip(receipts) {
-            posting.remittance = posting.from.and(posting.to).and(receipt.remittance);
-        }
-    }
-    Ok(postings)
+    read().await
 }

@@ -100,6 +100,36 @@ async fn a_byzantine_home_replica_cannot_omit_rows_or_block_a_statement() {
     }
 }
 
+/// Each page has one row. After the first, all replicas are silent for two query timeouts.
+#[tokio::test]
+async fn an_export_continues_at_the_same_row_after_an_outage() {
+    let (timeout, outage_start) =
+        (Duration::from_secs(2), std::sync::Arc::new(std::sync::OnceLock::new()));
+    let keys = servers::start_partly_silent_servers(move |keyring, kind| {
+        let QueryKind::Statement { start, .. } = kind else {
+            return Some(Ok(create_answer(keyring, None, kind)));
+        };
+        let is_silent = start.index == 1
+            && outage_start.get_or_init(std::time::Instant::now).elapsed() < 2 * timeout;
+        let rows = vec![create_rows().remove(start.index as usize)];
+        let next = EntryPosition { index: start.index + 1, ..start };
+        (!is_silent).then_some(Ok(QueryAnswer::Page(Page { rows, next, is_complete: false })))
+    })
+    .await;
+    let certificate = (servers::create_client(&keys, 30 * timeout)
+        .certify_statement(PageScope::Account(ACCOUNT), Period::Day(1))
+        .await)
+        .unwrap();
+    let mut indexes = Vec::new();
+    let append_rows = |rows: Vec<Posting>| {
+        indexes.extend(rows.iter().map(|row| row.position.index));
+        Ok::<_, wulan_client::ClientError>(())
+    };
+    let client = servers::create_client(&keys, timeout);
+    client.stream_postings(&certificate, false, append_rows).await.unwrap();
+    assert_eq!(indexes, [0, 1]);
+}
+
 #[tokio::test]
 async fn a_byzantine_home_replica_cannot_change_the_currency() {
     let keys = start_servers(|keyring, kind| {
@@ -130,13 +160,13 @@ async fn a_failure_of_the_output_counts_only_for_true_rows() {
     let certificate =
         client.certify_statement(PageScope::Account(ACCOUNT), Period::Day(1)).await.unwrap();
     for (unwritable_time, expected) in [(Micros::MAX, Ok(())), (0, Err("unwritable".to_owned()))] {
-        let append_rows = |_: &mut (), rows: Vec<Posting>| match rows[0].ledger_time {
+        let append_rows = |rows: Vec<Posting>| match rows[0].ledger_time {
             time if time == unwritable_time => {
                 Err(Box::<dyn std::error::Error>::from("unwritable"))
             }
             _ => Ok(()),
         };
-        let result = client.stream_postings(&certificate, false, || Ok(()), append_rows).await;
+        let result = client.stream_postings(&certificate, false, append_rows).await;
         assert_eq!(result.map_err(|error| error.to_string()), expected);
     }
 }

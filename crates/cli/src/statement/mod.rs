@@ -103,24 +103,18 @@ pub async fn export_statement(
     with_remittances: bool,
     printer: Printer,
 ) -> Result<Exit> {
-    let create_writer = || StatementWriter::new(arguments, printer);
     // An unusable --output fails before the replicas do any work.
-    create_writer()?;
+    let writer = StatementWriter::new(arguments, printer)?;
     let export = async {
         let certificate = terminal.client.certify_statement(scope, period).await?;
         terminal.client.read_currency().await?;
         let currency = terminal.cluster.get_certified_currency();
-        let start_writer = || create_writer()?.write_opening(&certificate, currency.as_ref());
-        let append_rows = |writer: &mut file::RowWriter, postings: Vec<Posting>| {
+        let mut writer = writer.write_opening(&certificate, currency.as_ref())?;
+        let append_rows = |postings: Vec<Posting>| {
             postings.iter().try_for_each(|posting| writer.write_posting(posting))
         };
-        let rows = terminal.client.stream_postings(
-            &certificate,
-            with_remittances,
-            start_writer,
-            append_rows,
-        );
-        rows.await?.finish_statement(&describe_signatures(&certificate))
+        terminal.client.stream_postings(&certificate, with_remittances, append_rows).await?;
+        writer.finish_statement(&describe_signatures(&certificate))
     };
     export.await.or_else(|error: anyhow::Error| {
         let error = error.downcast::<ClientError>()?;

@@ -93,8 +93,14 @@ impl Client {
         start: EntryPosition,
         row_limit: u32,
     ) -> Result<PageWithRemittances, ClientError> {
-        let PageWithRemittances { mut page, mut remittances } =
-            self.read_rows(scope, start, row_limit, true).await?;
+        self.complete_remittances(self.read_rows(scope, start, row_limit, true).await?).await
+    }
+
+    /// Verifies the remittances that came with the rows, and fetches the others.
+    pub(crate) async fn complete_remittances(
+        &self,
+        PageWithRemittances { mut page, mut remittances }: PageWithRemittances,
+    ) -> Result<PageWithRemittances, ClientError> {
         let committee = self.0.cluster.get_committee();
         for (row, remittance) in page.rows.iter().zip(&mut remittances) {
             remittance.take_if(|own| !row.entry.verify_remittance(&committee, own));
@@ -155,7 +161,7 @@ impl Client {
     }
 
     /// The remittances of the result are unverified, and any may be absent.
-    async fn read_rows(
+    pub(crate) async fn read_rows(
         &self,
         scope: PageScope,
         start: EntryPosition,

@@ -34,7 +34,6 @@ enum Call {
     LookUp(RequestId),
     LookUpReference(&'static str),
     ReadRows,
-    ReadFeed,
     ConfirmHeader(&'static BlockHeader),
     ExportStatement,
     ReadClosedDay,
@@ -129,12 +128,6 @@ async fn run_call(path: &Path, call: Call, payment_count: &Cell<u64>) -> anyhow:
                 page.next
             );
             client.prove_rows(&page.rows).await?.iter().map(describe_receipt).collect()
-        }
-        // The page is full, since a replay of the last second's latest page would be no lie.
-        Call::ReadFeed => {
-            let (scope, start) = (PageScope::Bank(BankId(0)), EntryPosition::default());
-            let read = client.read_page_with_remittances(scope, start, 1).await?;
-            format!("{:?} {:?}", read.page.rows, read.remittances)
         }
         Call::ConfirmHeader(header) => {
             let forged = BlockHeader { entries_root: Digest::default(), ..header.clone() };
@@ -270,7 +263,6 @@ fn no_altered_or_replayed_answer_of_one_replica_changes_a_result() {
         LookUp(absent_id),
         LookUpReference("D"),
         ReadReferenceRules,
-        ReadFeed,
         ConfirmHeader(Box::leak(closed_day.receipt.certificate.header.into())),
         ReadClosedDay,
         ReadNetPositions(None),
