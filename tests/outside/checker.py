@@ -27,6 +27,7 @@ MINIMUM_COUNTS = {
     "found_at_end": 30,
     "rows_sharing_a_block": 10,
     "statements": 6,
+    "complete_feeds": 3,
     "already_settled": 3,
     "reference_conflict": 3,
     "references_found": 3,
@@ -135,6 +136,9 @@ def count_evidence(history: History) -> Counter[str]:
         too_early_refusals=history.refusal_counts[Refusal.TOO_EARLY],
         absence_proofs=sum(map(history.is_proven_absent, history.absence_signers)),
         statements=sum(bool(statement.rows) for statement in history.statements),
+        complete_feeds=sum(read.page.is_complete for read in history.feed_reads),
+        partial_feed_blocks=sum(bool(read.page.leading.rows) for read in history.feed_reads),
+        block_proofs=sum(bool(read.page.anchor_proof) for read in history.feed_reads),
         full_statements=sum(
             statement.rows == expected_statements.get(statement.account)
             for statement in history.statements
@@ -196,6 +200,7 @@ def check_record(record: Record, conditions: Conditions) -> CheckResult:
         "single_execution": promises.check_single_execution(history),
         "finality": promises.check_finality(history),
         "headers": promises.check_headers(history),
+        "feeds": promises.check_feeds(history),
         "references": payment_promises.check_references(history),
         "repeats": payment_promises.check_repeats(history),
         "returns": payment_promises.check_returns(history),

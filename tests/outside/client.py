@@ -13,6 +13,7 @@ from .coding import commit_shards, compute_salt, encode_root, encode_shards
 from .connection import Connection
 from .days import ClosedDay, SignedSummary, encode_summary, find_closed_day_error, verify_summary
 from .encoding import Signer, compute_hash, encode_bytes, encode_integer, encode_list
+from .feeds import FeedPage, find_page_error
 from .genesis import Genesis
 from .invalid_remittances import InvalidRemittance, find_record_error
 from .key_changes import apply_key_change
@@ -25,6 +26,7 @@ from .messages import (
     Reply,
     SummaryProgress,
     encode_closed_day_query,
+    encode_feed_query,
     encode_key_changes_query,
     encode_lookup,
     encode_payment_receipt_query,
@@ -54,6 +56,7 @@ from .receipts import (
     RemittanceProof,
     Row,
     encode_absence,
+    encode_position,
     encode_receipt,
     encode_row,
     encode_signature,
@@ -420,6 +423,20 @@ class Client:
                 data = encode_account(account) + encode_list([encode_row(row) for row in rows])
                 self.append_event(EventKind.STATEMENT, replica, data, True)
                 return
+
+    async def fetch_feed(self, replica: int, signer: Signer, bank: int) -> None:
+        """Records the pages of the bank's feed, until one is complete, invalid or refused."""
+        start = Position(0, 0)
+        for _ in range(MAX_STATEMENT_PAGES):
+            page = await self.read_history(replica, signer, encode_feed_query(bank, start))
+            if not isinstance(page, FeedPage):
+                return
+            is_valid = find_page_error(self.genesis, page, bank, start) is None
+            data = encode_integer(bank, 2) + encode_position(start) + page.encoding
+            self.append_event(EventKind.FEED_PAGE, replica, data, is_valid)
+            if page.is_complete or not is_valid:
+                return
+            start = page.get_end()
 
     async def fetch_closed_day(self, signer: Signer, day: int) -> None:
         for replica in self.shuffle_replicas():

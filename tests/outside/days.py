@@ -32,6 +32,17 @@ BATCH_ID_BYTES = 2 + 8 + 32
 
 
 @dataclass(frozen=True)
+class BlockSummary:
+    first_height: int
+    oldest_height: int
+    bank_count: int
+    feeds_root: bytes
+    history_root: bytes
+    positions_digest: bytes
+    digest: bytes
+
+
+@dataclass(frozen=True)
 class ClosedDay:
     day: int
     positions: tuple[int, ...]
@@ -61,6 +72,19 @@ class SignedSummary:
     signature: bytes
 
 
+def read_block_summary(reader: Reader) -> BlockSummary:
+    start = reader.offset
+    return BlockSummary(
+        first_height=reader.read_integer(8),
+        oldest_height=reader.read_integer(8),
+        bank_count=reader.read_integer(4),
+        feeds_root=reader.read_digest(),
+        history_root=reader.read_digest(),
+        positions_digest=reader.read_digest(),
+        digest=compute_hash("block summary", reader.get_bytes_since(start)),
+    )
+
+
 def read_closed_day(reader: Reader) -> ClosedDay:
     start, day = reader.offset, reader.read_integer(4)
     positions = reader.read_list(
@@ -68,8 +92,13 @@ def read_closed_day(reader: Reader) -> ClosedDay:
     )
     encoded_positions, batches_start = reader.get_bytes_since(start + 4), reader.offset
     reader.read_list(lambda _: reader.read_fixed(BATCH_ID_BYTES))
-    digest = compute_hash("summary", reader.get_bytes_since(batches_start) + encoded_positions)
-    return ClosedDay(day, positions, digest, read_receipt(reader), reader.get_bytes_since(start))
+    data = reader.get_bytes_since(batches_start) + encoded_positions
+    receipt, digest = read_receipt(reader), compute_hash("summary", data)
+    if reader.read_bool():
+        salt, summary = reader.read_digest(), read_block_summary(reader)
+        if summary.positions_digest == compute_hash("positions", data + salt):
+            digest = summary.digest
+    return ClosedDay(day, positions, digest, receipt, reader.get_bytes_since(start))
 
 
 def find_closed_day_error(closed_day: ClosedDay) -> str | None:

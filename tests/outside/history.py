@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 from functools import lru_cache
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from .conditions import Conditions
 from .days import (
@@ -15,6 +15,7 @@ from .days import (
     verify_summary,
 )
 from .encoding import Reader, decode_value
+from .feeds import FeedPage, find_page_error, read_feed_page
 from .genesis import Genesis
 from .invalid_remittances import find_record_error, read_invalid_remittance
 from .key_changes import apply_key_change, read_key_change
@@ -34,10 +35,12 @@ from .receipts import (
     APPLIED,
     Certificate,
     Header,
+    Position,
     Receipt,
     Row,
     find_receipt_error,
     read_absence,
+    read_position,
     read_receipt,
     read_row,
     verify_absence,
@@ -53,6 +56,13 @@ class Statement:
     replica: int
     account: Account
     rows: tuple[Row, ...]
+
+
+class FeedRead(NamedTuple):
+    replica: int
+    bank: int
+    start: Position
+    page: FeedPage
 
 
 @lru_cache(maxsize=1 << 16)
@@ -82,6 +92,7 @@ class History:
         self.pruning_replicas: dict[RequestId, set[int]] = defaultdict(set)
         self.refusal_counts: Counter[Refusal] = Counter()
         self.statements: list[Statement] = []
+        self.feed_reads: list[FeedRead] = []
         self.invalid_replies: list[tuple[Event, str]] = []
         for event in record.events:
             if error := self.add_event(event):
@@ -154,6 +165,12 @@ class History:
             case EventKind.STATEMENT:
                 account, rows = read_account(reader), reader.read_list(read_row)
                 self.statements.append(Statement(event.replica, account, rows))
+            case EventKind.FEED_PAGE:
+                bank, start = reader.read_integer(2), read_position(reader)
+                page = read_feed_page(reader)
+                if error := find_page_error(self.genesis, page, bank, start):
+                    return error
+                self.feed_reads.append(FeedRead(event.replica, bank, start, page))
             case EventKind.PROTOCOL_ERROR:
                 return event.data.decode()
         return None if event.is_accepted else "the reply does not answer its query"

@@ -21,6 +21,7 @@ from .encoding import (
     encode_list,
     encode_option,
 )
+from .feeds import FeedPage, read_feed_page
 from .invalid_remittances import InvalidRemittance, read_invalid_remittance
 from .key_changes import KeyChange, read_key_change
 from .operations import (
@@ -48,6 +49,8 @@ from .receipts import (
 )
 
 PAGE_ROW_LIMIT = 200
+FEED_ROW_LIMIT = 13
+"""Small, so that pages start and end inside blocks."""
 MAX_QUERIED_POSITIONS = 1000
 
 
@@ -98,6 +101,7 @@ Reply = (
     | Refusal
     | Absence
     | Page
+    | FeedPage
     | ReferenceStatus
     | Remittances
     | InvalidRemittance
@@ -119,6 +123,11 @@ def encode_lookup(request_id: RequestId) -> bytes:
 def encode_statement_query(account: Account, start: Position) -> bytes:
     limit = encode_integer(PAGE_ROW_LIMIT, 4)
     return b"\x01" + encode_account(account) + encode_position(start) + limit
+
+
+def encode_feed_query(bank: int, start: Position) -> bytes:
+    limit = encode_integer(FEED_ROW_LIMIT, 4)
+    return b"\x13" + encode_integer(bank, 2) + encode_position(start) + limit + b"\x01"
 
 
 def encode_reference_query(key: ReferenceKey) -> bytes:
@@ -226,5 +235,7 @@ def read_answer(reader: Reader) -> Reply:
         case 17:
             height, (settlement,) = reader.read_integer(8), reader.read_list(read_settlement)
             return ReferenceStatus(height, settlement)
+        case 19:
+            return read_feed_page(reader)
         case tag:
             raise DecodeError(f"this client sends no query with answer {tag}")

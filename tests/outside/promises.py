@@ -69,6 +69,17 @@ def check_statements(history: History) -> Iterator[str]:
             )
 
 
+def check_feeds(history: History) -> Iterator[str]:
+    """A page with a valid proof has exactly the rows of the receipts, whoever sent it."""
+    bank_rows: dict[int, set[Row]] = defaultdict(set)
+    for account, rows in collect_statement_rows(history).items():
+        bank_rows[account.bank].update(rows)
+    for replica, bank, start, page in history.feed_reads:
+        end = page.get_end()
+        if set(page.list_rows()) != {row for row in bank_rows[bank] if start <= row.position < end}:
+            yield f"replica {replica}'s feed of bank {bank} differs from the receipts at {start}"
+
+
 def check_linearizability(history: History) -> Iterator[str]:
     """The order of positions explains every outcome, and respects real time."""
     ledger = Ledger(history.genesis)

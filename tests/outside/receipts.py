@@ -325,11 +325,17 @@ def compute_absence_digest(genesis: Genesis, request_id: RequestId) -> bytes:
 
 @lru_cache(maxsize=1 << 16)
 def compute_root(proof: Proof, entry_count: int) -> bytes | None:
+    leaf = compute_hash("leaf", encode_entry(proof.entry))
+    return compute_path_root(leaf, proof.index, entry_count, proof.path)
+
+
+def compute_path_root(
+    node: bytes, index: int, width: int, siblings: tuple[bytes, ...]
+) -> bytes | None:
     """Returns the Merkle root, or None if the index or the path's length does not fit the tree."""
-    if proof.index >= entry_count:
+    if not 0 <= index < width:
         return None
-    node, path = compute_hash("leaf", encode_entry(proof.entry)), list(proof.path)
-    index, width = proof.index, entry_count
+    path = list(siblings)
     while width > 1:
         if index % 2 == 1 or index + 1 < width:
             if not path:

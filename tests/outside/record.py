@@ -33,6 +33,7 @@ class EventKind(IntEnum):
     SUMMARY = 16  # A statement's Summary, signer, signature
     INVALID_REMITTANCE = 17  # Receipt and record, in reply to a `receipts` query
     FINAL_INVALID_REMITTANCE = 18  # The same, after the traffic has ended
+    FEED_PAGE = 19  # The bank and start of a `proven_feed` query, and its FeedPage
 
 
 @dataclass(frozen=True)

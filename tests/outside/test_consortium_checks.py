@@ -105,10 +105,12 @@ def test_rejects_wrong_positions(
         for values in (positions, certified_positions)
     )
     entry = tampered.append_request(Proposal(CloseDay(4), 0, 0), APPLIED)
-    digest = compute_hash("summary", encode_list([]) + certified)
+    salt = bytes(32)
+    summary = bytes(84) + compute_hash("positions", encode_list([]) + certified + salt)
+    digest = compute_hash("block summary", summary)
     header = replace(tampered.create_next_header(), summary_digest=digest)
     receipt = encode_receipt(tampered.forge_receipt(entry, header))
-    data = encode_integer(4, 4) + claimed + encode_list([]) + receipt
+    data = encode_integer(4, 4) + claimed + encode_list([]) + receipt + b"\x01" + salt + summary
     tampered.append_event(EventKind.CLOSED_DAY, data)
     assert expected_error in tampered.find_violations(promise)
 

@@ -429,7 +429,7 @@ class Traffic:
             await self.client.fetch_summary(replica, signer, account, day)
 
     async def verify_history(self) -> None:
-        """Repeats every reference, then reads every balance, id, remittance and statement."""
+        """Repeats every reference, then reads every balance, id, remittance, statement and feed."""
         client, terminals = self.client, self.terminals
         await asyncio.gather(*map(self.race_reference, self.payments))
         await self.execute_operations(
@@ -443,6 +443,13 @@ class Traffic:
         )
         pairs = itertools.product(client.shuffle_replicas(), self.accounts)
         await asyncio.gather(*itertools.starmap(self.fetch_statements, pairs))
+        await asyncio.gather(
+            *(
+                client.fetch_feed(replica, signer, bank)
+                for bank, signer in terminals.items()
+                for replica in client.shuffle_replicas()[:3]
+            )
+        )
 
 
 async def record_traffic(genesis: Genesis, schedule: Schedule) -> Record:

@@ -83,6 +83,7 @@ fn write_history(
             decision: Default::default(),
             entries,
             net_positions: None,
+            summary_inputs: None,
         };
         borsh::to_writer(&mut block_file, &encode(&block))?;
     }

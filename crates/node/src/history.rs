@@ -9,7 +9,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wulan_types::{Block, BlockDecision, BlockHeader, Entry, Micros, ReplicaId};
+use wulan_types::{BatchId, Block, BlockDecision, BlockHeader, Entry, Height, Micros, ReplicaId};
 
 use crate::terminals::append_frame;
 
@@ -28,6 +28,9 @@ pub struct ExportedBlock {
     pub entries: Option<Vec<Entry>>,
     /// Present together with `entries`.
     pub net_positions: Option<Vec<i128>>,
+    /// The batches and the oldest retained height, which `summary_digest` covers. Present together
+    /// with `entries`.
+    pub summary_inputs: Option<(Vec<BatchId>, Height)>,
 }
 
 /// Reads the records that are complete when it is called. A torn tail is not an error.
@@ -108,6 +111,8 @@ impl HistoryWriter {
             &block.decision,
             self.has_entries.then_some(&block.entries),
             self.has_entries.then_some(&block.net_positions),
+            (block.commitments.as_ref().filter(|_| self.has_entries))
+                .map(|own| (&block.batches, own.oldest_height)),
         );
         self.buffer.clear();
         append_frame(&mut self.buffer, &fields);

@@ -7,6 +7,7 @@
 
 mod authority;
 mod chain;
+mod commitments;
 mod members;
 mod model;
 mod receipts;

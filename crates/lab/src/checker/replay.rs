@@ -8,6 +8,7 @@ use wulan_types::{
     Entry, EntryPosition, Genesis, Height, MerkleTree, Operation, Outcome, RequestId, encode_into,
 };
 
+use super::commitments::CommitmentModel;
 use super::model::LedgerModel;
 use super::{ViolationKind, Violations};
 use crate::records::{BlockRecord, get_digest_prefix};
@@ -89,6 +90,7 @@ impl<'a> Replay<'a> {
     ) {
         let mut blocks = merge_queues(queues).peekable();
         let mut model = LedgerModel::new(self.genesis);
+        let mut commitments = CommitmentModel::new(self.genesis.members.len());
         while blocks.peek().is_some() {
             let mut chunk = Vec::new();
             let mut entry_count = 0;
@@ -96,10 +98,22 @@ impl<'a> Replay<'a> {
                 entry_count += 1 + get_entries(&block).len();
                 chunk.push(block);
             }
-            let (hashed_blocks, ()) = rayon::join(
-                || chunk.par_iter().map(|block| self.hash_block(block)).collect::<Vec<_>>(),
+            let hash_blocks =
+                || chunk.par_iter().map(|block| self.hash_block(block)).collect::<Vec<_>>();
+            let list_wrong_summaries = || {
+                let is_wrong =
+                    |block: &&BlockRecord| !commitments.check_block(block, get_entries(block));
+                Vec::from_iter(chunk.iter().filter(is_wrong).map(|block| block.header.height))
+            };
+            let ((hashed_blocks, wrong_heights), ()) = rayon::join(
+                || rayon::join(hash_blocks, list_wrong_summaries),
                 || chunk.iter().for_each(|block| execute_block(&mut model, block, violations)),
             );
+            for height in wrong_heights {
+                violations.add_violation(ViolationKind::InvalidBlock, || {
+                    format!("the summary_digest of block {height} does not match its history")
+                });
+            }
             for (matches_header, fingerprints) in hashed_blocks {
                 self.fingerprints.push(fingerprints);
                 if !matches_header {

@@ -147,6 +147,14 @@ fn reports_a_receipt_for_another_request() {
 }
 
 #[test]
+fn reports_a_summary_digest_that_commits_to_other_values() {
+    let fixture = Fixture::new();
+    let mut history = fixture.create_history();
+    history.replicas[0][12].summary_inputs.as_mut().unwrap().1 += 1;
+    fixture.assert_violation(&history, "InvalidBlock");
+}
+
+#[test]
 fn reports_created_money() {
     let fixture = Fixture::new();
     let mut history = fixture.create_history();

@@ -83,6 +83,7 @@ impl Fixture {
         let cluster_id = self.genesis.compute_cluster_id();
         let mut ledger = wulan_ledger::Ledger::from_genesis(&self.genesis);
         let (mut blocks, mut requests, mut parent) = (Vec::new(), Vec::new(), cluster_id);
+        let mut commitments = wulan_types::BlockCommitments::default();
         for (height, submissions) in (1..).zip(order) {
             let time = STARTED_AT + height * BLOCK_INTERVAL;
             let block_requests = submissions.iter().map(|(_, request)| request);
@@ -92,8 +93,19 @@ impl Fixture {
             let mut entries = execution.entries;
             tamper(height, &mut entries);
             let tree = MerkleTree::new(&entries);
-            let header =
-                BlockHeader { parent, ledger_time: time, ..create_header(height, &entries) };
+            let rows = wulan_types::BlockRows::new(&entries, &tree, execution.net_positions.len());
+            commitments.add_block(height, time, parent, &rows);
+            let summary_digest = wulan_types::compute_summary_digest(
+                &[],
+                &execution.net_positions,
+                Some(&commitments),
+            );
+            let header = BlockHeader {
+                parent,
+                ledger_time: time,
+                summary_digest,
+                ..create_header(height, &entries)
+            };
             parent = header.compute_digest(&cluster_id);
             for (index, (arrival, request)) in (0..).zip(submissions) {
                 let entry = entries[index as usize].clone();
@@ -116,6 +128,7 @@ impl Fixture {
                 decision: Default::default(),
                 entries: Some(entries),
                 net_positions: Some(execution.net_positions),
+                summary_inputs: Some((Vec::new(), commitments.oldest_height)),
             });
         }
         let mut replicas = vec![blocks; 4];

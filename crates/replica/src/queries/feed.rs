@@ -96,3 +96,6 @@ impl FeedRead {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,27 @@
+"""The checker rejects a feed's page that omits a row, and a running hash that lacks one."""
+
+from dataclasses import replace
+
+from .feeds import find_page_error
+from .operations import Account, Transfer
+from .receipts import SETTLED, Position
+from .tampering import TamperedRun
+
+
+def test_rejects_a_page_without_its_first_row_or_block(tampered: TamperedRun) -> None:
+    _, bank, start, page = next(
+        read for read in tampered.history.feed_reads if read.start.height and read.page.blocks[1:]
+    )
+    assert find_page_error(tampered.genesis, page, bank, start) is None
+    for blocks in (page.blocks[1:], (page.blocks[0][1:], *page.blocks[1:]), ()):
+        assert find_page_error(tampered.genesis, replace(page, blocks=blocks), bank, start)
+    assert "does not begin" in str(find_page_error(tampered.genesis, page, bank, Position(0, 0)))
+    assert "feeds_root" in str(find_page_error(tampered.genesis, page, bank ^ 1, start))
+
+
+def test_rejects_a_settlement_that_a_proven_page_lacks(tampered: TamperedRun) -> None:
+    _, bank, _, page = next(read for read in tampered.history.feed_reads if read.page.blocks[2:])
+    height = page.blocks[1][0].position.height
+    entry = tampered.append_request(Transfer(Account(bank, 0), Account(bank, 1), 1), SETTLED)
+    tampered.append_receipt(entry, replace(tampered.create_next_header(), height=height))
+    assert f"feed of bank {bank} differs" in tampered.find_violations("feeds")
