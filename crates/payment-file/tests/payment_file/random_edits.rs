@@ -35,6 +35,16 @@ const EDITS: [(&str, &str); 8] = [
     ("><", "> <"),
 ];
 
+/// The accounts of a message depend on the machine's account map.
+fn is_same_payment(left: &Operation, right: &Operation) -> bool {
+    match left.get_terms().content_tag {
+        Some(_) => {
+            (left.get_reference(), left.get_terms()) == (right.get_reference(), right.get_terms())
+        }
+        None => left == right,
+    }
+}
+
 struct Simulation {
     random: ChaCha8Rng,
     ledger: ModelLedger,
@@ -190,7 +200,7 @@ impl Simulation {
                 "seed {seed}: {amount} was paid twice"
             );
             assert!(
-                !self.final_rejections.contains(&entry.operation),
+                !self.final_rejections.iter().any(|other| is_same_payment(other, &entry.operation)),
                 "seed {seed}: {amount} was rejected and paid"
             );
         }
