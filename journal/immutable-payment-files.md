@@ -26,5 +26,14 @@ a search for leading zeros, and requests that could not settle. A copy without i
 
 **Costs.** A first run orders one more request before its rows. Users lose editing in place. A row with its own reference has no recorded rejection, so after expiry it is `unknown`.
 
+Three alternating runs against four local replicas, at a load average of 60 to 73 on 32 cores, showed no difference beyond the noise:
+
+| Seconds | f09f054 | Now |
+|---|---|---|
+| One row | 0.030 to 0.098 | 0.038 to 0.091 |
+| 100,000 rows | 4.5 to 6.5 | 4.8 to 7.4 |
+| Their rerun | 0.8 to 1.2 | 0.7 to 1.6 |
+| A pacs.008 of 50,000 | 3.1 to 4.6 | 2.8 to 4.7 |
+
 **Tests.** `no_payment_is_made_twice_or_misreported` runs the real ledger below a model of the client. Its lying replica refuses requests and submits them later, and confirms stale statuses.
 Forged answers stop at the client's verification, which `crates/cli/tests/commands/lying_replica` tests with real replicas.

@@ -101,12 +101,12 @@ impl Ledger for ClusterLedger {
         remittance: String,
     ) -> Result<Request, ClientError> {
         if !self.client.has_blocking_signer() {
-            return Ok(self.client.sign_request(operation, remittance.as_bytes())?);
+            return self.client.sign_request(operation, remittance.as_bytes());
         }
         let client = self.client.clone();
         let sign_request = move || client.sign_request(operation, remittance.as_bytes());
         match spawn_blocking(sign_request).await.map_err(JoinError::try_into_panic) {
-            Ok(result) => Ok(result?),
+            Ok(result) => result,
             Err(Ok(payload)) => std::panic::resume_unwind(payload),
             // The runtime is shutting down.
             Err(Err(_)) => Err(ClientError::Timeout),

@@ -1,4 +1,5 @@
 //! Payment files and messages, against the real ledger behind a faulty network.
+#![allow(clippy::unwrap_used)]
 
 mod account_map;
 mod currency;
