@@ -141,6 +141,9 @@ def test_a_reference_pays_once_and_can_be_looked_up(api, network):
     lookup = struct.pack("<BQI", 17, *repeat["first_position"].values())
     assert api.send_query(lookup)["receipt"]["proof"] == first["receipt"]["proof"]
     assert send_transfer(71)["code"] == "reference_conflict"
+    expired = api.signer.sign_transfer("0-7", "1-7", 1, "INV-6", "", "2020-01-01")
+    reply = api.send_json("/v1/requests", {"request": expired})
+    assert (reply["status"], reply["code"]) == ("unknown", "payment_expired")
     assert network.read_credit("1-7") == 70
 
 

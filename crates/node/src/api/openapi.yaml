@@ -204,12 +204,12 @@ components:
         message: {type: string}
     Unknown:
       description: >-
-        Not final. Without `code`, the timeout passed. With it, these bytes will never execute, but
-        another request may have carried out their operation: sign the operation again or, after
-        `return_window_ended`, look for the return in a statement.
+        Not final. Without `code`, the timeout passed. With it, these bytes have no effect, but
+        another request may have carried out their operation. `message` says what to do. After
+        `payment_expired` or `return_window_ended`, a `payment_statuses` query finds the first result.
       type: object
       required: [status, message]
-      properties: {status: {const: unknown}, code: {enum: [expired, conflict, return_window_ended]}, message: {type: string}}
+      properties: {status: {const: unknown}, code: {$ref: "#/components/schemas/Rejection"}, message: {type: string}}
     Absent:
       description: This replica's signed statement that the id never executed. Proof needs f + 1 replicas.
       type: object
@@ -423,7 +423,8 @@ components:
              insufficient_approvals, invalid_argument, proposal_expired, limit_reached, proof_required,
              reference_conflict, reference_table_full, amount_limit_exceeded, wrong_day,
              close_too_early, bank_suspended, superseded, too_many_key_changes, invalid_original,
-             return_window_ended, return_exceeds_original]
+             return_window_ended, return_exceeds_original, deadline_passed, payment_expired,
+             payment_postdated, content_not_comparable, record_not_renewed]
     Operation:
       type: object
       minProperties: 1
