@@ -15,3 +15,7 @@ Probing that block first would not help: the replica could serve it and refuse t
 the feed must stop instead of skipping rows.
 
 **Tests.** `one_replica_cannot_lower_or_raise_the_oldest_block`. `the_home_replica_cannot_name_an_oldest_block_that_it_refuses` is expected to fail.
+
+## Closed
+
+The oldest block is now the watermark in a [certified header](feed-proofs.md). Test: `the_home_replica_cannot_lower_raise_or_withhold_the_oldest_block`.

@@ -17,3 +17,7 @@ A silent replica at first held its turn for a whole query timeout. Now the next 
 
 **Tests.** `other_replicas_supply_receipts_if_the_home_replica_sends_one_per_answer`, `a_silent_replica_does_not_keep_the_others_from_supplying_receipts`.
 `the_only_holder_cannot_slow_receipts` is expected to fail.
+
+## Closed
+
+Under the agreed retention, no faulty replica is the only holder of a required block, or of a pruned one unless a quorum has waived archives. Test: `one_other_archive_supplies_receipts_if_the_home_replica_sends_one_per_answer`.

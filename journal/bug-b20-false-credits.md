@@ -84,3 +84,7 @@ same reason a liar can slow the read with late, short pages. `a_silent_replica_d
 | Balances before and after the pruned blocks | Omissions can cancel, and a feed has printed its pages before it reaches the end. |
 
 A proof needs each bank's row count in the header. That changes the ledger's state, the stored blocks and `ClosedDay`, and would not cover existing blocks. It was not tried.
+
+## Closed
+
+[Header commitments](feed-proofs.md) replaced the comparison of archives, whose last commit is f09f054. A page without a proof now always needs f + 1 replicas.

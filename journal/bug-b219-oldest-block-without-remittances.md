@@ -1,4 +1,4 @@
-# B219: `--start oldest` begins at blocks without remittances (partly fixed)
+# B219: `--start oldest` begins at blocks without remittances
 
 **Found.** By a model that tested the operator's tools and had not written them. Under `coded`, a bank replaced its disk in a cluster that prunes. Once it was
 `healthy`, `feed --start oldest` printed no row and exited with `too_old`. Nothing was lost by this, and no answer was wrong.
@@ -36,3 +36,7 @@ if the member restarted between its first block and its first snapshot. `--witho
 
 **Tests.** In `crates/storage/tests/storage/retention.rs`, the five tests of the oldest position with remittances. `a_feed_asks_for_the_oldest_block_again_if_its_first_remittance_is_lost`.
 `test_oldest_block_of_a_restored_member_follows_its_lost_remittances` is no longer an expected failure.
+
+## Closed
+
+The oldest block is now the [watermark](feed-proofs.md), above which every member keeps its shares.

@@ -45,3 +45,7 @@ These designs were examined, and none was built:
 | Accept the home replica's word that the block has no batches | It restores the omission. |
 | Add the cut's tips to the `summary_digest` of such a block | Blocks of rules version 3, and those that a view change emptied, would stay irrefutable. |
 | f + 1 peers fetch the header, and attest that the block has no entry | It is sound, but needs a new exchange between replicas. |
+
+## Closed
+
+Disputes and leaf proofs are gone with [header commitments](feed-proofs.md). Test: `one_of_three_archives_can_neither_falsify_nor_stop_a_read`.

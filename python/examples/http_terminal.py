@@ -119,6 +119,11 @@ class Signer:
         query = self.public_key + struct.pack("<Q", time.time_ns() // 1_000) + encoded_kind
         return (query + self.create_signature(b"query", self.cluster_id + query)).hex()
 
+    def sign_feed_query(self, bank: int, start: dict[str, int], row_limit: int = 1_000) -> str:
+        """Ask for a page of the bank's feed from `start` on, with its proof and remittances."""
+        fields = (bank, start["height"], start["index"], row_limit, True)
+        return self.sign_query(b"\x13" + struct.pack("<HQII?", *fields))
+
     def sign_receipts_query(self, positions: list[dict[str, int]]) -> str:
         """Ask for the receipts and remittances of the rows of a feed at `positions`."""
         items = [struct.pack("<QI", item["height"], item["index"]) for item in positions]

@@ -43,7 +43,7 @@ def parse_arguments() -> argparse.Namespace:
     return arguments
 
 
-def create_schedule(scenario_path: Path, rate: float, start_s: float: int) -> Schedule:
+def create_schedule(scenario_path: Path, rate: float, start_s: float) -> Schedule:
     """Replaces keys in the middle of the scenario's `replace_keys` fault, or else an admin key."""
     *phases, last_phase = tomllib.loads(scenario_path.read_text())["phase"]
     duration_s, replacement = 0, None
