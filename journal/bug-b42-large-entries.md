@@ -28,7 +28,7 @@ rejected: a leader with some left would propose what its voters refuse, and lose
 | Certified blocks on their way to the recorder | 256 MiB, plus one block: a block takes one of 1,024 slots for each 256 KiB. |
 | Those on their way to the indexer of a running replica | They count towards the log queue's 768 MiB, above which the core waits. An indexer whose write hangs now stalls the replica, also its shutdown, instead of exhausting its memory. |
 
-**Left open.** In an upgraded cluster, a faulty member that never advertises any version again is exempt. `wulan status` shows its version, and the byte bounds cover its lane.
+**Closed in 0.5.0**, whose upgrade voids all pending batches, so that the limit has no exemption. Until then: in an upgraded cluster, a faulty member that never advertises any version again is exempt. `wulan status` shows its version, and the byte bounds cover its lane.
 `operations_are_limited_for_an_owner_that_never_advertises_version_4` is expected to fail. No deadline can end the exemption: a correct member may be down for any time with such a batch,
 and its lane would then be blocked. A replicated allowance of bytes for each lane is possible, and was not built. It needs new state in snapshots, and must exceed
 every correct lane's pending batches, which only each operator's `cluster_window_bytes` limits.

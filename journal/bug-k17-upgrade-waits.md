@@ -37,6 +37,9 @@ which determine the header that the receipt signs. This release has neither, and
 
 A liar can also still stall members that have to catch up before their logs end at one block.
 
+Release 0.5.0 does build the blocks from the votes, but [only for versions 3 and 4](upgrade-from-votes.md). It also replaced the rounds above by views,
+which an equivocating member cannot prolong.
+
 ## Tests
 
 `logs_without_open_votes_end_the_upgrade_while_a_member_is_silent`, `the_upgrade_waits_for_a_silent_member_if_the_others_have_not_voted_since_a_rejoin`,

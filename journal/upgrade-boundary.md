@@ -1,5 +1,7 @@
 # The last block of an earlier release
 
+This design was deleted after f09f054. [Its successor](upgrade-from-votes.md) keeps the checks of invented blocks for versions 1 and 2.
+
 ## Problem
 
 [The first upgrade](upgrades.md) kept the highest block that f + 1 logs held. A receipt has f + 1 signatures, but f of its

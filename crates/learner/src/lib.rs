@@ -25,7 +25,7 @@ mod tuning;
 
 pub use audit::{AuditError, AuditFinding, Auditor, Decider, verify_decision_inputs};
 pub use capacity::compute_received_permille;
-pub use explain::{describe_arm, describe_reasons, explain_block_decision, explain_decision};
+pub use explain::{describe_arm, describe_reasons, describe_record, explain_decision};
 pub use learner::Learner;
 pub use links::get_dispute_limit;
 pub use model::predict_latency;

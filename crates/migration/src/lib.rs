@@ -4,6 +4,7 @@
 
 mod config;
 mod disk;
+mod explanation;
 mod history;
 mod learners;
 mod payment_files;
@@ -11,6 +12,7 @@ mod rules;
 mod upgrade;
 
 pub use config::{RemovedSettings, convert_config};
+pub use explanation::explain_block_decision;
 pub use history::{LegacyArchive, LegacyDirectory, open_legacy_archive, open_legacy_history};
 pub use learners::{create_first_learner, decode_stored_learner};
 pub use payment_files::{OldRunOptions, continue_old_run};

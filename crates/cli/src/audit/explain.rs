@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
-use wulan_learner::{describe_reasons, explain_block_decision};
+use wulan_learner::describe_reasons;
+use wulan_migration::explain_block_decision;
 use wulan_storage::history::HistoryReader;
 use wulan_types::{
     Block, BlockCertificate, BlockDecision, Epoch, Height, UPGRADE_EPOCH_GAP, version_1,

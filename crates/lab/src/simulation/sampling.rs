@@ -127,8 +127,9 @@ pub fn sample_plan(seed: u64, options: SampleOptions) -> Plan {
     if seed.is_multiple_of(15) && scenario.replicas == 4 {
         parameters.synthetic_reference_count = 4 * (wulan_ledger::REFERENCE_PAGE_LENGTH as u32 - 3);
     }
-    // One seed in seven has the genesis of a migrated cluster, which names no version.
-    parameters.rules_version = (seed % 7 != 6).then_some(wulan_types::LATEST_RULES_VERSION);
+    // One seed in seven has the genesis of an earlier release.
+    parameters.rules_version =
+        Some(if seed % 7 == 6 { 4 } else { wulan_types::LATEST_RULES_VERSION });
     parameters.policy = options.policy.unwrap_or(parameters.policy);
     let twins = if has_adversary {
         Vec::new()
