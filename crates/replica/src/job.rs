@@ -15,7 +15,6 @@ use wulan_types::{
     SnapshotCertificate, SnapshotManifest,
 };
 
-use crate::epoch_search::EpochSearch;
 use crate::executor::Executor;
 use crate::handover::SignatureRequest;
 use crate::history::recent::RecentBlocks;
@@ -57,7 +56,6 @@ pub(crate) enum Task {
     LinkChunks(Arc<SnapshotCertificate>),
     /// With the indexes of the missing chunks.
     StorePages(Arc<SnapshotCertificate>, BTreeSet<u32>, ExecutionPages),
-    FindEpochs(EpochSearch),
     FillHistory(Vec<DownloadedBlock>, Arc<wulan_types::Committee>),
     History(Box<HistoryTask>, Keyring),
     Code(CodingTask),
@@ -76,7 +74,6 @@ pub(crate) enum TaskResult {
     SnapshotInstalled(Arc<SnapshotCertificate>, Result<Box<Executor>, LoadError>),
     ChunksLinked { height: Height, missing: BTreeSet<u32> },
     PagesStored { height: Height, indexes: Vec<u32> },
-    EpochsFound(Vec<(ReplicaId, wulan_types::Epoch)>),
     HistoryFilled(FillResult),
     IncompleteRead(Box<IncompleteReceipts>),
     History(Box<HistoryResult>),
@@ -183,7 +180,6 @@ impl Job {
                 height: certificate.manifest.height,
                 indexes: store_pages(store, &certificate.manifest, missing, &pages)?,
             },
-            Task::FindEpochs(search) => TaskResult::EpochsFound(search.find_epochs(store)),
             Task::FillHistory(blocks, committee) => {
                 TaskResult::HistoryFilled(store_blocks(store, &committee, blocks)?)
             }

@@ -21,8 +21,6 @@ pub(crate) struct Peer {
     pub probed_at: Micros,
     /// The highest `repair_epoch` that it has claimed to this process.
     pub highest_epoch: Option<Epoch>,
-    /// Until then, an epoch that it had reached by its last batch, according to the stored blocks.
-    pub last_batch_epoch: Epoch,
     /// The peer's Unix time minus this replica's monotonic time, less the delay of the link.
     pub clock_offset_us: Option<i64>,
     /// A claimed height that is old enough for consensus to have delivered it here too.

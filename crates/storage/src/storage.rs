@@ -220,10 +220,6 @@ impl SnapshotStore for Storage {
         })
     }
 
-    fn get_directory_id(&self) -> Option<u64> {
-        Some(self.layout.derive_seed("directory"))
-    }
-
     fn lease_snapshot(&self, peer: ReplicaId, height: Height) -> bool {
         self.snapshots.lease_snapshot(peer, height)
     }

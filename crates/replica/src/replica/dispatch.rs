@@ -381,12 +381,6 @@ impl Replica {
             TaskResult::PagesStored { height, indexes } => {
                 self.snapshot_fetch.handle_pages_stored(height, &indexes)
             }
-            TaskResult::EpochsFound(epochs) => {
-                for (id, epoch) in epochs {
-                    let peer = context.peers.get_peer_mut(id);
-                    peer.last_batch_epoch = peer.last_batch_epoch.max(epoch);
-                }
-            }
             TaskResult::HistoryFilled(result) => {
                 let heights = result.stored_heights.iter().copied();
                 self.membership.filled_height =

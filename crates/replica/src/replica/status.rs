@@ -2,7 +2,6 @@
 
 use wulan_types::{Lifetime, Micros, TipMode};
 
-use crate::epoch_search::EpochSearch;
 use crate::gateway::ServiceLevel;
 use crate::health::{HealthInputs, compute_clock_offsets};
 use crate::job::Task;
@@ -68,12 +67,6 @@ impl Replica {
         let mut health = std::mem::take(&mut self.health);
         health.observe_members(&self.create_health_inputs(), &certified_tips);
         self.health = health;
-        let (state, height) = (&self.executor.state, self.certifier.certified_height);
-        if let Some(search) =
-            EpochSearch::create_if_due(&self.context, state, height, &mut self.epoch_search_limit)
-        {
-            self.context.run_task(Task::FindEpochs(search));
-        }
     }
 
     pub(super) fn create_status(&self, now: Micros) -> ReplicaStatus {

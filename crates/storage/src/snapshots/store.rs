@@ -28,9 +28,6 @@ pub trait SnapshotStore: Send + Sync {
     /// Reads parts of chunks that any stored snapshot has, possibly in parallel. It verifies nothing.
     fn read_chunk_ranges(&self, ranges: &[ChunkRange]) -> Vec<Option<Bytes>>;
 
-    /// Returns a random number that only copies of this data directory share.
-    fn get_directory_id(&self) -> Option<u64>;
-
     /// Keeps the snapshot at `height` for `peer` during the next two commits. Returns whether it is stored.
     fn lease_snapshot(&self, peer: ReplicaId, height: Height) -> bool;
 
