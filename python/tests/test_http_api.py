@@ -171,6 +171,22 @@ def test_only_the_two_banks_get_a_remittance(api, network):
         assert payee.send_json("/v1/queries", body)["code"] == "malformed"
 
 
+def test_a_bank_reads_its_proven_feed_and_any_key_a_block_proof(api, network):
+    request = api.signer.sign_transfer("0-8", "3-8", 81, "INV-9", "lamps")
+    receipt = api.send_json("/v1/requests", {"request": request})["receipt"]
+    height, payee = receipt["certificate"]["header"]["height"], Api(network, 3)
+    start = {"height": height, "index": receipt["proof"]["index"]}
+    result = {"next": start}
+    while result["next"]["height"] <= height:
+        result = payee.send_json("/v1/queries", {"query": payee.signer.sign_feed_query(3, start)})
+    assert result["page"]["blocks"][0]["rows"][0]["entry"] == receipt["proof"]["entry"]
+    foreign = api.send_json("/v1/queries", {"query": api.signer.sign_feed_query(3, start)})
+    assert foreign["code"] == "not_authorized"
+    assert api.send_query(b"\x14")["summary"]["oldest_height"] == 1
+    proof = api.send_query(struct.pack("<BQ", 21, height - 1))["proof"]
+    assert proof["header_digest"] == receipt["certificate"]["header"]["parent"]
+
+
 def test_invalid_input_submits_nothing(api, network):
     valid = api.signer.sign_transfer("0-4", "1-4", 1)
     path = "/v1/requests/batch"

@@ -161,7 +161,9 @@ components:
         - $ref: "#/components/schemas/ReferenceRules"
         - $ref: "#/components/schemas/NetPositions"
         - $ref: "#/components/schemas/InvalidRemittance"
-        - $ref: "#/components/schemas/LeafProof"
+        - $ref: "#/components/schemas/FeedPage"
+        - $ref: "#/components/schemas/LatestSummary"
+        - $ref: "#/components/schemas/ProvenBlock"
         - $ref: "#/components/schemas/ClosedDay"
         - $ref: "#/components/schemas/StatementSummary"
         - $ref: "#/components/schemas/StatementProgress"
@@ -310,19 +312,88 @@ components:
             other bank's element is null.
           type: array
           items: {type: [string, "null"], pattern: "^-?[0-9]+$"}
-    LeafProof:
+    FeedPage:
+      description: Proves that no row of the bank is missing before `next`.
+      type: object
+      required: [status, page, next]
+      properties:
+        status: {const: feed_page}
+        next: {$ref: "#/components/schemas/Position"}
+        page:
+          type: object
+          required: [previous_head, leading, blocks, trailing, head_proof, anchor, anchor_proof, is_complete]
+          properties:
+            previous_head: {$ref: "#/components/schemas/FeedHead"}
+            leading: {$ref: "#/components/schemas/OmittedRows"}
+            blocks: {type: array, items: {$ref: "#/components/schemas/FeedBlock"}}
+            trailing: {$ref: "#/components/schemas/OmittedRows"}
+            head_proof:
+              type: object
+              required: [head, salt, path]
+              properties:
+                head: {$ref: "#/components/schemas/FeedHead"}
+                salt: {$ref: "#/components/schemas/Digest"}
+                path: {type: array, items: {$ref: "#/components/schemas/Digest"}}
+            anchor: {$ref: "#/components/schemas/Anchor"}
+            anchor_proof: {oneOf: [{$ref: "#/components/schemas/BlockProof"}, {type: "null"}]}
+            is_complete: {type: boolean}
+    FeedBlock:
+      type: object
+      required: [height, ledger_time, rows]
+      properties:
+        height: {$ref: "#/components/schemas/Integer"}
+        ledger_time: {$ref: "#/components/schemas/Integer"}
+        rows:
+          type: array
+          items:
+            type: object
+            required: [index, entry, remittance]
+            properties:
+              index: {$ref: "#/components/schemas/Integer"}
+              entry: {$ref: "#/components/schemas/Entry"}
+              remittance: {description: "As in a receipt, or null if the replica lacks it.", type: [string, object, "null"]}
+    FeedHead:
+      type: object
+      required: [end, digest]
+      properties: {end: {$ref: "#/components/schemas/Position"}, digest: {$ref: "#/components/schemas/Digest"}}
+    OmittedRows:
+      type: object
+      required: [rows, groups]
+      properties:
+        rows: {type: array, items: {type: object, required: [index, leaf]}}
+        groups: {type: array, items: {$ref: "#/components/schemas/Digest"}}
+    BlockSummary:
+      type: object
+      required: [first_height, oldest_height, bank_count, feeds_root, history_root, positions_digest]
+      properties:
+        first_height: {$ref: "#/components/schemas/Integer"}
+        oldest_height: {$ref: "#/components/schemas/Integer"}
+        bank_count: {$ref: "#/components/schemas/Integer"}
+        feeds_root: {$ref: "#/components/schemas/Digest"}
+        history_root: {$ref: "#/components/schemas/Digest"}
+        positions_digest: {$ref: "#/components/schemas/Digest"}
+    Anchor:
+      type: object
+      required: [summary, certificate]
+      properties:
+        summary: {$ref: "#/components/schemas/BlockSummary"}
+        certificate: {$ref: "#/components/schemas/Certificate"}
+    LatestSummary:
+      allOf:
+        - {$ref: "#/components/schemas/Anchor"}
+        - {required: [status], properties: {status: {const: summary}}}
+    BlockProof:
+      type: object
+      required: [height, header_digest, path, anchor]
+      properties:
+        height: {$ref: "#/components/schemas/Integer"}
+        header_digest: {$ref: "#/components/schemas/Digest"}
+        path: {type: array, items: {$ref: "#/components/schemas/Digest"}}
+        anchor: {$ref: "#/components/schemas/Anchor"}
+    ProvenBlock:
       type: object
       required: [status, proof]
-      properties:
-        status: {const: leaf_proof}
-        proof:
-          description: The hash of an entry that the key may not read, or null if the block has no such index.
-          type: object
-          required: [leaf, path, certificate]
-          properties:
-            leaf: {oneOf: [{$ref: "#/components/schemas/Digest"}, {type: "null"}]}
-            path: {type: array, items: {$ref: "#/components/schemas/Digest"}}
-            certificate: {$ref: "#/components/schemas/Certificate"}
+      properties: {status: {const: block_proof}, proof: {$ref: "#/components/schemas/BlockProof"}}
     InvalidRemittance:
       type: object
       required: [status, receipt, proof]
@@ -347,6 +418,10 @@ components:
             positions: {type: array, items: {type: string, pattern: "^-?[0-9]+$"}}
             batches: {type: array, items: {type: object, required: [lane, position, digest]}}
             receipt: {$ref: "#/components/schemas/Receipt"}
+            positions_proof:
+              type: object
+              required: [salt, summary]
+              properties: {salt: {$ref: "#/components/schemas/Digest"}, summary: {$ref: "#/components/schemas/BlockSummary"}}
     StatementSummary:
       description: This replica's signed summary of a statement. Proof needs equal ones from f + 1 replicas.
       type: object
