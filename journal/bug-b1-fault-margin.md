@@ -30,3 +30,5 @@ hold pruning only for [a limited time or space](bug-b2-pruning-outruns-payee.md)
 `health::pruned_history_is_owed_by_nobody_and_a_false_claim_of_it_counts_once`, `tests/history/test_seeded.py`.
 `health::fault_margin_covers_history_that_only_f_members_retain` is expected to fail: three of four members claim to have pruned
 the first blocks, and the margin at the fourth stays 1.
+
+**In 0.5.0** [one agreed retention](agreed-retention.md) has replaced this mechanism.

@@ -20,3 +20,5 @@ The test is `partial_is_not_tried_on_busy_links_while_no_request_queues`. If the
 
 `partial_ends_an_overload_of_the_cpu_although_it_makes_the_links_busy` has those other hosts, so it and the second test cannot both pass. We also tried
 the rule without its condition on queueing. That test then failed, and so did `overload_causes_neither_a_trial_nor_a_return_to_full`.
+
+**In 0.5.0** `partial` replication is [gone](agreed-retention.md), and this bug with it.

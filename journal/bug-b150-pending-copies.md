@@ -25,3 +25,5 @@ The claims of the two cases can be equal, so no rule on the current claims is ri
 **Tests.** `test_margin_counts_unannounced_pruning_between_similar_retentions`, `retention_tests::unannounced_pruning_counts_in_full_between_similar_retentions`,
 `test_margin_waits_for_the_copies_of_what_was_pruned_early`, `retention_tests::pruning_before_the_copies_counts_as_faults_until_they_are_made`,
 `retention_tests::false_retention_beside_similar_ones_counts_once_and_an_empty_disk_not_at_all`.
+
+**In 0.5.0** [one agreed retention](agreed-retention.md) has replaced this mechanism.

@@ -25,3 +25,5 @@ and the member is healthy until then. Damage that keeps a file's end is left to 
 
 **Tests.** `file_check::*` in the storage tests. On four processes, the deletion of an old bucket's files lowered the margin after 1 s, and a replacement of the other archive's disks then lost nothing.
 Without the two threads, 9 of these 11 tests failed, including all five that came with this fix.
+
+**In 0.5.0** this is a stated limit: the margin holds as of the scrub, whose age the status shows.

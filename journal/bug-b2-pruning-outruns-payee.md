@@ -35,3 +35,5 @@ a minute if their disks are full. Its links are then slower than its credits, or
 `spare_space_keeps_the_blocks_of_a_payee_that_trails_all_retentions_by_hours` and
 `f_members_that_die_while_they_lack_history_delay_pruning_only_for_a_limited_time`. `payee_that_trails_all_retentions_by_an_hour_keeps_its_remittances`
 shows the limit without spare space, and is expected to fail.
+
+**In 0.5.0** [one agreed retention](agreed-retention.md) has replaced this mechanism.

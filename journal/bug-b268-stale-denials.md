@@ -21,3 +21,5 @@ suffices. `denied_payload_is_owed_again_although_its_returned_source_lacks_histo
 **Test.** `denied_payload_is_owed_again_once_its_only_source_returns` covers the first change. A model that had not written it saw it fail without the call of `remove_stale_denials`.
 Only the script covers the second change. `denied_payload_is_owed_while_its_only_source_is_down` is an expected failure: during the outage,
 the waiting member clears `lacks_history`, from which its peers compute the margin.
+
+**In 0.5.0** [one agreed retention](agreed-retention.md) has replaced this mechanism.

@@ -15,3 +15,5 @@
 **Open.** A peer's replaced disk still clears them: with the second fix, the audit passed with 40 copies missing, at a margin of 0 (one run). The likely cause, which was not traced, is that an empty disk claims no gap until it has a snapshot. By the code, the bound also falls once a peer has refilled its blocks but not yet its shares.
 
 **Tests.** `test_margin_waits_for_the_copies_of_what_was_pruned_early`, `copies_stay_due_while_a_member_refills_its_pruned_blocks`. `copies_stay_due_after_a_member_replaces_its_disk` is expected to fail.
+
+**In 0.5.0** [one agreed retention](agreed-retention.md) has replaced this mechanism.

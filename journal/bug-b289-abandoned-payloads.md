@@ -18,3 +18,5 @@ like the scrub; after later deliveries they are fetched without being owed. Requ
 
 **Test.** `abandoned_payload_is_requested_again` failed before the fix. `only_the_first_valid_delivery_of_an_hour_makes_abandoned_payloads_owed` covers the limit.
 The original case passed in 3 of 3 runs on real processes, in 2 of which the member had abandoned payloads.
+
+**In 0.5.0** [one agreed retention](agreed-retention.md) has replaced this mechanism.

@@ -23,3 +23,5 @@ one height per scan. Each step of the fill also had the undecided heights scanne
 from scan to scan and resume at the absent block.
 
 **Tests.** `crates/lab/tests/simulation/pinned_replication.rs`. The simulator's check of custody now includes the pin.
+
+**In 0.5.0** [one agreed retention](agreed-retention.md) has replaced this mechanism.
