@@ -39,8 +39,8 @@ would become a timeout. Instance roles can be added as a setting.
   search now skips to the next block with a valid certificate, and all 14 tests took 0.5 s.
 - An inconsistent request was expected to yield a proof. Shards that exclude the corrupt one yield the request itself.
 - A disk without a free byte was expected to stay full at a start. Deleting the recycled log files freed 11 MB.
-- SeaweedFS once cut off the body of its first object, while the machine's disk was nearly full. The cause was not found. The script now stores
-  and reads an object before the tests start.
+- Network namespaces were expected to separate two SeaweedFS servers on the same ports. They shared sockets in `/tmp`, and objects were
+  unreadable. The script now takes a lock for its ports.
 
 ## Figures
 

@@ -3,6 +3,7 @@
 import contextlib
 import shutil
 import signal
+from pathlib import Path
 
 import pytest
 
@@ -75,16 +76,19 @@ def test_restore_reports_each_gap_until_enough_archives_answer(tmp_path):
         cluster.start_replicas([0])
         cluster.wait_for_full_margin()
 
-        def restore_and_find_gap(kind):
-            runs = cluster.expect_exit(5, 0, "archive", "restore")[kind]
+        def restore_and_find_gap():
+            runs = cluster.expect_exit(5, 0, "archive", "restore")["missing_heights"]
             return any(run["start"] <= height <= run["end"] for run in runs)
 
-        cluster.wait_until("the gap is known", lambda: restore_and_find_gap("missing_heights"))
+        cluster.wait_until("the gap is known", restore_and_find_gap)
         cluster.expect_exit(5, 0, "find-payment", "--bank", 2, "--reference", "unused")
-        # Member 1 is no party, and its one shard yields no remittance.
+        # Member 1 is no party. It has only the remittances that were forwarded to its lane.
+        shares = b"".join(map(Path.read_bytes, cluster.get_home(1).glob("archive/*/*/*.share")))
+        sharded = [text for _, text in cluster.payments[0].values() if text.encode() not in shares]
         cluster.start_archives([1])
-        cluster.wait_until("rows arrive", lambda: restore_and_find_gap("heights_without_share"))
-        assert cluster.expect_exit(5, 0, "audit")["missing_own_request_count"] == 20
+        cluster.wait_until("rows arrive", lambda: not restore_and_find_gap())
+        assert cluster.expect_exit(5, 0, "archive", "restore")["heights_without_share"]
+        assert cluster.expect_exit(5, 0, "audit")["missing_own_request_count"] == len(sharded)
         cluster.start_archives([0, 3])
         assert_own_archive_suffices(cluster)
 
