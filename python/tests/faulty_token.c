@@ -5,14 +5,15 @@
 
 typedef unsigned long word;
 /* Indexes into CK_FUNCTION_LIST, and return codes. */
-enum { FINALIZE = 1, OPEN_SESSION = 12, CLOSE_SESSION = 13, CLOSE_ALL = 14, LOGIN = 18, SIGN = 43 };
+enum { FINALIZE = 1, GET_TOKEN_INFO = 6 };
+enum { OPEN_SESSION = 12, CLOSE_SESSION = 13, CLOSE_ALL = 14, LOGIN = 18, SIGN = 43 };
 enum { DEVICE_ERROR = 0x30, SESSION_COUNT = 0xb1 };
 struct function_list {
   void *version;
   word (*functions[68])();
 };
 
-int is_disconnected, login_code, failed_login_count, session_limit;
+int is_disconnected, is_unreadable, login_code, failed_login_count, session_limit;
 static atomic_int session_count;
 static word last_slot;
 static struct function_list *target, wrapper;
@@ -20,6 +21,10 @@ static struct function_list *target, wrapper;
 static word finalize_module(void *reserved) {
   is_disconnected = 0;
   return target->functions[FINALIZE](reserved);
+}
+
+static word get_token_info(word slot, void *information) {
+  return is_unreadable ? DEVICE_ERROR : target->functions[GET_TOKEN_INFO](slot, information);
 }
 
 static word open_session(word slot, word flags, void *context, void *callback, word *session) {
@@ -55,6 +60,7 @@ word C_GetFunctionList(struct function_list **result) {
   get_list(&target);
   wrapper = *target;
   wrapper.functions[FINALIZE] = finalize_module;
+  wrapper.functions[GET_TOKEN_INFO] = get_token_info;
   wrapper.functions[OPEN_SESSION] = open_session;
   wrapper.functions[CLOSE_SESSION] = close_session;
   wrapper.functions[LOGIN] = log_in;

@@ -1,6 +1,7 @@
 """Tokens that lose their sessions, refuse the PIN, disappear or limit their sessions."""
 
 import ctypes
+import multiprocessing
 import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -68,6 +69,21 @@ def test_a_module_that_connects_only_when_initialised_recovers(token):
     token.get_variable("is_disconnected").value = 1
     token.library.close_all_sessions()
     assert sign_message() == expected
+
+
+def test_the_child_of_a_fork_recovers_too(token):
+    token.open_signer("first")
+    test = test_a_module_that_connects_only_when_initialised_recovers
+    child = multiprocessing.get_context("fork").Process(target=test, args=(token,))
+    child.start()
+    child.join()
+    assert child.exitcode == 0
+
+
+def test_an_unreadable_slot_is_reported_with_its_error(token):
+    token.get_variable("is_unreadable").value = 1
+    with pytest.raises(wulan.SignerError, match="DeviceError from C_GetTokenInfo"):
+        token.open_signer("first")
 
 
 def test_a_token_that_was_absent_at_first_opens_later(token, token_directory, tmp_path):

@@ -1,7 +1,7 @@
 //! Joining a cluster: `keygen`, `genesis` and `init`.
 
 use std::collections::BTreeSet;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -175,6 +175,18 @@ pub fn derive_listen_address(address: &str) -> Result<SocketAddr> {
     Ok(SocketAddr::new(ip, port))
 }
 
+/// Like [`derive_listen_address`], but accepts both families for a name that has an IPv6 address.
+fn resolve_listen_address(address: &str) -> Result<SocketAddr> {
+    let mut listen_address = derive_listen_address(address)?;
+    if listen_address.ip() == Ipv4Addr::UNSPECIFIED
+        && address.to_socket_addrs().is_ok_and(|mut targets| targets.any(|target| target.is_ipv6()))
+        && UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)).is_ok()
+    {
+        listen_address.set_ip(Ipv6Addr::UNSPECIFIED.into());
+    }
+    Ok(listen_address)
+}
+
 pub fn run_genesis(arguments: GenesisArguments, printer: Printer) -> Result<Exit> {
     let mut members = Vec::new();
     let mut used_values = BTreeSet::new();
@@ -266,8 +278,8 @@ pub fn render_config(
 ) -> Result<String> {
     let values = [
         ("cluster_id", cluster_id.to_string()),
-        ("peer_listen_address", derive_listen_address(&addresses.peer_address)?.to_string()),
-        ("client_listen_address", derive_listen_address(&addresses.client_address)?.to_string()),
+        ("peer_listen_address", resolve_listen_address(&addresses.peer_address)?.to_string()),
+        ("client_listen_address", resolve_listen_address(&addresses.client_address)?.to_string()),
         ("operator_listen_address", operator_address.to_string()),
     ];
     let render_line = |line: &str| match values.iter().find(|(key, _)| line.starts_with(key)) {

@@ -29,12 +29,17 @@ pub type SessionId = [u8; 8];
 
 /// Binds a socket with buffers of up to `buffer_bytes`, as far as the kernel grants them.
 pub fn bind_socket(address: SocketAddr, buffer_bytes: usize) -> io::Result<tokio::net::UdpSocket> {
-    let socket = std::net::UdpSocket::bind(address)?;
+    let socket =
+        socket2::Socket::new(socket2::Domain::for_address(address), socket2::Type::DGRAM, None)?;
+    if address.is_ipv6() {
+        socket.set_only_v6(false)?;
+    }
+    socket.bind(&address.into())?;
     socket.set_nonblocking(true)?;
     // Some systems reject a size above their limit instead of lowering it.
-    socket2::SockRef::from(&socket).set_recv_buffer_size(buffer_bytes).ok();
-    socket2::SockRef::from(&socket).set_send_buffer_size(buffer_bytes).ok();
-    tokio::net::UdpSocket::from_std(socket)
+    socket.set_recv_buffer_size(buffer_bytes).ok();
+    socket.set_send_buffer_size(buffer_bytes).ok();
+    tokio::net::UdpSocket::from_std(socket.into())
 }
 
 /// Reads a socket that serves many sessions.

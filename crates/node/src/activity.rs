@@ -46,6 +46,11 @@ pub(crate) struct Counters {
 }
 
 impl Counters {
+    /// Returns the counter of the API's calls with status 503.
+    pub fn get_http_overloads(&self) -> Counter {
+        self.refusals.get_or_create(&[("reason", "http_overload".into())]).clone()
+    }
+
     pub fn count_refusal(&self, reason: Refusal) {
         self.refusals.get_or_create(&[("reason", get_code(reason))]).inc();
     }

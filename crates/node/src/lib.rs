@@ -15,22 +15,17 @@ mod api;
 mod archive;
 mod clock;
 mod codes;
-mod config;
 mod core_loop;
-mod cpu;
 pub mod history;
 mod home;
+mod http;
 mod inbox;
 mod key_changes;
-mod logging;
-mod memory_reserve;
 mod operator;
 mod pacing;
 mod peers;
 mod process;
 mod run;
-mod sampler;
-mod signals;
 mod status;
 mod summary;
 mod switches;
@@ -46,14 +41,12 @@ mod workers;
 pub use archive::{create_archive, has_archive, open_imported_archive, run_archive, start_archive};
 pub use clock::get_unix_time;
 pub use codes::get_code;
-pub use config::{ApiConfig, ClientPortConfig, LogFormat, NodeConfig};
 pub use home::{
-    Home, ReplicaSecrets, create_home, create_home_with_config_text, read_genesis_file,
-    read_private_file, write_new_file,
+    ApiConfig, ClientPortConfig, Home, LogFormat, NodeConfig, ReplicaSecrets, create_home,
+    create_home_with_config_text, read_genesis_file, read_private_file, write_new_file,
 };
-pub use process::raise_file_limit;
+pub use process::{TerminationSignals, exit_on_signals, raise_file_limit};
 pub use run::run_node;
-pub use signals::{TerminationSignals, exit_on_signals};
 pub use status::{NodeStatus, fetch_status};
 pub use terminals::Gateway;
 pub use verifier::MemberWork;

@@ -17,11 +17,12 @@ use wulan_replica::{Problem, ReplicaStatus};
 use wulan_storage::{HistoryHealth, Storage};
 use wulan_types::{Digest, Genesis, Micros, Policy, SECOND};
 
-use crate::Gateway;
+use crate::activity::Activity;
 use crate::archive::ArchiveLink;
 use crate::clock::{Clock, get_unix_time};
 use crate::codes::get_code;
 use crate::summary::describe_health;
+use crate::terminals::Gateway;
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_STATUS_BYTES: usize = 1024 * 1024;
@@ -76,6 +77,7 @@ pub(crate) struct Publication {
 
 /// Builds [`NodeStatus`] without waiting for the core thread.
 pub(crate) struct StatusSource {
+    pub activity: Arc<Activity>,
     pub publication: Mutex<Option<Publication>>,
     /// Set before the first publication.
     pub network: OnceLock<Network>,
@@ -102,6 +104,10 @@ impl StatusSource {
         *publication = Some(Publication { replica, cpu_permille, progressed_at });
     }
 
+    pub fn get_pending_request_count(&self) -> usize {
+        self.publication.lock().as_ref().map_or(0, |latest| latest.replica.pending_request_count)
+    }
+
     /// Returns `None` while the replica replays its log.
     pub fn get_status(&self) -> Option<NodeStatus> {
         let (mut replica, cpu_permille, progressed_at) = {
@@ -118,6 +124,9 @@ impl StatusSource {
         if replica.is_ready && stall_us >= MAX_STALL {
             (replica.is_ready, replica.problem) = (false, Some(Problem::Stalled));
             replica.fault_margin = replica.fault_margin.min(-1);
+        }
+        if self.gateway.is_stopping() {
+            (replica.is_ready, replica.problem) = (false, Some(Problem::Stopping));
         }
         let statistics = self.storage.get_statistics();
         let network = self.network.get()?;

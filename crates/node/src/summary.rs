@@ -77,6 +77,7 @@ fn describe_problem(problem: Problem, status: &NodeStatus) -> String {
         Problem::RetiredKey => {
             "the consortium has replaced its keys, so it needs the new replica.key".into()
         }
+        Problem::Stopping => "it answers the submitted requests, and then exits".into(),
         Problem::UnknownKey => "it waits for the consortium to activate its new keys".into(),
         Problem::Starting => "it waits for a quorum of members, and for its first block".into(),
         Problem::Rejoining => {

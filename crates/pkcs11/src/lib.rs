@@ -62,6 +62,8 @@ pub enum TokenError {
     FailedLogin(RvError),
     #[error("found {count} {kind}s with the label {label:?}, expected 1")]
     LabelCount { kind: &'static str, label: String, count: usize },
+    #[error("no readable token has the label {label:?}; {causes}")]
+    UnreadableSlots { label: String, causes: String },
     #[error("the token already has an object with the label {0:?}")]
     UsedLabel(String),
     #[error("the objects with the label {0:?} are not one Ed25519 key pair")]
@@ -81,7 +83,7 @@ impl TokenError {
     /// is that code's to initialise.
     fn is_token_unavailable(&self) -> bool {
         match self {
-            Self::LabelCount { kind: "token", count: 0, .. } => true,
+            Self::LabelCount { kind: "token", count: 0, .. } | Self::UnreadableSlots { .. } => true,
             Self::Call {
                 code: RvError::SessionCount | RvError::CryptokiNotInitialized, ..
             } => false,

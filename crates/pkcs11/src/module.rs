@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use cryptoki::context::{CInitializeArgs, CInitializeFlags, Pkcs11};
@@ -44,6 +45,8 @@ pub(crate) struct Module {
     process_id: u32,
     /// Each caller holds a read lock, because `C_Finalize` allows no concurrent call.
     initializer: RwLock<Initializer>,
+    /// Whether this crate has initialised the library, here or before a fork, and not finalised it since.
+    has_own_initialization: AtomicBool,
     idle_sessions: Mutex<Vec<KeySession>>,
     session_released: Condvar,
 }
@@ -55,11 +58,15 @@ impl Module {
         if let Some(module) = MODULES.lock().get(&key) {
             return Ok(module);
         }
+        let is_inherited = (MODULES.lock().iter()).any(|((_, path), module)| {
+            *path == key.1 && module.has_own_initialization.load(Relaxed)
+        });
         let module = Self {
             library: Pkcs11::new(path)
                 .map_err(|cause| TokenError::Module { path: path.into(), cause })?,
             process_id: key.0,
             initializer: Initializer::Nobody.into(),
+            has_own_initialization: is_inherited.into(),
             idle_sessions: Mutex::default(),
             session_released: Condvar::new(),
         };
@@ -93,18 +100,22 @@ impl Module {
         }
         if std::mem::replace(&mut *initializer, Initializer::Nobody) != Initializer::Nobody {
             self.idle_sessions.lock().clear();
-            _ = self.library.clone().finalize();
+            self.has_own_initialization.store(self.library.clone().finalize().is_err(), Relaxed);
         }
         let arguments = CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK);
         *initializer = match self.library.initialize(arguments) {
             Err(Error::Pkcs11(RvError::CryptokiAlreadyInitialized, _)) => {
                 match failed_initializer {
+                    Initializer::Nobody if self.has_own_initialization.load(Relaxed) => {
+                        Initializer::ThisCrate(Instant::now())
+                    }
                     Initializer::Nobody => Initializer::OtherCode,
                     _ => failed_initializer,
                 }
             }
             result => result.map(|()| Initializer::ThisCrate(Instant::now()))?,
         };
+        self.has_own_initialization.store(*initializer != Initializer::OtherCode, Relaxed);
         Ok(())
     }
 

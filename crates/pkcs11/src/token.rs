@@ -84,9 +84,18 @@ impl Token {
     fn find_slot(&self) -> Result<Slot, TokenError> {
         let library = &self.module.library;
         let mut slots = library.get_slots_with_token()?;
-        slots.retain(|&slot| {
-            library.get_token_info(slot).is_ok_and(|info| info.label() == self.key.token)
+        let mut errors = Vec::new();
+        slots.retain(|&slot| match library.get_token_info(slot) {
+            Ok(information) => information.label() == self.key.token,
+            Err(error) => {
+                errors.push(format!("slot {slot}: {}", TokenError::from(error)));
+                false
+            }
         });
+        if slots.is_empty() && !errors.is_empty() {
+            let (label, causes) = (self.key.token.clone(), errors.join("; "));
+            return Err(TokenError::UnreadableSlots { label, causes });
+        }
         select_only(&slots, "token", &self.key.token)
     }
 

@@ -183,4 +183,6 @@ pub enum Problem {
     ClockJump,
     /// The own clock is far from ledger time.
     ClockSkewed,
+    /// The driver has received SIGTERM or SIGINT.
+    Stopping,
 }

@@ -13,9 +13,11 @@ use wulan_storage::HistoryDirectory;
 use wulan_storage::history::HistoryReader;
 use wulan_types::{Digest, KeyHistory, ReplicaId};
 
-use crate::logging::{flush_log, start_logging};
-use crate::process::{ignore_hangups, install_panic_hook, lower_thread_priority};
-use crate::{Home, TerminationSignals};
+use crate::home::Home;
+use crate::process::{
+    ServiceSignals, flush_log, install_panic_hook, lower_thread_priority, report_readiness,
+    start_logging,
+};
 
 /// Payments come first on a host that the archive shares with its replica.
 const NICENESS: i32 = 5;
@@ -131,15 +133,14 @@ pub fn start_archive(home_directory: &Path) -> Result<Option<ArchiveProcess>> {
 
 /// Runs the archive of `home_directory` until SIGTERM or SIGINT.
 pub fn run_archive(home_directory: &Path) -> Result<()> {
-    ignore_hangups()?;
-    let process = start_archive(home_directory)?
+    let signals = ServiceSignals::install_handlers()?;
+    let process = start_archive(home_directory)
+        .inspect_err(|_| flush_log())?
         .with_context(|| format!("the archive of {} runs already", home_directory.display()))?;
-    tokio::runtime::Builder::new_current_thread().enable_io().build()?.block_on(async {
-        let mut signals = TerminationSignals::install_handlers()?;
-        crate::process::report_readiness();
-        signals.wait_for_signal().await;
-        anyhow::Ok(())
-    })?;
+    let mut signal_count = signals.subscribe_to_terminations();
+    report_readiness();
+    let runtime = tokio::runtime::Builder::new_current_thread().build()?;
+    runtime.block_on(signal_count.changed())?;
     if let Err(error) = process.save_inventory() {
         tracing::warn!(%error, "the next start will verify the latest segments again");
     }

@@ -12,15 +12,18 @@ use wulan_replica::{MemberHealth, MemberStatus, ReplicaState};
 use wulan_types::{Micros, ProtocolKind, SECOND};
 
 use crate::activity::{Activity, Label};
-use crate::logging::get_dropped_line_count;
-use crate::{NodeStatus, get_code};
+use crate::codes::get_code;
+use crate::process::get_dropped_line_count;
+use crate::status::NodeStatus;
 
 /// Returns the OpenMetrics text. `status` is `None` during recovery.
-pub(super) fn encode_metrics(status: Option<&NodeStatus>, activity: &Activity) -> String {
+pub(super) fn encode_metrics(status: Option<&NodeStatus>, activity: Option<&Activity>) -> String {
     let mut registry = Registry::with_prefix("wulan");
     let is_ready = status.is_some_and(|status| status.replica.is_ready);
     registry.register("ready", "Whether /ready succeeds", ConstGauge::new(i64::from(is_ready)));
-    register_activity(&mut registry, activity);
+    if let Some(activity) = activity {
+        register_activity(&mut registry, activity);
+    }
     if let Some(status) = status {
         register_status(&mut registry, status);
         register_members(&mut registry, status);

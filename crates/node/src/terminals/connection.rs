@@ -1,12 +1,11 @@
 //! The TLS client port: one task for each connection.
 
 use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until, timeout};
 use tokio_rustls::TlsAcceptor;
@@ -21,12 +20,12 @@ use wulan_types::{
 
 use super::datagram_port::DatagramPort;
 use super::framing::{FrameReader, append_frame};
-use super::{Gateway, Session};
-use crate::ClientPortConfig;
-use crate::api::accept_socket;
+use super::gateway::Gateway;
+use super::session::Session;
 use crate::archive::ArchiveLink;
+use crate::home::ClientPortConfig;
+use crate::http::accept_socket;
 
-const LISTEN_BACKLOG: u32 = 8_192;
 /// For partly received large messages. Connections without an enrolled key have their own.
 const FRAME_BUDGET_BYTES: usize = 64 * 1024 * 1024;
 /// Replies are encoded and written in chunks of about this size.
@@ -54,15 +53,6 @@ pub(crate) fn create_acceptor(
     // Resumption saves no round trip, and the session cache is far smaller than a bank.
     config.send_tls13_tickets = 0;
     Ok(Arc::new(config).into())
-}
-
-/// Opens a listener that a restarted process can bind again at once.
-pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.set_nodelay(true)?;
-    socket.bind(address)?;
-    socket.listen(LISTEN_BACKLOG)
 }
 
 /// Accepts terminals until the runtime stops.

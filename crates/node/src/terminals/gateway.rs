@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
 use wulan_replica::{AdmissionState, ConnectionId, PortMonitor};
 use wulan_types::{
     CertifiedBlock, ClientMessage, Committee, Digest, Micros, Refusal, ServerMessage,
@@ -62,6 +63,8 @@ pub struct Gateway {
     next_id: AtomicU64,
     total_outbox_bytes: Arc<AtomicUsize>,
     is_isolated: AtomicBool,
+    is_stopping: AtomicBool,
+    timeout_expiry: CancellationToken,
     monitor: Arc<Mutex<PortMonitor>>,
     max_connections: usize,
     cluster_id: Digest,
@@ -96,6 +99,8 @@ impl Gateway {
             next_id: AtomicU64::new(1),
             total_outbox_bytes: Arc::default(),
             is_isolated: AtomicBool::new(false),
+            is_stopping: AtomicBool::new(false),
+            timeout_expiry: CancellationToken::new(),
             monitor: Arc::new(PortMonitor::new(max_packets_per_s).into()),
             max_connections,
             cluster_id,
@@ -146,8 +151,31 @@ impl Gateway {
                 session.release_deliveries();
             }
         };
-        let _ = tokio::time::timeout(timeout, exchange).await;
+        tokio::select! {
+            biased;
+            () = exchange => {}
+            () = self.wait_for_timeout(timeout) => {}
+        }
         replies
+    }
+
+    /// Returns after `timeout`, or after [`Self::expire_timeouts`].
+    pub(crate) async fn wait_for_timeout(&self, timeout: Duration) {
+        _ = tokio::time::timeout(timeout, self.timeout_expiry.cancelled()).await;
+    }
+
+    /// Ends every current and later wait, so that its call gets a response before the exit.
+    pub(crate) fn expire_timeouts(&self) {
+        self.timeout_expiry.cancel();
+    }
+
+    /// Refuses the client port's further messages as `not_ready`, so that its terminals fail over.
+    pub(crate) fn begin_stop(&self) {
+        self.is_stopping.store(true, Relaxed);
+    }
+
+    pub(crate) fn is_stopping(&self) -> bool {
+        self.is_stopping.load(Relaxed)
     }
 
     /// Returns the number of open TLS connections.
@@ -208,6 +236,10 @@ impl Gateway {
     ) {
         if self.is_isolated() {
             return;
+        }
+        if self.is_stopping() {
+            return session
+                .send_refusal(message.compute_digest(&self.cluster_id), Refusal::NotReady);
         }
         let now = self.clock.get_time();
         let notices = self.monitor.lock().inspect_message(

@@ -7,7 +7,7 @@ mod framing;
 mod gateway;
 mod session;
 
-pub(crate) use self::connection::{bind_listener, create_acceptor, serve_client_port};
+pub(crate) use self::connection::{create_acceptor, serve_client_port};
 pub(crate) use self::framing::append_frame;
 pub use self::gateway::Gateway;
 pub(crate) use self::gateway::Reply;

@@ -12,7 +12,8 @@ use wulan_replica::ConnectionId;
 
 use super::*;
 use crate::archive::ArchiveLink;
-use crate::terminals::{Reply, append_frame, bind_listener, create_acceptor, serve_client_port};
+use crate::http::bind_listener;
+use crate::terminals::{Reply, append_frame, create_acceptor, serve_client_port};
 use crate::{ClientPortConfig, Gateway};
 
 const TRANSPORT_SEED: [u8; 32] = [3; 32];

@@ -12,7 +12,7 @@ const SOURCE_FILES: [&str; 6] = [
     "crates/archive/src/config.rs",
     "crates/mempool/src/config.rs",
     "crates/network/src/config.rs",
-    "crates/node/src/config.rs",
+    "crates/node/src/home/config.rs",
     "crates/replica/src/config.rs",
     "crates/storage/src/config.rs",
 ];
@@ -22,6 +22,7 @@ const ACTIVE_LINES: &str = r#"
 cluster_id = "0000000000000000000000000000000000000000000000000000000000000000"
 peer_listen_address = "0.0.0.0:7400"
 client_listen_address = "0.0.0.0:7401"
+storage.marker_file = "/mnt/second-volume/wulan.marker"
 operator_listen_address = "127.0.0.1:7402"
 "#;
 

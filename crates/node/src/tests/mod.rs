@@ -2,9 +2,7 @@
 
 mod client_port;
 mod config_reference;
-mod cpu;
 mod files;
-mod http_limits;
 mod queues;
 mod switches;
 

@@ -1,122 +1,57 @@
-//! Starts a node's parts, connects them, and stops them on a signal.
+//! Creates a node's parts, and connects them.
 
 use std::fs::OpenOptions;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
 use wulan_migration::UpgradeResponder;
 use wulan_replica::{Core, Event, Replica, Setup};
-use wulan_storage::{Log, Recovery, Storage};
+use wulan_storage::{Log, Storage};
 use wulan_types::{Digest, KeyHistory, Keyring};
 
+use super::memory_reserve::grow_reserve;
+use super::sampler::{ConditionsWatcher, Sampler};
 use crate::activity::Activity;
-use crate::api::start_api;
 use crate::archive::ArchiveLink;
 use crate::clock::Clock;
 use crate::core_loop::{CoreLoop, Outputs};
 use crate::history::HistoryWriter;
+use crate::home::Home;
 use crate::inbox::Inbox;
 use crate::key_changes::KeyChangeHandler;
-use crate::logging::{flush_log, start_logging};
-use crate::memory_reserve::grow_reserve;
-use crate::operator::serve_operator_port;
 use crate::peers::{Decoder, Peers};
-use crate::process::{
-    ConnectionLimits, delay_restart, ignore_hangups, install_panic_hook, report_readiness,
-    spawn_thread, stop_after_failed_write,
-};
-use crate::sampler::{ConditionsWatcher, Sampler};
+use crate::process::{ConnectionLimits, spawn_thread, stop_after_failed_write};
 use crate::status::StatusSource;
-use crate::terminals::{Reply, bind_listener, create_acceptor, serve_client_port};
-use crate::upgrade::{UpgradeInbox, answer_upgrades, run_upgrade};
+use crate::terminals::{Gateway, Reply};
+use crate::upgrade::{UpgradeInbox, answer_upgrades};
 use crate::verifier::Verifier;
 use crate::workers::{JobQueues, Recorder, start_encoder, start_reclaimer};
-use crate::{ClientPortConfig, Gateway, Home, TerminationSignals, raise_file_limit};
 
 /// Each element holds the replies of one iteration of the core thread.
 const REPLY_QUEUE_LENGTH: usize = 1_024;
 
-/// Runs the replica of `home_directory` until SIGTERM or SIGINT. `wrap` turns the recovered
-/// replica into the state machine to drive.
-///
-/// The node takes over the process: a panic or a failed write ends it with exit code 1, and the
-/// caller should exit after this returns.
-pub fn run_node(home_directory: &Path, wrap: impl FnOnce(Replica) -> Box<dyn Core>) -> Result<()> {
-    ignore_hangups()?;
-    delay_restart();
-    let home = Home::open(home_directory)?;
-    ensure!(
-        home.data_directory.is_dir(),
-        "data directory {} does not exist; mount its volume, or run `wulan init` to start with an empty one",
-        home.data_directory.display()
-    );
-    start_logging(home.config.log_format)?;
-    install_panic_hook();
-    let result = run_replica(home, wrap);
-    flush_log();
-    result
-}
-
-fn run_replica(mut home: Home, wrap: impl FnOnce(Replica) -> Box<dyn Core>) -> Result<()> {
-    let limits = ConnectionLimits::new(raise_file_limit(), home.config.client_port.max_connections);
-    if wulan_migration::is_upgrade_pending(&home.data_directory) {
-        home.key_history = run_upgrade(&home, limits.operator)?.into();
-    }
-    let keyring = home.create_keyring();
-    let cluster_id = keyring.committee.cluster_id;
-    let recovery = Recovery::open_directory(
-        &home.data_directory,
-        cluster_id,
-        home.replica_id,
-        home.config.storage.clone(),
-    )
-    .with_context(|| format!("cannot open {}", home.data_directory.display()))?;
-    if let Some(legacy) = wulan_migration::open_legacy_history(&home.data_directory)? {
-        recovery.get_store().attach_legacy_history(Arc::new(legacy));
-    }
-    let node = Node::new(home, keyring, recovery.get_store(), limits)?;
-    let _runtime_guard = node.runtime.enter();
-    let replies = node.start_servers()?;
-    let (replica, log) = node.recover_replica(recovery)?;
-    // Until here a signal ends the process at once, which recovery tolerates.
-    let mut signals = TerminationSignals::install_handlers()?;
-    let core_loop = node.start_workers(wrap(replica), log, replies)?;
-    let core_thread = spawn_thread("core", move || core_loop.run_loop())?;
-    report_readiness();
-    node.runtime.block_on(signals.wait_for_signal());
-    node.inbox.close_queues();
-    core_thread.join().expect("a panic ends the process");
-    tracing::info!("stopped");
-    Ok(())
-}
-
 /// The parts that several threads share.
-struct Node {
-    home: Home,
+pub(super) struct Node {
+    pub home: Home,
     keyring: Keyring,
-    limits: ConnectionLimits,
-    runtime: Runtime,
+    pub limits: ConnectionLimits,
+    pub runtime: Runtime,
     clock: Clock,
-    inbox: Arc<Inbox>,
+    pub inbox: Arc<Inbox>,
     activity: Arc<Activity>,
     verifier: Arc<Verifier>,
-    gateway: Arc<Gateway>,
+    pub gateway: Arc<Gateway>,
     storage: Arc<Storage>,
-    archive: Arc<ArchiveLink>,
-    status: Arc<StatusSource>,
+    pub archive: Arc<ArchiveLink>,
+    pub status: Arc<StatusSource>,
 }
 
 impl Node {
-    fn new(
-        home: Home,
-        keyring: Keyring,
-        storage: Arc<Storage>,
-        limits: ConnectionLimits,
-    ) -> Result<Self> {
-        let clock = Clock::new();
+    pub fn new(home: Home, storage: Arc<Storage>, limits: ConnectionLimits) -> Result<Self> {
+        let (clock, keyring) = (Clock::new(), home.create_keyring());
         let committee = home.key_history.get_committee().clone();
         let cluster_id = committee.cluster_id;
         let inbox = Arc::new(Inbox::new(committee.get_size()));
@@ -140,6 +75,7 @@ impl Node {
         let archive = ArchiveLink::new(&home.config.archive.socket_file);
         storage.attach_archive(archive.create_reader(cluster_id));
         let status = Arc::new(StatusSource {
+            activity: activity.clone(),
             archive: archive.clone(),
             publication: None.into(),
             network: OnceLock::new(),
@@ -175,9 +111,8 @@ impl Node {
         })
     }
 
-    /// Starts the operator port, which answers during recovery, and the delivery of replies.
-    fn start_servers(&self) -> Result<mpsc::Sender<Vec<Reply>>> {
-        self.start_operator_port()?;
+    /// Starts the delivery of replies, and of the archive's status.
+    pub fn start_deliveries(&self) -> Result<mpsc::Sender<Vec<Reply>>> {
         let archive = self.archive.clone();
         spawn_thread("archive", move || archive.poll_status())?;
         let (sender, mut receiver) = mpsc::channel::<Vec<Reply>>(REPLY_QUEUE_LENGTH);
@@ -190,43 +125,7 @@ impl Node {
         Ok(sender)
     }
 
-    /// The port has its own thread, so that terminals cannot delay a health check.
-    fn start_operator_port(&self) -> Result<()> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let address = self.home.config.operator_listen_address;
-        let listener = runtime
-            .block_on(async { bind_listener(address) })
-            .with_context(|| format!("cannot listen on operator_listen_address {address}"))?;
-        let (status, activity) = (self.status.clone(), self.activity.clone());
-        let server = serve_operator_port(listener, self.limits.operator, status, activity);
-        spawn_thread("operator", move || runtime.block_on(server))?;
-        Ok(())
-    }
-
-    /// Opens the client port and the HTTP API. Before recovery has ended, a refused connection makes terminals
-    /// fail over sooner than silence would.
-    fn start_client_port(&self) -> Result<()> {
-        let config = &self.home.config;
-        let address = config.client_listen_address;
-        let listener = bind_listener(address)
-            .with_context(|| format!("cannot listen on client_listen_address {address}"))?;
-        let acceptor = create_acceptor(
-            &self.home.secrets.transport_seed,
-            config.client_port.accepts_datagrams,
-        )?;
-        let limits =
-            ClientPortConfig { max_connections: self.limits.client, ..config.client_port.clone() };
-        tokio::spawn(serve_client_port(
-            listener,
-            acceptor,
-            self.gateway.clone(),
-            self.archive.clone(),
-            limits,
-        ));
-        start_api(&self.home, self.gateway.clone(), self.limits.api)
-    }
-
-    fn recover_replica(&self, mut disk: wulan_storage::Recovery) -> Result<(Replica, Log)> {
+    pub fn recover_replica(&self, mut disk: wulan_storage::Recovery) -> Result<(Replica, Log)> {
         let setup = Setup {
             genesis: self.home.genesis.clone(),
             keyring: self.keyring.clone(),
@@ -248,7 +147,7 @@ impl Node {
         Ok((recovery.finish(now, summary.is_damaged), log))
     }
 
-    fn start_workers(
+    pub fn start_workers(
         &self,
         core: Box<dyn Core>,
         log: Log,
@@ -294,7 +193,6 @@ impl Node {
         let max_bytes = config.get_max_reserved_memory_bytes();
         spawn_thread("reserve", move || grow_reserve(&executed_requests, max_bytes))?;
         self.verifier.start_workers((config.get_thread_count() / 2).clamp(2, 8))?;
-        self.start_client_port()?;
         let open_history = |path: &Path| {
             HistoryWriter::open(path, config.export_entries)
                 .with_context(|| format!("cannot open history_file {}", path.display()))

@@ -8,10 +8,13 @@ use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender, bounded};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::LevelFilter;
 
-use crate::LogFormat;
-use crate::process::spawn_thread;
+use super::threads::spawn_thread;
+use crate::home::LogFormat;
 
+/// Errors with this target are logged whatever `WULAN_LOG` is.
+pub(super) const UNFILTERED_TARGET: &str = "wulan::exit";
 const QUEUE_LENGTH: usize = 16_384;
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -56,12 +59,31 @@ fn write_lines(commands: Receiver<Command>) {
     }
 }
 
+/// `EnvFilter` alone takes any unknown word for a target, and disables the targets that it does not list.
+fn parse_filter(value: &str) -> anyhow::Result<EnvFilter> {
+    let mut filter = EnvFilter::new("info");
+    for directive in value.split(',').map(str::trim).filter(|directive| !directive.is_empty()) {
+        anyhow::ensure!(
+            directive.contains('=')
+                || directive.starts_with("wulan")
+                || directive.parse::<LevelFilter>().is_ok(),
+            "{directive:?} is not off, error, warn, info, debug, trace or TARGET=LEVEL"
+        );
+        filter = filter.add_directive(directive.parse()?);
+    }
+    Ok(filter.add_directive(format!("{UNFILTERED_TARGET}=error").parse()?))
+}
+
 /// Logs at the level of `WULAN_LOG`, unless the caller has set a subscriber.
 pub(crate) fn start_logging(format: LogFormat) -> io::Result<()> {
     let (sender, receiver) = bounded(QUEUE_LENGTH);
     spawn_thread("log", move || write_lines(receiver))?;
     let queue = QUEUE.get_or_init(|| sender);
-    let filter = EnvFilter::try_from_env("WULAN_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
+    let value = std::env::var_os("WULAN_LOG").unwrap_or_default();
+    let (filter, error) = match parse_filter(&value.to_string_lossy()) {
+        Ok(filter) => (filter, None),
+        Err(error) => (EnvFilter::new("info"), Some(error)),
+    };
     let builder = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(move || QueueWriter(queue))
@@ -71,6 +93,9 @@ pub(crate) fn start_logging(format: LogFormat) -> io::Result<()> {
         LogFormat::Text => builder.try_init(),
         LogFormat::Json => builder.json().flatten_event(true).try_init(),
     };
+    if let Some(error) = error {
+        tracing::warn!("ignoring WULAN_LOG={value:?}, and logging at the level info: {error}");
+    }
     Ok(())
 }
 
@@ -81,5 +106,25 @@ pub(crate) fn flush_log() {
         |queue: &Sender<Command>| queue.send_timeout(Command::Flush(completion), FLUSH_TIMEOUT);
     if QUEUE.get().map(send_flush).is_some_and(|result| result.is_ok()) {
         let _ = receiver.recv_timeout(FLUSH_TIMEOUT);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn filter_keeps_the_default_level_and_the_reason_for_an_exit() {
+        for (value, expected) in [
+            ("", "wulan::exit=error,info"),
+            ("off", "wulan::exit=error,off"),
+            (" WARN ", "wulan::exit=error,warn"),
+            ("wulan_network=debug", "wulan_network=debug,wulan::exit=error,info"),
+        ] {
+            assert_eq!(parse_filter(value).unwrap().to_string(), expected);
+        }
+        for value in ["warning", "info,verbose", "wulan_node=warning", "\"debug\""] {
+            assert!(parse_filter(value).is_err(), "{value}");
+        }
     }
 }

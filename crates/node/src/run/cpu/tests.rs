@@ -4,7 +4,7 @@ use std::fs;
 
 use wulan_types::SECOND;
 
-use crate::cpu::CpuMeter;
+use super::CpuMeter;
 
 const REQUIRED_STATUS_FIELDS: &str = "Name:\twulan\nState:\tR (running)\nTgid:\t1\nPid:\t1\n\
     PPid:\t0\nTracerPid:\t0\nUid:\t0\t0\t0\t0\nGid:\t0\t0\t0\t0\nFDSize:\t64\nGroups:\t\n\

@@ -116,3 +116,6 @@ impl CpuMeter {
 fn find_value<'a>(text: &'a str, key: &str) -> Option<&'a str> {
     text.lines().find_map(|line| line.strip_prefix(key)).map(str::trim)
 }
+
+#[cfg(test)]
+mod tests;

@@ -11,13 +11,13 @@ use wulan_replica::Event;
 use wulan_storage::Storage;
 use wulan_types::{Environment, MILLISECOND, Micros};
 
-use crate::Gateway;
+use super::cpu::CpuMeter;
 use crate::activity::Activity;
 use crate::archive::ArchiveLink;
 use crate::clock::Clock;
-use crate::cpu::CpuMeter;
 use crate::inbox::Inbox;
 use crate::peers::Peers;
+use crate::terminals::Gateway;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 /// The kernel counts CPU time in ticks of 10 ms, so a reading needs several intervals.

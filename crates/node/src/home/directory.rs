@@ -13,7 +13,7 @@ use wulan_types::{
     BankId, Ed25519, Genesis, KeyHistory, Keyring, PublicKey, ReplicaId, SignatureScheme,
 };
 
-use crate::NodeConfig;
+use super::config::NodeConfig;
 
 const CONFIG_FILE: &str = "config.toml";
 const GENESIS_FILE: &str = "genesis.json";

@@ -1,0 +1,155 @@
+//! The API's TLS certificate, which SIGHUP reloads.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::crypto::aws_lc_rs;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::rustls::{RootCertStore, ServerConfig, version};
+
+use crate::home::{ApiConfig, read_private_file};
+use crate::process::spawn_thread;
+
+/// PEM encoders write at least this many characters on a line.
+const BASE64_LINE_LENGTH: usize = 64;
+
+/// Returns every certificate of `pem`. The parser alone skips what it does not recognize, which
+/// would shorten the chain, so only keys, their parameters and comments may stand between them.
+fn parse_chain(pem: &str) -> Result<Vec<CertificateDer<'static>>> {
+    let (mut section, mut section_count) = (None, 0);
+    for (number, line) in (1..).zip(pem.lines().map(str::trim_end)) {
+        let parse_label = |prefix| line.strip_prefix(prefix)?.strip_suffix("-----");
+        let is_base64 = |byte: u8| byte.is_ascii_alphanumeric() || b"+/".contains(&byte);
+        let is_payload =
+            line.trim().len() >= BASE64_LINE_LENGTH && line.trim().bytes().all(is_base64);
+        let has_boundary =
+            ["--BEGIN ", "--END "].iter().any(|word| line.to_uppercase().contains(word));
+        match (section, parse_label("-----BEGIN ")) {
+            (None, Some(label)) => {
+                ensure!(
+                    label == "CERTIFICATE"
+                        || label.ends_with("PRIVATE KEY")
+                        || label.ends_with("PARAMETERS"),
+                    "line {number} has the label {label:?}, expected CERTIFICATE; convert it with `openssl x509`"
+                );
+                section = Some(label);
+                section_count += usize::from(label == "CERTIFICATE");
+            }
+            (None, None) => ensure!(
+                line.starts_with('#') || !(has_boundary || is_payload),
+                "a BEGIN line of the chain is missing or has a prefix, such as a byte order mark, at line {number}"
+            ),
+            (Some(_), _) if parse_label("-----END ") == section => section = None,
+            (Some(label), _) => {
+                ensure!(!has_boundary, "line {number} is not -----END {label}-----")
+            }
+        }
+    }
+    let certificates =
+        CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<Vec<_>, _>>()?;
+    ensure!(!certificates.is_empty(), "found no PEM certificate");
+    ensure!(
+        certificates.len() >= section_count,
+        "only {} of {section_count} certificates are readable",
+        certificates.len()
+    );
+    Ok(certificates)
+}
+
+fn create_acceptor(config: &ApiConfig, address: SocketAddr) -> Result<Option<TlsAcceptor>> {
+    let (certificate_path, key_path) = match (&config.tls_certificate_file, &config.tls_key_file) {
+        (Some(certificate_path), Some(key_path)) => (certificate_path, key_path),
+        (None, None) if address.ip().is_loopback() => return Ok(None),
+        (None, None) => bail!(
+            "api.listen_address {address} is not on loopback, so it needs api.tls_certificate_file and api.tls_key_file"
+        ),
+        _ => bail!("api.tls_certificate_file and api.tls_key_file must be set together"),
+    };
+    let pem = std::fs::read_to_string(certificate_path)
+        .with_context(|| format!("cannot read certificates from {}", certificate_path.display()))?;
+    let certificates =
+        parse_chain(&pem).map_err(|error| anyhow!("{error} ({})", certificate_path.display()))?;
+    // `with_single_cert` parses only the leaf, and its parser would refuse an X.509 v1 root.
+    for (number, certificate) in (1..).zip(&certificates) {
+        RootCertStore::empty().add(certificate.clone()).with_context(|| {
+            format!("certificate {number} of {} is malformed", certificate_path.display())
+        })?;
+    }
+    let key = PrivateKeyDer::from_pem_slice(read_private_file(key_path)?.as_bytes())
+        .ok()
+        .with_context(|| format!("{} holds no PEM private key", key_path.display()))?;
+    let config = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into())
+        .with_protocol_versions(&[&version::TLS13])?
+        .with_no_client_auth()
+        .with_single_cert(certificates, key)
+        .context("api.tls_key_file and api.tls_certificate_file are not a valid pair")?;
+    Ok(Some(Arc::new(config).into()))
+}
+
+/// Returns `None` unless the API serves TLS. After each SIGHUP the receiver has an acceptor with the
+/// certificate that is then in the files.
+pub(crate) fn watch_certificate(
+    config: &ApiConfig,
+) -> Result<Option<watch::Receiver<TlsAcceptor>>> {
+    let Some(address) = config.listen_address else { return Ok(None) };
+    let Some(acceptor) = create_acceptor(config, address)? else { return Ok(None) };
+    let ((sender, receiver), config) = (watch::channel(acceptor), config.clone());
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+    let mut hangups = runtime.block_on(async { signal(SignalKind::hangup()) })?;
+    spawn_thread("certificate", move || {
+        while runtime.block_on(hangups.recv()).is_some() {
+            match create_acceptor(&config, address) {
+                Ok(acceptor) => {
+                    acceptor.map(|acceptor| sender.send_replace(acceptor));
+                    tracing::info!("reloaded the API's certificate");
+                }
+                Err(error) => tracing::warn!("keeping the API's certificate: {error:#}"),
+            }
+        }
+    })?;
+    Ok(Some(receiver))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn plain_http_is_limited_to_loopback() {
+        let create_acceptor =
+            |address: &str| create_acceptor(&ApiConfig::default(), address.parse()?);
+        assert!(create_acceptor("127.0.0.1:7403").is_ok_and(|acceptor| acceptor.is_none()));
+        assert!(
+            create_acceptor("0.0.0.0:7403").is_err_and(|error| error.to_string().contains("tls"))
+        );
+    }
+
+    #[test]
+    fn chain_is_read_whole_or_refused() {
+        let payload = "A".repeat(BASE64_LINE_LENGTH);
+        let create_section =
+            |label| format!("-----BEGIN {label}-----\n{payload}\n-----END {label}-----\n");
+        let [leaf, key] = ["CERTIFICATE", "EC PRIVATE KEY"].map(create_section);
+        let chain = format!("subject=CN = leaf\n{leaf}\n{key}# intermediate\n{leaf}");
+        assert_eq!(parse_chain(&chain).unwrap().len(), 2);
+        assert_eq!(parse_chain(&chain.replace('\n', "\r\n")).unwrap().len(), 2);
+        let other_labels = ["TRUSTED CERTIFICATE", "X509 CERTIFICATE", "PKCS7", "certificate"];
+        let damaged_sections = [
+            format!("\u{feff}{leaf}"),
+            leaf.lines().map(|line| format!("  {line}\n")).collect(),
+            leaf.to_lowercase(),
+            leaf.replace("-----END CERTIFICATE-----\n", ""),
+            format!("{}{leaf}", leaf.trim_end()),
+            payload.clone(),
+        ];
+        for section in other_labels.map(create_section).into_iter().chain(damaged_sections) {
+            assert!(parse_chain(&format!("{leaf}{section}")).is_err(), "{section}");
+            assert!(parse_chain(&format!("{leaf}{section}\n{leaf}")).is_err(), "{section}");
+        }
+    }
+}
