@@ -348,7 +348,7 @@ fn two_old_disks_fork_the_ledger_unless_they_have_markers() {
     add_disruption(&mut plan, 990 * MILLISECOND..8 * SECOND, create_fault(FaultKind::Crash, &[0]));
     add_rollback(&mut plan, &[1, 3], 990 * MILLISECOND..SECOND, SECOND / 2);
     // No quorum can order the two rejoins, so the cluster stops.
-    for (has_markers, expected) in [(false, "chosen"), (true, "stall")] {
+    for (has_markers, expected) in [(false, "another replica executed"), (true, "stall")] {
         plan.storage.has_markers = has_markers;
         let violations = run_scripted_plan(&plan, |_| {}).summary.check.violations;
         assert!(violations[0].contains(expected), "{violations:?}");
