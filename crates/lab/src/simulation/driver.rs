@@ -75,7 +75,7 @@ pub(super) fn handle_process_event(
             if now >= process.background_work_at {
                 process.background_work_at = now + BACKGROUND_INTERVAL;
                 let unix_time = (UNIX_START + now).saturating_add_signed(machine.clock_skew_us);
-                machine.disk.run_background_work(unix_time)?;
+                machine.disk.run_background_work(unix_time, &world.certified_blocks)?;
                 if world.plan.storage.has_archives {
                     machine
                         .archive

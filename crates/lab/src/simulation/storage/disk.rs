@@ -253,7 +253,11 @@ impl Disk {
     }
 
     /// Seals, prunes and scrubs at `unix_time`, and checks that an intact disk has lost nothing.
-    pub fn run_background_work(&mut self, unix_time: Micros) -> CheckResult {
+    pub fn run_background_work(
+        &mut self,
+        unix_time: Micros,
+        blocks: &CertifiedBlocks,
+    ) -> CheckResult {
         let Some(running) = &mut self.running else { return Ok(()) };
         let mut results = (0..MAX_STEP_COUNT).map(|_| running.log.run_background_step(unix_time));
         let error = results.find(|result| !matches!(result, Ok(true))).and_then(Result::err);
@@ -276,7 +280,7 @@ impl Disk {
             "finds damage at {:?} on an intact disk",
             gaps.damaged
         );
-        self.model.check_gaps(*store.get_heights().start(), &gaps)
+        self.model.check_gaps(*store.get_heights().start(), &gaps, blocks)
     }
 
     pub(super) fn record_damage(&mut self) {

@@ -163,11 +163,25 @@ impl DiskModel {
     }
 
     /// Checks that the `gaps` of an intact disk, which begin at `watermark`, have not grown.
-    pub(super) fn check_gaps(&mut self, watermark: Height, gaps: &HistoryGaps) -> CheckResult {
+    pub(super) fn check_gaps(
+        &mut self,
+        watermark: Height,
+        gaps: &HistoryGaps,
+        blocks: &CertifiedBlocks,
+    ) -> CheckResult {
         let lost = &gaps.missing & &self.stored_heights;
         require!(lost.is_empty(), "lost the blocks {lost:?} from an intact disk");
         let lost = &gaps.missing_shares & &self.complete_heights;
         require!(lost.is_empty(), "lost shares of the blocks {lost:?} from an intact disk");
+        for (height, stored) in gaps.missing_shares.iter().flat_map(|run| blocks.range(run.clone()))
+        {
+            let is_unlogged =
+                |own: &Arc<Batch>| own.is_coded() && !self.shares.contains_key(&own.id);
+            require!(
+                stored.batches.iter().any(is_unlogged),
+                "lost a logged share of block {height}"
+            );
+        }
         let synced_height = self.stored_heights.last().map_or(0, |run| *run.end());
         let durable_heights = watermark..=synced_height.max(self.snapshot_height);
         if gaps.is_checked && !durable_heights.is_empty() {
@@ -203,10 +217,15 @@ impl DiskModel {
     /// the batch `id`.
     pub fn is_batch_logged_after(&self, id: &BatchId, suffix: &[u8]) -> bool {
         let is_batch = |record: &Record| matches!(record, Record::Batch(batch) if batch.id == *id);
-        let is_other_record = |record: &&Record| !matches!(record, Record::Consensus { payload, .. } if payload.ends_with(suffix));
+        let is_vote = |record: &Record| matches!(record, Record::Consensus { payload, .. } if payload.ends_with(suffix));
         let mut records = self.synced_records.iter().chain(&self.unsynced_records).rev();
-        let later_records = records.by_ref().take_while(is_other_record);
-        later_records.filter(|record| is_batch(record)).count() > 0 && !records.any(is_batch)
+        let mut is_logged_later = false;
+        // A snapshot may cover the consensus record.
+        let has_vote = records.any(|record| {
+            is_logged_later |= is_batch(record);
+            is_vote(record)
+        });
+        has_vote && is_logged_later && !records.any(is_batch)
     }
 
     pub fn has_synced_compact_form(&self, id: &BatchId) -> bool {
