@@ -144,11 +144,13 @@ impl DiskModel {
         Ok(())
     }
 
-    pub(super) fn apply_recovery(&mut self, snapshot_height: Height, replayed: Vec<Record>) {
+    pub(super) fn apply_recovery(&mut self, snapshot_height: Height, mut replayed: Vec<Record>) {
         let Self { shares, stored_heights, complete_heights, .. } = std::mem::take(self);
         *self =
             Self { snapshot_height, shares, stored_heights, complete_heights, ..Self::default() };
         replayed.iter().for_each(|record| self.open_record(record));
+        // The log may have moved a batch behind the votes for it, while both were durable.
+        replayed.sort_by_key(|record| !matches!(record, Record::Batch(_)));
         self.unsynced_records = replayed.into();
         self.sync_records(self.unsynced_records.len());
     }

@@ -115,6 +115,12 @@ impl Contents {
         self.apply_length(self.length);
     }
 
+    /// Frees the unused capacity, which would add up to half of a long run's memory.
+    pub fn shrink_allocation(&mut self) {
+        Arc::get_mut(&mut self.bytes).into_iter().for_each(Vec::shrink_to_fit);
+        self.unsynced_changes.shrink_to_fit();
+    }
+
     pub fn sync_changes(&mut self) {
         for change in self.unsynced_changes.drain(..) {
             self.stale_sectors.extract_if(list_sectors(&change.range), |_, _| true).for_each(drop);

@@ -112,7 +112,12 @@ impl Tree {
     }
 
     pub fn close_handle(&mut self, id: InodeId) {
-        self.update_inode(id, |inode| inode.handle_count -= 1);
+        self.update_inode(id, |inode| {
+            inode.handle_count -= 1;
+            if inode.handle_count == 0 {
+                inode.contents.shrink_allocation();
+            }
+        });
     }
 
     pub fn close_all_handles(&mut self) {
