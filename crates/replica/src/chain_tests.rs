@@ -240,6 +240,18 @@ fn rejoin_bars_every_decided_epoch_and_cannot_be_replayed_or_forged() {
 }
 
 #[test]
+fn rejoin_voids_the_attestations_of_the_lost_disk_also_if_they_execute_after_it() {
+    let mut chain = Chain::new();
+    chain.run_block(&[(3, Control::ArchivedHeight(5))], false);
+    let rejoin = Rejoin { incarnation: 0, nonce: Digest([7; 32]) };
+    let rejoin = Control::Rejoin(chain.cluster.create_keyring(3).sign_value(rejoin));
+    let attestation = Control::ArchivedHeight(9);
+    chain.run_block(&[(0, rejoin), (2, attestation.clone()), (3, attestation)], false);
+    let history = &chain.executor.state.history;
+    assert_eq!([2, 3].map(|member| history.get_archived_height(member)), [9, 0]);
+}
+
+#[test]
 fn decision_uses_one_verified_report_of_each_lane() {
     let mut chain = Chain::new();
     let sign = |signer, sync_us| {

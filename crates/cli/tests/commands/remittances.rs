@@ -22,13 +22,16 @@ fn pay_round(path: &Path, round: usize) {
         let create_row =
             |payee| format!("{payer}-1,{payee}-2,1,{}\n", create_remittance(payer, payee, round));
         let rows: String = (0..BANK_COUNT).map(create_row).collect();
+        let date = jiff::Timestamp::now().strftime("%F");
         let name = format!("{round}-{payer}.csv");
-        fs::write(path.join(&name), format!("from,to,amount,remittance\n{rows}")).unwrap();
-        run_wulan(
-            path,
-            &format!("transfer --file {name} --batch-id {name} --key bank-{payer}/terminal.key"),
-            0,
-        );
+        fs::write(
+            path.join(&name),
+            format!(
+                "list,round {round} of {payer}\ndate,{date}\nfrom,to,amount,remittance\n{rows}"
+            ),
+        )
+        .unwrap();
+        run_wulan(path, &format!("transfer --file {name} --key bank-{payer}/terminal.key"), 0);
     }
 }
 

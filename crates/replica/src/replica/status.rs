@@ -4,7 +4,6 @@ use wulan_types::{Lifetime, Micros, TipMode};
 
 use crate::gateway::ServiceLevel;
 use crate::health::{HealthInputs, compute_clock_offsets};
-use crate::job::Task;
 use crate::path_probe::list_unprobed_peers;
 use crate::{MemberHealth, MemberStatus, Progress, Replica, ReplicaState, ReplicaStatus};
 
