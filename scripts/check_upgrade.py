@@ -420,7 +420,7 @@ def check_upgrade(old: Cluster, new: Cluster, amounts: range) -> None:
     check_audits(new)
     if new.get_status(BANKS[0])["rules_version"] != RULES_VERSION:
         raise RuntimeError(f"the rules version is not {RULES_VERSION}")
-    if old.is_version_4:
+    if (old.directory / "message.xml").exists():
         check_old_terminal(old)
     wait_until(lambda: not any(new.directory.glob("*/data/legacy")))
     kill_processes(*replicas)

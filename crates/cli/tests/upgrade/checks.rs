@@ -204,6 +204,9 @@ pub fn check_history(cluster: &mut Cluster, old_headers: &[BlockHeader]) -> Vec<
     }
     cluster.stop_replicas();
     let directory = wulan_storage::HistoryDirectory::open(&cluster.get_data_path(0)).unwrap();
+    if let Some(legacy) = wulan_migration::open_legacy_history(&cluster.get_data_path(0)).unwrap() {
+        directory.attach_legacy_history(Arc::new(legacy));
+    }
     let history = read_blocks(&directory, *directory.get_heights().end());
     assert!(history.iter().map(|block| &block.header).take(old_headers.len()).eq(old_headers));
     let legacy_count = find_boundary(&history).0.height as usize;

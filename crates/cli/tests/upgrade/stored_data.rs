@@ -58,6 +58,10 @@ fn audit_totals_and_receipts_are_equal_before_and_after_the_upgrade(sample: Samp
         audit
     };
     let audit = check_totals(&cluster, &old_blocks);
+    // Bank 1 has most blocks only in its archive.
+    let (code, archived) = run_wulan(&cluster, 1, "audit");
+    assert_eq!((code, &archived["unreplayed_decision_count"]), (0, &0.into()), "{archived}");
+    assert!(archived["block_count"].as_u64() > Some(sample.snapshot_height), "{archived}");
     if sample.version == 4 {
         let expected = read_expected(&cluster, "audit-0");
         for name in ["block_count", "entry_count", "decision_count"] {
