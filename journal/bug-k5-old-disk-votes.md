@@ -46,6 +46,20 @@ synced before it is counted, in a new record that outlives pruning. The gap need
 
 A rejoin at every start was rejected, because nobody could order it after a common power loss.
 
+## The marker
+
+`storage.marker_file` is that counter outside the disk. It holds the highest synced block, the highest epoch, and the count of that epoch's consensus records.
+
+- **Not a log offset.** Offsets restart in an empty directory, and repeat after a rollback. Epochs and heights compare across directories, so the marker never has to decrease.
+- **Not the epoch alone.** An epoch lasts through a stall, and a copy from its start would pass.
+- **Not the own lane's position.** A thief may have signed any position, which a later disk might never reach. A forked lane does not fork the ledger.
+- **After the log's sync, on its own thread.** A marker that ran ahead would make every member rejoin after a common power loss. Holding each vote for a second sync would close
+  the window of 100 ms, but put the second volume on the path of every payment.
+- **A damaged marker stops the start.** A rejoin of all members could not be undone, and the path may name another file.
+
+With two old disks of four and the witness down, the simulator forks without markers, and stops with them. In the first 200 seeds with markers, two stalled: new keys
+started on an empty directory beside the old marker, and rejoined while one of four members was down. The runbook now deletes the marker with the old keys.
+
 ## Cost
 
 While a peer is down, a restarted replica seals 2 s later, and votes up to two epochs after that unless it is needed. Its state is `starting` meanwhile.

@@ -46,3 +46,22 @@ None survives. The first 2,000 default seeds find 19 of the 23 that they ran aga
   demands that the same chunk is fetched again.
 - **Forged transfers and wrong absences take about 1,000 seeds,** far more than the share that runs with `cargo test`. The transfers
   have directed tests. For a wrong absence, only the storage's own test and long sweeps stand guard.
+
+## Storage bugs
+
+These were applied in the same way once the simulator [ran the storage crate](simulated-storage.md). Without a bug, the same seeds pass.
+
+| Bug | Seeds | Found by |
+|---|---|---|
+| `AtomicFile::commit_file` renames a `.share` file without syncing it | 2 | The final audit lacks a block |
+| It does not sync the name of a sealed segment | 2 | The same |
+| `Catalog::prune_heights` also deletes the segment that contains the watermark | 9 | An intact disk loses blocks |
+| The watermark needs one attestation less than a quorum | 12 | A block is pruned that 2 of 4 members have archived |
+| A start does not write the last group again, whose sync may have failed | 59 | An intact disk loses a block |
+| Missing shares do not count against a member's health | 66 | A false margin |
+| A fetched snapshot drops the logged shares of the blocks that it skips | 98 | An intact disk loses a logged share |
+| The scrub reads only the footers of segments | 407 | A false margin |
+
+- **Repair hides a loss at one member.** The dropped shares survived 250 seeds, because peers rebuilt them. The bug was found only after the check
+  compared each member's gaps with the shares that it had logged.
+- **The audit finds a missing sync without a crash.** It reads a copy of the disk that has lost all unsynced changes.
