@@ -186,6 +186,9 @@ def test_the_payee_gets_each_remittance_with_its_proof(network):
     with pytest.raises(wulan.InvalidReceiptError):
         network.cluster.verify_receipt(rows[1].receipt.to_json().replace("café", "cafe"))
     assert payee.read_feed(3, rows[0].position, 1, with_receipts=False).rows[0].receipt is None
+    page = payee.read_feed(3, with_receipts=False, with_remittances=True)
+    expected = {(row.position, row.remittance, None) for row in rows}
+    assert {(row.position, row.remittance, row.receipt) for row in page.rows} == expected
 
 
 @pytest.mark.parametrize("amount", [12.5, 12.0, "12", True, 0, -1, 2**64])

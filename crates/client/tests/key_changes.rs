@@ -74,6 +74,31 @@ fn create_cluster(keys: &TestCluster, changes: &[CertifiedChange]) -> Arc<Cluste
     cluster
 }
 
+#[tokio::test]
+async fn retired_keys_cannot_forge_the_page_of_a_feed() {
+    let forged_chain = Arc::new(OnceLock::<testing::TestChain>::new());
+    let served_chain = forged_chain.clone();
+    let keys = servers::start_refusing_servers(move |keyring, kind| match (keyring.own_id, kind) {
+        (0, QueryKind::ProvenFeed(query)) => {
+            Ok(QueryAnswer::FeedPage(served_chain.get().unwrap().create_feed_page(query).into()))
+        }
+        _ => Err(Refusal::TooOld),
+    })
+    .await;
+    let mut chain = testing::TestChain::new(keys.clone(), 0);
+    chain.append_block(1, vec![testing::create_transfer_entry(1, 0, 5)]);
+    forged_chain.get_or_init(|| chain);
+    let (_, changes) = create_changes_from(keys.clone());
+    for known_count in [0, 2] {
+        let (cluster, signer) =
+            (create_cluster(&keys, &changes[..known_count]), keys.create_signer("terminal", 0, 0));
+        let client = Client::new(cluster, signer, 0, ClientOptions::default());
+        let result =
+            client.read_page(PageScope::Bank(BankId(0)), EntryPosition::default(), 1).await;
+        assert_eq!(result.is_ok(), known_count == 0, "{result:?}");
+    }
+}
+
 #[test]
 fn retired_keys_certify_only_what_precedes_their_retirement() {
     let (generations, changes) = create_changes();
