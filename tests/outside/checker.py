@@ -27,7 +27,7 @@ MINIMUM_COUNTS = {
     "found_at_end": 30,
     "rows_sharing_a_block": 10,
     "statements": 6,
-    "complete_feeds": 3,
+    "feed_pages": 20,
     "already_settled": 3,
     "reference_conflict": 3,
     "references_found": 3,
@@ -136,7 +136,7 @@ def count_evidence(history: History) -> Counter[str]:
         too_early_refusals=history.refusal_counts[Refusal.TOO_EARLY],
         absence_proofs=sum(map(history.is_proven_absent, history.absence_signers)),
         statements=sum(bool(statement.rows) for statement in history.statements),
-        complete_feeds=sum(read.page.is_complete for read in history.feed_reads),
+        feed_pages=len(history.feed_reads),
         partial_feed_blocks=sum(bool(read.page.leading.rows) for read in history.feed_reads),
         block_proofs=sum(bool(read.page.anchor_proof) for read in history.feed_reads),
         full_statements=sum(

@@ -76,7 +76,9 @@ def check_feeds(history: History) -> Iterator[str]:
         bank_rows[account.bank].update(rows)
     for replica, bank, start, page in history.feed_reads:
         end = page.get_end()
-        if set(page.list_rows()) != {row for row in bank_rows[bank] if start <= row.position < end}:
+        # The other rows are the lab's load.
+        own_rows = {row for row in page.list_rows() if row.entry.request_digest in history.requests}
+        if own_rows != {row for row in bank_rows[bank] if start <= row.position < end}:
             yield f"replica {replica}'s feed of bank {bank} differs from the receipts at {start}"
 
 
