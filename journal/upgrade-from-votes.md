@@ -36,3 +36,11 @@ because the current one has lost `partial`.
 A member that found its own logged block invalid removed it, and so could not serve it: its peers reported a fetch, and not the fault. A member that was far behind
 told its operator to declare all others absent. Requests were first repeated only with each search, twice a second, so three blocks took over 5 s.
 
+## Runs
+
+These used a debug build and six replicas, on a machine at a load of 50 to 100. `scripts/check_upgrade.py` passed once from each release with 5,000 rows. After three kills
+of the new processes, the replicas were ready in 0.6 s (0.1.0) and 3.3 s (0.2.0). With only a quorum, which excluded the longest log, they took 8.7 s (0.3.0) and 2.3 s (0.4.0).
+In the slowest run that quorum needed a member that was far behind. From 0.4.0 it also passed under `zyzzyva`, `hotstuff2` and `leaderless`, in 2.5 to 3.3 s.
+Neither 31 members nor a large state has been measured.
+
+When members ignored their own commit, the randomized test of the agreement found three decisions at seed 1. When locks were ignored, both samples lost the silent member's blocks.

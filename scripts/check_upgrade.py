@@ -381,7 +381,10 @@ def check_old_terminal(old: Cluster) -> None:
     arguments = "transfer --file later.xml --account-map accounts.csv"
     result = old.send_request(arguments, "bank-4/admin.key", None)
     reports = "".join(path.read_text() for path in old.directory.glob("later.xml.*.xml"))
-    if "RJCT" in reports or old.send_request("balance 4-1", "bank-4/admin.key")["balance"] != balance:
+    if (
+        "RJCT" in reports
+        or old.send_request("balance 4-1", "bank-4/admin.key")["balance"] != balance
+    ):
         raise RuntimeError(f"a message of release 0.4.0 got a verdict: {result} {reports}")
     print("a message of release 0.4.0:", result)
 

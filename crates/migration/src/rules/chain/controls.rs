@@ -37,25 +37,21 @@ impl ChainState {
                     version.max(self.get_min_advertised_version())
             }
 
-            &Control::DecisionRequest { epoch } => {
-                if epoch == self.get_latest_epoch() {
-                    self.decision_requests.add_request(lane, self.height, self.members.len());
-                }
+            &Control::DecisionRequest { epoch } if epoch == self.get_latest_epoch() => {
+                self.decision_requests.add_request(lane, self.height, self.members.len());
             }
             Control::Complaint { epoch, leader } => self.apply_complaint(lane, *epoch, *leader),
-            Control::Evidence(evidence) => {
+            Control::Evidence(evidence)
                 if self.is_evidence_new(evidence)
-                    && self.verify_record(lane, || evidence.verify_conflict(committee))
-                {
-                    self.apply_evidence(parameters, evidence);
-                }
+                    && self.verify_record(lane, || evidence.verify_conflict(committee)) =>
+            {
+                self.apply_evidence(parameters, evidence);
             }
-            Control::Rejoin(rejoin) => {
+            Control::Rejoin(rejoin)
                 if self.is_rejoin_new(rejoin)
-                    && self.verify_record(lane, || committee.verify_signed(rejoin))
-                {
-                    self.apply_rejoin(rejoin);
-                }
+                    && self.verify_record(lane, || committee.verify_signed(rejoin)) =>
+            {
+                self.apply_rejoin(rejoin);
             }
             _ => {}
         }
