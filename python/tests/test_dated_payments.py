@@ -3,6 +3,7 @@
 from datetime import UTC, datetime, timedelta
 
 import pytest
+from local_cluster import create_cluster, run_cluster, wait_until
 
 import wulan
 
@@ -45,3 +46,26 @@ def test_terms_that_would_be_ignored_or_guessed_are_errors(network):
     ]:
         with pytest.raises(error, match=message):
             client.sign_transfer("0-1", "1-1", 5, **options)
+
+
+def test_a_lookup_finds_the_settlement_after_many_repeats_of_an_older_rejection(tmp_path):
+    lifetime_us = 2_000_000
+    create_cluster(tmp_path, references={"window_us": lifetime_us, "capacity": 1_000})
+    with run_cluster(tmp_path) as network:
+        client = network.create_client()
+
+        def pay_until_expired(amount, count):
+            for _ in range(count):
+                request = client.sign_transfer(
+                    "0-1", "1-1", amount, reference="A", is_rejection_final=True
+                )
+                result = client.submit_request(request)
+            expires_at = result.receipt.ledger_time_us + lifetime_us
+            wait_until(lambda: client.read_balance("0-1").receipt.ledger_time_us > expires_at)
+            return result
+
+        # One search reads at most 256 blocks.
+        assert pay_until_expired(2**40, 260).status == "rejected"
+        expected = pay_until_expired(1, 1).receipt.position
+        result = client.read_reference_result("A")
+        assert (result.status, result.position) == ("settled", expected)

@@ -52,9 +52,13 @@ impl State {
         }
         let id = TableId { bank: access.bank, lifetime: claim.get_lifetime() };
         let (policy, ledger_time) = (&self.totals.reference_policy, self.totals.ledger_time);
-        // An undated payment ends with its request, so any held record of its lifetime outlives it.
-        let last_time =
-            claim.get_date().map_or(Ok(0), |date| policy.check_date(id, date, ledger_time))?;
+        let last_time = match (claim.get_date(), operation.get_return()) {
+            (Some(date), _) => policy.check_date(id, date, ledger_time)?,
+            // An undated return has the time of its credit, which is not verified yet.
+            (None, Some(own)) => own.header.ledger_time.min(ledger_time),
+            // An undated transfer ends with its request, so any held record of its lifetime outlives it.
+            (None, None) => 0,
+        };
         let digests = prefetched.unwrap_or_else(|| claim.compute_digests(id.bank));
         let held = (self.look_up_claim(&claim, &digests).find_records(&self.loaded_extents))
             .map_err(|reads| self.defer_block(reads))?;
@@ -76,7 +80,7 @@ impl State {
             if held.last_times[id.lifetime as usize] < Some(last_time) {
                 (permission.and_then(|()| self.require_capacity(id, key_row)))
                     .or(Err(Rejection::RecordNotRenewed))?;
-                let last_time = self.compute_renewed_time(id, claim.get_date()).max(last_time);
+                let last_time = self.compute_renewed_time(id, claim.get_date(), last_time);
                 self.insert_record(
                     id,
                     key_row,
@@ -145,10 +149,17 @@ impl State {
     }
 
     /// See [`RENEWALS_PER_LIFETIME`]. Days need no margin, as each renews a record at most once.
-    fn compute_renewed_time(&self, id: TableId, date: Option<PaymentDate>) -> Micros {
-        let Some(PaymentDate::AcceptedAt(accepted_at)) = date else { return 0 };
+    fn compute_renewed_time(
+        &self,
+        id: TableId,
+        date: Option<PaymentDate>,
+        last_time: Micros,
+    ) -> Micros {
+        if last_time == 0 || matches!(date, Some(PaymentDate::Day(_))) {
+            return last_time;
+        }
         let window_us = self.totals.reference_policy.get_table(id).limits.window_us;
-        accepted_at.max(self.totals.ledger_time).saturating_add(window_us / RENEWALS_PER_LIFETIME)
+        last_time.max(self.totals.ledger_time).saturating_add(window_us / RENEWALS_PER_LIFETIME)
     }
 
     fn defer_block(&mut self, reads: ReferenceReads) -> Rejection {

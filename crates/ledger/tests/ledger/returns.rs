@@ -92,6 +92,20 @@ fn a_reference_identifies_the_return_of_one_credit() {
 }
 
 #[test]
+fn the_conflict_of_an_undated_return_lasts_for_its_return_window() {
+    let (mut fixture, credit) = settle_credit();
+    assert_eq!(run_return(&mut fixture, &credit, 10, "R1"), Settled);
+    fixture.time += WINDOW / 2;
+    let later_credit = add_credit(&mut fixture);
+    let deadline = fixture.time + WINDOW;
+    assert_eq!(run_return(&mut fixture, &later_credit, 10, "R1"), Rejected(ReferenceConflict));
+    fixture.time = deadline - 1;
+    for expected in [ReferenceConflict, ReturnWindowEnded] {
+        assert_eq!(run_return(&mut fixture, &later_credit, 10, "R1"), Rejected(expected));
+    }
+}
+
+#[test]
 fn a_longer_window_reopens_none_and_extends_the_records_of_open_ones() {
     let (mut fixture, credit) = settle_credit();
     fixture.time += WINDOW / 2;

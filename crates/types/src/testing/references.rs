@@ -299,13 +299,18 @@ impl ReferenceModel {
         if let Some(reason) = overriding_reason {
             return Some(Outcome::Rejected(reason));
         }
-        let last_time = times.map_or(0, |(_, last)| last);
+        let credited_at = operation
+            .get_return()
+            .filter(|_| date.is_none())
+            .map(|own| own.header.ledger_time.min(self.time));
+        let last_time = times.map(|(_, last)| last).or(credited_at).unwrap_or(0);
         if self.get_table(request).records.get(&key).is_none_or(|own| own.1 < last_time) {
             if denial.is_some() || self.is_full(request) {
                 return Some(Outcome::Rejected(RecordNotRenewed));
             }
             let (last_time, table) = (last_time.max(self.time), self.get_table(request));
-            let has_margin = matches!(date, Some(PaymentDate::AcceptedAt(_)));
+            let has_margin =
+                credited_at > Some(0) || matches!(date, Some(PaymentDate::AcceptedAt(_)));
             let margin_us = if has_margin { table.limits.window_us / 32 } else { 0 };
             table.add_record(request.signer, key, first, last_time + margin_us);
         }

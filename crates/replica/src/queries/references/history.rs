@@ -63,13 +63,11 @@ pub(super) struct HistorySearch<'a> {
     certified_height: Height,
     /// The rows of one file are mostly in the same block.
     latest_block: Option<Arc<Block>>,
-    /// What the current search may still read.
-    remaining_block_count: usize,
 }
 
 impl<'a> HistorySearch<'a> {
     pub fn new(history: &'a dyn HistoryReader, access: Access, certified_height: Height) -> Self {
-        Self { history, access, certified_height, latest_block: None, remaining_block_count: 0 }
+        Self { history, access, certified_height, latest_block: None }
     }
 
     /// Completes what the records say of `subject`.
@@ -81,7 +79,6 @@ impl<'a> HistorySearch<'a> {
         if *self.history.get_heights().end() < self.certified_height {
             return Err(Refusal::Undecided);
         }
-        self.remaining_block_count = MAX_BLOCK_COUNT;
         match (subject, status) {
             (StatusSubject::Payment { transfer, credit }, RecordStatus::Expired(times)) => {
                 self.find_first_result(&PaymentView { transfer, credit: *credit }, times)
@@ -106,40 +103,46 @@ impl<'a> HistorySearch<'a> {
         Ok(self.latest_block.insert(block).clone())
     }
 
-    /// Lists the bank's entries with `reference`, oldest first. It stops after a row for which
-    /// `is_last` holds, or when `remaining_block_count` is zero.
+    /// Lists the blocks in `heights` that may have the bank's `reference`, oldest first and lazily.
+    fn find_blocks(
+        &self,
+        reference: &Reference,
+        heights: RangeInclusive<Height>,
+    ) -> impl Iterator<Item = Result<Height, Refusal>> + use<'a> {
+        let (history, key) =
+            (self.history, IndexKey::Reference(self.access.bank, reference.clone()));
+        let ((mut next_height, last_height), mut found) =
+            (heights.into_inner(), Vec::new().into_iter());
+        std::iter::from_fn(move || {
+            while found.as_slice().is_empty() && next_height <= last_height {
+                match history.find_blocks(&key, next_height..=last_height) {
+                    Ok(matches) => {
+                        (found, next_height) = (matches.heights.into_iter(), matches.next_height)
+                    }
+                    Err(error) => return Some(Err(get_refusal(error))),
+                }
+            }
+            found.next().map(Ok)
+        })
+    }
+
+    /// Lists the bank's entries with `reference` in one block.
     fn list_rows(
         &mut self,
         reference: &Reference,
-        heights: RangeInclusive<Height>,
-        is_last: impl Fn(&StatementRow) -> bool,
+        height: Height,
     ) -> Result<Vec<StatementRow>, Refusal> {
-        let (key, mut rows) =
-            (IndexKey::Reference(self.access.bank, reference.clone()), Vec::new());
-        let (mut next_height, last_height) = heights.into_inner();
-        while next_height <= last_height && self.remaining_block_count > 0 {
-            let matches =
-                self.history.find_blocks(&key, next_height..=last_height).map_err(get_refusal)?;
-            next_height = matches.next_height;
-            for height in matches.heights.into_iter().take(self.remaining_block_count) {
-                let block = self.read_block(height)?;
-                for (index, entry) in (0..).zip(&block.entries) {
-                    let operation = &entry.operation;
-                    if operation.get_reference() == Some(reference)
-                        && operation.get_payer().is_some_and(|payer| payer.bank == self.access.bank)
-                    {
-                        let (position, ledger_time) =
-                            (EntryPosition { height, index }, block.header.ledger_time);
-                        rows.push(StatementRow { position, ledger_time, entry: entry.clone() });
-                        if rows.last().is_some_and(&is_last) {
-                            return Ok(rows);
-                        }
-                    }
-                }
-                self.remaining_block_count -= 1;
-            }
-        }
-        Ok(rows)
+        let block = self.read_block(height)?;
+        let entries = (0..).zip(&block.entries).filter(|(_, Entry { operation, .. })| {
+            operation.get_reference() == Some(reference)
+                && operation.get_payer().is_some_and(|payer| payer.bank == self.access.bank)
+        });
+        let create_row = |(index, entry): (u32, &Entry)| StatementRow {
+            position: EntryPosition { height, index },
+            ledger_time: block.header.ledger_time,
+            entry: entry.clone(),
+        };
+        Ok(entries.map(create_row).collect())
     }
 
     fn find_first_result(
@@ -157,57 +160,54 @@ impl<'a> HistorySearch<'a> {
                 *self.history.find_heights(first_time..=first_time).map_err(get_refusal)?.start()
             }
         };
-        let find_verdict = |row: &StatementRow| {
-            get_verdict(row).filter(|_| is_verdict_on(row, payment, *times.end()))
-        };
-        // Only a rejection without a date can precede a settlement.
-        let is_last = |row: &StatementRow| {
-            find_verdict(row).is_some_and(|status| {
-                matches!(status, PaymentStatus::Settled(_))
-                    || row.entry.operation.get_terms().date.is_some()
-            })
-        };
+        let mut is_absent =
+            late_credit.is_some_and(|credit| credit.position.height >= oldest_height);
+        let mut undated_verdict = None;
         // The lifetime may have been longer than it is now, so the search does not end with `times`.
-        let heights = oldest_height.max(first_height)..=self.certified_height;
-        let rows = self.list_rows(&payment.transfer.reference, heights, is_last)?;
-        let verdicts = rows.iter().filter_map(find_verdict);
-        if let Some(status) =
-            verdicts.min_by_key(|status| !matches!(status, PaymentStatus::Settled(_)))
-        {
-            return Ok(status);
-        }
-        let is_incomparable = |row: &StatementRow| {
-            let other = row
-                .entry
-                .operation
-                .view_payment()
-                .filter(|_| row.entry.outcome == Outcome::Settled);
-            other.is_some_and(|other| other.get_content_rule() != payment.get_content_rule())
-        };
-        let is_absent = late_credit.is_some_and(|credit| credit.position.height >= oldest_height)
-            && self.remaining_block_count > 0
-            && !rows.iter().any(is_incomparable);
-        Ok(match is_absent {
-            true => {
-                PaymentStatus::Rejected { reason: Rejection::ReturnWindowEnded, position: None }
+        let (reference, heights) =
+            (&payment.transfer.reference, oldest_height.max(first_height)..=self.certified_height);
+        for (block_count, height) in self.find_blocks(reference, heights).enumerate() {
+            if block_count == MAX_BLOCK_COUNT {
+                return Ok(PaymentStatus::Expired);
             }
-            false => PaymentStatus::Expired,
-        })
+            for row in self.list_rows(reference, height?)? {
+                let Entry { operation, outcome, .. } = &row.entry;
+                match get_verdict(&row).filter(|_| is_verdict_on(&row, payment, *times.end())) {
+                    Some(status @ PaymentStatus::Settled(_)) => return Ok(status),
+                    Some(status) if operation.get_terms().date.is_some() => return Ok(status),
+                    // Only a rejection without a date can precede a settlement.
+                    status => undated_verdict = undated_verdict.or(status),
+                }
+                let rule = operation.view_payment().map(|other| other.get_content_rule());
+                is_absent &=
+                    *outcome != Outcome::Settled || rule == Some(payment.get_content_rule());
+            }
+        }
+        let late_status =
+            PaymentStatus::Rejected { reason: Rejection::ReturnWindowEnded, position: None };
+        Ok(undated_verdict.or(is_absent.then_some(late_status)).unwrap_or(PaymentStatus::Expired))
     }
 
     fn find_latest_verdict(&mut self, reference: &Reference) -> Result<PaymentStatus, Refusal> {
         let oldest_height = (*self.history.get_heights().start()).max(1);
         let (mut last_height, mut step) = (self.certified_height, FIRST_STEP_HEIGHTS);
+        let mut block_count = 0;
         while last_height >= oldest_height {
             let first_height = last_height.saturating_sub(step).max(oldest_height);
-            let rows = self.list_rows(reference, first_height..=last_height, |_| false)?;
-            if let Some(status) =
-                rows.iter().rev().filter(|row| !is_conflict(&row.entry)).find_map(get_verdict)
-            {
-                return Ok(status);
-            }
-            if self.remaining_block_count == 0 {
-                return Ok(PaymentStatus::Expired);
+            let heights: Vec<_> = self
+                .find_blocks(reference, first_height..=last_height)
+                .collect::<Result<_, _>>()?;
+            for height in heights.into_iter().rev() {
+                if block_count == MAX_BLOCK_COUNT {
+                    return Ok(PaymentStatus::Expired);
+                }
+                block_count += 1;
+                let rows = self.list_rows(reference, height)?;
+                if let Some(status) =
+                    rows.iter().rev().filter(|row| !is_conflict(&row.entry)).find_map(get_verdict)
+                {
+                    return Ok(status);
+                }
             }
             (last_height, step) = (first_height - 1, step.saturating_mul(2));
         }
