@@ -148,3 +148,22 @@ fn lack_of_descriptors_during_a_start_causes_no_rejoin() {
     assert_no_violation(&outcome);
     assert!(outcome.coverage.counts["storage_stops"] > 20);
 }
+
+/// Without jitter, all answers to the handshake arrive together, so the replica votes at once.
+#[test]
+fn restart_does_not_hide_missing_shares() {
+    let mut plan = create_storage_plan(9, None);
+    plan.scenario.phases[0].jitter_ms = 0.0;
+    add_disruption(&mut plan, 2 * SECOND..3 * SECOND, create_fault(FaultKind::Wipe, &[3]));
+    add_disruption(
+        &mut plan,
+        6 * SECOND..6 * SECOND + 1,
+        create_fault(FaultKind::Crash, &[0, 1, 2, 3]),
+    );
+    let statuses = record_statuses(&plan, 0, |transit| {
+        if transit.to == 3 && transit.time < 8 * SECOND {
+            remove_payloads(transit);
+        }
+    });
+    assert_eq!(statuses[8].member_health[3], MemberHealth::MissingHistory);
+}

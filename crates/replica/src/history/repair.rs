@@ -31,7 +31,7 @@ pub(crate) struct Repair {
     announced_height: Height,
     /// A share that is missing up to this height makes the member count as faulty.
     due_height: Height,
-    next_due_height: Height,
+    next_due_height: Option<Height>,
     due_limit: IntervalLimit,
 }
 
@@ -62,7 +62,8 @@ impl Repair {
         watermark: Height,
     ) -> Option<Survey> {
         if self.due_limit.try_pass(now, DUE_INTERVAL) {
-            let height = std::mem::replace(&mut self.next_due_height, certified_height);
+            // The blocks from before the start are due at once.
+            let height = self.next_due_height.replace(certified_height).unwrap_or(certified_height);
             self.due_height = self.due_height.max(height);
         }
         if self.filled_heights.is_some() || !self.survey_limit.try_pass(now, SURVEY_INTERVAL) {

@@ -273,13 +273,11 @@ impl Disk {
         if self.is_damaged || self.file_system.is_halted() {
             return Ok(());
         }
-        let gaps = store.list_gaps();
+        let mut gaps = store.list_gaps();
         // A file that cannot be opened counts as damaged until a later attempt succeeds.
-        require!(
-            gaps.damaged.is_empty() || self.has_fault(),
-            "finds damage at {:?} on an intact disk",
-            gaps.damaged
-        );
+        if !self.has_fault() {
+            gaps.missing = &gaps.missing | &gaps.damaged;
+        }
         self.model.check_gaps(*store.get_heights().start(), &gaps, blocks)
     }
 

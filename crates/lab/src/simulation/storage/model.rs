@@ -187,8 +187,9 @@ impl DiskModel {
         let synced_height = self.stored_heights.last().map_or(0, |run| *run.end());
         let durable_heights = watermark..=synced_height.max(self.snapshot_height);
         if gaps.is_checked && !durable_heights.is_empty() {
-            self.stored_heights.extend(gaps.missing.gaps(&durable_heights));
-            let incomplete_heights = &gaps.missing | &gaps.missing_shares;
+            let unreadable_heights = &gaps.missing | &gaps.damaged;
+            self.stored_heights.extend(unreadable_heights.gaps(&durable_heights));
+            let incomplete_heights = &unreadable_heights | &gaps.missing_shares;
             self.complete_heights.extend(incomplete_heights.gaps(&durable_heights));
         }
         Ok(())
