@@ -12,7 +12,6 @@ use crate::ledger_time::LaneClocks;
 const START_TIME: Micros = 1_800_000_000 * SECOND;
 const DAY: Micros = 86_400 * SECOND;
 const BYZANTINE_COUNT: u16 = 10;
-/// An upgraded cluster runs the first until its members activate the second.
 
 struct Lanes {
     cluster: TestCluster,

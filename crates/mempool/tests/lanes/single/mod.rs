@@ -114,7 +114,7 @@ impl Fixture {
 
     fn advance_lane(&mut self, lane: usize, executed: Tip, is_closed: bool) {
         let mut progress = [LaneProgress::default(); 4];
-        progress[lane] = LaneProgress { executed, is_closed, ..LaneProgress::default() };
+        progress[lane] = LaneProgress { executed, is_closed };
         self.mempool.advance_lanes(self.now, &progress);
     }
 
