@@ -37,6 +37,8 @@ would become a timeout. Instance roles can be added as a setting.
 
 - A peer that listed a segment at every height cost three listings of the own archive for each claim. One test took 12.6 s. The
   search now skips to the next block with a valid certificate, and all 14 tests took 0.5 s.
+- A copy of an absent object was expected to fail with 404. SeaweedFS answers 400, so a kill between two files of a segment blocked its repair,
+  and with it pruning. All three long seeded runs stalled on that, and the short run had missed it. Nothing was pruned early.
 - An inconsistent request was expected to yield a proof. Shards that exclude the corrupt one yield the request itself.
 - A disk without a free byte was expected to stay full at a start. Deleting the recycled log files freed 11 MB.
 - Network namespaces were expected to separate two SeaweedFS servers on the same ports. They shared sockets in `/tmp`, and objects were

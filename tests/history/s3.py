@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import socket
+import subprocess
 import threading
 import uuid
 from pathlib import Path
@@ -40,6 +41,16 @@ class S3Relay:
             "s3_endpoint": f"http://127.0.0.1:{self.listener.getsockname()[1]}",
             "s3_credentials_file": path.name,
         }
+
+    def delete_object(self, name: str) -> None:
+        port, bucket, key, secret = (
+            os.environ[f"WULAN_TEST_S3_{suffix}"] for suffix in ("PORT", "BUCKET", "KEY", "SECRET")
+        )
+        command = ["curl", "--silent", "--fail", "--noproxy", "*", "--request", "DELETE"]
+        command += ["--aws-sigv4", "aws:amz:us-east-1:s3", "--user", f"{key}:{secret}"]
+        command += ["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
+        url = f"http://127.0.0.1:{port}/{bucket}/{self.prefix}/{name}"
+        subprocess.run([*command, url], check=True)
 
     def accept_connections(self) -> None:
         address = ("127.0.0.1", int(os.environ["WULAN_TEST_S3_PORT"]))

@@ -3,6 +3,27 @@
 import shutil
 
 from .cluster import Cluster, flip_byte
+from .s3 import IS_S3_SERVER_RUNNING
+
+
+def test_upload_that_a_crash_interrupted_is_completed(tmp_path):
+    with Cluster(tmp_path, 4, "fixed:pbft:coded") as cluster:
+        if IS_S3_SERVER_RUNNING:
+            cluster.create_s3_archive(1)
+        cluster.start_replicas(cluster.members)
+        cluster.start_archives([1])
+        height = cluster.pay_transfers(0, 1, 1, 1_000)
+        cluster.wait_for_archive(height, 1)
+        cluster.stop_archives([1])
+        # This file is uploaded last.
+        path = cluster.list_segment_files(1, "data", height)["blocks"]
+        name = path.relative_to(cluster.get_home(1) / "data")
+        if IS_S3_SERVER_RUNNING:
+            cluster.relays[1].delete_object(str(name))
+        else:
+            (cluster.get_home(1) / "archive" / name).unlink()
+        [run] = cluster.expect_exit(0, 1, "archive", "restore")["archived_heights"]
+        assert run["start"] == 1 <= height <= run["end"]
 
 
 def test_archive_repairs_each_file_from_the_data_directory_or_from_other_archives(tmp_path):

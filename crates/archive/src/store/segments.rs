@@ -112,9 +112,10 @@ impl ArchiveStore {
     pub(crate) fn save_damaged_file(&self, segment: &Segment, file: SegmentFile) -> io::Result<()> {
         let time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         let copy_name = format!("damaged/{}.{}", segment.get_path(file), time.as_micros());
-        match self.objects.copy_object(&get_object_name(segment, file), &copy_name) {
+        // Some S3 services answer a copy of an absent object with status 400.
+        match self.open_source(*segment).read_suffix(file, 1) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            result => result,
+            _ => self.objects.copy_object(&get_object_name(segment, file), &copy_name),
         }
     }
 }
