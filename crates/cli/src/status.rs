@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use wulan_node::{Home, NodeConfig, NodeStatus, fetch_status, get_code};
+use wulan_node::{Home, NodeConfig, NodeStatus, fetch_status};
 
 use crate::output::{Exit, Printer, format_milliseconds, format_table, format_time};
 use crate::references::describe_usage;
@@ -98,16 +98,14 @@ fn format_status(status: &NodeStatus, address: SocketAddr) -> String {
     let replica = &status.replica;
     let own_member = &replica.members[usize::from(replica.replica_id)];
     let get_name = |index: usize| status.member_names.get(index).cloned().unwrap_or_default();
-    let members = replica.members.iter().zip(&replica.member_health).enumerate();
-    let rows = members.map(|(index, (member, health))| {
+    let members = replica.members.iter().zip(&status.member_notes).enumerate();
+    let rows = members.map(|(index, (member, notes))| {
         [
             index.to_string(),
             get_name(index),
-            get_code(health),
+            notes.label.clone(),
             member.supported_rules_version.to_string(),
-            member
-                .count_lag_blocks(replica.certified_height)
-                .map_or(String::new(), |lag| lag.to_string()),
+            notes.lag_blocks.map_or(String::new(), |lag| lag.to_string()),
             format_milliseconds(member.link.round_trip_us),
             format!("{:.1}%", f64::from(member.link.loss_ppm) / 1e4),
             member
@@ -115,6 +113,7 @@ fn format_status(status: &NodeStatus, address: SocketAddr) -> String {
                 .map_or(String::new(), |offset| format!("{:+.1} s", offset as f64 / 1e6)),
         ]
     });
+    let is_outdated = status.member_notes[usize::from(replica.replica_id)].lag_blocks != Some(0);
     let lines = [
         format!(
             "{} (bank {}) is {}",
@@ -127,11 +126,12 @@ fn format_status(status: &NodeStatus, address: SocketAddr) -> String {
             status.cluster_name, status.cluster_id, status.policy
         ),
         format!(
-            "  epoch      {}: {}, view {}, led by {}",
+            "  epoch      {}: {}, view {}, led by {}{}",
             replica.epoch,
             replica.protocol,
             replica.view,
-            get_name(replica.leader.into())
+            get_name(replica.leader.into()),
+            if is_outdated { "; the cluster may be further" } else { "" }
         ),
         format!(
             "  height     {} at {}; snapshot at {}",
@@ -172,7 +172,11 @@ fn format_status(status: &NodeStatus, address: SocketAddr) -> String {
             rows,
         ),
     ];
-    lines.join("\n")
+    let marks = status.member_notes.iter().enumerate().filter_map(|(index, notes)| {
+        let mark = notes.mark.as_ref()?;
+        Some(format!("{} was marked at {}: {}", get_name(index), format_time(mark.time), mark.text))
+    });
+    Vec::from_iter(lines.into_iter().chain(marks)).join("\n")
 }
 
 fn describe_history(history: &wulan_replica::HistoryStatus) -> String {

@@ -7,6 +7,7 @@
 //! | `verify`, `verify-new`, `verify-suspect` | Signatures of batches and requests, in groups |
 //! | `client` | TLS connections of terminals, receipts, HTTP |
 //! | `job`, `job-read`, `job-long`, `encode` | State transfer, terminals' reads, snapshots, large messages |
+//! | `operator`, `observer`, `signals` | The operator port; samples and rows of the timeline; SIGTERM and SIGHUP |
 //! | `archive` | Polls the status of the archive process |
 //! | `sampler`, `recorder`, `log` | Measurements for the core; metrics and the history file; standard error |
 
@@ -27,8 +28,6 @@ mod peers;
 mod process;
 mod run;
 mod status;
-mod summary;
-mod switches;
 mod terminals;
 #[cfg(test)]
 mod tests;
@@ -38,6 +37,7 @@ mod verifier;
 mod violators;
 mod workers;
 
+pub use activity::{ChangeTracker, EventKind, TimelineEvent};
 pub use archive::{create_archive, has_archive, open_imported_archive, run_archive, start_archive};
 pub use clock::get_unix_time;
 pub use codes::get_code;

@@ -143,7 +143,7 @@ fn stored_proofs_of_inconsistent_encodings_match_the_code() {
 fn protocol_lists_outside_rust_are_complete() {
     let paths = [
         "crates/node/src/api/openapi.yaml",
-        "crates/node/src/operator/dashboard.js",
+        "crates/node/src/operator/dashboard/elements.js",
         "docs/protocols.md",
         "docs/wire-format.md",
         "tests/outside/genesis.py",

@@ -18,6 +18,7 @@ struct ChainChecker {
     witness: Witness,
     previous: Option<(BlockHeader, Digest)>,
     highest_height: Height,
+    tracker: wulan_node::ChangeTracker,
     decisions: BTreeMap<Epoch, (ProtocolKind, DecisionSummary)>,
 }
 
@@ -35,6 +36,7 @@ pub(super) fn check_chain(
         witness: Witness::default(),
         previous: None,
         highest_height: 0,
+        tracker: Default::default(),
         decisions: Default::default(),
     };
     for block in history.blocks {
@@ -143,10 +145,12 @@ impl ChainChecker {
             },
             started_at: block.certified_at,
             leader: None,
+            events: Vec::new(),
             block_count: 0,
             request_count: 0,
             decision: decision.map(|(_, summary)| summary.clone()),
         });
+        epoch.events.extend(self.tracker.observe_block(header, block.proposer, &block.decision));
         epoch.leader = epoch.leader.or(block.proposer);
         epoch.block_count += 1;
         epoch.request_count += u64::from(header.entry_count);

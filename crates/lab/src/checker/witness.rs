@@ -95,6 +95,9 @@ pub struct EpochRecord {
     pub leader: Option<ReplicaId>,
     pub block_count: u64,
     pub request_count: u64,
+    /// The changes that its blocks show.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub events: Vec<wulan_node::TimelineEvent>,
     /// The decision that configured this epoch.
     pub decision: Option<DecisionSummary>,
 }
@@ -128,7 +131,8 @@ impl EpochRecord {
         // Only a replica that has the decision can tell `leaderless` from `zyzzyva`.
         let protocol = if self.decision.is_some() { self.protocol } else { other.protocol };
         let decision = self.decision.take().or(other.decision.clone());
-        if other.block_count > self.block_count {
+        let has_gap = self.events.iter().any(|event| event.kind == wulan_node::EventKind::Gap);
+        if other.block_count + u64::from(has_gap) > self.block_count {
             *self = other;
         }
         (self.started_at, self.protocol, self.decision) = (started_at, protocol, decision);

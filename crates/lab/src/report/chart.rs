@@ -1,17 +1,16 @@
-//! Time series as inline SVG.
+//! Time series as inline SVG. Horizontal coordinates are percentages, so labels keep their size at any width.
 
 use maud::{Markup, html};
 
 use crate::summary::PhaseSummary;
 
-const WIDTH: f64 = 1_140.0;
-const LEFT: f64 = 96.0;
-const RIGHT: f64 = WIDTH - 16.0;
 const TOP: f64 = 26.0;
 const BOTTOM: f64 = 270.0;
 const AXIS_HEIGHT: f64 = 26.0;
 const ROW_HEIGHT: f64 = 17.0;
-const CHARACTER_WIDTH: f64 = 6.6;
+const LABEL_X: f64 = -8.0;
+/// Each shows the values of its first second.
+const MAX_READOUT_COUNT: usize = 600;
 
 /// The scale of the vertical axis.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -61,9 +60,8 @@ impl Chart<'_> {
         self.phases.last().map_or(1.0, |phase| phase.end_s)
     }
 
-    fn get_x(&self, time_s: f64) -> f64 {
-        let x = LEFT + (RIGHT - LEFT) * (time_s / self.get_duration_s()).clamp(0.0, 1.0);
-        (x * 10.0).round() / 10.0
+    fn format_x(&self, time_s: f64) -> String {
+        format!("{:.2}%", 100.0 * (time_s / self.get_duration_s()).clamp(0.0, 1.0))
     }
 
     fn get_y(&self, ticks: &[f64], value: f64) -> f64 {
@@ -86,13 +84,15 @@ impl Chart<'_> {
         let numbers: Vec<_> = list_round_numbers().collect();
         let first = numbers.partition_point(|&number| number < minimum).saturating_sub(1);
         let last = numbers.partition_point(|&number| number < maximum);
-        numbers[first..=last].to_vec()
+        // Over many decades, labels of every round number would overlap.
+        let step = if last - first > 12 { 3 } else { 1 };
+        numbers[first..(last + step).min(numbers.len())].iter().step_by(step).copied().collect()
     }
 
     fn render_series(&self, ticks: &[f64], series: &Series) -> Markup {
         let mut path = String::new();
         let mut command = 'M';
-        let get_second_x = |second: usize| self.get_x(second as f64 + 0.5);
+        let get_second_x = |second: usize| second as f64 + 0.5;
         for (second, &value) in series.values.iter().enumerate() {
             if value.is_finite() {
                 path +=
@@ -101,11 +101,33 @@ impl Chart<'_> {
             command = if value.is_finite() { 'L' } else { 'M' };
         }
         html! {
-            path.series d=(path) stroke=(series.color) { title { (series.name) } }
+            svg height=(BOTTOM) viewBox={ "0 0 " (self.get_duration_s()) " " (BOTTOM) } preserveAspectRatio="none" {
+                path.series d=(path) stroke=(series.color) {}
+            }
             @for (second, value) in series.values.iter().enumerate() {
                 @if value.is_infinite() {
-                    path d=(format!("M{} {TOP}l4 8h-8z", get_second_x(second))) fill=(series.color) {
-                        title { (series.name) " is infinite in second " (second) }
+                    svg x=(self.format_x(get_second_x(second))) y=(TOP) {
+                        path d="M0 0l4 8h-8z" fill=(series.color) {}
+                    }
+                }
+            }
+        }
+    }
+
+    fn render_readouts(&self) -> Markup {
+        let second_count = self.get_duration_s().ceil() as usize;
+        let step = second_count.div_ceil(MAX_READOUT_COUNT).max(1);
+        html! {
+            @for second in (0..second_count).step_by(step) {
+                rect.readout x=(self.format_x(second as f64)) y=(TOP)
+                    width=(self.format_x(step as f64)) height=(BOTTOM - TOP) {
+                    title {
+                        "second " (second)
+                        @for series in &self.series {
+                            @if let Some(value) = series.values.get(second).filter(|value| !value.is_nan()) {
+                                (format!("\n{}: {value:.1}", series.name))
+                            }
+                        }
                     }
                 }
             }
@@ -115,12 +137,10 @@ impl Chart<'_> {
     fn render_phases(&self) -> Markup {
         html! {
             @for (index, phase) in self.phases.iter().enumerate() {
-                @let (x, end_x) = (self.get_x(phase.start_s), self.get_x(phase.end_s));
-                @let character_count = ((end_x - x - 4.0) / CHARACTER_WIDTH) as usize;
-                rect x=(x) y=(TOP - 20.0) width=(end_x - x) height=(BOTTOM - TOP + 20.0)
-                    fill=(["#f2f4f7", "#fafbfc"][index % 2]) { title { (phase.name) } }
-                text x=(x + 4.0) y=(TOP - 6.0) {
-                    (phase.name.chars().take(character_count).collect::<String>())
+                svg.phase x=(self.format_x(phase.start_s)) width=(self.format_x(phase.end_s - phase.start_s)) {
+                    rect y=(TOP - 20.0) width="100%" height=(BOTTOM - TOP + 20.0)
+                        fill=(["#f2f4f7", "#fafbfc"][index % 2]) { title { (phase.name) } }
+                    text x="4" y=(TOP - 6.0) { (phase.name) }
                 }
             }
         }
@@ -128,11 +148,11 @@ impl Chart<'_> {
 
     fn render_bands(&self, label: &str, y: f64) -> Markup {
         html! {
-            text x=(LEFT - 8.0) y=(y + 11.0) text-anchor="end" { (label) }
-            line.grid x1=(LEFT) x2=(RIGHT) y1=(y + 6.5) y2=(y + 6.5) {}
+            text x=(LABEL_X) y=(y + 11.0) text-anchor="end" { (label) }
+            line.grid x2="100%" y1=(y + 6.5) y2=(y + 6.5) {}
             @for band in self.bands.iter().filter(|band| band.label == label) {
-                @let x = self.get_x(band.start_s);
-                rect x=(x) y=(y) width=((self.get_x(band.end_s) - x).max(1.0)) height="13"
+                @let duration_s = (band.end_s - band.start_s.max(0.0)).max(self.get_duration_s() / 500.0);
+                rect.band x=(self.format_x(band.start_s)) y=(y) width=(self.format_x(duration_s)) height="13"
                     fill=(band.color) { title { (band.tooltip) } }
             }
         }
@@ -148,22 +168,23 @@ impl Chart<'_> {
             }
         }
         let get_row_y = |row: usize| BOTTOM + AXIS_HEIGHT + row as f64 * ROW_HEIGHT;
-        let time_ticks = list_linear_ticks(self.get_duration_s(), 16.0);
+        let time_ticks = list_linear_ticks(self.get_duration_s(), 6.0);
         html! {
             div { @for series in &self.series {
                 span.legend { i style={ "background:" (series.color) } {} (series.name) } " "
             } }
-            svg viewBox=(format!("0 0 {WIDTH} {}", get_row_y(labels.len()))) role="img" {
+            svg.chart height=(get_row_y(labels.len())) role="img" {
                 (self.render_phases())
                 @for &tick in &ticks {
                     @let y = self.get_y(&ticks, tick);
-                    line.grid x1=(LEFT) x2=(RIGHT) y1=(y) y2=(y) {}
-                    text x=(LEFT - 8.0) y=(y + 4.0) text-anchor="end" { (tick) }
+                    line.grid x2="100%" y1=(y) y2=(y) {}
+                    text x=(LABEL_X) y=(y + 4.0) text-anchor="end" { (tick) }
                 }
                 @for tick in time_ticks.into_iter().filter(|&tick| tick <= self.get_duration_s()) {
-                    text x=(self.get_x(tick)) y=(BOTTOM + 17.0) text-anchor="middle" { (tick) " s" }
+                    text x=(self.format_x(tick)) y=(BOTTOM + 17.0) text-anchor="middle" { (tick) " s" }
                 }
                 @for series in &self.series { (self.render_series(&ticks, series)) }
+                (self.render_readouts())
                 @for (row, label) in labels.iter().enumerate() {
                     (self.render_bands(label, get_row_y(row)))
                 }

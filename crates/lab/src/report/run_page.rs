@@ -3,7 +3,7 @@
 use maud::{Markup, html};
 
 use super::{Band, COLORS, Chart, Scale, Series, render_page, render_table};
-use crate::summary::{EpochSummary, SecondSummary, Summary};
+use crate::summary::{EpochSummary, EventSummary, SecondSummary, Summary};
 
 const FAULT_COLOR: &str = "#b3261e";
 
@@ -29,11 +29,16 @@ pub(super) fn render_run(summary: &Summary) -> String {
         p.note { (describe_setup(summary)) }
         (render_result(summary))
         @for warning in &summary.warnings { p { strong { "Warning: " } (warning) } }
+        @if let Some(end_s) = summary.find_early_end_s() {
+            p { strong { "Warning: " } "the run ended early, after " (end_s) " s" }
+        }
         h2 { "Latency from due time to verified receipt, in ms" }
         (render_chart(Scale::Logarithmic, latencies))
         p.note { "A triangle marks an infinite percentile: too many requests were refused or unanswered." }
         h2 { "Requests a second" }
         (render_chart(Scale::Linear, rates))
+        h2 { "Timeline" }
+        (render_events(summary))
         h2 { "Phases" }
         @for table in summary.list_phase_tables() { (render_table(&table)) }
         @if !summary.faults.is_empty() { h2 { "Faults" } (render_faults(summary)) }
@@ -65,7 +70,8 @@ fn list_protocol_runs(summary: &Summary) -> impl Iterator<Item = &[EpochSummary]
 /// Returns the intervals of each protocol and fault.
 pub fn list_bands(summary: &Summary) -> Vec<Band> {
     let firsts: Vec<_> = list_protocol_runs(summary).map(|epochs| &epochs[0]).collect();
-    let duration_s = summary.phases.last().map_or(0.0, |phase| phase.end_s);
+    let planned_s = summary.phases.last().map_or(0.0, |phase| phase.end_s);
+    let duration_s = summary.find_early_end_s().unwrap_or(planned_s);
     let protocols = firsts.iter().enumerate().map(|(index, epoch)| Band {
         label: epoch.protocol.to_string(),
         start_s: epoch.start_s,
@@ -80,7 +86,9 @@ pub fn list_bands(summary: &Summary) -> Vec<Band> {
         color: FAULT_COLOR,
         tooltip: format!("{} from {} s to {} s", fault.kind, fault.start_s, fault.end_s),
     });
-    protocols.chain(faults).filter(|band| band.end_s > 0.0 && band.start_s < duration_s).collect()
+    let bands =
+        protocols.chain(faults).map(|band| Band { end_s: band.end_s.min(duration_s), ..band });
+    bands.filter(|band| band.end_s > 0.0 && band.start_s < duration_s).collect()
 }
 
 fn render_result(summary: &Summary) -> Markup {
@@ -115,6 +123,13 @@ fn render_rows<const N: usize>(
 ) -> Markup {
     let rows = std::iter::once(header.map(String::from)).chain(rows);
     render_table(&rows.map(Vec::from).collect::<Vec<_>>())
+}
+
+fn render_events(summary: &Summary) -> Markup {
+    let rows = summary.events.iter().map(|EventSummary { time_s, event }| {
+        [format!("{time_s:.1}"), event.epoch.to_string(), event.describe_change()]
+    });
+    html! { div.reasons #events { (render_rows(["at s", "epoch", "change"], rows)) } }
 }
 
 fn render_faults(summary: &Summary) -> Markup {

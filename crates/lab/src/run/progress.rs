@@ -1,4 +1,4 @@
-//! The live view of a run: one line a second, and the reason for each switch.
+//! The live view of a run: one line a second, and the reason for each change.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use tokio::sync::watch;
-use wulan_types::{DecisionRecord, EpochConfiguration, Leadership, ReplicaId, SECOND};
+use wulan_node::{ChangeTracker, TimelineEvent};
+use wulan_types::{Height, Leadership, ReplicaId, SECOND};
 
 use super::load_process::{LoadProgress, LoadSchedule};
 use super::plan::Plan;
@@ -37,48 +38,37 @@ fn describe_phase(phase: &Phase) -> String {
     text
 }
 
-/// Follows the replicas' block files for decisions that change the arm or the leader.
+/// Follows the replicas' block files for the rows that the dashboard and the report list too.
 #[derive(Default)]
-struct SwitchReader {
+struct EventReader {
     offsets: BTreeMap<ReplicaId, u64>,
-    latest: Option<EpochConfiguration>,
+    height: Height,
+    tracker: ChangeTracker,
 }
 
-/// Returns `None` if `next` has the arm and the leader of `previous`.
-fn describe_change(previous: &EpochConfiguration, next: &EpochConfiguration) -> Option<String> {
-    let arm = wulan_learner::describe_arm(next);
-    if arm != wulan_learner::describe_arm(previous) {
-        return Some(format!("switches to {arm}"));
-    }
-    let leader = next.leader_order.first()?;
-    let has_leader = next.protocol.get_leadership() == Leadership::Stable;
-    (has_leader && previous.leader_order.first() != Some(leader))
-        .then(|| format!("gets leader {leader}"))
-}
-
-impl SwitchReader {
-    fn list_new_switches(&mut self, plan: &Plan, replica_id: ReplicaId) -> io::Result<Vec<String>> {
+impl EventReader {
+    fn list_new_events(
+        &mut self,
+        plan: &Plan,
+        replica_id: ReplicaId,
+    ) -> io::Result<Vec<TimelineEvent>> {
         let offset = self.offsets.entry(replica_id).or_default();
         let mut file = BufReader::new(File::open(plan.get_block_file(replica_id))?);
         file.seek(SeekFrom::Start(*offset))?;
-        let mut switches = Vec::new();
+        let mut events = Vec::new();
         while let Ok(frame) = Vec::<u8>::deserialize_reader(&mut file) {
             *offset += (size_of::<u32>() + frame.len()) as u64;
             let block = BlockRecord::try_from_slice(&frame)?;
-            let Some(DecisionRecord { decision, .. }) = block.decision.get_record() else {
-                continue;
-            };
-            let next = &decision.configuration;
-            if self.latest.as_ref().is_some_and(|latest| next.epoch <= latest.epoch) {
-                continue;
-            }
-            let previous = self.latest.replace(next.clone());
-            if let Some(change) = previous.and_then(|previous| describe_change(&previous, next)) {
-                let reason = wulan_learner::describe_reasons(&decision.reasons);
-                switches.push(format!("epoch {} {change}: {reason}", next.epoch));
+            if block.header.height > self.height {
+                self.height = block.header.height;
+                events.extend(self.tracker.observe_block(
+                    &block.header,
+                    block.proposer,
+                    &block.decision,
+                ));
             }
         }
-        Ok(switches)
+        Ok(events)
     }
 }
 
@@ -91,7 +81,7 @@ pub(super) async fn print_progress(
     let started_at =
         schedule.wait_for(|schedule| schedule.started_at.is_some()).await.ok()?.started_at?;
     let mut phase_index = None;
-    let mut switch_reader = SwitchReader::default();
+    let mut event_reader = EventReader::default();
     for second in 0..plan.scenario.get_duration() / SECOND {
         let index = plan.scenario.find_phase(second * SECOND);
         if phase_index.replace(index) != Some(index) {
@@ -115,8 +105,10 @@ pub(super) async fn print_progress(
             if status.protocol.get_leadership() != Leadership::Fallback || status.view > 0 {
                 line += &format!(", leader {}", status.leader);
             }
-            let switches = switch_reader.list_new_switches(&plan, status.replica_id);
-            switches.iter().flatten().for_each(|switch| println!("       {switch}"));
+            for event in event_reader.list_new_events(&plan, status.replica_id).unwrap_or_default()
+            {
+                println!("       epoch {} {}", event.epoch, event.describe_change());
+            }
         }
         println!("{line}");
     }

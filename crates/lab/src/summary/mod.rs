@@ -37,6 +37,17 @@ pub struct Summary {
     pub faults: Vec<FaultRecord>,
     pub epochs: Vec<EpochSummary>,
     pub seconds: Vec<SecondSummary>,
+    #[serde(default)]
+    pub events: Vec<EventSummary>,
+}
+
+/// A change of leader, lane, configuration or conditions.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct EventSummary {
+    /// Since the start of the first phase.
+    pub time_s: f64,
+    #[serde(flatten)]
+    pub event: wulan_node::TimelineEvent,
 }
 
 /// The checker's result.
@@ -128,7 +139,13 @@ impl Summary {
             });
         }
         let epochs = list_epochs(&run, &witness);
-        Ok(Self {
+        let events = witness.epochs.values().flat_map(|epoch| epoch.events.iter().cloned());
+        let events = events.map(|event| EventSummary {
+            time_s: convert_to_seconds(event.time) - convert_to_seconds(run.started_at),
+            event,
+        });
+        let mut summary = Self {
+            events: events.collect(),
             scenario: run.scenario.name.clone(),
             policy: run.policy,
             replicas: run.scenario.replicas,
@@ -143,7 +160,17 @@ impl Summary {
             faults,
             epochs,
             seconds: list_seconds(&statistics),
-        })
+        };
+        summary.warnings.extend(summary.phases.iter().filter_map(describe_send_lag));
+        Ok(summary)
+    }
+
+    /// Returns the end of the last second with a request, if a failure has ended the run early.
+    pub fn find_early_end_s(&self) -> Option<f64> {
+        let last_index =
+            self.seconds.iter().rposition(|second| second.offered + second.receipts > 0);
+        let second_count = last_index.map_or(0, |index| index + 1);
+        (!self.check.passed && second_count < self.seconds.len()).then_some(second_count as f64)
     }
 
     /// Returns the number of refused and unanswered requests.
@@ -155,6 +182,13 @@ impl Summary {
     pub fn get_worst_p99_ms(&self) -> Option<f64> {
         find_worst_latency(self.phases.iter().map(|phase| phase.p99_ms))
     }
+}
+
+/// Latency counts from the due time, so it includes the load generator's own delay.
+fn describe_send_lag(phase: &PhaseSummary) -> Option<String> {
+    let (name, lag_ms) = (&phase.name, phase.send_lag_p99_ms);
+    let limit_ms = (phase.p99_ms.unwrap_or(f64::INFINITY) / 10.0).clamp(10.0, 100.0);
+    (lag_ms > limit_ms).then(|| format!("the load generator lagged by {lag_ms:.0} ms at p99 in phase {name}, which its latencies include"))
 }
 
 fn find_worst_latency(mut latencies: impl Iterator<Item = Option<f64>>) -> Option<f64> {

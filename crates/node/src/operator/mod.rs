@@ -76,9 +76,9 @@ impl OperatorPort {
         Err((StatusCode::SERVICE_UNAVAILABLE, format!("{}\n", status.summary)))
     }
 
-    fn get_timeline(&self) -> Result<Json<Timeline>, Unavailable> {
+    fn get_timeline(&self, sample_count: usize) -> Result<Json<Timeline>, Unavailable> {
         let source = self.source.get().ok_or_else(|| self.describe_progress())?;
-        Ok(Json(source.activity.get_timeline()))
+        Ok(Json(source.activity.get_timeline(sample_count)))
     }
 
     fn get_metrics(&self) -> impl IntoResponse + use<> {
@@ -101,15 +101,18 @@ fn create_route<R: IntoResponse + 'static>(
 fn create_router() -> Router<Arc<OperatorPort>> {
     let page = (
         [(header::CONTENT_SECURITY_POLICY, DASHBOARD_POLICY)],
-        Html(include_str!("dashboard.html")),
+        Html(include_str!("dashboard/index.html")),
     );
-    let script = ([(header::CONTENT_TYPE, "text/javascript")], include_str!("dashboard.js"));
+    let get_script = |text| get(([(header::CONTENT_TYPE, "text/javascript")], text));
     Router::new()
         .route("/", get(page))
-        .route("/dashboard.js", get(script))
+        .route("/dashboard.js", get_script(include_str!("dashboard/dashboard.js")))
+        .route("/charts.js", get_script(include_str!("dashboard/charts.js")))
+        .route("/elements.js", get_script(include_str!("dashboard/elements.js")))
         .route("/live", get("live\n"))
         .route("/ready", create_route(OperatorPort::get_readiness))
         .route("/status", create_route(OperatorPort::get_status))
-        .route("/timeline", create_route(OperatorPort::get_timeline))
+        .route("/timeline", create_route(|port| port.get_timeline(300)))
+        .route("/timeline/hour", create_route(|port| port.get_timeline(3_600)))
         .route("/metrics", create_route(OperatorPort::get_metrics))
 }

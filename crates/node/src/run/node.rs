@@ -24,7 +24,7 @@ use crate::inbox::Inbox;
 use crate::key_changes::KeyChangeHandler;
 use crate::peers::{Decoder, Peers};
 use crate::process::{ConnectionLimits, spawn_thread, stop_after_failed_write};
-use crate::status::StatusSource;
+use crate::status::{StatusSource, observe_status};
 use crate::terminals::{Gateway, Reply};
 use crate::upgrade::{UpgradeInbox, answer_upgrades};
 use crate::verifier::Verifier;
@@ -75,6 +75,8 @@ impl Node {
         let archive = ArchiveLink::new(&home.config.archive.socket_file);
         storage.attach_archive(archive.create_reader(cluster_id));
         let status = Arc::new(StatusSource {
+            violators: verifier.violators.clone(),
+            explained_rejections: vec![0; home.genesis.members.len()].into(),
             activity: activity.clone(),
             archive: archive.clone(),
             publication: None.into(),
@@ -155,8 +157,9 @@ impl Node {
     ) -> Result<CoreLoop> {
         let config = &self.home.config;
         let decided_epoch = core.get_status(self.clock.get_time()).epoch;
-        self.activity
-            .open_switch_log(self.home.data_directory.join("switches.json"), decided_epoch);
+        self.activity.open_event_log(&self.home.data_directory, decided_epoch);
+        let status = self.status.clone();
+        spawn_thread("observer", move || observe_status(&status))?;
         let counters = self.activity.counters.clone();
         let upgrade_inbox = UpgradeInbox::new(self.keyring.committee.get_size());
         let decoder = Decoder {

@@ -84,8 +84,8 @@ impl Sampler {
                 cpu_permille = (cpu_permille + permille) / 2;
             }
             self.send_environment(cpu_permille);
-            self.activity.take_sample();
             if sample_index % SAMPLES_PER_LOG_LINE == 0 {
+                tracing::debug!(sent_message_bytes = ?self.activity.counters.sent_message_bytes);
                 self.log_congestion(cpu_permille);
             }
         }

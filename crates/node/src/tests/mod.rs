@@ -4,7 +4,6 @@ mod client_port;
 mod config_reference;
 mod files;
 mod queues;
-mod switches;
 
 use std::collections::VecDeque;
 use std::sync::Arc;

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use wulan_replica::{MemberHealth, Problem};
 use wulan_types::{Micros, SECOND};
 
-use crate::NodeStatus;
+use super::node_status::{LinkFault, NodeStatus};
+use super::warnings::Warning;
 use crate::codes::get_code;
 
 pub(crate) fn describe_health(status: &NodeStatus) -> String {
@@ -22,21 +23,19 @@ pub(crate) fn describe_health(status: &NodeStatus) -> String {
             "ready: it votes; a terminal's clock must confirm that the clocks jumped by {}",
             format_duration(jump.size_us)
         ),
+        (None, None) if status.warnings.contains_key(&Warning::Overloaded) => {
+            "ready, but overloaded".into()
+        }
         (None, None) => "ready: it votes, and requests settle".into(),
     };
+    for warning in status.warnings.values() {
+        text += &format!("; {warning}");
+    }
     let mut names_by_health = BTreeMap::<_, Vec<&str>>::new();
-    let members = status.member_names.iter().zip(&replica.member_health).zip(&status.links);
-    for ((name, &health), link) in members {
-        let cause = match health {
-            MemberHealth::Healthy => continue,
-            MemberHealth::Silent if link.is_address_unresolved => " (its name does not resolve)",
-            MemberHealth::Silent if !link.connected && link.rejected_handshake_count > 0 => {
-                " (a handshake was rejected; check its key and cluster id)"
-            }
-            MemberHealth::BatchesLost => " (the path may drop large packets)",
-            _ => "",
-        };
-        names_by_health.entry(get_code(health) + cause).or_default().push(name);
+    for (index, name) in status.member_names.iter().enumerate() {
+        if let Some(health) = describe_member(status, index) {
+            names_by_health.entry(health).or_default().push(name);
+        }
     }
     for (name, member) in status.member_names.iter().zip(&replica.members) {
         if member.is_suspended {
@@ -71,6 +70,44 @@ pub(crate) fn describe_health(status: &NodeStatus) -> String {
     text
 }
 
+/// Returns the label of a member that is not healthy, with its likely cause.
+pub(super) fn describe_member(status: &NodeStatus, index: usize) -> Option<String> {
+    let (notes, health) = (&status.member_notes[index], status.replica.member_health[index]);
+    let cause = match (notes.link_fault, health) {
+        (Some(LinkFault::InvalidSignature), _) => " (each one suspends its link)",
+        (_, MemberHealth::Healthy) if !notes.is_late => return None,
+        (Some(LinkFault::UnresolvedName), _) => " (its name does not resolve)",
+        (Some(LinkFault::RejectedHandshake), _)
+            if status.replica.members[index].certified_height > 0 =>
+        {
+            " (a handshake was rejected; it has suspended this replica, or a key has changed)"
+        }
+        (Some(LinkFault::RejectedHandshake), _) => {
+            " (a handshake was rejected; check its key and cluster id)"
+        }
+        (_, MemberHealth::BatchesLost) if !status.warnings.contains_key(&Warning::UplinkFull) => {
+            " (the path may drop large packets)"
+        }
+        _ => "",
+    };
+    Some(notes.label.clone() + cause)
+}
+
+fn describe_stall(status: &NodeStatus) -> String {
+    let duration = format_duration(status.stall_us);
+    if status.is_isolated {
+        format!(
+            "this replica is isolated, with no block for {duration}; the members that it cannot reach may be settling without it"
+        )
+    } else if status.is_stall_start_unknown {
+        format!(
+            "the cluster has stalled for at least {duration}, and this replica lacks its last blocks"
+        )
+    } else {
+        format!("the cluster has stalled, with no block for {duration}")
+    }
+}
+
 fn describe_problem(problem: Problem, status: &NodeStatus) -> String {
     let replica = &status.replica;
     match problem {
@@ -86,10 +123,7 @@ fn describe_problem(problem: Problem, status: &NodeStatus) -> String {
         Problem::CatchingUp => "it fetches the blocks that it missed".into(),
         Problem::DiskFull => "its disk is full, so it refuses requests".into(),
         Problem::LaneClosed => "its lane is closed, because its key signed two batches".into(),
-        Problem::Stalled => format!(
-            "the cluster has stalled, with no block for {}",
-            format_duration(status.stall_us)
-        ),
+        Problem::Stalled => describe_stall(status),
         Problem::BatchesLost => {
             "short messages arrive, but its batches do not reach a quorum".into()
         }

@@ -1,0 +1,107 @@
+//! Records the status in the timeline: its figures as samples, and its changes as rows.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use wulan_types::ReplicaId;
+
+use super::node_status::{LinkFault, NodeStatus};
+use super::source::StatusSource;
+use super::summary::describe_member;
+use crate::activity::{EventKind, Gauges, TimelineEvent};
+use crate::codes::get_code;
+
+const OBSERVATION_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Runs until the process ends.
+pub(crate) fn observe_status(source: &StatusSource) {
+    let mut previous = None;
+    loop {
+        std::thread::sleep(OBSERVATION_INTERVAL);
+        let Some(status) = source.get_status() else { continue };
+        source.activity.take_sample(read_gauges(&status));
+        let changes = match &previous {
+            Some(previous) => list_changes(previous, &status),
+            None => vec![(
+                "this replica starts".into(),
+                format!("version {}", status.version),
+                Vec::new(),
+            )],
+        };
+        for (change, reason, suspects) in changes {
+            let (time, epoch, protocol) =
+                (status.time, status.replica.epoch, status.replica.protocol);
+            let kind = EventKind::Local;
+            source.activity.record_event(TimelineEvent {
+                time,
+                kind,
+                height: 0,
+                epoch,
+                protocol,
+                change,
+                reason,
+                suspects,
+            });
+        }
+        previous = Some(status);
+    }
+}
+
+fn read_gauges(status: &NodeStatus) -> Gauges {
+    let links = status.links.iter().filter(|link| link.connected);
+    let (mut round_trips_us, mut queues_us): (Vec<_>, Vec<_>) =
+        links.map(|link| (link.round_trip_us, link.queue_delay_us)).unzip();
+    round_trips_us.sort_unstable();
+    queues_us.sort_unstable();
+    let median_queue_us =
+        queues_us.get(queues_us.len().saturating_sub(1) / 2).copied().unwrap_or(0);
+    Gauges {
+        sent_bytes_per_s: status.egress.sent_bytes_per_s,
+        uplink_percent: status.egress.utilization_percent,
+        uplink_queue_us: status.egress.queue_delay_us.max(median_queue_us),
+        cpu_permille: status.cpu_permille,
+        sync_us: status.sync_us,
+        median_round_trip_us: round_trips_us.get(round_trips_us.len() / 2).copied(),
+        max_round_trip_us: round_trips_us.last().copied(),
+        pending_request_count: status.replica.pending_request_count,
+    }
+}
+
+/// Returns each change with its reason and suspects.
+fn list_changes(
+    previous: &NodeStatus,
+    status: &NodeStatus,
+) -> Vec<(String, String, Vec<ReplicaId>)> {
+    let mut changes = Vec::new();
+    for (warning, text) in &status.warnings {
+        if !previous.warnings.contains_key(warning) {
+            changes.push((format!("{} begins here", get_code(warning)), text.clone(), Vec::new()));
+        }
+    }
+    for warning in previous.warnings.keys().filter(|warning| !status.warnings.contains_key(warning))
+    {
+        changes.push((format!("{} ends here", get_code(warning)), String::new(), Vec::new()));
+    }
+    let mut names_by_health = BTreeMap::<_, Vec<&str>>::new();
+    for (index, name) in status.member_names.iter().enumerate() {
+        let has_forged = |status: &NodeStatus| {
+            status.member_notes[index].link_fault == Some(LinkFault::InvalidSignature)
+        };
+        if has_forged(status) && !has_forged(previous) {
+            let change = format!("the link to {name} is suspended");
+            changes.push((change, "it sent an invalid signature".into(), vec![index as ReplicaId]));
+        }
+        let health = describe_member(status, index);
+        if health != describe_member(previous, index) && !has_forged(status) {
+            names_by_health.entry(health).or_default().push(name);
+        }
+    }
+    for (health, names) in names_by_health {
+        changes.push((health.unwrap_or("healthy".into()), names.join(", "), Vec::new()));
+    }
+    if previous.replica.problem != status.replica.problem {
+        let state = if status.replica.is_ready { "ready" } else { "not ready" };
+        changes.push((format!("this replica is {state}"), status.summary.clone(), Vec::new()));
+    }
+    changes
+}

@@ -1,0 +1,55 @@
+//! The limits that this replica has reached in its latest samples.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use wulan_types::{MILLISECOND, Micros};
+
+use crate::activity::{FULL_UPLINK_QUEUE_US, Sample};
+
+pub(super) const WARNING_SAMPLE_COUNT: usize = 5;
+const MIN_REFUSED_COUNT: u64 = 10;
+const SLOW_SYNC: Micros = 100 * MILLISECOND;
+
+/// What delays or refuses requests, although the replica may be ready.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Warning {
+    Overloaded,
+    UplinkFull,
+    SlowDisk,
+}
+
+pub(super) fn list_warnings(samples: &[Sample]) -> BTreeMap<Warning, String> {
+    let compute_median = |get_value: fn(&Sample) -> u64| {
+        let mut values = Vec::from_iter(samples.iter().map(get_value));
+        values.resize(WARNING_SAMPLE_COUNT, 0);
+        *values.select_nth_unstable(WARNING_SAMPLE_COUNT / 2).1
+    };
+    let mut warnings = BTreeMap::new();
+    let refused_count: u64 = samples.iter().map(|sample| sample.refused_per_s).sum();
+    let received_count: u64 = samples.iter().map(|sample| sample.received_per_s).sum();
+    let percent = 100 * refused_count / received_count.max(refused_count).max(1);
+    if percent > 0 && refused_count >= MIN_REFUSED_COUNT {
+        warnings
+            .insert(Warning::Overloaded, format!("it refuses {percent}% of its requests as busy"));
+    }
+    let queue_us = compute_median(|sample| sample.gauges.uplink_queue_us);
+    if queue_us >= FULL_UPLINK_QUEUE_US.into() {
+        let megabits_per_s =
+            compute_median(|sample| sample.gauges.sent_bytes_per_s) as f64 / 125_000.0;
+        let text = format!(
+            "its uplink is full at {megabits_per_s:.1} Mbit/s, with a queue of {} ms",
+            queue_us / MILLISECOND
+        );
+        warnings.insert(Warning::UplinkFull, text);
+    }
+    let sync_us = compute_median(|sample| sample.gauges.sync_us);
+    if sync_us >= SLOW_SYNC {
+        warnings.insert(
+            Warning::SlowDisk,
+            format!("its disk takes {} ms to sync", sync_us / MILLISECOND),
+        );
+    }
+    warnings
+}
