@@ -114,7 +114,7 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The p99 time to a receipt is {{ $value | humanizeDuration }}."}
       - alert: WulanOverloaded
-        expr: rate(wulan_refusals_total{reason="busy"}[5m]) > 1
+        expr: rate(wulan_refusals_total{reason=~"busy|http_overload"}[5m]) > 1
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "The replica refuses {{ $value | humanize }} requests a second as busy."}

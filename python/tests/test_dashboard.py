@@ -3,20 +3,16 @@
 import json
 import os
 import re
-import shutil
 import signal
 import subprocess
-import urllib.request
+import time
 
 import pytest
-from local_cluster import TEST_TIMEOUT_S, wait_until
-from playwright.sync_api import expect, sync_playwright
+from dashboard_browser import browser, fetch_json, open_page, pytestmark  # noqa: F401
+from local_cluster import wait_until
+from playwright.sync_api import expect
 
-CHROMIUM_PATH = os.environ.get("CHROMIUM") or shutil.which("chromium")
 TIME_PATTERN = r"\d{4}-\d\d-\d\d \d\d:\d\d:\d\d UTC"
-
-pytestmark = pytest.mark.skipif(CHROMIUM_PATH is None, reason="needs Chromium")
-expect.set_options(timeout=TEST_TIMEOUT_S * 1000)
 
 
 class RunningTestnet:
@@ -36,11 +32,7 @@ class RunningTestnet:
         wait_until(lambda: not os.path.exists(f"/proc/{self.process_ids[bank]}"))
 
     def fetch_json(self, path):
-        try:
-            with urllib.request.urlopen(self.url + path, timeout=TEST_TIMEOUT_S) as response:
-                return json.load(response)
-        except OSError:
-            return {}
+        return fetch_json(self.url + path)
 
     def read_balance(self):
         command = [os.environ["WULAN_BINARY"], "balance", "1-1", "--genesis", "genesis.json"]
@@ -59,22 +51,16 @@ def testnet(request, tmp_path):
             process.terminate()
 
 
-@pytest.fixture(scope="module")
-def browser():
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=CHROMIUM_PATH, args=["--disable-quic"])
-
-
 @pytest.fixture
-def page(browser, testnet):
-    page = browser.new_page()
-    errors = []
-    page.on("pageerror", lambda error: errors.append(error))
-    page.goto(testnet.url)
-    expect(page.get_by_role("status")).to_have_text("ready: it votes, and requests settle")
-    yield page
-    page.close()
-    assert errors == []
+def page(browser, testnet):  # noqa: F811
+    with open_page(browser) as page:
+        page.goto(testnet.url)
+        expect(page.get_by_role("status")).to_have_text("ready: it votes, and requests settle")
+        yield page
+
+
+def list_switches(timeline):
+    return [event for event in timeline["events"] if event["kind"] in ("switch", "gap")]
 
 
 def test_a_stall_names_its_duration_and_the_members_that_are_down(testnet, page):
@@ -99,7 +85,7 @@ def test_figures_are_marked_stale_while_the_replica_is_stopped(testnet, page):
 
 def test_a_phone_shows_every_value_and_a_refresh_keeps_the_selection(page):
     page.set_viewport_size({"width": 390, "height": 800})
-    expect(page.locator("#switches td").first).to_have_text(re.compile(TIME_PATTERN))
+    expect(page.locator("#events td").first).to_have_text(re.compile(TIME_PATTERN))
     page.locator("#members td.wrap").first.evaluate(
         "({firstChild: text}) => getSelection().setBaseAndExtent(text, 0, text, text.length)"
     )
@@ -118,7 +104,7 @@ def test_a_phone_shows_every_value_and_a_refresh_keeps_the_selection(page):
 @pytest.mark.parametrize("testnet", ["rotate", "fixed:pbft"], indirect=True)
 def test_a_restart_keeps_the_switches_and_adds_neither_switches_nor_throughput(testnet):
     wait_until(lambda: testnet.fetch_json("status")["epoch"] >= 3)
-    switches = testnet.fetch_json("timeline")["switches"]
+    switches = list_switches(testnet.fetch_json("timeline"))
     testnet.send_signal(signal.SIGKILL, 0)
     testnet.wait_for_exit(0)
     testnet.read_balance()
@@ -133,8 +119,8 @@ def test_a_restart_keeps_the_switches_and_adds_neither_switches_nor_throughput(t
         finally:
             replica.terminate()
     assert {sample["executed_per_s"] for sample in timeline["samples"]} == {0}
-    assert timeline["switches"][: len(switches)] == switches
-    assert bool(switches) == bool(timeline["switches"]) == (status["policy"] == "rotate")
+    assert list_switches(timeline)[: len(switches)] == switches
+    assert bool(switches) == bool(list_switches(timeline)) == (status["policy"] == "rotate")
 
 
 def render_figures(page, status, timeline):
@@ -145,22 +131,53 @@ def render_figures(page, status, timeline):
 
 
 def test_a_replica_that_returns_into_a_stall_shows_its_lag_and_no_old_protocol(testnet, page):
-    status = testnet.fetch_json("status") | {"is_ready": False, "certified_height": 100}
-    status["member_health"] = ["starting", "healthy", "silent", "silent"]
-    for member, height in zip(status["members"], [100, 400, 0, 390], strict=True):
-        member["certified_height"] = height
-    render_figures(page, status, testnet.fetch_json("timeline"))
-    lags = page.locator("td[data-heading='Blocks behind']").all_text_contents()
-    assert lags == ["300", "0", "\N{EN DASH}", "10"]
-    assert page.locator("#tiles strong").nth(2).text_content() == "unknown"
+    testnet.send_signal(signal.SIGKILL, 0)
+    testnet.wait_for_exit(0)
+    testnet.read_balance()
+    settled_at = time.time()
+    testnet.read_balance()
+    testnet.send_signal(signal.SIGKILL, 2, 3)
+    command = [os.environ["WULAN_BINARY"], "start", "--home", testnet.directory / "bank-0"]
+    with subprocess.Popen(command, stderr=subprocess.DEVNULL) as replica:
+        try:
+            expect(page.get_by_role("status")).to_contain_text("the cluster has stalled")
+            status = testnet.fetch_json("status")
+            lag = status["members"][1]["certified_height"] - status["certified_height"]
+            lags = [f"{lag:,}", "0", "\N{EN DASH}", "\N{EN DASH}"]
+            expect(page.locator("td[data-heading='Blocks behind']")).to_have_text(lags)
+            assert ("unknown" in page.locator("#tiles").text_content()) == (lag > 0)
+            console = subprocess.check_output([command[0], "status", *command[2:]], text=True)
+        finally:
+            replica.terminate()
+    assert re.search(rf"0 +bank-0 +\w+ +\d+ +{lag} ", console), console
+    assert status["is_stall_start_unknown"] == (lag > 0)
+    assert lag == 0 or status["time"] - status["stall_us"] > settled_at * 1e6
+
+
+def test_a_spike_flattens_no_chart_and_every_row_can_be_read(testnet, page):
+    samples = [
+        {"time": second * 10**6, "p99_us": 10**7 if second == 30 else 20_000 + second % 2 * 40_000}
+        for second in range(60)
+    ]
+    event = {"epoch": 1, "protocol": "pbft", "change": "x", "reason": "", "suspects": []}
+    events = [event | {"time": sample["time"]} for sample in samples]
+    render_figures(page, testnet.fetch_json("status"), {"samples": samples, "events": events})
+    path = page.locator("#latency path.warning").get_attribute("d")
+    _, high, low = sorted({int(y) for y in re.findall(r",(\d+)", path)})
+    assert low - high > 10
+    assert page.locator("#events button").count() == 60
+    page.locator("#events button", has_text="00:00:30").click()
+    expect(page.locator("#latency-readout")).to_contain_text("p99 10,000")
+    page.locator("#latency").hover(position={"x": 56, "y": 50})
+    expect(page.locator("#sync-readout")).to_contain_text("00:00:00")
 
 
 def test_gaps_have_no_line_and_no_null(testnet, page):
     sample = {"executed_per_s": 5, "p50_us": None, "p99_us": None, "protocol": "pbft"}
-    gap = {"time": 0, "epoch": 9, "protocol": "pbft", "tip_mode": None, "reason": "gap"}
+    gap = {"time": 0, "epoch": 9, "protocol": "pbft", "kind": "gap", "reason": "", "suspects": []}
     samples = [sample | {"time": second * 10**6} for second in (1, 2, 22, 23, 24)]
-    render_figures(page, testnet.fetch_json("status"), {"samples": samples, "switches": [gap]})
-    assert "null" not in page.locator("#switches").text_content()
+    render_figures(page, testnet.fetch_json("status"), {"samples": samples, "events": [gap]})
+    assert "null" not in page.locator("#events").text_content()
     assert page.locator("#throughput path").get_attribute("d").count("M") == 2
     assert page.locator("#throughput rect").count() == 2
 

@@ -95,6 +95,26 @@ fn report_shows_unsaved_requests_empty_phases_and_all_epochs_of_a_protocol() {
 }
 
 #[test]
+fn bands_end_with_a_run_that_failed_early() {
+    let fixture = Fixture::new();
+    let mut summary = fixture.check_on_one_host(&fixture.create_history());
+    summary.check.passed = false;
+    summary.seconds[1..].iter_mut().for_each(|second| (second.offered, second.receipts) = (0, 0));
+    let ends_s = wulan_lab::report::list_bands(&summary).into_iter().map(|band| band.end_s);
+    assert_eq!(ends_s.reduce(f64::max), Some(1.0));
+    assert!(summary.phases.last().unwrap().end_s > 1.0);
+}
+
+#[test]
+fn summary_warns_if_the_load_generator_lagged() {
+    let fixture = Fixture::new();
+    let mut hosts = fixture.list_hosts(&fixture.create_history());
+    assert_eq!(Summary::from_hosts(hosts.clone()).unwrap().warnings.len(), 0);
+    (0..1_000).for_each(|_| hosts[0].statistics.phases[0].send_lags.count_request(Some(SECOND)));
+    assert!(Summary::from_hosts(hosts).unwrap().warnings[0].contains("load generator lagged"));
+}
+
+#[test]
 fn rejects_missing_duplicate_and_foreign_hosts() {
     let fixture = Fixture::new();
     let mut hosts = fixture.list_hosts(&fixture.create_history());

@@ -27,6 +27,7 @@ pub(crate) use self::samples::{Gauges, Sample};
 use crate::clock::get_unix_time;
 use crate::trace::{Milestone, RequestTrace, Tracer};
 
+const CONGESTION_SAMPLE_COUNT: usize = 3;
 /// A quantile is interpolated within its bucket, so an alert's threshold must be one of these.
 const LATENCY_BUCKETS_S: [f64; 14] =
     [0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.3, 0.5, 0.75, 1.0, 2.0, 5.0, 10.0, 30.0];
@@ -108,8 +109,14 @@ impl Activity {
         let header = &block.header;
         self.counters.executed_requests.inc_by(header.entry_count.into());
         self.samples.lock().count_block(header, block.get_ordering_protocol(), certified_at);
-        let events =
+        let mut events =
             self.tracker.lock().observe_block(header, block.cut.get_proposer(), &block.decision);
+        // While uplinks are full, the reports that would say so arrive too late to excuse a member.
+        let has_queue =
+            |sample: &Sample| sample.gauges.uplink_queue_us >= FULL_UPLINK_QUEUE_US.into();
+        if !events.is_empty() && self.list_samples(CONGESTION_SAMPLE_COUNT).iter().any(has_queue) {
+            events.iter_mut().for_each(|event| event.suspects.clear());
+        }
         for event in events.into_iter().filter(|event| self.record_event(event.clone())) {
             let TimelineEvent { kind, epoch, protocol, change, reason, .. } = event;
             if kind == EventKind::Switch && protocol != header.protocol {

@@ -10,7 +10,7 @@ use tokio::sync::mpsc;
 use wulan_migration::UpgradeResponder;
 use wulan_replica::{Core, Event, Replica, Setup};
 use wulan_storage::{Log, Storage};
-use wulan_types::{Digest, KeyHistory, Keyring};
+use wulan_types::{ClientMessage, Committee, Digest, KeyHistory, Keyring};
 
 use super::memory_reserve::grow_reserve;
 use super::sampler::{ConditionsWatcher, Sampler};
@@ -25,13 +25,23 @@ use crate::key_changes::KeyChangeHandler;
 use crate::peers::{Decoder, Peers};
 use crate::process::{ConnectionLimits, spawn_thread, stop_after_failed_write};
 use crate::status::{StatusSource, observe_status};
-use crate::terminals::{Gateway, Reply};
+use crate::terminals::{Gateway, MessageVerifier, Reply, Session};
 use crate::upgrade::{UpgradeInbox, answer_upgrades};
 use crate::verifier::Verifier;
 use crate::workers::{JobQueues, Recorder, start_encoder, start_reclaimer};
 
 /// Each element holds the replies of one iteration of the core thread.
 const REPLY_QUEUE_LENGTH: usize = 1_024;
+
+impl MessageVerifier for Verifier {
+    fn submit_terminal_message(&self, session: &Arc<Session>, message: ClientMessage) {
+        Verifier::submit_terminal_message(self, session, message);
+    }
+
+    fn get_committee(&self) -> Arc<Committee> {
+        Verifier::get_committee(self)
+    }
+}
 
 /// The parts that several threads share.
 pub(super) struct Node {

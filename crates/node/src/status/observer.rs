@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use wulan_replica::MemberHealth;
 use wulan_types::ReplicaId;
 
 use super::node_status::{LinkFault, NodeStatus};
 use super::source::StatusSource;
 use super::summary::describe_member;
+use super::warnings::measure_uplink_queue;
 use crate::activity::{EventKind, Gauges, TimelineEvent};
 use crate::codes::get_code;
 
@@ -49,16 +51,16 @@ pub(crate) fn observe_status(source: &StatusSource) {
 
 fn read_gauges(status: &NodeStatus) -> Gauges {
     let links = status.links.iter().filter(|link| link.connected);
-    let (mut round_trips_us, mut queues_us): (Vec<_>, Vec<_>) =
-        links.map(|link| (link.round_trip_us, link.queue_delay_us)).unzip();
+    let mut round_trips_us = Vec::from_iter(links.map(|link| link.round_trip_us));
     round_trips_us.sort_unstable();
-    queues_us.sort_unstable();
-    let median_queue_us =
-        queues_us.get(queues_us.len().saturating_sub(1) / 2).copied().unwrap_or(0);
     Gauges {
         sent_bytes_per_s: status.egress.sent_bytes_per_s,
         uplink_percent: status.egress.utilization_percent,
-        uplink_queue_us: status.egress.queue_delay_us.max(median_queue_us),
+        uplink_queue_us: measure_uplink_queue(
+            &status.egress,
+            &status.links,
+            &status.replica.members,
+        ),
         cpu_permille: status.cpu_permille,
         sync_us: status.sync_us,
         median_round_trip_us: round_trips_us.get(round_trips_us.len() / 2).copied(),
@@ -92,12 +94,22 @@ fn list_changes(
             changes.push((change, "it sent an invalid signature".into(), vec![index as ReplicaId]));
         }
         let health = describe_member(status, index);
-        if health != describe_member(previous, index) && !has_forged(status) {
+        // The blocks give the rows of a member that is only late.
+        let is_healthy =
+            |status: &NodeStatus| status.replica.member_health[index] == MemberHealth::Healthy;
+        if health != describe_member(previous, index)
+            && !(is_healthy(previous) && is_healthy(status))
+            && !has_forged(status)
+        {
             names_by_health.entry(health).or_default().push(name);
         }
     }
     for (health, names) in names_by_health {
-        changes.push((health.unwrap_or("healthy".into()), names.join(", "), Vec::new()));
+        changes.push((
+            format!("health changes to {}", health.as_deref().unwrap_or("healthy")),
+            names.join(", "),
+            Vec::new(),
+        ));
     }
     if previous.replica.problem != status.replica.problem {
         let state = if status.replica.is_ready { "ready" } else { "not ready" };

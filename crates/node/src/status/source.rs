@@ -10,7 +10,7 @@ use wulan_types::{Digest, Genesis, Height, Micros, ReplicaId, SECOND, get_quorum
 
 use super::node_status::{LinkFault, Mark, MemberNotes, NodeStatus};
 use super::summary::describe_health;
-use super::warnings::{WARNING_SAMPLE_COUNT, Warning, list_warnings};
+use super::warnings::{WARNING_SAMPLE_COUNT, Warning, list_warnings, measure_uplink_queue};
 use crate::activity::Activity;
 use crate::archive::ArchiveLink;
 use crate::clock::{Clock, get_unix_time};
@@ -93,6 +93,7 @@ impl StatusSource {
         }
         let statistics = self.storage.get_statistics();
         let network = self.network.get()?;
+        let (links, egress) = (network.get_link_statistics(), network.get_egress_statistics());
         let mut status = NodeStatus {
             version: env!("CARGO_PKG_VERSION").into(),
             cluster_name: self.genesis.name.clone(),
@@ -100,13 +101,16 @@ impl StatusSource {
             policy: self.genesis.parameters.policy,
             member_names: self.genesis.members.iter().map(|member| member.name.clone()).collect(),
             summary: String::new(),
-            warnings: list_warnings(&self.activity.list_samples(WARNING_SAMPLE_COUNT)),
+            warnings: list_warnings(
+                &self.activity.list_samples(WARNING_SAMPLE_COUNT),
+                measure_uplink_queue(&egress, &links, &replica.members),
+            ),
             member_notes: Vec::new(),
             is_isolated,
             is_stall_start_unknown: !has_last_block && !has_been_ready,
             time: get_unix_time(),
-            links: network.get_link_statistics(),
-            egress: network.get_egress_statistics(),
+            links,
+            egress,
             socket_buffer_bytes: network.get_socket_buffer_bytes(),
             requested_socket_buffer_bytes: self.requested_buffer_bytes,
             uptime_us: now,

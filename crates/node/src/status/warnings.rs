@@ -3,12 +3,16 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use wulan_network::{EgressStatistics, LinkStatistics};
+use wulan_replica::MemberStatus;
 use wulan_types::{MILLISECOND, Micros};
 
 use crate::activity::{FULL_UPLINK_QUEUE_US, Sample};
 
 pub(super) const WARNING_SAMPLE_COUNT: usize = 5;
 const MIN_REFUSED_COUNT: u64 = 10;
+const LONG_QUEUE: Micros = 500 * MILLISECOND;
+const MAX_SILENCE: Micros = 300 * MILLISECOND;
 const SLOW_SYNC: Micros = 100 * MILLISECOND;
 
 /// What delays or refuses requests, although the replica may be ready.
@@ -20,7 +24,24 @@ pub enum Warning {
     SlowDisk,
 }
 
-pub(super) fn list_warnings(samples: &[Sample]) -> BTreeMap<Warning, String> {
+/// Returns how long a batch waits on most links. The queue to a silent member says nothing of the uplink.
+pub(super) fn measure_uplink_queue(
+    egress: &EgressStatistics,
+    links: &[LinkStatistics],
+    members: &[MemberStatus],
+) -> Micros {
+    let mut queues_us = Vec::from_iter(links.iter().zip(members).map(|(link, member)| {
+        if member.silence_us < MAX_SILENCE { link.queue_delay_us } else { 0 }
+    }));
+    queues_us.sort_unstable();
+    egress.queue_delay_us.max(queues_us.get(queues_us.len() / 2).copied().unwrap_or(0))
+}
+
+/// A long `current_queue_us` counts at once, before members begin to look unhealthy.
+pub(super) fn list_warnings(
+    samples: &[Sample],
+    current_queue_us: Micros,
+) -> BTreeMap<Warning, String> {
     let compute_median = |get_value: fn(&Sample) -> u64| {
         let mut values = Vec::from_iter(samples.iter().map(get_value));
         values.resize(WARNING_SAMPLE_COUNT, 0);
@@ -34,7 +55,10 @@ pub(super) fn list_warnings(samples: &[Sample]) -> BTreeMap<Warning, String> {
         warnings
             .insert(Warning::Overloaded, format!("it refuses {percent}% of its requests as busy"));
     }
-    let queue_us = compute_median(|sample| sample.gauges.uplink_queue_us);
+    let queue_us = match current_queue_us {
+        LONG_QUEUE.. => current_queue_us,
+        _ => compute_median(|sample| sample.gauges.uplink_queue_us),
+    };
     if queue_us >= FULL_UPLINK_QUEUE_US.into() {
         let megabits_per_s =
             compute_median(|sample| sample.gauges.sent_bytes_per_s) as f64 / 125_000.0;

@@ -16,10 +16,15 @@ use wulan_types::{
 use super::session::{Delivery, Session};
 use crate::activity::Activity;
 use crate::clock::Clock;
-use crate::verifier::Verifier;
 
 /// Connections that have not shown an enrolled key may always take this fraction of a full port.
 const UNAUTHENTICATED_SHARE_DIVISOR: usize = 8;
+
+/// Checks the signatures of terminals' messages, and passes the valid ones to the core.
+pub(crate) trait MessageVerifier: Send + Sync {
+    fn submit_terminal_message(&self, session: &Arc<Session>, message: ClientMessage);
+    fn get_committee(&self) -> Arc<Committee>;
+}
 
 /// Output of the core for terminals.
 pub(crate) enum Reply {
@@ -68,7 +73,7 @@ pub struct Gateway {
     monitor: Arc<Mutex<PortMonitor>>,
     max_connections: usize,
     cluster_id: Digest,
-    verifier: Arc<Verifier>,
+    verifier: Arc<dyn MessageVerifier>,
     activity: Arc<Activity>,
     clock: Clock,
 }
@@ -90,7 +95,7 @@ impl Gateway {
         max_connections: usize,
         max_packets_per_s: u32,
         cluster_id: Digest,
-        verifier: Arc<Verifier>,
+        verifier: Arc<dyn MessageVerifier>,
         activity: Arc<Activity>,
         clock: Clock,
     ) -> Arc<Self> {

@@ -10,5 +10,5 @@ mod session;
 pub(crate) use self::connection::{create_acceptor, serve_client_port};
 pub(crate) use self::framing::append_frame;
 pub use self::gateway::Gateway;
-pub(crate) use self::gateway::Reply;
+pub(crate) use self::gateway::{MessageVerifier, Reply};
 pub(crate) use self::session::Session;
