@@ -37,7 +37,7 @@ pub(crate) struct Sample {
     pub gauges: Gauges,
     /// From a request's creation time to its receipt, for this replica's terminals.
     p50_us: Option<Micros>,
-    p99_us: Option<Micros>,
+    pub p99_us: Option<Micros>,
     /// That of its latest block.
     protocol: Option<ProtocolKind>,
     #[serde(skip)]

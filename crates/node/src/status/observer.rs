@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use wulan_replica::MemberHealth;
 use wulan_types::ReplicaId;
 
 use super::node_status::{LinkFault, NodeStatus};
@@ -15,14 +14,29 @@ use crate::codes::get_code;
 
 const OBSERVATION_INTERVAL: Duration = Duration::from_millis(200);
 
+/// Under load, members pass through states that last for fewer observations.
+const MIN_HEALTH_OBSERVATIONS: u32 = 5;
+
+/// A change with its reason and suspects.
+type Change = (String, String, Vec<ReplicaId>);
+
+/// A member's fault, or `None` if it is healthy.
+#[derive(Clone, Default)]
+struct HealthRecord {
+    listed: Option<String>,
+    observed: Option<String>,
+    observation_count: u32,
+}
+
 /// Runs until the process ends.
 pub(crate) fn observe_status(source: &StatusSource) {
     let mut previous = None;
+    let mut members = vec![HealthRecord::default(); source.genesis.members.len()];
     loop {
         std::thread::sleep(OBSERVATION_INTERVAL);
         let Some(status) = source.get_status() else { continue };
         source.activity.take_sample(read_gauges(&status));
-        let changes = match &previous {
+        let mut changes = match &previous {
             Some(previous) => list_changes(previous, &status),
             None => vec![(
                 "this replica starts".into(),
@@ -30,6 +44,7 @@ pub(crate) fn observe_status(source: &StatusSource) {
                 Vec::new(),
             )],
         };
+        changes.extend(list_health_changes(&mut members, &status));
         for (change, reason, suspects) in changes {
             let (time, epoch, protocol) =
                 (status.time, status.replica.epoch, status.replica.protocol);
@@ -69,11 +84,30 @@ fn read_gauges(status: &NodeStatus) -> Gauges {
     }
 }
 
-/// Returns each change with its reason and suspects.
-fn list_changes(
-    previous: &NodeStatus,
-    status: &NodeStatus,
-) -> Vec<(String, String, Vec<ReplicaId>)> {
+fn list_health_changes(records: &mut [HealthRecord], status: &NodeStatus) -> Vec<Change> {
+    let mut names_by_health = BTreeMap::<_, Vec<&str>>::new();
+    for (index, record) in records.iter_mut().enumerate() {
+        // The blocks give the rows of a member that is only late.
+        let fault = describe_member(status, index).filter(|label| label != "late");
+        if record.observed != fault {
+            (record.observed, record.observation_count) = (fault.clone(), 0);
+        }
+        record.observation_count = record.observation_count.saturating_add(1);
+        if record.observation_count >= MIN_HEALTH_OBSERVATIONS && record.listed != fault {
+            record.listed.clone_from(&fault);
+            let health = fault.unwrap_or("healthy".into());
+            names_by_health.entry(health).or_default().push(&status.member_names[index]);
+        }
+    }
+    let groups = names_by_health.into_iter();
+    groups
+        .map(|(health, names)| {
+            (format!("health changes to {health}"), names.join(", "), Vec::new())
+        })
+        .collect()
+}
+
+fn list_changes(previous: &NodeStatus, status: &NodeStatus) -> Vec<Change> {
     let mut changes = Vec::new();
     for (warning, text) in &status.warnings {
         if !previous.warnings.contains_key(warning) {
@@ -84,7 +118,6 @@ fn list_changes(
     {
         changes.push((format!("{} ends here", get_code(warning)), String::new(), Vec::new()));
     }
-    let mut names_by_health = BTreeMap::<_, Vec<&str>>::new();
     for (index, name) in status.member_names.iter().enumerate() {
         let has_forged = |status: &NodeStatus| {
             status.member_notes[index].link_fault == Some(LinkFault::InvalidSignature)
@@ -94,22 +127,6 @@ fn list_changes(
             changes.push((change, "it sent an invalid signature".into(), vec![index as ReplicaId]));
         }
         let health = describe_member(status, index);
-        // The blocks give the rows of a member that is only late.
-        let is_healthy =
-            |status: &NodeStatus| status.replica.member_health[index] == MemberHealth::Healthy;
-        if health != describe_member(previous, index)
-            && !(is_healthy(previous) && is_healthy(status))
-            && !has_forged(status)
-        {
-            names_by_health.entry(health).or_default().push(name);
-        }
-    }
-    for (health, names) in names_by_health {
-        changes.push((
-            format!("health changes to {}", health.as_deref().unwrap_or("healthy")),
-            names.join(", "),
-            Vec::new(),
-        ));
     }
     if previous.replica.problem != status.replica.problem {
         let state = if status.replica.is_ready { "ready" } else { "not ready" };

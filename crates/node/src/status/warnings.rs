@@ -13,6 +13,7 @@ pub(super) const WARNING_SAMPLE_COUNT: usize = 5;
 const MIN_REFUSED_COUNT: u64 = 10;
 const LONG_QUEUE: Micros = 500 * MILLISECOND;
 const MAX_SILENCE: Micros = 300 * MILLISECOND;
+const HIGH_LATENCY: Micros = 1_000 * MILLISECOND;
 const SLOW_SYNC: Micros = 100 * MILLISECOND;
 
 /// What delays or refuses requests, although the replica may be ready.
@@ -22,6 +23,7 @@ pub enum Warning {
     Overloaded,
     UplinkFull,
     SlowDisk,
+    HighLatency,
 }
 
 /// Returns how long a batch waits on most links. The queue to a silent member says nothing of the uplink.
@@ -74,6 +76,13 @@ pub(super) fn list_warnings(
             Warning::SlowDisk,
             format!("its disk takes {} ms to sync", sync_us / MILLISECOND),
         );
+    }
+    let latency_us = compute_median(|sample| sample.p99_us.unwrap_or(0));
+    if latency_us >= HIGH_LATENCY {
+        let cpu_percent = compute_median(|sample| sample.gauges.cpu_permille.into()) / 10;
+        let text =
+            format!("its p99 is {} ms, with the CPU at {cpu_percent}%", latency_us / MILLISECOND);
+        warnings.insert(Warning::HighLatency, text);
     }
     warnings
 }

@@ -12,14 +12,17 @@ const HEALTH_CLASSES = {
   repair_pending: "warning", late: "warning", congested: "warning", unreachable: "warning",
 };
 
-function renderTiles(status, sample) {
+function renderTiles(status, samples) {
+  const sample = samples.at(-1);
+  // A block that takes seconds counts at its ledger time, so the newest samples may have none yet.
+  const blockSample = sample?.p99_us == null ? sample : samples.findLast(({ protocol }) => protocol);
   const faultBound = Math.floor((status.members.length - 1) / 3);
   const margin = status.fault_margin;
   const faultCount = status.member_health.filter((health) => health !== "healthy").length;
   const marginClass = margin === faultBound ? "good" : margin > 0 ? "warning" : "bad";
   const isViewImpaired = faultCount > 0 && (status.is_isolated || status.warnings.uplink_full);
   const tiles = [
-    ["Throughput", `${formatNumber(sample?.executed_per_s ?? 0)}/s`,
+    ["Throughput", `${formatNumber(blockSample?.executed_per_s ?? 0)}/s`,
       `${formatNumber(status.connection_count)} terminals connected here`],
     ["Latency, p99", formatDuration(sample?.p99_us), `p50 ${formatDuration(sample?.p50_us)}`],
     ["Refused", `${formatNumber(sample?.refused_per_s ?? 0)}/s`, `of ${formatNumber(sample?.received_per_s ?? 0)}/s received here`,
@@ -106,7 +109,7 @@ function renderPage(status, timeline) {
   const isHealthy = status.member_notes.every(({ label }) => label === "healthy")
     && Object.keys(status.warnings).length === 0 && !status.pending_jump && !status.is_space_low && !status.archive?.error;
   renderState(status.summary, !status.is_ready ? "bad" : isHealthy ? "good" : "warning");
-  renderTiles(status, timeline.samples.at(-1));
+  renderTiles(status, timeline.samples);
   renderCharts(timeline);
   renderEvents(timeline.events);
   renderDecision(status, timeline.newest_decision);
