@@ -21,4 +21,4 @@ and each connection has at most one more call. The waits of 5 s and 3 s fit the 
 refused, once its size is known. A share for each key was considered, but a bank has any number of keys, and an upload has none yet. Evicting the
 slowest caller needs no identity. Its cost is that honest slow downloads evict each other once they exceed 256 MiB together.
 
-**Not solved.** Slow uploads can still occupy all 1,792 calls for their 10 s.
+Slow uploads could likewise occupy all 1,792 calls, so a call now counts only once its body has arrived.

@@ -206,3 +206,20 @@ def test_slow_uploads_yield_their_memory(replica):
         assert uploads[0].recv(100) == b""
     metric = f'wulan_refusals_total{{reason="http_overload"}} {statuses.count(503)}\n'
     assert metric in replica.fetch_page("/metrics")
+
+
+def test_init_accepts_both_families_for_a_name_with_an_ipv6_address(tmp_path):
+    (tmp_path / "hosts").write_text("::1 bank.test\n")
+    script = """
+        mount --bind hosts /etc/hosts
+        for bank in 0 1 2 3; do
+          "$0" keygen --home "bank-$bank" --name "bank-$bank" \\
+            --peer-address "bank.test:74${bank}0" --client-address "bank.test:74${bank}1"
+        done
+        "$0" genesis --name example --output genesis.json bank-*/member.json
+        "$0" init --home bank-0 --genesis genesis.json
+    """
+    command = ["unshare", "--map-root-user", "--mount", "sh", "-ec", script]
+    subprocess.run([*command, os.environ["WULAN_BINARY"]], cwd=tmp_path, check=True)
+    config = (tmp_path / "bank-0/config.toml").read_text()
+    assert re.findall(r'(?m)^(\w+)_listen_address = "\[::\]', config) == ["peer", "client"]

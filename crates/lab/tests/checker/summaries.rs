@@ -110,7 +110,7 @@ fn summary_warns_if_the_load_generator_lagged() {
     let fixture = Fixture::new();
     let mut hosts = fixture.list_hosts(&fixture.create_history());
     assert_eq!(Summary::from_hosts(hosts.clone()).unwrap().warnings.len(), 0);
-    (0..1_000).for_each(|_| hosts[0].statistics.phases[0].send_lags.count_request(Some(SECOND)));
+    (0..1_000).for_each(|_| hosts[4].statistics.phases[0].send_lags.count_request(Some(SECOND)));
     let summary = Summary::from_hosts(hosts).unwrap();
     assert!(summary.warnings.concat().contains("load generator lagged"), "{:?}", summary.phases[0]);
 }

@@ -2,9 +2,9 @@
 
 use std::convert::Infallible;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -22,7 +22,7 @@ use hyper_util::service::TowerToHyperService;
 use prometheus_client::metrics::counter::Counter;
 use tokio::io::{AsyncRead, AsyncWrite, copy, sink};
 use tokio::net::TcpStream;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
@@ -39,7 +39,7 @@ const MAX_HEADER_BYTES: usize = 64 * 1024;
 /// What the connections of one listener share.
 pub(super) struct CallService {
     pub router: TowerToHyperService<Router>,
-    pub call_permits: Semaphore,
+    pub call_permits: Arc<Semaphore>,
     /// The next response of any connection takes this flag, and is the last of that connection.
     pub needs_free_connection: AtomicBool,
     pub stop: CancellationToken,
@@ -98,18 +98,28 @@ impl CallService {
         handle: &ConnectionHandle,
         expires_at: Instant,
     ) -> Result<Response, Infallible> {
-        handle.set_phase(Phase::Calling);
+        handle.set_phase(Phase::ReadingBody);
         request.extensions_mut().insert(handle.clone());
-        let is_consumed = Arc::new(AtomicBool::new(request.body().is_end_stream()));
-        let request = request.map(|body| ObservedBody { body, is_consumed: is_consumed.clone() });
-        let mut response = match self.call_permits.try_acquire() {
-            Ok(_permit) => self.router.call(request).await?,
-            Err(_) => HttpError::from_overload().into_response(),
+        let admission = Arc::new(Admission {
+            permits: self.call_permits.clone(),
+            permit: OnceLock::new(),
+            refusal: CancellationToken::new(),
+            handle: handle.clone(),
+        });
+        if request.body().is_end_stream() {
+            admission.admit_call();
+        }
+        let request = request.map(|body| ObservedBody { body, admission: admission.clone() });
+        let mut response = tokio::select! {
+            biased;
+            () = admission.refusal.cancelled() => HttpError::from_overload().into_response(),
+            response = self.router.call(request) => response?,
         };
         if response.status() == StatusCode::SERVICE_UNAVAILABLE {
             self.overload_count.inc();
         }
-        let is_last = !is_consumed.load(Relaxed)
+        // hyper closes a connection after an unread body, but does not announce that.
+        let is_last = admission.permit.get().is_none()
             || Instant::now() >= expires_at
             || self.stop.is_cancelled()
             || self.needs_free_connection.swap(false, Relaxed);
@@ -124,10 +134,28 @@ impl CallService {
     }
 }
 
-/// hyper closes a connection whose request body was not read to its end, but does not announce that.
+/// A call takes its permit only once its body has arrived, so that slow uploads hold none.
+struct Admission {
+    permits: Arc<Semaphore>,
+    permit: OnceLock<Option<OwnedSemaphorePermit>>,
+    refusal: CancellationToken,
+    handle: ConnectionHandle,
+}
+
+impl Admission {
+    fn admit_call(&self) -> bool {
+        self.handle.set_phase(Phase::Calling);
+        let permit = self.permit.get_or_init(|| self.permits.clone().try_acquire_owned().ok());
+        if permit.is_none() {
+            self.refusal.cancel();
+        }
+        permit.is_some()
+    }
+}
+
 struct ObservedBody {
     body: Incoming,
-    is_consumed: Arc<AtomicBool>,
+    admission: Arc<Admission>,
 }
 
 impl Body for ObservedBody {
@@ -139,7 +167,10 @@ impl Body for ObservedBody {
         context: &mut Context<'_>,
     ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
         let frame = ready!(Pin::new(&mut self.body).poll_frame(context));
-        self.is_consumed.store(frame.is_none() || self.body.is_end_stream(), Relaxed);
+        if (frame.is_none() || self.body.is_end_stream()) && !self.admission.admit_call() {
+            // The refusal drops the handler.
+            return Poll::Pending;
+        }
         Poll::Ready(frame)
     }
 

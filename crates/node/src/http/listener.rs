@@ -37,7 +37,7 @@ impl HttpServer {
     pub async fn serve_listener(self, listener: TcpListener) {
         let service = Arc::new(CallService {
             router: TowerToHyperService::new(self.router),
-            call_permits: Semaphore::new(self.max_connections * 7 / 8),
+            call_permits: Semaphore::new(self.max_connections * 7 / 8).into(),
             needs_free_connection: false.into(),
             stop: self.stop.clone(),
             overload_count: self.overload_count,
@@ -111,7 +111,7 @@ impl Connections {
         self.service.needs_free_connection.store(false, Relaxed);
     }
 
-    /// Returns the connection that has waited longest for its caller. Slow readers are eligible only
+    /// Returns the connection that has waited longest for its caller. Slow transfers are eligible only
     /// once they hold an eighth of all connections. So are the newest connections, whose flood would
     /// otherwise delay every other caller.
     fn find_unused_connection(&self) -> Option<&ConnectionHandle> {
@@ -120,13 +120,13 @@ impl Connections {
         let is_frequent = |expected| {
             8 * phases.iter().filter(|((phase, _), _)| *phase == expected).count() > phases.len()
         };
-        let (has_many_new, has_many_readers) =
-            (is_frequent(Phase::New), is_frequent(Phase::Writing));
+        let has_many_new = is_frequent(Phase::New);
+        let has_many_transfers = is_frequent(Phase::ReadingBody) || is_frequent(Phase::Writing);
         let candidates = phases.iter().filter(|((phase, started_at), _)| {
             let has_waited = started_at.elapsed() >= MAX_ROUND_TRIP;
             match phase {
                 Phase::Calling => false,
-                Phase::Writing => has_waited && has_many_readers,
+                Phase::ReadingBody | Phase::Writing => has_waited && has_many_transfers,
                 Phase::New => has_waited || has_many_new,
                 Phase::ReadingHeaders | Phase::Idle | Phase::Lingering => has_waited,
             }

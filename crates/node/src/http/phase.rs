@@ -27,6 +27,7 @@ pub(super) enum Phase {
     /// No call has begun.
     New,
     ReadingHeaders,
+    ReadingBody,
     Calling,
     Writing,
     Idle,
@@ -35,13 +36,13 @@ pub(super) enum Phase {
 
 impl Phase {
     pub fn has_call(self) -> bool {
-        matches!(self, Self::Calling | Self::Writing)
+        matches!(self, Self::ReadingBody | Self::Calling | Self::Writing)
     }
 
     pub fn get_timeout(self) -> Duration {
         match self {
             Self::New | Self::ReadingHeaders => HEADER_TIMEOUT,
-            Self::Calling => CALL_TIMEOUT,
+            Self::ReadingBody | Self::Calling => CALL_TIMEOUT,
             Self::Writing => RESPONSE_TIMEOUT,
             Self::Idle => IDLE_TIMEOUT,
             Self::Lingering => LINGER_TIMEOUT,

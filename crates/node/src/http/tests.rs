@@ -26,7 +26,9 @@ fn start_stoppable_server(stop: CancellationToken) -> (SocketAddr, tokio::task::
         sleep(SLOW_CALL_DURATION).await;
         "ok"
     };
-    let router = Router::new().route("/", get("ok")).route("/slow", get(answer_slowly));
+    let router = Router::new()
+        .route("/", get("ok").post(async |_: String| "ok"))
+        .route("/slow", get(answer_slowly));
     let server = HttpServer { router, max_connections: 256, stop, ..Default::default() };
     let task = tokio::spawn(server.serve_listener(listener));
     // Short steps keep the clock from jumping to a timeout while bytes are in a socket.
@@ -171,4 +173,20 @@ async fn http_stop_answers_every_established_connection() {
     assert!(!read_answer(&mut idle).await && !task.is_finished());
     assert!(read_response(&mut waiting).await.unwrap().contains("connection: close"));
     tokio::time::timeout(Duration::from_secs(2), task).await.unwrap().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn http_uploads_that_stall_on_every_connection_block_no_call() {
+    let (address, mut sockets) = (start_server(), Vec::new());
+    for _ in 0..256 {
+        let mut socket = open_connection(address);
+        socket.write_all(b"POST / HTTP/1.1\r\ncontent-length: 2\r\n\r\nx").await.unwrap();
+        sockets.push(socket);
+        sleep(Duration::from_millis(2)).await;
+    }
+    let started_at = Instant::now();
+    assert!(make_call(&mut open_connection(address)).await);
+    assert!(started_at.elapsed() < Duration::from_secs(1));
+    sockets[255].write_all(b"x").await.unwrap();
+    assert!(!read_response(&mut sockets[255]).await.unwrap().contains("connection: close"));
 }

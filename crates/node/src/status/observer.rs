@@ -126,7 +126,6 @@ fn list_changes(previous: &NodeStatus, status: &NodeStatus) -> Vec<Change> {
             let change = format!("the link to {name} is suspended");
             changes.push((change, "it sent an invalid signature".into(), vec![index as ReplicaId]));
         }
-        let health = describe_member(status, index);
     }
     if previous.replica.problem != status.replica.problem {
         let state = if status.replica.is_ready { "ready" } else { "not ready" };

@@ -514,3 +514,17 @@ async fn only_a_member_reaches_the_archive_and_only_for_reads() {
     socket.write_all(&encode(&(2u32, 0u8, 0u8))).await.unwrap();
     assert_eq!(lookup.await.unwrap().unwrap(), None);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stopping_port_refuses_new_requests_and_delivers_earlier_receipts() {
+    let port = Port::start_port(ClientPortConfig::default());
+    let (mut connection, id) = port.open_authenticated_connection().await;
+    let requests = [2, 3].map(|created_at| port.fixture.sign_request(created_at, 0));
+    connection.send_requests(&requests[..1]).await;
+    port.wait_for_requests(1);
+    port.gateway.begin_stop();
+    connection.send_requests(&requests[1..]).await;
+    connection.expect_refusal(requests[1].digest, Refusal::NotReady).await;
+    port.send_receipts(id, 2, &requests[..1]);
+    assert!(matches!(connection.read_message().await, Some(ServerMessage::Receipt(_))));
+}
