@@ -6,4 +6,5 @@
 
 **Open.** The cause is not traced, so the checker may be wrong instead. No fix was tried, and it was not run on real processes.
 
-**Test.** `correct_leader_is_not_barred_after_the_network_stabilizes` is expected to fail.
+**Test.** The plan stopped failing when release 0.5.0 changed the timing, and so did 150 other seeds of it. Nothing was fixed. It still runs, as `replaced_plans/correct-leader-is-barred.json`,
+and fails at f09f054.

@@ -23,6 +23,7 @@ jobs run at a lower priority, and would then hold up votes. So the queue has a s
 |---|---|---|
 | CPU time of seeds 0 to 199, about 14 million events, against f09f054 | 54 s | 76 s |
 | `steady.toml` for 20 s with 31 replicas, against f09f054 | 35 s, 1.7 GB | 46 s, 3.2 GB |
+| Peak memory of `liars.toml` | 4.5 GB, as documented | 15 GB |
 | CPU time of the log thread for a request at 150,000 a second, ns | 1,159, 1,319, 1,164, 1,181 | 1,087, 1,291, 1,190, 1,164 |
 
 The last row is `examples/benchmark.rs` on ext4, before and after the log moved to the trait, in alternate runs of 5 s. The machine had a load average of 90 on
@@ -36,10 +37,11 @@ In the product:
   The test that crashes at every change missed this while it lost each name with a probability of one half. It now also restarts, and then loses all.
 - **A lack of descriptors at the start counted as a damaged snapshot,** in storage and in the replica. An intact member fell back or rejoined. 3 of 2,000 seeds.
 - **A member on an empty disk was healthy without a share.** It had begun to vote before it executed an old block, so that share was not yet overdue. 1 of 2,000 seeds.
+- **A restart hid missing shares for up to 15 s,** if all answers to the handshake arrived together. The repair loop then never saw a member that was not voting. 2 of 5,000 seeds.
 - **[A stale marker](bug-k5-old-disk-votes.md#the-marker)** made new keys rejoin.
 
 In the simulator itself:
 
 - The log moves an unexecuted batch to its end to free a file. After a restart, the model took that for a round header logged before its batch.
-- A file that cannot be opened counts as damaged until a later attempt succeeds. The first check demanded that an intact disk never reports damage.
+- A file that cannot be opened counts as damaged until a later attempt succeeds, and so does a fragment whose second rename a crash prevented. The first check demanded that an intact disk never reports damage.
 - The checker and the simulated operator did not know that a genesis without a rules version refuses undated proposals.

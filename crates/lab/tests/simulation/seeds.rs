@@ -44,16 +44,6 @@ fn replaced_plans_still_pass() {
     }
 }
 
-/// Known issue B291.
-#[test]
-#[should_panic(expected = "was barred for SlowForMajority")]
-fn correct_leader_is_not_barred_after_the_network_stabilizes() {
-    let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/simulation/failing_plans");
-    let path = std::path::Path::new(directory).join("correct-leader-is-barred.json");
-    let check = run_plan(&Plan::read_file(&path).unwrap(), false).summary.check;
-    assert!(check.passed, "{:?}", check.violations);
-}
-
 #[test]
 fn stored_plan_repeats_its_run() {
     let file = tempfile::NamedTempFile::new().unwrap();
