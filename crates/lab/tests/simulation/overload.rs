@@ -61,29 +61,40 @@ fn create_hardware() -> Hardware {
     Hardware { request_weight: 50.0, ..Hardware::default() }
 }
 
-/// `capacity` is what the limit in `hardware` or `keys` sustains without refusals.
+/// Returns the throughput under `factor` times the `capacity`, which is what the limit in
+/// `hardware` or `keys` sustains without refusals.
+fn run_overload(
+    hardware: Hardware,
+    keys: &str,
+    capacity: u32,
+    factor: u32,
+    seed_offset: u64,
+) -> f64 {
+    let mut plan = plan_phases(
+        hardware,
+        &[
+            ("warm_up", 3, capacity / 2, keys),
+            ("normal", 2, capacity / 2, keys),
+            ("onset", 4, factor * capacity, keys),
+            ("overload", 6, factor * capacity, keys),
+            ("drain", 5, capacity / 2, keys),
+            ("after", 2, capacity / 2, keys),
+        ],
+    );
+    plan.scenario.seed += seed_offset;
+    let summary = run_plan(&plan, false).summary;
+    assert!(summary.check.passed, "{:?}", summary.check.violations);
+    let [_, normal, _, overload, _, after] = &summary.phases[..] else { unreachable!() };
+    assert_eq!((overload.unanswered, after.saved), (0, after.offered), "{factor} times");
+    let [normal_ms, after_ms] = [normal, after].map(|phase| phase.p99_ms.unwrap());
+    assert!(after_ms <= 1.25 * normal_ms, "{factor} times: {after_ms} ms, {normal_ms} before");
+    overload.saved_per_s
+}
+
 fn check_overload(hardware: Hardware, keys: &str, capacity: u32, factors: &[u32]) {
     for &factor in factors {
-        let phases = run_phases(
-            hardware,
-            &[
-                ("warm_up", 3, capacity / 2, keys),
-                ("normal", 2, capacity / 2, keys),
-                ("onset", 4, factor * capacity, keys),
-                ("overload", 6, factor * capacity, keys),
-                ("drain", 5, capacity / 2, keys),
-                ("after", 2, capacity / 2, keys),
-            ],
-        );
-        let [_, normal, _, overload, _, after] = &phases[..] else { unreachable!() };
-        assert!(
-            overload.saved_per_s >= 0.9 * f64::from(capacity),
-            "{factor} times: {}/s",
-            overload.saved_per_s
-        );
-        assert_eq!((overload.unanswered, after.saved), (0, after.offered), "{factor} times");
-        let [normal_ms, after_ms] = [normal, after].map(|phase| phase.p99_ms.unwrap());
-        assert!(after_ms <= 1.25 * normal_ms, "{factor} times: {after_ms} ms, {normal_ms} before");
+        let saved_per_s = run_overload(hardware, keys, capacity, factor, 0);
+        assert!(saved_per_s >= 0.9 * f64::from(capacity), "{factor} times: {saved_per_s}/s");
     }
 }
 
@@ -101,7 +112,11 @@ fn overloaded_interfaces_keep_their_throughput_and_recover() {
 #[test]
 fn overloaded_executors_keep_their_throughput_and_recover() {
     // One core executes 50 entries of 7 µs for each request.
-    check_overload(create_hardware(), "rtt_ms = 30", 2_800, &[2, 5]);
+    check_overload(create_hardware(), "rtt_ms = 30", 2_800, &[5]);
+    // At twice the capacity, single runs spread from 89% to 105% of it.
+    let rates =
+        [0, 1, 2].map(|offset| run_overload(create_hardware(), "rtt_ms = 30", 2_800, 2, offset));
+    assert!(rates.iter().sum::<f64>() / 3.0 >= 0.93 * 2_800.0, "{rates:?}");
 }
 
 #[test]
