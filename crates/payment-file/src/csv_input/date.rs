@@ -12,8 +12,14 @@ const ORDINAL_SUFFIXES: [&str; 4] = ["st", "nd", "rd", "th"];
 
 /// Spreadsheets and data frames export a date with the time 00:00.
 fn strip_midnight(text: &str) -> &str {
-    let is_midnight =
-        |time: &str| time.contains(':') && time.chars().all(|symbol| "0:.".contains(symbol));
+    if let Some(date) = [" 12:00:00 am", " 12:00 am"].iter().find_map(|end| text.strip_suffix(end))
+    {
+        return date;
+    }
+    let is_midnight = |time: &str| {
+        time.contains(':')
+            && time.trim_end_matches('z').chars().all(|symbol| "0:.".contains(symbol))
+    };
     text.rsplit_once([' ', 't'])
         .filter(|(_, time)| is_midnight(time))
         .map_or(text, |(date, _)| date)
@@ -97,6 +103,8 @@ mod tests {
             "2027-01-13 00:00:00",
             "2027-01-13T00:00:00.000",
             "1/13/2027 0:00",
+            "1/13/2027 12:00:00 AM",
+            "2027-01-13T00:00:00.000Z",
         ] {
             assert_eq!(parse_date(text).unwrap().to_string(), "2027-01-13", "{text}");
         }

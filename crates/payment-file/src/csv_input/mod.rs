@@ -13,7 +13,7 @@ use wulan_types::{AccountId, Reference};
 
 pub(crate) use self::properties::{DATE_NAME, LIST_NAME, UNPAID_TITLE};
 use self::properties::{ListProperties, list_title_values};
-use self::sheet::{Sheet, SheetRow, count_accounts, find_columns, is_payment_row};
+use self::sheet::{Sheet, SheetRow, count_accounts, find_columns, is_payment_row, normalize_name};
 use crate::amount::{AmountFormat, DeclaredCurrency};
 use crate::list::{IdentityBuilder, ListBuilder, ListOptions, Payment, PaymentList, Row, Source};
 use crate::spreadsheet::decode_text_cell;
@@ -167,9 +167,12 @@ pub fn read_csv(
     let byte_count = input.seek(SeekFrom::End(0))?;
     ensure!(byte_count <= MAX_FILE_BYTES, "it exceeds {MAX_FILE_BYTES} bytes; split it");
     let mut sheet = Sheet::read_header(input, &REQUIRED_COLUMNS, is_payment_row)?;
-    let mut columns = Columns::new(&sheet.header, &options.ignored_columns)?;
-    let mut properties = ListProperties::new(&sheet.titles, columns.properties)?;
     let is_encoded = list_title_values(&sheet.titles, UNPAID_TITLE).next().is_some();
+    let mut ignored_names = options.ignored_columns.clone();
+    // A file of unpaid rows takes the options of its original, but has replaced that column.
+    ignored_names.retain(|name| !is_encoded || normalize_name(name) != "reference");
+    let mut columns = Columns::new(&sheet.header, &ignored_names)?;
+    let mut properties = ListProperties::new(&sheet.titles, columns.properties)?;
     let mut row = SheetRow::default();
     ensure!(read_row(&mut sheet, &mut row, is_encoded)?, "no payment follows the header");
     (sheet.check_cell_count(&row).and_then(|()| properties.add_row(&row)))

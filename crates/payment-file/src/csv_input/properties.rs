@@ -13,16 +13,21 @@ pub const DATE_NAME: &str = "date";
 /// The title of a file of unpaid rows, whose cells are encoded with `encode_text_cell`.
 pub const UNPAID_TITLE: &str = "wulan_unpaid_rows_of";
 
-/// Lists the line and the value of each title such as `NAME,VALUE` or `Name: VALUE`.
-pub fn list_title_values(titles: &[SheetRow], name: &str) -> impl Iterator<Item = (u64, String)> {
+/// Lists the line and the filled value cells of each title such as `NAME,VALUE` or `Name: VALUE`.
+pub fn list_title_values<'a>(
+    titles: &'a [SheetRow],
+    name: &str,
+) -> impl Iterator<Item = (u64, Vec<&'a str>)> {
     let (name, delimiters) = (normalize_name(name), DELIMITERS.map(char::from));
     let is_separator = move |symbol| symbol == ':' || delimiters.contains(&symbol);
+    let is_padding = move |symbol: char| is_separator(symbol) || symbol.is_whitespace();
     titles.iter().filter_map(move |title| {
-        let text = Vec::from_iter(title.cells.iter().filter(|cell| !cell.is_empty())).join(",");
-        let (key, value) = text.split_once(is_separator)?;
-        let value =
-            value.trim_matches(|symbol: char| is_separator(symbol) || symbol.is_whitespace());
-        (normalize_name(key) == name).then(|| (title.line, value.into()))
+        let mut cells = title.cells.iter().skip_while(|cell| cell.is_empty());
+        let first = cells.next()?;
+        let (key, rest) = first.split_once(is_separator).unwrap_or((first, ""));
+        let values = [rest].into_iter().chain(cells).map(|cell| cell.trim_matches(is_padding));
+        let values = Vec::from_iter(values.filter(|value| !value.is_empty()));
+        (normalize_name(key) == name && !values.is_empty()).then_some((title.line, values))
     })
 }
 
@@ -43,8 +48,8 @@ impl<T: PartialEq> Property<T> {
         parse_text: fn(&str) -> Result<T>,
     ) -> Result<Self> {
         let mut property = Self { name, column, parse_text, first: None };
-        for (line, text) in list_title_values(titles, name) {
-            property.add_text(line, &text).with_context(|| format!("line {line}"))?;
+        for (line, values) in list_title_values(titles, name) {
+            property.add_text(line, &values.join(",")).with_context(|| format!("line {line}"))?;
         }
         Ok(property)
     }
@@ -74,6 +79,14 @@ pub struct ListProperties {
 
 impl ListProperties {
     pub fn new(titles: &[SheetRow], [id_column, date_column]: [Option<usize>; 2]) -> Result<Self> {
+        // A note that became part of the id would make the file a new list.
+        for (line, values) in list_title_values(titles, LIST_NAME) {
+            if let [_, note, ..] = values[..] {
+                bail!(
+                    "line {line}: the line of the list id also has {note:?}; move a note to its own line, or quote the whole id"
+                );
+            }
+        }
         Ok(Self {
             id: Property::new(LIST_NAME, titles, id_column, str::parse)?,
             date: Property::new(DATE_NAME, titles, date_column, parse_date)?,

@@ -16,16 +16,16 @@ fn describe_conflict(CsvIdentity { id, declaration, .. }: &CsvIdentity) -> Error
     )
 }
 
-/// Returns whether the list is declared. Fails if it is declared with other rows.
+/// Returns whether the list needs a declaration. Fails if it is declared with other rows.
 pub async fn check_declaration(
     ledger: &impl Ledger,
     identity: &CsvIdentity,
 ) -> Result<bool, RunError> {
     let subject = StatusSubject::List(identity.declaration.clone());
     match ledger.read_statuses([subject].into_iter(), 0).await?[..] {
-        [PaymentStatus::Settled(_)] => Ok(true),
+        [PaymentStatus::Settled(_) | PaymentStatus::Expired] => Ok(false),
         [PaymentStatus::Conflict { .. }] => Err(describe_conflict(identity).into()),
-        _ => Ok(false),
+        _ => Ok(true),
     }
 }
 

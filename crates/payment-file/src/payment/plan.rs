@@ -53,7 +53,8 @@ pub struct Plan {
     pub list: PaymentList,
     /// One for each row. A row is sent if its result [`RowResult::needs_request`].
     pub results: Vec<RowResult>,
-    is_declared: bool,
+    /// Even without rows to send, since an edited copy would have some.
+    needs_declaration: bool,
 }
 
 /// Reads what the present records say of `rows`, even if they expire before the rows' dates do.
@@ -82,7 +83,8 @@ impl Plan {
             check_declaration(ledger, identity).await
         };
         let read_rows = ledger.read_statuses(list.rows.iter().map(Row::create_subject), 0);
-        let (is_declared, statuses) = tokio::try_join!(check_list, async { Ok(read_rows.await?) })?;
+        let (needs_declaration, statuses) =
+            tokio::try_join!(check_list, async { Ok(read_rows.await?) })?;
         if let Some(index) = statuses.iter().position(|&status| status == PaymentStatus::Postdated)
         {
             Err(anyhow!(
@@ -93,7 +95,7 @@ impl Plan {
         let mut results = Vec::from_iter(statuses.into_iter().map(RowResult::from_status));
         let conflict_indexes = take_conflicts(&list, &mut results, 0..list.rows.len());
         resolve_conflicts(ledger, &list, &mut results, &conflict_indexes, 0).await?;
-        Ok(Self { list, results, is_declared })
+        Ok(Self { list, results, needs_declaration })
     }
 
     /// Returns the results of a dry run, in which the rows that a real run would pay are `NotSent`.
@@ -121,8 +123,8 @@ impl Plan {
         interrupt: impl Future<Output = ()> + Send,
         report_progress: &(impl Fn(Progress) + Sync),
     ) -> Result<Report, RunError> {
-        let needs_declaration = !self.is_declared && self.has_rows_to_send();
-        let (Self { list, mut results, .. }, mut interrupt) = (self, pin!(interrupt));
+        let (Self { list, mut results, needs_declaration }, mut interrupt) =
+            (self, pin!(interrupt));
         if let Source::Csv(identity) = &list.source
             && needs_declaration
         {

@@ -26,6 +26,7 @@ pub fn add_titles(id: &str, table: &str) -> String {
 pub struct Harness {
     pub ledger: ModelLedger,
     pub amount_format: AmountFormat,
+    pub ignored_column: &'static str,
     /// The account of the creditor's agent in the account map.
     pub creditor_account: &'static str,
     directory: TempDir,
@@ -38,7 +39,7 @@ impl Harness {
 
     pub fn from_ledger(ledger: ModelLedger) -> Self {
         let (amount_format, directory) = (AmountFormat::default(), TempDir::new().unwrap());
-        Self { ledger, amount_format, creditor_account: "1-1", directory }
+        Self { ledger, amount_format, ignored_column: "note", creditor_account: "1-1", directory }
     }
 
     pub fn get_path(&self, name: &str) -> PathBuf {
@@ -54,7 +55,7 @@ impl Harness {
         if !text.starts_with('<') {
             let options = CsvOptions {
                 amount_format: self.amount_format,
-                ignored_columns: vec!["note".into()],
+                ignored_columns: vec![self.ignored_column.into()],
             };
             return read_csv(Cursor::new(text), &options, &LIST_OPTIONS);
         }

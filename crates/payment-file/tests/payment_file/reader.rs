@@ -273,6 +273,8 @@ fn the_list_id_and_the_date_are_titles_or_columns() {
         (table.into(), "above the header:\nlist,YOUR-UNIQUE-NAME\ndate,20"),
         (format!("list,may\n{table}"), "above the header:\ndate,20"),
         (format!("list,may\ndate,1/10/2027\n{table}"), "write 2027-01-10 or 2027-10-01"),
+        (add_titles("may,,checked", table), "line 1: the line of the list id also has \"checked\""),
+        (format!("List: may,checked\n{table}"), "also has \"checked\""),
         (columns.replace("10.1.", "11.1."), "line 3: date is \"11.1.2027\", but"),
         (add_titles("june", columns), "line 4: list is \"may\", but \"june\" on line 1"),
     ] {

@@ -37,6 +37,15 @@ async fn an_edited_copy_is_refused_on_any_machine() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_list_whose_rows_were_all_paid_earlier_cannot_be_edited() {
+    let (harness, text) = (Harness::new(), add_titles("wages", &REFERENCED.replace("999999", "2")));
+    assert_eq!(harness.pay_text(&text.replace("wages", "first")).await, "settled settled");
+    assert_eq!(harness.pay_text(&text).await, "earlier earlier");
+    let result = harness.pay_text(&text.replace("000556", "556")).await;
+    assert!(result.contains(EDIT_ERROR), "{result}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn only_one_of_two_concurrent_versions_pays() {
     let (first, text) = (Harness::new(), add_titles("wages", REFERENCED));
     let (second, edited) =
@@ -78,6 +87,16 @@ async fn a_corrected_unpaid_row_is_paid_once() {
         assert_eq!(other.pay_text(&text).await, format!("earlier {later_code}"));
         assert_eq!(harness.ledger.compute_paid_total(), 30);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_references_of_unpaid_rows_are_never_ignored() {
+    let mut harness = Harness::new();
+    harness.ignored_column = "reference";
+    harness.pay_text(&add_titles("wages", REFERENCED)).await;
+    let corrected = harness.read_output("unpaid.csv").unwrap().replace("999999", "2");
+    assert_eq!(harness.pay_text(&corrected).await, "settled");
+    assert_eq!(harness.pay_text(&corrected.replace("-unpaid-", "-again-")).await, "earlier");
 }
 
 #[tokio::test(start_paused = true)]
