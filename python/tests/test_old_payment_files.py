@@ -11,6 +11,7 @@ from pathlib import Path
 import http_terminal
 import pytest
 from iso_messages import ACCOUNT_MAP, create_uetr, format_pacs_008
+from local_cluster import create_cluster, run_cluster, wait_until
 from payment_lists import TODAY, list_results, pay_file, write_list
 
 import wulan
@@ -68,6 +69,8 @@ def test_a_half_paid_file_is_finished_and_its_copies_pay_nothing(network, path):
     write_list(path, "half", table.replace("H-3", "H-4"))
     assert OPTION in pay_file(network, path, 1)["error"]
     assert 'with reference "H-3"' in pay_file(network, path, 1, OPTION)["error"]
+    write_list(path, "half", table, TODAY - datetime.timedelta(days=9))
+    assert "use today's date" in pay_file(network, path, 1, OPTION)["error"]
     write_list(path, "half", table)
     assert pay_file(network, path, 0, OPTION)["rows"]["settled_earlier"] == 2
     assert pay_file(network, path, 0)["rows"]["settled_earlier"] == 3
@@ -87,6 +90,30 @@ def test_a_row_that_may_have_settled_before_the_window_is_not_sent(network, path
     pay_file(network, path, 5, OPTION)
     pay_file(network, shutil.copy(path, path.with_name("copy")), 5)
     assert (list_results(path), network.read_credit("1-4")) == ([UNKNOWN, UNKNOWN, SETTLED], 4)
+
+
+def test_the_history_settles_only_the_rows_that_were_sent_within_its_window(tmp_path):
+    directory, lifetime_us = tmp_path / "cluster", 2_000_000
+    create_cluster(directory, references={"window_us": lifetime_us, "capacity": 1_000})
+    with run_cluster(directory) as network:
+        client, started_at_s = network.create_client(), time.time()
+        positions = [pay_undated(network, "0-1", "1-4", 1, reference=name) for name in "AB"]
+        expires_at = time.time() * 10**6 + 2 * lifetime_us
+        wait_until(lambda: client.read_balance("0-1").receipt.ledger_time_us > expires_at)
+        # The second run follows the import of A, which must not hide the settlement.
+        # B was sent after its first payment's window, so it is another payment.
+        for reference, sent_at_s, expected_counts in [
+            ("A", started_at_s, [1, 1]),
+            ("B", time.time() + 600, [0, 1]),
+        ]:
+            path, row = tmp_path / reference, ("0-1,1-4,1", reference, "unknown", "", None)
+            write_old_results(path, row, sent_at_s=sent_at_s)
+            today = datetime.datetime.now(datetime.UTC).date()
+            write_list(path, f"late-{reference}", HEADER + f"0-1,1-4,1,{reference}\n", today)
+            for expected in expected_counts:
+                assert pay_file(network, path, 0, OPTION)["rows"]["settled_earlier"] == expected
+        assert client.read_reference_result("A").position == positions[0]
+        assert network.read_credit("1-4") == 3
 
 
 def test_changed_results_are_refused(network, path):
@@ -163,4 +190,5 @@ def test_unresolved_requests_of_a_journal_are_paid_once(network, path):
     pay_file(network, shutil.copy(path, path.with_name("copy")), 5)
     assert network.read_credit("1-9") == 11
     write_list(path, "next-month", table)
-    assert pay_file(network, path, 0, OPTION)["rows"]["settled_earlier"] == 0
+    assert "found neither" in pay_file(network, path, 1, OPTION)["error"]
+    assert pay_file(network, path, 0)["rows"]["settled_earlier"] == 0

@@ -16,7 +16,9 @@ use std::path::Path;
 use anyhow::{Context, anyhow};
 use wulan_client::{Client, ClientError, Settlement};
 use wulan_payment_file::{ClusterLedger, Plan, RunError};
-use wulan_types::{Operation, Outcome, Rejection, VerdictImport};
+use wulan_types::{
+    ListDeclaration, Operation, Outcome, PaymentStatus, Rejection, StatusSubject, VerdictImport,
+};
 
 use self::journal::Journal;
 use self::paths::OldPaths;
@@ -55,6 +57,28 @@ async fn import_verdicts(client: &Client, imports: Vec<VerdictImport>) -> Result
     Ok(signing_result?)
 }
 
+/// Fails unless the old files beside a CSV may be bound to `declaration`. No other date finds them
+/// afterwards, and the ledger imports nothing for an expired one.
+async fn check_binding(
+    ledger: &ClusterLedger,
+    declaration: &ListDeclaration,
+    options: OldRunOptions,
+) -> Result<(), RunError> {
+    if !options.is_confirmed {
+        Err(anyhow!(
+            "a release before 0.5.0 has paid a file at this path. To finish that same file, pass --continue-old-run, with its --batch-id, if any, as the list id. Give a new list another file name"
+        ))?;
+    }
+    let subjects = [StatusSubject::List(declaration.clone())].into_iter();
+    if ledger.client.read_payment_statuses(subjects, 0).await? == [PaymentStatus::Expired] {
+        Err(anyhow!(
+            "its date {} has expired; to finish a file of an earlier release, use today's date",
+            declaration.date
+        ))?;
+    }
+    Ok(())
+}
+
 /// Gives the rows of `plan`, whose list was read from `path`, the results that earlier releases got.
 /// The caller holds the lock of `path`, except in a dry run.
 pub async fn continue_old_run(
@@ -67,7 +91,7 @@ pub async fn continue_old_run(
     let is_message = plan.list.get_declaration().is_none();
     let mut results = OldResults::default();
     let has_unbound_results = results.read_file(&paths.results, is_message)?;
-    results.read_file(&paths.bound_results, is_message)?;
+    let has_bound_results = results.read_file(&paths.bound_results, is_message)?;
     let open_journal = |path: &Path| {
         Journal::open_file(path, *ledger.cluster.get_id())
             .with_context(|| format!("cannot use {}", path.display()))
@@ -75,9 +99,13 @@ pub async fn continue_old_run(
     let unbound_journal = open_journal(&paths.journal)?;
     let has_unbound_journal = unbound_journal.is_some();
     let mut journal = unbound_journal.or(open_journal(&paths.bound_journal)?);
-    if (has_unbound_results || has_unbound_journal) && !is_message && !options.is_confirmed {
+    if let Some(declaration) = plan.list.get_declaration()
+        && (has_unbound_results || has_unbound_journal)
+    {
+        check_binding(ledger, declaration, options).await?;
+    } else if options.is_confirmed && !has_bound_results && journal.is_none() {
         Err(anyhow!(
-            "a release before 0.5.0 has paid a file at this path. To finish that same file, pass --continue-old-run, with its --batch-id, if any, as the list id. Give a new list another file name"
+            "--continue-old-run found neither results nor a journal of an earlier release for this list. Put them beside it, or restore the list id and the date with which it was continued. docs/upgrades.md covers a file that has none"
         ))?;
     }
     if results.needs_journal && journal.is_none() {

@@ -11,7 +11,7 @@ use wulan_payment_file::{
 };
 use wulan_types::{
     EntryPosition, Lifetime, Micros, Outcome, PaymentDate, PaymentStatus, Receipt, Rejection,
-    StatusSubject, VerdictImport,
+    StatusSubject, TimeZone, VerdictImport,
 };
 
 use super::journal::Journal;
@@ -24,6 +24,15 @@ const RECEIPT_CHUNK_LENGTH: usize = 512;
 /// Release 0.3.0 also gave RJCT for reasons that the ledger does not record.
 fn convert_reason(reason: Rejection) -> Option<Rejection> {
     Some(if reason.is_recordable() { reason } else { Rejection::InvalidArgument })
+}
+
+/// Why a position may hold the payment of a row.
+#[derive(Clone, Copy)]
+enum Evidence<'a> {
+    /// The results state it.
+    Record(&'a Record),
+    /// The history has the row's reference there. Before `min_time`, that is an earlier use of it.
+    History { min_time: Micros },
 }
 
 pub struct Verdicts<'a> {
@@ -141,24 +150,36 @@ impl<'a> Verdicts<'a> {
         let (mut claims, mut pending_rows) = (Vec::new(), Vec::new());
         for &(index, record) in &matches {
             match record.status {
-                OldStatus::Settled(position) => claims.push((index, position, Some(record))),
+                OldStatus::Settled(position) => {
+                    claims.push((index, position, Evidence::Record(record)))
+                }
                 OldStatus::Pending(sent_at) => pending_rows.push((index, sent_at)),
                 OldStatus::Rejected(_) | OldStatus::Ambiguous => {}
             }
         }
-        pending_rows.retain(|&(index, _)| self.plan.results[index].status == RowStatus::NotSent);
-        let late_indexes = self.find_late_rows(&pending_rows).await?;
+        // The second is the result of a row that an earlier run has imported.
+        let undecided =
+            [PaymentStatus::Unused, PaymentStatus::NotComparable].map(RowResult::from_status);
+        pending_rows.retain(|&(index, _)| undecided.contains(&self.plan.results[index]));
+        let ClusterLedger { client, cluster } = self.ledger;
+        let rules = client.read_reference_rules().await?;
+        let initial = cluster
+            .get_genesis()
+            .get_reference_limits(self.plan.list.get_bank(), Lifetime::Standard);
+        let window_us = rules.standard_lifetime_us.min(initial.window_us);
+        let late_indexes = self.find_late_rows(&pending_rows, &rules.time_zone, window_us).await?;
         let create_subject = |&(index, _): &(usize, _)| {
             StatusSubject::Reference(self.get_row(index).reference.clone())
         };
         let subjects = Vec::from_iter(pending_rows.iter().map(create_subject));
         let statuses = self.ledger.read_statuses(subjects.into_iter(), 0).await?;
-        for (&(index, _), status) in pending_rows.iter().zip(statuses) {
+        for (&(index, sent_at), status) in pending_rows.iter().zip(statuses) {
             if let PaymentStatus::Settled(position) = status {
-                claims.push((index, position, None));
+                let min_time = sent_at.unwrap_or(0).saturating_sub(window_us);
+                claims.push((index, position, Evidence::History { min_time }));
             }
         }
-        self.verify_settlements(&claims).await?;
+        let unverified_indexes = self.verify_settlements(&claims).await?;
         for &(index, record) in &matches {
             if let OldStatus::Rejected(reason) = record.status
                 && self.plan.results[index].status == RowStatus::NotSent
@@ -167,7 +188,7 @@ impl<'a> Verdicts<'a> {
             }
         }
         matches.retain(|(_, record)| record.status == OldStatus::Ambiguous);
-        let undecided = claims.iter().map(|claim| claim.0).chain(matches.iter().map(|pair| pair.0));
+        let undecided = unverified_indexes.into_iter().chain(matches.iter().map(|pair| pair.0));
         undecided.chain(late_indexes).for_each(|index| self.set_unknown(index));
         Ok(())
     }
@@ -176,48 +197,55 @@ impl<'a> Verdicts<'a> {
     async fn find_late_rows(
         &self,
         rows: &[(usize, Option<Micros>)],
+        time_zone: &TimeZone,
+        window_us: Micros,
     ) -> Result<Vec<usize>, ClientError> {
-        let ClusterLedger { client, cluster } = self.ledger;
-        let rules = client.read_reference_rules().await?;
-        let initial = cluster
-            .get_genesis()
-            .get_reference_limits(self.plan.list.get_bank(), Lifetime::Standard);
-        let lifetime = Duration::from_micros(rules.standard_lifetime_us.min(initial.window_us));
         let rows =
             Vec::from_iter(rows.iter().filter_map(|&(index, sent_at)| Some((index, sent_at?))));
         let subjects = Vec::from_iter(rows.iter().map(|&(index, sent_at)| {
             let mut row = self.get_row(index).clone();
-            row.terms.date = Some(PaymentDate::Day(rules.time_zone.get_date(sent_at)));
+            row.terms.date = Some(PaymentDate::Day(time_zone.get_date(sent_at)));
             row.create_subject()
         }));
         let statuses = self.ledger.read_statuses(subjects.into_iter(), 0).await?;
         // The ledger accepts the day of the upgrade even if a short window has ended within it.
         let now = UNIX_EPOCH.elapsed().unwrap_or_default();
         let late_rows = rows.into_iter().zip(statuses).filter(|&((_, sent_at), status)| {
-            status == PaymentStatus::Expired || Duration::from_micros(sent_at) + lifetime < now
+            status == PaymentStatus::Expired
+                || Duration::from_micros(sent_at.saturating_add(window_us)) < now
         });
         Ok(late_rows.map(|((index, _), _)| index).collect())
     }
 
     /// Settles each row whose payment is at the claimed position. Without the receipt, the record decides.
+    /// Returns the rows whose claims are neither confirmed nor refuted.
     async fn verify_settlements(
         &mut self,
-        claims: &[(usize, EntryPosition, Option<&Record>)],
-    ) -> Result<(), ClientError> {
+        claims: &[(usize, EntryPosition, Evidence<'_>)],
+    ) -> Result<Vec<usize>, ClientError> {
+        let mut unverified_indexes = Vec::new();
         for chunk in claims.chunks(RECEIPT_CHUNK_LENGTH) {
             let positions = Vec::from_iter(chunk.iter().map(|claim| claim.1));
             let receipts = self.ledger.client.fetch_stored_receipts(positions).await?;
-            for &(index, position, record) in chunk {
-                let is_same_payment = match receipts.get(&position) {
-                    Some(receipt) => self.is_receipt_of(index, receipt),
-                    None => record.is_some_and(|record| self.has_transfer_of(index, record)),
+            for &(index, position, evidence) in chunk {
+                let is_same_payment = match (receipts.get(&position), evidence) {
+                    (Some(receipt), Evidence::History { min_time })
+                        if receipt.certificate.header.ledger_time < min_time =>
+                    {
+                        continue;
+                    }
+                    (Some(receipt), _) => self.is_receipt_of(index, receipt),
+                    (None, Evidence::Record(record)) => self.has_transfer_of(index, record),
+                    (None, Evidence::History { .. }) => false,
                 };
                 if is_same_payment {
                     self.set_settled(index, position);
+                } else {
+                    unverified_indexes.push(index);
                 }
             }
         }
-        Ok(())
+        Ok(unverified_indexes)
     }
 
     fn is_receipt_of(&self, index: usize, receipt: &Receipt) -> bool {

@@ -17,6 +17,12 @@ const MAX_BLOCK_COUNT: usize = 256;
 /// A lookup searches this many of the latest blocks first, and then twice as many in each step.
 const FIRST_STEP_HEIGHTS: Height = 1 << 16;
 
+/// Returns whether the history may show more of a reference than `status`. An imported settlement is
+/// only a claim, but the history may have the settlement itself.
+pub(super) fn lacks_verdict(status: PaymentStatus) -> bool {
+    matches!(status, PaymentStatus::Unused | PaymentStatus::NotComparable)
+}
+
 /// Returns the verdict that `row` shows.
 fn get_verdict(StatementRow { position, entry, .. }: &StatementRow) -> Option<PaymentStatus> {
     let create_rejection = |reason| PaymentStatus::Rejected { reason, position: Some(*position) };
@@ -84,8 +90,8 @@ impl<'a> HistorySearch<'a> {
                 self.find_first_result(&PaymentView { transfer, credit: *credit }, times)
             }
             (StatusSubject::Reference(reference), RecordStatus::Known(mut status)) => {
-                if status == PaymentStatus::Unused {
-                    status = self.find_latest_verdict(reference)?;
+                if lacks_verdict(status) {
+                    status = self.find_latest_verdict(reference, status)?;
                 }
                 self.check_access(status).map(|()| status)
             }
@@ -188,7 +194,12 @@ impl<'a> HistorySearch<'a> {
         Ok(undated_verdict.or(is_absent.then_some(late_status)).unwrap_or(PaymentStatus::Expired))
     }
 
-    fn find_latest_verdict(&mut self, reference: &Reference) -> Result<PaymentStatus, Refusal> {
+    /// `status` is that of the records. Only a settlement replaces an imported one.
+    fn find_latest_verdict(
+        &mut self,
+        reference: &Reference,
+        mut status: PaymentStatus,
+    ) -> Result<PaymentStatus, Refusal> {
         let oldest_height = (*self.history.get_heights().start()).max(1);
         let (mut last_height, mut step) = (self.certified_height, FIRST_STEP_HEIGHTS);
         let mut block_count = 0;
@@ -203,15 +214,20 @@ impl<'a> HistorySearch<'a> {
                 }
                 block_count += 1;
                 let rows = self.list_rows(reference, height)?;
-                if let Some(status) =
-                    rows.iter().rev().filter(|row| !is_conflict(&row.entry)).find_map(get_verdict)
-                {
-                    return Ok(status);
+                let rows = rows.iter().rev().filter(|row| !is_conflict(&row.entry));
+                for verdict in rows.filter_map(get_verdict) {
+                    match (status, verdict) {
+                        (_, PaymentStatus::NotComparable) => status = verdict,
+                        (PaymentStatus::Unused, _) | (_, PaymentStatus::Settled(_)) => {
+                            return Ok(verdict);
+                        }
+                        _ => return Ok(status),
+                    }
                 }
             }
             (last_height, step) = (first_height - 1, step.saturating_mul(2));
         }
-        Ok(PaymentStatus::Unused)
+        Ok(status)
     }
 
     /// A key with an account range learns of a reference only if it may read the payment.

@@ -8,7 +8,7 @@ use wulan_types::{
     Access, Height, MAX_STATUS_SUBJECTS, Micros, PaymentStatus, QueryAnswer, Refusal, StatusSubject,
 };
 
-use self::history::HistorySearch;
+use self::history::{HistorySearch, lacks_verdict};
 use super::{Plan, ReadKind};
 
 /// The most subjects of one query that are searched in the history. It bounds the time of one read.
@@ -60,7 +60,7 @@ impl StatusQuery {
     ) -> Option<PaymentStatus> {
         let RecordStatus::Known(status) = *status else { return None };
         let needs_history = matches!(lookup.subject, StatusSubject::Reference(_))
-            && (status == PaymentStatus::Unused || !self.access.permissions.has_all_accounts());
+            && (lacks_verdict(status) || !self.access.permissions.has_all_accounts());
         (!needs_history || self.is_uncertified(status)).then_some(status)
     }
 
