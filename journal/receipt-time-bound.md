@@ -30,3 +30,17 @@ reduced to the view timeouts above, if voters refused new cuts with a stale time
 readings it may keep 15, but each protocol needs a new argument for liveness. Neither was built, because neither restores the bound of a second.
 
 What holds in every run: ledger time never decreases, a request executes no more than 2 s before its creation and never after its expiry, and business days follow heights, not times.
+
+## Review
+
+A model that had not written the argument checked it against the manual and the bugs' records.
+
+**K11: the argument holds**, for f ≥ 1. Premise 3 is true of the speculative protocols too, since signatures wait for the commit. Dating a request in a later block is no remedy,
+because the same delay can follow that block. The argument excludes a bound; it does not show that the lag of a particular stall is minimal.
+
+**B115: it holds only for a guarantee.** No design bounds the lag in every run, nor to a second under a chain of faulty leaders that collect votes. But the reported case needs neither
+leadership nor an unstable network, and nothing here shows that it cannot be fixed. A view timeout can be 0.4 s, so the check of freshness could reduce 30 s to about a second
+while few leaders in a row are faulty. That part of B115 is open because of its cost and its risk to liveness, not because a fix is impossible.
+
+**The lag also applies to deadlines and expiry.** With four real replicas under `pbft`, two were paused for 8 s while a payment with a deadline in 2 s was submitted.
+It settled after the pause in 3 runs of 3. Submitted after the pause, it was rejected in 3 of 3.
