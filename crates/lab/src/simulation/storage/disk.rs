@@ -142,7 +142,7 @@ impl Disk {
             state.has_loss = true;
             self.model.clear_history();
         }
-        self.model.apply_recovery(snapshot.map_or(0, |own| own.height), state.records.clone());
+        self.model.apply_recovery(snapshot.cloned(), state.records.clone());
         Ok(state)
     }
 
@@ -246,8 +246,7 @@ impl Disk {
         let output = self.run_storage(|running| job.run(&*running.store))?;
         let log = &self.running.as_ref()?.log;
         if let Some(snapshot) = log.read_snapshot_above(self.model.snapshot_height) {
-            self.model.snapshot_height = snapshot.manifest.height;
-            self.model.remove_covered_records(&snapshot.manifest);
+            self.model.record_snapshot(snapshot.manifest);
         }
         Some(output)
     }

@@ -1,7 +1,7 @@
 //! What one disk must hold, as follows from the records and syncs that its replica has seen.
 //! Only the checks read it.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 
 use rangemap::RangeInclusiveSet;
@@ -23,6 +23,10 @@ pub struct DiskModel {
     /// The highest block among the synced records.
     synced_height: Height,
     pub snapshot_height: Height,
+    snapshot: Option<SnapshotManifest>,
+    /// The batches that were logged after the commit of a snapshot that covers them. Their blocks
+    /// were certified without these copies, so the storage need not keep them.
+    late_batches: HashSet<BatchId>,
     /// Logged batches and blocks that no certificate covers yet.
     open_batches: BTreeMap<BatchId, Arc<Batch>>,
     open_blocks: BTreeMap<Height, Arc<Block>>,
@@ -39,6 +43,11 @@ impl DiskModel {
     /// Appends `record`, or returns why the log could not link it to its block or batches.
     pub fn append_record(&mut self, record: Record, blocks: &mut CertifiedBlocks) -> CheckResult {
         self.open_record(&record);
+        if let Record::Batch(batch) = &record
+            && self.snapshot.as_ref().is_some_and(|snapshot| !record.is_needed_after(snapshot))
+        {
+            self.late_batches.insert(batch.id);
+        }
         if let Record::Certificate(certificate) = &record {
             let stored = self.close_block(certificate)?;
             blocks.entry(certificate.header.height).or_insert_with(|| remove_payloads(stored));
@@ -84,7 +93,11 @@ impl DiskModel {
                 Record::Certificate(own) => {
                     self.stored_heights.insert(own.header.height..=own.header.height)
                 }
-                Record::Batch(batch) if batch.is_coded() && !batch.is_compact() => {
+                Record::Batch(batch)
+                    if batch.is_coded()
+                        && !batch.is_compact()
+                        && !self.late_batches.contains(&batch.id) =>
+                {
                     let form = self.shares.entry(batch.id).or_insert(batch.get_form());
                     if batch.is_full() {
                         *form = BatchForm::Full;
@@ -96,9 +109,9 @@ impl DiskModel {
         }
     }
 
-    /// Bounds the memory of a long run.
-    pub(super) fn remove_covered_records(&mut self, snapshot: &SnapshotManifest) {
-        self.synced_records.retain(|record| record.is_needed_after(snapshot));
+    pub(super) fn record_snapshot(&mut self, snapshot: SnapshotManifest) {
+        self.synced_records.retain(|record| record.is_needed_after(&snapshot));
+        (self.snapshot_height, self.snapshot) = (snapshot.height, Some(snapshot));
     }
 
     /// Expects none of the blocks and shares so far, after damage to the disk.
@@ -144,10 +157,14 @@ impl DiskModel {
         Ok(())
     }
 
-    pub(super) fn apply_recovery(&mut self, snapshot_height: Height, mut replayed: Vec<Record>) {
+    pub(super) fn apply_recovery(
+        &mut self,
+        snapshot: Option<SnapshotManifest>,
+        mut replayed: Vec<Record>,
+    ) {
         let Self { shares, stored_heights, complete_heights, .. } = std::mem::take(self);
-        *self =
-            Self { snapshot_height, shares, stored_heights, complete_heights, ..Self::default() };
+        *self = Self { shares, stored_heights, complete_heights, ..Self::default() };
+        snapshot.into_iter().for_each(|snapshot| self.record_snapshot(snapshot));
         replayed.iter().for_each(|record| self.open_record(record));
         // The log may have moved a batch behind the votes for it, while both were durable.
         replayed.sort_by_key(|record| !matches!(record, Record::Batch(_)));
