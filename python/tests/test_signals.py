@@ -19,14 +19,15 @@ NAMESPACE_COMMAND = ["unshare", "--map-root-user", "--pid", "--fork", "--kill-ch
 
 
 @contextlib.contextmanager
-def stop_at_exit(command, stop_signal, is_process_1, **pipes):
+def stop_at_exit(command, stop_signal, is_process_1, is_service=False, **pipes):
     """Run `command` during the block, then check that `stop_signal` ends it."""
     with subprocess.Popen(NAMESPACE_COMMAND * is_process_1 + command, **pipes) as process:
         try:
             yield process
             children = Path(f"/proc/{process.pid}/task/{process.pid}/children")
             os.kill(int(children.read_text()) if is_process_1 else process.pid, stop_signal)
-            assert process.wait(60) == (128 + stop_signal if is_process_1 else -stop_signal)
+            signal_code = 128 + stop_signal if is_process_1 else -stop_signal
+            assert process.wait(60) == (0 if is_service else signal_code)
         finally:
             process.kill()
 
@@ -56,6 +57,9 @@ def test_a_signal_ends_a_blocked_summary(network, tmp_path, stop_signal, is_proc
 def test_a_signal_ends_the_start_of_a_replica(tmp_path, stop_signal, is_process_1):
     os.mkfifo(tmp_path / "config.toml")
     command = [os.environ["WULAN_BINARY"], "start", "--home", tmp_path]
-    with contextlib.ExitStack() as stack, stop_at_exit(command, stop_signal, is_process_1):
+    with (
+        contextlib.ExitStack() as stack,
+        stop_at_exit(command, stop_signal, is_process_1, is_service=True),
+    ):
         # This returns once the replica reads its configuration.
         stack.enter_context(open(tmp_path / "config.toml", "w"))
