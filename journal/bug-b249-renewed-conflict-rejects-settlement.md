@@ -1,5 +1,7 @@
 # B249: a settled transaction got RJCT at another path (partly fixed)
 
+**Closed in 0.5.0** by [dated references](dated-references.md). The rest describes release 0.4.0 and its tests.
+
 **Found by** a model that tested payment files and had not written them.
 
 **Symptom.** A conflict was rerun after the window. A later message that repeated the settled transaction then got `ACSC` at its path, and `RJCT` with AM12 at another.

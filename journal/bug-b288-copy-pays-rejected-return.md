@@ -1,6 +1,8 @@
 # B288: a copy at another path pays a return that has a final `RJCT`
 
-**Found by** the model that fixed [B287](bug-b287-rerun-pays-rejected-return.md), with a variant of its reproduction. The bug is open.
+**Closed in 0.5.0** by [dated references](dated-references.md). The rest describes release 0.4.0 and its tests.
+
+**Found by** the model that fixed [B287](bug-b287-rerun-pays-rejected-return.md), with a variant of its reproduction.
 
 **Symptom.** A pacs.004 names its credit only by `OrgnlUETR`, and gets `return_window_ended`. The credit has left the retained blocks,
 and the payer uses the UETR again. A copy of the message at a path without those results then returns the new credit, with `ACSC`.

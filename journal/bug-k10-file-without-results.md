@@ -1,5 +1,7 @@
 # K10: A file without its results pays again (partly fixed)
 
+**Closed in 0.5.0** by [dated references](dated-references.md). The rest describes release 0.4.0 and its tests.
+
 - **Found by** the project's own manual, as a known limit.
 - **Symptom:** A newly written copy paid again after the window, or with a rewritten reference.
 - **Cause:** The modification time was its only age.
