@@ -26,7 +26,8 @@ fn four_banks_follow_the_deployment_page() {
     );
     let exit_code = shell.wait_for_exit();
     let output = fs::read_to_string(output_path).unwrap();
-    assert_eq!(exit_code, Some(0), "{output}");
+    let first_log = fs::read_to_string(directory.path().join("alder/replica.log"));
+    assert_eq!(exit_code, Some(0), "{output}\n{first_log:?}");
 
     let mut remaining_output = output.as_str();
     for expected in [

@@ -37,7 +37,10 @@ fn readiness_follows_the_cluster_and_liveness_does_not() {
 #[test]
 fn the_alert_rules_name_existing_metrics() {
     let directory = tempfile::tempdir().unwrap();
-    let testnet = Testnet::start_cluster(directory.path());
+    let testnet = Testnet::start_with_options(directory.path(), "--archives");
+    wait_until("replica 0 has polled its archive", || {
+        testnet.fetch_page("/metrics").1.contains("wulan_archive_")
+    });
     // The other replicas' refusals can end the command before replica 0 has sent its own.
     wait_until("replica 0 counts a refusal", || {
         run_wulan(directory.path(), "statement 1-1 --replica 0", 4);

@@ -173,7 +173,7 @@ fn seven_banks_reconcile_a_day_with_stolen_keys_and_a_moved_replica() {
         });
     };
 
-    submit_proposal(path, "replication --pin partial", QUORUM, 0);
+    submit_proposal(path, "replication --pin coded", QUORUM, 0);
     wait_for_payments();
     let stolen_position = replace_stolen_admin_key(path);
     wait_for_payments();
