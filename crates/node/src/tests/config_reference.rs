@@ -22,12 +22,12 @@ const ACTIVE_LINES: &str = r#"
 cluster_id = "0000000000000000000000000000000000000000000000000000000000000000"
 peer_listen_address = "0.0.0.0:7400"
 client_listen_address = "0.0.0.0:7401"
-storage.marker_file = "/mnt/second-volume/wulan.marker"
 operator_listen_address = "127.0.0.1:7402"
 "#;
 
 /// A value for each other key that is unset by default.
 const EXAMPLE_LINES: &str = r#"
+storage.marker_file = "/mnt/second-volume/wulan.marker"
 data_directory = "data"
 thread_count = 8
 max_reserved_memory_bytes = 1610612736
