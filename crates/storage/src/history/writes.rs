@@ -4,11 +4,10 @@ use std::io;
 use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering::Relaxed;
 
-use wulan_types::{Height, Micros, Request, Signable};
+use wulan_types::{Digest, Height, Micros, Request, Signable};
 
 use super::catalog::{Backoff, Source, clip_heights};
 use super::copies::BlockCopies;
-use super::error::ReadError;
 use super::files::FilePair;
 use super::local::{History, ReaderCache};
 use super::reader::HistoryReader;
@@ -158,17 +157,19 @@ impl ArchiveRefill {
         self.next_height = segment.last_height + 1;
         let heights = clip_heights(&gaps, &segment.get_heights());
         let first_height = heights.first().map_or(segment.last_height, |run| *run.start());
-        let Ok(digests) = prove_headers(history, &**archive, Segment { first_height, ..segment })
-        else {
-            return Ok(true);
+        let first_height = match archive.find_next_block(first_height) {
+            Ok(Some((height, _))) if height <= segment.last_height => height,
+            _ => return Ok(true),
         };
+        let digests = prove_headers(history, &**archive, Segment { first_height, ..segment });
         let (cache, readable) =
             (ReaderCache::create_for_scan(), history.catalog.lock().list_readable_heights());
         let blocks = heights.into_iter().flatten().filter_map(|height| {
+            let expected_digest = digests.get((segment.last_height - height) as usize)?;
             let stored = archive.read_stored_block(height).ok()?;
             let digest = stored.block.header.compute_digest(&history.cluster_id);
             let has_share = stored.batches.iter().all(|batch| batch.contains_share(history.member));
-            (digest == digests[(segment.last_height - height) as usize]
+            (digest == *expected_digest
                 && (has_share || !readable.contains(&height))
                 && stored.verify_contents(VerificationDepth::Contents).is_ok())
             .then(|| Ok(history.complete_block(&cache, stored)))
@@ -177,24 +178,21 @@ impl ArchiveRefill {
     }
 }
 
-/// Returns the digests of the archive's headers of `segment`, last first, if they lead to its id.
-fn prove_headers(
-    history: &History,
-    archive: &dyn HistoryReader,
-    segment: Segment,
-) -> Result<Vec<wulan_types::Digest>, ReadError> {
-    let (mut digests, mut expected_digest) = (Vec::new(), segment.id);
-    for height in segment.get_heights().rev() {
-        let header = &archive.read_block(height)?.0.header;
-        let digest = header.compute_digest(&history.cluster_id);
-        if expected_digest.replace(header.parent).is_some_and(|expected| expected != digest) {
+/// Returns the digests of the headers of `segment` that lead to its id, last first. Stored blocks
+/// supply theirs, since an archive that has only a part of a segment waits for it to be sealed.
+fn prove_headers(history: &History, archive: &dyn HistoryReader, segment: Segment) -> Vec<Digest> {
+    let mut expected_digest = segment.id;
+    let prove_header = |height| {
+        let (block, _) = history.read_block(height).or_else(|_| archive.read_block(height)).ok()?;
+        let digest = block.header.compute_digest(&history.cluster_id);
+        if expected_digest.replace(block.header.parent).is_some_and(|expected| expected != digest) {
             tracing::error!(
                 height,
                 "a block in the archive is not an ancestor of its segment's id"
             );
-            return Err(ReadError::Missing { height });
+            return None;
         }
-        digests.push(digest);
-    }
-    Ok(digests)
+        Some(digest)
+    };
+    segment.get_heights().rev().map_while(prove_header).collect()
 }

@@ -64,3 +64,23 @@ fn the_archive_refills_lost_segments_unless_its_blocks_have_another_id() {
         assert_stored(&*stepped.restart().store, &chain, 1..=expected_gaps[0].start() - 1);
     }
 }
+
+/// An earlier release can leave one segment divided between its archive and its data directory.
+#[test]
+fn an_archive_that_ends_within_a_segment_refills_the_ancestors_of_stored_blocks() {
+    let chain = Chain::new(0);
+    for (archived_chain, archived_heights, expected_gaps) in [
+        (&chain, 1..=70, vec![]),
+        (&chain, 11..=80, vec![1..=10]),
+        (&Chain::new(1), 1..=70, vec![1..=70]),
+    ] {
+        let mut stepped = SteppedStorage::new();
+        stepped.store.require_segments(&chain.list_segments(100));
+        stepped.store_blocks(&chain, 71..=100);
+        stepped.store.attach_archive(create_archive(
+            archived_heights.map(|height| archived_chain.create_block(height)),
+        ));
+        stepped.run_for(3 * SECOND);
+        assert_eq!(list_unreadable_heights(&stepped.store), expected_gaps);
+    }
+}
