@@ -53,6 +53,10 @@ impl ArchiveProcess {
         let archiver = Arc::new(Archiver::open(config, Box::new(member))?);
         let Some(server) = Server::bind_socket(config)? else { return Ok(None) };
         archiver.watch_location()?;
+        // The object store creates files with the umask's mode, so the directory must protect them.
+        if let Some(directory) = config.get_directory() {
+            wulan_storage::file_system::restrict_permissions(directory);
+        }
         let (mut repair, mut scrub) = (RepairSchedule::new(), ScrubSchedule::new());
         archiver
             .spawn_task(Task::Monitor, |own| own.watch_location().map(|()| MONITOR_INTERVAL))?;

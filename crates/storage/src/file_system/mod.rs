@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 
 pub use operations::{AtomicFile, allow_missing, is_space_error};
 pub use os::OsFileSystem;
-pub(crate) use os::restrict_permissions;
+pub use os::restrict_permissions;
 pub use simulated::{Damage, SimulatedFileSystem};
 
 /// The alignment of the buffers, offsets and lengths of direct writes.

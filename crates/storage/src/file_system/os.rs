@@ -172,7 +172,7 @@ impl Drop for OsFile {
 
 /// Takes away the access of the group and of others to `path` and its contents. A failure is
 /// only logged: a volume's root may have another owner, and some file systems have no permissions.
-pub(crate) fn restrict_permissions(path: &Path) {
+pub fn restrict_permissions(path: &Path) {
     let entries = fs::read_dir(path).into_iter().flatten().flatten();
     for entry in entries.filter(|entry| entry.metadata().is_ok_and(|metadata| is_shared(&metadata)))
     {
