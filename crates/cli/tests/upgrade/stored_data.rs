@@ -18,6 +18,14 @@ test_samples!(version_1: VERSION_1, version_2: VERSION_2, version_3: VERSION_3, 
     a_statement_covers_the_history_on_both_sides_of_the_upgrade,
 ]);
 
+mod replayed_references {
+    use super::references_after_the_snapshot_stay_taken;
+
+    test_samples!(version_2: VERSION_2, version_3: VERSION_3, version_4: VERSION_4; [
+        references_after_the_snapshot_stay_taken,
+    ]);
+}
+
 fn read_expected(cluster: &Cluster, name: &str) -> Value {
     serde_json::from_slice(
         &std::fs::read(cluster.get_path().join(format!("expected/{name}.json"))).unwrap(),
@@ -32,7 +40,9 @@ fn audit_totals_and_receipts_are_equal_before_and_after_the_upgrade(sample: Samp
         [old_blocks.len(), old_headers.len()].map(|count| count as Height),
         [sample.certified_height, sample.logged_height]
     );
-    assert_eq!(run_wulan(&cluster, 0, "verify-receipt receipt.json").0, 0);
+    for name in ["receipt"].into_iter().chain((sample.version >= 3).then_some("credit")) {
+        assert_eq!(run_wulan(&cluster, 0, &format!("verify-receipt {name}.json")).0, 0, "{name}");
+    }
     let check_totals = |cluster: &Cluster, blocks: &[Arc<Block>]| {
         let (code, audit) = run_wulan(cluster, 0, "audit");
         let decisions = blocks.iter().filter(|block| block.header.decision_digest.is_some());
@@ -161,6 +171,26 @@ fn balances_references_and_executed_requests_are_kept(sample: Sample) {
     cluster.run_until(|cluster| cluster.refusals == Some(vec![Refusal::UnknownTerminal]));
 }
 
+/// Repeats the last old settlement, whose record only the replay of the log creates.
+fn references_after_the_snapshot_stay_taken(sample: Sample) {
+    let mut cluster = Cluster::extract_sample(sample);
+    let requests = read_logged_requests(&cluster);
+    cluster.start_all();
+    let receipts = cluster.submit_requests(3, &requests);
+    let old_receipts =
+        receipts.iter().filter(|own| own.get_position().height <= sample.logged_height);
+    let last_receipt = old_receipts.max_by_key(|own| own.get_position()).unwrap();
+    let EntryPosition { height, index } = last_receipt.get_position();
+    assert!(height > sample.snapshot_height);
+    let operation = last_receipt.proof.entry.operation.clone();
+    let digest = last_receipt.proof.entry.request_digest;
+    let request = requests.iter().find(|request| request.digest == digest).unwrap();
+    assert_eq!(
+        submit_payment(&mut cluster, "terminal.key", operation, request.get_remittance()),
+        Outcome::AlreadySettled { height, index }
+    );
+}
+
 /// Bank 3 was down for most of these payments, and bank 1 had pruned them.
 fn receipts_remittances_and_the_closed_day_are_served(sample: Sample) {
     let mut cluster = Cluster::extract_sample(sample);
@@ -221,7 +251,12 @@ fn check_served_history(cluster: &mut Cluster, old_blocks: &[Arc<Block>]) {
         let answer = cluster.send_query(bank, QueryKind::ClosedDay { day: 1 });
         let QueryAnswer::ClosedDay(day) = answer else { panic!("bank {bank}: {answer:?}") };
         assert!(day.verify_positions() && day.receipt.verify_proof(&cluster.committee));
-        assert_eq!(day.positions[0], if sample.version == 2 { -300 } else { -330 });
+        let expected = match sample.version {
+            2 => [-300, 300, 0, 0, 0, 0],
+            3 => [-330, 300, 30, 0, 0, 0],
+            _ => [-330, 3_307, 30, 0, -3_107, 100],
+        };
+        assert_eq!(day.positions, expected);
     }
 }
 

@@ -93,6 +93,7 @@ impl Progress {
                         || world.history.is_history_complete(
                             world.queue.now,
                             &world.machines,
+                            &world.keys.committee,
                             &world.certified_blocks,
                             *history_heights,
                         ))

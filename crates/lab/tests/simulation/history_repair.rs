@@ -1,5 +1,7 @@
 //! Shards after execution, among 7 members of which any 3 decode. Each run also checks that every
-//! correct member ends with its own shards .
+//! correct member ends with its own shards, and has cached no forged request.
+
+use std::sync::Arc;
 
 use wulan_lab::scenario::{FaultKind, Rate};
 use wulan_lab::simulation::{
@@ -10,11 +12,14 @@ use wulan_replica::{
 };
 use wulan_types::{
     Batch, BatchForm, Control, Micros, Payload, Policy, ProtocolKind, ReplicaId, Replication,
-    Request, SECOND,
+    Request, SECOND, Tip,
 };
 
 use crate::coded_lanes::create_coded_plan;
-use crate::support::{add_disruption, create_fault, create_plan, mark_byzantine, run_scripted};
+use crate::restarted_ackers::create_coded_batch;
+use crate::support::{
+    add_disruption, create_ack, create_fault, create_plan, mark_byzantine, run_scripted,
+};
 
 fn create_repair_plan(duration: Micros) -> Plan {
     let mut plan = create_coded_plan(ProtocolKind::Pbft, duration);
@@ -128,12 +133,18 @@ fn returning_members_vote_first_and_then_get_only_their_own_shards_from_busy_own
     assert_eq!(statuses[19].fault_margin, 2);
 }
 
+/// Runs `plan`, and checks that every correct member ends with all requests of its bank.
+fn run_and_check_caches(plan: &Plan, script: impl FnMut(&mut Transit)) {
+    assert_eq!(run_scripted(plan, script).coverage.marks.get("own_request_is_not_cached"), None);
+}
+
 /// Only members 0 to 2 answer, so each of them needs its own shard too.
 #[test]
 fn payees_decode_from_exactly_enough_shards_when_the_owners_refuse() {
     let (mut plan, mut shard_count) = (create_repair_plan(2 * SECOND), 0);
     mark_byzantine(&mut plan, &[5, 6]);
-    run_scripted(&plan, |transit| {
+    add_idle_phase(&mut plan, 10.0);
+    run_and_check_caches(&plan, |transit| {
         let Some(payloads) = get_payloads(transit) else { return };
         shard_count +=
             payloads.iter().filter(|payload| matches!(payload, Some(Payload::Shards(_)))).count();
@@ -283,7 +294,7 @@ fn requests_with_a_forged_signature_or_remittance_are_fetched_again() {
 fn run_with_forged_requests(mut plan: Plan, forgers: &[ReplicaId]) {
     let mut forged_count = 0;
     mark_byzantine(&mut plan, forgers);
-    run_scripted(&plan, |transit| {
+    run_and_check_caches(&plan, |transit| {
         let PeerMessage::TransferResponse {
             response: TransferResponse::Payloads(payloads), ..
         } = &mut transit.message
@@ -404,4 +415,49 @@ fn a_wiped_member_counts_as_faulty_until_it_has_its_share_also_across_a_restart(
         );
     }
     assert_eq!(statuses[28].fault_margin, 3);
+}
+
+/// Members 10 to 12 of 13 are Byzantine, and five shards decode. They send the shards of a batch to
+/// six members, and certify it only at two of those. They release it once two others were wiped in turn.
+#[test]
+fn hidden_batch_keeps_its_payload_while_its_ackers_are_wiped_in_turn() {
+    let mut plan = create_large_plan(20 * SECOND);
+    plan.scenario.replicas = 13;
+    let (byzantine_members, owner) = ([10, 11, 12], 12);
+    mark_byzantine(&mut plan, &byzantine_members);
+    for (start, member) in [(3 * SECOND, 3), (11 * SECOND, 4)] {
+        let wipe = create_fault(FaultKind::Wipe, &[member]);
+        add_disruption(&mut plan, start..start + SECOND / 10, wipe);
+    }
+    let (mut hidden, mut is_released) = (None::<Arc<Batch>>, false);
+    let outcome = run_scripted(&plan, |transit| {
+        let create_acks =
+            |batch: &Batch, to| byzantine_members.map(|from| (from, to, create_ack(batch.id)));
+        match (&hidden, transit.message.clone()) {
+            (None, PeerMessage::Batch(batch)) if batch.id.lane == owner && transit.time > 0 => {
+                let parent =
+                    Tip { position: batch.id.position - 1, digest: batch.header.value.parent };
+                let batch = create_coded_batch(transit, owner, parent);
+                for to in 3..9 {
+                    let share =
+                        batch.create_forms(&[batch.get_assigned_form(to)]).unwrap().remove(0);
+                    transit.injections.push((owner, to, PeerMessage::Batch(share.into())));
+                }
+                transit.injections.extend((5..7).flat_map(|to| create_acks(&batch, to)));
+                hidden = Some(batch.into());
+            }
+            (Some(batch), _) if transit.time >= 18 * SECOND && !is_released => {
+                for to in 0..10 {
+                    let message = PeerMessage::Batch(batch.create_compact_form().unwrap().into());
+                    transit.injections.push((owner, to, message));
+                    transit.injections.extend(create_acks(batch, to));
+                }
+                is_released = true;
+            }
+            _ => {}
+        }
+        transit.drop_if(hidden.is_some() && transit.from == owner);
+    });
+    let id = hidden.unwrap().id;
+    assert!(outcome.chain.iter().any(|block| block.batches.contains(&id)));
 }

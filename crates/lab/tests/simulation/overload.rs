@@ -117,6 +117,7 @@ fn overloaded_executors_keep_their_throughput_and_recover() {
     let rates =
         [0, 1, 2].map(|offset| run_overload(create_hardware(), "rtt_ms = 30", 2_800, 2, offset));
     assert!(rates.iter().sum::<f64>() / 3.0 >= 0.93 * 2_800.0, "{rates:?}");
+    assert!(rates.iter().all(|&rate| rate >= 0.89 * 2_800.0), "{rates:?}");
 }
 
 #[test]

@@ -15,12 +15,12 @@ fn add_restart(plan: &mut Plan, start: Micros, replicas: Vec<ReplicaId>) {
     add_disruption(plan, start..start + 20 * MILLISECOND, DisruptionKind::PowerLoss { replicas });
 }
 
-fn create_coded_batch(transit: &Transit, parent: Tip) -> Batch {
+pub fn create_coded_batch(transit: &Transit, owner: ReplicaId, parent: Tip) -> Batch {
     let (keys, time) = (transit.keys, transit.unix_time);
     let operation = Operation::Balance { account: AccountId { bank: BankId(0), number: 0 } };
     let terminal = keys.create_signer("terminal", 0, 0);
     let request = Request::sign(&*terminal, &keys.committee.cluster_id, time, operation, &[]);
-    Batch::sign_coded(&keys.create_keyring(0), parent, time, Vec::new(), vec![request.unwrap()])
+    Batch::sign_coded(&keys.create_keyring(owner), parent, time, Vec::new(), vec![request.unwrap()])
 }
 
 /// Member 0 sends a valid batch in full to f correct members, and as shards if `sends_shards`
@@ -47,7 +47,7 @@ fn run_restart_of_ackers(protocol: ProtocolKind, sends_shards: bool) {
         let (mut tip, mut batch_id, mut ackers) = (Tip::default(), None, ReplicaSet::default());
         let outcome = run_scripted_plan(&plan, |transit| {
             if transit.time >= PARTITION_START && batch_id.is_none() {
-                let full = create_coded_batch(transit, tip);
+                let full = create_coded_batch(transit, 0, tip);
                 batch_id = Some(full.id);
                 for &to in correct_members {
                     let batch = match sends_shards && restarting_members.contains(&to) {

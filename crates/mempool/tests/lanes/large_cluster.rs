@@ -48,13 +48,19 @@ pub fn list_verified_percentages(cluster: &Cluster) -> Vec<usize> {
 
 #[test]
 fn owner_forwards_its_requests_while_optimism_about_its_lane_is_withdrawn() {
-    let mut cluster = create_cluster(Replication::Coded, TipMode::Optimistic);
+    check_forwarding(Replication::Coded, 2 * SECOND);
+    // The forwarded share falls half as fast under full replication.
+    check_forwarding(Replication::Full, 3 * SECOND);
+}
+
+fn check_forwarding(replication: Replication, recovery_duration: Micros) {
+    let mut cluster = create_cluster(replication, TipMode::Optimistic);
     cluster.replicas[5].rate = 5 * BANK_RATE;
     cluster.drop_rule =
         Box::new(|from, to, packet| from == 5 && to != 0 && matches!(packet, Packet::Batch(_)));
     cluster.run_for(200 * MILLISECOND);
     cluster.drop_rule = Box::new(|_, _, _| false);
-    let [delayed_count, recovered_count] = [SECOND / 4, 2 * SECOND].map(|duration| {
+    let [delayed_count, recovered_count] = [SECOND / 4, recovery_duration].map(|duration| {
         cluster.run_for(duration);
         cluster.replicas[5].counters = Counters::default();
         cluster.run_for(SECOND / 4);

@@ -89,6 +89,19 @@ impl State {
         assert!(matches!(self.execute_request(request), Answer::Settled { .. }));
     }
 
+    pub fn apply_proposal(&mut self, action: ConsortiumAction) {
+        let (created_at, nonce) = (Some(self.get_time()), self.entries.len() as u64);
+        let proposal = ConsortiumProposal { created_at, action, nonce, expires_at: Micros::MAX };
+        let digest = proposal.compute_digest(&self.cluster.committee.cluster_id);
+        let approvals = Vec::from_iter((0..3).map(|bank| {
+            let admin = self.cluster.create_signer("admin", bank, 0);
+            Approval { key: admin.get_public_key(), signature: admin.sign_digest(&digest) }
+        }));
+        let operation = Operation::Consortium(ConsortiumRequest { proposal, approvals }.into());
+        let request = self.sign_operation("admin", operation, "");
+        assert!(matches!(self.execute_request(request), Answer::Settled { .. }));
+    }
+
     pub fn list_entries(&self) -> impl Iterator<Item = (EntryPosition, Micros, &Entry)> {
         (1..)
             .zip(&self.entries)

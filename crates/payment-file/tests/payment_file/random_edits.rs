@@ -1,6 +1,6 @@
 //! Three machines run copies and edits of lists and messages, at the same time and long after every
-//! lifetime. Runs are killed, history is pruned, and one replica lies. `WULAN_FILE_SEEDS` sets the
-//! number of seeds.
+//! lifetime. Runs are killed, history is pruned, lifetimes change, and one replica lies.
+//! `WULAN_FILE_SEEDS` sets the number of seeds.
 //!
 //! Each intended payment has its own amount, which no edit changes, so the ledger's entries show how
 //! often it was paid.
@@ -15,7 +15,9 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::time::{sleep, timeout};
 use wulan_payment_file::{Report, RowStatus};
-use wulan_types::{EntryPosition, Operation, Outcome, TimeZone};
+use wulan_types::{
+    BankId, ConsortiumAction, EntryPosition, Operation, Outcome, ReferenceLimits, SECOND, TimeZone,
+};
 
 use crate::harness::{Harness, format_results};
 use crate::messages::{INSTANT, format_message, format_transaction};
@@ -141,6 +143,17 @@ impl Simulation {
         state.set_frozen(1, random.random_bool(0.2));
     }
 
+    fn change_lifetimes(&mut self) {
+        let [standard, instant] =
+            [[3_600, 2 * 86_400, 30 * 86_400], [60, 900, 3_600]].map(|durations_s| {
+                let window_us = durations_s.choose(&mut self.random).unwrap() * SECOND;
+                ReferenceLimits { window_us, capacity: 10_000 }
+            });
+        let (mut state, bank) = (self.ledger.0.lock(), BankId(0));
+        state.apply_proposal(ConsortiumAction::SetReferenceLimits { bank, limits: standard });
+        state.apply_proposal(ConsortiumAction::SetInstantReferenceLimits { bank, limits: instant });
+    }
+
     async fn run_files(&mut self) {
         let jobs = Vec::from_iter((0..self.machines.len()).map(|_| {
             let [interrupt_ms, kill_ms] = [(); 2].map(|()| {
@@ -232,6 +245,9 @@ async fn no_payment_is_made_twice_or_misreported() {
             }
             if simulation.random.random_bool(0.4) {
                 simulation.edit_file();
+            }
+            if seed % 2 == 1 && simulation.random.random_bool(0.2) {
+                simulation.change_lifetimes();
             }
             simulation.change_conditions();
             simulation.run_files().await;

@@ -52,6 +52,25 @@ fn prunes_to_the_watermark_and_keeps_an_unexecuted_batch() {
 }
 
 #[test]
+fn no_watermark_prunes_the_log_after_the_snapshot() {
+    let (chain, config) = (Chain::new(200), create_config(32768));
+    for watermark in [101, 201] {
+        let directory = tempdir().unwrap();
+        let mut harness = Harness::open(directory.path(), &config);
+        harness.append_with_snapshots(&chain, 1..=100);
+        harness.append_blocks(&chain, 101..=300);
+        harness.store.require_segments(&chain.list_segments(300));
+        harness.store.raise_watermark(watermark);
+        while harness.store.run_background_step(0).unwrap() {}
+        drop(harness);
+        let harness = Harness::open(directory.path(), &config);
+        assert_eq!(harness.store.read_block(100), Err(ReadError::Pruned { watermark }));
+        assert!(harness.recovered.records == chain.create_records(101..=300));
+        harness.assert_stored(&chain, watermark..=300);
+    }
+}
+
+#[test]
 fn disk_use_is_flat_at_a_constant_load() {
     let (directory, chain) = (tempdir().unwrap(), Chain::new(200));
     let mut harness = Harness::open(directory.path(), &create_config(65536));

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use wulan_storage::HistoryDirectory;
 use wulan_storage::history::{HistoryReader, Segment, SegmentFile, StoredBlock};
-use wulan_types::{Batch, BatchForm, Height};
+use wulan_types::{Batch, BatchForm, Committee, Height, mark_coverage};
 
 use super::disk::Disk;
 use super::settings::{DATA_DIRECTORY, FileClass};
@@ -47,11 +47,14 @@ impl MissingPart<'_> {
 pub(super) struct Audit<'a> {
     machines: &'a [Machine],
     directories: Vec<OnceCell<Option<Box<HistoryDirectory>>>>,
+    /// These include the request caches, which are never synced.
+    unsynced_directories: Vec<OnceCell<Option<Box<HistoryDirectory>>>>,
 }
 
 impl<'a> Audit<'a> {
     pub fn new(machines: &'a [Machine]) -> Self {
-        Self { machines, directories: machines.iter().map(|_| OnceCell::new()).collect() }
+        let create_cells = || machines.iter().map(|_| OnceCell::new()).collect();
+        Self { machines, directories: create_cells(), unsynced_directories: create_cells() }
     }
 
     fn get_directory(&self, index: MachineIndex) -> Option<&HistoryDirectory> {
@@ -77,6 +80,37 @@ impl<'a> Audit<'a> {
             })
             .map(|(_, batch)| MissingPart::Share(batch))
             .collect()
+    }
+
+    /// Returns whether each request that `index` has cached for `expected` is one of its bank in that block,
+    /// and has valid signatures.
+    pub fn verify_cached_requests(
+        &self,
+        index: MachineIndex,
+        expected: &StoredBlock,
+        committee: &Committee,
+    ) -> bool {
+        if !expected.batches.iter().any(|batch| batch.is_coded()) {
+            return true;
+        }
+        let open_directory = || inspect_disk(&self.machines[index].disk, false).map(Box::new);
+        let Some(directory) = self.unsynced_directories[index].get_or_init(open_directory) else {
+            return true;
+        };
+        let bank = committee.get_bank(self.machines[index].id);
+        let own_entries = expected.block.entries.iter().filter(|entry| entry.has_party(bank));
+        let own_digests = Vec::from_iter(own_entries.map(|entry| entry.request_digest));
+        let own_requests = directory.read_requests(&expected.block, &own_digests);
+        mark_coverage(
+            "own_request_is_not_cached",
+            own_requests.is_ok_and(|own| own.contains(&None)),
+        );
+        let requests = directory.read_single_requests(expected.get_height()).unwrap_or_default();
+        let mut checks = Vec::new();
+        requests.iter().all(|request| {
+            own_digests.contains(&request.digest)
+                && request.add_checks(&committee.cluster_id, &mut checks)
+        }) && committee.scheme.verify_all(&checks)
     }
 
     fn list_sources(

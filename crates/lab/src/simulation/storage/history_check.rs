@@ -7,7 +7,8 @@ use rangemap::RangeInclusiveSet;
 use wulan_replica::{MemberHealth, ReplicaStatus};
 use wulan_storage::history::{HistoryReader, HistoryStore, Segment, StoredBlock};
 use wulan_types::{
-    BatchId, Height, HeightRange, Micros, ReplicaSet, SECOND, get_fault_bound, mark_coverage,
+    BatchId, Committee, Height, HeightRange, Micros, ReplicaSet, SECOND, get_fault_bound,
+    mark_coverage,
 };
 
 use super::audit::{Audit, MissingPart, list_sealed_segments};
@@ -254,6 +255,7 @@ impl HistoryCheck {
         &mut self,
         now: Micros,
         machines: &[Machine],
+        committee: &Committee,
         blocks: &CertifiedBlocks,
         (last_height, closed_height): (Height, Height),
     ) -> bool {
@@ -264,8 +266,9 @@ impl HistoryCheck {
         let mut indexes = (0..self.members.len())
             .filter(|&index| !machines[index].is_byzantine && machines[index].process.is_some());
         self.missing_part = indexes.find_map(|index| {
-            let problem = (self.find_missing_part(&audit, index, blocks, last_height))
-                .or_else(|| self.find_misplaced_segment(&machines[index], closed_height))?;
+            let problem =
+                (self.find_missing_part(&audit, index, committee, blocks, last_height))
+                    .or_else(|| self.find_misplaced_segment(&machines[index], closed_height))?;
             Some(format!("replica {index} {problem}"))
         });
         self.audit_due_at = now + STATUS_INTERVAL;
@@ -276,6 +279,7 @@ impl HistoryCheck {
         &mut self,
         audit: &Audit,
         index: MachineIndex,
+        committee: &Committee,
         blocks: &CertifiedBlocks,
         last_height: Height,
     ) -> Option<String> {
@@ -291,6 +295,9 @@ impl HistoryCheck {
                 audit.list_missing_parts(index, expected).into_iter().find(is_required)
             {
                 return Some(format!("lacks {}", part.describe_part(height)));
+            }
+            if !audit.verify_cached_requests(index, expected, committee) {
+                return Some(format!("has cached a forged request for block {height}"));
             }
             self.members[index].audited_height = height;
         }
