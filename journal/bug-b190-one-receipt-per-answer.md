@@ -16,7 +16,7 @@ A silent replica at first held its turn for a whole query timeout. Now the next 
 **Limit.** Receipts that only the faulty replica stores still come at its rate. No other source exists, so a deadline could only turn the delay into an error.
 
 **Tests.** `other_replicas_supply_receipts_if_the_home_replica_sends_one_per_answer`, `a_silent_replica_does_not_keep_the_others_from_supplying_receipts`.
-`the_only_holder_cannot_slow_receipts` is expected to fail.
+Until f09f054, `the_only_holder_cannot_slow_receipts` was expected to fail. That limit still applies to waived archives and to blocks that an earlier release pruned.
 
 ## Closed
 

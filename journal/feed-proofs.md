@@ -62,3 +62,18 @@ The only later value that depends on header h is header h + 1, of which only a d
 must refuse both. That covers the first part of the known issue. Its second part, that a faulty member can divert the search for provable blocks, is a weakness of the search and not impossible to fix.
 
 Within the fault bound, neither premise holds for a new block above the watermark: every correct member stores it. The repair loop therefore still relies on children and on f + 1 equal headers, and fetches no block proofs.
+
+## Review of both arguments
+
+A model that had written neither checked them against the formats and the code. It ran nothing for this.
+
+**B20 holds, with two corrections.** The two ledgers must differ in two entries, a credit and an equal debit by another key, since otherwise a balance or the bank's net position tells them apart.
+And leaves are unsalted, so the entries must be ones that the reader cannot guess. One such pair suffices. For old blocks this is an impossibility. For a key with an account range on new blocks it follows
+from the choice of one running hash for each bank. There, f false attestations leave exactly f + 1 correct archives, so the outage of one suspends such a reader too.
+
+**B153 holds only for part of the known issue.** The argument is sound where at most f members with current keys vouch for block h, as its holders or as its signers. It needs no f + 1 retired keys: one, beside f faulty signers, suffices.
+It assumes that no copy of header h or h + 1 survives in a verified return or key change, and that h is not the last old block, which is the first leaf of `history_root`.
+
+It does not cover a block whose holders and current signers number f + 1 only together. At n = 4, let member 2 alone send a block that member 0 and a retired key have signed. One of members 0 and 2 is correct, so the block is true.
+`store_blocks` refuses it, because it compares the senders and the signers with f + 1 separately. That part is open, like the diverted search, and counting their union would fix it. No test has this case:
+the only source in `blocks_below_a_gap_that_a_retired_key_signs_are_not_stored_and_count_as_one_fault` is also the current signer.

@@ -169,3 +169,44 @@ The new expected failures were checked for races, by the code:
 | B266 | Non-strict, and accepts any exception. So it cannot fail CI, but does not report a broken setup either |
 | B286 | Strict, without a race: the request has no body, so no unread data resets the connection |
 | B289 | Deterministic: one thread and a simulated clock |
+
+## Tests changed for release 0.5.0
+
+Of the 1,821 test functions of f09f054, 400 names were gone after the redesigns, and about 220 other bodies had changed. A model that had written none of this read those changed bodies, the simulator's invariants and the
+stored plans. It compared the deleted names with their authors' reasons, and read old and new code where a loss seemed likely. Most deleted tests of custody, the former archive and payment results were judged by name and reason alone.
+
+### Restored
+
+| Lost or weakened check | Now |
+|---|---|
+| The simulator no longer read the own bank's stored requests, so two tests of forgeries checked only that one was sent | Each final audit verifies the cached requests, and three tests require all of them. The two of forgeries fail if the fetcher skips its comparison of signatures. The third needs 10 idle seconds, since the run no longer waits for the cache |
+| An archive's files are private | It failed: [B380](bug-b380-shared-archive-directory.md), fixed |
+| A hidden batch survives wipes of its ackers in turn (deleted with `partial`) | `hidden_batch_keeps_its_payload_…`, under `coded` |
+| The property test of files changed the reference window | Odd seeds change both lifetimes |
+| An upgrade keeps the references of blocks after the snapshot, all six positions of a day, and `credit.json` | Restored, also for the sample of version 4, whose positions were taken from its verified answer |
+| Pruning keeps the log after the snapshot | `no_watermark_prunes_the_log_after_the_snapshot` |
+| A hung archive blocks no read | `hung_archive_fails_one_read_…`. No test covers the shutdown |
+| Forwarding ends when optimism returns (moved to `coded`, since it failed under `full`) | Both modes. Under `full` the share falls half as fast, and is 0 after 3 s instead of 2 s |
+
+### Still weaker
+
+| Test | Verdict |
+|---|---|
+| `overloaded_executors_…`, twofold | Its limit was changed after it failed with 2,494 a second: from 90% of 2,800 for one run to a mean of 93% for three. That had no floor, so each run must now reach 89%. It hides no regression: 32 seeds gave 2,520 to 2,983 (mean 2,689) at f09f054 and 2,494 to 2,980 (mean 2,703) now, and 26 were equal |
+| `overload_causes_at_most_one_trial_…` | It permits four epochs of another protocol during an overload. Its predecessor permitted only a trial of `partial` |
+| `reports_lost_records_of_the_log` | It lacks the emptied last file: [B381](bug-b381-emptied-last-log-file.md) |
+| Three tests of 0.2.0's padded quotation marks | Deleted with that reading. Without its results, such a file is safe only after the edit in `docs/upgrades.md` |
+| B291's expected failure | Its plan passes under the new timing, without a fix |
+| `a_hole_in_a_segment_…` | The scrub or a read finds the hole, and no longer the check of files |
+| `request_just_after_the_heartbeats_…` | It ran version 3 on purpose. A second ordering can now hide what it looks for |
+| `rejoined_member_is_overdue_…` | Only simulated runs check it, not block by block |
+| Unit tests of rules 1 to 4 | Only the samples and the conversion's tests run the copy in `migration`. Eight of its files were compared with f09f054, and no change of a rule was found |
+| Payment files | The property test sends no returns and has no old results. No test makes the import of an old verdict fail |
+
+### Sound
+
+- **Stored plans.** Fourteen were regenerated with the same required marks, and each original still runs unchanged. Another lost a mark that only `partial` reached. Four plans name `partial`, and so run as `coded`.
+- **Features that are gone:** custody acks, holds, substitutes, spot checks, `partial`, results as state, the comparison of archives, and the client's search for late returns.
+- **Expectations that follow a new rule:** an undated repeat does not extend a rejection, a gap that no peer fills lowers the margin, and a start resumes at half of the reserve.
+- **`permits_gaps`** skips the final audit in three transfer tests. The earlier audit did not cover their blocks.
+- **The expected failures of B190, K27's guess and K28** became documented limits.
