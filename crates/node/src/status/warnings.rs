@@ -33,10 +33,14 @@ pub(super) fn measure_uplink_queue(
     members: &[MemberStatus],
 ) -> Micros {
     let mut queues_us = Vec::from_iter(links.iter().zip(members).map(|(link, member)| {
-        if member.silence_us < MAX_SILENCE { link.queue_delay_us } else { 0 }
+        if member.silence_us < MAX_SILENCE {
+            link.queue_delay_us.max(egress.queue_delay_us)
+        } else {
+            0
+        }
     }));
     queues_us.sort_unstable();
-    egress.queue_delay_us.max(queues_us.get(queues_us.len() / 2).copied().unwrap_or(0))
+    queues_us.get(queues_us.len() / 2).copied().unwrap_or(0)
 }
 
 /// A long `current_queue_us` counts at once, before members begin to look unhealthy.
