@@ -186,7 +186,10 @@ impl<'a> ReplicaPoll<'a> {
 
     /// Returns whether no further replica is expected to answer.
     pub(crate) fn has_all_final_results(&self) -> bool {
+        // Any one replica can supply a page with a proof, so one that restarts is worth the wait.
+        let awaits_restarts = matches!(self.kind, QueryKind::ProvenFeed(_));
         let is_final = |id| match self.results.get(&id) {
+            Some(Err(ClientError::Timeout)) if awaits_restarts => false,
             Some(Err(ClientError::Refused(reason))) if reason.is_transient() => false,
             result => result.is_some(),
         };

@@ -4,6 +4,7 @@
 #[path = "support/servers.rs"]
 mod servers;
 
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, SystemTime};
 
@@ -126,14 +127,29 @@ async fn a_replica_that_omits_or_invents_rows_causes_a_failover() {
 
 #[tokio::test]
 async fn the_only_archive_cannot_omit_rows() {
-    for alter_page in OMISSIONS {
+    let checks = OMISSIONS.map(async |alter_page| {
         let fixture = Fixture::start(move |chain, id, kind| match id {
             3 => alter_reply(reply_truly(chain, kind), alter_page),
             _ => Some(Err(Refusal::TooOld)),
         });
-        let result = fixture.await.create_client().read_page(FEED, create_position(1), 10).await;
+        let client = create_client(&fixture.await.chain.cluster, Duration::from_secs(5));
+        let result = client.read_page(FEED, create_position(1), 10).await;
         assert!(matches!(result, Err(ClientError::Refused(Refusal::TooOld))), "{result:?}");
-    }
+    });
+    futures_util::future::join_all(checks).await;
+}
+
+#[tokio::test]
+async fn a_read_waits_for_the_restart_of_the_only_replica_with_an_archive() {
+    let query_count = Arc::new(AtomicU32::new(0));
+    let fixture = Fixture::start(move |chain, id, kind| match id {
+        _ if *kind == QueryKind::LatestSummary => reply_truly(chain, kind),
+        3 if query_count.fetch_add(1, Ordering::Relaxed) < 10 => Some(Err(Refusal::NotReady)),
+        3 => reply_truly(chain, kind),
+        _ => Some(Err(Refusal::TooOld)),
+    });
+    let fixture = fixture.await;
+    fixture.check_whole_feed(&fixture.create_client()).await;
 }
 
 #[tokio::test]
