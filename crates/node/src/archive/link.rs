@@ -41,14 +41,11 @@ impl ArchiveLink {
         self.status.lock().clone()
     }
 
-    /// Returns nothing while the archive is unavailable. Otherwise the result includes height 0,
-    /// which has no block, so that an emptied archive withdraws its attestation.
+    /// Returns nothing while the archive is unavailable.
     pub fn list_archived_heights(&self) -> Vec<RangeInclusive<Height>> {
         let status = self.status.lock();
         let available = status.iter().filter(|status| status.is_available);
-        available
-            .flat_map(|status| std::iter::once(0..=0).chain(status.archived_heights.clone()))
-            .collect()
+        available.flat_map(|status| status.archived_heights.clone()).collect()
     }
 
     /// Polls until the process ends.

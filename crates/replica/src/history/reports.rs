@@ -21,16 +21,18 @@ pub(crate) struct Reporter {
     report_limit: IntervalLimit,
 }
 
-/// Returns the height up to which `archived_heights` has all that needs an archive, or `None`
-/// while the archive does not answer.
+/// Returns the height up to which `archived_heights` has all that needs an archive. An archive
+/// that does not answer lists no heights. It may be lost, so that withdraws its attestation.
 fn find_archived_height(
     state: &HistoryState,
     archived_heights: &[RangeInclusive<Height>],
-) -> Option<Height> {
-    archived_heights.first()?;
+) -> Height {
+    if archived_heights.is_empty() {
+        return state.get_watermark() - 1;
+    }
     let mut heights = state.list_unarchivable_heights();
     heights.extend(archived_heights.iter().filter(|run| !run.is_empty()).cloned());
-    heights.first().map(|run| *run.end())
+    heights.first().map_or(0, |run| *run.end())
 }
 
 impl Reporter {
@@ -58,9 +60,8 @@ impl Reporter {
             return Vec::new();
         }
         let ordered_height = history.get_archived_height(own_id).max(history.get_watermark() - 1);
-        let attestation = find_archived_height(history, &context.environment.archived_heights)
-            .filter(|&height| height != ordered_height)
-            .map(Control::ArchivedHeight);
+        let height = find_archived_height(history, &context.environment.archived_heights);
+        let attestation = (height != ordered_height).then_some(Control::ArchivedHeight(height));
         let usage = (!self.bank_bytes.is_empty()).then(|| {
             Control::LaneUsage(std::mem::take(&mut self.bank_bytes).into_iter().collect())
         });
@@ -78,7 +79,7 @@ mod tests {
     fn attestation_ends_at_the_first_gap_of_the_archive() {
         let state = HistoryState::new(4, Default::default(), 1_000);
         for (archived_heights, expected) in
-            [(vec![], None), (vec![256..=511], Some(0)), (vec![1..=255, 512..=767], Some(255))]
+            [(vec![], 0), (vec![256..=511], 0), (vec![1..=255, 512..=767], 255)]
         {
             assert_eq!(find_archived_height(&state, &archived_heights), expected);
         }
