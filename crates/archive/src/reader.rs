@@ -1,5 +1,6 @@
 //! Reads an archive's segments as one history.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
@@ -114,8 +115,23 @@ impl HistoryReader for ArchiveReader {
         Ok(digests)
     }
 
-    fn find_next_block(&self, height: Height) -> Result<Option<(Height, Micros)>, ReadError> {
-        Ok(self.read_next_segment(height, |reader| reader.find_next_block(height))?.flatten())
+    /// Skips unreadable segments, unless no readable one follows: `None` would deny their blocks.
+    fn find_next_block(&self, mut height: Height) -> Result<Option<(Height, Micros)>, ReadError> {
+        let mut result = Ok(None);
+        loop {
+            let last_height = Cell::new(height);
+            let find_block = |reader: &SegmentReader| {
+                last_height.set(*reader.get_heights().end());
+                reader.find_next_block(height)
+            };
+            match self.read_next_segment(height, find_block) {
+                Err(error @ (ReadError::Damaged { .. } | ReadError::Missing { .. })) => {
+                    (height, result) = (last_height.get() + 1, Err(error))
+                }
+                Ok(None) => return result,
+                found => return found.map(Option::flatten),
+            }
+        }
     }
 
     fn find_blocks(&self, key: &IndexKey, heights: Heights) -> Result<BlockMatches, ReadError> {
