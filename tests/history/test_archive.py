@@ -149,3 +149,52 @@ def test_archive_gets_the_open_segment_after_the_loss_of_the_data_directory(tmp_
         cluster.replace_disks([0])
         cluster.wait_for_pruning(height)
         assert_own_archive_suffices(cluster)
+
+
+def test_lost_archives_withdraw_their_attestations(tmp_path):
+    with Cluster(tmp_path, 4, "fixed:pbft:coded") as cluster:
+        cluster.start_members(cluster.members)
+        height = cluster.pay_transfers(0, 1, 20, 5_000)
+
+        def is_attested():
+            return cluster.get_status(0)["history"]["archived_height"] >= height
+
+        cluster.pay_until("a quorum has attested the payments", is_attested)
+        for member in cluster.members:
+            (cluster.get_home(member) / "archive").rename(tmp_path / f"lost-{member}")
+        cluster.pay_until("the attestations are withdrawn", lambda: not is_attested())
+        cluster.start_pruning()
+        cluster.wait_for_expiry(height, 0)
+        assert cluster.assert_payments(1) == 20
+
+
+def test_one_restore_follows_the_key_changes_of_the_absence(tmp_path):
+    with Cluster(tmp_path, 4, "fixed:pbft:coded") as cluster:
+        cluster.start_members([1, 2, 3])
+        cluster.start_pruning()
+        for member in (2, 3):
+            key_path = tmp_path / f"new-{member}.key"
+            cluster.submit_proposal("replace-keys", "--bank", member, "--new-replica-key", key_path)
+            cluster.stop_replicas([member], signal.SIGTERM)
+            key_path.replace(cluster.get_home(member) / "replica.key")
+            cluster.start_replicas([member])
+            cluster.wait_for_pruning(cluster.pay_transfers(1, 0, 10, 5_000))
+        # The second process must know the keys that the first has restored.
+        for _ in range(2):
+            cluster.expect_exit(0, 0, "archive", "restore")
+        assert (cluster.get_home(0) / "genesis.changes.json").exists()
+
+
+def test_search_continues_after_a_truncated_segment(tmp_path):
+    with Cluster(tmp_path, 4, "fixed:pbft:coded") as cluster:
+        cluster.start_members(cluster.members)
+        cluster.start_pruning()
+        cluster.wait_for_pruning(5)
+        height = cluster.pay_transfers(0, 1, 1, 100)
+        cluster.wait_for_pruning(height)
+        cluster.wait_for_archive(height, 0)
+        cluster.stop_members(cluster.members)
+        cluster.list_segment_files(0, "archive", 5)["blocks"].write_bytes(b"truncated")
+        [reference] = cluster.payments[0]
+        for expected_code, name in [(0, reference), (5, "unused")]:
+            cluster.expect_exit(expected_code, 0, "find-payment", "--bank", 0, "--reference", name)

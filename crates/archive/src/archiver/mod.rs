@@ -41,6 +41,8 @@ pub trait Member: Send + Sync + 'static {
         None
     }
     fn read_key_history(&self) -> Result<KeyHistory>;
+    /// Keeps the changes that only archived blocks have shown, for the next process.
+    fn store_key_history(&self, history: &KeyHistory);
     fn connect_to_peers(&self, history: &KeyHistory) -> Result<Vec<Arc<dyn SegmentCatalog>>>;
 }
 

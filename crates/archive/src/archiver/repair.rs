@@ -78,10 +78,16 @@ impl Archiver {
         // The upload reports an unreadable data directory.
         let mut assembler =
             self.create_assembler(self.member.open_history().unwrap_or_default())?;
+        let change_count = assembler.key_history.get_change_count();
         let catalogs = self.member.connect_to_peers(&assembler.key_history)?;
         assembler.peers = Peers::new(catalogs, self.member.get_identity().cluster_id);
         let results = heights.iter().map(|run| self.archive_heights(&mut assembler, run.clone()));
         Vec::from_iter(results).into_iter().collect::<Result<()>>()?;
+        // The restored blocks may name new keys or addresses of the peers that were unreachable.
+        if self.merge_key_history(&assembler.key_history)?.get_change_count() > change_count {
+            drop(assembler);
+            return self.repair_heights(heights);
+        }
         Ok(assembler.peers.count_usable_peers())
     }
 

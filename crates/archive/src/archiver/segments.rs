@@ -70,7 +70,7 @@ impl Archiver {
             verify_segment_with(source, identity.cluster_id, segment, depth, &mut visit_block)?;
         // The certificates after a key change that was unknown have failed.
         if let Some(extension) = history.create_extension(&changes) {
-            self.merge_key_history(&extension)?;
+            self.member.store_key_history(&self.merge_key_history(&extension)?);
             return self.inspect_segment(segment);
         }
         if let Some(member) = report.member.filter(|&id| id != self.member.get_replica_id()) {

@@ -96,6 +96,13 @@ impl Member for HomeMember {
         Home::read_key_history(&self.home_directory, &self.home.config, &self.home.genesis)
     }
 
+    fn store_key_history(&self, history: &KeyHistory) {
+        let file = Home::get_public_change_file(&self.home_directory);
+        if let Err(error) = file.store_history(history) {
+            tracing::warn!(%error, "the next start will lack the restored key changes");
+        }
+    }
+
     /// Reads the key again, since it may have been replaced.
     fn connect_to_peers(&self, history: &KeyHistory) -> Result<Vec<Arc<dyn SegmentCatalog>>> {
         Ok(connect_to_peers(history, &Home::open(&self.home_directory)?.create_keyring()))

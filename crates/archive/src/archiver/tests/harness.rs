@@ -163,6 +163,8 @@ impl Member for TestMember {
         Ok(self.history.lock().clone())
     }
 
+    fn store_key_history(&self, _: &KeyHistory) {}
+
     fn read_key_history(&self) -> Result<KeyHistory> {
         Ok(KeyHistory::new(&self.cluster.genesis, self.cluster.committee.scheme.clone()))
     }
