@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use wulan_types::{Digest, Height, ReplicaId, SnapshotCertificate};
 
 use crate::StorageError;
@@ -25,6 +26,8 @@ pub struct HistoryDirectory {
     history: History,
     chunks: ChunkStore,
     log_damage: Option<String>,
+    /// The loads that have found new files, on any thread.
+    load_count: Mutex<u64>,
 }
 
 impl HistoryDirectory {
@@ -60,6 +63,7 @@ impl HistoryDirectory {
             manifest,
             history,
             log_damage: None,
+            load_count: Mutex::default(),
         })
     }
 
@@ -82,7 +86,14 @@ impl HistoryDirectory {
         };
         let history = History::open_directory(layout.clone(), &manifest, false)?;
         history.publish_heights(heights);
-        Ok(Self { chunks: ChunkStore::new(layout.clone()), layout, manifest, history, log_damage })
+        Ok(Self {
+            chunks: ChunkStore::new(layout.clone()),
+            layout,
+            manifest,
+            history,
+            log_damage,
+            load_count: Mutex::default(),
+        })
     }
 
     /// Serves reads below the watermark from `archive`.
@@ -155,8 +166,11 @@ impl HistoryDirectory {
         Manifest::load_file(&*self.layout.file_system, &self.layout.root)
     }
 
-    fn load_new_files(&self) -> Result<bool, StorageError> {
-        Ok(self.history.load_files(&self.load_manifest()?)?)
+    /// Returns the new `load_count`.
+    fn load_new_files(&self) -> Result<u64, StorageError> {
+        let mut load_count = self.load_count.lock();
+        *load_count += u64::from(self.history.load_files(&self.load_manifest()?)?);
+        Ok(*load_count)
     }
 }
 
@@ -167,9 +181,11 @@ impl HistoryAccess for HistoryDirectory {
         read: impl Fn(&History) -> Result<T, ReadError>,
     ) -> Result<T, ReadError> {
         loop {
+            let load_count = *self.load_count.lock();
             match read(&self.history) {
                 // The replica may have sealed or pruned the block, and deleted the known copy.
-                Err(ReadError::Damaged { .. }) if self.load_new_files().unwrap_or(false) => {}
+                Err(ReadError::Damaged { .. })
+                    if self.load_new_files().is_ok_and(|count| count > load_count) => {}
                 result => return result,
             }
         }
