@@ -5,4 +5,5 @@
 - **Cause:** Release 0.2.0 sent those quotation marks as text, so its references differ.
 - **Fix:** Such a file is read both ways. If a row has settled in the old form, the run uses that form.
 - **Cost:** Such a file is read and queried twice, and takes twice the memory until then.
-- **Test:** `earlier_releases::rows_that_version_2_paid_with_their_quotation_marks_are_not_paid_again`.
+- **Since 0.5.0:** The second reading (f09f054) is deleted, and the ambiguous cell is refused with the edit for each release. The error of B306 was not enough: a file without results runs without `--continue-old-run`.
+- **Test:** `padded_quotes::rows_that_version_2_paid_with_their_quotation_marks_are_not_paid_again`.

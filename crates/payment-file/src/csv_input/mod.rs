@@ -1,6 +1,7 @@
 //! Turns the rows of a CSV into a list of payments. Every row is checked before any is paid.
 
 mod date;
+mod padded_quotes;
 mod properties;
 pub mod sheet;
 
@@ -11,6 +12,7 @@ use anyhow::{Context, Result, bail, ensure};
 use csv::StringRecord;
 use wulan_types::{AccountId, Reference};
 
+use self::padded_quotes::{check_padded_cells, check_padded_header};
 pub(crate) use self::properties::{DATE_NAME, LIST_NAME, UNPAID_TITLE};
 use self::properties::{ListProperties, list_title_values};
 use self::sheet::{Sheet, SheetRow, count_accounts, find_columns, is_payment_row, normalize_name};
@@ -88,7 +90,7 @@ impl Columns {
 
     fn parse_row(
         &self,
-        &SheetRow { line, ref cells }: &SheetRow,
+        &SheetRow { line, ref cells, .. }: &SheetRow,
         amount_format: AmountFormat,
         identity: &mut IdentityBuilder,
     ) -> Result<Row> {
@@ -172,6 +174,8 @@ pub fn read_csv(
     // A file of unpaid rows takes the options of its original, but has replaced that column.
     ignored_names.retain(|name| !is_encoded || normalize_name(name) != "reference");
     let mut columns = Columns::new(&sheet.header, &ignored_names)?;
+    let text_columns = [columns.reference, columns.remittance];
+    check_padded_header(&sheet, text_columns)?;
     let mut properties = ListProperties::new(&sheet.titles, columns.properties)?;
     let mut row = SheetRow::default();
     ensure!(read_row(&mut sheet, &mut row, is_encoded)?, "no payment follows the header");
@@ -183,9 +187,10 @@ pub fn read_csv(
     let (mut errors, mut invalid_row_count, mut has_row) = (Vec::new(), 0, true);
     let mut currency = DeclaredCurrency::new(options.amount_format);
     while has_row {
-        let SheetRow { line, ref cells } = row;
+        let SheetRow { line, ref cells, .. } = row;
         let result = sheet.check_cell_count(&row).and_then(|()| {
             check_merged_rows(cells, sheet.delimiter.into())?;
+            check_padded_cells(&row, text_columns, sheet.delimiter.into())?;
             ensure!(
                 sheet.is_line_terminated()
                     || list_options.expected_total.is_none()

@@ -125,12 +125,16 @@ impl<R: Read> LineReader<R> {
 pub struct SheetRow {
     pub line: u64,
     pub cells: StringRecord,
+    /// The indexes of the cells whose opening quotation mark follows white space.
+    pub padded_quote_indexes: Vec<usize>,
 }
 
 /// A CSV that has been read up to its header.
 pub struct Sheet<R> {
     pub delimiter: u8,
     pub header: StringRecord,
+    /// The [`SheetRow::padded_quote_indexes`] of the header.
+    pub padded_header_indexes: Vec<usize>,
     /// The filled rows above the header.
     pub titles: Vec<SheetRow>,
     lines: LineReader<R>,
@@ -151,8 +155,8 @@ impl<R: Read + Seek> Sheet<R> {
             max_row_bytes: MAX_ROW_BYTES,
             terminator: None,
         };
-        let (header, quoted_cell) = Default::default();
-        Ok(Self { delimiter, header, titles: Vec::new(), lines, quoted_cell })
+        let (header, padded_header_indexes, titles, quoted_cell) = Default::default();
+        Ok(Self { delimiter, header, padded_header_indexes, titles, lines, quoted_cell })
     }
 
     /// Reads `input` from its start to the first row that has the columns `required_names`.
@@ -173,7 +177,7 @@ impl<R: Read + Seek> Sheet<R> {
             );
             sheet.titles.push(row.clone());
         }
-        sheet.header = row.cells;
+        (sheet.header, sheet.padded_header_indexes) = (row.cells, row.padded_quote_indexes);
         Ok(sheet)
     }
 
@@ -195,9 +199,13 @@ impl<R: Read + Seek> Sheet<R> {
         let Some((line, mut rest)) = self.lines.read_line()? else { return Ok(false) };
         row.line = line;
         row.cells.clear();
+        row.padded_quote_indexes.clear();
         loop {
             let number = row.cells.len() + 1;
             if let Some(quoted) = rest.trim_start_matches(is_padding).strip_prefix('"') {
+                if !rest.starts_with('"') {
+                    row.padded_quote_indexes.push(row.cells.len());
+                }
                 rest = quoted;
                 cell.clear();
                 loop {

@@ -6,6 +6,7 @@ mod currency;
 mod harness;
 mod messages;
 mod model_ledger;
+mod padded_quotes;
 mod random_edits;
 mod reader;
 mod reruns;

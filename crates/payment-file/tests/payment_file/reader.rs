@@ -55,7 +55,7 @@ fn spreadsheet_exports_equal_the_clean_file() {
         "\"from\",\"to\",\"amount\",\"remittance\"\n\"0-1\",\"1-2\",\"1250\",\"café\"\n0-1,2-3,7,"
             .into(),
         clean.replace(',', "|").into(),
-        "from, to, \"amount\", remittance\n0-1, 1-2, \"1250\" , \"café\" \n0-1, 2-3, 7, ".into(),
+        "from, to, \"amount\", remittance\n0-1, 1-2, \"1250\" ,\"café\" \n0-1, 2-3, 7, ".into(),
     ];
     for variant in variants {
         assert_eq!(list_payments(parse_table(&variant).unwrap()), expected);
