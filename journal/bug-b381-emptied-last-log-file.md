@@ -1,10 +1,14 @@
-# B381: an emptied last log file is no gap for `find-payment` (open)
+# B381: an emptied last log file was no gap for `find-payment`
 
 **Found by** the model that rewrote the storage crate. A model that reviewed the changed tests reproduced it in the reader, and read the rest from the code.
 
 **Symptom.** Blocks 6 to 9 were in the last log file, which was then truncated to zero bytes. `HistoryDirectory` lists heights 1 to 5, with no gap and no damage. So `find-payment`
 answers `not_found`, "in a history up to height 5", unless the archive has a later block. At f09f054 the reader reported 6 to 9 as missing, which gave `unknown`.
 
-**Cause.** The slot files were a second record of the logged heights, and are gone. An empty last file is also the normal state just after a rollover. Recovery has never told the two apart.
+**Cause.** The slot files were a second record of the logged heights, and are gone. An empty last file was also the normal state just after a rollover. Recovery has never told the two apart.
 
-**Test.** None. The case was dropped when `a_reference_search_reports_a_lost_end_of_the_log` became `reports_lost_records_of_the_log`. Comparing the log with `marker_file` could restore it, and was not tried.
+**Fix.** A log file has at least one byte before its predecessor is sealed. The reader reports an empty one after a seal as damage, which gives `unknown`.
+
+**Limit.** A truncation to another length still looks like a torn tail. Recovery is unchanged, and relies on the start-up handshake.
+
+**Test.** `a_reader_reports_a_lost_end_of_the_log`.

@@ -194,8 +194,8 @@ stored plans. It compared the deleted names with their authors' reasons, and rea
 |---|---|
 | `overloaded_executors_…`, twofold | Its limit was changed after it failed with 2,494 a second: from 90% of 2,800 for one run to a mean of 93% for three. That had no floor, so each run must now reach 89%. It hides no regression: 32 seeds gave 2,520 to 2,983 (mean 2,689) at f09f054 and 2,494 to 2,980 (mean 2,703) now, and 26 were equal |
 | `overload_causes_at_most_one_trial_…` | It permits four epochs of another protocol during an overload. Its predecessor permitted only a trial of `partial` |
-| `reports_lost_records_of_the_log` | It lacks the emptied last file: [B381](bug-b381-emptied-last-log-file.md) |
-| Three tests of 0.2.0's padded quotation marks | Deleted with that reading. Without its results, such a file is safe only after the edit in `docs/upgrades.md` |
+| `reports_lost_records_of_the_log` | The emptied last file is restored in `a_reader_reports_a_lost_end_of_the_log`: [B381](bug-b381-emptied-last-log-file.md) |
+| Three tests of 0.2.0's padded quotation marks | Restored in `padded_quotes.rs`. Such a cell is now refused |
 | B291's expected failure | Its plan passes under the new timing, without a fix |
 | `a_hole_in_a_segment_…` | The scrub or a read finds the hole, and no longer the check of files |
 | `request_just_after_the_heartbeats_…` | It ran version 3 on purpose. A second ordering can now hide what it looks for |

@@ -12,6 +12,8 @@ use crate::layout::{Layout, LogFileId};
 
 /// Bounds the pruned files that wait for reuse. Pruning frees a snapshot interval's worth at once.
 const MAX_RECYCLED_BYTES: u64 = 4 << 30;
+/// The length of a log file without frames, which distinguishes it from one truncated to 0 bytes.
+pub(super) const MIN_FILE_BYTES: u64 = 1;
 
 pub(crate) struct Allocator {
     layout: Layout,
@@ -56,6 +58,7 @@ impl Allocator {
             recycled_path.map(|source| allow_missing(file_system.rename_file(&source, &path)));
         if result.transpose()?.flatten().is_none() {
             let file = file_system.open_file(&path, OpenMode::Create)?;
+            file.set_length(MIN_FILE_BYTES)?;
             if preallocated_bytes > 0 {
                 // Without it, writes allocate as they go and report their own errors.
                 file.allocate_space(preallocated_bytes).ok();

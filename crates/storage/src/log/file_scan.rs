@@ -94,6 +94,10 @@ impl LogFileScan {
         Self { bytes, frames, end_offset, synced_offset, damaged_ranges }
     }
 
+    pub fn is_file_empty(&self) -> bool {
+        self.bytes.is_empty()
+    }
+
     pub fn is_sealed(&self) -> bool {
         self.frames.last().is_some_and(|frame| frame.kind == FrameKind::Seal)
     }

@@ -21,7 +21,10 @@ pub(crate) fn scan_certified_heights(
     let (mut tracker, mut chain) = (Tracker::new(manifest.owner), LogFileChain::default());
     let (mut heights, mut losses, mut file) = (Vec::new(), Vec::new(), start.file);
     while layout.find_last_log_file(file)?.is_some() {
-        let Some(scan) = LogFileScan::read_settled_file(layout, file)? else {
+        let scan = LogFileScan::read_settled_file(layout, file)?;
+        // A file has `MIN_FILE_BYTES` before its predecessor is sealed.
+        let is_truncated = |scan: &LogFileScan| scan.is_file_empty() && chain.lacks_last_file();
+        let Some(scan) = scan.filter(|scan| !is_truncated(scan)) else {
             losses.push(Location { file, offset: 0 });
             file += 1;
             continue;

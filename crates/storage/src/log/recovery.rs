@@ -8,6 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use wulan_types::{Digest, Record, ReplicaId, SnapshotCertificate};
 
+use super::allocator::MIN_FILE_BYTES;
 use super::file_chain::LogFileChain;
 use super::file_writer::LogFileWriter;
 use super::marker::{LogProgress, MarkerFile};
@@ -236,7 +237,7 @@ impl Recovery {
         let layout = &self.storage.layout;
         let path = layout.get_log_file_path(file_id);
         let file = layout.file_system.open_file(&path, OpenMode::Write)?;
-        file.set_length(length).and_then(|()| file.sync_data())?;
+        file.set_length(length.max(MIN_FILE_BYTES)).and_then(|()| file.sync_data())?;
         let mut group = FrameGroup::new(layout.get_marker(file_id), length);
         group.synced_offset = length;
         group.push_frame(FrameKind::Seal, Bytes::new())?;

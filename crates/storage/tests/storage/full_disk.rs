@@ -184,7 +184,7 @@ fn the_next_log_file_is_not_preallocated_from_the_reserve() {
     harness.append_blocks(&Chain::new(10_000), 1..=15);
     wait_until(|| find_files(directory.path(), "log").len() == 2);
     drop(harness);
-    assert_eq!(fs::metadata(&find_files(directory.path(), "log")[1]).unwrap().len(), 0);
+    assert_eq!(fs::metadata(&find_files(directory.path(), "log")[1]).unwrap().len(), 1);
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod chain;
 mod crashes;
 mod damage;
 mod directory;
+mod emptied_log;
 mod faults;
 mod file_check;
 mod format;
