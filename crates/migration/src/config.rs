@@ -8,7 +8,7 @@ const REMOVAL_ADVICE: &str = "remove it";
 /// Each setting's path, and what the operator is to do.
 const REMOVED_SETTINGS: [(&str, &str); 8] = [
     ("storage.archive_directory", ARCHIVE_ADVICE),
-    ("storage.archive_start_height", REMOVAL_ADVICE),
+    ("storage.archive_start_height", "move its value to `start_height` in the table [archive]"),
     ("storage.retention_bytes", RETENTION_ADVICE),
     ("storage.scrub_bytes_per_s", SCRUB_ADVICE),
     ("storage.scrub_interval_s", SCRUB_ADVICE),

@@ -112,7 +112,7 @@ impl StatementCheck {
     pub fn verify_signatures(&self, committee: &Committee) -> Result<()> {
         ensure!(
             !self.certificate.signatures.is_empty(),
-            "the statement has no signatures; verify a rebuilt one with --home or --archive-directory"
+            "the statement has no signatures; verify a rebuilt one with --home or --archive"
         );
         self.certificate
             .verify_signatures(committee)
