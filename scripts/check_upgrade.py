@@ -315,7 +315,11 @@ def continue_payment_file(cluster: Cluster, amounts: range) -> Any:
         path = cluster.directory / f"payments.{amounts.start}.csv"
         today = time.strftime("%Y-%m-%d", time.gmtime())
         path.write_text(f"list,batch-{amounts.start}\ndate,{today}\n{path.read_text()}")
-        arguments = f"transfer --file {path.name} --continue-old-run"
+        arguments = f"transfer --file {path.name}"
+        # A killed run of release 0.2.0 leaves no file to continue.
+        old_paths = cluster.directory.glob(f"{path.name}.*")
+        if any(old_path.suffix in (".csv", ".journal") for old_path in old_paths):
+            arguments += " --continue-old-run"
         return cluster.send_request(arguments, "terminal.key")
     arguments = f"transfer --file payments.{amounts.start}.csv --batch-id batch-{amounts.start}"
     # A batch of release 0.2.0 that was killed before it wrote results needs this confirmation.
