@@ -35,6 +35,29 @@ fn sees_every_synced_block_of_a_running_replica_and_follows_it_into_its_segment(
 }
 
 #[test]
+fn concurrent_readers_report_no_damage_after_their_blocks_have_moved() {
+    let (directory, chain) = (tempdir().unwrap(), Chain::new(0));
+    let mut harness = Harness::open(directory.path(), &create_config(8192));
+    harness.append_blocks(&chain, 1..=40);
+    harness.commit_snapshot(40);
+    let readers = [(); 100].map(|()| HistoryDirectory::open_segments(directory.path()).unwrap());
+    let old_paths = find_files(directory.path(), "share");
+    harness.append_with_snapshots(&chain, 41..=150);
+    wait_until(|| !old_paths.iter().any(|path| path.exists()));
+    for reader in &readers {
+        let barrier = std::sync::Barrier::new(8);
+        std::thread::scope(|scope| {
+            for _ in 0..8 {
+                scope.spawn(|| {
+                    barrier.wait();
+                    reader.read_block(20).unwrap();
+                });
+            }
+        });
+    }
+}
+
+#[test]
 fn reports_damage_and_writes_nothing() {
     let chain = Chain::new(50);
     let directory = SteppedStorage::create_sealed(&chain, 50).directory;
