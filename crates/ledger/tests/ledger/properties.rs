@@ -362,10 +362,11 @@ fn assert_same_committed_state(ledger: &Ledger, model: &Model) {
     }
 }
 
-fn run_history(seed: u64) {
+fn run_history(seed: u64, synthetic_reference_count: u32) {
     let mut genesis =
         Genesis::clone(&Fixture::with_reference_limits(30 * SECOND, 5).cluster.genesis);
     genesis.parameters.rules_version = Some(LATEST_RULES_VERSION);
+    genesis.parameters.synthetic_reference_count = synthetic_reference_count;
     genesis.parameters.instant_references =
         Some(ReferenceLimits { window_us: 8 * SECOND, capacity: 3 });
     let fixture = Fixture::from_cluster(TestCluster::from_genesis(
@@ -444,6 +445,11 @@ proptest! {
     #[test]
     fn ledger_matches_the_model(seed: u64) {
 
-        run_history(seed);
+        run_history(seed, 0);
     }
+}
+
+#[test]
+fn ledger_matches_the_model_with_synthetic_references() {
+    (0..16).for_each(|seed| run_history(seed, u32::from(BANK_COUNT)));
 }

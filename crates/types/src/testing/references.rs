@@ -40,14 +40,21 @@ struct Table {
     records: HashMap<Key, (Record, Micros)>,
     /// Every copy, in order of expiry.
     queue: VecDeque<(Micros, Key)>,
+    /// The records from the genesis, which precede `queue` and never expire.
+    synthetic_count: usize,
     /// Each signer's counts of copies, by the last time of their bucket.
     buckets: HashMap<PublicKey, Vec<(Micros, usize)>>,
 }
 
 impl Table {
+    fn get_last_time(&self) -> Option<Micros> {
+        (self.synthetic_count > 0).then_some(Micros::MAX).or(self.queue.back().map(|copy| copy.0))
+    }
+
     fn advance_time(&mut self, time: Micros) {
         self.payment_horizon = self.payment_horizon.max(time.saturating_sub(self.limits.window_us));
-        self.earlier_records.take_if(|(window_us, last_time)| time > *last_time + *window_us);
+        self.earlier_records
+            .take_if(|(window_us, last_time)| time > last_time.saturating_add(*window_us));
         let limit =
             self.earlier_records.map_or(time, |(window_us, _)| time.saturating_sub(window_us));
         let horizon = self.record_horizon.max(self.payment_horizon.min(limit));
@@ -62,7 +69,7 @@ impl Table {
     fn set_limits(&mut self, limits: ReferenceLimits, time: Micros) {
         let window_us =
             self.earlier_records.map_or(0, |earlier| earlier.0).max(self.limits.window_us);
-        self.earlier_records = self.queue.back().map(|&(last_time, _)| (window_us, last_time));
+        self.earlier_records = self.get_last_time().map(|last_time| (window_us, last_time));
         self.limits = limits;
         self.advance_time(time);
     }
@@ -74,8 +81,8 @@ impl Table {
     }
 
     fn add_record(&mut self, signer: PublicKey, key: Key, record: Record, last_time: Micros) {
-        let last_time = last_time.max(self.queue.back().map_or(0, |latest| latest.0));
-        let bucket_end = last_time + self.limits.window_us / 3;
+        let last_time = last_time.max(self.get_last_time().unwrap_or(0));
+        let bucket_end = last_time.saturating_add(self.limits.window_us / 3);
         let buckets = self.get_buckets(signer);
         match &mut buckets[..] {
             [.., (end, count)] if *end >= last_time => *count += 1,
@@ -160,6 +167,8 @@ pub struct ReferenceModel {
 
 impl ReferenceModel {
     pub fn new(genesis: &Genesis) -> Self {
+        let synthetic_count =
+            genesis.parameters.synthetic_reference_count as usize / genesis.members.len();
         let create_table = |bank, lifetime| Table {
             limits: genesis.get_reference_limits(BankId(bank), lifetime),
             payment_horizon: 0,
@@ -167,6 +176,7 @@ impl ReferenceModel {
             earlier_records: None,
             records: HashMap::new(),
             queue: VecDeque::new(),
+            synthetic_count: if lifetime == Lifetime::Standard { synthetic_count } else { 0 },
             buckets: HashMap::new(),
         };
         let banks = 0..genesis.members.len() as u16;
@@ -234,7 +244,8 @@ impl ReferenceModel {
     fn is_full(&mut self, request: &ModelRequest) -> bool {
         let table = self.get_table(request);
         let key_count = table.get_buckets(request.signer).iter().map(|bucket| bucket.1).sum();
-        let free_count = (table.limits.capacity as usize).saturating_sub(table.queue.len());
+        let held_count = table.synthetic_count + table.queue.len();
+        let free_count = (table.limits.capacity as usize).saturating_sub(held_count);
         self.has_reached_share(request.access.bank, key_count, free_count)
     }
 
