@@ -19,7 +19,7 @@ with 31 members. Each bug's file states its own cost.
 
 ## A later commit
 
-bdbc00a ran in the same way. Memory and disk were not recorded, and the change to the pacer for [B238](bug-b238-batches-starve-transfers.md) came after it.
+bdbc00a ran in the same way. Memory and disk were not recorded, and the change to the pacer for [B238](bugs/b238-batches-starve-transfers.md) came after it.
 
 | | 399ce94 | bdbc00a |
 |---|---|---|

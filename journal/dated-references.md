@@ -4,7 +4,7 @@
 
 The ledger dropped a reference after 7 days, but accepted its payment for ever. Clients made up for that with file ages, results files, and payments that
 could not settle, whose nonces, zero amounts and self-transfers were commands. 76 bugs had that cause, and two still paid twice with default settings
-([K10](bug-k10-file-without-results.md), B249). One window for all payments also limited each of 31 banks to 53 references a second. The last commit of that design is f09f054.
+([K10](bugs/k10-file-without-results.md), B249). One window for all payments also limited each of 31 banks to 53 references a second. The last commit of that design is f09f054.
 
 ## The rule
 

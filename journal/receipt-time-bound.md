@@ -1,6 +1,6 @@
 # Why a receipt's time has no bound (K11, B115)
 
-This is an argument, not a measurement. [K11](bug-k11-backdated-receipts.md) and [B115](bug-b115-idle-backdating.md) have the symptoms and the fixes that were built.
+This is an argument, not a measurement. [K11](bugs/k11-backdated-receipts.md) and [B115](bugs/b115-idle-backdating.md) have the symptoms and the fixes that were built.
 
 Call a block's *lag* the true time at which its first receipt exists, less its ledger time. The claim is that no rule bounds the lag by any constant D, given these promises:
 

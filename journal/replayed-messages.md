@@ -21,5 +21,5 @@ terminal fill a lane over many connections, so they have a second set of limits 
 ## What remains
 
 - A request counts once at every replica that it reaches before its batch does. A member that relays a bank's young requests
-  can use that bank's failover rate at another replica. [Retries have priority](bug-k26-shared-limits.md) over them.
+  can use that bank's failover rate at another replica. [Retries have priority](bugs/k26-shared-limits.md) over them.
 - Repeats are limited for each connection, and each HTTP call is a new one. Signature verification bounds their total.

@@ -24,7 +24,7 @@ its ledger time. The test model first ordered a change and a credit by position,
 The rule by time stayed, because windows then end in the order of the map's key.
 
 The totals are in a copy-on-write map inside `Totals`, so rollbacks need no undo records. They are in memory, hence the limit of 1,000,000 a bank.
-Each key has [a share](bug-k26-shared-limits.md) of that limit.
+Each key has [a share](bugs/k26-shared-limits.md) of that limit.
 
 ## What failed
 

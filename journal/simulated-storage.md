@@ -38,7 +38,7 @@ In the product:
 - **A lack of descriptors at the start counted as a damaged snapshot,** in storage and in the replica. An intact member fell back or rejoined. 3 of 2,000 seeds.
 - **A member on an empty disk was healthy without a share.** It had begun to vote before it executed an old block, so that share was not yet overdue. 1 of 2,000 seeds.
 - **A restart hid missing shares for up to 15 s,** if all answers to the handshake arrived together. The repair loop then never saw a member that was not voting. 2 of 5,000 seeds.
-- **[A stale marker](bug-k5-old-disk-votes.md#the-marker)** made new keys rejoin.
+- **[A stale marker](bugs/k5-old-disk-votes.md#the-marker)** made new keys rejoin.
 
 In the simulator itself:
 

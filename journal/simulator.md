@@ -90,6 +90,6 @@ The last fifth of each ran at 4cb8127. Further fixes followed. Three seeds faile
 
 | Seed | Failure | State |
 |---|---|---|
-| 1204010972 | A correct rejection of a key replacement | [The check is corrected](bug-k15-inactive-keys.md). |
-| 1204070926 | A correct member was barred as slow | [B193](bug-b193-correct-leader-barred.md), fixed since |
-| 1207076642 | An ack of a batch that no replica had verified, after a repair | [B199](bug-b199-repaired-process-keeps-its-faults.md), an error in the simulator, fixed since |
+| 1204010972 | A correct rejection of a key replacement | [The check is corrected](bugs/k15-inactive-keys.md). |
+| 1204070926 | A correct member was barred as slow | [B193](bugs/b193-correct-leader-barred.md), fixed since |
+| 1207076642 | An ack of a batch that no replica had verified, after a repair | [B199](bugs/b199-repaired-process-keeps-its-faults.md), an error in the simulator, fixed since |

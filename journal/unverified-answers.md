@@ -15,7 +15,7 @@ entry moved money, belongs to a page, or still holds its reference. This is the 
 | No currency | Change the meaning of amounts | f + 1 replicas |
 | No key changes | Hide new keys, or stall a confirmation | f + 1 replicas; any one can supply a change |
 | A table's rows and `next` | Hide a key, or exhaust memory | f + 1 equal pages |
-| Open net positions | State any position, or an old one | f + 1 equal answers, at a height between those of two correct replicas ([B173](bug-b173-net-positions.md)) |
+| Open net positions | State any position, or an old one | f + 1 equal answers, at a height between those of two correct replicas ([B173](bugs/b173-net-positions.md)) |
 | A statement's signatures | Form a certificate across a key change | Verified as a whole, and collected again after a change |
 | A statement's rows | Abort the export | Errors count only once the rows verify |
 

@@ -6,7 +6,7 @@ A review listed these tests. A model that had written none of them compared each
 |---|---|---|
 | T4 | The lab's checker accepted `too_many_key_changes` once f members had ever replaced their keys, and the simulated operator gave up | The simulator checks each such rejection against the executed batches. Under rules version 4 the operator suspends the blocking member, and the rotation must complete. Without the fix of K15, 6 of 700 seeds failed, and so did `rotation_completes_after_the_member_with_unused_keys_is_suspended`. |
 | T5 | The outside test discarded every violation of the service bound | `test_every_probe_to_a_correct_replica_is_served` fails for an unserved probe, unless its replica was restarting. |
-| T8 | No seed had a clock jump before the first block | Half of the seeds with a jump of fewer than half of the clocks start with it. Removing the sampler's condition was not enough: faults began only after the first batches, so even a wrong majority passed. That case is now an expected failure of [K16](bug-k16-wrong-majority-clocks.md). |
+| T8 | No seed had a clock jump before the first block | Half of the seeds with a jump of fewer than half of the clocks start with it. Removing the sampler's condition was not enough: faults began only after the first batches, so even a wrong majority passed. That case is now an expected failure of [K16](bugs/k16-wrong-majority-clocks.md). |
 | T9 | Two link tests passed without IPv6 | They fail without `::1`. |
 | T10 | The outside checker had never read the product's proof of an inconsistent encoding | It verifies six, and rejects each with a changed byte. A Rust test keeps them equal to the product's output. They come from the library, not from running replicas. |
 
@@ -19,7 +19,7 @@ Three exceptions remain:
 - **The checker of real runs keeps the looser rule of T4**, because exported histories have no batches.
 - **Under rules version 3 the simulated operator still gives up**, because those rules cannot change.
 
-T1 is restored ([K19](bug-k19-empty-rounds.md)), T2 keeps its check after the fault bound was exceeded, `tests/history` covers T3, and
+T1 is restored ([K19](bugs/k19-empty-rounds.md)), T2 keeps its check after the fault bound was exceeded, `tests/history` covers T3, and
 the two bounds of T7 are expected failures (B116). [T6](#t6-regenerated-plans-without-their-fixes) is partly open. The plans that
 0.4.0 regenerated are kept in `replaced_plans/`.
 
@@ -31,7 +31,7 @@ Both now run under both versions.
 
 | Test, under `hotstuff2` | Seeds that fail it at 399ce94, and under version 3 at 30c61af | Cause | Change |
 |---|---|---|---|
-| `owners_that_withhold_shards_and_report_false_votes_stop_no_protocol` | 4 and 5 of 30 | A stall in the first epoch, whose view timeout exceeds a second | [K20](bug-k20-shard-recovery.md) shortens it. Two of the 30 still fail, with two faulty leaders in a row. |
+| `owners_that_withhold_shards_and_report_false_votes_stop_no_protocol` | 4 and 5 of 30 | A stall in the first epoch, whose view timeout exceeds a second | [K20](bugs/k20-shard-recovery.md) shortens it. Two of the 30 still fail, with two faulty leaders in a row. |
 | `latency_beside_a_dead_replica_settles_near_its_healthy_value` | 8 and 11 of 16 | Its guard demanded a view change, but skipping a dead member in a rotation counts as none | For that protocol, the guard now demands that each dead replica was still in a rotation. The bounds are the same. |
 
 ## T6: regenerated plans without their fixes
@@ -83,7 +83,7 @@ Files that only gained tests, cases or assertions, or followed a changed signatu
 | Simulator: `key_changes.rs` | One case need not reach the forger, and no longer does | As strict. A new case with the same delay forces 64 forged blocks |
 | `coded_custody.rs` | Any of five forgers may satisfy the coverage guard | As strict. The original still runs, and satisfies it |
 | `retired_blocks.rs` | The attack lasts 0.5 s from the first forgery | Stricter, with the same limit on its start |
-| `health.rs` | A healthy clock is 1 s slow instead of 2 s | The old expectation was [B210](bug-b210-slow-clock-is-healthy.md), whose test has the old plan |
+| `health.rs` | A healthy clock is 1 s slow instead of 2 s | The old expectation was [B210](bugs/b210-slow-clock-is-healthy.md), whose test has the old plan |
 | `requests.rs`, `coded_lanes.rs`, `custody.rs`, `ledger_time.rs`, `rules_versions.rs` | Shared bodies, both versions, and the guard described above | As strict |
 | The simulator's `custody.rs`, `operator.rs`, `outcome.rs`, `disk.rs` | T2, T4, start markers, and the real store's new behaviour | The first two are stricter, the others as strict |
 | The checker's `model.rs`, `references.rs`, `returns.rs`, `authority.rs`; the ledger's `model.rs`, `properties.rs`, `fixture.rs` | Rules of version 4, the limit on returned credits, dated proposals | As strict |
@@ -140,7 +140,7 @@ A model that had written none of these changes read each of them. Tests that onl
 | `hosts_merge_into_one_report_…` (c5b2f77c) | Waits for the killed lab's exit | Sound: it removes a race in the test, and changes no fault or assertion |
 | `clock_that_is_slightly_over_a_second_slow_…` | B210's expected failure was deleted | Sound, since it demanded a remedy that flags permitted clocks. But only the gateway's unit tests replaced it. New: `slow_clock_of_a_healthy_member_causes_no_refusal_…` runs that skew in a simulated cluster. Without the fix, 19 of its 87 requests were refused |
 | `audit_detects_altered_bytes_…` (420b3998) | An archive outage was added and removed again | No older assertion was lost. The replica's half of B267 has no test, and why the statement still succeeded was not traced |
-| The same test (15491682) | A foreign or absent row gets a leaf proof instead of `not_authorized` | It follows a wider disclosure, the cost of [B248](bug-b248-listed-row-without-a-receipt.md): hashes and the number of entries. A receipt still fails it |
+| The same test (15491682) | A foreign or absent row gets a leaf proof instead of `not_authorized` | It follows a wider disclosure, the cost of [B248](bugs/b248-listed-row-without-a-receipt.md): hashes and the number of entries. A receipt still fails it |
 | `read_from_two_archives` | Provers refute a false row with a leaf proof | Follows B248. The case without any proof is an expected failure |
 | `a_waiting_administrative_request_is_renewed` | The expected failure uses a freeze | As strict: its former input is now a passing assertion |
 | The expected failures of B152, B153, B218, B219, B245 and B248 | Plain tests | Stricter. B152's first waits until a snapshot has saved the count, so it does not cover the time before that |
@@ -155,7 +155,7 @@ A model that had written none of these changes read each of them.
 
 | Test | Change | Verdict |
 |---|---|---|
-| `test_a_late_return_does_not_bar_its_id_…` | An expected failure, with 2 attempts instead of 10 | Weaker, because [B281](bug-b281-late-return-bars-its-id.md) is open again. Its assertions are the same, and fewer attempts only make a pass harder. A fix must restore the 10 |
+| `test_a_late_return_does_not_bar_its_id_…` | An expected failure, with 2 attempts instead of 10 | Weaker, because [B281](bugs/b281-late-return-bars-its-id.md) is open again. Its assertions are the same, and fewer attempts only make a pass harder. A fix must restore the 10 |
 | `Deliveries.wait_for_expiry` | Takes a bank | As strict: the default is the former value |
 | The plan `run-ends-before-export` | Seed 677 instead of 670 | As strict: the same faults and required mark. `replaced_plans_still_pass` runs an identical copy of the original |
 | `test_the_api_serves_tls` | Also reloads a damaged chain | Stricter. It waits for the reload's log line before it checks the result |
@@ -180,7 +180,7 @@ stored plans. It compared the deleted names with their authors' reasons, and rea
 | Lost or weakened check | Now |
 |---|---|
 | The simulator no longer read the own bank's stored requests, so two tests of forgeries checked only that one was sent | Each final audit verifies the cached requests, and three tests require all of them. The two of forgeries fail if the fetcher skips its comparison of signatures. The third needs 10 idle seconds, since the run no longer waits for the cache |
-| An archive's files are private | It failed: [B380](bug-b380-shared-archive-directory.md), fixed |
+| An archive's files are private | It failed: [B380](bugs/b380-shared-archive-directory.md), fixed |
 | A hidden batch survives wipes of its ackers in turn (deleted with `partial`) | `hidden_batch_keeps_its_payload_…`, under `coded` |
 | The property test of files changed the reference window | Odd seeds change both lifetimes |
 | An upgrade keeps the references of blocks after the snapshot, all six positions of a day, and `credit.json` | Restored, also for the sample of version 4, whose positions were taken from its verified answer |
@@ -194,7 +194,7 @@ stored plans. It compared the deleted names with their authors' reasons, and rea
 |---|---|
 | `overloaded_executors_…`, twofold | Its limit was changed after it failed with 2,494 a second: from 90% of 2,800 for one run to a mean of 93% for three. That had no floor, so each run must now reach 89%. It hides no regression: 32 seeds gave 2,520 to 2,983 (mean 2,689) at f09f054 and 2,494 to 2,980 (mean 2,703) now, and 26 were equal |
 | `overload_causes_at_most_one_trial_…` | It permits four epochs of another protocol during an overload. Its predecessor permitted only a trial of `partial` |
-| `reports_lost_records_of_the_log` | The emptied last file is restored in `a_reader_reports_a_lost_end_of_the_log`: [B381](bug-b381-emptied-last-log-file.md) |
+| `reports_lost_records_of_the_log` | The emptied last file is restored in `a_reader_reports_a_lost_end_of_the_log`: [B381](bugs/b381-emptied-last-log-file.md) |
 | Three tests of 0.2.0's padded quotation marks | Restored in `padded_quotes.rs`. Such a cell is now refused |
 | B291's expected failure | Its plan passes under the new timing, without a fix |
 | `a_hole_in_a_segment_…` | The scrub or a read finds the hole, and no longer the check of files |

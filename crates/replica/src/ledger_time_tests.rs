@@ -279,7 +279,7 @@ fn request_executes_once_ledger_time_is_within_two_seconds_of_its_creation() {
     }
 }
 
-/// An open bug: see `journal/bug-b115-idle-backdating.md`. The lane has held the request for 20 s.
+/// An open bug: see `journal/bugs/b115-idle-backdating.md`. The lane has held the request for 20 s.
 #[test]
 #[should_panic(expected = "the receipt is dated before its block")]
 fn faulty_lane_cannot_date_a_delayed_request_at_its_creation() {
@@ -299,7 +299,7 @@ fn assert_recovery_after_correction(mut lanes: Lanes) {
     assert!(validity.contains(&lanes.ledger_time), "requests expire after the correction");
 }
 
-/// An open bug: see `journal/bug-k16-wrong-majority-clocks.md`.
+/// An open bug: see `journal/bugs/k16-wrong-majority-clocks.md`.
 #[test]
 #[should_panic(expected = "requests expire after the correction")]
 fn payments_resume_after_a_confirmed_jump_is_corrected() {

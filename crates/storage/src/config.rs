@@ -23,7 +23,7 @@ pub struct StorageConfig {
     /// Writes the log with `O_DIRECT` on Linux, except on tmpfs.
     pub direct_io: bool,
     /// The absolute path of a file that records the log's progress, so that a replica on an old copy of its
-    /// data directory rejoins before it signs (`journal/bug-k5-old-disk-votes.md`). It is off because it
+    /// data directory rejoins before it signs (`journal/bugs/k5-old-disk-votes.md`). It is off because it
     /// needs a second volume. Set it wherever the data directory can be restored from a snapshot or backup.
     pub marker_file: Option<PathBuf>,
 }

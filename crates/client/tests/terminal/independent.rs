@@ -222,7 +222,7 @@ fn request_is_saved_although_the_first_ten_replicas_report_a_false_delay() {
 }
 
 #[test]
-#[should_panic(expected = "exceeds 5000000")] // journal/bug-k30-bounded-slowdowns.md
+#[should_panic(expected = "exceeds 5000000")] // journal/bugs/k30-bounded-slowdowns.md
 fn false_delays_cost_no_more_than_silence() {
     check_false_delays(5 * SECOND);
 }

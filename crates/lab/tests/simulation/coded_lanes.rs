@@ -119,7 +119,7 @@ fn withheld_shards_end_a_view_before_a_long_configured_timeout() {
 }
 
 #[test]
-#[should_panic(expected = "failed views")] // journal/bug-k20-shard-recovery.md
+#[should_panic(expected = "failed views")] // journal/bugs/k20-shard-recovery.md
 fn owners_that_withhold_shards_cost_no_view_change() {
     let log = run_with_withheld_shards();
     assert!(log.views.is_empty(), "failed views: {:?}", log.views);

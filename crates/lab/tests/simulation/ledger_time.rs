@@ -240,7 +240,7 @@ fn slow_clock_of_a_healthy_member_causes_no_refusal_while_another_member_is_down
     assert!(phase.p99_ms.unwrap() > 2_000.0, "no request was ordered again: {phase:?}");
 }
 
-/// Known issue: `journal/bug-k11-backdated-receipts.md`. All consensus messages wait for 5 s.
+/// Known issue: `journal/bugs/k11-backdated-receipts.md`. All consensus messages wait for 5 s.
 #[test]
 #[should_panic(expected = "the receipt is dated before the stall")]
 fn block_that_commits_after_a_stall_has_a_current_time() {

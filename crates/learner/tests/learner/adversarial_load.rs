@@ -95,7 +95,7 @@ fn inconclusive_trials_cannot_keep_a_slow_speculative_protocol() {
     }
 }
 
-/// Known issue: `journal/bug-b245-load-during-trials.md`.
+/// Known issue: `journal/bugs/b245-load-during-trials.md`.
 #[test]
 #[should_panic(expected = "the slow protocol stays")]
 fn load_that_pauses_only_in_trials_cannot_keep_a_slow_robust_protocol() {

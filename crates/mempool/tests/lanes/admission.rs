@@ -58,7 +58,7 @@ fn flood_of_forwards_does_not_displace_a_lanes_own_terminals() {
     assert!(latency < SECOND, "{latency}");
 }
 
-/// See `journal/bug-k29-tcp-handshakes.md`.
+/// See `journal/bugs/k29-tcp-handshakes.md`.
 #[test]
 #[should_panic(expected = "the start of the flood displaces small banks")]
 fn start_of_a_flood_does_not_displace_a_lanes_own_terminals() {

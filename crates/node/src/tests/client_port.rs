@@ -213,7 +213,7 @@ async fn concurrent_new_terminals_enter_a_port_that_is_full_of_established_ones(
     assert!(first.read_message().await.is_some(), "the second new connection evicted the first");
 }
 
-/// An open bug: see `journal/bug-b142-full-client-port.md`.
+/// An open bug: see `journal/bugs/b142-full-client-port.md`.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "connections without a key evicted 2 established ones")]
 async fn a_flood_of_new_connections_evicts_only_one_established_terminal() {

@@ -1,40 +1,0 @@
-# B245: load that one member sends only during trials keeps a slow `leaderless` (partly fixed)
-
-**Found by** a model that tested the learner and had not written it.
-
-**Symptom.** At n = 4 on real processes, `leaderless` was made slow (p95 about 455 ms, against 265 ms under `zyzzyva`). One bank sent about 3,000 valid transfers a second,
-only in the first epochs of another protocol. Each trial returned to `leaderless`, which ran for 32 to 67 of about 75 epochs in 6 of 11 runs. In the other 5, stalled
-rounds on the busy host ended it first. Without that load it ran for 6 to 13. In the learner's tests at n = 31, 336 of 350 epochs are slow, against 4.
-With link delays alone, the member could not also cause the slowdown (6 settings).
-
-**Cause.** The trial's samples fall into another load group (`RewardHistory::select_group`), so `take_comparison` never completes and `leaderless` gets no offset.
-The charge of [B223](bug-b223-trial-hides-the-next-slowdown.md) needs an existing offset. Each trial doubles `trial_dwell`, up to 128 epochs, and the fix of
-[B218](bug-b218-dwell-keeps-a-slow-protocol.md) bypasses only the wait between switches.
-
-**Fix.** A table of eight load strategies and six sets of allowed protocols showed more ways to the same result. Each change is under rules version 4.
-The counts are slow epochs of 100 in the learner's tests.
-
-| The member's load | Change | Before | After |
-|---|---|---|---|
-| Only in trials | A cost does not fall as the load rises. So a trial that saves a third of the wait counts against each epoch of its baseline that had no higher load. | 90 | At most 5 |
-| Pauses in trials, or saturates the links in them | A speculative arm is charged with its lasting error while it can get no trial, whatever spoiled the last one | 90 | At most 12 |
-| Five levels, in an order that evicts every load group | Six epochs of any loads below an overload show a lasting error too | 100 | At most 30 |
-| None, with only `sbft` and `hotstuff2` allowed | The charge of a speculative protocol is no longer the prior of the unmeasured ones | 100 | At most 5 |
-
-| Other design | Why not |
-|---|---|
-| Leave the f largest lanes out of the load | A member's terminals can use any lane, and the omitted load still delays the others. Not built. |
-| Count overloaded epochs among the six | It failed `overload_causes_neither_a_trial_nor_a_return_to_full`. |
-
-**Cost.** A slowdown that every arm would suffer is charged to a speculative arm if its trial was inconclusive or is not due. That arm is then left for 256 s.
-The learner's state holds up to 16 more samples.
-
-**What remains.** A slow arm that is not speculative stays if the member's load pauses only in its trials, or makes them about as slow. The first gives the learner
-the same inputs as a member that loads the best protocol to frame it, where `members_that_vary_the_load_cannot_frame_a_protocol` demands that it stays.
-In the second, no other arm is ever measured to be faster. One member other than the leader cannot cause the slowdown of such an arm.
-A trial at an equal load that happens to be slow still clears any arm for 256 s. That happened once on a busy host, without any member's load.
-
-**On real processes** `leaderless` then ran for 6, 18 and 22 of about 73 epochs. In the last two runs, stalled rounds on the busy host ended it.
-
-**Tests.** `member_that_loads_only_trials_cannot_hide_a_slow_protocol` and four tests in `adversarial_load.rs` failed before the fix.
-`load_that_pauses_only_in_trials_cannot_keep_a_slow_robust_protocol` is expected to fail.

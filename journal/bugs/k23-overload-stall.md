@@ -1,0 +1,30 @@
+# K23: an overload stalled replicas that are short of CPU time
+
+**Found by** a model that tested 6430b58 under load. [An earlier change](../lane-credit.md) had made it rarer.
+
+**Symptom.** Seven replicas share one core, and the load steps from 4,200 to 150,000 requests a second. Almost nothing was saved for up to 7 s.
+
+**Causes.** The metrics of one replica in such a stall, and then the code, showed two:
+
+- Its lane sent 70 MB and refused nothing while no block executed. A window grew with each certified batch, and shrank only after an execution.
+- Its core thread ran two or three iterations a second. Terminals could take half of each, and a peer only 300 µs.
+
+The simulator showed no stall: it has neither time slices nor threads that compete for a core.
+
+**Fix.** While the CPU is exhausted, a window follows the rate of execution. The peers' time slices now grow with the iteration too.
+With the first change alone, refusals began at once, but one of two runs still reported a stalled lane.
+
+Five pairs of simultaneous runs, on a 32-core machine with a load average of 100 to 190:
+
+| | 399ce94 | Now |
+|---|---|---|
+| Most consecutive seconds with under 1,500 saved | 7, 1, 3, 3, 7 | 1, 1, 1, 2, 2 |
+| Saved a second in the overload | 1,100 to 4,200 | 4,400 to 7,300 |
+
+**Cost.** On a host that is over 97% busy, also with other processes, a step of the load starts from a smaller window. Views still fail in such an overload.
+
+**Tests.** `stall_without_cpu_time_refuses_a_flood_within_a_second`, `peers_keep_their_share_of_a_slow_iteration`.
+
+## Still open
+
+At e7544fb, on an otherwise idle machine, the script failed 2 of 4 runs. The longest stalls were 2, 4, 2 and 3 s. The cause is not traced, and no test in CI shows it.

@@ -1,0 +1,23 @@
+# The cost of release 0.5.0
+
+Dated references, running hashes and segments add work to every transfer. Their entries give each part alone: storage takes 2.7 µs a
+request instead of 1.45 under `full` ([segment files](segment-files.md)), a referenced payment executes in 2.4 µs beside 135 million records
+([dated references](dated-references.md)), and the running hashes take 0.1 µs ([feed proofs](feed-proofs.md)).
+
+**The whole cost is not known yet.** One comparison ran `steady.toml` with `reference_fraction = 1.0` and `--rate-scale 0.5`: 30,000 a second, 31 replicas
+on 32 virtual cores without AVX-512, data on tmpfs, no pruning. The commits alternated, and every history check passed.
+
+| Run | Commit | Cores' wait for the host, s | Saved a second | CPU, µs a request and replica |
+|---|---|---|---|---|
+| 1 | f09f054 | 2 | 27,407 | 32.5 |
+| 2 | 60fda82 | 395 | 15,115 | 42.6 |
+| 3 | f09f054 | 436 | 14,973 | 43.9 |
+| 4 | 60fda82 | 717 | 13,231 | 48.6 |
+| 5 | f09f054 | 1,163 | 11,220 | 52.7 |
+| 6 | 60fda82 | 1,079 | 11,065 | 51.9 |
+
+Other tenants took a growing part of the host, and all six runs were overloaded. Runs with a similar wait have similar figures, which argues
+against a large cost and shows nothing finer. The rate was a mistake too: it lies at the capacity, so a repeat should use 20,000 a second.
+
+`instant-payments.toml` was started once beside builds and a sweep, at a load average of 140 to 170. Its tables grew by only about 27,000 records a second, so it was stopped after
+five minutes. It needs an idle machine.
