@@ -167,17 +167,25 @@ pub struct ReferenceModel {
 
 impl ReferenceModel {
     pub fn new(genesis: &Genesis) -> Self {
-        let synthetic_count =
-            genesis.parameters.synthetic_reference_count as usize / genesis.members.len();
-        let create_table = |bank, lifetime| Table {
-            limits: genesis.get_reference_limits(BankId(bank), lifetime),
-            payment_horizon: 0,
-            record_horizon: 0,
-            earlier_records: None,
-            records: HashMap::new(),
-            queue: VecDeque::new(),
-            synthetic_count: if lifetime == Lifetime::Standard { synthetic_count } else { 0 },
-            buckets: HashMap::new(),
+        let create_table = |bank, lifetime| {
+            let synthetic_count = match lifetime {
+                Lifetime::Standard => {
+                    genesis.parameters.synthetic_reference_count / genesis.members.len() as u32
+                }
+                Lifetime::Instant => 0,
+            };
+            let mut limits = genesis.get_reference_limits(BankId(bank), lifetime);
+            limits.capacity = limits.capacity.saturating_add(synthetic_count);
+            Table {
+                limits,
+                payment_horizon: 0,
+                record_horizon: 0,
+                earlier_records: None,
+                records: HashMap::new(),
+                queue: VecDeque::new(),
+                synthetic_count: synthetic_count as usize,
+                buckets: HashMap::new(),
+            }
         };
         let banks = 0..genesis.members.len() as u16;
         Self {
