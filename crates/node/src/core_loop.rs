@@ -17,7 +17,7 @@ use crate::inbox::{Backlog, Inbox};
 use crate::key_changes::KeyChangeHandler;
 use crate::peers::Peers;
 use crate::status::StatusSource;
-use crate::terminals::{Gateway, Reply};
+use crate::terminals::{Reply, SessionRegistry};
 use crate::trace::Tracer;
 use crate::verifier::work::Work;
 use crate::verifier::{MemberWork, Verifier};
@@ -38,7 +38,7 @@ pub(crate) struct Outputs {
     pub encoder: Sender<(Recipients, PeerMessage)>,
     pub log: Log,
     pub verifier: Arc<Verifier>,
-    pub gateway: Arc<Gateway>,
+    pub sessions: Arc<SessionRegistry>,
     pub replies: mpsc::Sender<Vec<Reply>>,
     pub jobs: JobQueues,
     pub recorder: Recorder,
@@ -95,7 +95,7 @@ impl Outputs {
                     self.recorder.record_block(certified.block.clone(), get_unix_time());
                 }
                 Action::SetPacing(interval) => self.verifier.pacing.set_interval(interval),
-                Action::SetAdmission(state) => self.gateway.set_admission(state),
+                Action::SetAdmission(state) => self.sessions.set_admission(state),
                 Action::SetCommittee(committee) => self.verifier.set_committee(committee),
                 Action::SetKeyHistory(history) => self.key_changes.apply_history(history),
                 Action::Run(job) => self.jobs.submit_job(job),

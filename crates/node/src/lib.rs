@@ -48,7 +48,7 @@ pub use home::{
 pub use process::{TerminationSignals, exit_on_signals, raise_file_limit};
 pub use run::run_node;
 pub use status::{NodeStatus, fetch_status};
-pub use terminals::Gateway;
+pub use terminals::SessionRegistry;
 pub use verifier::MemberWork;
 pub use violators::Violators;
 pub use wulan_replica::Problem;

@@ -32,7 +32,7 @@ const MAX_BLOCK_GAP: Micros = 250 * MILLISECOND;
 const MAX_DEFERRED_LOOKUPS: usize = 1_024;
 
 /// Returns whether an idle peer's lane may hold `ledger_time` in the past. A block may then refuse
-/// a request whose clock is right, so the gateway orders it again instead of passing that on.
+/// a request whose clock is right, so the terminal service orders it again instead of passing that on.
 pub(crate) fn is_behind_idle_peer(context: &Context, ledger_time: Micros) -> bool {
     let is_idle = |id| context.is_peer_live(id) && context.peers.get_peer(id).progress.is_idle;
     context.get_unix_time().saturating_sub(ledger_time) > MAX_TIME_LAG

@@ -15,7 +15,7 @@ use wulan_types::ClientMessage;
 use super::budget::{MemoryBudget, Reservation};
 use super::results::ApiResult;
 use crate::http::{ConnectionHandle, HttpError};
-use crate::terminals::Gateway;
+use crate::terminals::SessionRegistry;
 
 const MAX_BODY_BYTES: usize = 8 * 1024 * 1024;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -31,7 +31,7 @@ struct Options {
 }
 
 pub(super) struct Call {
-    gateway: Arc<Gateway>,
+    sessions: Arc<SessionRegistry>,
     timeout: Duration,
     body_bytes: usize,
     reservation: Reservation,
@@ -55,7 +55,7 @@ fn encode_json(value: &impl Serialize) -> Box<[u8]> {
 
 impl Call {
     pub async fn read_input(
-        gateway: Arc<Gateway>,
+        sessions: Arc<SessionRegistry>,
         budget: &MemoryBudget,
         http: HttpRequest,
     ) -> Result<(Self, Vec<u8>), HttpError> {
@@ -70,14 +70,14 @@ impl Call {
         let bytes = tokio::select! {
             biased;
             result = read_body(http.into_body(), &reservation) => result?,
-            () = gateway.wait_for_timeout(BODY_TIMEOUT) => {
+            () = sessions.wait_for_timeout(BODY_TIMEOUT) => {
                 let message = format!("the body did not arrive within {BODY_TIMEOUT:?}, or before a stop");
                 return Err(HttpError(StatusCode::REQUEST_TIMEOUT, message));
             }
         };
         reservation.set_in_transit(false);
         let timeout = Duration::from_millis(timeout_ms);
-        Ok((Self { gateway, timeout, body_bytes: bytes.len(), reservation }, bytes))
+        Ok((Self { sessions, timeout, body_bytes: bytes.len(), reservation }, bytes))
     }
 
     pub async fn exchange_messages(
@@ -85,7 +85,7 @@ impl Call {
         messages: Vec<ClientMessage>,
     ) -> Result<Vec<ApiResult>, HttpError> {
         reserve_memory(&self.reservation, self.body_bytes + messages.len() * RECEIPT_BYTES)?;
-        let replies = self.gateway.exchange_messages(messages, self.timeout).await;
+        let replies = self.sessions.exchange_messages(messages, self.timeout).await;
         Ok(replies.into_iter().map(ApiResult::from_reply).collect())
     }
 

@@ -1,6 +1,6 @@
 //! The terminals' HTTP and JSON API. `openapi.yaml` is its contract.
 //!
-//! It holds no terminal key: it passes signed messages to the gateway, as the client port does.
+//! It holds no terminal key: it passes signed messages to the sessions, as the client port does.
 
 mod budget;
 mod call;

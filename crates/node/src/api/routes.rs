@@ -22,7 +22,7 @@ use super::results::ApiResult;
 use crate::clock::get_unix_time;
 use crate::home::Home;
 use crate::http::HttpError;
-use crate::terminals::Gateway;
+use crate::terminals::SessionRegistry;
 
 const MAX_BATCH_REQUESTS: usize = 2_000;
 /// Bounds the bodies and responses of all requests. Queries have as much, so they never block a payment.
@@ -30,7 +30,7 @@ const MEMORY_BUDGET_BYTES: usize = 256 * 1024 * 1024;
 
 #[derive(Clone)]
 struct Api {
-    gateway: Arc<Gateway>,
+    sessions: Arc<SessionRegistry>,
     request_budget: MemoryBudget,
     query_budget: MemoryBudget,
     cluster: Arc<Value>,
@@ -60,7 +60,7 @@ struct BatchResults {
     results: Vec<ApiResult>,
 }
 
-pub(crate) fn create_router(home: &Home, gateway: Arc<Gateway>) -> Router {
+pub(crate) fn create_router(home: &Home, sessions: Arc<SessionRegistry>) -> Router {
     let parameters = &home.genesis.parameters;
     let cluster = Arc::new(json!({
         "cluster_id": home.genesis.compute_cluster_id(),
@@ -83,7 +83,7 @@ pub(crate) fn create_router(home: &Home, gateway: Arc<Gateway>) -> Router {
         .method_not_allowed_fallback(async || {
             HttpError(StatusCode::METHOD_NOT_ALLOWED, "wrong method; see /openapi.yaml".into())
         })
-        .with_state(Api { gateway, request_budget, query_budget, cluster })
+        .with_state(Api { sessions, request_budget, query_budget, cluster })
 }
 
 async fn get_cluster(State(api): State<Api>) -> Json<Value> {
@@ -93,7 +93,7 @@ async fn get_cluster(State(api): State<Api>) -> Json<Value> {
 }
 
 async fn submit_request(State(api): State<Api>, http: HttpRequest) -> Result<Response, HttpError> {
-    let (call, body) = Call::read_input(api.gateway, &api.request_budget, http).await?;
+    let (call, body) = Call::read_input(api.sessions, &api.request_budget, http).await?;
     let body: RequestBody = parse_body(body)?;
     let message = ClientMessage::Request(decode_field("request", &body.request, Request::decode)?);
     let results = call.exchange_messages(vec![message]).await?;
@@ -101,7 +101,7 @@ async fn submit_request(State(api): State<Api>, http: HttpRequest) -> Result<Res
 }
 
 async fn submit_batch(State(api): State<Api>, http: HttpRequest) -> Result<Response, HttpError> {
-    let (call, body) = Call::read_input(api.gateway, &api.request_budget, http).await?;
+    let (call, body) = Call::read_input(api.sessions, &api.request_budget, http).await?;
     // Milliseconds of work here and below must not delay the tasks of other terminals.
     let messages = block_in_place(|| decode_batch(body))?;
     let results = call.exchange_messages(messages).await?;
@@ -109,7 +109,7 @@ async fn submit_batch(State(api): State<Api>, http: HttpRequest) -> Result<Respo
 }
 
 async fn submit_query(State(api): State<Api>, http: HttpRequest) -> Result<Response, HttpError> {
-    let (call, body) = Call::read_input(api.gateway, &api.query_budget, http).await?;
+    let (call, body) = Call::read_input(api.sessions, &api.query_budget, http).await?;
     let body: QueryBody = parse_body(body)?;
     let query: SignedQuery = decode_field("query", &body.query, |bytes| decode(&bytes))?;
     let results = call.exchange_messages(vec![ClientMessage::Query(query)]).await?;

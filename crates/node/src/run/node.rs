@@ -25,7 +25,7 @@ use crate::key_changes::KeyChangeHandler;
 use crate::peers::{Decoder, Peers};
 use crate::process::{ConnectionLimits, spawn_thread, stop_after_failed_write};
 use crate::status::{StatusSource, observe_status};
-use crate::terminals::{Gateway, MessageVerifier, Reply, Session};
+use crate::terminals::{MessageVerifier, Reply, Session, SessionRegistry};
 use crate::upgrade::{UpgradeInbox, answer_upgrades};
 use crate::verifier::Verifier;
 use crate::workers::{JobQueues, Recorder, start_encoder, start_reclaimer};
@@ -53,7 +53,7 @@ pub(super) struct Node {
     pub inbox: Arc<Inbox>,
     activity: Arc<Activity>,
     verifier: Arc<Verifier>,
-    pub gateway: Arc<Gateway>,
+    pub sessions: Arc<SessionRegistry>,
     storage: Arc<Storage>,
     pub archive: Arc<ArchiveLink>,
     pub status: Arc<StatusSource>,
@@ -74,7 +74,7 @@ impl Node {
             .on_thread_park(move || pacing.pause_thread())
             .enable_all()
             .build()?;
-        let gateway = Gateway::new(
+        let sessions = SessionRegistry::new(
             limits.client,
             home.config.client_port.max_packets_per_s,
             cluster_id,
@@ -94,7 +94,7 @@ impl Node {
             requested_buffer_bytes: home.config.network.socket_buffer_bytes,
             genesis: home.genesis.clone(),
             cluster_id,
-            gateway: gateway.clone(),
+            sessions: sessions.clone(),
             storage: storage.clone(),
             clock,
         });
@@ -116,7 +116,7 @@ impl Node {
             inbox,
             activity,
             verifier,
-            gateway,
+            sessions,
             storage,
             archive,
             status,
@@ -128,10 +128,10 @@ impl Node {
         let archive = self.archive.clone();
         spawn_thread("archive", move || archive.poll_status())?;
         let (sender, mut receiver) = mpsc::channel::<Vec<Reply>>(REPLY_QUEUE_LENGTH);
-        let gateway = self.gateway.clone();
+        let sessions = self.sessions.clone();
         tokio::spawn(async move {
             while let Some(replies) = receiver.recv().await {
-                replies.into_iter().for_each(|reply| gateway.deliver_reply(reply));
+                replies.into_iter().for_each(|reply| sessions.deliver_reply(reply));
             }
         });
         Ok(sender)
@@ -187,7 +187,7 @@ impl Node {
         let network = peers.network.clone();
         spawn_thread("upgrades", move || answer_upgrades(responder, &upgrade_inbox, &network))?;
         if let Some(path) = config.link_conditions_file.clone() {
-            let mut watcher = ConditionsWatcher::new(path, peers.clone(), self.gateway.clone());
+            let mut watcher = ConditionsWatcher::new(path, peers.clone(), self.sessions.clone());
             watcher.apply_changes();
             spawn_thread("conditions", move || watcher.watch_file())?;
         }
@@ -230,7 +230,7 @@ impl Node {
                 peers,
                 log,
                 verifier: self.verifier.clone(),
-                gateway: self.gateway.clone(),
+                sessions: self.sessions.clone(),
                 replies,
                 jobs: JobQueues::start_threads(&self.storage, &self.inbox)?,
                 reclaimer: start_reclaimer()?,

@@ -45,9 +45,9 @@ impl TerminalPorts {
         )?;
         let limits =
             ClientPortConfig { max_connections: node.limits.client, ..config.client_port.clone() };
-        let (gateway, archive) = (node.gateway.clone(), node.archive.clone());
+        let (sessions, archive) = (node.sessions.clone(), node.archive.clone());
         let client_listener =
-            tokio::spawn(serve_client_port(listener, acceptor, gateway, archive, limits));
+            tokio::spawn(serve_client_port(listener, acceptor, sessions, archive, limits));
         let Some(address) = config.api.listen_address else {
             return Ok(Self { client_listener, api_server: None, api_stop });
         };
@@ -55,7 +55,7 @@ impl TerminalPorts {
             .with_context(|| format!("cannot listen on api.listen_address {address}"))?;
         tracing::info!(%address, has_tls = api_acceptor.is_some(), "serving the HTTP API");
         let server = HttpServer {
-            router: create_router(&node.home, node.gateway.clone()),
+            router: create_router(&node.home, node.sessions.clone()),
             max_connections: node.limits.api,
             acceptor: api_acceptor,
             stop: api_stop.clone(),
@@ -69,7 +69,7 @@ impl TerminalPorts {
     /// answered. `interruption` ends the wait for receipts.
     pub async fn drain_calls(self, node: &Node, interruption: impl Future<Output = ()>) {
         tracing::info!("stopping; answering the submitted requests");
-        node.gateway.begin_stop();
+        node.sessions.begin_stop();
         self.client_listener.abort();
         self.api_stop.cancel();
         let mut completion = std::pin::pin!(async {
@@ -84,7 +84,7 @@ impl TerminalPorts {
             () = interruption => {}
         }
         tracing::warn!("stopping before every request has its receipt");
-        node.gateway.expire_timeouts();
+        node.sessions.expire_timeouts();
         _ = timeout(WRITE_TIMEOUT, completion).await;
     }
 }
@@ -93,7 +93,7 @@ impl TerminalPorts {
 async fn wait_for_receipts(node: &Node) {
     let poll_status = async {
         let mut empty_poll_count = 0;
-        while empty_poll_count < 2 && node.gateway.get_connection_count() > 0 {
+        while empty_poll_count < 2 && node.sessions.get_connection_count() > 0 {
             sleep(PENDING_POLL_INTERVAL).await;
             let is_empty = node.status.get_pending_request_count() == 0;
             empty_poll_count = if is_empty { empty_poll_count + 1 } else { 0 };
@@ -101,6 +101,6 @@ async fn wait_for_receipts(node: &Node) {
     };
     tokio::select! {
         () = poll_status => {}
-        () = node.gateway.wait_for_timeout(RECEIPT_TIMEOUT) => {}
+        () = node.sessions.wait_for_timeout(RECEIPT_TIMEOUT) => {}
     }
 }

@@ -17,7 +17,7 @@ use crate::archive::ArchiveLink;
 use crate::clock::Clock;
 use crate::inbox::Inbox;
 use crate::peers::Peers;
-use crate::terminals::Gateway;
+use crate::terminals::SessionRegistry;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 /// The kernel counts CPU time in ticks of 10 ms, so a reading needs several intervals.
@@ -96,14 +96,14 @@ impl Sampler {
 pub(crate) struct ConditionsWatcher {
     path: PathBuf,
     peers: Peers,
-    gateway: Arc<Gateway>,
+    sessions: Arc<SessionRegistry>,
     /// The inode and the change time of the file that was read last.
     version: Option<(u64, i64, i64)>,
 }
 
 impl ConditionsWatcher {
-    pub fn new(path: PathBuf, peers: Peers, gateway: Arc<Gateway>) -> Self {
-        Self { path, peers, gateway, version: None }
+    pub fn new(path: PathBuf, peers: Peers, sessions: Arc<SessionRegistry>) -> Self {
+        Self { path, peers, sessions, version: None }
     }
 
     /// A missing or invalid file leaves the conditions as they are.
@@ -115,7 +115,7 @@ impl ConditionsWatcher {
         }
         match self.read_conditions() {
             Ok(conditions) => {
-                self.gateway.set_isolated(conditions.isolated);
+                self.sessions.set_isolated(conditions.isolated);
                 self.peers.network.set_link_conditions(conditions);
             }
             Err(error) => {

@@ -15,7 +15,7 @@ use crate::activity::Activity;
 use crate::archive::ArchiveLink;
 use crate::clock::{Clock, get_unix_time};
 use crate::codes::get_code;
-use crate::terminals::Gateway;
+use crate::terminals::SessionRegistry;
 use crate::violators::Violators;
 
 const MARK_LIFETIME: Micros = 3_600 * SECOND;
@@ -43,7 +43,7 @@ pub(crate) struct StatusSource {
     pub requested_buffer_bytes: usize,
     pub genesis: Arc<Genesis>,
     pub cluster_id: Digest,
-    pub gateway: Arc<Gateway>,
+    pub sessions: Arc<SessionRegistry>,
     pub storage: Arc<Storage>,
     pub archive: Arc<ArchiveLink>,
     pub clock: Clock,
@@ -88,7 +88,7 @@ impl StatusSource {
             (replica.is_ready, replica.problem) = (false, Some(Problem::Stalled));
             replica.fault_margin = replica.fault_margin.min(-1);
         }
-        if self.gateway.is_stopping() {
+        if self.sessions.is_stopping() {
             (replica.is_ready, replica.problem) = (false, Some(Problem::Stopping));
         }
         let statistics = self.storage.get_statistics();
@@ -116,7 +116,7 @@ impl StatusSource {
             uptime_us: now,
             stall_us,
             archive: self.archive.get_status(),
-            connection_count: self.gateway.get_connection_count(),
+            connection_count: self.sessions.get_connection_count(),
             cpu_permille,
             sync_us: statistics.sync_us,
             stored_bytes: statistics.stored_bytes,

@@ -20,7 +20,7 @@ use wulan_types::{
 
 use super::datagram_port::DatagramPort;
 use super::framing::{FrameReader, append_frame};
-use super::gateway::Gateway;
+use super::registry::SessionRegistry;
 use super::session::Session;
 use crate::archive::ArchiveLink;
 use crate::home::ClientPortConfig;
@@ -59,7 +59,7 @@ pub(crate) fn create_acceptor(
 pub(crate) async fn serve_client_port(
     listener: TcpListener,
     acceptor: TlsAcceptor,
-    gateway: Arc<Gateway>,
+    sessions: Arc<SessionRegistry>,
     archive: Arc<ArchiveLink>,
     config: ClientPortConfig,
 ) {
@@ -67,7 +67,7 @@ pub(crate) async fn serve_client_port(
     let result = listener.local_addr().and_then(|address| DatagramPort::bind_address(address, config.max_packets_per_s));
     result.inspect_err(|error| tracing::warn!(%error, "cannot listen for UDP on client_listen_address; terminals use TCP")).ok()
 });
-    let port = Arc::new(ClientPort::new(gateway, archive, datagram_port.flatten(), &config));
+    let port = Arc::new(ClientPort::new(sessions, archive, datagram_port.flatten(), &config));
     tokio::spawn(port.clone().serve_datagrams());
     let permits = Arc::new(Semaphore::new(config.max_connections + MAX_CLOSING_COUNT));
     let mut accept_timer = interval(ACCEPT_INTERVAL);
@@ -79,7 +79,7 @@ pub(crate) async fn serve_client_port(
         }
         let Ok(permit) = permits.clone().acquire_owned().await else { return };
         let (socket, address) = accept_socket(&listener).await;
-        if port.gateway.is_isolated() {
+        if port.sessions.is_isolated() {
             continue;
         }
         let (port, acceptor) = (port.clone(), acceptor.clone());
@@ -93,7 +93,7 @@ pub(crate) async fn serve_client_port(
 }
 
 struct ClientPort {
-    gateway: Arc<Gateway>,
+    sessions: Arc<SessionRegistry>,
     archive: Arc<ArchiveLink>,
     datagram_port: Option<DatagramPort>,
     io_timeout: Duration,
@@ -103,13 +103,13 @@ struct ClientPort {
 
 impl ClientPort {
     fn new(
-        gateway: Arc<Gateway>,
+        sessions: Arc<SessionRegistry>,
         archive: Arc<ArchiveLink>,
         datagram_port: Option<DatagramPort>,
         config: &ClientPortConfig,
     ) -> Self {
         Self {
-            gateway,
+            sessions,
             archive,
             datagram_port,
             io_timeout: Duration::from_millis(config.io_timeout_ms),
@@ -122,11 +122,11 @@ impl ClientPort {
         let mut receiver = datagram_port.create_receiver();
         loop {
             let (datagram, source) = receiver.receive_datagram().await;
-            if !self.gateway.is_isolated()
+            if !self.sessions.is_isolated()
                 && let Some((session, message, hedge_age)) =
                     datagram_port.open_request(datagram, source)
             {
-                self.gateway.receive_message(
+                self.sessions.receive_message(
                     &session,
                     message,
                     hedge_age,
@@ -137,7 +137,7 @@ impl ClientPort {
     }
 
     async fn serve_socket(&self, socket: TcpStream, acceptor: TlsAcceptor) -> io::Result<()> {
-        let registration = self.gateway.register_connection();
+        let registration = self.sessions.register_connection();
         let session = &registration.session;
         socket.set_nodelay(true)?;
         wulan_network::enable_keepalive(&socket)?;
@@ -146,7 +146,7 @@ impl ClientPort {
         let mut stream = Box::new(self.limit_operation(session, handshake).await?);
         let tls_session = stream.get_ref().1;
         if tls_session.alpn_protocol() == Some(ARCHIVE_PROTOCOL) {
-            let committee = self.gateway.get_committee();
+            let committee = self.sessions.get_committee();
             let authentication = Box::pin(read_peer_access(&mut stream, &committee));
             let member = self.limit_operation(session, authentication).await?;
             let forwarding = Box::pin(self.archive.serve_member(member, &mut stream));
@@ -243,7 +243,7 @@ impl ClientPort {
                 path.remove_request(&request.digest);
             }
             let packet_count = if message_count == 0 { PACKETS_PER_READ } else { 0 };
-            self.gateway.receive_message(session, message, hedge_age, packet_count);
+            self.sessions.receive_message(session, message, hedge_age, packet_count);
             message_count += 1;
         }
         Ok(message_count)

@@ -3,12 +3,13 @@
 mod connection;
 mod datagram_path;
 mod datagram_port;
+mod delivery;
 mod framing;
-mod gateway;
+mod registry;
 mod session;
 
 pub(crate) use self::connection::{create_acceptor, serve_client_port};
 pub(crate) use self::framing::append_frame;
-pub use self::gateway::Gateway;
-pub(crate) use self::gateway::{MessageVerifier, Reply};
+pub use self::registry::SessionRegistry;
+pub(crate) use self::registry::{MessageVerifier, Reply};
 pub(crate) use self::session::Session;

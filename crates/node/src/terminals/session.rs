@@ -7,9 +7,10 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use wulan_replica::{ConnectionId, PortMonitor};
-use wulan_types::{CertifiedBlock, Digest, Height, Micros, Refusal, ServerMessage};
+use wulan_types::{Digest, Micros, Refusal, ServerMessage};
 
 use super::datagram_path::DatagramPath;
+use super::delivery::Delivery;
 use crate::activity::Counters;
 
 /// Reading pauses while this many signatures await verification, so that one connection cannot
@@ -21,63 +22,6 @@ const MAX_OUTBOX_BYTES: usize = 32 * 1024 * 1024;
 /// When all unsent replies exceed this, connections above `GUARANTEED_OUTBOX_BYTES` are closed.
 const MAX_TOTAL_OUTBOX_BYTES: usize = 256 * 1024 * 1024;
 const GUARANTEED_OUTBOX_BYTES: usize = 16 * 1024;
-/// A receipt without its certificate, in a block of a few thousand entries.
-const SHORT_RECEIPT_BYTES: usize = 512;
-
-/// A queued reply. The connection's own task builds a receipt from its block.
-#[derive(Clone)]
-pub(crate) enum Delivery {
-    Message(ServerMessage),
-    Receipt { block: Arc<CertifiedBlock>, index: u32 },
-}
-
-impl Delivery {
-    /// Builds the message. `certified_height` is the height of the connection's previous full
-    /// receipt, whose certificate need not be sent again.
-    pub fn create_message(self, certified_height: &mut Option<Height>) -> Option<ServerMessage> {
-        let message = match self {
-            Self::Message(message) => message,
-            Self::Receipt { block, index } => {
-                let height = block.certificate.header.height;
-                if *certified_height == Some(height) {
-                    ServerMessage::ShortReceipt { height, proof: block.create_proof(index)? }
-                } else {
-                    ServerMessage::Receipt(Box::new(block.create_receipt(index)?))
-                }
-            }
-        };
-        if let ServerMessage::Receipt(receipt) = &message {
-            *certified_height = Some(receipt.certificate.header.height);
-        }
-        Some(message)
-    }
-
-    pub(super) fn is_final_reply(&self) -> bool {
-        !matches!(self, Self::Message(message) if !message.is_final_reply())
-    }
-
-    /// Returns the digest of the message that it concerns.
-    pub(super) fn get_digest(&self) -> Option<Digest> {
-        match self {
-            Self::Message(message) => Some(message.get_digest()),
-            Self::Receipt { block, index } => {
-                Some(block.block.entries.get(*index as usize)?.request_digest)
-            }
-        }
-    }
-
-    fn estimate_bytes(&self) -> usize {
-        size_of::<Self>()
-            + match self {
-                Self::Message(message) => borsh::object_length(message).unwrap_or(0),
-                Self::Receipt { block, index } => {
-                    let entry = block.block.entries.get(*index as usize);
-                    SHORT_RECEIPT_BYTES
-                        + entry.map_or(0, |entry| entry.operation.estimate_heap_bytes())
-                }
-            }
-    }
-}
 
 #[derive(Default)]
 struct Outbox {

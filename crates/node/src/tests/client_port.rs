@@ -14,13 +14,13 @@ use super::*;
 use crate::archive::ArchiveLink;
 use crate::http::bind_listener;
 use crate::terminals::{Reply, append_frame, create_acceptor, serve_client_port};
-use crate::{ClientPortConfig, Gateway};
+use crate::{ClientPortConfig, SessionRegistry};
 
 const TRANSPORT_SEED: [u8; 32] = [3; 32];
 
 struct Port {
     fixture: Fixture,
-    gateway: Arc<Gateway>,
+    sessions: Arc<SessionRegistry>,
     address: SocketAddr,
     /// For the socket of the archive.
     directory: tempfile::TempDir,
@@ -32,7 +32,7 @@ impl Port {
     fn start_port(config: ClientPortConfig) -> Self {
         let fixture = Fixture::new();
         fixture.verifier.start_workers(1).unwrap();
-        let gateway = Gateway::new(
+        let sessions = SessionRegistry::new(
             config.max_connections,
             config.max_packets_per_s,
             fixture.cluster.committee.cluster_id,
@@ -45,8 +45,8 @@ impl Port {
         let acceptor = create_acceptor(&TRANSPORT_SEED, config.accepts_datagrams).unwrap();
         let directory = tempfile::tempdir().unwrap();
         let archive = ArchiveLink::new(&directory.path().join("archive.sock"));
-        tokio::spawn(serve_client_port(listener, acceptor, gateway.clone(), archive, config));
-        Self { fixture, gateway, address, directory }
+        tokio::spawn(serve_client_port(listener, acceptor, sessions.clone(), archive, config));
+        Self { fixture, sessions, address, directory }
     }
 
     async fn open_connection(&self) -> Connection {
@@ -82,7 +82,7 @@ impl Port {
 
     fn send_receipts(&self, id: ConnectionId, height: Height, requests: &[Request]) {
         let recipients = (0..requests.len() as u32).map(|index| (id, index)).collect();
-        self.gateway
+        self.sessions
             .deliver_reply(Reply::Receipts { block: create_block(height, requests), recipients });
     }
 }
@@ -195,7 +195,7 @@ async fn new_connections_evict_unauthenticated_ones_first() {
         assert_eq!(previous.read_message().await, None);
         previous = next;
     }
-    assert_eq!(port.gateway.get_connection_count(), 2);
+    assert_eq!(port.sessions.get_connection_count(), 2);
     port.send_receipts(id, 2, &[port.fixture.sign_request(2, 0)]);
     assert!(authenticated.read_message().await.is_some());
 }
@@ -238,7 +238,7 @@ async fn a_terminal_that_does_not_read_is_disconnected() {
     let block = create_block(2, &vec![port.fixture.sign_request(2, 0); 1_000]);
     for _ in 0..200 {
         let recipients = (0..1_000).map(|index| (id, index)).collect();
-        port.gateway.deliver_reply(Reply::Receipts { block: block.clone(), recipients });
+        port.sessions.deliver_reply(Reply::Receipts { block: block.clone(), recipients });
     }
     let mut message_count = 0;
     while connection.read_message().await.is_some() {
@@ -262,7 +262,7 @@ async fn only_an_overloaded_bank_is_refused_before_verification() {
     let mut connection = port.open_connection().await;
     for (bank, expected) in [(0, Refusal::Busy), (1, Refusal::InvalidSignature)] {
         let refused_banks = vec![bank].into();
-        port.gateway
+        port.sessions
             .set_admission(wulan_replica::AdmissionState { refused_banks, ..Default::default() });
         let request = port.fixture.forge_request(1);
         connection.send_requests(std::slice::from_ref(&request)).await;
@@ -273,11 +273,11 @@ async fn only_an_overloaded_bank_is_refused_before_verification() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn in_process_submissions_get_their_replies_in_order() {
     let port = Port::start_port(ClientPortConfig::default());
-    let (gateway, valid) = (port.gateway.clone(), port.fixture.sign_request(1, 0));
+    let (sessions, valid) = (port.sessions.clone(), port.fixture.sign_request(1, 0));
     let requests = [valid.clone(), port.fixture.forge_request(2), valid.clone()];
     let messages = requests.map(ClientMessage::Request).into();
     let replies =
-        tokio::spawn(async move { gateway.exchange_messages(messages, TEST_TIMEOUT).await });
+        tokio::spawn(async move { sessions.exchange_messages(messages, TEST_TIMEOUT).await });
     let (id, request) = port.wait_for_requests(1).remove(0);
     port.send_receipts(id, 1, &[request]);
     let replies = replies.await.unwrap();
@@ -522,7 +522,7 @@ async fn stopping_port_refuses_new_requests_and_delivers_earlier_receipts() {
     let requests = [2, 3].map(|created_at| port.fixture.sign_request(created_at, 0));
     connection.send_requests(&requests[..1]).await;
     port.wait_for_requests(1);
-    port.gateway.begin_stop();
+    port.sessions.begin_stop();
     connection.send_requests(&requests[1..]).await;
     connection.expect_refusal(requests[1].digest, Refusal::NotReady).await;
     port.send_receipts(id, 2, &requests[..1]);

@@ -10,7 +10,6 @@ use wulan_types::{
 use crate::certifier::Certifier;
 use crate::early_messages::ReceivedMessage;
 use crate::executor::Executor;
-use crate::gateway::{GatewayInputs, ServiceLevel};
 use crate::handover::{handle_signature_request, serve_handover_blocks};
 use crate::health::is_unresponsive;
 use crate::idle::DeferredLookup;
@@ -18,6 +17,7 @@ use crate::job::TaskResult;
 use crate::ledger_time::MAX_CLOCK_STEP;
 use crate::replica::PEER_DEMAND_INTERVAL;
 use crate::snapshot_chunks::LoadError;
+use crate::terminal_service::{ServiceInputs, ServiceLevel};
 use crate::transfer::MemorySources;
 use crate::{Action, ConnectionId, Event, PeerMessage, Replica};
 
@@ -28,13 +28,13 @@ const TERMINAL_TIME_INTERVAL: Micros = 500 * MILLISECOND;
 /// An idle replica orders a block before it answers about references at an older ledger time.
 const MAX_REFERENCE_LAG: Micros = 1_000 * MILLISECOND;
 
-pub(super) fn create_gateway_inputs<'a>(
+pub(super) fn create_service_inputs<'a>(
     executor: &'a Executor,
     certifier: &Certifier,
     service_level: ServiceLevel,
-) -> GatewayInputs<'a> {
+) -> ServiceInputs<'a> {
     let (certified_height, certified_at) = (certifier.certified_height, certifier.certified_at);
-    GatewayInputs {
+    ServiceInputs {
         ledger: &executor.ledger,
         committed_height: executor.state.height,
         certified_height,
@@ -47,7 +47,7 @@ impl Replica {
     pub(super) fn dispatch_event(&mut self, now: Micros, event: Event) {
         self.context.now = now;
         self.confirm_clock_jump(&event);
-        let inputs = create_gateway_inputs(
+        let inputs = create_service_inputs(
             &self.executor,
             &self.certifier,
             self.get_service_level(self.context.now),
@@ -94,7 +94,7 @@ impl Replica {
                 if self.mempool.get_replication() != Replication::Full {
                     self.history.add_submitted_request(&request);
                 }
-                if self.gateway.handle_request(
+                if self.terminal_service.handle_request(
                     &mut self.context,
                     &mut self.mempool,
                     &inputs,
@@ -152,12 +152,12 @@ impl Replica {
     }
 
     pub(super) fn answer_query(&mut self, connection: ConnectionId, digest: Digest, query: &Query) {
-        let inputs = create_gateway_inputs(
+        let inputs = create_service_inputs(
             &self.executor,
             &self.certifier,
             self.get_service_level(self.context.now),
         );
-        self.gateway.handle_query(&mut self.context, &inputs, connection, digest, query)
+        self.terminal_service.handle_query(&mut self.context, &inputs, connection, digest, query)
     }
 
     /// Orders the time of an enrolled terminal if ledger time waits for one that agrees with it.
@@ -327,11 +327,11 @@ impl Replica {
         let context = &mut self.context;
         match result {
             TaskResult::Read { connection, message } => {
-                self.gateway.finish_read(context);
+                self.terminal_service.finish_read(context);
                 context.send_reply(connection, message);
             }
             TaskResult::IncompleteRead(receipts) => {
-                self.gateway.finish_read(context);
+                self.terminal_service.finish_read(context);
                 self.history.complete_receipts(context, receipts);
             }
             TaskResult::History(result) => {

@@ -142,10 +142,9 @@ impl<'a> Recovery<'a> {
                 .begin_rejoin(&mut replica.context, "the log or the snapshot is damaged");
         }
         // The driver may have stopped before it exported these.
-        replica
-            .context
-            .actions
-            .extend(replica.gateway.get_recent_blocks().iter().cloned().map(Action::Certified));
+        replica.context.actions.extend(
+            replica.terminal_service.get_recent_blocks().iter().cloned().map(Action::Certified),
+        );
         replica
     }
 }

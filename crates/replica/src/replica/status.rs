@@ -2,9 +2,9 @@
 
 use wulan_types::{Lifetime, Micros, TipMode};
 
-use crate::gateway::ServiceLevel;
 use crate::health::{HealthInputs, compute_clock_offsets};
 use crate::path_probe::list_unprobed_peers;
+use crate::terminal_service::ServiceLevel;
 use crate::{MemberHealth, MemberStatus, Progress, Replica, ReplicaState, ReplicaStatus};
 
 impl Replica {
@@ -55,7 +55,7 @@ impl Replica {
             certifier: &self.certifier,
             idle: &self.idle,
             own_claim: self.create_progress(),
-            has_pending_requests: self.gateway.get_pending_count() > 0,
+            has_pending_requests: self.terminal_service.get_pending_count() > 0,
             has_caught_up: self.caught_up_at.is_some(),
         }
     }
@@ -140,7 +140,7 @@ impl Replica {
             pending_jump: state.clocks.find_pending_jump(state.ledger_time),
             view_change_count: self.view_change_count,
             rollback_count: self.executor.rollback_count,
-            pending_request_count: self.gateway.get_pending_count(),
+            pending_request_count: self.terminal_service.get_pending_count(),
             members: members.collect(),
         }
     }

@@ -1,4 +1,4 @@
-//! The gateway's rate limits and waiters, at replica 0.
+//! The terminal service's rate limits and waiters, at replica 0.
 
 use wulan_mempool::Mempool;
 use wulan_types::testing::TestCluster;
@@ -6,7 +6,7 @@ use wulan_types::*;
 
 use crate::context::Context;
 use crate::executor::Executor;
-use crate::gateway::{Gateway, GatewayInputs, ServiceLevel};
+use crate::terminal_service::{ServiceInputs, ServiceLevel, TerminalService};
 use crate::{Action, ConnectionId, ReplicaConfig, Setup};
 
 const OFFERED_COUNT: usize = 30;
@@ -19,12 +19,12 @@ struct Fixture {
     executor: Executor,
     mempool: Mempool,
     context: Context,
-    gateway: Gateway,
+    terminal_service: TerminalService,
     certified_height: Height,
 }
 
-fn create_inputs(executor: &Executor, certified_height: Height) -> GatewayInputs<'_> {
-    GatewayInputs {
+fn create_inputs(executor: &Executor, certified_height: Height) -> ServiceInputs<'_> {
+    ServiceInputs {
         ledger: &executor.ledger,
         committed_height: executor.state.height,
         certified_height,
@@ -58,7 +58,7 @@ impl Fixture {
             executor,
             mempool,
             context,
-            gateway: Gateway::default(),
+            terminal_service: TerminalService::default(),
             certified_height: 0,
         }
     }
@@ -84,7 +84,7 @@ impl Fixture {
     /// Returns whether `request` entered the mempool.
     fn submit_request(&mut self, connection: ConnectionId, request: &Request) -> bool {
         let inputs = create_inputs(&self.executor, self.certified_height);
-        self.gateway.handle_request(
+        self.terminal_service.handle_request(
             &mut self.context,
             &mut self.mempool,
             &inputs,
@@ -99,7 +99,7 @@ impl Fixture {
             QueryKind::Feed { bank: BankId(bank), start: EntryPosition::default(), row_limit: 1 };
         let (inputs, digest) = (create_inputs(&self.executor, 0), Digest::default());
         let query = Query { terminal, created_at, kind };
-        self.gateway.handle_query(&mut self.context, &inputs, connection, digest, &query);
+        self.terminal_service.handle_query(&mut self.context, &inputs, connection, digest, &query);
     }
 
     /// Removes all actions, and returns the number of `Busy` refusals among them.
@@ -125,7 +125,7 @@ impl Fixture {
         admitted_count
     }
 
-    /// Puts `request` into a batch that is sealed at `now`, without the gateway.
+    /// Puts `request` into a batch that is sealed at `now`, without the terminal service.
     fn seal_request(&mut self, now: Micros, request: &Request) {
         self.mempool.submit_request(now - SECOND, BankId(0), request.clone()).unwrap();
         self.mempool.poll(now, &mut self.context.fetches.peers);
@@ -135,9 +135,9 @@ impl Fixture {
     }
 
     /// Certifies a block that refuses `request` in `lane_count` lanes because of its ledger time,
-    /// and lets 2 s pass. Returns whether the gateway has ordered it again.
+    /// and lets 2 s pass. Returns whether the terminal service has ordered it again.
     fn refuse_in_block(&mut self, request: &Request, lane_count: usize) -> bool {
-        let Self { cluster, executor, mempool, context, gateway, .. } = self;
+        let Self { cluster, executor, mempool, context, terminal_service, .. } = self;
         *mempool = Mempool::new(context.keyring.clone(), context.config.mempool.clone(), &[]);
         mempool.set_producing(context.now, true);
         executor.execute_tentatively(&cluster.committee, Default::default(), Vec::new()).unwrap();
@@ -145,14 +145,14 @@ impl Fixture {
         let block = executor.commit_block(&cluster.committee, parameters).unwrap().block;
         let certificate = BlockCertificate { header: block.header.clone(), signatures: Vec::new() };
         let block = CertifiedBlock::new(block, certificate).into();
-        gateway.handle_certified(
+        terminal_service.handle_certified(
             context,
             &block,
             &vec![(request.digest, Refusal::Busy); lane_count],
         );
         context.now += 2 * SECOND;
-        let inputs = GatewayInputs { certified_at: context.now, ..create_inputs(executor, 0) };
-        gateway.submit_deferred(context, mempool, &inputs);
+        let inputs = ServiceInputs { certified_at: context.now, ..create_inputs(executor, 0) };
+        terminal_service.submit_deferred(context, mempool, &inputs);
         mempool.has_queued_requests()
     }
 
@@ -169,7 +169,7 @@ impl Fixture {
         self.certified_height = block.header.height;
         let certificate = BlockCertificate { header: block.header.clone(), signatures: Vec::new() };
         self.context.actions.clear();
-        self.gateway.handle_certified(
+        self.terminal_service.handle_certified(
             &mut self.context,
             &CertifiedBlock::new(block, certificate).into(),
             &[],
@@ -283,12 +283,12 @@ fn request_in_a_batch_that_never_commits_is_ordered_again_unless_the_ledger_stal
     let request = fixture.sign_request((0, 0), 0, b"");
     fixture.seal_request(SECOND, &request);
     assert!(!fixture.submit_request(TERMINAL_CONNECTION, &request));
-    let Fixture { executor, mempool, context, gateway, .. } = &mut fixture;
+    let Fixture { executor, mempool, context, terminal_service, .. } = &mut fixture;
     for (now_s, certified_at_s, is_expected) in [(2, 2, false), (3, 2, false), (3, 3, true)] {
         context.now = now_s * SECOND;
         let inputs =
-            GatewayInputs { certified_at: certified_at_s * SECOND, ..create_inputs(executor, 0) };
-        gateway.submit_deferred(context, mempool, &inputs);
+            ServiceInputs { certified_at: certified_at_s * SECOND, ..create_inputs(executor, 0) };
+        terminal_service.submit_deferred(context, mempool, &inputs);
         assert_eq!(mempool.has_queued_requests(), is_expected);
     }
 }
@@ -302,11 +302,11 @@ fn request_is_ordered_again_if_an_idle_peer_may_have_held_ledger_time_back() {
         (peer.heard_at, peer.progress.is_idle) = (20 * SECOND, is_peer_idle);
         let request = fixture.sign_request((0, 0), 20 * SECOND, b"");
         assert!(fixture.submit_request(TERMINAL_CONNECTION, &request));
-        let Fixture { executor, mempool, context, gateway, .. } = &mut fixture;
+        let Fixture { executor, mempool, context, terminal_service, .. } = &mut fixture;
         mempool.poll(context.now, &mut context.fetches.peers);
         context.now += 2 * SECOND;
-        let inputs = GatewayInputs { certified_at: context.now, ..create_inputs(executor, 0) };
-        gateway.submit_deferred(context, mempool, &inputs);
+        let inputs = ServiceInputs { certified_at: context.now, ..create_inputs(executor, 0) };
+        terminal_service.submit_deferred(context, mempool, &inputs);
         assert_eq!(mempool.has_queued_requests(), is_peer_idle);
     }
 }
@@ -319,7 +319,7 @@ fn refusing_all_pending_requests_answers_each_waiter_once() {
     for (connection, request) in waiters {
         fixture.submit_request(connection, request);
     }
-    fixture.gateway.refuse_all_pending(&mut fixture.context);
+    fixture.terminal_service.refuse_all_pending(&mut fixture.context);
     let refusals = fixture.context.actions.iter().filter_map(|action| match action {
         Action::Reply { connection, message: ServerMessage::Refusal { digest, reason } } => {
             Some((*connection, *digest, *reason))
@@ -329,7 +329,7 @@ fn refusing_all_pending_requests_answers_each_waiter_once() {
     let expected =
         waiters.map(|(connection, request)| (connection, request.digest, Refusal::NotReady));
     assert_eq!(refusals.collect::<Vec<_>>(), expected);
-    assert_eq!(fixture.gateway.get_pending_count(), 0);
+    assert_eq!(fixture.terminal_service.get_pending_count(), 0);
 }
 
 /// Returns the immediate reply to the query `kind` of a key of bank 0, or `None` for a disk read.
@@ -341,10 +341,10 @@ fn answer_query(
 ) -> Result<Option<QueryAnswer>, Refusal> {
     let terminal = fixture.cluster.create_signer(role, 0, 0).get_public_key();
     fixture.context.now += SECOND;
-    let Fixture { executor, context, gateway, certified_height, .. } = fixture;
-    let inputs = GatewayInputs { service_level, ..create_inputs(executor, *certified_height) };
+    let Fixture { executor, context, terminal_service, certified_height, .. } = fixture;
+    let inputs = ServiceInputs { service_level, ..create_inputs(executor, *certified_height) };
     let query = Query { terminal, created_at: context.now, kind };
-    gateway.handle_query(context, &inputs, TERMINAL_CONNECTION, Digest::default(), &query);
+    terminal_service.handle_query(context, &inputs, TERMINAL_CONNECTION, Digest::default(), &query);
     match context.actions.pop() {
         Some(Action::Reply { message: ServerMessage::Answer { answer, .. }, .. }) => {
             Ok(Some(answer))
@@ -438,7 +438,7 @@ fn recent_blocks_with_large_entries_are_bounded_in_bytes() {
     let mut fixture = Fixture::new();
     let request = fixture.sign_request((0, 0), SECOND, b"");
     fixture.certify_request(&request);
-    let mut certified = CertifiedBlock::clone(&fixture.gateway.get_recent_blocks()[0]);
+    let mut certified = CertifiedBlock::clone(&fixture.terminal_service.get_recent_blocks()[0]);
     let addresses =
         Addresses { peer_address: "a".repeat(ADDRESS_BYTES), client_address: "".into() };
     let entries = &mut std::sync::Arc::make_mut(&mut certified.block).entries;
@@ -446,9 +446,9 @@ fn recent_blocks_with_large_entries_are_bounded_in_bytes() {
     *entries = vec![entries[0].clone(); 8];
     let certified = certified.into();
     for _ in 0..1_000 {
-        fixture.gateway.handle_certified(&mut fixture.context, &certified, &[]);
+        fixture.terminal_service.handle_certified(&mut fixture.context, &certified, &[]);
     }
-    let byte_count = fixture.gateway.get_recent_blocks().len() * 8 * ADDRESS_BYTES;
+    let byte_count = fixture.terminal_service.get_recent_blocks().len() * 8 * ADDRESS_BYTES;
     assert!((64 << 20..=128 << 20).contains(&byte_count), "{byte_count} bytes");
 }
 
@@ -457,7 +457,7 @@ fn recent_blocks_with_large_entries_are_bounded_in_bytes() {
 fn requests_wait_for_several_blocks_while_ledger_time_is_stale() {
     let mut fixture = Fixture::new();
     fixture.certify_request(&fixture.sign_request((0, 0), SECOND, b""));
-    let block = fixture.gateway.get_recent_blocks()[0].block.clone();
+    let block = fixture.terminal_service.get_recent_blocks()[0].block.clone();
     let mut detector = crate::idle::IdleDetector::new(4);
     let Fixture { context, mempool, executor, .. } = &mut fixture;
     let states = [10, 12, 13, 14, 15].map(|second| {
@@ -476,7 +476,7 @@ fn requests_wait_after_a_short_stall_only_if_the_lanes_of_a_quorum_did_not_run()
     {
         let mut fixture = Fixture::new();
         fixture.certify_request(&fixture.sign_request((0, 0), SECOND, b""));
-        let block = fixture.gateway.get_recent_blocks()[0].block.clone();
+        let block = fixture.terminal_service.get_recent_blocks()[0].block.clone();
         let mut detector = crate::idle::IdleDetector::new(4);
         let Fixture { context, mempool, executor, .. } = &mut fixture;
         detector.record_activity(context);
@@ -529,7 +529,7 @@ fn new_query_does_not_wait_for_the_backlog_of_other_banks_or_of_replays() {
     let mut started = take_started_reads(&mut fixture);
     let mut finished_count = 0;
     while finished_count < started.len() {
-        fixture.gateway.finish_read(&mut fixture.context);
+        fixture.terminal_service.finish_read(&mut fixture.context);
         started.extend(take_started_reads(&mut fixture));
         finished_count += 1;
     }

@@ -9,12 +9,12 @@ use wulan_types::{
 
 use crate::ConnectionId;
 use crate::context::Context;
-use crate::gateway::read_queue::Reader;
-use crate::gateway::{Gateway, GatewayInputs, ServiceLevel};
 use crate::queries::feed::FeedRead;
 use crate::queries::references::StatusQuery;
 use crate::queries::statements::{Bounds, SummaryRead};
 use crate::queries::{Plan, PositionsRead, Read, ReadKind, create_payment_answer, find_receipt};
+use crate::terminal_service::read_queue::Reader;
+use crate::terminal_service::{ServiceInputs, ServiceLevel, TerminalService};
 
 /// A period that ends at most this long after the replica's clock is refused as `Undecided`.
 const CLOCK_TOLERANCE: Micros = 2 * SECOND;
@@ -35,12 +35,12 @@ fn is_permanent(answer: &QueryAnswer) -> bool {
     }
 }
 
-impl Gateway {
+impl TerminalService {
     /// Answers a verified query from memory, or starts its read.
     pub fn handle_query(
         &mut self,
         context: &mut Context,
-        inputs: &GatewayInputs,
+        inputs: &ServiceInputs,
         connection: ConnectionId,
         digest: Digest,
         query: &Query,
@@ -102,7 +102,7 @@ impl Gateway {
     fn plan_query(
         &mut self,
         context: &Context,
-        inputs: &GatewayInputs,
+        inputs: &ServiceInputs,
         connection: ConnectionId,
         query: &Query,
     ) -> Result<Plan, Refusal> {
@@ -255,7 +255,7 @@ impl Gateway {
     fn plan_revoked_query(
         &mut self,
         context: &Context,
-        inputs: &GatewayInputs,
+        inputs: &ServiceInputs,
         query: &Query,
     ) -> Result<Plan, Refusal> {
         let (QueryKind::KeyChanges { known_count }, Some(bank)) =
@@ -277,7 +277,7 @@ impl Gateway {
     fn plan_lookup(
         &self,
         context: &Context,
-        inputs: &GatewayInputs,
+        inputs: &ServiceInputs,
         id: RequestId,
     ) -> Result<ReadKind, Refusal> {
         let window = context.genesis.parameters.get_validity_window(id.created_at);
@@ -300,7 +300,7 @@ fn plan_changes(context: &Context, known_count: u32) -> Plan {
 }
 
 /// Returns the height of the last block of `day`.
-fn find_certified_day_end(inputs: &GatewayInputs, day: Day) -> Result<Height, Refusal> {
+fn find_certified_day_end(inputs: &ServiceInputs, day: Day) -> Result<Height, Refusal> {
     match inputs.ledger.view_committed().find_day_end(day) {
         Some(height) if height <= inputs.certified_height => Ok(height),
         _ if day <= inputs.ledger.count_closed_days() => Err(Refusal::Undecided),
@@ -309,7 +309,7 @@ fn find_certified_day_end(inputs: &GatewayInputs, day: Day) -> Result<Height, Re
 }
 
 fn plan_receipts(
-    inputs: &GatewayInputs,
+    inputs: &ServiceInputs,
     access: Access,
     positions: &[EntryPosition],
 ) -> Result<ReadKind, Refusal> {
@@ -326,7 +326,7 @@ fn plan_receipts(
 
 fn plan_summary(
     context: &Context,
-    inputs: &GatewayInputs,
+    inputs: &ServiceInputs,
     scope: PageScope,
     period: Period,
     progress: Option<&Signed<StatementProgress>>,

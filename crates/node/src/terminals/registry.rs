@@ -13,7 +13,8 @@ use wulan_types::{
     CertifiedBlock, ClientMessage, Committee, Digest, Micros, Refusal, ServerMessage,
 };
 
-use super::session::{Delivery, Session};
+use super::delivery::Delivery;
+use super::session::Session;
 use crate::activity::Activity;
 use crate::clock::Clock;
 
@@ -63,7 +64,7 @@ impl SessionTable {
 }
 
 /// Submits requests and queries to the running replica.
-pub struct Gateway {
+pub struct SessionRegistry {
     table: Mutex<SessionTable>,
     next_id: AtomicU64,
     total_outbox_bytes: Arc<AtomicUsize>,
@@ -80,17 +81,17 @@ pub struct Gateway {
 
 /// Removes its session from the table when dropped.
 pub(super) struct Registration<'a> {
-    gateway: &'a Gateway,
+    sessions: &'a SessionRegistry,
     pub session: Arc<Session>,
 }
 
 impl Drop for Registration<'_> {
     fn drop(&mut self) {
-        self.gateway.table.lock().remove_session(self.session.id);
+        self.sessions.table.lock().remove_session(self.session.id);
     }
 }
 
-impl Gateway {
+impl SessionRegistry {
     pub(crate) fn new(
         max_connections: usize,
         max_packets_per_s: u32,
@@ -128,7 +129,7 @@ impl Gateway {
         messages: Vec<ClientMessage>,
         timeout: Duration,
     ) -> Vec<Option<ServerMessage>> {
-        let registration = Registration { gateway: self, session: self.create_session() };
+        let registration = Registration { sessions: self, session: self.create_session() };
         let session = &registration.session;
         self.table.lock().local_sessions.insert(session.id, session.clone());
         let mut replies = vec![None; messages.len()];
@@ -216,7 +217,7 @@ impl Gateway {
         }
         table.unauthenticated_ids.insert(session.id);
         table.connections.insert(session.id, session.clone());
-        Registration { gateway: self, session }
+        Registration { sessions: self, session }
     }
 
     pub(super) fn submit_message(&self, session: &Arc<Session>, message: ClientMessage) {

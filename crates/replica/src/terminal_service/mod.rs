@@ -3,6 +3,8 @@
 mod query_plans;
 mod quotas;
 mod read_queue;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -68,7 +70,7 @@ struct PendingRequest {
 }
 
 #[derive(Default)]
-pub(crate) struct Gateway {
+pub(crate) struct TerminalService {
     pending: HashMap<Digest, PendingRequest>,
     /// The keys of `pending` by arrival, with their deadlines.
     arrivals: VecDeque<(Micros, Digest)>,
@@ -100,8 +102,8 @@ pub(crate) enum ServiceLevel {
     Current,
 }
 
-/// What the gateway needs to know of the rest of the replica.
-pub(crate) struct GatewayInputs<'a> {
+/// What the terminal service needs to know of the rest of the replica.
+pub(crate) struct ServiceInputs<'a> {
     pub ledger: &'a Ledger,
     /// The latest block that `ledger` has committed.
     pub committed_height: Height,
@@ -110,7 +112,7 @@ pub(crate) struct GatewayInputs<'a> {
     pub service_level: ServiceLevel,
 }
 
-impl GatewayInputs<'_> {
+impl ServiceInputs<'_> {
     /// Precedes each answer that a block which this replica lacks could contradict.
     fn require_current_state(&self) -> Result<(), Refusal> {
         (self.service_level == ServiceLevel::Current).then_some(()).ok_or(Refusal::NotReady)
@@ -130,7 +132,7 @@ impl GatewayInputs<'_> {
     }
 }
 
-impl Gateway {
+impl TerminalService {
     pub fn get_pending_count(&self) -> usize {
         self.pending.len()
     }
@@ -144,7 +146,7 @@ impl Gateway {
         &mut self,
         context: &mut Context,
         mempool: &mut Mempool,
-        inputs: &GatewayInputs,
+        inputs: &ServiceInputs,
         connection: ConnectionId,
         request: Request,
     ) -> bool {
@@ -159,7 +161,7 @@ impl Gateway {
         &mut self,
         context: &mut Context,
         mempool: &mut Mempool,
-        inputs: &GatewayInputs,
+        inputs: &ServiceInputs,
         connection: ConnectionId,
         request: Request,
     ) -> Result<bool, Refusal> {
@@ -261,7 +263,7 @@ impl Gateway {
     fn copy_early_request(
         &self,
         context: &Context,
-        inputs: &GatewayInputs,
+        inputs: &ServiceInputs,
         request: &Request,
     ) -> Option<Box<Request>> {
         let (created_at, unix_time) = (request.id.created_at, context.get_unix_time());
@@ -295,7 +297,7 @@ impl Gateway {
         &mut self,
         context: &mut Context,
         mempool: &mut Mempool,
-        inputs: &GatewayInputs,
+        inputs: &ServiceInputs,
     ) {
         let now = context.now;
         while let Some((arrived_at, request)) =
