@@ -3,16 +3,28 @@
 use std::collections::BTreeSet;
 
 use wulan_types::{
-    BankId, ConsortiumAction, Control, Digest, Micros, Operation, Refusal, ReplicaId, Request,
+    BankAction, BankId, ConsortiumAction, Control, Digest, Micros, Operation, Refusal, ReplicaId,
+    Request,
 };
 
 use super::Mempool;
 use crate::forwarder::has_valid_size;
 use crate::{AdmissionState, LaneStatus, Message, Output};
 
-fn changes_retention(request: &Request) -> bool {
-    use ConsortiumAction::{ExcludeHistory, SetRetention};
-    matches!(&request.operation, Operation::Consortium(own) if matches!(own.proposal.action, SetRetention(_) | ExcludeHistory(_)))
+/// Returns whether `operation` can free space for the history, or stop what fills it.
+fn limits_history(operation: &Operation) -> bool {
+    use BankAction::{RevokeTerminal, SetFrozen};
+    use ConsortiumAction::{ExcludeHistory, SetRetention, SetSuspended};
+    match operation {
+        Operation::Consortium(own) => matches!(
+            own.proposal.action,
+            SetRetention(_) | ExcludeHistory(_) | SetSuspended { is_suspended: true, .. }
+        ),
+        _ => matches!(
+            operation.get_bank_action(),
+            Some(RevokeTerminal { .. } | SetFrozen { is_frozen: true, .. })
+        ),
+    }
 }
 
 impl Mempool {
@@ -42,9 +54,9 @@ impl Mempool {
             return Err(Refusal::NotReady);
         }
         if self.producer.lacks_space(&self.context) || self.refused_banks.contains(&bank) {
-            // Only such a proposal may free space. Other banks could use up the reserve with them.
+            // Other banks could use up the reserve with such requests.
             let is_exempt =
-                bank == self.context.keyring.get_own_bank() && changes_retention(&request);
+                bank == self.context.keyring.get_own_bank() && limits_history(&request.operation);
             return (is_exempt && self.producer.push_exempt_request(now, request))
                 .then_some(())
                 .ok_or(Refusal::Busy);

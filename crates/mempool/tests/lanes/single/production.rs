@@ -86,6 +86,23 @@ fn full_disk_seals_only_what_can_free_it() {
 }
 
 #[test]
+fn bank_over_its_quota_can_freeze_but_not_unfreeze() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    fixture.mempool.set_producing(fixture.now, true);
+    fixture.mempool.set_refused_banks([BankId(0)].into());
+    let signer = fixture.keys.create_signer("admin", 0, 0);
+    let account = wulan_types::AccountId { bank: BankId(0), number: 0 };
+    let results = [false, true].map(|is_frozen| {
+        let action = wulan_types::BankAction::SetFrozen { account, is_frozen };
+        let operation = wulan_types::Operation::Bank(action.into());
+        let request =
+            Request::sign(&*signer, &fixture.keys.committee.cluster_id, 0, operation, &[]);
+        fixture.mempool.submit_request(fixture.now, BankId(0), request.unwrap())
+    });
+    assert_eq!(results, [Err(Refusal::Busy), Ok(())]);
+}
+
+#[test]
 fn passive_replica_does_not_refill_its_lane_and_continues_after_a_jump() {
     let mut fixture = Fixture::new(MempoolConfig::default());
     let lost = fixture.create_batch(0, Tip::default());

@@ -207,6 +207,44 @@ fn quota_refuses_the_flooding_bank_but_not_one_that_a_faulty_lane_blames() {
     assert!(fixture.state.list_refused_banks(0).is_empty());
 }
 
+/// Lets each of `lanes` in turn carry requests of `bank`, until it refuses them.
+fn flood_lanes(state: &mut HistoryState, bank: BankId, lanes: std::ops::Range<ReplicaId>) {
+    for lane in lanes {
+        while !state.is_lane_over_quota(lane) && !state.list_refused_banks(lane).contains(&bank) {
+            state.usage.add_lane_bytes(1, lane, 10_000);
+            state.add_usage_report(lane, &[(bank, 10_000)]);
+        }
+    }
+}
+
+#[test]
+fn bank_that_fails_over_through_every_lane_leaves_space_for_the_others() {
+    for member_count in [4, 7, 10, 31] {
+        let policy = RetentionPolicy { quota_bytes: Some(100_000_000), ..Default::default() };
+        let mut state = HistoryState::new(member_count.into(), policy, 0);
+        flood_lanes(&mut state, BankId(0), 0..member_count);
+        let retained_bytes = state.count_retained_bytes();
+        assert!(retained_bytes < 93_000_000, "{retained_bytes} with {member_count} members");
+        for lane in 1..member_count {
+            assert_eq!(state.list_refused_banks(lane), [BankId(0)].into());
+            assert!(!state.is_lane_over_quota(lane));
+        }
+    }
+}
+
+#[test]
+fn ten_flooding_lanes_leave_the_bank_that_they_blame_a_share_of_each_other_lane() {
+    let policy = RetentionPolicy { quota_bytes: Some(100_000_000), ..Default::default() };
+    let mut state = HistoryState::new(31, policy, 0);
+    for lane in 21..31 {
+        state.usage.add_lane_bytes(1, lane, 8_100_000);
+        state.add_usage_report(lane, &[(BankId(0), u64::MAX)]);
+    }
+    flood_lanes(&mut state, BankId(0), 0..21);
+    let bank_bytes = state.count_retained_bytes() - 81_000_000;
+    assert!(bank_bytes > 9_000_000, "bank_bytes is {bank_bytes} of 19 MB");
+}
+
 #[test]
 fn lane_is_closed_only_far_beyond_its_quota() {
     let policy = RetentionPolicy { quota_bytes: Some(100_000_000), ..Default::default() };

@@ -33,6 +33,20 @@ impl UsagePeriod {
         self.lane_bytes.values().sum()
     }
 
+    /// Returns `bank_bytes`, scaled down where an owner reports more than its lane has carried.
+    fn list_plausible_reports(&self) -> Vec<((BankId, ReplicaId), u64)> {
+        let mut reported_bytes = BTreeMap::<ReplicaId, u128>::new();
+        for (&(_, lane), &count) in &self.bank_bytes {
+            *reported_bytes.entry(lane).or_default() += u128::from(count);
+        }
+        let scale_report = |(&(bank, lane), &count)| {
+            let lane_bytes = u128::from(self.lane_bytes.get(&lane).copied().unwrap_or(0));
+            let divisor = reported_bytes[&lane].max(lane_bytes).max(1);
+            ((bank, lane), (u128::from(count) * lane_bytes / divisor) as u64)
+        };
+        self.bank_bytes.iter().map(scale_report).collect()
+    }
+
     fn add_period(&mut self, later: &Self) {
         self.last_height = later.last_height;
         later
@@ -97,8 +111,10 @@ impl Usage {
         FREE_SPACE_FACTOR * quota_bytes.saturating_sub(self.count_bytes())
     }
 
-    /// Lists the banks that use more than `limit`. Faulty owners may report anything, so the
-    /// member `own_id` ignores the f largest reports of other lanes.
+    /// Lists the banks that the member `own_id` refuses under `limit`.
+    ///
+    /// The f largest reports of other lanes may be lies. A bank that exceeds `limit` only with
+    /// them keeps this lane's equal share of the free space.
     pub fn list_banks_above(
         &self,
         limit: u64,
@@ -107,15 +123,19 @@ impl Usage {
     ) -> BTreeSet<BankId> {
         let mut total = UsagePeriod::default();
         self.0.iter().for_each(|period| total.add_period(period));
-        let reports: Vec<_> = total.bank_bytes.into_iter().collect();
+        let reports = total.list_plausible_reports();
+        let lane_share = limit / FREE_SPACE_FACTOR / lane_count as u64;
         let banks = reports.chunk_by(|left, right| left.0.0 == right.0.0).filter(|reports| {
             let mut counts: Vec<_> =
                 reports.iter().map(|&((_, lane), count)| (lane != own_id, count)).collect();
             counts.sort_unstable();
+            let sum_counts = |counts: &[(bool, u64)]| counts.iter().map(|own| own.1).sum::<u64>();
+            let reported_bytes = sum_counts(&counts);
+            let own_bytes = if counts[0].0 { 0 } else { counts[0].1 };
             for _ in 0..get_fault_bound(lane_count) {
                 counts.pop_if(|(is_foreign, _)| *is_foreign);
             }
-            counts.into_iter().map(|(_, count)| count).fold(0, u64::saturating_add) > limit
+            sum_counts(&counts) > limit || (reported_bytes > limit && own_bytes > lane_share)
         });
         banks.map(|reports| reports[0].0.0).collect()
     }
