@@ -46,11 +46,6 @@ pub enum Transport {
     /// The link protocol in QUIC datagrams, with QUIC's packet protection and MTU discovery.
     #[default]
     Quic,
-    /// As `Quic`, but between two replicas that both set it, the link's packets bypass QUIC and
-    /// are encrypted with keys exported from its TLS session. It saves CPU time for each packet
-    /// (`journal/path-mtu.md`). It is off because that encryption is this project's own. Use it
-    /// where the network thread is the limit and the members have audited `exported_keys.rs`.
-    Udp,
     /// TLS over TCP, one connection for each priority. It is off because one lost packet delays
     /// all later messages by a round trip, and because the emulator cannot drop its packets.
     /// Use it where UDP is blocked, or on a network without loss.
@@ -67,8 +62,7 @@ pub struct NetworkOptions {
     /// Threads that share the peers and one port. The default is 2 with at least 6 cores and 16
     /// members, and otherwise 1. More than one needs Linux.
     pub thread_count: Option<usize>,
-    /// `"quic"`, `"udp"` or `"tcp"`; `docs/links.md` compares them. `"tcp"` must be set on all
-    /// replicas.
+    /// `"quic"` or `"tcp"`, alike on all replicas; `docs/links.md` compares them.
     pub transport: Transport,
     /// Whether lossy links add parity packets.
     pub redundancy: bool,

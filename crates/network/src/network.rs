@@ -53,9 +53,7 @@ impl Network {
             addresses,
         });
         let backend = match context.config.options.transport {
-            Transport::Udp | Transport::Quic => {
-                Backend::Datagram(DatagramTransport::start(&context)?)
-            }
+            Transport::Quic => Backend::Datagram(DatagramTransport::start(&context)?),
             Transport::Tcp => Backend::Tcp(TcpTransport::start(&context)?),
         };
         Ok(Self { context, backend: Arc::new(backend) })

@@ -19,7 +19,7 @@ use rustls::{
 };
 
 use crate::peer_keys::PeerKeys;
-use crate::{NetworkConfig, NetworkError, Transport};
+use crate::{NetworkConfig, NetworkError};
 
 /// The DNS name in every certificate. Clients may send any name.
 pub const SERVER_NAME: &str = "wulan";
@@ -30,8 +30,6 @@ const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 /// The link protocol's ALPN identifier is this prefix and the cluster id.
 const PROTOCOL_PREFIX: &[u8] = b"wulan/5/";
-/// The prefix for the `udp` transport, which is used only if both ends offer it.
-pub(crate) const UDP_PROTOCOL_PREFIX: &[u8] = b"wulan-udp/5/";
 
 /// Creates the configuration of the terminals' port, which asks for no client certificate.
 pub fn create_server_config(transport_secret: &[u8; 32]) -> Result<ServerConfig, NetworkError> {
@@ -85,11 +83,9 @@ pub(crate) fn parse_public_key(certificate: &CertificateDer<'_>) -> Result<[u8; 
     key.ok_or(Error::InvalidCertificate(CertificateError::BadEncoding))
 }
 
-/// Returns the ALPN identifiers in order of preference.
+/// Returns the ALPN identifiers.
 fn list_protocols(config: &NetworkConfig) -> Vec<Vec<u8>> {
-    let udp_prefix = (config.options.transport == Transport::Udp).then_some(UDP_PROTOCOL_PREFIX);
-    let prefixes = udp_prefix.into_iter().chain([PROTOCOL_PREFIX]);
-    prefixes.map(|prefix| [prefix, &config.cluster_id].concat()).collect()
+    vec![[PROTOCOL_PREFIX, &config.cluster_id].concat()]
 }
 
 fn create_identity(

@@ -3,7 +3,6 @@
 use quinn_proto::{ConnectionError, ConnectionEvent, ConnectionHandle};
 use wulan_types::KeyGeneration;
 
-use super::exported_keys::{self, PacketKeys};
 use super::output::PacketOutput;
 use super::session::{PollContext, Router, Session};
 use crate::context::Context;
@@ -15,9 +14,6 @@ use crate::{LinkStatistics, MILLISECOND, Micros, SECOND};
 const MIN_QUIC_POLL_INTERVAL: Micros = 10 * MILLISECOND;
 /// Without a burst they run this often.
 const MAX_QUIC_POLL_INTERVAL: Micros = 30 * MILLISECOND;
-/// QUIC detects a fall of the path MTU only from the loss of its own packets. So the `udp`
-/// transport sends QUIC datagrams for this long after each retransmission.
-const BLACK_HOLE_TEST_DURATION: Micros = SECOND;
 /// A packet size is logged once it has lasted this long, because heavy loss lowers it briefly.
 const LOG_DELAY: Micros = 5 * SECOND;
 
@@ -32,18 +28,11 @@ pub enum CloseReason {
     Quic(#[from] ConnectionError),
 }
 
-struct ExportedKeys {
-    sending: PacketKeys,
-    receiving: PacketKeys,
-}
-
 pub struct Connection {
     peer_index: u16,
     key_generation: KeyGeneration,
     session: Session,
     link: Link,
-    /// Present if both ends use the `udp` transport.
-    keys: Option<ExportedKeys>,
     polled_at: Option<Micros>,
     /// The path MTU that the link uses.
     packet_bytes: u16,
@@ -68,10 +57,6 @@ impl Connection {
             preventive_redundancy: options.preventive_redundancy,
         };
         let round_trip = session.connection.rtt().as_micros() as Micros;
-        let keys = session.uses_exported_keys().then(|| ExportedKeys {
-            sending: PacketKeys::new(context.config.own_index),
-            receiving: PacketKeys::new(peer_index),
-        });
         tracing::debug!(peer = peer_index, round_trip, "link connected");
         let link = Link::new(now, link_config, round_trip);
         Self {
@@ -79,7 +64,6 @@ impl Connection {
             key_generation,
             session,
             link,
-            keys,
             polled_at: None,
             packet_bytes: 0,
             resized_at: now,
@@ -104,16 +88,6 @@ impl Connection {
         LinkStatistics { packet_bytes: self.packet_bytes, ..self.link.get_statistics(now) }
     }
 
-    /// Handles a packet of the `udp` transport. A forged or unexpected one is ignored.
-    pub fn handle_protected_packet(&mut self, polling: &PollContext, packet: &mut [u8]) {
-        if let Some(keys) = &mut self.keys
-            && let Some((number, frames)) =
-                keys.receiving.open_packet(&self.session.connection, packet)
-        {
-            self.handle_frames(polling, number, frames);
-        }
-    }
-
     pub fn handle_quic_event(&mut self, polling: &PollContext, event: ConnectionEvent) {
         self.session.handle_event(event);
         self.receive_datagrams(polling);
@@ -123,7 +97,6 @@ impl Connection {
     pub fn receive_datagrams(&mut self, polling: &PollContext) {
         while let Some(datagram) = self.session.connection.datagrams().recv() {
             let Some((number, frames)) = self.link.split_packet(&datagram) else { continue };
-            self.keys.iter_mut().for_each(|keys| keys.receiving.skip_to_packet(number));
             self.handle_frames(polling, number, frames);
         }
     }
@@ -196,20 +169,9 @@ impl Connection {
 
     /// Leaves the last datagrams queued in the session.
     fn write_link_packets(&mut self, polling: &mut PollContext, output: &mut PacketOutput) {
-        let Self { session, link, keys, .. } = self;
-        let is_testing_path = link.has_retransmitted_within(polling.now, BLACK_HOLE_TEST_DURATION);
+        let Self { session, link, .. } = self;
         let mut last_length = 0;
         let emit = |packet: Packet| {
-            if let Some(ExportedKeys { sending, .. }) = keys {
-                if !is_testing_path {
-                    let frames = packet.get_frames();
-                    let length = frames.len() + exported_keys::OVERHEAD_BYTES;
-                    return output.push_packet(session.get_route(), length, |burst| {
-                        sending.seal_packet(&session.connection, packet.number, frames, burst);
-                    });
-                }
-                sending.skip_to_packet(packet.number);
-            }
             // quinn writes datagrams of one length as one segmented send. It would merge small
             // ones, so that one loss took a source and its parity.
             let length = packet.bytes.len();

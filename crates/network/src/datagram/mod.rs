@@ -1,11 +1,10 @@
-//! The `quic` and `udp` transports. Each thread owns a socket and a share of the peers.
+//! The `quic` transport. Each thread owns a socket and a share of the peers.
 
 mod admission;
 mod burst;
 mod coalescing;
 mod connection;
 mod endpoint;
-mod exported_keys;
 mod mailbox;
 mod output;
 mod peer;

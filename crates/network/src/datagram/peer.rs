@@ -111,13 +111,6 @@ impl RemotePeer {
         self.handshakes.push(session);
     }
 
-    /// Handles a packet of the `udp` transport.
-    pub fn handle_protected_packet(&mut self, polling: &PollContext, packet: &mut [u8]) {
-        if let Some(connection) = &mut self.connection {
-            connection.handle_protected_packet(polling, packet);
-        }
-    }
-
     pub fn handle_quic_event(
         &mut self,
         polling: &mut PollContext,

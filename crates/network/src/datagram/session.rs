@@ -4,7 +4,6 @@ use std::collections::HashMap;
 use std::time::Instant;
 
 use bytes::{Bytes, BytesMut};
-use quinn_proto::crypto::rustls::HandshakeData;
 use quinn_proto::{
     Connection, ConnectionError, ConnectionEvent, ConnectionHandle, Endpoint, EndpointEvent, Event,
 };
@@ -114,13 +113,6 @@ impl Session {
     /// Returns whether the peer has finished the handshake too, given that it is complete here.
     pub fn is_finished_by_peer(&self) -> bool {
         self.connection.side().is_server() || self.connection.stats().frame_rx.handshake_done > 0
-    }
-
-    /// Returns whether both ends have offered the `udp` transport.
-    pub fn uses_exported_keys(&self) -> bool {
-        let data = self.connection.crypto_session().handshake_data();
-        let protocol = data.and_then(|data| data.downcast::<HandshakeData>().ok()?.protocol);
-        protocol.is_some_and(|name| name.starts_with(tls::UDP_PROTOCOL_PREFIX))
     }
 
     /// Runs the connection's timers and events. Fails if the connection has ended.

@@ -2,64 +2,16 @@ use std::cell::Cell;
 use std::net::{Ipv4Addr, UdpSocket};
 use std::time::Instant;
 
-use aws_lc_rs::hmac;
 use quinn_proto::congestion::Controller;
 
 use super::admission::{HandshakeLimiter, Origin};
 use super::burst::{Burst, BurstQueue, Route};
 use super::coalescing::CoalescingPolicy;
 use super::endpoint::{MAX_UNACKNOWLEDGED_PACKETS, PacketWindow};
-use super::exported_keys::{KeyExporter, PacketKeys, parse_sender};
 use super::socket::Sockets;
 use crate::{NetworkOptions, SECOND};
 
-/// Stands for a TLS session with this secret.
-struct Secret(u8);
-
-impl KeyExporter for Secret {
-    fn export_key(&self, context: &[u8]) -> Option<[u8; 16]> {
-        let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &[self.0]), context);
-        tag.as_ref().first_chunk().copied()
-    }
-}
-
 const FRAMES: &[u8] = b"the frames of a packet";
-
-fn seal_packet(sender: u16, number: u64) -> Vec<u8> {
-    let mut packet = Vec::new();
-    let mut keys = PacketKeys::new(sender);
-    for generation in 0..number >> 20 {
-        keys.seal_packet(&Secret(1), generation << 20, FRAMES, &mut Vec::new());
-    }
-    keys.seal_packet(&Secret(1), number, FRAMES, &mut packet);
-    packet
-}
-
-#[test]
-fn packets_open_across_key_changes_in_any_order() {
-    let mut keys = PacketKeys::new(300);
-    for number in [0, 1 << 20, (1 << 20) - 1, 2 << 20, (1 << 20) + 5, 3 << 20] {
-        let mut packet = seal_packet(300, number);
-        assert_eq!(parse_sender(&packet), Some(300));
-        assert!(!packet.windows(FRAMES.len()).any(|window| window == FRAMES));
-        assert_eq!(keys.open_packet(&Secret(1), &mut packet), Some((number, FRAMES)));
-    }
-}
-
-#[test]
-fn altered_reflected_and_foreign_packets_do_not_open() {
-    let packet = seal_packet(3, 9);
-    let mut keys = PacketKeys::new(3);
-    for index in 0..packet.len() {
-        let mut altered = packet.clone();
-        altered[index] ^= 1;
-        assert_eq!(keys.open_packet(&Secret(1), &mut altered), None);
-        assert_eq!(keys.open_packet(&Secret(1), &mut packet[..index].to_vec()), None);
-    }
-    assert_eq!(PacketKeys::new(4).open_packet(&Secret(1), &mut packet.clone()), None);
-    assert_eq!(PacketKeys::new(3).open_packet(&Secret(2), &mut packet.clone()), None);
-    assert!(keys.open_packet(&Secret(1), &mut packet.clone()).is_some());
-}
 
 #[test]
 fn coalescing_follows_scheduling_delay() {
@@ -69,32 +21,6 @@ fn coalescing_follows_scheduling_delay() {
         (0..2_000).for_each(|_| policy.record_wake_up(0, Some(lag)));
         assert_eq!((policy.get_send_interval(), policy.get_poll_interval()), expected);
     }
-}
-
-/// Counts the derivations of keys.
-struct CountingExporter(Cell<usize>);
-
-impl KeyExporter for CountingExporter {
-    fn export_key(&self, context: &[u8]) -> Option<[u8; 16]> {
-        self.0.update(|count| count + 1);
-        Secret(1).export_key(context)
-    }
-}
-
-#[test]
-fn forged_and_replayed_packets_cause_no_repeated_key_derivation() {
-    let (mut keys, exporter) = (PacketKeys::new(3), CountingExporter(Cell::new(0)));
-    for generation in 0..=2 {
-        assert!(keys.open_packet(&exporter, &mut seal_packet(3, generation << 20)).is_some());
-    }
-    for generation in (0..100).chain([3, u64::MAX >> 20]) {
-        let mut forged = seal_packet(3, 1);
-        forged[3..11].copy_from_slice(&(generation << 20).to_le_bytes());
-        assert_eq!(keys.open_packet(&exporter, &mut forged), None);
-    }
-    assert_eq!(keys.open_packet(&exporter, &mut seal_packet(3, 0)), None);
-    assert!(keys.open_packet(&exporter, &mut seal_packet(3, (1 << 20) + 1)).is_some());
-    assert_eq!(exporter.0.get(), 4);
 }
 
 #[test]
@@ -141,17 +67,6 @@ fn only_a_busy_thread_waits_for_the_poll_interval() {
         (0..wake_up_count).for_each(|_| policy.record_wake_up(SECOND, None));
         assert_eq!(policy.get_earliest_wake_up().saturating_sub(SECOND), expected_wait);
     }
-}
-
-#[test]
-fn keys_follow_packets_that_travelled_in_quic_datagrams() {
-    let (mut sending, mut receiving, number) = (PacketKeys::new(3), PacketKeys::new(3), 5 << 20);
-    let mut packet = Vec::new();
-    sending.skip_to_packet(number);
-    sending.seal_packet(&Secret(1), number + 1, FRAMES, &mut packet);
-    assert_eq!(receiving.open_packet(&Secret(1), &mut packet.clone()), None);
-    receiving.skip_to_packet(number);
-    assert_eq!(receiving.open_packet(&Secret(1), &mut packet), Some((number + 1, FRAMES)));
 }
 
 #[test]

@@ -13,12 +13,12 @@ use smallvec::SmallVec;
 use super::admission::Origin;
 use super::burst::{Burst, Route};
 use super::coalescing::CoalescingPolicy;
+use super::endpoint;
 use super::mailbox::{Inbox, Mailbox};
 use super::output::{DelayLine, PacketOutput};
 use super::peer::RemotePeer;
 use super::session::{PollContext, Router};
 use super::socket::{ReceiveBatch, Sockets};
-use super::{endpoint, exported_keys};
 use crate::context::Context;
 use crate::egress::{Egress, UPDATE_INTERVAL};
 use crate::{Micros, NetworkError, Priority, SECOND};
@@ -274,11 +274,7 @@ impl Worker {
         let (mut polling, peers, sockets, _) = self.begin_iteration(self.context.get_time());
         for (metadata, buffer) in batch.list_buffers() {
             for packet in buffer.chunks_mut(metadata.stride.max(1)) {
-                if let Some(sender) = exported_keys::parse_sender(packet) {
-                    if let Some(peer) = peers.find_peer(sender) {
-                        peer.handle_protected_packet(&polling, packet);
-                    }
-                } else if let Some(reply) =
+                if let Some(reply) =
                     handle_quic_packet(&mut polling, peers, sockets, metadata, packet)
                 {
                     let (route, packets) =

@@ -92,7 +92,6 @@ pub struct Link {
     has_overflowed: [bool; 3],
     sent_bytes: u64,
     retransmission_count: u64,
-    retransmitted_at: Option<Micros>,
 }
 
 impl Link {
@@ -121,7 +120,6 @@ impl Link {
             has_overflowed: [false; 3],
             sent_bytes: 0,
             retransmission_count: 0,
-            retransmitted_at: None,
         }
     }
 
@@ -245,11 +243,6 @@ impl Link {
         now - self.received_at
     }
 
-    /// Returns whether a loss has required a retransmission within `duration`.
-    pub fn has_retransmitted_within(&self, now: Micros, duration: Micros) -> bool {
-        self.retransmitted_at.is_some_and(|time| now - time < duration)
-    }
-
     /// Fails if the peer has stopped acknowledging, which also bounds the tracked packets.
     pub fn check_timeout(&self, now: Micros) -> Result<(), LinkError> {
         match self.sent.get_oldest_send_time() {
@@ -322,12 +315,12 @@ impl Link {
     }
 
     fn handle_ack(&mut self, now: Micros, ack: &Ack) -> Result<(), LinkError> {
+        let retransmission_count = self.retransmission_count;
         let sample = self.sent.handle_ack(now, ack, |packet, is_lost| {
             self.loss.record_packet(now, is_lost);
             self.feedback.record_packet(packet.bytes, is_lost);
             if is_lost && !packet.contents.is_empty() {
                 self.retransmission_count += 1;
-                self.retransmitted_at = Some(now);
             }
             for (priority, span) in packet.contents {
                 let queue = &mut self.queues[priority as usize];
@@ -339,7 +332,7 @@ impl Link {
             self.loss.record_restorations(sample.restored_count);
             self.feedback.record_sample(sample);
         }
-        if self.retransmitted_at == Some(now) {
+        if self.retransmission_count > retransmission_count {
             // The first retransmission on a path that has become lossy already gets parity.
             self.update_parity();
         }

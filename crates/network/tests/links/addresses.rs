@@ -98,13 +98,11 @@ fn tries_every_address_of_a_name() {
 fn either_replica_alone_can_make_the_link_across_address_families() {
     require_ipv6();
     for (ipv6_index, dialer) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
-        for transport in [Transport::Quic, Transport::Udp] {
-            let mut configs = create_pair(transport);
-            let hosts = use_host_names(&mut configs);
-            configs[ipv6_index].listen_address.set_ip(Ipv6Addr::LOCALHOST.into());
-            register_host(&hosts, &configs[1 - dialer]);
-            check_exchange(&start_cluster(&configs));
-        }
+        let mut configs = create_pair(Transport::Quic);
+        let hosts = use_host_names(&mut configs);
+        configs[ipv6_index].listen_address.set_ip(Ipv6Addr::LOCALHOST.into());
+        register_host(&hosts, &configs[1 - dialer]);
+        check_exchange(&start_cluster(&configs));
     }
 }
 

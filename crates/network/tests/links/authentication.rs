@@ -56,7 +56,7 @@ fn refuses_an_unknown_key_from_either_side() {
 
 #[test]
 fn links_follow_a_new_key_and_address_on_every_transport() {
-    for transport in [Transport::Quic, Transport::Udp, Transport::Tcp] {
+    for transport in [Transport::Quic, Transport::Tcp] {
         let configs = create_configs(2, &NetworkOptions { transport, ..Default::default() });
         let mut replicas = start_cluster(&configs);
         let mut successor =
@@ -100,14 +100,10 @@ fn refuses_another_cluster() {
 
 #[test]
 fn ignores_unauthenticated_packets() {
-    [Transport::Quic, Transport::Udp].into_iter().for_each(check_unauthenticated_packets);
-}
-
-fn check_unauthenticated_packets(transport: Transport) {
-    let configs = create_configs(2, &NetworkOptions { transport, ..Default::default() });
+    let configs = create_configs(2, &NetworkOptions::default());
     let replicas = start_cluster(&configs);
     let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
-    // No prefix, the header of a link packet from replica 0, a QUIC Initial and a short header.
+    // No prefix, zeros, a QUIC Initial and a short header.
     for prefix in [&b""[..], b"\0\0\0", b"\xc0\0\0\0\x01\x10\0\0", b"\x40\0"] {
         for body in create_messages((0..40).chain([1_300; 10])) {
             socket.send_to(&[prefix, &body].concat(), configs[1].listen_address).unwrap();

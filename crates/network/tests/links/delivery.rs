@@ -62,16 +62,9 @@ fn delivers_with_large_packets() {
 }
 
 #[test]
-fn delivers_with_either_packet_protection() {
-    for (transport, packet_bytes, thread_count) in
-        [(Transport::Quic, 1_200, 2), (Transport::Udp, 1_472, 3), (Transport::Udp, 65_000, 1)]
-    {
-        let options = NetworkOptions {
-            transport,
-            packet_bytes,
-            thread_count: Some(thread_count),
-            ..Default::default()
-        };
+fn delivers_with_every_packet_size_and_thread_count() {
+    for (packet_bytes, thread_count) in [(1_200, Some(2)), (1_472, Some(3)), (65_000, Some(1))] {
+        let options = NetworkOptions { packet_bytes, thread_count, ..Default::default() };
         check_all_to_all(options, 50_000);
     }
 }
@@ -161,9 +154,7 @@ fn small_socket_buffers_are_reported_and_lose_no_message() {
 
 #[test]
 fn documented_transport_names_are_accepted() {
-    for (name, expected) in
-        [("quic", Transport::Quic), ("udp", Transport::Udp), ("tcp", Transport::Tcp)]
-    {
+    for (name, expected) in [("quic", Transport::Quic), ("tcp", Transport::Tcp)] {
         let options: NetworkOptions = toml::from_str(&format!("transport = '{name}'")).unwrap();
         assert_eq!(options.transport, expected);
     }
@@ -171,9 +162,9 @@ fn documented_transport_names_are_accepted() {
 
 #[test]
 fn removed_transport_names_are_refused_with_the_valid_ones() {
-    for name in ["quic_and_tcp", "mixed"] {
+    for name in ["quic_and_tcp", "mixed", "udp"] {
         let error = toml::from_str::<NetworkOptions>(&format!("transport = '{name}'")).unwrap_err();
-        let expected = format!("`{name}`, expected one of `quic`, `udp`, `tcp`");
+        let expected = format!("`{name}`, expected `quic` or `tcp`");
         assert!(error.to_string().contains(&expected), "{error}");
     }
 }

@@ -1,6 +1,6 @@
 //! Paths that drop large packets without notice.
 
-use wulan_network::{LinkConditions, NetworkOptions, PeerConditions, Priority, Transport};
+use wulan_network::{LinkConditions, NetworkOptions, PeerConditions, Priority};
 
 use crate::cluster::*;
 
@@ -22,9 +22,8 @@ fn wait_for_packet_size(replica: &Replica, peer: u16, expected: u16) {
     wait_until(|| replica.get_link(peer).packet_bytes == expected);
 }
 
-fn check_fall(transports: [Transport; 2], packet_bytes: u16, lengths: &[usize]) {
-    let mut configs = create_configs(2, &NetworkOptions { packet_bytes, ..Default::default() });
-    configs.iter_mut().zip(transports).for_each(|(c, transport)| c.options.transport = transport);
+fn check_fall(packet_bytes: u16, lengths: &[usize]) {
+    let configs = create_configs(2, &NetworkOptions { packet_bytes, ..Default::default() });
     let (replicas, messages) = (start_cluster(&configs), create_messages(lengths.to_vec()));
     wait_for_packet_size(&replicas[0], 1, packet_bytes);
     wait_for_packet_size(&replicas[1], 0, packet_bytes);
@@ -53,11 +52,8 @@ fn the_first_probe_has_the_configured_size() {
 
 #[test]
 fn messages_survive_a_fall_of_the_mtu() {
-    for transports in [[Transport::Quic; 2], [Transport::Udp; 2], [Transport::Udp, Transport::Quic]]
-    {
-        check_fall(transports, 1_472, &[1_300]);
-        check_fall(transports, 32_000, &[10, 1_300, 20_000, 50_000, 1_000_000]);
-    }
+    check_fall(1_472, &[1_300]);
+    check_fall(32_000, &[10, 1_300, 20_000, 50_000, 1_000_000]);
 }
 
 #[test]
