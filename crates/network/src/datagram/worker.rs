@@ -227,6 +227,7 @@ impl Worker {
         let mut deadline = Micros::MAX;
         for index in indexes {
             let PeerSlot { peer, line, .. } = &mut peers.0[index];
+            polling.egress.select_link(index);
             line.release_packets(now, sockets);
             let mut output = PacketOutput::new(now, sockets, bottleneck, line, burst_buffer);
             deadline = deadline.min(visit(peer, &mut polling, &mut output));

@@ -5,16 +5,16 @@
 //! neither fake nor hide it, and a slow peer slows only its own link.
 
 mod backlog;
+mod fair_queue;
 mod feedback;
 mod meters;
 mod overflow;
 mod pacer;
 mod rate_control;
 
-use std::f64::consts::GOLDEN_RATIO;
-
 use self::backlog::Backlog;
 pub use self::backlog::InterfaceCounter;
+use self::fair_queue::FairQueue;
 use self::meters::Meters;
 pub use self::meters::PacketKind;
 pub use self::pacer::{Pacer, advance_schedule};
@@ -45,6 +45,11 @@ const BULK_GROWTH_FACTOR: f64 = 1.02;
 /// Bulk data fills the egress up to this utilization, but always gets a share of it.
 const MAX_BULK_UTILIZATION: f64 = 0.85;
 const MIN_BULK_SHARE: f64 = 0.1;
+/// The share of a link with bulk data, where another has 1. A download must outrun the lanes. Ten
+/// of 30 peers that download for ever take a tenth from the others.
+const DOWNLOAD_WEIGHT: f64 = 4.0 / 3.0;
+/// Batches that queue for this long on most links gain little from overtaking bulk data.
+const BACKLOG_DELAY: Micros = 100 * MILLISECOND;
 const MAX_PROTECTED_UTILIZATION: f64 = 0.75;
 const LINKS_PER_BURST: f64 = 8.0;
 /// Short packets keep this share of their budget, however many full packets are sent.
@@ -53,9 +58,9 @@ const MIN_SHORT_PACKET_SHARE: f64 = 0.125;
 pub struct Egress {
     controller: RateController,
     pacer: Pacer,
+    /// Keeps bulk data beyond its fair share from filling the queues of the path.
     bulk_pacer: Pacer,
-    /// The bulk data that does not wait for a backlog of batches.
-    reserved_pacer: Pacer,
+    fair_queue: FairQueue,
     /// This thread's share of the interface.
     share: f64,
     /// Packets a second up to which short packets are sent without delay.
@@ -70,8 +75,6 @@ pub struct Egress {
     capacity: f64,
     max_capacity: f64,
     backlog: Backlog,
-    /// The link that goes first, as a share of their number, and the full packets when it changed.
-    rotation: (f64, u64),
 }
 
 impl Egress {
@@ -81,7 +84,7 @@ impl Egress {
             controller: RateController::new(QUEUE_THRESHOLD),
             pacer: Pacer::new(MAX_RATE),
             bulk_pacer: Pacer::new(INITIAL_BULK_RATE),
-            reserved_pacer: Pacer::new(MIN_BULK_SHARE * INITIAL_BULK_RATE),
+            fair_queue: FairQueue::default(),
             share,
             packet_budget: share * options.control_packets_per_s as f64,
             fault_count: peer_count / 3,
@@ -92,7 +95,6 @@ impl Egress {
             capacity: MAX_RATE,
             max_capacity: MAX_RATE,
             backlog: Backlog::new(counter),
-            rotation: (0.0, 0),
         }
     }
 
@@ -100,8 +102,7 @@ impl Egress {
         self.min_short_packet_interval = interval;
     }
 
-    /// Returns the order in which `link_count` links may each send one burst. It rotates by the
-    /// golden ratio, so the links share a limited rate evenly, and take every position in a broadcast.
+    /// Returns the order in which `link_count` links may each send one burst.
     pub fn begin_round(
         &mut self,
         now: Micros,
@@ -109,14 +110,39 @@ impl Egress {
     ) -> impl Iterator<Item = usize> + use<> {
         self.pacer.refill_tokens(now);
         self.bulk_pacer.refill_tokens(now);
-        self.reserved_pacer.refill_tokens(now);
         self.backlog.drain_bytes(now, CAPACITY_MARGIN * self.max_capacity / self.get_byte_share());
-        if self.rotation.1 < self.meters.get_packet_counts().full {
-            self.rotation =
-                ((self.rotation.0 + GOLDEN_RATIO).fract(), self.meters.get_packet_counts().full);
-        }
-        let first_index = (self.rotation.0 * link_count as f64) as usize;
+        let has_tokens = self.pacer.admits_packet(Priority::Batch);
+        let first_index = self.fair_queue.begin_round(link_count, has_tokens);
         (first_index..link_count).chain(0..first_index)
+    }
+
+    /// Precedes the burst of the link `link_index`.
+    pub fn select_link(&mut self, link_index: usize) {
+        self.fair_queue.select_link(link_index);
+    }
+
+    /// Begins the selected link's turn, and returns how many bytes it may send. A batch is of no use
+    /// until it is complete, so it gets more, unless the links compete for a bottleneck.
+    pub fn begin_turn(&mut self, has_batch: bool, has_bulk_data: bool) -> u64 {
+        let is_extended =
+            has_batch && !self.has_backlog() && self.controller.get_capacity().is_infinite();
+        let weight = if has_bulk_data { DOWNLOAD_WEIGHT } else { 1.0 };
+        let quantum_bytes =
+            weight * self.pacer.get_burst_bytes() / if is_extended { 2.0 } else { LINKS_PER_BURST };
+        if self.pacer.admits_packet(Priority::Batch) {
+            self.fair_queue.begin_turn(quantum_bytes);
+        }
+        quantum_bytes as u64
+    }
+
+    /// Ends the turn of a link that has no batch and no bulk data left.
+    pub fn end_turn(&mut self) {
+        self.fair_queue.discard_deficit();
+    }
+
+    /// Returns whether batches alone exceed the capacity.
+    pub fn has_backlog(&self) -> bool {
+        self.queue_delay > BACKLOG_DELAY
     }
 
     /// Feeds the acks since the last call to the rate controllers, and sets every limit.
@@ -127,9 +153,8 @@ impl Egress {
         self.update_capacity(&links);
         let rate_limit = self.compute_burst_rate(&links).min(CAPACITY_MARGIN * self.max_capacity);
         self.pacer.set_rate(now, self.controller.get_rate(now).min(rate_limit));
-        let reserved_rate = self.compute_reserved_rate(&links);
-        self.reserved_pacer.set_rate(now, reserved_rate);
-        self.bulk_pacer.set_rate(now, self.compute_bulk_rate().max(reserved_rate));
+        self.bulk_pacer
+            .set_rate(now, self.compute_spare_rate().max(self.compute_min_bulk_rate(&links)));
         let short_packet_rate = (self.packet_budget - self.meters.get_rates().mandatory_packets)
             .max(MIN_SHORT_PACKET_SHARE * self.packet_budget);
         self.short_packet_interval =
@@ -197,7 +222,7 @@ impl Egress {
             .max(BURST_GAIN * self.controller.get_delivery_rate())
     }
 
-    fn compute_bulk_rate(&self) -> f64 {
+    fn compute_spare_rate(&self) -> f64 {
         let rates = self.meters.get_rates();
         let rate = match self.controller.is_congested() {
             true => self.bulk_pacer.get_rate().min(rates.bulk_bytes / 2.0),
@@ -207,22 +232,20 @@ impl Egress {
         let capacity = self.max_capacity.min(self.controller.get_capacity());
         rate.min((self.share * INITIAL_BULK_RATE).max(2.0 * rates.bulk_bytes))
             .min(MAX_BULK_UTILIZATION * capacity - other_rate)
-            .max(MIN_BULK_SHARE * capacity.min(INITIAL_BULK_RATE))
     }
 
-    /// A peer that downloads blocks instead of taking batches must outrun the peers that take them.
-    /// So its link keeps their mean rate, in addition to the minimum.
-    fn compute_reserved_rate(&self, links: &[&mut Link]) -> f64 {
+    /// Returns a rate above the fair share of up to `fault_count` links with bulk data.
+    fn compute_min_bulk_rate(&self, links: &[&mut Link]) -> f64 {
         let rates = self.meters.get_rates();
-        let (batch_links, other_links): (Vec<_>, Vec<_>) =
-            links.iter().partition(|link| link.is_sending(Priority::Batch));
-        let bulk_count = other_links.iter().filter(|link| link.is_sending(Priority::Bulk)).count();
-        let batch_rate = match batch_links.len() {
+        let [batch_count, bulk_count] = [Priority::Batch, Priority::Bulk]
+            .map(|priority| links.iter().filter(|link| link.is_sending(priority)).count());
+        let batch_rate = match batch_count {
             0 => 0.0,
             link_count => (rates.bytes - rates.bulk_bytes) / link_count as f64,
         };
         let capacity = self.pacer.get_rate().min(self.controller.get_capacity());
-        MIN_BULK_SHARE * capacity.min(INITIAL_BULK_RATE) + bulk_count as f64 * batch_rate
+        MIN_BULK_SHARE * capacity.min(INITIAL_BULK_RATE)
+            + DOWNLOAD_WEIGHT * bulk_count.min(self.fault_count) as f64 * batch_rate
     }
 
     /// Returns whether the capacity suffices for the urgent messages and their parity. Preventive
@@ -231,41 +254,28 @@ impl Egress {
         let rates = self.meters.get_rates();
         rates.bytes - rates.bulk_bytes - rates.parity_bytes
             < MAX_PROTECTED_UTILIZATION * self.capacity
+            && !self.has_backlog()
             && (!is_preventive || self.get_utilization() < MAX_PROTECTED_UTILIZATION)
     }
 
     pub fn admits_packet(&self, priority: Priority) -> bool {
-        match priority {
-            Priority::Bulk if self.has_reserved_tokens() => self.pacer.admits_reserved_packet(),
-            Priority::Bulk => {
-                self.pacer.admits_packet(priority) && self.bulk_pacer.admits_packet(Priority::Batch)
-            }
-            _ => self.pacer.admits_packet(priority),
-        }
-    }
-
-    fn has_reserved_tokens(&self) -> bool {
-        self.reserved_pacer.admits_packet(Priority::Batch)
+        self.pacer.admits_packet(priority)
+            && (priority == Priority::Control || self.fair_queue.has_deficit())
+            && (!self.is_limited_to_spare_rate(priority) || self.bulk_pacer.admits_packet(priority))
     }
 
     /// Returns when a burst of `priority` should start.
     pub fn get_send_time(&self, priority: Priority) -> Micros {
         let send_time = self.pacer.get_send_time(priority);
-        match priority {
-            Priority::Bulk => {
-                let reserved_time = (self.pacer.get_reserved_send_time())
-                    .max(self.reserved_pacer.get_send_time(Priority::Batch));
-                send_time.max(self.bulk_pacer.get_send_time(Priority::Batch)).min(reserved_time)
-            }
-            _ => send_time,
+        match self.is_limited_to_spare_rate(priority) {
+            true => send_time.max(self.bulk_pacer.get_send_time(priority)),
+            false => send_time,
         }
     }
 
-    /// Returns how many bytes a link may send in one round. A batch is of no use until it is
-    /// complete, so one that has begun gets more, unless the links compete for a bottleneck.
-    pub fn get_quantum_bytes(&self, is_within_batch: bool) -> u64 {
-        let is_extended = is_within_batch && self.controller.get_capacity().is_infinite();
-        (self.pacer.get_burst_bytes() / if is_extended { 2.0 } else { LINKS_PER_BURST }) as u64
+    /// Behind a backlog nothing is spare, and the fair queue alone divides the capacity.
+    fn is_limited_to_spare_rate(&self, priority: Priority) -> bool {
+        priority == Priority::Bulk && !self.has_backlog()
     }
 
     /// Returns the least mean interval between the short packets of one link.
@@ -277,10 +287,11 @@ impl Egress {
     /// bytes ahead of it in the interface's queue.
     pub fn record_packet(&mut self, kind: PacketKind, bytes: usize, bulk_bytes: usize) -> f32 {
         self.pacer.spend_tokens(bytes);
-        self.bulk_pacer.spend_tokens(bulk_bytes);
-        if self.has_reserved_tokens() {
-            self.reserved_pacer.spend_tokens(bulk_bytes);
+        if self.is_limited_to_spare_rate(Priority::Bulk) {
+            self.bulk_pacer.spend_tokens(bulk_bytes);
         }
+        let has_tokens = self.pacer.admits_packet(Priority::Batch);
+        self.fair_queue.record_packet(bytes, kind == PacketKind::Full, has_tokens);
         self.meters.record_packet(kind, bytes, bulk_bytes);
         self.backlog.add_packet(bytes as u64) as f32
     }

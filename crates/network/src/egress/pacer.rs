@@ -1,4 +1,4 @@
-//! A rate limit that serves the priorities in order.
+//! A rate limit that control messages may overdraw.
 //!
 //! Batches leave in bursts of a few milliseconds, also while the limit binds. That saves system
 //! calls, and the dispersion of each burst measures the capacity.
@@ -12,11 +12,8 @@ const MIN_BURST_BYTES: f64 = 16_384.0;
 const MAX_BURST_BYTES: f64 = 524_288.0;
 /// Control messages may overdraw the bucket by this much, so they do not wait for batches.
 const CONTROL_DEBT_BYTES: f64 = 160_000.0;
-/// An empty bucket admits batches again at this share of a burst. Bulk data gets only the rest.
+/// An empty bucket admits other messages again at this share of a burst.
 const RESUME_SHARE: f64 = 0.7;
-const BULK_RESUME_SHARE: f64 = 0.85;
-/// Bulk data within its reserved rate resumes before the batches, whose backlog would leave it nothing.
-const RESERVED_RESUME_SHARE: f64 = 0.35;
 
 pub struct Pacer {
     /// In bytes, so that a change of `rate` keeps the balance. It is negative during debt.
@@ -60,32 +57,17 @@ impl Pacer {
     pub fn admits_packet(&self, priority: Priority) -> bool {
         match priority {
             Priority::Control => self.tokens > -CONTROL_DEBT_BYTES,
-            Priority::Batch => !self.is_exhausted,
-            Priority::Bulk => self.tokens > RESUME_SHARE * self.get_burst_bytes(),
+            Priority::Batch | Priority::Bulk => !self.is_exhausted,
         }
     }
 
     /// Returns when a burst of `priority` should start.
     pub fn get_send_time(&self, priority: Priority) -> Micros {
         let tokens = match priority {
-            Priority::Bulk => BULK_RESUME_SHARE * self.get_burst_bytes(),
             _ if !self.is_exhausted => return 0,
-            Priority::Batch => RESUME_SHARE * self.get_burst_bytes(),
             Priority::Control => -CONTROL_DEBT_BYTES / 2.0,
+            Priority::Batch | Priority::Bulk => RESUME_SHARE * self.get_burst_bytes(),
         };
-        self.get_refill_time(tokens)
-    }
-
-    pub fn admits_reserved_packet(&self) -> bool {
-        self.tokens > 0.0
-    }
-
-    /// Returns when a burst of bulk data within its reserved rate should start.
-    pub fn get_reserved_send_time(&self) -> Micros {
-        self.get_refill_time(RESERVED_RESUME_SHARE * self.get_burst_bytes())
-    }
-
-    fn get_refill_time(&self, tokens: f64) -> Micros {
         let wait = (tokens - self.tokens).max(0.0) / self.rate * SECOND as f64;
         self.refilled_at + wait.ceil() as Micros
     }

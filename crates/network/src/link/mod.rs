@@ -53,6 +53,8 @@ const RECEIVE_BURST: Micros = (SECOND as f64 / RECEIVE_RATE_MARGIN) as Micros;
 const DECODING_COST_DIVISOR: usize = 4;
 /// A link packet of this length fits in the 1,200 bytes that QUIC requires every path to carry.
 const MIN_PACKET_CAPACITY: usize = 1_154;
+/// A lower estimate of the loss is the remainder of an old one.
+const MIN_MEASURED_LOSS: f64 = 1e-4;
 /// Approximate IP, UDP and encryption bytes of a packet.
 const PACKET_OVERHEAD_BYTES: usize = 56;
 
@@ -279,9 +281,14 @@ impl Link {
         // Parity for the loss at a full buffer would add to the congestion.
         let is_protected = self.config.redundancy && !self.loss.is_bursty();
         let loss = if is_protected { self.loss.get_loss() } else { 0.0 };
+        // A queue must not pass for a long path: preventive parity would add to it.
+        let round_trip = match loss < MIN_MEASURED_LOSS {
+            true => self.sent.get_min_round_trip(),
+            false => self.sent.get_round_trip(),
+        };
         self.parity.set_path(
             loss,
-            self.sent.get_round_trip(),
+            round_trip,
             self.controller.get_delivery_rate(),
             is_protected && self.config.preventive_redundancy,
         );

@@ -70,6 +70,10 @@ impl SentPackets {
         self.round_trip.get_median()
     }
 
+    pub fn get_min_round_trip(&self) -> Micros {
+        self.round_trip.get_minimum()
+    }
+
     /// Returns when the oldest packet that is neither acknowledged nor lost was sent.
     pub fn get_oldest_send_time(&self) -> Option<Micros> {
         Some(self.packets.front()?.as_ref()?.sent_at)

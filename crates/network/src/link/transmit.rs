@@ -38,12 +38,6 @@ pub struct Packet {
     pub is_large: bool,
 }
 
-impl Packet {
-    pub fn get_frames(&self) -> &[u8] {
-        &self.bytes[NUMBER_BYTES..]
-    }
-}
-
 /// Where the packets of one burst are built, charged and sent.
 pub struct PacketWriter<'a, E> {
     pub now: Micros,
@@ -76,15 +70,20 @@ impl Link {
         let now = writer.now;
         self.pacer.refill_tokens(now);
         self.parity.set_short_packet_interval(writer.egress.get_short_packet_interval());
+        let quantum_bytes =
+            writer.egress.begin_turn(self.has_data(Priority::Batch), self.has_data(Priority::Bulk));
         if !self.has_open_message() && self.select_priority(now, writer.egress).is_some() {
             self.probe_timer_start = now;
         }
         let initial_bytes = self.sent_bytes;
-        while self.sent_bytes - initial_bytes < self.get_quantum_bytes(writer.egress)
+        while self.sent_bytes - initial_bytes < quantum_bytes
             && let Some(priority) = self.select_priority(now, writer.egress)
         {
             self.write_data_packet(priority, writer);
             self.write_parity_packet(false, writer);
+        }
+        if !self.has_data(Priority::Batch) && !self.has_data(Priority::Bulk) {
+            writer.egress.end_turn();
         }
         self.write_parity_packet(true, writer);
         let is_probe_due = now >= self.get_probe_deadline();
@@ -93,8 +92,8 @@ impl Link {
         }
     }
 
-    fn get_quantum_bytes(&self, egress: &Egress) -> u64 {
-        egress.get_quantum_bytes(self.queues[Priority::Batch as usize].has_unfinished_message())
+    fn has_data(&self, priority: Priority) -> bool {
+        self.queues[priority as usize].has_sendable_fragment()
     }
 
     /// A keepalive is an ack that nothing requested. Those of all links share a wake-up.
@@ -118,15 +117,17 @@ impl Link {
 
     fn list_sendable_priorities(&self, now: Micros) -> impl Iterator<Item = Priority> {
         let is_stalled = now - self.acknowledged_at >= STALL_TIMEOUT;
-        Priority::ALL.into_iter().filter(move |priority| {
-            !is_stalled && self.queues[*priority as usize].has_sendable_fragment()
-        })
+        Priority::ALL.into_iter().filter(move |priority| !is_stalled && self.has_data(*priority))
     }
 
-    /// Returns the most urgent priority that has data and may send it.
+    /// Returns the most urgent priority that has data and may send it. Behind a backlog that is the
+    /// oldest data: a peer that downloads blocks cannot use later batches yet.
     fn select_priority(&self, now: Micros, egress: &Egress) -> Option<Priority> {
         self.list_sendable_priorities(now)
-            .find(|priority| self.pacer.admits_packet(*priority) && egress.admits_packet(*priority))
+            .filter(|priority| {
+                self.pacer.admits_packet(*priority) && egress.admits_packet(*priority)
+            })
+            .min_by_key(|priority| *priority == Priority::Batch && egress.has_backlog())
     }
 
     /// Returns the length of a full source symbol, if a packet of `priority` gets parity. Bulk

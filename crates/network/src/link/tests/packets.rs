@@ -2,6 +2,7 @@
 
 use super::simulation::{CONFIG, PACKET_CAPACITY, Simulation};
 use crate::erasure::{Decoder, encode_parity};
+use crate::link::LinkConfig;
 use crate::{MILLISECOND, PacketCounts, Priority, SECOND};
 
 #[test]
@@ -66,4 +67,17 @@ fn rare_loss_costs_a_loaded_replica_little_parity() {
     let PacketCounts { full, short, parity, .. } = simulation.get_egress_statistics().packet_counts;
     assert!(parity < (full + short) / 16, "{parity} parity packets for {}", full + short);
     assert!(simulation.get_delay_quantile(Priority::Batch, &period, 0.995) < 50 * MILLISECOND);
+}
+
+#[test]
+fn only_a_lasting_long_round_trip_gets_preventive_parity() {
+    let config = LinkConfig { preventive_redundancy: true, ..CONFIG };
+    let mut simulation = Simulation::new(3, 5_000, config);
+    for round_trip_ms in [20, 160, 20, 160, 20, 160] {
+        simulation.set_conditions(round_trip_ms, 0, None);
+        simulation.run_traffic(SECOND / 5);
+    }
+    assert_eq!(simulation.get_egress_statistics().packet_counts.parity, 0);
+    simulation.run_traffic(2 * SECOND);
+    assert!(simulation.get_egress_statistics().packet_counts.parity > 0);
 }

@@ -174,15 +174,16 @@ fn download_of_a_peer_that_declines_batches_outruns_a_backlog_of_batches() {
 }
 
 #[test]
-fn bulk_data_gets_only_its_minimum_share_beside_a_backlog_on_its_own_link() {
-    let [batch_bytes, bulk_bytes] = measure_overload_bytes(3, 10, 0);
-    let bulk_percent = 100 * bulk_bytes / (3 * batch_bytes + bulk_bytes);
-    assert!((8..20).contains(&bulk_percent), "bulk_percent: {bulk_percent}");
+fn endless_download_takes_only_its_weight_from_the_other_links() {
+    for (link_count, mbit, declining_count) in [(3, 10, 0), (3, 10, 1), (30, 100, 0), (30, 100, 1)]
+    {
+        let [batch_bytes, bulk_bytes] = measure_overload_bytes(link_count, mbit, declining_count);
+        assert!(bulk_bytes < batch_bytes * 3 / 2, "{bulk_bytes} and {batch_bytes} bytes");
+    }
 }
 
-/// Known issue B238. A replica takes batches again before it has caught up.
+/// A replica takes batches again before it has caught up.
 #[test]
-#[should_panic(expected = "the download is slower than the lane")]
 fn download_of_a_peer_that_takes_batches_outruns_a_backlog_of_batches() {
     let [batch_bytes, bulk_bytes] = measure_overload_bytes(3, 10, 0);
     assert!(bulk_bytes > batch_bytes, "the download is slower than the lane");

@@ -88,6 +88,7 @@ impl Host {
         let Self { ends, egress, bottleneck, buffer, packet_capacity } = self;
         for index in egress.begin_round(now, ends.len()) {
             let End { link, path, own_bottleneck, in_flight } = &mut ends[index];
+            egress.select_link(index);
             link.check_timeout(now).unwrap();
             if link.get_deadline(now, egress) > now {
                 continue;
