@@ -257,8 +257,8 @@ def create_history(cluster: Cluster, protocol: str) -> list[subprocess.Popen[byt
     run_every_operation(cluster, protocol)
     if not cluster.is_legacy:
         return_coded_payment(cluster)
-    if cluster.is_version_4:
         reject_message(cluster)
+    if cluster.is_version_4:
         pay_in_every_replication_mode(cluster)
     if not cluster.is_version_1:
         payment = "transfer --from 0-1 --to 0-2 --amount 7 --remittance rent --reference rent"
@@ -393,6 +393,22 @@ def check_old_terminal(old: Cluster) -> None:
     print("a message of release 0.4.0:", result)
 
 
+def check_second_delivery(cluster: Cluster) -> None:
+    """No delivery pays the transaction that the earlier release rejected, but a new one settles."""
+    key, message = "bank-4/admin.key", (cluster.directory / "message.xml").read_text()
+    balance = cluster.send_request("balance 4-1", key)["balance"]
+    (cluster.directory / "copy.xml").write_text(message)
+    for name, expected_code in (("copy", None), ("message", 3), ("copy", 3)):
+        arguments = f"transfer --file {name}.xml --account-map accounts.csv"
+        result = cluster.send_request(arguments, key, expected_code)
+        if cluster.send_request("balance 4-1", key)["balance"] != balance:
+            raise RuntimeError(f"{name}.xml paid a rejected transaction: {result}")
+    now = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
+    message = re.sub("<CreDtTm>[^<]*", f"<CreDtTm>{now}", message.replace("abc00000", "fed00000"))
+    (cluster.directory / "new.xml").write_text(message.replace(f">{BALANCE // 100}<", ">2<"))
+    cluster.send_request("transfer --file new.xml --account-map accounts.csv", key)
+
+
 def check_audits(cluster: Cluster) -> None:
     """Waits until no member is faulty and every audit passes."""
     wait_until(lambda: all(cluster.get_status(bank)["fault_margin"] == 1 for bank in BANKS))
@@ -428,7 +444,9 @@ def check_upgrade(old: Cluster, new: Cluster, amounts: range) -> None:
     if new.get_status(BANKS[0])["rules_version"] != RULES_VERSION:
         raise RuntimeError(f"the rules version is not {RULES_VERSION}")
     if (old.directory / "message.xml").exists():
-        check_old_terminal(old)
+        if old.is_version_4:
+            check_old_terminal(old)
+        check_second_delivery(new)
     wait_until(lambda: not any(new.directory.glob("*/data/legacy")))
     kill_processes(*replicas)
     replicas = new.start_replicas()

@@ -51,6 +51,7 @@ async fn settle_expired_order(
                 time_zone: TimeZone::default(),
                 standard_lifetime_us: 7 * DAY,
                 instant_lifetime_us: SECOND,
+                unrecorded_until: None,
             })),
             (_, None) => Err(Refusal::NotAuthorized),
             _ if pruned_replicas.contains(&keyring.own_id) => Err(Refusal::TooOld),

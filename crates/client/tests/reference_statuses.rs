@@ -30,6 +30,7 @@ async fn the_home_replica_alone_changes_neither_a_lifetime_nor_a_status() {
             time_zone: TimeZone::default(),
             standard_lifetime_us: if keyring.own_id == 0 { Micros::MAX } else { DAY },
             instant_lifetime_us: SECOND,
+            unrecorded_until: None,
         }),
         _ => QueryAnswer::KeyChanges(Vec::new()),
     })

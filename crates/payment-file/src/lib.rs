@@ -15,7 +15,7 @@ pub mod spreadsheet;
 
 pub use amount::AmountFormat;
 pub use csv_input::{CsvOptions, read_csv, sheet};
-pub use list::{ListOptions, Payment, PaymentList, Row};
+pub use list::{ListOptions, MessageTimes, Payment, PaymentList, Row};
 pub use output::{FileLock, OutputFiles, OutputPaths, WrittenFiles, archive_stale_report};
 pub use payment::{
     Action, Answer, ClusterLedger, Code, Ledger, Plan, Progress, Report, RowCounts, RowResult,

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
+use wulan_storage::history::HistoryReader;
 use wulan_types::*;
 
 use crate::checks::*;
@@ -137,6 +138,14 @@ fn balances_references_and_executed_requests_are_kept(sample: Sample) {
     // This start loads the converted snapshot, and replays the log after it.
     cluster.start_all();
     check_payments(&mut cluster, 3, &requests);
+
+    let answer = cluster.send_query(3, QueryKind::ReferenceRules);
+    let QueryAnswer::ReferenceRules(rules) = answer else { panic!("{answer:?}") };
+    let (last_block, _) = cluster.get_store(0).read_block(sample.logged_height).unwrap();
+    assert_eq!(
+        rules.unrecorded_until.map(|time| time >= last_block.header.ledger_time),
+        (sample.version == 3).then_some(true)
+    );
 
     let (from, to, amount) = RENT_TRANSFER;
     let above_cap = Operation::Transfer {

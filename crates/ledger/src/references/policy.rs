@@ -84,6 +84,8 @@ pub struct BankPolicy {
     /// The latest `last_time` of a converted rejection. Those have keys of their own, since a key
     /// does not yield its reference.
     pub converted_rejection_time: Option<Micros>,
+    /// See [`ReferenceRules::unrecorded_until`].
+    pub unrecorded_until: Option<Micros>,
 }
 
 #[derive(Clone, Default)]
@@ -104,6 +106,7 @@ impl ReferencePolicy {
             share_percent: DEFAULT_REFERENCE_SHARE_PERCENT,
             min_date: Date::MIN,
             converted_rejection_time: None,
+            unrecorded_until: None,
         };
         Self {
             banks: BankId::list_first(genesis.members.len()).map(create_policy).collect(),
@@ -129,10 +132,11 @@ impl ReferencePolicy {
     }
 
     pub fn get_rules(&self, bank: BankId) -> ReferenceRules {
+        let BankPolicy { lifetimes, unrecorded_until, .. } = *self.get_bank(bank);
         let [standard_lifetime_us, instant_lifetime_us] =
-            self.get_bank(bank).lifetimes.map(|policy| policy.limits.window_us);
+            lifetimes.map(|policy| policy.limits.window_us);
         let time_zone = self.get_time_zone(Date::MAX).clone();
-        ReferenceRules { time_zone, standard_lifetime_us, instant_lifetime_us }
+        ReferenceRules { time_zone, standard_lifetime_us, instant_lifetime_us, unrecorded_until }
     }
 
     /// Returns the ledger times that `date` stands for.

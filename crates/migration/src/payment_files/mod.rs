@@ -9,6 +9,7 @@ mod remittances;
 mod results;
 #[cfg(test)]
 mod tests;
+mod unrecorded;
 mod verdicts;
 
 use std::path::Path;
@@ -23,6 +24,7 @@ use wulan_types::{
 use self::journal::Journal;
 use self::paths::OldPaths;
 use self::results::OldResults;
+use self::unrecorded::check_unrecorded_verdicts;
 use self::verdicts::Verdicts;
 
 #[derive(Debug, Clone, Copy, Default)]
@@ -135,5 +137,5 @@ pub async fn continue_old_run(
                 .context("cannot move its results")?;
         }
     }
-    Ok(())
+    check_unrecorded_verdicts(plan, &results)
 }

@@ -1,6 +1,6 @@
 //! Reads the results files of releases 0.1.0 to 0.4.0.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io::ErrorKind;
 use std::path::Path;
@@ -48,6 +48,8 @@ pub struct Record {
 #[derive(Default)]
 pub struct OldResults {
     pub records: Vec<Record>,
+    /// Those of all rows, also of the ones without a record.
+    pub reference_hashes: HashSet<u64>,
     /// Whether release 0.1.0 wrote them. It sent no references, and its journal has the payments.
     pub needs_journal: bool,
     /// The hash of the `reference` cell that release 0.1.0 copied for each request.
@@ -163,12 +165,12 @@ impl OldResults {
                         || reason == Rejection::ReferenceConflict
                         || (is_message && (has_tag || reason.is_recordable()))
                 };
+                let reference_hash = (state.as_ref())
+                    .map_or_else(|| hash_reference(reference), |state| state.reference_hash);
+                self.reference_hashes.insert(reference_hash);
                 self.records.extend(parse_status(cells, state.as_ref(), is_final)?.map(|status| {
                     Record {
-                        reference_hash: state.map_or_else(
-                            || hash_reference(reference),
-                            |state| state.reference_hash,
-                        ),
+                        reference_hash,
                         status,
                         is_retained,
                         reference_cell: reference.into(),

@@ -20,6 +20,6 @@ const PROTOCOLS: [ProtocolKind; 7] = {
 };
 
 /// Returns the version with which releases 0.3.0 and 0.4.0 started `genesis`.
-fn get_initial_version(genesis: &Genesis) -> RulesVersion {
+pub(crate) fn get_initial_version(genesis: &Genesis) -> RulesVersion {
     genesis.parameters.rules_version.unwrap_or(3)
 }

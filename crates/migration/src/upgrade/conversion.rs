@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wulan_ledger::{Ledger, SnapshotItem, encode_snapshot_items};
+use wulan_ledger::{Ledger, ReferenceItem, SnapshotItem, encode_snapshot_items};
 use wulan_replica::{MemberPenalties, MigratedChain};
 use wulan_storage::Store;
 use wulan_types::{
@@ -15,6 +15,7 @@ use wulan_types::{
 
 use crate::disk::files::create_data_error;
 use crate::rules::executor::Executor;
+use crate::rules::get_initial_version;
 use crate::rules::ledger::{Item, LedgerSnapshot, Role};
 
 /// Converts a value whose encoding version 5 has kept.
@@ -120,8 +121,16 @@ pub(super) fn convert_state(
     let first_ledger_index = chain_chunks.len();
     chain_chunks.into_iter().try_for_each(&mut write_chunk)?;
     let snapshot = executor.ledger.create_snapshot();
-    let (reference_items, return_items) =
+    let (mut reference_items, return_items) =
         snapshot.convert_references(genesis, &executor.files, &mut write_chunk)?;
+    // Version 3 brought messages, and version 4 records for all of their verdicts. No state has the
+    // time of its activation.
+    let versions = get_initial_version(genesis)..=state.configuration.rules_version;
+    for item in &mut reference_items {
+        if let ReferenceItem::Policy(_, policy) = item {
+            policy.unrecorded_until = versions.contains(&3).then_some(header.ledger_time);
+        }
+    }
     snapshot.executions.encode_chunks().try_for_each(&mut write_chunk)?;
     let mut last_items = list_unrecorded_enrolments(executor, &snapshot);
     last_items.extend(reference_items.into_iter().map(SnapshotItem::Reference));

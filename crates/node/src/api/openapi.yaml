@@ -285,6 +285,7 @@ components:
         time_zone: {type: string}
         standard_lifetime_us: {$ref: "#/components/schemas/Integer"}
         instant_lifetime_us: {$ref: "#/components/schemas/Integer"}
+        unrecorded_until: {$ref: "#/components/schemas/Integer"}
     PaymentTerms:
       description: Absent for an undated payment without any of these fields.
       type: object

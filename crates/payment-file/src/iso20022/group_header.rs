@@ -8,11 +8,11 @@ use wulan_types::{BankId, PaymentTerms};
 use super::account_map::normalize_identifier;
 use super::content::compute_content_tag;
 use super::elements::check_elements;
-use super::terms::Timing;
+use super::terms::{Timing, find_creation_time};
 use super::xml_reader::{MessageReader, Record};
 use super::{AccountMap, MessageRules};
 use crate::amount::parse_decimal;
-use crate::list::MessageIdentity;
+use crate::list::{MessageIdentity, MessageTimes};
 
 /// Bounds the memory of the list.
 const MAX_TRANSACTION_COUNT: usize = 5_000_000;
@@ -161,5 +161,9 @@ pub fn read_transactions(
         id: header.message_id,
         definition: reader.definition,
         digest: reader.digest,
+        times: MessageTimes {
+            created_at: find_creation_time(&header.record),
+            unrecorded_until: rules.unrecorded_until,
+        },
     })
 }

@@ -47,6 +47,8 @@ pub struct MessageRules {
     pub currency: Currency,
     pub time_zone: TimeZone,
     pub bank_count: usize,
+    /// See [`wulan_types::ReferenceRules::unrecorded_until`].
+    pub unrecorded_until: Option<wulan_types::Micros>,
 }
 
 impl MessageRules {
@@ -58,6 +60,7 @@ impl MessageRules {
         Ok(Self {
             currency: require_currency(currency)?,
             time_zone: rules.time_zone,
+            unrecorded_until: rules.unrecorded_until,
             bank_count: cluster.get_genesis().members.len(),
         })
     }

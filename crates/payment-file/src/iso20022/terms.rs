@@ -33,6 +33,12 @@ fn parse_time(text: &str) -> Option<Micros> {
     (timestamp.as_duration() + SignedDuration::from_hours(hour_count)).as_micros().try_into().ok()
 }
 
+/// Returns the earliest meaning of the `CreDtTm` of `header`, if it has a valid one.
+pub fn find_creation_time(header: &Record) -> Option<Micros> {
+    let text = header.list_texts("CreDtTm").next()?.trim_ascii();
+    parse_time(text).or_else(|| parse_time(&format!("{text}+14:00")))
+}
+
 fn find_earliest_time(record: &Record, paths: [&str; 2]) -> Result<Option<Micros>> {
     let [first, second] = paths.map(|path| {
         let parse_text = |text| {

@@ -5,8 +5,8 @@ mod identity;
 
 use csv::StringRecord;
 use wulan_types::{
-    AccountId, BankId, CreditReturn, Digest, ListDeclaration, Operation, PaymentTerms, Reference,
-    ReferencedTransfer, StatusSubject,
+    AccountId, BankId, CreditReturn, Digest, ListDeclaration, Micros, Operation, PaymentTerms,
+    Reference, ReferencedTransfer, StatusSubject,
 };
 
 pub(crate) use self::builder::ListBuilder;
@@ -61,6 +61,16 @@ pub(crate) struct MessageIdentity {
     pub definition: String,
     /// The hash of the message's bytes.
     pub digest: Digest,
+    pub times: MessageTimes,
+}
+
+/// What shows that no earlier release has answered a message. It selects no lifetime.
+#[derive(Debug, Clone, Copy)]
+pub struct MessageTimes {
+    /// The earliest meaning of `CreDtTm`.
+    pub created_at: Option<Micros>,
+    /// See [`wulan_types::ReferenceRules::unrecorded_until`].
+    pub unrecorded_until: Option<Micros>,
 }
 
 #[derive(Debug)]
@@ -105,6 +115,14 @@ impl PaymentList {
         match &self.source {
             Source::Csv(identity) => Some(&identity.declaration),
             Source::Message(_) => None,
+        }
+    }
+
+    /// Returns `None` for a CSV.
+    pub fn get_message_times(&self) -> Option<MessageTimes> {
+        match &self.source {
+            Source::Csv(_) => None,
+            Source::Message(identity) => Some(identity.times),
         }
     }
 

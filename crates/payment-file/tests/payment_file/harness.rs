@@ -62,6 +62,7 @@ impl Harness {
         let (path, account) = (self.get_path("map.csv"), self.creditor_account);
         fs::write(&path, format!("identifier,account\nAAAADEFF,0-1\nBBBBFRPP,{account}\n"))?;
         let rules = MessageRules {
+            unrecorded_until: None,
             currency: "JPY:0".parse()?,
             time_zone: Default::default(),
             bank_count: 4,

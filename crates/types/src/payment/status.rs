@@ -95,4 +95,7 @@ pub struct ReferenceRules {
     pub time_zone: TimeZone,
     pub standard_lifetime_us: Micros,
     pub instant_lifetime_us: Micros,
+    /// Up to this ledger time, an earlier release may have reported verdicts that have no record.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unrecorded_until: Option<Micros>,
 }

@@ -105,6 +105,7 @@ impl TimeConversion {
                 .get_date(self.horizon + MAX_ZONE_LEAD + DAY)
                 .min(zone.get_date(self.ledger_time)),
             converted_rejection_time: None,
+            unrecorded_until: None,
         }
     }
 }
