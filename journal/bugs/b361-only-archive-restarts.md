@@ -9,9 +9,7 @@ exited with `too_old` within 0.1 s, in 2 of 2 runs. That code advises to skip th
 
 **Fix.** Such a read waits a query timeout for that replica, as it does for a silent one.
 
-**Cost.** While a replica is down, a true `too_old` takes that long too.
+**The rest.** A longer outage still gave `too_old`. A plain `not_ready` would let one faulty member hide every real gap behind a transient error.
+So `too_old` now needs that answer from every replica. Otherwise the error is `ArchivesUnavailable`, which is transient, and names the pruned block and the silent replicas.
 
-**What remains.** A longer outage still gives `too_old`. Reporting `not_ready` instead was rejected: one faulty member could then hide every real gap
-behind a transient error. Unless archives are waived, f + 1 correct ones have each pruned block.
-
-**Test.** `a_read_waits_for_the_restart_of_the_only_replica_with_an_archive`.
+**Tests.** `a_read_waits_for_the_restart_of_the_only_replica_with_an_archive`, `a_block_is_too_old_only_if_every_replica_denies_it`.

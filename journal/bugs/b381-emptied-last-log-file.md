@@ -9,6 +9,9 @@ answers `not_found`, "in a history up to height 5", unless the archive has a lat
 
 **Fix.** A log file has at least one byte before its predecessor is sealed. The reader reports an empty one after a seal as damage, which gives `unknown`.
 
-**Limit.** A truncation to another length still looks like a torn tail. Recovery is unchanged, and relies on the start-up handshake.
+**The rest.** A truncation to another length still looked like a torn tail, and an old copy or a stopped replica gave the same wrong `not_found`.
+No mark in the log can rule out all three. So the search no longer takes the last stored block for the end of the ledger. A period ends at a certified later block,
+at `--until-height`, or at the height that the running, current replica reports. Otherwise the answer is `unknown`.
+Waiting for a block newer than the command's start was rejected, because an idle ledger makes few.
 
-**Test.** `a_reader_reports_a_lost_end_of_the_log`.
+**Tests.** `a_reader_reports_a_lost_end_of_the_log`, `an_absence_needs_a_certain_end_of_the_history`.

@@ -131,8 +131,7 @@ impl<'a> ReplicaPoll<'a> {
             match timeout(remaining_time, self.queries.next()).await {
                 Ok(Some(completion)) => break completion,
                 _ if has_asked_all => {
-                    let silent = self.list_asked().filter(|&id| !self.has_final_reply(id));
-                    let times = silent.map(|id| (id, Instant::now()));
+                    let times = self.list_absent().map(|id| (id, Instant::now()));
                     self.client.0.state.lock().silent_replicas.extend(times);
                     return Err(self
                         .find_refusal()
@@ -197,9 +196,14 @@ impl<'a> ReplicaPoll<'a> {
             && self.list_asked().all(|id| is_final(id) || self.is_known_silent(id))
     }
 
+    /// Lists the replicas that have been asked, and have given no final reply.
+    pub(crate) fn list_absent(&self) -> impl Iterator<Item = ReplicaId> {
+        self.list_asked().filter(|&id| !self.has_final_reply(id))
+    }
+
     /// Returns whether f + 1 replicas may answer once those without a final reply are back.
     pub(crate) fn may_agree_later(&self) -> bool {
-        let absent_count = self.list_asked().filter(|&id| !self.has_final_reply(id)).count();
+        let absent_count = self.list_absent().count();
         let threshold = self.get_threshold(Threshold::ExecutionResult);
         absent_count > 0 && absent_count + self.list_answers().len() >= threshold
     }

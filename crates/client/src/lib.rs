@@ -31,7 +31,7 @@ pub use references::ReferenceLookup;
 pub use settlement::{SETTLEMENT_WINDOW, Settlement};
 pub use terminal::{Completion, ConnectionFailure, Output, Terminal, Ticket};
 use wulan_types::{
-    Absence, DecodeError, EntryPosition, GenesisError, Receipt, Refusal, ReplicaId, Signed,
+    Absence, DecodeError, EntryPosition, GenesisError, Height, Receipt, Refusal, ReplicaId, Signed,
 };
 
 /// How a submission ended.
@@ -88,6 +88,10 @@ pub enum ClientError {
         "the feed may be stale at {0}: no replica served later blocks, and too few confirmed that there are none"
     )]
     StaleFeed(EntryPosition),
+    #[error(
+        "block {height} is pruned and no replica that answered has it, but the archives of replicas {replicas:?} may"
+    )]
+    ArchivesUnavailable { height: Height, replicas: Vec<ReplicaId> },
     #[error("no replica served the rows of the statement: {0}")]
     InvalidStatement(#[from] wulan_types::StatementError),
     #[error("cannot read the remittances of the statement: {0}")]
@@ -98,7 +102,10 @@ impl ClientError {
     /// Returns whether the same call may succeed once an outage or an overload has ended.
     pub fn is_transient(&self) -> bool {
         match self {
-            Self::Connection { .. } | Self::Timeout | Self::StaleFeed(_) => true,
+            Self::Connection { .. }
+            | Self::Timeout
+            | Self::StaleFeed(_)
+            | Self::ArchivesUnavailable { .. } => true,
             Self::Refused(reason) => reason.is_transient(),
             Self::Remittances(cause) => cause.is_transient(),
             _ => false,

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use tokio::sync::Semaphore;
 use wulan_types::{
     ClosedDay, Day, EntryPosition, LedgerTable, PageScope, Period, Posting, PostingVerifier,
     QueryAnswer, QueryKind, Refusal, ReplicaId, Signable, Signed, Statement, StatementCertificate,
@@ -11,11 +13,11 @@ use wulan_types::{
 };
 
 use crate::payments::RECEIPT_CONCURRENCY;
-use crate::settlement::MAX_BACKOFF;
+use crate::settlement::{FIRST_BACKOFF, MAX_BACKOFF};
 use crate::{Client, ClientError, PageWithRemittances};
 
 /// How often an export tries one page, for a query timeout each time.
-const PAGE_ATTEMPT_COUNT: usize = 6;
+const PAGE_ATTEMPT_COUNT: u32 = 6;
 
 impl Client {
     /// Reads and verifies the statement of `scope` for `period`. For one that does not fit in
@@ -67,10 +69,11 @@ impl Client {
         let (threshold, mut remaining_count) =
             (committee.get_threshold(Threshold::ExecutionResult), committee.get_size());
         let replicas = committee.get_ids().cycle().skip(self.0.home_replica.into());
-        // f replicas that never finish leave one call that works through all the others.
-        let mut results = stream::iter(replicas.take(remaining_count))
-            .map(|replica| self.fetch_summary(replica, scope, period))
-            .buffer_unordered(threshold);
+        // f replicas that never finish leave one permit, which passes through all the others.
+        let permits = Semaphore::new(threshold);
+        let mut results: FuturesUnordered<_> = (replicas.take(remaining_count))
+            .map(|replica| self.fetch_summary(&permits, replica, scope, period))
+            .collect();
         let (mut signature_sets, mut refusals) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         let (mut signature_count, mut absent_count) = (0, 0);
         while signature_count + remaining_count + absent_count >= threshold {
@@ -112,20 +115,42 @@ impl Client {
         Err(reason.map_or(ClientError::Timeout, ClientError::Refused))
     }
 
+    /// Yields its permit during an outage of `replica`, and then continues from the same progress.
     /// The terminal has verified each answer's signature, and that each progress advances.
     async fn fetch_summary(
         &self,
+        permits: &Semaphore,
         replica: ReplicaId,
         scope: PageScope,
         period: Period,
     ) -> Result<Signed<StatementSummary>, ClientError> {
-        let mut progress = None;
+        let (mut progress, mut outage, mut backoff) = (None, Duration::ZERO, FIRST_BACKOFF);
+        let mut permit = permits.acquire().await;
         loop {
-            let query = QueryKind::StatementSummary { scope, period, progress };
-            match self.repeat_query_to(query, Some(replica), self.get_query_timeout()).await? {
-                QueryAnswer::StatementSummary(summary) => return Ok(*summary),
-                QueryAnswer::StatementProgress(next) => progress = Some(next),
-                _ => return Err(ClientError::Timeout),
+            let query = QueryKind::StatementSummary { scope, period, progress: progress.clone() };
+            let sent_at = Instant::now();
+            match self.send_query_to(query, Some(replica)).await {
+                Ok(QueryAnswer::StatementSummary(summary)) => return Ok(*summary),
+                Ok(QueryAnswer::StatementProgress(next)) => {
+                    (progress, outage) = (Some(next), Duration::ZERO)
+                }
+                Ok(_) => return Err(ClientError::Timeout),
+                Err(error) => {
+                    outage += sent_at.elapsed() + backoff;
+                    let attempt_count = if progress.is_some() { PAGE_ATTEMPT_COUNT } else { 1 };
+                    if !error.is_transient() || outage / attempt_count >= self.get_query_timeout() {
+                        return Err(error);
+                    }
+                    // `Undecided` ends with the next block, which no other replica has much sooner.
+                    let is_waiting = matches!(error, ClientError::Refused(Refusal::Undecided));
+                    let kept_permit = is_waiting.then_some(permit);
+                    tokio::time::sleep(backoff).await;
+                    backoff = (2 * backoff).min(MAX_BACKOFF);
+                    permit = match kept_permit {
+                        Some(permit) => permit,
+                        None => permits.acquire().await,
+                    };
+                }
             }
         }
     }

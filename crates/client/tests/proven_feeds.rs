@@ -134,7 +134,27 @@ async fn the_only_archive_cannot_omit_rows() {
         });
         let client = create_client(&fixture.await.chain.cluster, Duration::from_secs(5));
         let result = client.read_page(FEED, create_position(1), 10).await;
-        assert!(matches!(result, Err(ClientError::Refused(Refusal::TooOld))), "{result:?}");
+        assert_archive_is_unavailable(result, 3);
+    });
+    futures_util::future::join_all(checks).await;
+}
+
+fn assert_archive_is_unavailable(result: Result<Page, ClientError>, expected: ReplicaId) {
+    let Err(ClientError::ArchivesUnavailable { height: 1, replicas }) = &result else {
+        panic!("{result:?}");
+    };
+    assert_eq!(replicas, &[expected]);
+}
+
+#[tokio::test]
+async fn a_block_is_too_old_only_if_every_replica_denies_it() {
+    let checks = [None, Some(Refusal::NotReady), Some(Refusal::Busy)].map(async |reason| {
+        let fixture = Fixture::start(move |_, id, _| match id {
+            3 => reason.map(Err),
+            _ => Some(Err(Refusal::TooOld)),
+        });
+        let client = create_client(&fixture.await.chain.cluster, Duration::from_secs(5));
+        assert_archive_is_unavailable(client.read_page(FEED, create_position(1), 10).await, 3);
     });
     futures_util::future::join_all(checks).await;
 }

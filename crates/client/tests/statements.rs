@@ -170,3 +170,31 @@ async fn a_failure_of_the_output_counts_only_for_true_rows() {
         assert_eq!(result.map_err(|error| error.to_string()), expected);
     }
 }
+
+/// Only replicas 0 and 1 have the period. An undecodable reply closes the connection, like a restart.
+#[tokio::test]
+async fn a_summary_waits_for_a_needed_signer_that_restarts() {
+    let query_count = std::sync::Arc::new(std::sync::atomic::AtomicU32::new(0));
+    let keys = servers::start_message_servers(move |keyring, message| {
+        let digest = message.compute_digest(&keyring.committee.cluster_id);
+        let ClientMessage::Query(SignedQuery { query, .. }) = message else { return None };
+        let encode_refusal = |reason| Some(encode(&ServerMessage::Refusal { digest, reason }));
+        match (&query.kind, keyring.own_id) {
+            (QueryKind::StatementSummary { .. }, 1) => {
+                match query_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed) {
+                    0..3 => return Some(vec![u8::MAX]),
+                    3..5 => return encode_refusal(Refusal::NotReady),
+                    _ => {}
+                }
+            }
+            (QueryKind::StatementSummary { .. }, 2..) => return encode_refusal(Refusal::TooOld),
+            _ => {}
+        }
+        let answer = create_answer(keyring, None, query.kind);
+        Some(encode(&ServerMessage::Answer { digest, answer }))
+    })
+    .await;
+    let client = servers::create_client(&keys, Duration::from_secs(120));
+    let certificate = client.certify_statement(PageScope::Account(ACCOUNT), Period::Day(1)).await;
+    assert!(certificate.unwrap().signatures.iter().map(|&(signer, _)| signer).eq([0, 1]));
+}

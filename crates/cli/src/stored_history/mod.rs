@@ -14,7 +14,9 @@ use wulan_migration::open_legacy_history;
 use wulan_node::{Home, NodeConfig, has_archive};
 use wulan_storage::history::HistoryReader;
 use wulan_storage::{HistoryDirectory, StorageError};
-use wulan_types::{Block, BlockCertificate, Committee, Digest, Genesis, KeyHistory, ReplicaId};
+use wulan_types::{
+    Block, BlockCertificate, Committee, Digest, Genesis, Height, KeyHistory, ReplicaId,
+};
 
 pub use self::archives::Archives;
 use self::fallback_reader::join_readers;
@@ -32,6 +34,13 @@ pub struct SourceArguments {
 impl SourceArguments {
     pub fn open_history(&self) -> Result<StoredHistory> {
         StoredHistory::open(&self.home.home_directory, self.archive.as_deref())
+    }
+
+    /// Returns the home if it has a member's current key, and so is no copy from another party.
+    pub fn open_own_home(&self) -> Option<Home> {
+        Home::open(&self.home.home_directory).ok().filter(|home| {
+            home.key_history.get_committee().keys.contains(&home.secrets.derive_public_keys().0)
+        })
     }
 }
 
@@ -121,13 +130,16 @@ impl StoredHistory {
         Ok(Self { genesis, config, key_history, directory, archives, reader, is_archive_copy })
     }
 
-    /// Returns whether the data directory is empty, has lost the end of its log, or is behind the
-    /// archive, as after a restore.
-    pub fn may_lack_latest_blocks(&self) -> bool {
-        let stored_height = *self.directory.get_heights().end();
-        stored_height == 0
-            || self.directory.get_log_damage().is_some()
-            || !matches!(self.reader.find_next_block(stored_height + 1), Ok(None))
+    pub fn get_stored_height(&self) -> Height {
+        *self.directory.get_heights().end()
+    }
+
+    /// Returns `None` if the block is unreadable, or lacks a valid certificate for `height`.
+    pub fn read_verified_block(&self, height: Height) -> Option<(Arc<Block>, BlockCertificate)> {
+        self.reader.read_block(height).ok().filter(|(block, certificate)| {
+            block.header.height == height
+                && verify_block(self.key_history.get_committee(), block, certificate).is_ok()
+        })
     }
 }
 

@@ -130,6 +130,58 @@ fn a_payment_is_found_by_its_reference_after_a_restart_and_in_the_archive() {
     run_wulan(path, &format!("{search} --since 9000-01-01"), 3);
     let without_archive = run_wulan(path, &format!("{search} --home bank-1"), 5);
     assert_eq!(without_archive["missing_heights"][0]["start"], 1);
+
+    copy_without_indexes(&path.join("bank-0/archive"), &path.join("forged"));
+    let other_archive = "--home bank-1 --archive forged";
+    let found = run_wulan(path, &format!("{search} {other_archive}"), 0);
+    assert_eq!(found["receipts"][0]["proof"], receipt["proof"]);
+    run_wulan(path, &format!("find-payment --bank 0 --reference INV-2 {other_archive}"), 3);
+}
+
+/// Copies an archive. Each index of one page then lists nothing, and has valid checksums.
+fn copy_without_indexes(source: &Path, target: &Path) {
+    if let Ok(entries) = fs::read_dir(source) {
+        fs::create_dir(target).unwrap();
+        for entry in entries.flatten() {
+            copy_without_indexes(&entry.path(), &target.join(entry.file_name()));
+        }
+    } else if let Ok(mut bytes) = fs::read(source) {
+        if source.extension() == Some("blocks".as_ref()) {
+            let (body, trailer) = bytes.split_last_chunk_mut::<32>().unwrap();
+            let footer = &mut body[decode::<u64>(&trailer[..8]).unwrap() as usize..];
+            // The highest key hash of the last page.
+            footer.last_chunk_mut::<29>().unwrap()[..4].fill(0);
+            trailer[12..20].copy_from_slice(&xxhash_rust::xxh3::xxh3_64(footer).to_le_bytes());
+        }
+        fs::write(target, bytes).unwrap();
+    }
+}
+
+#[test]
+fn an_absence_needs_a_certain_end_of_the_history() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    let testnet = Testnet::start_cluster(path);
+    let receipt = Payer::new(path, 0, "terminal.key").submit_transfer(&create_transfer("INV-1", 7));
+    let height = receipt.certificate.header.height;
+    run_wulan(path, "find-payment --bank 0 --reference INV-2", 3);
+    testnet.stop_cluster();
+    let search_history = |arguments: &str, code| {
+        run_wulan(path, &format!("find-payment --bank 0 --reference {arguments}"), code)
+    };
+    search_history("INV-1", 0);
+    search_history("INV-2", 5);
+    search_history(&format!("INV-2 --until-height {height}"), 3);
+
+    let log_directories = fs::read_dir(path.join("bank-0/data/log")).unwrap().flatten();
+    for file in log_directories.flat_map(|entry| fs::read_dir(entry.path()).unwrap()).flatten() {
+        let bytes = fs::read(file.path()).unwrap();
+        if let Some(offset) = bytes.windows(5).position(|window| window == b"INV-1") {
+            fs::write(file.path(), &bytes[..offset]).unwrap();
+        }
+    }
+    assert!(search_history("INV-1", 5)["last_height"].as_u64() < Some(height));
+    search_history(&format!("INV-1 --until-height {height}"), 5);
 }
 
 #[test]

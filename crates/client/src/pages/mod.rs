@@ -124,9 +124,9 @@ impl Client {
         row_limit: u32,
     ) -> Result<Page, ClientError> {
         match self.read_page(scope, start, row_limit).await {
-            Err(ClientError::Refused(Refusal::TooOld)) => {
-                self.read_unconfirmed_page(scope, start, row_limit).await
-            }
+            Err(
+                ClientError::Refused(Refusal::TooOld) | ClientError::ArchivesUnavailable { .. },
+            ) => self.read_unconfirmed_page(scope, start, row_limit).await,
             result => result,
         }
     }
@@ -188,8 +188,11 @@ impl Client {
                 PageScope::Account(_),
             ) => {
                 let bank_query = FeedQuery { row_limit: MAX_FEED_PAGE_ROWS, ..query };
-                let page = self.read_proven_page(bank_query).await.ok().flatten();
-                Ok(page.ok_or(error)?.select_rows(scope, query.get_row_limit()))
+                match self.read_proven_page(bank_query).await {
+                    Ok(Some(page)) => Ok(page.select_rows(scope, query.get_row_limit())),
+                    Err(error @ ClientError::ArchivesUnavailable { .. }) => Err(error),
+                    _ => Err(error),
+                }
             }
             (result, _) => result.map(PageWithRemittances::new),
         }

@@ -34,7 +34,7 @@ enum Event {
     /// The replicas asked so far have had [`STRAGGLER_TIMEOUT`].
     HedgeDue,
     LatestBlock(Result<Box<CertifiedSummary>, ClientError>),
-    /// Every replica has refused the start of the page for good.
+    /// No replica has supplied the start of the page.
     NoArchive(ClientError),
 }
 
@@ -191,7 +191,13 @@ impl<'a> PageRead<'a> {
         let wait_for_page = async move {
             loop {
                 if let Err(error) = poll.receive_result().await {
-                    return Event::NoArchive(error);
+                    let replicas = Vec::from_iter(poll.list_absent());
+                    return Event::NoArchive(match error {
+                        ClientError::Refused(Refusal::TooOld) if !replicas.is_empty() => {
+                            ClientError::ArchivesUnavailable { height: start.height, replicas }
+                        }
+                        error => error,
+                    });
                 }
                 for (replica, result) in poll.list_results() {
                     if let Ok(answer @ QueryAnswer::FeedPage(page)) = result
@@ -261,6 +267,8 @@ impl Client {
         }
         if !read.has_progress() && !read.is_complete() {
             match read.find_refusal() {
+                // Only the poll of all archives can conclude that.
+                Some(Refusal::TooOld) => return Err(ClientError::Timeout),
                 Some(reason) => return Err(ClientError::Refused(reason)),
                 None if read.freshness == Freshness::Unclaimed => return Err(ClientError::Timeout),
                 None => return Err(ClientError::StaleFeed(query.get_start())),
