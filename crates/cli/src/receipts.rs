@@ -318,6 +318,12 @@ pub fn describe_operation(operation: &Operation) -> String {
                 "move the replica to peer address {:?} and client address {:?}",
                 new.peer_address, new.client_address
             ),
+            BankAction::PublishKeys { keys, revokes_previous } => format!(
+                "publish reading key {} and the tag key with digest {}{}",
+                keys.reading_key,
+                keys.tag_key_digest,
+                describe_revocation(revokes_previous)
+            ),
             BankAction::BarAdminPayments => "bar the admin key from paying".into(),
             BankAction::BarWithApprover { approver } => {
                 format!("bar the admin key from paying, with the approver {approver}")
@@ -326,6 +332,10 @@ pub fn describe_operation(operation: &Operation) -> String {
         },
         Operation::Consortium(request) => describe_consortium_action(&request.proposal.action),
     }
+}
+
+fn describe_revocation(revokes_previous: bool) -> &'static str {
+    if revokes_previous { ", without a grace period" } else { "" }
 }
 
 pub fn describe_permissions(permissions: Permissions) -> String {
@@ -371,6 +381,14 @@ pub fn describe_consortium_action(action: &ConsortiumAction) -> String {
         ),
         ConsortiumAction::SetApprover { bank, approver } => {
             format!("let key {approver} approve the enrolments of bank {bank}")
+        }
+        ConsortiumAction::RequireEncryption => "permanently require encrypted remittances".into(),
+        ConsortiumAction::SetRegulator { key, revokes_previous } => {
+            let reader = key.map_or("no regulator".into(), |key| format!("regulator {key}"));
+            format!(
+                "let {reader} read all later remittances{}",
+                describe_revocation(*revokes_previous)
+            )
         }
         ConsortiumAction::SetTimeZone(zone) => {
             format!("date payments in the time zone {zone}, from the next day on")

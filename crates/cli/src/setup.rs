@@ -146,6 +146,7 @@ pub fn create_member(
         client_address,
         accounts: Vec::new(),
         terminals: Vec::new(),
+        encryption_keys: None,
     };
     Ok((member, secrets))
 }

@@ -8,6 +8,7 @@ mod accounts;
 mod checkpoint;
 mod committed;
 mod duplicates;
+mod encryption;
 mod enrolments;
 mod execution_pages;
 mod hash_index;

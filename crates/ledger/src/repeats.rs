@@ -48,6 +48,9 @@ impl State {
             BankAction::SetAddresses(ref addresses) => {
                 self.totals.members[usize::from(bank)].identity.addresses == *addresses
             }
+            BankAction::PublishKeys { keys, revokes_previous } => {
+                self.has_published_keys(bank, keys, revokes_previous)
+            }
             BankAction::BarAdminPayments => self.is_admin_barred(bank),
             BankAction::BarWithApprover { approver } => {
                 self.is_admin_barred(bank) && self.find_approver(bank) == Some(approver)

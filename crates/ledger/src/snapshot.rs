@@ -11,6 +11,7 @@ use wulan_types::{
 
 use crate::Ledger;
 use crate::accounts::AccountKey;
+use crate::encryption::{DirectoryItem, iterate_directory_items};
 use crate::execution_pages::{EXECUTION_PAGE_TAG, ExecutionPages, restore_page};
 use crate::paged_array::PagedArray;
 use crate::references::{
@@ -50,6 +51,7 @@ pub enum Item {
     Currency(wulan_types::Currency),
     Return(ReturnItem),
     Approver(BankId, PublicKey),
+    KeyDirectory(DirectoryItem),
 }
 
 /// Packs `items` into chunks.
@@ -139,6 +141,7 @@ impl LedgerSnapshot {
             .chain(self.totals.pinned_replication.map(Item::PinnedReplication))
             .chain(self.totals.currency.map(Item::Currency))
             .chain(iterate_return_items(&self.totals.returns).map(Item::Return))
+            .chain(iterate_directory_items(&self.totals.key_directory).map(Item::KeyDirectory))
             .chain([Item::End(self.totals.clone())])
     }
 }
@@ -267,6 +270,7 @@ impl Ledger {
             Item::PinnedReplication(mode) => state.totals.pinned_replication = Some(mode),
             Item::Currency(currency) => state.totals.currency = Some(currency),
             Item::Return(item) => state.restore_return_item(item)?,
+            Item::KeyDirectory(item) => state.restore_directory_item(item)?,
             Item::End(totals) => {
                 let (bank_count, expected_count) = (totals.banks.len(), state.totals.banks.len());
                 if bank_count != expected_count {

@@ -86,6 +86,8 @@ pub struct Totals {
     pub(crate) returns: Arc<[ReturnTable]>,
     #[borsh(skip)]
     pub(crate) reference_policy: Arc<ReferencePolicy>,
+    #[borsh(skip)]
+    pub(crate) key_directory: Arc<wulan_types::KeyDirectory>,
 }
 
 pub(crate) enum Undo {
@@ -163,6 +165,7 @@ impl State {
                 currency: genesis.parameters.currency,
                 returns: vec![ReturnTable::default(); genesis.members.len()].into(),
                 reference_policy: ReferencePolicy::from_genesis(genesis).into(),
+                key_directory: wulan_types::KeyDirectory::from_genesis(genesis).into(),
             },
             accounts: Accounts::from_genesis(genesis),
             keys,

@@ -50,6 +50,11 @@ pub enum BankAction {
         approver: PublicKey,
     },
     EnrolApproved(crate::ApprovedEnrolment),
+    /// Requests may use the previous keys for [`crate::KEY_GRACE_PERIOD`], unless they are revoked.
+    PublishKeys {
+        keys: crate::EncryptionKeys,
+        revokes_previous: bool,
+    },
 }
 
 /// A terminal key's signed request to belong to `bank`. Its text form is `BANK:KEY:PROOF`.
@@ -178,6 +183,13 @@ pub enum ConsortiumAction {
     SetApprover {
         bank: BankId,
         approver: PublicKey,
+    },
+    /// Makes an upgraded cluster refuse plaintext remittances. Nothing reverses it.
+    RequireEncryption,
+    /// Names the third reader of every later remittance. `None` removes it.
+    SetRegulator {
+        key: Option<crate::ReadingKey>,
+        revokes_previous: bool,
     },
 }
 

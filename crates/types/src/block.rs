@@ -190,8 +190,15 @@ pub struct EntryProof {
 impl EntryProof {
     /// Returns whether the block of `header` holds the entry at this index.
     pub fn verify_inclusion(&self, header: &BlockHeader) -> bool {
-        compute_merkle_root(&self.entry, self.index, header.entry_count, &self.path)
-            == Some(header.entries_root)
+        // The leaf does not cover a keyed transfer's `remittance_digest`, which JSON can still carry.
+        let operation = &self.entry.operation;
+        let has_uncovered_digest = operation.get_remittance_digest().is_none()
+            && operation
+                .get_referenced_transfer()
+                .is_some_and(|own| own.remittance_digest != Digest::default());
+        !has_uncovered_digest
+            && compute_merkle_root(&self.entry, self.index, header.entry_count, &self.path)
+                == Some(header.entries_root)
     }
 }
 
@@ -204,12 +211,16 @@ pub struct Receipt {
     #[borsh(skip)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub remittance: Option<Remittance>,
+    /// Present if `remittance` was decrypted. It lets anyone verify that one text.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub disclosure: Option<Box<crate::Disclosure>>,
 }
 
 impl Receipt {
     /// Creates a receipt without a remittance.
     pub fn new(proof: EntryProof, certificate: BlockCertificate) -> Self {
-        Self { proof, certificate, remittance: None }
+        Self { proof, certificate, remittance: None, disclosure: None }
     }
 
     /// Verifies the entry and f + 1 signatures. The caller compares the entry with its request.

@@ -157,6 +157,10 @@ pub struct Member {
     pub accounts: Vec<AccountRange>,
     #[serde(default)]
     pub terminals: Vec<PublicKey>,
+    /// Members of earlier releases lack them. Only if they are present does the cluster id cover them.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub encryption_keys: Option<crate::EncryptionKeys>,
 }
 
 /// Agreed constants.
@@ -210,6 +214,10 @@ pub struct Parameters {
     #[borsh(skip)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub retention: Option<crate::RetentionPolicy>,
+    /// The first regulator's. Only if it is present does the cluster id cover it.
+    #[borsh(skip)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub regulator_key: Option<crate::ReadingKey>,
     /// How many requests each one stands for in the learner's limits. Only the simulator sets it.
     #[borsh(skip)]
     #[serde(skip)]
@@ -238,6 +246,7 @@ impl Default for Parameters {
             synthetic_reference_count: 0,
             rules_version: None,
             retention: None,
+            regulator_key: None,
             request_weight: None,
         }
     }
@@ -325,6 +334,10 @@ impl Genesis {
         if let Some(policy) = &self.parameters.retention {
             hasher.add_value(&("retention", policy));
         }
+        let keys = Vec::from_iter(self.members.iter().filter_map(|member| member.encryption_keys));
+        if !keys.is_empty() {
+            hasher.add_value(&("encryption", keys, self.parameters.regulator_key));
+        }
         hasher.finish()
     }
 
@@ -411,6 +424,7 @@ impl Genesis {
             )));
         }
         self.validate_reference_limits().map_err(GenesisError)?;
+        self.validate_encryption_keys().map_err(GenesisError)?;
         let mut keys = BTreeSet::new();
         let mut supply = 0u128;
         for member in &self.members {

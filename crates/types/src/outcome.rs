@@ -115,6 +115,8 @@ pub enum Rejection {
     ContentNotComparable,
     #[error("the reference has a record that could not be renewed for this payment's date")]
     RecordNotRenewed,
+    #[error("a bank that is not suspended has published no encryption keys")]
+    MissingEncryptionKeys,
 }
 
 impl Rejection {
@@ -191,7 +193,9 @@ pub enum Refusal {
     TooOld,
     #[error("the signature or the cluster id is invalid")]
     InvalidSignature,
-    #[error("the message is malformed or too large")]
+    #[error(
+        "the message is malformed or too large, or has an unencrypted remittance or content tag"
+    )]
     Malformed,
     #[error("the key may not read this data")]
     NotAuthorized,
@@ -203,6 +207,8 @@ pub enum Refusal {
     PeriodOpen,
     #[error("the replica's copy of the block is damaged, and awaits its repair")]
     Damaged,
+    #[error("the request is encrypted with other keys than the ledger's current ones")]
+    OutdatedKeys,
 }
 
 impl Refusal {

@@ -112,13 +112,17 @@ impl RecordWriter {
             }
             Operation::ReferencedTransfer(transfer) => {
                 append_transfer(transfer.from, transfer.to, transfer.amount);
-                encode_into(bytes, &(&transfer.reference, transfer.remittance_digest));
+                encode_into(bytes, &transfer.reference);
                 if transfer.terms.is_default() {
                     flags |= REFERENCED_TRANSFER;
                 } else {
                     flags |= TRANSFER_WITH_TERMS;
                     encode_into(bytes, &transfer.terms);
                 }
+                operation
+                    .get_remittance_digest()
+                    .into_iter()
+                    .for_each(|digest| encode_into(bytes, digest));
             }
             _ => encode_into(bytes, operation),
         }
@@ -214,8 +218,13 @@ impl RecordReader {
                 if kind == PLAIN_TRANSFER {
                     Operation::Transfer { from, to, amount }
                 } else {
-                    let (reference, remittance_digest) = BorshDeserialize::deserialize(rest)?;
+                    let reference = BorshDeserialize::deserialize(rest)?;
                     let terms = PaymentTerms::read_optional(rest, kind == TRANSFER_WITH_TERMS)?;
+                    let remittance_digest = if terms.has_keyed_tag() {
+                        Digest::default()
+                    } else {
+                        Digest::deserialize(rest)?
+                    };
                     let transfer = ReferencedTransfer {
                         from,
                         to,

@@ -96,6 +96,8 @@ pub enum QueryKind {
     LatestSummary,
     /// The proof of header `height` from the latest one. Any key may ask.
     BlockProof { height: Height },
+    /// The public keys to which remittances are encrypted. Any key may ask.
+    KeyDirectory = 40,
 }
 
 /// The signed part of a query.
@@ -213,4 +215,5 @@ pub enum QueryAnswer {
     FeedPage(Box<crate::FeedPage>),
     Summary(Box<crate::CertifiedSummary>),
     BlockProof(Box<crate::BlockProof>),
+    KeyDirectory(std::sync::Arc<crate::KeyDirectory>) = 40,
 }

@@ -129,6 +129,7 @@ pub struct ReferencedTransfer {
     pub amount: u64,
     pub reference: Reference,
     /// [`hash_remittance`] of the request's remittance. A request with another value is malformed.
+    /// It is zero in a transfer with a keyed tag, whose encoding omits it.
     pub remittance_digest: Digest,
     /// The operation's encoding has them, unless they are the default.
     #[borsh(skip)]

@@ -5,20 +5,37 @@ use serde::{Deserialize, Serialize};
 
 use crate::request_record::RequestRecord;
 use crate::{
-    BlockCertificate, Committee, Digest, Entry, EntryPosition, EntryProof, Operation, Outcome,
-    Receipt, Request, RequestId,
+    BlockCertificate, Committee, Digest, Disclosure, ENVELOPE_MARKER, Entry, EntryPosition,
+    EntryProof, Operation, Outcome, Receipt, Request, RequestId,
 };
 
-/// The opaque bytes that travel with a request. In JSON they are a string if they are UTF-8, and
-/// otherwise `{"hex": "…"}`.
+/// The opaque bytes that travel with a request. In JSON they are a string if they are UTF-8,
+/// `{"encrypted": "…"}` if they are encrypted, and otherwise `{"hex": "…"}`.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[serde(from = "RemittanceJson", into = "RemittanceJson")]
+#[serde(try_from = "RemittanceJson", into = "RemittanceJson")]
 pub struct Remittance(pub Vec<u8>);
 
 impl Remittance {
     /// Returns the text, if the bytes are UTF-8.
     pub fn get_text(&self) -> Option<&str> {
         str::from_utf8(&self.0).ok()
+    }
+
+    /// Returns whether the bytes are an envelope. After a client has tried its keys, that means unreadable.
+    pub fn is_encrypted(&self) -> bool {
+        self.0.starts_with(&ENVELOPE_MARKER)
+    }
+
+    /// Applies `is_valid` to the bytes that the payer signed: with a `disclosure`, this text's envelope.
+    pub(crate) fn verify_signed_form(
+        &self,
+        disclosure: Option<&Disclosure>,
+        is_valid: impl FnOnce(&Self) -> bool,
+    ) -> bool {
+        match disclosure {
+            Some(own) => own.encrypt_text(&self.0).is_some_and(|bytes| is_valid(&Self(bytes))),
+            None => is_valid(self),
+        }
     }
 
     /// Returns whether a request of any version with this remittance has the `expected` digest.
@@ -41,7 +58,7 @@ impl Remittance {
 #[serde(
     untagged,
     deny_unknown_fields,
-    expecting = "expected a remittance: a string, or an object with the field hex"
+    expecting = "expected a remittance: a string, or an object with the field hex or encrypted"
 )]
 enum RemittanceJson {
     Text(String),
@@ -49,19 +66,31 @@ enum RemittanceJson {
         #[serde(with = "hex")]
         hex: Vec<u8>,
     },
+    Encrypted {
+        #[serde(with = "hex")]
+        encrypted: Vec<u8>,
+    },
 }
 
-impl From<RemittanceJson> for Remittance {
-    fn from(json: RemittanceJson) -> Self {
+impl TryFrom<RemittanceJson> for Remittance {
+    type Error = &'static str;
+
+    fn try_from(json: RemittanceJson) -> Result<Self, Self::Error> {
         match json {
-            RemittanceJson::Text(text) => Self(text.into_bytes()),
-            RemittanceJson::Binary { hex } => Self(hex),
+            RemittanceJson::Text(text) => Ok(Self(text.into_bytes())),
+            RemittanceJson::Binary { hex } => Ok(Self(hex)),
+            RemittanceJson::Encrypted { encrypted } => (Some(Self(encrypted))
+                .filter(Self::is_encrypted))
+            .ok_or("an encrypted remittance starts with ff574501"),
         }
     }
 }
 
 impl From<Remittance> for RemittanceJson {
     fn from(remittance: Remittance) -> Self {
+        if remittance.is_encrypted() {
+            return Self::Encrypted { encrypted: remittance.0 };
+        }
         String::from_utf8(remittance.0)
             .map_or_else(|error| Self::Binary { hex: error.into_bytes() }, Self::Text)
     }
@@ -81,6 +110,7 @@ impl BlockReceipts {
             proof,
             certificate: self.certificate.clone(),
             remittance: Some(remittance),
+            disclosure: None,
         })
     }
 }
@@ -123,18 +153,24 @@ impl Receipt {
     /// Adds the remittance of `request`, if it is a transfer and this is its result.
     pub fn attach_remittance(&mut self, request: &Request) {
         // With a content tag, a repeat can have another remittance.
-        let is_equal = self.proof.entry.operation.get_remittance_digest()
-            == request.operation.get_remittance_digest();
+        let (entry, digest) = (&self.proof.entry, request.operation.get_remittance_digest());
+        let is_equal = entry.request_digest == request.digest
+            || (digest.is_some() && digest == entry.operation.get_remittance_digest());
         if is_equal && self.is_result_of(request) && request.operation.get_transfer().is_some() {
             self.remittance = Some(Remittance(request.get_remittance().to_vec()));
+            self.disclosure = None;
         }
     }
 
     /// Verifies all but the certificate: the Merkle path, and the remittance if there is one.
     pub fn verify_entry(&self, committee: &Committee) -> bool {
+        let disclosure = self.disclosure.as_deref();
         self.proof.verify_inclusion(&self.certificate.header)
-            && (self.remittance.as_ref())
-                .is_none_or(|remittance| self.proof.verify_remittance(committee, remittance))
+            && self.remittance.as_ref().map_or(disclosure.is_none(), |remittance| {
+                remittance.verify_signed_form(disclosure, |signed| {
+                    self.proof.verify_remittance(committee, signed)
+                })
+            })
     }
 
     /// Returns whether this is the receipt of `request`, or of the verdict on the payment that it repeats.

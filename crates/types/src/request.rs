@@ -25,8 +25,9 @@ use crate::{
 pub const MAX_REQUEST_BYTES: usize = 128 * 1024;
 /// The encoded size of a transfer without a nonce, a reference and remittance bytes.
 pub const TRANSFER_OVERHEAD_BYTES: usize = 162;
-/// The remittance that fits any transfer. A reference adds a length, its text, a digest and terms.
+/// The text that fits any transfer. A reference adds a length, its text, a digest and terms.
 pub const MAX_REMITTANCE_BYTES: usize = MAX_REQUEST_BYTES
+    - crate::MAX_ENVELOPE_OVERHEAD_BYTES
     - TRANSFER_OVERHEAD_BYTES
     - NONCE_BYTES
     - (4 + MAX_REFERENCE_BYTES + 32 + MAX_TERMS_BYTES);
@@ -124,6 +125,8 @@ pub enum Operation {
 /// The numbers of a referenced transfer and a return that are followed by their terms.
 pub(crate) const TRANSFER_WITH_TERMS_TAG: u8 = 6;
 const RETURN_WITH_TERMS_TAG: u8 = 7;
+/// A referenced transfer with a keyed tag. No rule reads its remittance's digest, so it has none.
+pub(crate) const KEYED_TRANSFER_TAG: u8 = 11;
 
 impl BorshSerialize for Operation {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
@@ -143,6 +146,10 @@ impl BorshSerialize for Operation {
                 write_variant(writer, 4, own)
             }
             Self::Return(own) if own.transfer.terms.is_default() => write_variant(writer, 5, own),
+            Self::ReferencedTransfer(own) if own.terms.has_keyed_tag() => {
+                let fields = (own.from, own.to, own.amount, &own.reference, &own.terms);
+                write_variant(writer, KEYED_TRANSFER_TAG, fields)
+            }
             Self::ReferencedTransfer(own) => {
                 write_variant(writer, TRANSFER_WITH_TERMS_TAG, (own, &own.terms))
             }
@@ -168,10 +175,19 @@ impl BorshDeserialize for Operation {
             1 => Self::Balance { account: <_>::deserialize_reader(reader)? },
             2 => Self::Bank(<_>::deserialize_reader(reader)?),
             3 => Self::Consortium(<_>::deserialize_reader(reader)?),
-            tag @ (4 | TRANSFER_WITH_TERMS_TAG) => {
-                let mut transfer = ReferencedTransfer::deserialize_reader(reader)?;
-                transfer.terms =
-                    PaymentTerms::read_optional(reader, tag == TRANSFER_WITH_TERMS_TAG)?;
+            tag @ (4 | TRANSFER_WITH_TERMS_TAG | KEYED_TRANSFER_TAG) => {
+                let (from, to, amount, reference) = <_>::deserialize_reader(reader)?;
+                let is_keyed = tag == KEYED_TRANSFER_TAG;
+                let remittance_digest =
+                    if is_keyed { Digest::default() } else { <_>::deserialize_reader(reader)? };
+                let terms = PaymentTerms::read_optional(reader, tag != 4)?;
+                if terms.has_keyed_tag() != is_keyed {
+                    return Err(io::Error::other(format!(
+                        "the operation is {tag}, expected {KEYED_TRANSFER_TAG} exactly if its content tag is keyed"
+                    )));
+                }
+                let transfer =
+                    ReferencedTransfer { from, to, amount, reference, remittance_digest, terms };
                 Self::ReferencedTransfer(transfer.into())
             }
             tag @ (5 | RETURN_WITH_TERMS_TAG) => {
@@ -215,7 +231,13 @@ impl Operation {
     #[must_use]
     pub fn with_terms(mut self, terms: PaymentTerms) -> Self {
         match &mut self {
-            Self::ReferencedTransfer(transfer) => Arc::make_mut(transfer).terms = terms,
+            Self::ReferencedTransfer(transfer) => {
+                let transfer = Arc::make_mut(transfer);
+                transfer.terms = terms;
+                if terms.has_keyed_tag() {
+                    transfer.remittance_digest = Digest::default();
+                }
+            }
             Self::Return(credit_return) => credit_return.transfer.terms = terms,
             _ => assert!(terms.is_default(), "only a payment with a reference has terms"),
         }
@@ -225,6 +247,14 @@ impl Operation {
     /// Returns the default for any operation but a referenced transfer or a return.
     pub fn get_terms(&self) -> PaymentTerms {
         self.get_referenced_transfer().map(|transfer| transfer.terms).unwrap_or_default()
+    }
+
+    /// Returns the tag of a payment that has one, or of a list's rows.
+    pub fn get_content_tag(&self) -> Option<crate::ContentTag> {
+        match self {
+            Self::DeclareList(list) => Some(list.rows),
+            _ => self.get_referenced_transfer()?.terms.content_tag,
+        }
     }
 
     /// Returns what the ledger's records compare of a referenced transfer or a return.
@@ -332,11 +362,14 @@ impl Operation {
     }
 
     pub(crate) fn get_remittance_digest(&self) -> Option<&Digest> {
-        Some(&self.get_referenced_transfer()?.remittance_digest)
+        match self {
+            Self::ReferencedTransfer(transfer) if transfer.terms.has_keyed_tag() => None,
+            _ => Some(&self.get_referenced_transfer()?.remittance_digest),
+        }
     }
 
     /// Execution trusts `remittance_digest`, so no `Request` exists without this check.
-    pub(crate) fn check_remittance_digest(&self, expected: Digest) -> Result<(), DecodeError> {
+    pub fn check_remittance_digest(&self, expected: Digest) -> Result<(), DecodeError> {
         let Some(&actual) = self.get_remittance_digest() else { return Ok(()) };
         if actual != expected {
             return Err(DecodeError(format!("remittance_digest is {actual}, expected {expected}")));

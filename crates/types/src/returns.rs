@@ -7,6 +7,7 @@ use std::str::FromStr;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::request::{KEYED_TRANSFER_TAG, TRANSFER_WITH_TERMS_TAG};
 use crate::{
     Approval, BlockCertificate, BlockHeader, Committee, DecodeError, Digest, EntryPosition,
     EntryProof, Outcome, Receipt, Reference, ReferencedTransfer, RequestId, ReturnedCredit,
@@ -14,7 +15,7 @@ use crate::{
 };
 
 /// The numbers of `Operation::Transfer` and `Operation::ReferencedTransfer`.
-const RETURNABLE_OPERATION_TAGS: [u8; 3] = [0, 4, crate::request::TRANSFER_WITH_TERMS_TAG];
+const RETURNABLE_OPERATION_TAGS: [u8; 4] = [0, 4, TRANSFER_WITH_TERMS_TAG, KEYED_TRANSFER_TAG];
 
 /// Four capital letters or digits: an external return reason code of ISO 20022, such as `AC04`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]

@@ -77,6 +77,7 @@ impl Entry {
                 | BankAction::BarAdminPayments
                 | BankAction::BarWithApprover { .. }
                 | BankAction::EnrolApproved(_)
+                | BankAction::PublishKeys { .. }
                 | BankAction::Enrol(_) => return None,
             },
             Operation::Consortium(request) => match request.proposal.action {
@@ -96,6 +97,8 @@ impl Entry {
                 | ConsortiumAction::SetInstantReferenceLimits { .. }
                 | ConsortiumAction::SetTimeZone(_)
                 | ConsortiumAction::SetApprover { .. }
+                | ConsortiumAction::RequireEncryption
+                | ConsortiumAction::SetRegulator { .. }
                 | ConsortiumAction::SetReferenceLimits { .. } => return None,
             },
         };

@@ -41,6 +41,10 @@ pub struct Posting {
     /// `request_digest` proves it, so a replica can sign without holding the payload.
     #[borsh(skip)]
     pub remittance: Option<Remittance>,
+    /// Present if `remittance` was decrypted.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub disclosure: Option<Box<crate::Disclosure>>,
     /// Present if the row is a return.
     #[borsh(serialize_with = "serialize_if_present")]
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -81,6 +85,7 @@ impl Posting {
             amount,
             reference: row.entry.operation.get_reference().cloned(),
             remittance: None,
+            disclosure: None,
             return_link: row.entry.operation.get_return().map(|own| own.create_link().into()),
             terms: row.entry.operation.get_terms(),
         })
@@ -101,7 +106,19 @@ impl Posting {
     }
 
     fn verify_remittance(&self, committee: &Committee) -> bool {
-        let Some(remittance @ Remittance(bytes)) = &self.remittance else { return true };
+        let disclosure = self.disclosure.as_deref();
+        self.remittance.as_ref().map_or(disclosure.is_none(), |remittance| {
+            remittance.verify_signed_form(disclosure, |signed| {
+                self.has_signed_remittance(committee, signed)
+            })
+        })
+    }
+
+    fn has_signed_remittance(
+        &self,
+        committee: &Committee,
+        remittance @ Remittance(bytes): &Remittance,
+    ) -> bool {
         if let Some(link) = &self.return_link {
             return hash_remittance(bytes) == link.remittance_digest;
         }

@@ -70,7 +70,8 @@ fn the_largest_remittance_fits_the_largest_transfer() {
     let cluster = TestCluster::new(4);
     let (signer, account) =
         (cluster.create_signer("terminal", 0, 0), AccountId { bank: BankId(0), number: 1 });
-    let (reference, remittance) = ("𝄞".repeat(35).parse().ok(), vec![0; MAX_REMITTANCE_BYTES]);
+    let (reference, remittance) =
+        ("𝄞".repeat(35).parse().ok(), vec![0; MAX_REMITTANCE_BYTES + MAX_ENVELOPE_OVERHEAD_BYTES]);
     let terms = PaymentTerms {
         date: Some(PaymentDate::AcceptedAt(1)),
         deadline: Some(1),

@@ -284,6 +284,7 @@ impl Row {
                 .decode_optional("reference", |cell| decode_text_cell(cell)?.try_into().ok())?,
             return_link,
             terms,
+            disclosure: None,
             remittance: self.decode_optional("remittance", |cell| {
                 decode_text_cell(cell)
                     .map(String::into_bytes)

@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
+use wulan_types::testing::EncryptionModel;
 use wulan_types::{
     AccountId, ApprovedEnrolment, BankAction, BankId, ConsortiumAction, ConsortiumProposal,
     ConsortiumRequest, Day, Genesis, KeyReplacement, Micros, Operation, PermissionUpdate,
@@ -29,6 +30,7 @@ pub(super) struct AuthorityModel {
     /// Whether the genesis is so old that an undated proposal may precede a write without a time.
     requires_exact_times: bool,
     pub members: MemberModel,
+    encryption: EncryptionModel,
     currency: Option<wulan_types::Currency>,
     open_day: Day,
     /// Whether the current block has closed `open_day`.
@@ -55,6 +57,7 @@ impl AuthorityModel {
             used_approvals: Vec::new(),
             enrolment_times: HashMap::new(),
             members: MemberModel::new(genesis),
+            encryption: EncryptionModel::new(genesis),
             currency: genesis.parameters.currency,
             open_day: 1,
             is_day_ending: false,
@@ -84,13 +87,14 @@ impl AuthorityModel {
 
     /// Returns whether the suspension of `bank` forbids its `operation`.
     pub fn is_forbidden(&self, bank: BankId, operation: &Operation) -> bool {
-        use BankAction::{RevokeTerminal, SetFrozen};
+        use BankAction::{PublishKeys, RevokeTerminal, SetFrozen};
         self.is_suspended(bank)
             && match operation {
                 Operation::Balance { .. } | Operation::Consortium(_) => false,
-                Operation::Bank(action) | Operation::RenewedBank(action, _) => {
-                    !matches!(**action, RevokeTerminal { .. } | SetFrozen { is_frozen: true, .. })
-                }
+                Operation::Bank(action) | Operation::RenewedBank(action, _) => !matches!(
+                    **action,
+                    RevokeTerminal { .. } | SetFrozen { is_frozen: true, .. } | PublishKeys { .. }
+                ),
                 _ => true,
             }
     }
@@ -123,6 +127,7 @@ impl AuthorityModel {
             BankAction::RevokeTerminal { terminal } => {
                 return self.keys.get(&terminal) == Some(&(bank, Role::Revoked));
             }
+            BankAction::PublishKeys { .. } => return self.encryption.is_in_effect(bank, action),
             BankAction::BarAdminPayments => return self.barred_banks.contains(&bank),
             BankAction::BarWithApprover { approver } => {
                 return self.barred_banks.contains(&bank)
@@ -191,6 +196,9 @@ impl AuthorityModel {
         self.enrolment_times.extend(enrolled_key.zip(Some(ledger_time)));
         match operation {
             Operation::Bank(action) | Operation::RenewedBank(action, _) => match **action {
+                BankAction::PublishKeys { keys, revokes_previous } => {
+                    self.encryption.publish_keys(bank, keys, revokes_previous)
+                }
                 BankAction::BarAdminPayments => _ = self.barred_banks.insert(bank),
                 BankAction::BarWithApprover { approver } => {
                     self.barred_banks.insert(bank);
@@ -303,6 +311,9 @@ impl AuthorityModel {
             ],
             BankAction::SetAddresses(ref new) => self.members.list_address_defects(bank, new),
             BankAction::BarAdminPayments => Vec::new(),
+            BankAction::PublishKeys { keys, .. } => {
+                vec![(keys.reading_key.is_weak(), Rejection::InvalidArgument)]
+            }
             BankAction::BarWithApprover { approver } => vec![
                 (self.barred_banks.contains(&bank), Rejection::AlreadyExists),
                 (
@@ -377,6 +388,8 @@ impl AuthorityModel {
             let is_registered = |key: &PublicKey| self.keys.contains_key(key);
             defects.extend(self.members.list_replacement_defects(replacement, is_registered));
         }
+        defects
+            .extend(self.encryption.list_defects(&proposal.action, |bank| self.is_suspended(bank)));
         if let ConsortiumAction::SetCurrency(_) = proposal.action {
             defects.push((self.currency.is_some(), Rejection::AlreadyExists));
         }

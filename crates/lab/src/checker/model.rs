@@ -233,6 +233,7 @@ impl<'a> LedgerModel<'a> {
                 | BankAction::BarAdminPayments
                 | BankAction::BarWithApprover { .. }
                 | BankAction::EnrolApproved(_)
+                | BankAction::PublishKeys { .. }
                 | BankAction::RevokeTerminal { .. } => {}
             },
             Operation::Consortium(request) => match request.proposal.action {
@@ -248,7 +249,9 @@ impl<'a> LedgerModel<'a> {
                 | ConsortiumAction::SetTimeZone(_) => {
                     self.references.apply_action(&request.proposal.action)
                 }
-                ConsortiumAction::SetApprover { .. } => {}
+                ConsortiumAction::SetApprover { .. }
+                | ConsortiumAction::RequireEncryption
+                | ConsortiumAction::SetRegulator { .. } => {}
                 ConsortiumAction::SetDebitCap { bank, cap } => {
                     *self.debit_caps.get_mut(usize::from(bank))? = cap;
                 }

@@ -111,6 +111,7 @@ impl Fixture {
                 let entry = entries[index as usize].clone();
                 let receipt = Receipt {
                     remittance: None,
+                    disclosure: None,
                     proof: EntryProof { entry, index, path: tree.create_path(index) },
                     certificate: BlockCertificate { header: header.clone(), signatures: vec![] },
                 };

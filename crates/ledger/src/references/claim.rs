@@ -88,7 +88,7 @@ impl<'a> Claim<'a> {
         let hash_reference = |reference| compute_key("reference", reference);
         let (key, rule, content) = match *self {
             Self::Payment(payment) => {
-                let rule = payment.get_content_rule();
+                let rule = payment.get_record_rule();
                 let content = payment.compute_content(rule).expect("a payment has its own rule");
                 (hash_reference(&payment.transfer.reference), rule, get_fingerprint(&content))
             }
@@ -109,10 +109,13 @@ impl<'a> Claim<'a> {
         match self {
             Self::Import(_) | Self::Reference(_) => Some(true),
             _ if record.rule == digests.rule => Some(record.content == digests.content),
-            // A tag may describe the same payment with another remittance.
-            Self::Payment(payment) => (get_fingerprint(&payment.compute_content(record.rule)?)
-                == record.content)
-                .then_some(true),
+            Self::Payment(payment) if payment.is_excluded_by(record.rule) => Some(false),
+            Self::Payment(payment) => {
+                let is_equal =
+                    get_fingerprint(&payment.compute_content(record.rule)?) == record.content;
+                // A tag may describe the same payment with another remittance.
+                (is_equal || payment.transfer.terms.content_tag.is_none()).then_some(is_equal)
+            }
             Self::List(_) => None,
         }
     }

@@ -3,7 +3,10 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wulan_types::{ContentRule, EntryPosition, Micros, Rejection, decode, hash_value};
+use wulan_types::{
+    ContentFingerprint, ContentRule, EntryPosition, Micros, RecordedContent, Rejection, decode,
+    hash_value,
+};
 
 use crate::duplicates::Fingerprint;
 
@@ -71,6 +74,23 @@ impl ReferenceRecord {
         let mut content = Fingerprint::default();
         content[..size_of::<u32>()].copy_from_slice(&number.to_le_bytes());
         content
+    }
+
+    /// Returns what a terminal needs to compare a payment with the record, unless that is an import.
+    pub(super) fn describe_content(&self) -> Option<RecordedContent> {
+        let Self { rule, content, position, .. } = *self;
+        let rejection = match self.verdict {
+            Verdict::Settled => None,
+            Verdict::Rejected(reason) if rule != ContentRule::REFERENCE_ONLY => Some(reason),
+            _ => return None,
+        };
+        Some(RecordedContent {
+            rule,
+            content: ContentFingerprint(content),
+            rejection,
+            position,
+            is_expired: false,
+        })
     }
 
     pub(super) fn decode_account_number(&self) -> u32 {

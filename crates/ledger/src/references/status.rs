@@ -63,6 +63,11 @@ impl StatusLookup {
             _ if held.last_times[claim.get_lifetime() as usize] < self.last_time => {
                 RecordStatus::Known(PaymentStatus::NeedsRenewal)
             }
+            status @ PaymentStatus::NotComparable if self.digests.rule.is_keyed() => {
+                RecordStatus::Known(
+                    held.record.describe_content().map_or(status, PaymentStatus::OtherRule),
+                )
+            }
             status => RecordStatus::Known(status),
         })
     }

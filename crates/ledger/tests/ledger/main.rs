@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod contents;
+mod encryption;
 mod final_rejections;
 mod fixture;
 mod lifetimes;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use wulan_ledger::{BlockExecution, MemberRecord};
 use wulan_types::Rejection::*;
-use wulan_types::testing::{ModelRequest, ReferenceModel};
+use wulan_types::testing::{EncryptionModel, ModelRequest, ReferenceModel};
 use wulan_types::*;
 
 #[derive(Clone, Default)]
@@ -31,6 +31,7 @@ pub struct Model {
     pub executions: BTreeMap<RequestId, (Digest, Height)>,
     time: Micros,
     pub references: ReferenceModel,
+    encryption: EncryptionModel,
     next_position: EntryPosition,
     currency: Option<Currency>,
     /// Every settled transfer by position: its entry, its ledger time, and the amount not yet returned.
@@ -50,6 +51,7 @@ impl Model {
         let mut model = Self { parameters: genesis.parameters.clone(), ..Self::default() };
         model.currency = genesis.parameters.currency;
         model.references = ReferenceModel::new(genesis);
+        model.encryption = EncryptionModel::new(genesis);
         model.members = MemberRecord::list_initial(genesis);
         for (bank, member) in (0..).zip(&genesis.members) {
             model.net_positions.push(0);
@@ -187,6 +189,7 @@ impl Model {
                     self.owners.get(&terminal) == Some(&bank) && self.revoked.contains(&terminal)
                 }
                 BankAction::BarAdminPayments => self.is_barred(bank),
+                BankAction::PublishKeys { .. } => self.encryption.is_in_effect(bank, action),
                 BankAction::BarWithApprover { approver } => {
                     self.is_barred(bank) && self.approvers.get(&bank) == Some(&approver)
                 }
@@ -369,6 +372,10 @@ impl Model {
                 self.set_approver(bank, approver)?;
                 self.apply_bank_action(bank, &BankAction::BarAdminPayments)?;
             }
+            BankAction::PublishKeys { keys, revokes_previous } => {
+                find_rejection(&[(keys.reading_key.is_weak(), InvalidArgument)])?;
+                self.encryption.publish_keys(bank, keys, revokes_previous);
+            }
             BankAction::EnrolApproved(ApprovedEnrolment {
                 enrolment,
                 permissions,
@@ -490,6 +497,10 @@ impl Model {
                 self.set_approver(bank, approver)?
             }
             ConsortiumAction::SetTimeZone(_) => {}
+            action @ (ConsortiumAction::RequireEncryption
+            | ConsortiumAction::SetRegulator { .. }) => {
+                find_rejection(&self.encryption.list_defects(&action, |_| false))?
+            }
             ConsortiumAction::SetCurrency(currency) => {
                 find_rejection(&[(self.currency.is_some(), AlreadyExists)])?;
                 self.currency = Some(currency);

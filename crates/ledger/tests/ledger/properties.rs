@@ -10,6 +10,7 @@ use wulan_ledger::{Ledger, RecordStatus};
 use wulan_types::testing::TestCluster;
 use wulan_types::*;
 
+use crate::encryption::create_keys;
 use crate::fixture::*;
 use crate::model::Model;
 
@@ -56,7 +57,7 @@ impl Generator<'_> {
 
     fn sample_tag(&mut self) -> ContentTag {
         ContentTag {
-            rule: ContentRule(self.sample_item(&[2, 2, 3])),
+            rule: ContentRule(self.sample_item(&[2, 2, 3, 0x8000, 0x8000, 0x8002, 0x8004])),
             digest: Digest([self.sample_item(&[0, 0, 1]); 32]),
         }
     }
@@ -150,6 +151,10 @@ impl Generator<'_> {
             4 if self.random.random_bool(0.2) => BankAction::BarWithApprover {
                 approver: self.sample_item(&[self.fixture.get_key(APPROVER), terminal]),
             },
+            4 if self.random.random() => BankAction::PublishKeys {
+                keys: create_keys(self.sample_item(&[0, 1, 1, 2]), self.sample_item(&[1, 1, 2])),
+                revokes_previous: self.random.random(),
+            },
             4 => BankAction::RevokeTerminal { terminal },
             5..8 => return self.sample_consortium_request(account, amount),
             8 => return Operation::Balance { account },
@@ -194,6 +199,11 @@ impl Generator<'_> {
                 approver: self.fixture.get_key(APPROVER),
             },
             ConsortiumAction::SetTimeZone(zone.parse().unwrap()),
+            ConsortiumAction::RequireEncryption,
+            ConsortiumAction::SetRegulator {
+                key: cap.map(|_| ReadingKey([day as u8; 32])),
+                revokes_previous: percent > 1,
+            },
             ConsortiumAction::CloseDay { day, not_before },
             ConsortiumAction::CloseDay { day: day + 1, not_before },
             ConsortiumAction::SetReferenceLimits { bank: account.bank, limits },

@@ -159,6 +159,7 @@ components:
         - $ref: "#/components/schemas/Receipts"
         - $ref: "#/components/schemas/PaymentStatuses"
         - $ref: "#/components/schemas/ReferenceRules"
+        - $ref: "#/components/schemas/KeyDirectory"
         - $ref: "#/components/schemas/NetPositions"
         - $ref: "#/components/schemas/InvalidRemittance"
         - $ref: "#/components/schemas/FeedPage"
@@ -202,7 +203,7 @@ components:
         status: {const: refused}
         code:
           enum: [busy, not_ready, too_early, unknown_terminal, too_old, invalid_signature, malformed,
-                 not_authorized, undecided, unknown_account, period_open, damaged]
+                 not_authorized, undecided, unknown_account, period_open, damaged, outdated_keys]
         message: {type: string}
     Unknown:
       description: >-
@@ -276,6 +277,26 @@ components:
               type: object
               required: [is_settled, position]
               properties: {is_settled: {type: boolean}, position: {$ref: "#/components/schemas/Position"}}
+            other_rule:
+              description: A verdict under another tag key, or from before encryption. The caller compares `content`.
+              type: object
+              required: [rule, content, rejection, position, is_expired]
+    KeyDirectory:
+      description: This replica's unverified public encryption keys. Rely on them only if f + 1 replicas agree.
+      type: object
+      required: [status, version, required_since, regulator, banks]
+      properties:
+        status: {const: key_directory}
+        version: {$ref: "#/components/schemas/Integer"}
+        required_since: {type: [integer, "null"]}
+        regulator: {$ref: "#/components/schemas/KeySlot"}
+        banks: {type: array, items: {$ref: "#/components/schemas/KeySlot"}}
+    KeySlot:
+      description: >-
+        A regulator's `current` and `previous` are reading keys. A bank's have `tag_generation`, and `keys` with
+        `reading_key` and `tag_key_digest`. Each may be null.
+      type: object
+      required: [current, previous, previous_expires_at]
     ReferenceRules:
       description: This replica's unverified time zone, as a POSIX rule, and the lifetimes of the key's bank.
       type: object
@@ -500,7 +521,7 @@ components:
              reference_conflict, reference_table_full, amount_limit_exceeded, wrong_day,
              close_too_early, bank_suspended, superseded, too_many_key_changes, invalid_original,
              return_window_ended, return_exceeds_original, deadline_passed, payment_expired,
-             payment_postdated, content_not_comparable, record_not_renewed]
+             payment_postdated, content_not_comparable, record_not_renewed, missing_encryption_keys]
     Operation:
       type: object
       minProperties: 1
@@ -578,6 +599,7 @@ components:
           oneOf:
             - type: string
             - {type: object, required: [hex], properties: {hex: {type: string, pattern: "^[0-9a-f]+$"}}}
+            - {type: object, required: [encrypted], properties: {encrypted: {type: string, pattern: "^ff574501[0-9a-f]*$"}}}
         proof:
           type: object
           required: [entry, index, path]

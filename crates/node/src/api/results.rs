@@ -47,6 +47,7 @@ pub(super) enum ApiResult {
         statuses: Vec<wulan_types::PaymentStatus>,
     },
     ReferenceRules(wulan_types::ReferenceRules),
+    KeyDirectory(std::sync::Arc<wulan_types::KeyDirectory>),
     Receipts {
         receipts: Vec<Receipt>,
     },
@@ -122,6 +123,7 @@ impl ApiResult {
             QueryAnswer::PaymentStatuses { height, statuses } => {
                 Self::PaymentStatuses { height, statuses }
             }
+            QueryAnswer::KeyDirectory(directory) => Self::KeyDirectory(directory),
             QueryAnswer::ReferenceRules(rules) => Self::ReferenceRules(rules),
             QueryAnswer::Receipts(blocks) => Self::Receipts {
                 receipts: blocks.into_iter().flat_map(BlockReceipts::into_receipts).collect(),

@@ -74,7 +74,7 @@ impl RowResult {
             PaymentStatus::Settled(position) => Self::from_settlement(position, true),
             PaymentStatus::Rejected { reason, .. } => Self::from_rejection(reason),
             PaymentStatus::Conflict { .. } => Self::from_rejection(Rejection::ReferenceConflict),
-            PaymentStatus::NotComparable => {
+            PaymentStatus::NotComparable | PaymentStatus::OtherRule(_) => {
                 Self::from_inconclusive(Rejection::ContentNotComparable)
             }
             PaymentStatus::Postdated => Self::from_inconclusive(Rejection::PaymentPostdated),

@@ -164,8 +164,7 @@ impl IncompleteReceipts {
                         proofs.push(item);
                     }
                     Some(Err(inconsistency)) if first_invalid.is_none() => {
-                        let receipt =
-                            Receipt { proof, certificate: certificate.clone(), remittance: None };
+                        let receipt = Receipt::new(proof, certificate.clone());
                         first_invalid = Some(InvalidRemittance { receipt, proof: inconsistency });
                     }
                     _ => {}

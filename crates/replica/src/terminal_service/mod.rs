@@ -120,9 +120,11 @@ impl ServiceInputs<'_> {
 
     /// Returns `NotReady` in place of a `reason` that may only be due to a stale state.
     fn mask_stale_refusal(&self, reason: Refusal) -> Refusal {
-        use Refusal::{NotAuthorized, PeriodOpen, UnknownAccount, UnknownTerminal};
-        let depends_on_state =
-            matches!(reason, UnknownTerminal | UnknownAccount | NotAuthorized | PeriodOpen);
+        use Refusal::{NotAuthorized, OutdatedKeys, PeriodOpen, UnknownAccount, UnknownTerminal};
+        let depends_on_state = matches!(
+            reason,
+            UnknownTerminal | UnknownAccount | NotAuthorized | PeriodOpen | OutdatedKeys
+        );
         self.require_current_state().err().filter(|_| depends_on_state).unwrap_or(reason)
     }
 
@@ -188,6 +190,9 @@ impl TerminalService {
             return Err(Refusal::TooEarly);
         }
         let is_unexecuted = matches!(admission, Admission::New);
+        if is_unexecuted {
+            inputs.ledger.check_encryption(&request)?;
+        }
         if let Some(pending) = self.pending.get_mut(&digest) {
             self.connection_quotas.charge_connection(context, connection)?;
             if connection != pending.first_connection

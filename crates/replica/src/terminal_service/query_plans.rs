@@ -233,6 +233,10 @@ impl TerminalService {
             QueryKind::PaymentReceipt { position } => {
                 Ok(ReadKind::PaymentReceipt { access, position })
             }
+            QueryKind::KeyDirectory => {
+                let directory = inputs.ledger.view_committed().get_key_directory();
+                return Ok(Plan::Answer(QueryAnswer::KeyDirectory(directory)));
+            }
             QueryKind::ReferenceRules => {
                 let rules = inputs.ledger.get_reference_rules(bank);
                 return Ok(Plan::Answer(QueryAnswer::ReferenceRules(rules)));

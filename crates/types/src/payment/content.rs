@@ -1,12 +1,23 @@
 //! When two requests carry the same payment.
 
 use std::io;
+use std::sync::LazyLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use super::{Lifetime, PaymentDate};
-use crate::{Digest, EntryPosition, Micros, ReferencedTransfer, ReturnReason, hash_value};
+use crate::{
+    Digest, EntryPosition, Micros, ReferencedTransfer, ReturnReason, hash_remittance, hash_value,
+};
+
+/// The number of tag keys that the rules of one bank distinguish.
+pub const TAG_GENERATION_COUNT: u16 = KEYED_FLAG >> BASE_RULE_BITS;
+
+const KEYED_FLAG: u16 = 0x8000;
+const BASE_RULE_BITS: u32 = 2;
+
+static EMPTY_REMITTANCE_DIGEST: LazyLock<Digest> = LazyLock::new(|| hash_remittance(&[]));
 
 /// Names what a content digest covers. Each record stores its rule, and digests of different rules
 /// are never compared.
@@ -33,6 +44,32 @@ impl ContentRule {
     pub const ISO_TRANSACTION: Self = Self(2);
     /// The rows of a payment list.
     pub const LIST_ROWS: Self = Self(3);
+    /// What a record stores instead of `REMITTANCE` if the remittance is empty. No tag has this rule.
+    pub const NO_REMITTANCE: Self = Self(KEYED_FLAG | 1);
+
+    /// Returns the rule of this one's digests after encryption with a bank's tag key of `generation`.
+    pub fn add_generation(self, generation: u16) -> Option<Self> {
+        let has_keyed_form = self.0 >> BASE_RULE_BITS == 0 && self != Self::REFERENCE_ONLY;
+        has_keyed_form.then_some(Self(KEYED_FLAG | generation << BASE_RULE_BITS | self.0))
+    }
+
+    /// Reverses [`Self::add_generation`].
+    pub fn get_base_rule(self) -> Self {
+        if self.0 < KEYED_FLAG { self } else { Self(self.0 % (1 << BASE_RULE_BITS)) }
+    }
+
+    pub fn is_keyed(self) -> bool {
+        self.0 >= KEYED_FLAG && self.get_base_rule() != Self::REFERENCE_ONLY
+    }
+
+    pub fn get_generation(self) -> Option<u16> {
+        self.is_keyed().then_some((self.0 & !KEYED_FLAG) >> BASE_RULE_BITS)
+    }
+
+    /// Returns whether a payment under this rule has an encrypted remittance, and so not an empty one.
+    fn implies_remittance(self) -> bool {
+        self.is_keyed() && self.get_base_rule() == Self::REMITTANCE
+    }
 }
 
 /// The payer's digest of a payment's details. It is compared instead of the remittance, whose bytes may
@@ -51,6 +88,9 @@ fn deserialize_tag_rule<R: io::Read>(reader: &mut R) -> io::Result<ContentRule> 
         rule @ (ContentRule::REMITTANCE | ContentRule::REFERENCE_ONLY) => Err(io::Error::other(
             format!("a content tag's rule is {}, expected at least 2", rule.0),
         )),
+        rule if rule.get_base_rule() == ContentRule::REFERENCE_ONLY => {
+            Err(io::Error::other(format!("a content tag's rule is {}, which is reserved", rule.0)))
+        }
         rule => Ok(rule),
     }
 }
@@ -87,12 +127,33 @@ impl PaymentView<'_> {
         self.transfer.terms.content_tag.map_or(ContentRule::REMITTANCE, |tag| tag.rule)
     }
 
+    /// Returns whether the payment has a remittance or a content tag.
+    pub fn has_details(&self) -> bool {
+        self.transfer.terms.content_tag.is_some()
+            || self.transfer.remittance_digest != *EMPTY_REMITTANCE_DIGEST
+    }
+
+    /// Like [`Self::get_content_rule`], but distinguishes [`ContentRule::NO_REMITTANCE`].
+    pub fn get_record_rule(&self) -> ContentRule {
+        if self.has_details() { self.get_content_rule() } else { ContentRule::NO_REMITTANCE }
+    }
+
+    /// Returns whether a record's `rule` alone shows that it is of another payment: one of the two has
+    /// an encrypted remittance, and the other none.
+    pub fn is_excluded_by(&self, rule: ContentRule) -> bool {
+        let rules = [rule, self.get_record_rule()];
+        rules.contains(&ContentRule::NO_REMITTANCE)
+            && rules.into_iter().any(ContentRule::implies_remittance)
+    }
+
     /// Returns the digest of the payment under `rule`, or `None` if it lacks a tag of that rule.
     pub fn compute_content(&self, rule: ContentRule) -> Option<Digest> {
         let ReferencedTransfer { from, to, amount, reference, remittance_digest, terms } =
             self.transfer;
         let details = match rule {
-            ContentRule::REMITTANCE => *remittance_digest,
+            ContentRule::REMITTANCE | ContentRule::NO_REMITTANCE => {
+                (!terms.has_keyed_tag()).then_some(*remittance_digest)?
+            }
             _ => terms.content_tag.filter(|tag| tag.rule == rule)?.digest,
         };
         let details = (self.credit).map_or(details, |credit| {

@@ -7,7 +7,9 @@ mod status;
 mod terms;
 
 pub use calendar::{Date, TimeZone};
-pub use content::{ContentRule, ContentTag, PaymentView, ReturnedCredit};
+pub use content::{ContentRule, ContentTag, PaymentView, ReturnedCredit, TAG_GENERATION_COUNT};
 pub use limits::*;
-pub use status::{PaymentStatus, ReferenceRules, StatusSubject};
+pub use status::{
+    ContentFingerprint, PaymentStatus, RecordedContent, ReferenceRules, StatusSubject,
+};
 pub use terms::*;

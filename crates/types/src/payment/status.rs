@@ -5,8 +5,49 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use super::{ListDeclaration, ReturnedCredit, TimeZone};
-use crate::{EntryPosition, Micros, Operation, Reference, ReferencedTransfer, Rejection};
+use super::{ContentRule, ListDeclaration, ReturnedCredit, TimeZone};
+use crate::encoding::define_byte_string;
+use crate::{Digest, EntryPosition, Micros, Operation, Reference, ReferencedTransfer, Rejection};
+
+define_byte_string!(
+    /// What a record stores of a content digest.
+    ContentFingerprint,
+    20
+);
+
+impl From<Digest> for ContentFingerprint {
+    fn from(digest: Digest) -> Self {
+        Self(std::array::from_fn(|index| digest.0[index]))
+    }
+}
+
+/// A verdict under another rule than the subject's keyed one. Only the bank's tag keys can compare them.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct RecordedContent {
+    pub rule: ContentRule,
+    pub content: ContentFingerprint,
+    /// `None` for a settlement or a declared list.
+    pub rejection: Option<Rejection>,
+    pub position: EntryPosition,
+    /// Whether the subject has expired, so that the verdict comes from the history.
+    pub is_expired: bool,
+}
+
+impl RecordedContent {
+    /// Returns the subject's status. Without a match it stays open, since a tag key may be missing.
+    pub fn resolve_status(self, is_match: bool) -> PaymentStatus {
+        match (is_match, self.rejection) {
+            (true, None) => PaymentStatus::Settled(self.position),
+            (true, Some(reason)) => {
+                PaymentStatus::Rejected { reason, position: Some(self.position) }
+            }
+            (false, _) if self.is_expired => PaymentStatus::Expired,
+            (false, _) => PaymentStatus::NotComparable,
+        }
+    }
+}
 
 /// What a [`PaymentStatus`] describes, in the bank of the query's key.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -72,6 +113,8 @@ pub enum PaymentStatus {
     /// The reference has a record that expires before this payment. Only submitting the payment renews
     /// the record, and so makes its result final.
     NeedsRenewal,
+    /// The SDKs compare the contents, and return another status instead.
+    OtherRule(RecordedContent),
 }
 
 impl PaymentStatus {
@@ -80,6 +123,7 @@ impl PaymentStatus {
         match self {
             Self::Settled(position) | Self::Conflict { position, .. } => Some(position),
             Self::Rejected { position, .. } => position,
+            Self::OtherRule(recorded) => Some(recorded.position),
             Self::Unused
             | Self::NotComparable
             | Self::Postdated

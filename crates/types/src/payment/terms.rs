@@ -71,6 +71,10 @@ impl PaymentTerms {
         *self == Self::default()
     }
 
+    pub fn has_keyed_tag(&self) -> bool {
+        self.content_tag.is_some_and(|tag| tag.rule.is_keyed())
+    }
+
     /// Refuses explicit default terms, so that a payment has one encoding.
     pub(crate) fn read_optional(reader: &mut impl io::Read, is_present: bool) -> io::Result<Self> {
         if !is_present {

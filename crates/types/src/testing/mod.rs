@@ -1,11 +1,13 @@
 //! Reproducible clusters for tests and the lab. Their keys are public, so they protect nothing.
 
 mod chain;
+mod encryption;
 mod references;
 
 use std::sync::Arc;
 
 pub use self::chain::{TestChain, create_transfer_entry};
+pub use self::encryption::EncryptionModel;
 pub use self::references::{ModelRequest, ReferenceModel};
 use crate::coding::{Branch, ShardTree};
 use crate::request_record::{Content, RequestRecord};
@@ -171,6 +173,7 @@ pub fn create_member(
     let derive_key =
         |role, index| scheme.create_signer(&derive_seed(role, bank, index)).get_public_key();
     Member {
+        encryption_keys: None,
         name: format!("bank-{bank}"),
         signing_key: derive_key("signing", 0),
         transport_key: derive_key("transport", 0),

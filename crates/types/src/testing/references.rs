@@ -131,6 +131,13 @@ impl ModelRequest<'_> {
             (operation.get_transfer(), credit)
         };
         let has_equal_fields = get_fields(first) == get_fields(self.operation);
+        let is_bare = |operation: &Operation| {
+            operation.get_content_tag().is_none()
+                && operation.get_remittance_digest() == Some(&crate::hash_remittance(b""))
+        };
+        let has_hidden_remittance = |operation: &Operation| {
+            operation.get_content_tag().is_some_and(|tag| tag.rule.0 & 0x8003 == 0x8000)
+        };
         match (first, self.operation) {
             (Operation::ImportVerdict(import), _) => (import.rejection.is_some()
                 && self.access.can_read_account(import.from))
@@ -139,7 +146,11 @@ impl ModelRequest<'_> {
             (Operation::DeclareList(first), Operation::DeclareList(own)) => {
                 (first.rows.rule == own.rows.rule).then_some(first == own)
             }
+            (bare, other) | (other, bare) if is_bare(bare) && has_hidden_remittance(other) => {
+                Some(false)
+            }
             (first, own) => match (first.get_terms().content_tag, own.get_terms().content_tag) {
+                (None, Some(tag)) if tag.rule.0 >= 0x8000 => None,
                 (Some(first_tag), tag) => tag
                     .filter(|tag| tag.rule == first_tag.rule)
                     .map(|tag| has_equal_fields && tag == first_tag),

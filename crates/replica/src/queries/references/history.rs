@@ -7,7 +7,7 @@ use wulan_ledger::RecordStatus;
 use wulan_storage::history::{HistoryReader, IndexKey};
 use wulan_types::{
     Access, Block, DAY, Entry, EntryPosition, Height, Micros, Operation, Outcome, PaymentStatus,
-    PaymentView, Reference, Refusal, Rejection, StatementRow, StatusSubject,
+    PaymentView, RecordedContent, Reference, Refusal, Rejection, StatementRow, StatusSubject,
 };
 
 use crate::queries::get_refusal;
@@ -43,9 +43,39 @@ fn is_conflict(entry: &Entry) -> bool {
     entry.outcome == Outcome::Rejected(Rejection::ReferenceConflict)
 }
 
-/// Returns whether the verdict of `row` is on `payment`. Equal content with another date, or without
-/// one after `expires_at`, may be another payment, unless it returns the same credit.
-fn is_verdict_on(
+/// Returns the verdict of `row` if it is on `payment`, or if only the bank's tag keys can tell.
+fn find_verdict_on(
+    row: &StatementRow,
+    payment: &PaymentView,
+    expires_at: Micros,
+) -> Option<PaymentStatus> {
+    let verdict = get_verdict(row).filter(|_| has_date_of(row, payment, expires_at))?;
+    let Some(other) =
+        row.entry.operation.view_payment().filter(|other| !payment.is_repeat_of(other))
+    else {
+        return Some(verdict);
+    };
+    let (rule, own_rule) = (other.get_record_rule(), payment.get_content_rule());
+    if !own_rule.is_keyed() || own_rule == rule || is_conflict(&row.entry) {
+        return None;
+    }
+    let rejection = match verdict {
+        PaymentStatus::Rejected { reason, .. } => Some(reason),
+        _ => None,
+    };
+    let (content, position) = (other.compute_content(rule)?.into(), verdict.get_position()?);
+    Some(PaymentStatus::OtherRule(RecordedContent {
+        rule,
+        content,
+        rejection,
+        position,
+        is_expired: true,
+    }))
+}
+
+/// Equal content with another date, or without one after `expires_at`, may be another payment,
+/// unless it returns the same credit.
+fn has_date_of(
     StatementRow { entry, ledger_time, .. }: &StatementRow,
     payment: &PaymentView,
     expires_at: Micros,
@@ -56,10 +86,9 @@ fn is_verdict_on(
     }
     entry.operation.view_payment().is_some_and(|other| {
         let other_date = other.transfer.terms.date;
-        payment.is_repeat_of(&other)
-            && (other_date == date
-                || (other_date.is_none() && *ledger_time <= expires_at && !is_conflict(entry))
-                || (payment.credit.is_some() && entry.outcome == Outcome::Settled))
+        other_date == date
+            || (other_date.is_none() && *ledger_time <= expires_at && !is_conflict(entry))
+            || (payment.credit.is_some() && entry.outcome == Outcome::Settled)
     })
 }
 
@@ -168,7 +197,7 @@ impl<'a> HistorySearch<'a> {
         };
         let mut is_absent =
             late_credit.is_some_and(|credit| credit.position.height >= oldest_height);
-        let mut undated_verdict = None;
+        let (mut undated_verdict, mut uncompared) = (None, None::<RecordedContent>);
         // The lifetime may have been longer than it is now, so the search does not end with `times`.
         let (reference, heights) =
             (&payment.transfer.reference, oldest_height.max(first_height)..=self.certified_height);
@@ -178,7 +207,13 @@ impl<'a> HistorySearch<'a> {
             }
             for row in self.list_rows(reference, height?)? {
                 let Entry { operation, outcome, .. } = &row.entry;
-                match get_verdict(&row).filter(|_| is_verdict_on(&row, payment, *times.end())) {
+                match find_verdict_on(&row, payment, *times.end()) {
+                    Some(PaymentStatus::OtherRule(recorded)) => {
+                        uncompared.take_if(|first| {
+                            first.rejection.is_some() && recorded.rejection.is_none()
+                        });
+                        uncompared.get_or_insert(recorded);
+                    }
                     Some(status @ PaymentStatus::Settled(_)) => return Ok(status),
                     Some(status) if operation.get_terms().date.is_some() => return Ok(status),
                     // Only a rejection without a date can precede a settlement.
@@ -188,6 +223,12 @@ impl<'a> HistorySearch<'a> {
                 is_absent &=
                     *outcome != Outcome::Settled || rule == Some(payment.get_content_rule());
             }
+        }
+        // A settlement that may be this payment's prevails over a rejection.
+        if let Some(recorded) =
+            uncompared.filter(|own| own.rejection.is_none() || undated_verdict.is_none())
+        {
+            return Ok(PaymentStatus::OtherRule(recorded));
         }
         let late_status =
             PaymentStatus::Rejected { reason: Rejection::ReturnWindowEnded, position: None };

@@ -1,0 +1,8 @@
+//! The public side of encrypted remittances: their layout, their disclosure, and the ledger's keys.
+//! Only the `client` crate handles secret keys. `docs/encryption.md` has the construction.
+
+mod directory;
+mod envelope;
+
+pub use directory::*;
+pub use envelope::*;
