@@ -1,10 +1,12 @@
 """Runs `wulan testnet` for tests and measurements."""
 
 import contextlib
+import itertools
 import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import time
 from collections.abc import Callable, Iterator
@@ -17,6 +19,9 @@ TEST_TIMEOUT_S = 120
 MODULE = os.environ.get("SOFTHSM2_MODULE", "/usr/lib/softhsm/libsofthsm2.so")
 PIN = "user-pin-7391"
 TOKEN_OPTIONS = ["--pkcs11-module", MODULE, "--pkcs11-token", "bank", "--pkcs11-label"]
+# Each worker of pytest has its own ports, below those that `testnet` selects at random.
+FIRST_PORT = 7_400 + 512 * int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+BASE_PORTS = itertools.cycle(range(FIRST_PORT, FIRST_PORT + 512, 32))
 
 
 def wait_until(condition: Callable[[], bool]) -> None:
@@ -24,6 +29,13 @@ def wait_until(condition: Callable[[], bool]) -> None:
     while not condition():
         assert time.monotonic() < deadline, "timeout"
         time.sleep(0.01)
+
+
+def is_port_free(port: int) -> bool:
+    with contextlib.suppress(OSError), socket.socket(type=socket.SOCK_DGRAM) as probe:
+        probe.bind(("127.0.0.1", port))
+        return True
+    return False
 
 
 def is_process_stopped(process_id: int) -> bool:
@@ -105,6 +117,8 @@ class LocalCluster:
 def run_cluster(directory: Path) -> Iterator[LocalCluster]:
     """Create or reopen a cluster, and yield it once it is ready."""
     command = [os.environ["WULAN_BINARY"], "testnet", "--json", "--directory", directory]
+    if "PYTEST_XDIST_WORKER" in os.environ and not (directory / "genesis.json").exists():
+        command += ["--base-port", str(next(filter(is_port_free, BASE_PORTS)))]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
         try:
             description = json.loads(process.stdout.readline())
