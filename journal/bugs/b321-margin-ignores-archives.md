@@ -1,12 +1,18 @@
-# B321: the fault margin ignores archives
+# B321: the fault margin ignored archives
 
-Open. A member is `healthy` once it has the history from the watermark on, whatever its archive lacks. The default archive is in the
+Fixed. A member was `healthy` once it had the history from the watermark on, whatever its archive lacked. The default archive is in the
 home directory, so it is lost with `data/`, and it takes longer to restore.
 
 Four members pruned 200 payments of 50 KB under `coded`. `served_bytes_per_s = 200000` scaled the duration of a restore up. Each member
 in turn then lost `data/` and `archive/`, once all statuses showed a margin of 1. Blocks 23 to 108 were lost for good. With a wait for
 each restore, all 200 payments were read back.
 
-A fix would count a member as `missing_history` while its archive lacks a pruned block. Replicated state must first record which
-heights were pruned under a waiver or an exclusion. No archive may have those, so they would lower the margin for ever. A replaced
-host whose archive has not started yet also looks like a member without one.
+Replicated state now records the heights that the watermark passed on attestations, as opposed to a waiver or an exclusion. A member is
+`missing_history` while its archive has not verified one of them. An exclusion also gives up such heights.
+
+An archive that is down or has not started counts as empty. A replaced host cannot tell that it once had an archive, so the state also
+records who has ever attested. Each of a block's 21 attesters thus either holds it or counts as faulty, which leaves 11 + m archives at a
+margin of m. A first version required an archive of every member. That was needlessly strict: a bank without one lowered the margin for good.
+
+The simulator missed this because its archives survived every loss of a disk. They now share the disk in most seeds, and restore
+segments from the others' shards at a sampled rate. Its checks of the margin compare each status with the archives' contents.

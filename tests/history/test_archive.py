@@ -74,7 +74,14 @@ def test_restore_reports_each_gap_until_enough_archives_answer(tmp_path):
         cluster.stop_archives([1, 2, 3])
         assert "later blocks may be" in cluster.expect_exit(5, 0, "archive", "restore")["message"]
         cluster.start_replicas([0])
-        cluster.wait_for_full_margin()
+        expected_health = ["healthy", *["missing_history"] * 3]
+        cluster.wait_until(
+            "only the members with stopped archives count as faulty",
+            lambda: all(
+                cluster.get_status(member).get("member_health") == expected_health
+                for member in cluster.members
+            ),
+        )
 
         def restore_and_find_gap():
             runs = cluster.expect_exit(5, 0, "archive", "restore")["missing_heights"]
@@ -90,6 +97,8 @@ def test_restore_reports_each_gap_until_enough_archives_answer(tmp_path):
         assert cluster.expect_exit(5, 0, "archive", "restore")["heights_without_share"]
         assert cluster.expect_exit(5, 0, "audit")["missing_own_request_count"] == len(sharded)
         cluster.start_archives([0, 3])
+        cluster.wait_for_archive(height, 0)
+        cluster.start_archives([2])
         assert_own_archive_suffices(cluster)
 
 

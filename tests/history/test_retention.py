@@ -55,6 +55,30 @@ def test_disks_that_are_replaced_by_the_margin_keep_every_remittance(tmp_path):
             cluster.expect_exit(0, member, "audit")
 
 
+def test_hosts_that_are_replaced_by_the_margin_keep_every_archived_remittance(tmp_path):
+    """Each host loses its data directory and its archive, whose restore takes longer."""
+    with Cluster(tmp_path, 4, "fixed:pbft:coded") as cluster:
+        for member in cluster.members:
+            cluster.write_config(member, archive={"served_bytes_per_s": 200_000})
+        cluster.start_members(cluster.members)
+        cluster.start_pruning()
+        cluster.wait_for_pruning(cluster.pay_transfers(0, 1, 30, 50_000))
+        cluster.set_retention("--forever")
+        pruned_height = cluster.get_watermark(0) - 1
+        for member in cluster.members:
+            cluster.wait_for_full_margin()
+            for other in cluster.members:
+                runs = cluster.get_archive_status(other)["archived_heights"]
+                assert runs and runs[0]["start"] == 1 and runs[0]["end"] >= pruned_height, runs
+            cluster.stop_members([member])
+            cluster.erase_data(member)
+            shutil.rmtree(cluster.get_home(member) / "archive")
+            (cluster.get_home(member) / "archive.sock").unlink()
+            cluster.start_members([member])
+        cluster.wait_for_full_margin()
+        assert cluster.assert_payments(1) == 30
+
+
 def test_history_that_all_have_pruned_is_owed_by_nobody(tmp_path):
     with Cluster(tmp_path, 4, "fixed:pbft:coded") as cluster:
         cluster.start_replicas(cluster.members)

@@ -190,6 +190,7 @@ fn describe_history(history: &wulan_replica::HistoryStatus) -> String {
     );
     let details = [
         describe_list("this replica has yet to repair blocks", &history.incomplete_heights),
+        describe_list("the own archive is down, or lacks blocks", &history.unarchived_heights),
         describe_list("the consortium has excluded blocks", &history.excluded_heights),
         describe_list("the quota refuses banks", &history.refused_banks),
     ];

@@ -88,6 +88,8 @@ pub struct HistoryStatus {
     pub missing_share_count: u64,
     /// The lowest runs of both.
     pub incomplete_heights: Vec<HeightRange>,
+    /// The lowest runs of the pruned blocks that the own archive has to store, and lacks.
+    pub unarchived_heights: Vec<HeightRange>,
     /// From this height on, this replica lacks nothing.
     pub first_complete_height: Height,
 }

@@ -77,9 +77,7 @@ pub(super) fn handle_process_event(
                 let unix_time = (UNIX_START + now).saturating_add_signed(machine.clock_skew_us);
                 machine.disk.run_background_work(unix_time, &world.certified_blocks)?;
                 if world.plan.storage.has_archives {
-                    machine
-                        .archive
-                        .copy_new_segments(&machine.disk, world.keys.committee.cluster_id);
+                    super::storage::run_archive(world, index);
                 }
             }
             world.measure_environment(index);

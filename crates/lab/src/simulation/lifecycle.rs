@@ -160,6 +160,9 @@ impl World<'_> {
         self.history.record_disk_loss(self.queue.now, index);
         let machine = &mut self.machines[index];
         machine.disk.replace_contents(copy);
+        if self.plan.storage.archives_share_disks {
+            machine.archive.erase_segments();
+        }
         (machine.has_lost_disk, machine.has_state_loss) = (true, true);
     }
 }

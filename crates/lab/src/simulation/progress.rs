@@ -43,7 +43,7 @@ impl Progress {
     ) -> CheckResult {
         check_availability(world)?;
         world.pruning.check_watermarks(&world.machines, &world.invariants)?;
-        world.history.record_watermark(world.pruning.watermark);
+        world.history.record_pruning(&world.pruning);
         let healed_duration =
             if matches!(world.stage, Stage::Startup) { 0 } else { world.get_recovery_time() };
         world.history.check_history(

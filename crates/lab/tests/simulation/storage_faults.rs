@@ -167,3 +167,26 @@ fn restart_does_not_hide_missing_shares() {
     });
     assert_eq!(statuses[8].member_health[3], MemberHealth::MissingHistory);
 }
+
+#[test]
+fn member_that_lost_its_archive_lowers_the_margin_until_the_restore_ends() {
+    let mut plan = create_storage_plan(26, Some(1));
+    plan.storage.archives_share_disks = true;
+    plan.storage.archive_restore_us = SECOND;
+    add_disruption(&mut plan, 10 * SECOND..10 * SECOND + 1, create_fault(FaultKind::Wipe, &[3]));
+    let statuses = record_statuses(&plan, 0, |_| {});
+    assert_eq!(statuses[15].member_health[3], MemberHealth::MissingHistory);
+    assert_eq!([9, 15, 25].map(|second| statuses[second].fault_margin), [1, 0, 1]);
+}
+
+#[test]
+fn replaced_host_lowers_the_margin_until_its_archive_starts() {
+    let mut plan = create_storage_plan(15, Some(1));
+    plan.storage.archives_share_disks = true;
+    add_disruption(&mut plan, 4 * SECOND..4 * SECOND + 1, create_fault(FaultKind::Wipe, &[3]));
+    add_fault(&mut plan, 4 * SECOND..11 * SECOND, 3..4, StorageFault::ArchiveOutage);
+    let statuses = record_statuses(&plan, 3, |_| {});
+    assert_eq!(statuses[10].member_health[3], MemberHealth::MissingHistory);
+    assert_eq!([3, 10, 14].map(|second| statuses[second].fault_margin), [1, 0, 1]);
+    assert_eq!(statuses[10].history.unarchived_heights[0].first_height, 1);
+}

@@ -41,6 +41,11 @@ impl ArchiveLink {
         self.status.lock().clone()
     }
 
+    /// Returns 0 without an archive.
+    pub fn get_scrub_age_s(&self) -> u64 {
+        self.status.lock().as_ref().map_or(0, |status| status.scrub_age_s)
+    }
+
     /// Returns nothing while the archive is unavailable.
     pub fn list_archived_heights(&self) -> Vec<RangeInclusive<Height>> {
         let status = self.status.lock();

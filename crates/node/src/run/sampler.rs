@@ -47,7 +47,7 @@ impl Sampler {
             sync_us: statistics.sync_us,
             clock_offset_us: self.clock.measure_unix_offset(),
             is_disk_full: statistics.is_disk_full,
-            scrub_age_s: statistics.history.scrub_age_s,
+            scrub_age_s: statistics.history.scrub_age_s.max(self.archive.get_scrub_age_s()),
             archived_heights: self.archive.list_archived_heights(),
             awaits_space: self.storage.awaits_space(),
         })]);

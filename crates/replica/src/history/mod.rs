@@ -129,6 +129,7 @@ impl History {
             let task = create_fetch_task(context, state, fetch);
             run_task(context, task);
         }
+        self.repair.update_archive_gaps(context, state);
         if let Some(survey) = self.repair.start_survey(now, state, certified_height, watermark) {
             run_task(context, HistoryTask::Survey(survey));
         }
@@ -136,7 +137,7 @@ impl History {
             run_task(context, HistoryTask::ScanShares(scan));
         }
         // The cache leaves the background rate to an overdue repair.
-        if !self.repair.lacks_history()
+        if !self.repair.lacks_retained_history()
             && let Some(scan) =
                 self.cache.start_round(context, &self.recent_blocks, certified_height)
         {
@@ -152,7 +153,11 @@ impl History {
     ) {
         let (now, policy) = (context.now, FetchPolicy::Background);
         match result {
-            HistoryResult::Surveyed(gaps) => self.repair.handle_survey(state, gaps),
+            HistoryResult::Surveyed(gaps) => {
+                // A gap that the watermark has passed becomes one of the archive at the same time.
+                self.repair.update_archive_gaps(context, state);
+                self.repair.handle_survey(state, gaps)
+            }
             HistoryResult::MissingShares((heights, missing)) => {
                 self.repair.shares.add_tried_heights(&heights);
                 self.fetcher.start_fetch(now, FetchPurpose::Repair, policy, missing)

@@ -1,5 +1,5 @@
 //! The repair loop: compares what the ledger requires with what the store has verified, and
-//! fetches the difference.
+//! fetches the difference. The archive repairs itself, so its gaps are only reported.
 
 use rangemap::RangeInclusiveSet;
 use wulan_types::{Height, IntervalLimit, MILLISECOND, Micros, SECOND};
@@ -20,6 +20,8 @@ pub(crate) struct Repair {
     pub(super) shares: ShareRepair,
     /// Only those that the ledger requires.
     gaps: Gaps,
+    /// The pruned blocks that the own archive has to store, and has not verified.
+    archive_gaps: RangeInclusiveSet<Height>,
     /// False until the first survey since the start, or since a snapshot has skipped blocks.
     are_gaps_known: bool,
     survey_limit: IntervalLimit,
@@ -40,7 +42,24 @@ impl Repair {
         &self.gaps
     }
 
+    pub fn get_archive_gaps(&self) -> &RangeInclusiveSet<Height> {
+        &self.archive_gaps
+    }
+
+    /// An archive that is down or has not started lists no heights. It may have been on a lost
+    /// disk, so it counts as empty.
+    pub(super) fn update_archive_gaps(&mut self, context: &Context, state: &HistoryState) {
+        self.archive_gaps = state.list_archive_only_heights(context.keyring.own_id);
+        for run in context.environment.archived_heights.iter().filter(|run| !run.is_empty()) {
+            self.archive_gaps.remove(run.clone());
+        }
+    }
+
     pub fn lacks_history(&self) -> bool {
+        self.lacks_retained_history() || !self.archive_gaps.is_empty()
+    }
+
+    pub(super) fn lacks_retained_history(&self) -> bool {
         !self.are_gaps_known
             || !self.gaps.blocks.is_empty()
             || self.gaps.shares.overlaps(&(0..=self.due_height))

@@ -1,11 +1,16 @@
 //! Connects the history to the replicated state, the lanes and the status.
 
-use wulan_types::{Height, Threshold};
+use rangemap::RangeInclusiveSet;
+use wulan_types::{Height, HeightRange, Threshold};
 
 use crate::{HistoryStatus, Replica, ReplicaState};
 
 /// The most gaps that a status lists.
 const MAX_LISTED_GAPS: usize = 16;
+
+fn list_lowest_runs(heights: &RangeInclusiveSet<Height>) -> Vec<HeightRange> {
+    heights.iter().take(MAX_LISTED_GAPS).cloned().map(Into::into).collect()
+}
 
 impl Replica {
     pub(super) fn advance_history(&mut self) {
@@ -85,11 +90,8 @@ impl Replica {
             first_complete_height: incomplete_heights
                 .last()
                 .map_or(state.get_watermark(), |run| run.end() + 1),
-            incomplete_heights: incomplete_heights
-                .into_iter()
-                .take(MAX_LISTED_GAPS)
-                .map(Into::into)
-                .collect(),
+            incomplete_heights: list_lowest_runs(&incomplete_heights),
+            unarchived_heights: list_lowest_runs(self.history.repair.get_archive_gaps()),
         }
     }
 }

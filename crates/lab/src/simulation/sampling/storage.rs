@@ -2,7 +2,7 @@
 
 use rand::RngExt;
 use wulan_storage::file_system::Damage;
-use wulan_types::{ReplicaId, RetentionPolicy};
+use wulan_types::{MILLISECOND, ReplicaId, RetentionPolicy};
 
 use super::PlanSampler;
 use crate::simulation::FileClass::{Any, Fragments, Log, Manifest, Segments, Snapshots};
@@ -39,6 +39,8 @@ impl PlanSampler {
             }
         }
         plan.disruptions.append(&mut self.disruptions);
+        plan.storage.archives_share_disks = self.rng.random_bool(0.7);
+        plan.storage.archive_restore_us = self.choose_item(&[100, 100, 700, 5_000]) * MILLISECOND;
     }
 
     /// Returns a fault that destroys no synced data, so any number of members may have it.

@@ -13,6 +13,7 @@ use wulan_types::{
 
 use super::audit::{Audit, MissingPart, list_sealed_segments};
 use super::model::CertifiedBlocks;
+use super::pruning_check::PruningCheck;
 use crate::simulation::check::{CheckResult, require};
 use crate::simulation::machine::Machine;
 use crate::simulation::queue::MachineIndex;
@@ -30,7 +31,9 @@ struct Member {
     rebuilding_since: Option<Micros>,
     /// The highest certified block at that loss.
     lost_height: Height,
-    /// Since when its store has known of a missing block, while the replica ran.
+    /// The last block that only archives had at that loss.
+    lost_archived_height: Height,
+    /// Since when its store or archive has known of a missing block, while the replica ran.
     incomplete_since: Option<Micros>,
     /// The final audit has found the required forms up to this height.
     audited_height: Height,
@@ -42,6 +45,10 @@ pub struct HistoryCheck {
     members: Vec<Member>,
     /// The heights below the ledger's watermark, and the excluded ones.
     optional_heights: RangeInclusiveSet<Height>,
+    /// The members that have ever attested to an archive.
+    attesting_members: ReplicaSet,
+    /// Those of them that are healthy have archived the blocks up to this height.
+    archived_height: Height,
     certified_height: Height,
     /// Each payload up to this height has been found since the faulty members last changed.
     checked_height: Height,
@@ -68,7 +75,12 @@ impl HistoryCheck {
 
     pub fn record_disk_loss(&mut self, now: Micros, index: MachineIndex) {
         let (rebuilding_since, lost_height) = (Some(now), self.certified_height);
-        self.members[index] = Member { rebuilding_since, lost_height, ..Member::default() };
+        self.members[index] = Member {
+            rebuilding_since,
+            lost_height,
+            lost_archived_height: self.archived_height,
+            ..Member::default()
+        };
         self.checked_height = 0;
     }
 
@@ -89,12 +101,25 @@ impl HistoryCheck {
             self.optional_heights
                 .extend(history.excluded_heights.iter().map(HeightRange::get_heights));
         }
+        for (id, member) in statuses.iter().flat_map(|status| (0..).zip(&status.members)) {
+            if member.archived_height > 0 {
+                self.attesting_members.insert(id);
+            }
+        }
         statuses
     }
 
-    /// Notes that a correct member has pruned below `watermark`, which `PruningCheck` permits.
-    pub fn record_watermark(&mut self, watermark: Height) {
-        self.optional_heights.insert(0..=watermark - 1);
+    /// Notes what correct members have pruned, which `pruning` has permitted.
+    pub fn record_pruning(&mut self, pruning: &PruningCheck) {
+        self.optional_heights.insert(0..=pruning.watermark - 1);
+        self.archived_height = pruning.archived_height;
+    }
+
+    /// Returns a block that exists only in archives, and not in that of `machine`.
+    fn find_archive_gap(&self, machine: &Machine) -> Option<Height> {
+        let height = machine.archive.find_first_gap();
+        (height <= self.archived_height && self.attesting_members.contains(machine.id))
+            .then_some(height)
     }
 
     fn list_required_blocks<'a>(
@@ -136,7 +161,8 @@ impl HistoryCheck {
         self.check_payloads(machines, blocks, fault_count > self.fault_bound)
     }
 
-    /// Checks that no status counts a member as healthy whose store knows of a missing block.
+    /// Checks that no status counts a member as healthy whose store knows of a missing block, or
+    /// whose archive lacks a block below its watermark.
     fn check_margins(
         &mut self,
         now: Micros,
@@ -145,7 +171,7 @@ impl HistoryCheck {
         statuses: &[ReplicaStatus],
     ) -> CheckResult {
         let mut overdue_indexes = Vec::new();
-        for (index, (member, machine)) in self.members.iter_mut().zip(machines).enumerate() {
+        for (index, machine) in machines.iter().enumerate().take(self.members.len()) {
             let store = machine
                 .disk
                 .get_store()
@@ -154,8 +180,14 @@ impl HistoryCheck {
                 (gaps.missing.iter().chain(gaps.damaged.iter()))
                     .any(|run| self.optional_heights.gaps(run).next().is_some())
             });
-            member.incomplete_since =
-                member.incomplete_since.or(Some(now)).filter(|_| is_incomplete);
+            let lacks_archived_block = (store.zip(self.find_archive_gap(machine)))
+                .is_some_and(|(store, height)| height < *store.get_heights().start());
+            mark_coverage("archive_lacks_pruned_block", lacks_archived_block);
+            let member = &mut self.members[index];
+            member.incomplete_since = member
+                .incomplete_since
+                .or(Some(now))
+                .filter(|_| is_incomplete || lacks_archived_block);
             if member.incomplete_since.is_some_and(|time| now > time + STATUS_TIMEOUT) {
                 overdue_indexes.push(index);
             }
@@ -204,6 +236,12 @@ impl HistoryCheck {
                 continue;
             }
             member.rebuilding_since = None;
+            let lost_archived_height = member.lost_archived_height;
+            let archive_gap = self.find_archive_gap(machine);
+            require!(
+                archive_gap.is_none_or(|height| height > lost_archived_height),
+                "false margin: replica {index} reports itself as healthy, but its archive lacks block {archive_gap:?}"
+            );
             let audit = Audit::new(machines);
             for (height, expected) in self.list_required_blocks(blocks, 0, last_height) {
                 if let Some(part) = audit.list_missing_parts(index, expected).first() {

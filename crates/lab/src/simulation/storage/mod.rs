@@ -9,7 +9,7 @@ mod model;
 mod pruning_check;
 mod settings;
 
-pub(super) use archive::Archive;
+pub(super) use archive::{Archive, run_archive};
 pub(super) use disk::{Disk, DiskCopy, RecoveredState, StartError};
 pub(super) use faults::{end_storage_fault, start_storage_fault};
 pub(super) use history_check::HistoryCheck;

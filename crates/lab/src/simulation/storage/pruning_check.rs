@@ -12,6 +12,8 @@ use crate::simulation::machine::Machine;
 pub struct PruningCheck {
     /// The highest one that the store of a correct member has had.
     pub watermark: Height,
+    /// The blocks up to this height were pruned because archives had them.
+    pub archived_height: Height,
     /// The weakest demands of all policies up to `scanned_height`.
     min_duration_s: Option<u64>,
     requires_archives: bool,
@@ -21,7 +23,13 @@ pub struct PruningCheck {
 impl PruningCheck {
     pub fn new(policy: RetentionPolicy) -> Self {
         let (min_duration_s, requires_archives) = (policy.duration_s, !policy.waives_archives);
-        Self { watermark: 1, min_duration_s, requires_archives, scanned_height: 0 }
+        Self {
+            watermark: 1,
+            archived_height: 0,
+            min_duration_s,
+            requires_archives,
+            scanned_height: 0,
+        }
     }
 
     fn scan_proposals(&mut self, invariants: &Invariants) {
@@ -38,7 +46,9 @@ impl PruningCheck {
                         self.min_duration_s.into_iter().chain(policy.duration_s).min();
                     self.requires_archives &= !policy.waives_archives;
                 }
-                ConsortiumAction::ExcludeHistory(_) => self.requires_archives = false,
+                ConsortiumAction::ExcludeHistory(_) => {
+                    (self.requires_archives, self.archived_height) = (false, 0)
+                }
                 _ => {}
             }
         }
@@ -49,15 +59,18 @@ impl PruningCheck {
         machines: &[Machine],
         invariants: &Invariants,
     ) -> CheckResult {
+        self.scan_proposals(invariants);
         for machine in machines.iter().filter(|machine| !machine.is_byzantine) {
             let watermark =
                 machine.disk.get_store().map_or(1, |store| *store.get_heights().start());
             for height in self.watermark..watermark {
-                self.scan_proposals(invariants);
                 self.check_pruned_block(height, machines, invariants).map_err(|problem| {
                     format!("replica {} pruned block {height}, {problem}", machine.id)
                 })?;
                 self.watermark = height + 1;
+                if self.requires_archives {
+                    self.archived_height = height;
+                }
             }
         }
         Ok(())
@@ -80,7 +93,7 @@ impl PruningCheck {
         let members = &machines[..invariants.get_committee().get_size()];
         let quorum = (members.len() + get_fault_bound(members.len())) / 2 + 1;
         let may_have_attested = |machine: &&Machine| {
-            machine.archive.contains_height(height) || invariants.has_been_faulty(machine.id)
+            machine.archive.has_held_height(height) || invariants.has_been_faulty(machine.id)
         };
         let count = members.iter().filter(may_have_attested).count();
         require!(

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use wulan_storage::StorageConfig;
 use wulan_storage::file_system::Damage;
+use wulan_types::Micros;
 
 pub(super) const DATA_DIRECTORY: &str = "/data";
 pub(super) const MARKER_FILE: &str = "/second-volume/marker";
@@ -20,6 +21,10 @@ pub struct StorageSettings {
     /// Whether each member has a `marker_file`, which outlasts a wipe or a rollback of its disk.
     pub has_markers: bool,
     pub has_archives: bool,
+    /// Whether an archive is lost with its member's data directory.
+    pub archives_share_disks: bool,
+    /// The time in which an archive restores one segment from the others.
+    pub archive_restore_us: Micros,
     /// Whether Byzantine members attest to archives of all blocks.
     pub has_false_attestations: bool,
     /// Lets a run end although a member lacks history, for a script that withholds it for good.
@@ -35,6 +40,8 @@ impl Default for StorageSettings {
             direct_io: false,
             has_markers: false,
             has_archives: false,
+            archives_share_disks: false,
+            archive_restore_us: 100_000,
             has_false_attestations: false,
             permits_gaps: false,
         }

@@ -51,6 +51,8 @@ pub(crate) fn estimate_stored_bytes(batch: &Batch, full_bytes: usize, request_co
 struct MemberHistory {
     /// Its archive has every required block from the watermark up to this height.
     archived_height: Height,
+    /// Whether it has ever attested. Its host forgets that with the loss of its disk.
+    has_archive: bool,
     /// What its lane has carried above its quota, less [`EXCESS_BYTES_PER_S`].
     excess_bytes: u64,
 }
@@ -59,6 +61,8 @@ struct MemberHistory {
 pub(crate) struct HistoryState {
     policy: RetentionPolicy,
     excluded_ranges: Vec<HeightRange>,
+    /// The heights that were pruned because archives have them. Only a proposal starts a new range.
+    archived_ranges: Vec<HeightRange>,
     /// Follows ledger time, except for its jumps.
     age_clock: Micros,
     watermark: Height,
@@ -84,6 +88,7 @@ impl HistoryState {
         Self {
             policy,
             excluded_ranges: Vec::new(),
+            archived_ranges: Vec::new(),
             age_clock: 0,
             watermark: 1,
             expired_height: 0,
@@ -133,6 +138,15 @@ impl HistoryState {
     pub fn list_optional_heights(&self) -> RangeInclusiveSet<Height> {
         let mut heights = self.list_excluded_heights();
         heights.insert(0..=self.watermark - 1);
+        heights
+    }
+
+    /// Returns the pruned heights that the archive of `member` has to store.
+    pub fn list_archive_only_heights(&self, member: ReplicaId) -> RangeInclusiveSet<Height> {
+        let has_archive = self.members[usize::from(member)].has_archive;
+        let ranges = self.archived_ranges.iter().filter(|_| has_archive);
+        let mut heights: RangeInclusiveSet<_> = ranges.map(HeightRange::get_heights).collect();
+        self.excluded_ranges.iter().for_each(|range| heights.remove(range.get_heights()));
         heights
     }
 
@@ -189,7 +203,9 @@ impl HistoryState {
     }
 
     pub fn set_archived_height(&mut self, member: ReplicaId, height: Height) {
-        self.members[usize::from(member)].archived_height = height;
+        let member = &mut self.members[usize::from(member)];
+        member.archived_height = height;
+        member.has_archive |= height > 0;
     }
 
     /// Adds what the owner of `lane` reports to have sealed for each bank.
@@ -327,14 +343,21 @@ impl HistoryState {
         if self.expired_height < self.watermark {
             return;
         }
-        let mut safe_heights = self.list_unarchivable_heights();
-        safe_heights.insert(match self.policy.waives_archives {
-            true => 0..=self.expired_height,
-            false => 0..=self.find_archived_height().min(self.expired_height),
-        });
-        let safe_height = safe_heights.first().map_or(0, |run| *run.end());
+        let mut exempt_heights = self.list_unarchivable_heights();
+        if self.policy.waives_archives {
+            exempt_heights.insert(0..=self.expired_height);
+        }
+        let unattested_heights =
+            self.find_archived_height().min(self.expired_height) + 1..=Height::MAX;
+        let first_gap = exempt_heights.gaps(&unattested_heights).next();
+        let safe_height = first_gap.map_or(Height::MAX, |gap| gap.start() - 1);
         self.watermark =
             self.find_boundary(self.watermark - 1, safe_height.min(self.expired_height)) + 1;
+        let archived_heights: RangeInclusiveSet<_> = (self.archived_ranges.iter())
+            .map(HeightRange::get_heights)
+            .chain(exempt_heights.gaps(&(0..=self.watermark - 1)))
+            .collect();
+        self.archived_ranges = archived_heights.into_iter().map(Into::into).collect();
         self.segments.remove_pages_below(self.watermark);
         self.usage.remove_periods_below(self.watermark);
     }

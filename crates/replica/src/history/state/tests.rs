@@ -165,6 +165,28 @@ fn segment_with_an_excluded_block_needs_no_archive_but_its_age() {
 }
 
 #[test]
+fn archives_must_store_what_was_pruned_without_a_waiver_or_an_exclusion() {
+    let mut fixture = Fixture::new(4, create_policy(8, true), 0);
+    let list_heights =
+        |fixture: &Fixture, member| Vec::from_iter(fixture.state.list_archive_only_heights(member));
+    assert_eq!(fixture.run_for(18), 11);
+    fixture
+        .execute_action(ConsortiumAction::SetRetention(create_policy(8, false)), Outcome::Applied);
+    fixture
+        .execute_action(ConsortiumAction::ExcludeHistory(vec![(13..=13).into()]), Outcome::Applied);
+    (0..3).for_each(|member| fixture.state.set_archived_height(member, 18));
+    assert_eq!(fixture.run_for(20), 19);
+    // A rejoin voids the attestation.
+    fixture.state.set_archived_height(0, 0);
+    assert_eq!(list_heights(&fixture, 0), [11..=12, 15..=18]);
+    assert_eq!(list_heights(&fixture, 3), []);
+    fixture
+        .execute_action(ConsortiumAction::ExcludeHistory(vec![(16..=16).into()]), Outcome::Applied);
+    fixture.run_for(20);
+    assert_eq!(list_heights(&fixture, 0), [11..=12, 15..=15, 17..=18]);
+}
+
+#[test]
 fn old_blocks_age_from_the_upgrade_unless_a_quorum_declares_them_expired() {
     for (first_retained_old_height, expected) in [(0, 1), (600, 512), (5_000, 1_001)] {
         let policy = RetentionPolicy { first_retained_old_height, ..create_policy(80, true) };
