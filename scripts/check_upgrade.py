@@ -405,7 +405,7 @@ def check_second_delivery(cluster: Cluster) -> None:
             raise RuntimeError(f"{name}.xml paid a rejected transaction: {result}")
     now = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
     message = re.sub("<CreDtTm>[^<]*", f"<CreDtTm>{now}", message.replace("abc00000", "fed00000"))
-    (cluster.directory / "new.xml").write_text(message.replace(f">{BALANCE // 100}<", ">2<"))
+    (cluster.directory / "new.xml").write_text(re.sub(r'"EUR">\d+', '"EUR">0.01', message))
     cluster.send_request("transfer --file new.xml --account-map accounts.csv", key)
 
 

@@ -1,4 +1,4 @@
-# B250: an ACSC from before rules version 4 was paid again (partly fixed)
+# B250: an ACSC from before rules version 4 was paid again
 
 **Found by** a model that tested payment files and had not written them.
 
@@ -14,3 +14,5 @@ And under version 3 only a settlement writes to the reference table, so no reque
 **Test.** `a_repeated_settlement_is_incomplete_until_rules_version_4_records_it`. `a_repeated_settlement_of_rules_version_3_is_final_without_a_rerun` is expected to fail.
 
 **Cost.** One more query for a message that repeats a settlement, and exit code 5 for it until the activation.
+
+**Closed** with B182: after the upgrade to version 5, such a message stops at another path.

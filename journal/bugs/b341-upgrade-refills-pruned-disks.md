@@ -1,4 +1,4 @@
-# B341: an upgrade fills the disks of members that pruned (open)
+# B341: an upgrade fills the disks of members that pruned
 
 **Found by** a model that tested upgrades and had not written them.
 
@@ -11,5 +11,7 @@ The repair stops at twice the reserve, but it checks that only between segments,
 **Remedy.** With `--first-retained-old-height`, the volumes held 7 MB and all payments settled. On full disks, the same proposal restored payments within 9 s. No page had named
 the option. The upgrade steps and the error for `storage.retention_bytes` now do.
 
-**Not fixed.** The default is still unsafe. A member whose archive is imported long before a quorum's, or whose peer never pruned, should also fill its disk in the meantime; that was not run.
-A fix would exempt old blocks that the own archive holds from the repair, and read them from there above the watermark too.
+**Fix.** An option is no safe default. A store now starts with the watermark that the earlier release had reached, so it reports no gap below it, and reads those blocks from the archive.
+They count as gaps of the archive, so the margin stays true. At most 255 blocks are copied back, to complete the first old segment.
+
+**Test.** `blocks_that_an_earlier_release_pruned_are_required_only_of_the_archive`.

@@ -1,7 +1,7 @@
 //! The settings of `config.toml` that only earlier releases have.
 
 const ARCHIVE_ADVICE: &str = "move its value to import_directory in the [archive] table, set location there to a new directory, and run `wulan archive`";
-const RETENTION_ADVICE: &str = "remove it, and agree on a retention with `wulan admin propose retention --first-retained-old-height HEIGHT` before starting the archives; until then nothing is pruned, and pruned blocks are copied back";
+const RETENTION_ADVICE: &str = "remove it, and agree on a retention with `wulan admin propose retention`; until then nothing more is pruned";
 const SCRUB_ADVICE: &str = "remove it, or set scrub_period_s instead";
 const REMOVAL_ADVICE: &str = "remove it";
 

@@ -3,14 +3,17 @@
 //! The clock continues from the sample's ledger time, so its requests are valid whatever the date.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::mpsc::{Receiver, channel};
 use std::sync::{Arc, Mutex};
 
 use tempfile::{TempDir, tempdir};
+use wulan_archive::LegacyArchiveReader;
 use wulan_migration::{
-    Upgrade, UpgradeResponder, UpgradeSetup, is_upgrade_pending, open_legacy_history,
+    Upgrade, UpgradeResponder, UpgradeSetup, is_upgrade_pending, open_legacy_archive,
+    open_legacy_history,
 };
 use wulan_node::Home;
 use wulan_replica::{
@@ -32,6 +35,7 @@ struct Process {
     keyring: Keyring,
     log: Log,
     storage: Arc<Storage>,
+    archived_heights: Vec<RangeInclusive<Height>>,
     synced_counts: Receiver<u64>,
     appended_count: u64,
     synced_count: u64,
@@ -52,6 +56,8 @@ pub struct Cluster {
     /// Replaces the signing key of each replica that starts.
     pub signer: Option<Arc<dyn Signer>>,
 
+    /// Whether a replica that starts reads its old archive, in place of a process that imports it.
+    pub has_archives: bool,
     /// No replica serves bank 3 a block up to this height.
     pub withheld_height: Height,
 
@@ -101,6 +107,7 @@ impl Cluster {
             absent_members: Vec::new(),
             signer: None,
 
+            has_archives: true,
             withheld_height: 0,
 
             full_disk_banks: None,
@@ -260,6 +267,15 @@ impl Cluster {
             if let Some(legacy) = open_legacy_history(&home.data_directory).unwrap() {
                 storage.attach_legacy_history(Arc::new(legacy));
             }
+            let (archive_path, cluster_id) =
+                (self.get_home_path(bank).join("old-archive"), self.committee.cluster_id);
+            let mut archived_heights = Vec::new();
+            if self.has_archives && archive_path.exists() {
+                let files = open_legacy_archive(&archive_path, cluster_id, Some(bank)).unwrap();
+                let archive = LegacyArchiveReader::new(files.unwrap(), cluster_id);
+                archived_heights.extend(archive.heights.iter().cloned());
+                storage.attach_archive(Arc::new(archive));
+            }
             let key_history = KeyHistory::clone(&home.key_history);
             let responder =
                 UpgradeResponder::new(&home.data_directory, key_history, storage.clone());
@@ -285,6 +301,7 @@ impl Cluster {
                 keyring,
                 log,
                 storage,
+                archived_heights,
                 synced_counts,
                 appended_count: 0,
                 synced_count: 0,
@@ -415,7 +432,14 @@ impl Cluster {
             ..Environment::default()
         };
         for &bank in self.sample.banks {
-            self.pass_event(bank, Event::Environment(environment.clone()));
+            let archived_heights = self
+                .processes
+                .get(&bank)
+                .map_or(Vec::new(), |process| process.archived_heights.clone());
+            self.pass_event(
+                bank,
+                Event::Environment(Environment { archived_heights, ..environment.clone() }),
+            );
             let Some(process) = self.processes.get_mut(&bank) else { continue };
             for action in process.replica.poll(self.now) {
                 self.perform_action(bank, action);

@@ -36,7 +36,15 @@ fn empty_disk_fetches_the_legacy_state_and_history(sample: Sample) {
     let (old_headers, requests) = (read_logged_headers(&cluster), read_logged_requests(&cluster));
     cluster.wipe_disk(3);
     cluster.start_all();
+    // A retry is `not_ready` until its block has been fetched.
+    cluster.refusals = Some(Vec::new());
     check_payments(&mut cluster, 3, &requests);
+    for reason in cluster.refusals.take().unwrap() {
+        assert!(
+            matches!(reason, Refusal::NotReady | Refusal::Busy | Refusal::Undecided),
+            "{reason:?}"
+        );
+    }
     check_history(&mut cluster, &old_headers);
 }
 

@@ -80,9 +80,8 @@ fn repaired_damage_after_the_snapshot_counts_as_a_fault_until_the_next_one() {
     for entry in std::fs::read_dir(cluster.get_path().join("bank-0/data/log/00000000")).unwrap() {
         let path = entry.unwrap().path();
         let bytes = std::fs::read(&path).unwrap();
-        if let Some(offset) = bytes.windows(header_bytes.len()).position(|own| own == header_bytes)
-        {
-            let file = std::fs::File::options().write(true).open(path).unwrap();
+        for offset in (0..bytes.len()).filter(|&index| bytes[index..].starts_with(&header_bytes)) {
+            let file = std::fs::File::options().write(true).open(&path).unwrap();
             file.write_all_at(&[!bytes[offset]], offset as u64).unwrap();
         }
     }
@@ -91,4 +90,24 @@ fn repaired_damage_after_the_snapshot_counts_as_a_fault_until_the_next_one() {
     cluster.start_replicas(&[2, 3]);
     cluster.run_until_ready(&[0]);
     assert!(cluster.get_status(0).unwrap().snapshot_height >= height);
+}
+
+#[test]
+fn blocks_that_an_earlier_release_pruned_are_required_only_of_the_archive() {
+    let mut cluster = Cluster::extract_sample(crate::VERSION_4);
+    cluster.has_archives = false;
+    cluster.start_all();
+    crate::stored_data::wait_for_converted_history(&mut cluster);
+    // Nothing of the earlier release tells this start what was pruned.
+    cluster.start_all();
+    cluster.run_for(SECOND);
+    assert!(cluster.get_store(1).read_block(255).is_err());
+    let status = cluster.get_status(1).unwrap();
+    assert_eq!(status.history.unarchived_heights, [(1..=255).into()]);
+    assert!(status.fault_margin < 1);
+
+    cluster.has_archives = true;
+    cluster.start_all();
+    cluster.run_until(|cluster| cluster.get_status(1).unwrap().fault_margin == 1);
+    assert!(cluster.get_store(1).read_block(255).is_ok());
 }

@@ -215,7 +215,7 @@ fn receipts_remittances_and_the_closed_day_are_served(sample: Sample) {
 }
 
 /// The storage threads convert it in real time.
-fn wait_for_converted_history(cluster: &mut Cluster) {
+pub fn wait_for_converted_history(cluster: &mut Cluster) {
     let deadline = Instant::now() + Duration::from_secs(120);
     while cluster
         .sample

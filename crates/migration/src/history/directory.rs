@@ -148,6 +148,10 @@ impl LegacyHistory for LegacyDirectory {
         self.heights.clone()
     }
 
+    fn get_watermark(&self) -> Height {
+        *get_bucket_heights(get_bucket(self.manifest.oldest_height)).start()
+    }
+
     fn read_stored_block(&self, height: Height) -> Result<StoredBlock, ReadError> {
         self.read_copy(height, |certificate, locations| {
             let batches =

@@ -154,9 +154,9 @@ impl History {
         let (now, policy) = (context.now, FetchPolicy::Background);
         match result {
             HistoryResult::Surveyed(gaps) => {
+                self.repair.handle_survey(state, gaps);
                 // A gap that the watermark has passed becomes one of the archive at the same time.
-                self.repair.update_archive_gaps(context, state);
-                self.repair.handle_survey(state, gaps)
+                self.repair.update_archive_gaps(context, state)
             }
             HistoryResult::MissingShares((heights, missing)) => {
                 self.repair.shares.add_tried_heights(&heights);

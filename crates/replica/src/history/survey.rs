@@ -18,6 +18,8 @@ pub(crate) struct Gaps {
     pub blocks: RangeInclusiveSet<Height>,
     /// The blocks in which a batch lacks the form that is assigned to this member.
     pub shares: RangeInclusiveSet<Height>,
+    /// The store's. An earlier release may have pruned beyond that of the ledger.
+    pub watermark: Height,
     /// Whether the disk has space for repairs, which must never stop payments.
     pub can_store: bool,
 }
@@ -36,6 +38,7 @@ impl Survey {
         Some(Gaps {
             blocks: &gaps.missing | &gaps.damaged,
             shares: gaps.missing_shares,
+            watermark: *store.get_heights().start(),
             can_store: gaps.can_store,
         })
     }

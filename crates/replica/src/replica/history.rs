@@ -89,7 +89,7 @@ impl Replica {
             missing_share_count,
             first_complete_height: incomplete_heights
                 .last()
-                .map_or(state.get_watermark(), |run| run.end() + 1),
+                .map_or(state.get_watermark().max(gaps.watermark), |run| run.end() + 1),
             incomplete_heights: list_lowest_runs(&incomplete_heights),
             unarchived_heights: list_lowest_runs(self.history.repair.get_archive_gaps()),
         }

@@ -13,6 +13,11 @@ pub trait LegacyHistory: Send + Sync {
     /// Returns the heights that the files should hold. It is called once.
     fn list_heights(&self) -> RangeInclusiveSet<Height>;
 
+    /// Returns the first height of the oldest segment that the earlier release had not pruned whole.
+    fn get_watermark(&self) -> Height {
+        1
+    }
+
     fn read_stored_block(&self, height: Height) -> Result<StoredBlock, ReadError>;
 
     fn read_block(&self, height: Height) -> Result<(Arc<Block>, BlockCertificate), ReadError> {

@@ -100,6 +100,8 @@ impl History {
     }
 
     pub fn attach_legacy_history(&self, legacy: Arc<dyn LegacyHistory>) {
+        // The disk has no space for what it has pruned, so that belongs in the archive.
+        self.raise_watermark(legacy.get_watermark());
         let listed_heights = legacy.list_heights();
         // Every file that was written has received all that the old copy had. A crash may have left
         // only one file of a pair, which must not release that copy.
