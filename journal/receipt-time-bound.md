@@ -40,7 +40,7 @@ because the same delay can follow that block. The argument excludes a bound; it 
 
 **B115: it holds only for a guarantee.** No design bounds the lag in every run, nor to a second under a chain of faulty leaders that collect votes. But the reported case needs neither
 leadership nor an unstable network, and nothing here shows that it cannot be fixed. A view timeout can be 0.4 s, so the check of freshness could reduce 30 s to about a second
-while few leaders in a row are faulty. That part of B115 is open because of its cost and its risk to liveness, not because a fix is impossible.
+while few leaders in a row are faulty. That part of B115 is open because of its cost and its risk to liveness, not because a fix is impossible. Release 0.5.0 [fixed it](bugs/b115-idle-backdating.md).
 
 **The lag also applies to deadlines and expiry.** With four real replicas under `pbft`, two were paused for 8 s while a payment with a deadline in 2 s was submitted.
 It settled after the pause in 3 runs of 3. Submitted after the pause, it was rejected in 3 of 3.

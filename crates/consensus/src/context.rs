@@ -14,7 +14,7 @@ use wulan_types::{
 
 use crate::timeouts::Timeouts;
 use crate::vote_conflicts::VoteConflicts;
-use crate::{Ballot, Certificate, Host, Message, Output, Setup};
+use crate::{Ballot, Certificate, Host, MAX_TIMESTAMP_LEAD, Message, Output, Setup};
 
 /// Each peer may cause this many answers in one `BUDGET_PERIOD`.
 const BUDGET: u32 = 256;
@@ -163,6 +163,15 @@ impl Context {
     /// Returns whether `cut` has the shape of a new cut by the leader of `view`.
     pub fn is_fresh_cut(&self, cut: &Cut, view: View) -> bool {
         cut.tips.len() == self.peers.len() && cut.proposer == self.get_leader(view)
+    }
+
+    /// Returns whether this replica may vote now for the fresh `cut` in `slot`. Its timestamp may be
+    /// as old as a timeout that backs off, so that slow links cannot prevent every vote.
+    pub fn permits_cut(&self, host: &dyn Host, slot: Slot, cut: &Cut) -> bool {
+        let Some(time) = host.get_cluster_time() else { return false };
+        let max_age = MAX_TIMESTAMP_LEAD + self.timeouts.get_censorship_timeout();
+        let timestamps = time.saturating_sub(max_age)..=time.saturating_add(MAX_TIMESTAMP_LEAD);
+        timestamps.contains(&cut.timestamp) && host.permits_cut(slot, cut)
     }
 
     /// Returns what `signer` signs to support `ballot`. The leader's prepare vote is its proposal.

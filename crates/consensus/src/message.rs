@@ -96,6 +96,8 @@ pub struct RoundContent {
     pub executed_slot: Slot,
     /// How many rounds, with this one, the signer has sealed since it started the next epoch.
     pub closing_round_count: u64,
+    /// The signer's [`crate::Host::get_cluster_time`].
+    pub timestamp: Micros,
 }
 
 impl RoundContent {

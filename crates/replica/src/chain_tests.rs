@@ -52,7 +52,7 @@ impl Chain {
             })
             .collect();
         let tips = batches.iter().map(|batch| batch.id.get_tip()).collect();
-        let cut = Arc::new(Cut { proposer: self.get_leader(), tips, closes_epoch });
+        let cut = Arc::new(Cut { proposer: self.get_leader(), tips, closes_epoch, timestamp: 0 });
         self.executor.execute_tentatively(&self.cluster.committee, cut.clone(), batches).unwrap();
         cut
     }

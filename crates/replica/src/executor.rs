@@ -34,11 +34,12 @@ struct Frontier {
 }
 
 impl Frontier {
-    fn add_batches(&mut self, committee: &Committee, batches: &[Arc<Batch>]) {
+    fn add_batches(&mut self, committee: &Committee, cut: &Cut, batches: &[Arc<Batch>]) {
         for batch in batches {
             self.tips[usize::from(batch.id.lane)] = batch.id.get_tip();
         }
-        self.time = self.clocks.advance_time(committee, self.time.ledger_time, batches);
+        self.time =
+            self.clocks.advance_time(committee, self.time.ledger_time, cut.timestamp, batches);
     }
 }
 
@@ -121,7 +122,7 @@ impl Executor {
                 time: self.state.ledger_time.into(),
             },
         };
-        frontier.add_batches(committee, &batches);
+        frontier.add_batches(committee, &cut, &batches);
         let height = self.state.height + self.tentative_blocks.len() as u64 + 1;
         // While the time is in doubt, requests get no entry. Their terminals send them again.
         let is_time_known = !frontier.time.is_stale

@@ -106,6 +106,10 @@ impl InstanceHost<'_> {
         self.first_slot + allowance / block_interval_us.max(1)
     }
 
+    fn create_timestamp(&self) -> Micros {
+        self.get_cluster_time().unwrap_or(self.context.get_unix_time())
+    }
+
     fn is_censoring(&self, cut: &Cut) -> bool {
         // The censorship timer restarts with each instance, and a leader can end its epoch sooner
         // than that expires. So a tip that was overdue at the start must be in every cut.
@@ -123,6 +127,12 @@ impl InstanceHost<'_> {
 impl Host for InstanceHost<'_> {
     fn get_time(&self) -> Micros {
         self.context.now
+    }
+
+    fn get_cluster_time(&self) -> Option<Micros> {
+        let Context { now, keyring, environment, peers, .. } = self.context;
+        let offset_us = peers.get_median_clock_offset(keyring.own_id, environment.clock_offset_us);
+        offset_us.map(|offset_us| now.saturating_add_signed(offset_us))
     }
 
     fn get_environment(&self) -> &Environment {
@@ -177,8 +187,12 @@ impl Host for InstanceHost<'_> {
             (self.pacer.skipped_at, self.pacer.wake_at) = (now, Some(now + IDLE_INTERVAL));
             return None;
         }
-        let cut =
-            Cut { proposer: self.context.keyring.own_id, tips, closes_epoch: self.is_closing };
+        let cut = Cut {
+            proposer: self.context.keyring.own_id,
+            tips,
+            closes_epoch: self.is_closing,
+            timestamp: self.create_timestamp(),
+        };
         let cut = self.hooks.adjust_cut(now, cut);
         match cut {
             Some(_) => self.pacer.proposed_at = Some(now),
@@ -208,7 +222,12 @@ impl Host for InstanceHost<'_> {
             false => 0,
         };
         let tips = self.mempool.seal_round(now, self.is_closing, get_citation_age);
-        RoundInput { tips, executed_slot: self.executed_slot, is_closing: self.is_closing }
+        RoundInput {
+            tips,
+            executed_slot: self.executed_slot,
+            is_closing: self.is_closing,
+            timestamp: self.create_timestamp(),
+        }
     }
 
     fn get_availability(&self, id: &BatchId) -> Availability {

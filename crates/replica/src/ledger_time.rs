@@ -5,11 +5,15 @@
 //! *pending* until the clocks have kept the new time for a while and a terminal's clock agrees.
 //! Meanwhile ledger time stands still and no request executes. The first time needs a terminal too,
 //! unless every member's clock agrees. See `journal/ledger-time.md`.
+//!
+//! Lanes idle, queue and stall, and their owners choose what they carry. So the cut's timestamp,
+//! which the voters have checked, bounds how far behind a request can execute.
 
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use wulan_consensus::MAX_TIMESTAMP_LEAD;
 use wulan_types::{
     Batch, ClockReading, Committee, Control, MILLISECOND, Micros, ReplicaId, ReplicaSet, SECOND,
     Signed, Threshold, get_fault_bound,
@@ -22,8 +26,6 @@ const MIN_HOLD_DURATION: Micros = 5 * SECOND;
 const HOLD_DIVISOR: Micros = 20_000;
 /// Exceeds the time between two batches of a replica that is not idle, also during a stall.
 const MAX_HEARTBEAT_GAP: Micros = 3 * SECOND;
-/// A lane that was further ahead of ledger time has a fast clock, and is no witness of a stall.
-const MAX_WITNESS_LEAD: Micros = 10 * SECOND;
 /// What one step of an idle cluster counts towards the next epoch and snapshot.
 const IDLE_STEP_DURATION: Micros = 10 * MILLISECOND;
 
@@ -44,7 +46,7 @@ pub(crate) struct BlockTime {
     pub ledger_time: Micros,
     /// The part of the step from the parent that brings the next epoch and snapshot no nearer.
     pub idle_us: Micros,
-    /// Whether f + 1 lanes show a stall whose end too few have confirmed. No request then executes.
+    /// Whether the cut's timestamp is a jump that the lanes have not confirmed. No request then executes.
     pub is_stale: bool,
 }
 
@@ -200,7 +202,6 @@ impl LaneClocks {
     fn record_readings(
         &mut self,
         committee: &Committee,
-
         ledger_time: Micros,
         batches: &[Arc<Batch>],
     ) -> bool {
@@ -245,12 +246,10 @@ impl LaneClocks {
     pub fn advance_time(
         &mut self,
         committee: &Committee,
-
         previous: Micros,
+        cut_timestamp: Micros,
         batches: &[Arc<Batch>],
     ) -> BlockTime {
-        let leads =
-            Vec::from_iter(self.0.iter().map(|lane| lane.timestamp.saturating_sub(previous)));
         let mut elapsed = vec![0; self.0.len()];
         for batch in batches {
             let lane = usize::from(batch.id.lane);
@@ -272,17 +271,19 @@ impl LaneClocks {
         let end_times: Vec<_> = (trusted.iter().zip(elapsed))
             .map(|(&time, elapsed)| time.min(previous.saturating_add(elapsed)))
             .collect();
-        let witness_times = (end_times.iter().zip(leads))
-            .map(|(&time, lead)| if lead <= MAX_WITNESS_LEAD { time } else { 0 });
-        let witnessed_end = select_weakly_certified(witness_times.collect());
         // Fast clocks look like the lanes of a stall, and any minority of the clocks may be fast.
         let stall_end = select_reached_by_half(end_times);
         let has_stalled = stall_end.saturating_sub(previous) > MAX_HEARTBEAT_GAP;
-        let ledger_time = median_time.max(if has_stalled { stall_end } else { previous });
+        let lane_time = median_time.max(if has_stalled { stall_end } else { 0 });
+        let is_stale = cut_timestamp.saturating_sub(lane_time) > MAX_CLOCK_STEP;
+        // Heartbeats alone must move an idle cluster's time in one step, or it would end epochs.
+        let has_requests = batches.iter().any(|batch| !batch.requests.is_empty());
+        let voted_time = if has_requests && !is_stale { cut_timestamp } else { 0 };
+        let ledger_time =
+            previous.max(lane_time).max(voted_time.saturating_sub(MAX_TIMESTAMP_LEAD));
         let step = ledger_time - previous;
         let is_idle = !has_stalled && (has_readings || step > MAX_HEARTBEAT_GAP);
         let idle_us = if is_idle { step.saturating_sub(IDLE_STEP_DURATION) } else { 0 };
-        let is_stale = witnessed_end.saturating_sub(ledger_time) > MAX_HEARTBEAT_GAP;
         BlockTime { ledger_time, idle_us, is_stale }
     }
 

@@ -37,7 +37,7 @@ impl Lanes {
     }
 
     fn execute_batches(&mut self, batches: &[Arc<Batch>]) {
-        let time = self.clocks.advance_time(&self.cluster.committee, self.ledger_time, batches);
+        let time = self.clocks.advance_time(&self.cluster.committee, self.ledger_time, 0, batches);
         self.ledger_time = time.ledger_time;
     }
 
@@ -205,6 +205,8 @@ struct Chain {
     executor: Executor,
     /// How long after ledger time the requests are created.
     request_lead_us: Micros,
+    /// That of the next cuts.
+    timestamp: Micros,
 }
 
 impl Chain {
@@ -212,14 +214,14 @@ impl Chain {
         let genesis = Genesis::clone(&TestCluster::new(31).genesis);
         let cluster = TestCluster::from_genesis(genesis, Arc::new(testing::HashScheme));
         let executor = Executor::from_genesis(&cluster.genesis, cluster.committee.cluster_id);
-        let mut chain = Self { cluster, executor, request_lead_us: 0 };
+        let mut chain = Self { cluster, executor, request_lead_us: 0, timestamp: START_TIME };
         chain.run_block((0..31).map(|lane| (lane, START_TIME)));
         chain
     }
 
     /// Executes a batch for each pair of a lane and a timestamp. All carry one new request.
     fn run_block(&mut self, batches: impl Iterator<Item = (ReplicaId, Micros)>) -> Arc<Block> {
-        let Self { cluster, executor, request_lead_us } = self;
+        let Self { cluster, executor, request_lead_us, timestamp } = self;
         let (committee, state) = (&cluster.committee, &executor.state);
         let operation = Operation::Balance { account: AccountId { bank: BankId(0), number: 0 } };
         let signer = cluster.create_signer("terminal", 0, 0);
@@ -231,7 +233,8 @@ impl Chain {
             Batch::sign(&keyring, tip, time, Vec::new(), requests.clone()).into()
         });
         let batches = batches.collect();
-        executor.execute_tentatively(committee, Arc::default(), batches).unwrap();
+        let cut = Arc::new(Cut { timestamp: *timestamp, ..Cut::default() });
+        executor.execute_tentatively(committee, cut, batches).unwrap();
         executor.commit_block(committee, &cluster.genesis.parameters).unwrap().block
     }
 }
@@ -250,14 +253,21 @@ fn fifteen_fast_clocks_neither_move_ledger_time_nor_stop_requests() {
 }
 
 #[test]
-fn no_request_executes_until_most_lanes_confirm_the_end_of_a_stall() {
-    let mut chain = Chain::new();
-    let heartbeat_times = (1..=16).map(|step| START_TIME + step * 2 * SECOND);
-    let block = chain.run_block(heartbeat_times.flat_map(|time| (0..11).map(move |id| (id, time))));
-    assert_eq!((block.header.ledger_time, block.entries.len()), (START_TIME, 0));
-    let block = chain.run_block((11..16).map(|lane| (lane, START_TIME + 32 * SECOND)));
-    assert_eq!(block.header.ledger_time, START_TIME + 32 * SECOND);
-    assert_eq!(block.entries[0].outcome, Outcome::Rejected(Rejection::Expired));
+fn request_gets_the_end_of_a_stall_or_no_entry_before_most_lanes_confirm_it() {
+    for (stall_s, expected_step_s) in [(32, 31), (62, 0)] {
+        let end_time = START_TIME + stall_s * SECOND;
+        let mut chain = Chain { timestamp: end_time, ..Chain::new() };
+        let times = (1..=stall_s / 2).map(|step| START_TIME + step * 2 * SECOND);
+        let list_batches = |lanes: Range<ReplicaId>| {
+            times.clone().flat_map(move |time| lanes.clone().map(move |lane| (lane, time)))
+        };
+        let first_block = chain.run_block(list_batches(0..11));
+        assert_eq!(first_block.header.ledger_time, START_TIME + expected_step_s * SECOND);
+        assert_eq!(first_block.entries.is_empty(), expected_step_s == 0);
+        let expired = Outcome::Rejected(Rejection::Expired);
+        assert!(first_block.entries.iter().all(|entry| entry.outcome == expired));
+        assert_eq!(chain.run_block(list_batches(11..16)).header.ledger_time, end_time);
+    }
 }
 
 /// Its batch omits the peers' clock readings.
@@ -279,12 +289,12 @@ fn request_executes_once_ledger_time_is_within_two_seconds_of_its_creation() {
     }
 }
 
-/// An open bug: see `journal/bugs/b115-idle-backdating.md`. The lane has held the request for 20 s.
+/// The lane has held the request for 20 s. The voters require a current timestamp of the cut.
 #[test]
-#[should_panic(expected = "the receipt is dated before its block")]
 fn faulty_lane_cannot_date_a_delayed_request_at_its_creation() {
     let true_time = START_TIME + 20 * SECOND;
-    let block = Chain::new().run_block([(0, true_time)].into_iter());
+    let block =
+        Chain { timestamp: true_time, ..Chain::new() }.run_block([(0, true_time)].into_iter());
     let is_current = block.entries.is_empty() || block.header.ledger_time + 2 * SECOND > true_time;
     assert!(is_current, "the receipt is dated before its block");
 }

@@ -318,7 +318,8 @@ impl HotStuff2 {
             if availability >= Availability::WeaklyCertified {
                 self.report_batch_delay(host, view);
             }
-            if availability != Availability::Stored || !host.permits_cut(block.vote.value.slot, cut)
+            if availability != Availability::Stored
+                || !self.context.permits_cut(host, block.vote.value.slot, cut)
             {
                 return;
             }

@@ -11,6 +11,7 @@ const CLOSING_DIVISOR: u64 = 8;
 ///
 /// Each lane gets the highest tip that any header names. The cut closes the epoch once every active
 /// lane runs the next one, which cannot commit before that, or once f + 1 have waited too long.
+/// Its timestamp is their median.
 pub fn derive_cut(configuration: &EpochConfiguration, contents: &[&RoundContent]) -> Cut {
     let replica_count = configuration.leader_order.len();
     let mut tips = vec![Tip::default(); replica_count];
@@ -24,5 +25,8 @@ pub fn derive_cut(configuration: &EpochConfiguration, contents: &[&RoundContent]
     };
     let closes_epoch = count_closing(0) == contents.len()
         || count_closing(configuration.overlap / CLOSING_DIVISOR) > get_fault_bound(replica_count);
-    Cut { proposer: NO_LEADER, tips, closes_epoch }
+    let mut timestamps: Vec<_> = contents.iter().map(|content| content.timestamp).collect();
+    timestamps.sort_unstable();
+    let timestamp = timestamps.get(timestamps.len() / 2).copied().unwrap_or(0);
+    Cut { proposer: NO_LEADER, tips, closes_epoch, timestamp }
 }

@@ -173,6 +173,7 @@ impl Rounds {
             tips: input.tips,
             executed_slot: input.executed_slot,
             closing_round_count: self.closing_round_count,
+            timestamp: input.timestamp,
         };
         let vote = context.sign_vote(VoteKind::Proposal, &content.create_ballot(round));
         let header = Arc::new(RoundHeader { vote, content });

@@ -120,7 +120,7 @@ impl SlotVoter<'_> {
         };
         let is_permitted = is_binding
             || (!is_replaced(self.context, self.host, self.view)
-                && self.host.permits_cut(self.slot, cut));
+                && self.context.permits_cut(self.host, self.slot, cut));
         let availability = self.host.check_batches(cut, status);
         if is_permitted { availability } else { Availability::Unknown }
     }

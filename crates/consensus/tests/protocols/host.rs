@@ -60,13 +60,17 @@ pub fn create_cut(replica_count: usize, proposer: ReplicaId, position: u64) -> C
     Cut {
         proposer,
         tips: vec![Tip { position, ..Tip::default() }; replica_count],
-        closes_epoch: false,
+        ..Cut::default()
     }
 }
 
 impl Host for TestHost {
     fn get_time(&self) -> Micros {
         self.now
+    }
+
+    fn get_cluster_time(&self) -> Option<Micros> {
+        Some(0)
     }
 
     fn get_environment(&self) -> &Environment {
@@ -106,7 +110,7 @@ impl Host for TestHost {
         let tip =
             BatchId { lane: self.own_id, position: self.next_position, digest: Digest::default() };
         let tips = [tip].into_iter().chain(self.citation).collect();
-        RoundInput { tips, executed_slot: 0, is_closing: self.is_closing }
+        RoundInput { tips, executed_slot: 0, is_closing: self.is_closing, timestamp: 0 }
     }
 
     fn get_availability(&self, id: &BatchId) -> Availability {

@@ -303,7 +303,7 @@ fn lock_beats_the_other_side_of_split_votes() {
     let [minority_cut, locked_cut] = [1, 2].map(|position| {
         let positions = [1, (1 << 32) + 1, (2 << 32) + 1, position];
         let tips = positions.map(|position| Tip { position, ..Tip::default() }).to_vec();
-        Cut { proposer: NO_LEADER, tips, closes_epoch: false }
+        Cut { proposer: NO_LEADER, tips, ..Cut::default() }
     });
     let lock = create_ballot(0, 1, &locked_cut);
     cluster.inject_message(3, 2, Message::Vote(cluster.sign_vote(3, VoteKind::Prepare, lock)));

@@ -68,7 +68,12 @@ impl Takeover<'_, '_> {
         let (leader, keys) = (self.byzantine_ids[0], self.transit.keys);
         let mut tips = vec![Tip::default(); keys.committee.get_size()];
         tips[usize::from(leader)] = batch.id.get_tip();
-        let cut = Arc::new(Cut { proposer: leader, tips, closes_epoch: false });
+        let cut = Arc::new(Cut {
+            proposer: leader,
+            tips,
+            closes_epoch: false,
+            timestamp: self.transit.unix_time,
+        });
         let vote =
             Vote { slot: self.vote.slot + offset, digest: cut.compute_digest(), ..self.vote };
         for &byzantine_id in self.byzantine_ids {

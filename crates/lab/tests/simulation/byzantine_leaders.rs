@@ -74,7 +74,12 @@ fn run_bursts(policy: Policy, get_tip_age: impl Fn(bool) -> Micros) -> RunOutcom
             let create_proposal = |slot| {
                 let time = transit.time.saturating_sub(get_tip_age(slot == void_slot));
                 let tips = tip_history.range(..=time).next_back().unwrap().1.clone();
-                let cut = Arc::new(Cut { proposer: 0, tips, closes_epoch: true });
+                let cut = Arc::new(Cut {
+                    proposer: 0,
+                    tips,
+                    closes_epoch: true,
+                    timestamp: transit.unix_time,
+                });
                 let vote = Vote { slot, digest: cut.compute_digest(), ..vote };
                 let proposal =
                     Proposal { vote: transit.keys.create_keyring(0).sign_value(vote), cut };

@@ -1,12 +1,19 @@
 //! A cluster without load nearly stops, and the requests after a pause do not notice.
 
+use std::sync::Arc;
+
+use wulan_consensus::{ChainBlock, Message, Proposal, compute_block_digest};
 use wulan_lab::scenario::{FaultKind, Rate};
-use wulan_lab::simulation::{Plan, RunOutcome, Traffic};
+use wulan_lab::simulation::{Plan, RunOutcome, Traffic, Transit, run_scripted_plan};
 use wulan_replica::{MemberHealth, PeerMessage, Problem, ReplicaStatus};
-use wulan_types::{Micros, Policy, ProtocolKind, Replication, SECOND};
+use wulan_types::{
+    AccountId, BankId, Batch, Entry, Micros, Operation, Policy, ProtocolKind, Replication, Request,
+    SECOND, Tip, Vote,
+};
 
 use crate::support::{
-    add_disruption, create_fault, create_partition, create_plan, run_checked, run_scripted,
+    add_disruption, create_fault, create_partition, create_plan, get_vote, mark_byzantine,
+    run_checked, run_scripted,
 };
 
 const PBFT: Policy = Policy::Fixed(ProtocolKind::Pbft);
@@ -97,6 +104,80 @@ fn assert_no_back_dated_entry(outcome: &RunOutcome, max_lag_us: Micros) {
         let latest = block.entries.iter().map(|entry| entry.id.created_at).max().unwrap_or(0);
         let lag_us = latest.saturating_sub(block.header.ledger_time);
         assert!(lag_us <= max_lag_us, "block {} is {lag_us} us behind", block.header.height);
+    }
+}
+
+/// Makes the proposals of member 0 claim `timestamp`.
+fn replace_timestamp(transit: &mut Transit, timestamp: Micros) {
+    let PeerMessage::Consensus { message, .. } = &mut transit.message else { return };
+    let sign_vote =
+        |vote, digest| transit.keys.create_keyring(0).sign_value(Vote { digest, ..vote });
+    match message {
+        Message::Proposal(Proposal { vote, cut }) if vote.signer == 0 => {
+            Arc::make_mut(cut).timestamp = timestamp;
+            *vote = sign_vote(vote.value, cut.compute_digest());
+        }
+        Message::Block(block) if block.vote.signer == 0 => {
+            let ChainBlock { vote, parent, cut } = Arc::make_mut(block);
+            Arc::make_mut(cut).timestamp = timestamp;
+            *vote =
+                sign_vote(vote.value, compute_block_digest(vote.value.view, parent.as_ref(), cut));
+        }
+        _ => {}
+    }
+}
+
+/// In the pause, member 6 orders a request that is 15 s old. The cuts of member 0, which is the
+/// first leader, are dated `error_s` from the true time.
+#[test]
+fn faulty_lane_and_leader_cannot_choose_the_time_of_a_delayed_request() {
+    use ProtocolKind::{HotStuff2, Leaderless, Pbft, Sbft, Zyzzyva};
+    for (protocol, error_s) in
+        [(Pbft, 0), (Leaderless, 0), (Zyzzyva, -15), (Sbft, -15), (HotStuff2, -15), (Zyzzyva, 15)]
+    {
+        let mut plan = create_paused_plan(Policy::Fixed(protocol), 24.0, 0.0);
+        plan.scenario.replicas = 7;
+        mark_byzantine(&mut plan, &[0, 6]);
+        let (mut parent, mut ordered_at) = (Tip::default(), None);
+        let outcome = run_scripted_plan(&plan, |transit| {
+            let (keys, now) = (transit.keys, transit.unix_time);
+            if let PeerMessage::Batch(batch) = &transit.message
+                && batch.id.lane == 6
+            {
+                parent = parent.max(batch.id.get_tip());
+            }
+            // The process of member 6 would fork the lane.
+            transit.drop_if(ordered_at.is_some() && transit.from == 6);
+            if ordered_at.is_some() && error_s != 0 {
+                let timestamp =
+                    get_vote(&transit.message).and_then(|(_, cut)| Some(cut?.timestamp));
+                replace_timestamp(
+                    transit,
+                    timestamp.unwrap_or(0).saturating_add_signed(error_s * SECOND as i64),
+                );
+            }
+            if transit.time > 22 * SECOND && ordered_at.is_none() {
+                ordered_at = Some(now);
+                let (signer, time) = (keys.create_signer("terminal", 6, 0), now - 15 * SECOND);
+                let read = Operation::Balance { account: AccountId { bank: BankId(6), number: 0 } };
+                let request = Request::sign(&*signer, &keys.committee.cluster_id, time, read, &[]);
+                let batch = Batch::sign(
+                    &keys.create_keyring(6),
+                    parent,
+                    time,
+                    vec![],
+                    vec![request.unwrap()],
+                );
+                let message = PeerMessage::Batch(batch.into());
+                transit.injections.extend((0..6).map(|to| (6, to, message.clone())));
+            }
+        });
+        let ordered_at = ordered_at.unwrap();
+        let is_delayed = |entry: &Entry| entry.id.created_at == ordered_at - 15 * SECOND;
+        let block = outcome.chain.iter().find(|block| block.entries.iter().any(is_delayed));
+        let block = block.unwrap_or_else(|| panic!("{protocol}, error_s {error_s}: not executed"));
+        let error_us = block.header.ledger_time.abs_diff(ordered_at);
+        assert!(error_us < 3 * SECOND / 2, "{protocol}, error_s {error_s}: off by {error_us} us");
     }
 }
 

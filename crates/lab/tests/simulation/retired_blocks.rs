@@ -38,7 +38,7 @@ fn sign_with_genesis_keys(keys: &TestCluster, signers: ReplicaSet, digest: Diges
 fn forge_cut(keys: &TestCluster, signers: ReplicaSet, metadata: &mut BlockMetadata, batch: &Batch) {
     let mut tips = vec![Tip::default(); keys.committee.get_size()];
     (tips[0], tips[2]) = (batch.id.get_tip(), Tip { position: 1 << 30, digest: Digest([1; 32]) });
-    (metadata.cut, metadata.batches) = (Cut { proposer: 0, tips, closes_epoch: false }, Vec::new());
+    (metadata.cut, metadata.batches) = (Cut { proposer: 0, tips, ..Cut::default() }, Vec::new());
     let BlockCertificate { header, signatures } = &mut metadata.certificate;
     header.cut_digest = metadata.cut.compute_digest();
     header.summary_digest =

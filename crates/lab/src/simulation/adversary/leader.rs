@@ -12,6 +12,7 @@ use super::ack_log::AckLog;
 use super::context::{Context, Injection};
 use super::strategy::{Closing, LeaderStrategy};
 use crate::byzantine::create_false_acks;
+use crate::simulation::queue::UNIX_START;
 
 /// One view of a stable leader, from the first slot that the adversary proposes.
 struct Term {
@@ -149,7 +150,8 @@ impl<'a> Leader<'a> {
             let tips =
                 self.ack_log.choose_tips(context.now, &self.strategy.tips, context.controlled);
             let closes_epoch = self.strategy.closing.sets_flag(block.cut.closes_epoch);
-            let cut = Arc::new(Cut { proposer: leader, tips, closes_epoch });
+            let timestamp = block.cut.timestamp;
+            let cut = Arc::new(Cut { proposer: leader, tips, closes_epoch, timestamp });
             let digest = compute_block_digest(vote.view, block.parent.as_ref(), &cut);
             let vote = context.keys.create_keyring(leader).sign_value(Vote { digest, ..vote });
             self.ack_tips(context, &cut.tips);
@@ -216,6 +218,7 @@ impl<'a> Leader<'a> {
             proposer: term.leader,
             tips: self.ack_log.choose_tips(context.now, choice, context.controlled),
             closes_epoch: strategy.closing.sets_flag(is_after_decision),
+            timestamp: UNIX_START + context.now,
         });
         if is_after_decision && cut.closes_epoch {
             term.closing_slot.get_or_insert(slot);

@@ -114,7 +114,12 @@ impl Forger<'_> {
             })),
             MessageKind::Round => {
                 let tips = self.list_forged_ids(1);
-                let content = RoundContent { tips, executed_slot: slot, closing_round_count: slot };
+                let content = RoundContent {
+                    tips,
+                    executed_slot: slot,
+                    closing_round_count: slot,
+                    timestamp: self.get_unix_time(),
+                };
                 let vote = sign_proposal(0, content.create_ballot(slot).digest);
                 Message::Round(Arc::new(RoundHeader { vote, content }))
             }

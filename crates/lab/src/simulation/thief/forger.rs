@@ -172,7 +172,7 @@ impl<'a> Forger<'a> {
     pub fn fork_own_lane(&self, rng: &mut ChaCha8Rng) -> Batch {
         let position = self.get_own_position().max(self.get_claimed_incarnation() << SEQUENCE_BITS);
         let parent = Tip { position, digest: Digest::default() };
-        let timestamp = UNIX_START + self.world.queue.now + rng.random_range(0..2);
+        let timestamp = self.get_unix_time() + rng.random_range(0..2);
         Batch::sign(&self.keyring, parent, timestamp, Vec::new(), Vec::new())
     }
 
@@ -185,13 +185,22 @@ impl<'a> Forger<'a> {
         (0..).zip(&*self.subject.lane_positions).map(forge_id).collect()
     }
 
+    pub fn get_unix_time(&self) -> wulan_types::Micros {
+        UNIX_START + self.world.queue.now
+    }
+
     /// Returns the empty cut, or one of forged batches.
     pub fn sample_cut(&self, rng: &mut ChaCha8Rng) -> Cut {
         if rng.random() {
             return Cut::default();
         }
         let tips = self.list_forged_ids(1).iter().map(BatchId::get_tip).collect();
-        Cut { proposer: self.keyring.own_id, tips, closes_epoch: false }
+        Cut {
+            proposer: self.keyring.own_id,
+            tips,
+            closes_epoch: false,
+            timestamp: self.get_unix_time(),
+        }
     }
 
     /// Returns the chain's header at `height`, or one of the subject's epoch, with `cut` in place
