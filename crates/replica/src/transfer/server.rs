@@ -103,7 +103,7 @@ impl TransferServer {
 
     /// Returns the rate of `peer`, times `factor`, for a number of active peers. They share the spare
     /// rate, so f cost no more than one. A peer that declines batches also gets the own lane's rate
-    /// in their place. Its download then outruns the cluster under any load.
+    /// in their place, and a quarter more. Its download then outruns the cluster under any load.
     fn create_rate_function(
         &self,
         context: &Context,
@@ -113,7 +113,7 @@ impl TransferServer {
         let spare_rate =
             compute_spare_rate(context.config.min_served_bytes_per_s, context.load_permille);
         let lane_rate = match context.peers.get_peer(peer).progress.declines_batches {
-            true => self.lane_bytes.iter().map(|(_, byte_count)| byte_count).sum(),
+            true => self.lane_bytes.iter().map(|(_, byte_count)| byte_count).sum::<u64>() * 5 / 4,
             false => 0,
         };
         let max_rate = context.config.served_bytes_per_s;
