@@ -3,11 +3,14 @@
 mod datagram_path;
 mod datagram_socket;
 mod dialing;
+mod link;
 mod pool;
 mod routes;
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -16,21 +19,23 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, mpsc, oneshot};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 use wulan_network::{enable_keepalive, tls};
 use wulan_types::{
-    CLIENT_PROTOCOL, ClientMessage, DATAGRAM_CLIENT_PROTOCOL, Digest, MAX_SERVER_MESSAGE_BYTES,
-    Micros, PublicKey, ReplicaId, ServerMessage, decode, encode_client_message,
+    CLIENT_PROTOCOL, ClientMessage, DATAGRAM_CLIENT_PROTOCOL, DETACHABLE_CLIENT_PROTOCOL, Digest,
+    MAX_SERVER_MESSAGE_BYTES, Micros, PublicKey, ReplicaId, ServerMessage, decode,
+    encode_client_message,
 };
 
 use self::datagram_path::DatagramPath;
+use self::link::Link;
 pub(crate) use self::pool::ConnectionPool;
 use self::routes::RouteTable;
 use crate::client::Shared;
-use crate::{Cluster, ConnectionFailure, DelayFunction};
+use crate::{Cluster, ConnectionFailure};
 
 /// Bounds a handshake, the wait for a reply, and a write, and with that the queue to a replica that
 /// does not read.
@@ -48,31 +53,9 @@ pub(crate) enum Command {
     ReportStatus(oneshot::Sender<Result<(), String>>),
 }
 
-/// A command, and the time before which emulation holds it back.
-type QueuedCommand = (Command, Option<Instant>);
-
-#[derive(Clone)]
-struct Link {
-    replica: ReplicaId,
-    delay_to_replica: Option<DelayFunction>,
-}
-
-impl Link {
-    fn get_delay(&self) -> Option<Duration> {
-        let delay = self.delay_to_replica.as_ref()?(self.replica);
-        (!delay.is_zero()).then_some(delay)
-    }
-
-    async fn emulate_delays(&self, count: u32) {
-        if let Some(delay) = self.get_delay() {
-            sleep(count * delay).await;
-        }
-    }
-
-    fn get_release_time(&self) -> Option<Instant> {
-        self.get_delay().map(|delay| Instant::now() + delay)
-    }
-}
+/// A command, and the time before which emulation holds it back. Boxed, because a channel allocates
+/// 32 slots.
+type QueuedCommand = Box<(Command, Option<Instant>)>;
 
 /// The handle of a connection. Dropping the last one closes the connection.
 #[derive(Clone)]
@@ -92,7 +75,8 @@ impl Connection {
             cluster: shared.cluster.clone(),
             routes: Mutex::default(),
             datagram_path: Mutex::default(),
-            datagram_sent: Notify::new(),
+            reset: Notify::new(),
+            unanswered_count: AtomicUsize::new(0),
             reply_deadline: Mutex::default(),
             commands: commands.downgrade(),
         });
@@ -117,14 +101,13 @@ impl Connection {
     pub(crate) fn queue_command(&self, command: Command) {
         // If the connection has just closed, the submission's timer sends the message again.
         let Some(task) = self.task.upgrade() else { return };
-        let release_at = task.link.get_release_time();
         if let Command::Send { message, hedge_age, sender } = &command {
             task.add_route(message, sender.clone());
-            if release_at.is_none() && task.try_send_datagram(message, *hedge_age) {
+            if task.try_send_datagram(message, *hedge_age) {
                 return;
             }
         }
-        let _ = self.commands.send((command, release_at));
+        let _ = self.commands.send((command, task.link.get_release_time()).into());
     }
 }
 
@@ -135,7 +118,10 @@ struct Task {
     cluster: Arc<Cluster>,
     routes: Mutex<RouteTable>,
     datagram_path: Mutex<Option<DatagramPath>>,
-    datagram_sent: Notify,
+    /// Notified when the replica does not know the datagram session.
+    reset: Notify,
+    /// At least the messages on the stream that await their reply.
+    unanswered_count: AtomicUsize,
     /// Set by the first write since the replica's last message.
     reply_deadline: Mutex<Option<Instant>>,
     commands: mpsc::WeakUnboundedSender<QueuedCommand>,
@@ -150,28 +136,24 @@ fn classify_connect_error(error: &io::Error) -> ConnectionFailure {
 
 impl Task {
     async fn run_connection(self: Arc<Self>, mut commands: mpsc::UnboundedReceiver<QueuedCommand>) {
-        // Boxed, so that an established connection does not keep the handshake's memory.
-        let handshake = Box::pin(timeout(IO_TIMEOUT, self.connect_stream())).await;
-        let handshake = handshake.unwrap_or_else(|elapsed| Err(elapsed.into()));
-        let (failure, connect_error) = match handshake {
-            Ok(stream) => {
-                self.open_datagram_path(&stream).await;
-                let accepts_hedges = stream.get_ref().1.alpn_protocol().is_some();
-                let (reader, writer) = tokio::io::split(stream);
-                let failure = tokio::select! {
-                    biased;
-                    _ = self.write_messages(writer, &mut commands, accepts_hedges) => ConnectionFailure::Closed,
-                    failure = self.read_messages(reader) => failure,
-                    failure = self.run_datagram_timer() => failure,
-                    () = self.wait_for_reply_timeout() => ConnectionFailure::Closed,
-                };
-                (failure, None)
+        let (failure, connect_error) = loop {
+            // Boxed, so that a detached session keeps the memory of neither.
+            let handshake = Box::pin(timeout(IO_TIMEOUT, self.connect_stream())).await;
+            let stream = match handshake.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+                Ok(stream) => stream,
+                Err(error) => break (classify_connect_error(&error), Some(error)),
+            };
+            if let Err(failure) = Box::pin(self.exchange_messages(stream, &mut commands)).await {
+                break (failure, None);
             }
-            Err(error) => (classify_connect_error(&error), Some(error)),
+            if self.wait_for_stream_message(&mut commands).await.is_none() {
+                break (ConnectionFailure::Closed, None);
+            }
+            self.close_datagram_path();
         };
         commands.close();
-        while let Some((command, _)) = commands.recv().await {
-            if let (Command::ReportStatus(caller), Some(error)) = (command, &connect_error) {
+        while let Some(command) = commands.recv().await {
+            if let (Command::ReportStatus(caller), Some(error)) = (command.0, &connect_error) {
                 drop(caller.send(Err(error.to_string())));
             }
         }
@@ -179,6 +161,40 @@ impl Task {
             sender.update_state(|state, now| {
                 state.terminal.handle_disconnected(now, self.link.replica, failure);
             });
+        }
+    }
+
+    /// Returns `Ok` once the replica has detached the datagram session.
+    async fn exchange_messages(
+        self: &Arc<Self>,
+        stream: Box<TlsStream<TcpStream>>,
+        commands: &mut mpsc::UnboundedReceiver<QueuedCommand>,
+    ) -> Result<(), ConnectionFailure> {
+        self.open_datagram_path(&stream).await;
+        let accepts_hedges = stream.get_ref().1.alpn_protocol().is_some();
+        let (reader, writer) = tokio::io::split(stream);
+        tokio::select! {
+            biased;
+            _ = self.write_messages(writer, commands, accepts_hedges) => Err(ConnectionFailure::Closed),
+            result = self.read_messages(reader) => result,
+            () = self.wait_for_reply_timeout() => Err(ConnectionFailure::Closed),
+        }
+    }
+
+    /// Waits while datagrams suffice. Returns `None` if the session is reset or unneeded.
+    async fn wait_for_stream_message(
+        &self,
+        commands: &mut mpsc::UnboundedReceiver<QueuedCommand>,
+    ) -> Option<()> {
+        loop {
+            let command = tokio::select! {
+                command = self.receive_command(commands) => command?,
+                () = self.reset.notified() => return None,
+            };
+            match command.0 {
+                Command::ReportStatus(caller) => drop(caller.send(Ok(()))),
+                Command::Send { .. } => return self.commands.upgrade()?.send(command).ok(),
+            }
         }
     }
 
@@ -193,7 +209,10 @@ impl Task {
         }
         let mut config =
             tls::create_client_config(&self.transport_key.0).map_err(io::Error::other)?;
-        config.alpn_protocols = vec![DATAGRAM_CLIENT_PROTOCOL.to_vec(), CLIENT_PROTOCOL.to_vec()];
+        config.alpn_protocols =
+            [DETACHABLE_CLIENT_PROTOCOL, DATAGRAM_CLIENT_PROTOCOL, CLIENT_PROTOCOL]
+                .map(Vec::from)
+                .into();
         Ok(configs.entry(self.transport_key).or_insert(Arc::new(config)).clone())
     }
 
@@ -229,19 +248,17 @@ impl Task {
         accepts_hedges: bool,
     ) -> io::Result<()> {
         let mut buffer = Vec::new();
-        while let Some((command, release_at)) = self.receive_command(commands).await {
+        while let Some(queued) = self.receive_command(commands).await {
+            let (command, release_at) = *queued;
             if let Some(release_at) = release_at {
                 write_buffer(&mut writer, &mut buffer).await?;
                 sleep_until(release_at).await;
             }
             match command {
                 Command::Send { message, hedge_age, .. } => {
-                    if release_at.is_none() || !self.try_send_datagram(&message, hedge_age) {
-                        append_frame(&mut buffer, &message, hedge_age.filter(|_| accepts_hedges));
-                        self.reply_deadline
-                            .lock()
-                            .get_or_insert_with(|| Instant::now() + IO_TIMEOUT);
-                    }
+                    append_frame(&mut buffer, &message, hedge_age.filter(|_| accepts_hedges));
+                    self.unanswered_count.fetch_add(1, Relaxed);
+                    self.reply_deadline.lock().get_or_insert_with(|| Instant::now() + IO_TIMEOUT);
                 }
                 Command::ReportStatus(caller) => drop(caller.send(Ok(()))),
             }
@@ -273,8 +290,8 @@ impl Task {
         }
     }
 
-    /// Passes messages to their terminals until the connection fails.
-    async fn read_messages(&self, reader: impl AsyncRead + Unpin) -> ConnectionFailure {
+    /// Passes messages to their terminals until the connection fails or is detached.
+    async fn read_messages(&self, reader: impl AsyncRead + Unpin) -> Result<(), ConnectionFailure> {
         let codec = LengthDelimitedCodec::builder()
             .little_endian()
             .max_frame_length(MAX_SERVER_MESSAGE_BYTES)
@@ -295,11 +312,28 @@ impl Task {
             let message = match frame {
                 Some(Ok(frame)) => decode::<ServerMessage>(&frame),
                 Some(Err(error)) if error.kind() == ErrorKind::InvalidData => Err(error.into()),
-                Some(Err(_)) | None => return ConnectionFailure::Closed,
+                Some(Err(_)) | None => return Err(ConnectionFailure::Closed),
             };
-            let Ok(message) = message else { return ConnectionFailure::Malformed };
+            let message = message.map_err(|_| ConnectionFailure::Malformed)?;
+            if message == ServerMessage::DETACHED || message == ServerMessage::PORT_FULL {
+                for (release_at, earlier) in delayed {
+                    sleep_until(release_at).await;
+                    self.deliver_message(earlier);
+                }
+                return match (
+                    message == ServerMessage::DETACHED,
+                    self.unanswered_count.load(Relaxed),
+                ) {
+                    (true, 0) => Ok(()),
+                    (true, _) => Err(ConnectionFailure::Closed),
+                    (false, _) => Err(ConnectionFailure::PortFull),
+                };
+            }
             let message = message.expand_receipt(&mut last_certificate);
             if message.is_final_reply() {
+                _ = self
+                    .unanswered_count
+                    .fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1));
                 self.update_endpoint(|endpoint, _| endpoint.remove_request(&message.get_digest()));
             }
             match self.link.get_release_time().or(next_release) {

@@ -1,6 +1,7 @@
 //! Carries a request and its reply as one UDP datagram each, in a Noise session beside the TLS
 //! connection. `docs/wire-format.md` has the format.
 
+mod cipher;
 mod noise;
 mod payload;
 mod replica_endpoint;
@@ -9,10 +10,7 @@ mod terminal_endpoint;
 mod tests;
 
 use std::io;
-use std::net::SocketAddr;
-use std::sync::Arc;
-
-use tokio::task::coop::unconstrained;
+use std::net::{SocketAddr, UdpSocket};
 
 pub use self::noise::SessionSecret;
 pub use self::replica_endpoint::{Poll, ReplicaEndpoint, TerminalDatagram};
@@ -21,14 +19,11 @@ pub use self::terminal_endpoint::{MIN_REPLY_TIMEOUT, TerminalEndpoint, Transmiss
 /// The UDP payload of a 1,450-byte IPv4 packet. With IPv6, it fits an Ethernet frame.
 pub const MAX_DATAGRAM_BYTES: usize = 1_422;
 
-/// With tokio's own limit of 128, a busy runtime lets the socket's buffer overflow.
-const DATAGRAMS_PER_YIELD: usize = 4_096;
-
 /// Names a TLS session in its datagrams.
 pub type SessionId = [u8; 8];
 
-/// Binds a socket with buffers of up to `buffer_bytes`, as far as the kernel grants them.
-pub fn bind_socket(address: SocketAddr, buffer_bytes: usize) -> io::Result<tokio::net::UdpSocket> {
+/// Binds a non-blocking socket with buffers of up to `buffer_bytes`, as far as the kernel grants them.
+pub fn bind_socket(address: SocketAddr, buffer_bytes: usize) -> io::Result<UdpSocket> {
     let socket =
         socket2::Socket::new(socket2::Domain::for_address(address), socket2::Type::DGRAM, None)?;
     if address.is_ipv6() {
@@ -39,36 +34,17 @@ pub fn bind_socket(address: SocketAddr, buffer_bytes: usize) -> io::Result<tokio
     // Some systems reject a size above their limit instead of lowering it.
     socket.set_recv_buffer_size(buffer_bytes).ok();
     socket.set_send_buffer_size(buffer_bytes).ok();
-    tokio::net::UdpSocket::from_std(socket.into())
+    Ok(socket.into())
 }
 
-/// Reads a socket that serves many sessions.
-pub struct DatagramReceiver {
-    socket: Arc<tokio::net::UdpSocket>,
-    buffer: [u8; MAX_DATAGRAM_BYTES],
-    received_count: usize,
+/// Returns the reset that answers a transport message of an unknown session. It is only the session's
+/// id, which is shorter than any message, so a reset never causes another.
+pub fn create_reset(datagram: &[u8]) -> Option<&SessionId> {
+    parse_session_id(datagram).filter(|_| noise::is_transport_message(datagram))
 }
 
-impl DatagramReceiver {
-    pub fn new(socket: Arc<tokio::net::UdpSocket>) -> Self {
-        Self { socket, buffer: [0; MAX_DATAGRAM_BYTES], received_count: 0 }
-    }
-
-    /// Returns the next datagram and its source.
-    pub async fn receive_datagram(&mut self) -> (&[u8], SocketAddr) {
-        loop {
-            self.received_count = (self.received_count + 1) % DATAGRAMS_PER_YIELD;
-            if self.received_count == 0 {
-                tokio::task::yield_now().await;
-            }
-            // An error reports an earlier datagram as undeliverable.
-            if let Ok((length, source)) =
-                unconstrained(self.socket.recv_from(&mut self.buffer)).await
-            {
-                return (&self.buffer[..length], source);
-            }
-        }
-    }
+pub fn is_reset(datagram: &[u8]) -> bool {
+    datagram.len() == size_of::<SessionId>()
 }
 
 /// Returns the unauthenticated session id of `datagram`.

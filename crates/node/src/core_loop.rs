@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crossbeam_channel::Sender;
-use tokio::sync::mpsc;
 use wulan_replica::{Action, Core, Event, PeerMessage, Priority};
 use wulan_storage::Log;
 use wulan_storage::Storage;
@@ -39,7 +38,6 @@ pub(crate) struct Outputs {
     pub log: Log,
     pub verifier: Arc<Verifier>,
     pub sessions: Arc<SessionRegistry>,
-    pub replies: mpsc::Sender<Vec<Reply>>,
     pub jobs: JobQueues,
     pub recorder: Recorder,
     /// The replayed blocks of a start without space, since `history_file` may be on the same disk.
@@ -114,7 +112,7 @@ impl Outputs {
             self.verifier.submit_member_work(&mut works);
         }
         if !replies.is_empty() {
-            self.count_drop(self.replies.try_send(replies).is_err());
+            self.count_drop(!self.sessions.queue_replies(replies));
         }
     }
 

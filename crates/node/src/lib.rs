@@ -5,7 +5,8 @@
 //! | `core` | The replica's state machine. It neither decodes, hashes payloads nor blocks on I/O. |
 //! | network threads | Links to peers. They decode and hash what they receive. |
 //! | `verify`, `verify-new`, `verify-suspect` | Signatures of batches and requests, in groups |
-//! | `client` | TLS connections of terminals, receipts, HTTP |
+//! | `port` | Terminals' datagrams, and the distribution of replies |
+//! | `client` | TLS connections of terminals, HTTP |
 //! | `job`, `job-read`, `job-long`, `encode` | State transfer, terminals' reads, snapshots, large messages |
 //! | `operator`, `observer`, `signals` | The operator port; samples and rows of the timeline; SIGTERM and SIGHUP |
 //! | `archive` | Polls the status of the archive process |

@@ -17,6 +17,8 @@ pub const MAX_SERVER_MESSAGE_BYTES: usize = 4 * 1024 * 1024;
 pub const CLIENT_PROTOCOL: &[u8] = b"wulan-client/2";
 /// The same for a terminal that also sends datagrams.
 pub const DATAGRAM_CLIENT_PROTOCOL: &[u8] = b"wulan-client/2+noise";
+/// The same for a terminal that also understands [`Notice::Detached`].
+pub const DETACHABLE_CLIENT_PROTOCOL: &[u8] = b"wulan-client/3+noise";
 
 /// A message from a terminal.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -108,9 +110,16 @@ pub enum Notice {
     Delayed,
     /// The replica has dropped a hedge, because its own requests of that age are waiting too.
     HedgeDeclined,
+    /// The replica closes the connection, and keeps its datagram session. The digest is zero.
+    Detached,
 }
 
 impl ServerMessage {
+    /// The last message on a connection that exceeds a limit of the client port.
+    pub const PORT_FULL: Self = Self::Refusal { digest: Digest([0; 32]), reason: Refusal::Busy };
+    /// The last message on a connection whose datagram session continues.
+    pub const DETACHED: Self = Self::Notice { digest: Digest([0; 32]), notice: Notice::Detached };
+
     /// Returns whether the replica sends nothing more about this copy of the request or query.
     pub fn is_final_reply(&self) -> bool {
         !matches!(self, Self::Notice { notice: Notice::Redirect | Notice::Delayed, .. })

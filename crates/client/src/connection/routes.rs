@@ -1,9 +1,9 @@
 //! Finds the terminals that a connection's replies are for.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::sync::Weak;
 
+use foldhash::HashMap;
 use wulan_types::{Digest, Micros, SECOND, ServerMessage};
 
 use crate::client::Shared;

@@ -64,6 +64,8 @@ pub enum ConnectionFailure {
     Closed,
     /// The replica refused the connection or failed the handshake.
     Unreachable,
+    /// The replica has reached its limit of terminals.
+    PortFull,
     /// The replica sent bytes that do not decode.
     Malformed,
 }

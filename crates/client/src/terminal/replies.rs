@@ -25,13 +25,17 @@ impl Terminal {
     ) {
         match failure {
             ConnectionFailure::Closed => {}
-            ConnectionFailure::Unreachable => {
+            ConnectionFailure::Unreachable | ConnectionFailure::PortFull => {
                 self.cluster.lock_selector().get_breaker_mut(replica).record_failure(now)
             }
             ConnectionFailure::Malformed => self.record_invalid_answer(now, replica),
         }
         self.certificates.remove(&replica);
-        self.fail_attempts(now, replica);
+        let state = match failure {
+            ConnectionFailure::PortFull => AttemptState::Refused(Refusal::Busy),
+            _ => AttemptState::Failed,
+        };
+        self.end_attempts(now, replica, state);
     }
 
     /// Handles a message from `replica`. Messages of one connection come in order.
@@ -79,6 +83,7 @@ impl Terminal {
                 self.cluster.lock_selector().record_delay_report(now, replica);
                 true
             }
+            ServerMessage::Notice { notice: Notice::Detached, .. } => true,
             ServerMessage::Answer { digest, answer } => self
                 .list_tickets(digest, replica)
                 .pop()
@@ -87,7 +92,7 @@ impl Terminal {
         if !is_valid {
             self.record_invalid_answer(now, replica);
             self.request_changes(now, replica, known_count);
-            self.fail_attempts(now, replica);
+            self.end_attempts(now, replica, AttemptState::Failed);
         }
         self.release_requests(now);
     }
@@ -183,9 +188,9 @@ impl Terminal {
         true
     }
 
-    fn fail_attempts(&mut self, now: Micros, replica: ReplicaId) {
+    fn end_attempts(&mut self, now: Micros, replica: ReplicaId, state: AttemptState) {
         for ticket in self.submissions.keys().copied().collect::<Vec<_>>() {
-            self.end_attempt(now, ticket, replica, AttemptState::Failed);
+            self.end_attempt(now, ticket, replica, state.clone());
         }
     }
 

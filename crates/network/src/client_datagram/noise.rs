@@ -3,6 +3,7 @@
 use rustls::ConnectionCommon;
 use snow::{Builder, HandshakeState, StatelessTransportState};
 
+use super::cipher::{KEY_BYTES, Resolver, TAG_BYTES};
 use super::{MAX_DATAGRAM_BYTES, SessionId};
 
 /// The largest payload of a transport message.
@@ -11,8 +12,6 @@ pub(super) const MAX_PAYLOAD_BYTES: usize = MAX_DATAGRAM_BYTES - HEADER_BYTES - 
 const NOISE_PROTOCOL: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
 const EXPORTER_LABEL: &[u8] = b"EXPERIMENTAL wulan client noise";
 const HEADER_BYTES: usize = size_of::<SessionId>() + size_of::<u32>();
-const TAG_BYTES: usize = 16;
-const KEY_BYTES: usize = 32;
 /// Stands for the nonce in the header of a handshake message.
 const HANDSHAKE_MARKER: u32 = u32::MAX;
 /// Both handshake messages are of full size, so that they prove the path's MTU.
@@ -41,7 +40,9 @@ impl SessionSecret {
     }
 
     fn create_builder(&self) -> Option<Builder<'_>> {
-        Builder::new(NOISE_PROTOCOL.parse().ok()?).psk(0, &self.pre_shared_key).ok()
+        Builder::with_resolver(NOISE_PROTOCOL.parse().ok()?, Box::new(Resolver))
+            .psk(0, &self.pre_shared_key)
+            .ok()
     }
 }
 
@@ -84,6 +85,10 @@ impl NoiseSession {
             next_nonce: 0,
             replay_window: ReplayWindow::default(),
         }
+    }
+
+    pub fn is_established(&self) -> bool {
+        matches!(self.state, State::Established(_))
     }
 
     /// Returns `None` before the handshake, after the last nonce, and if `payload` is too large.
@@ -132,6 +137,11 @@ impl NoiseSession {
         self.state = State::Established(handshake.into_stateless_transport_mode().ok()?);
         Some(())
     }
+}
+
+pub(super) fn is_transport_message(datagram: &[u8]) -> bool {
+    datagram.len() > HEADER_BYTES + TAG_BYTES
+        && datagram[size_of::<SessionId>()..HEADER_BYTES] != HANDSHAKE_MARKER.to_le_bytes()
 }
 
 fn write_handshake(session_id: SessionId, handshake: &mut HandshakeState) -> Option<Vec<u8>> {

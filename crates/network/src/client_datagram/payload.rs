@@ -2,7 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
-    BlockCertificate, Digest, Entry, EntryProof, Outcome, Receipt, Request, ServerMessage,
+    BlockCertificate, CertifiedBlock, Digest, Entry, EntryProof, Outcome, Receipt, Request,
+    ServerMessage, encode_into,
 };
 
 /// The first byte of a terminal's poll. Any other payload of a terminal is a request.
@@ -33,13 +34,17 @@ pub(super) struct CompactReceipt {
     certificate: BlockCertificate,
 }
 
-impl From<ServerMessage> for ReplicaPayload {
-    fn from(message: ServerMessage) -> Self {
-        let ServerMessage::Receipt(receipt) = message else { return Self::Message(message) };
-        let Receipt { proof: EntryProof { entry, index, path }, certificate, .. } = *receipt;
-        let (prefix, outcome) = (get_prefix(&entry.request_digest), entry.outcome);
-        Self::Receipt(CompactReceipt { prefix, outcome, index, path, certificate }.into())
-    }
+/// Appends the [`ReplicaPayload::Receipt`] of entry `index`, without a copy of the entry or the certificate.
+pub(super) fn encode_receipt(
+    bytes: &mut Vec<u8>,
+    block: &CertifiedBlock,
+    index: u32,
+) -> Option<()> {
+    const RECEIPT_TAG: u8 = 1;
+    let entry = block.block.entries.get(index as usize)?;
+    let (prefix, path) = (get_prefix(&entry.request_digest), block.tree.create_path(index));
+    encode_into(bytes, &(RECEIPT_TAG, prefix, entry.outcome, index, path, &block.certificate));
+    Some(())
 }
 
 impl CompactReceipt {

@@ -2,12 +2,13 @@
 
 use bytes::Bytes;
 use wulan_types::{
-    ClientMessage, Digest, Micros, Request, ServerMessage, decode_client_message, encode_into,
+    CertifiedBlock, ClientMessage, Digest, Micros, Request, ServerMessage, decode_client_message,
+    encode_into,
 };
 
 use super::SessionSecret;
 use super::noise::{MAX_PAYLOAD_BYTES, NoiseMessage, NoiseSession};
-use super::payload::{DigestPrefix, POLL_TAG, ReplicaPayload, get_prefix};
+use super::payload::{DigestPrefix, POLL_TAG, ReplicaPayload, encode_receipt, get_prefix};
 
 /// Limits the burst of replies to one terminal. Replies to older requests use the stream.
 const MAX_PENDING_COUNT: usize = 32;
@@ -82,7 +83,23 @@ impl ReplicaEndpoint {
 
     /// Returns `None` if `message` must use the stream.
     pub fn seal_message(&mut self, message: ServerMessage) -> Option<Vec<u8>> {
-        self.seal_payload(&message.into(), 0)
+        self.seal_payload(&ReplicaPayload::Message(message), 0)
+    }
+
+    /// Returns `None` if the receipt of entry `index` must use the stream.
+    pub fn seal_receipt(&mut self, block: &CertifiedBlock, index: u32) -> Option<Vec<u8>> {
+        let mut bytes = Vec::with_capacity(MAX_PAYLOAD_BYTES);
+        encode_receipt(&mut bytes, block, index)?;
+        self.session.seal_payload(&bytes)
+    }
+
+    pub fn is_established(&self) -> bool {
+        self.session.is_established()
+    }
+
+    /// Frees the response to the handshake, which is most of an unused session's memory.
+    pub fn discard_handshake(&mut self) {
+        self.session.handshake_datagram = None;
     }
 
     /// The answer is padded to the length of `poll`, so that a padded poll tests both directions.

@@ -168,11 +168,16 @@ impl TerminalEndpoint {
         if self.session.handshake_datagram.is_some() {
             self.probe_path(now);
         } else if self.poll_deadline.take().is_some() {
-            self.window = 0;
-            self.repeat_requests(|_| true);
+            self.close_window();
         } else {
             self.send_poll(now);
         }
+    }
+
+    /// Moves all pending and later requests to the stream.
+    pub fn close_window(&mut self) {
+        self.window = 0;
+        self.repeat_requests(|_| true);
     }
 
     /// Moves the selected requests to the stream, and returns their number.

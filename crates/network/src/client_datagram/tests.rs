@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use wulan_types::testing::{TestCluster, create_header};
+use wulan_types::testing::{TestCluster, create_bare_block};
 use wulan_types::*;
 
 use super::noise::NoiseSession;
@@ -80,12 +80,17 @@ fn create_request(cluster: &TestCluster, created_at: Micros) -> Request {
 }
 
 /// Returns a receipt of the size that it has at 31 members, in a block of 16,384 entries.
-fn create_receipt(request: &Request) -> ServerMessage {
-    let entry = Entry::new(request, Outcome::Settled);
+/// Returns a block of the most entries whose receipts fit a datagram.
+fn create_large_block(cluster: &TestCluster) -> CertifiedBlock {
+    let entry = Entry::new(&create_request(cluster, 0), Outcome::Settled);
+    let block = create_bare_block(1, vec![entry; 1 << 14]);
     let signatures = (0..11).map(|signer| (signer, Signature([0; 64]))).collect();
-    let certificate = BlockCertificate { header: create_header(1, &[]), signatures };
-    let proof = EntryProof { entry, index: 0, path: vec![Digest::default(); 14] };
-    ServerMessage::Receipt(Receipt::new(proof, certificate).into())
+    let certificate = BlockCertificate { header: block.header.clone(), signatures };
+    CertifiedBlock::new(block.into(), certificate)
+}
+
+fn set_first_entry(block: &mut CertifiedBlock, request: &Request) {
+    std::sync::Arc::make_mut(&mut block.block).entries[0] = Entry::new(request, Outcome::Settled);
 }
 
 enum Event {
@@ -117,6 +122,7 @@ fn run_session(
     let submissions =
         (1..=REQUEST_COUNT as u64).map(|index| (index * SECOND / 4, vec![Event::Submit]));
     let (mut events, mut unanswered) = (BTreeMap::from_iter(submissions), BTreeSet::new());
+    let mut block = create_large_block(&cluster);
     // Sends the handshake.
     events.insert(0, Vec::new());
     while let Some(now) =
@@ -151,16 +157,17 @@ fn run_session(
                 },
                 Event::Execute(request) => {
                     replica.remove_request(&request.digest);
-                    reply = Some(replica.seal_message(create_receipt(&request)).unwrap());
+                    set_first_entry(&mut block, &request);
+                    reply = Some(replica.seal_receipt(&block, 0).unwrap());
                 }
                 Event::ArriveAtTerminal(datagram) => {
                     let message = terminal.handle_datagram(now, &datagram);
                     if let Some(ServerMessage::Receipt(receipt)) = &message {
                         let created_at = receipt.proof.entry.id.created_at;
-                        assert_eq!(
-                            message,
-                            Some(create_receipt(&create_request(&cluster, created_at)))
-                        );
+                        assert_eq!(message, {
+                            set_first_entry(&mut block, &create_request(&cluster, created_at));
+                            block.create_receipt(0).map(|own| ServerMessage::Receipt(own.into()))
+                        });
                         completed.push(created_at);
                     }
                 }

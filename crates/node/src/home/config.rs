@@ -108,9 +108,12 @@ impl NodeConfig {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ClientPortConfig {
-    /// At this limit, a new connection evicts the oldest one that has shown no enrolled key, if
-    /// those are an eighth of all, or else the one that has been idle for longest. The limit on open files lowers it.
+    /// The most TLS connections. The limit on open files lowers it. An eighth is reserved for
+    /// connections that have yet to show an enrolled key.
     pub max_connections: usize,
+    /// Beyond `max_connections`, this many terminals continue with datagrams alone, and connect again
+    /// when they need to. Further terminals replace those that are idle for 10 s, or are refused.
+    pub max_detached_sessions: usize,
     /// The time allowed for a TLS handshake, for the rest of a started message, and for a write.
     pub io_timeout_ms: u64,
     /// Above this rate, in both directions together, the replica redirects terminals to other
@@ -126,6 +129,7 @@ impl Default for ClientPortConfig {
     fn default() -> Self {
         Self {
             max_connections: 18_000,
+            max_detached_sessions: 400_000,
             io_timeout_ms: 10_000,
             max_packets_per_s: 64_000,
             accepts_datagrams: true,

@@ -58,9 +58,9 @@ fn run_replica(
     let _runtime_guard = node.runtime.enter();
     operator_port.attach_status(node.status.clone());
     operator_port.set_progress("replaying the log".into());
-    let replies = node.start_deliveries()?;
+    node.start_archive_polls()?;
     let (replica, log) = node.recover_replica(recovery)?;
-    let core_loop = node.start_workers(wrap(replica), log, replies)?;
+    let core_loop = node.start_workers(wrap(replica), log)?;
     let mut signal_count = signals.subscribe_to_terminations();
     let ports = TerminalPorts::open_ports(&node, api_acceptor)?;
     let core_thread = spawn_thread("core", move || core_loop.run_loop())?;

@@ -6,7 +6,6 @@ use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result};
 use tokio::runtime::Runtime;
-use tokio::sync::mpsc;
 use wulan_migration::UpgradeResponder;
 use wulan_replica::{Core, Event, Replica, Setup};
 use wulan_storage::{Log, Storage};
@@ -25,13 +24,10 @@ use crate::key_changes::KeyChangeHandler;
 use crate::peers::{Decoder, Peers};
 use crate::process::{ConnectionLimits, spawn_thread, stop_after_failed_write};
 use crate::status::{StatusSource, observe_status};
-use crate::terminals::{MessageVerifier, Reply, Session, SessionRegistry};
+use crate::terminals::{MessageVerifier, Session, SessionRegistry};
 use crate::upgrade::{UpgradeInbox, answer_upgrades};
 use crate::verifier::Verifier;
 use crate::workers::{JobQueues, Recorder, start_encoder, start_reclaimer};
-
-/// Each element holds the replies of one iteration of the core thread.
-const REPLY_QUEUE_LENGTH: usize = 1_024;
 
 impl MessageVerifier for Verifier {
     fn submit_terminal_message(&self, session: &Arc<Session>, message: ClientMessage) {
@@ -40,6 +36,10 @@ impl MessageVerifier for Verifier {
 
     fn get_committee(&self) -> Arc<Committee> {
         Verifier::get_committee(self)
+    }
+
+    fn get_max_pause(&self) -> std::time::Duration {
+        self.pacing.get_group_delay() / 4
     }
 }
 
@@ -60,7 +60,8 @@ pub(super) struct Node {
 }
 
 impl Node {
-    pub fn new(home: Home, storage: Arc<Storage>, limits: ConnectionLimits) -> Result<Self> {
+    pub fn new(mut home: Home, storage: Arc<Storage>, limits: ConnectionLimits) -> Result<Self> {
+        home.config.client_port.max_connections = limits.client;
         let (clock, keyring) = (Clock::new(), home.create_keyring());
         let committee = home.key_history.get_committee().clone();
         let cluster_id = committee.cluster_id;
@@ -75,13 +76,12 @@ impl Node {
             .enable_all()
             .build()?;
         let sessions = SessionRegistry::new(
-            limits.client,
-            home.config.client_port.max_packets_per_s,
+            &home.config.client_port,
             cluster_id,
             verifier.clone(),
             activity.clone(),
             clock,
-        );
+        )?;
         let archive = ArchiveLink::new(&home.config.archive.socket_file);
         storage.attach_archive(archive.create_reader(cluster_id));
         let status = Arc::new(StatusSource {
@@ -123,18 +123,9 @@ impl Node {
         })
     }
 
-    /// Starts the delivery of replies, and of the archive's status.
-    pub fn start_deliveries(&self) -> Result<mpsc::Sender<Vec<Reply>>> {
+    pub fn start_archive_polls(&self) -> Result<()> {
         let archive = self.archive.clone();
-        spawn_thread("archive", move || archive.poll_status())?;
-        let (sender, mut receiver) = mpsc::channel::<Vec<Reply>>(REPLY_QUEUE_LENGTH);
-        let sessions = self.sessions.clone();
-        tokio::spawn(async move {
-            while let Some(replies) = receiver.recv().await {
-                replies.into_iter().for_each(|reply| sessions.deliver_reply(reply));
-            }
-        });
-        Ok(sender)
+        Ok(spawn_thread("archive", move || archive.poll_status()).map(drop)?)
     }
 
     pub fn recover_replica(&self, mut disk: wulan_storage::Recovery) -> Result<(Replica, Log)> {
@@ -159,12 +150,7 @@ impl Node {
         Ok((recovery.finish(now, summary.is_damaged), log))
     }
 
-    pub fn start_workers(
-        &self,
-        core: Box<dyn Core>,
-        log: Log,
-        replies: mpsc::Sender<Vec<Reply>>,
-    ) -> Result<CoreLoop> {
+    pub fn start_workers(&self, core: Box<dyn Core>, log: Log) -> Result<CoreLoop> {
         let config = &self.home.config;
         let decided_epoch = core.get_status(self.clock.get_time()).epoch;
         self.activity.open_event_log(&self.home.data_directory, decided_epoch);
@@ -231,7 +217,6 @@ impl Node {
                 log,
                 verifier: self.verifier.clone(),
                 sessions: self.sessions.clone(),
-                replies,
                 jobs: JobQueues::start_threads(&self.storage, &self.inbox)?,
                 reclaimer: start_reclaimer()?,
                 recorder: Recorder::start_thread(self.activity.clone(), history, trace_file)?,

@@ -11,9 +11,8 @@ use tokio_util::sync::CancellationToken;
 
 use super::node::Node;
 use crate::api::create_router;
-use crate::home::ClientPortConfig;
 use crate::http::{HttpServer, bind_listener};
-use crate::terminals::{create_acceptor, serve_client_port};
+use crate::terminals::{create_acceptor, start_client_port};
 
 /// For the receipts of submitted requests. With `WRITE_TIMEOUT` it stays below the 10 s after which
 /// container runtimes send SIGKILL.
@@ -43,11 +42,9 @@ impl TerminalPorts {
             &node.home.secrets.transport_seed,
             config.client_port.accepts_datagrams,
         )?;
-        let limits =
-            ClientPortConfig { max_connections: node.limits.client, ..config.client_port.clone() };
         let (sessions, archive) = (node.sessions.clone(), node.archive.clone());
-        let client_listener =
-            tokio::spawn(serve_client_port(listener, acceptor, sessions, archive, limits));
+        let limits = config.client_port.clone();
+        let client_listener = start_client_port(listener, acceptor, sessions, archive, limits)?;
         let Some(address) = config.api.listen_address else {
             return Ok(Self { client_listener, api_server: None, api_stop });
         };
@@ -93,7 +90,9 @@ impl TerminalPorts {
 async fn wait_for_receipts(node: &Node) {
     let poll_status = async {
         let mut empty_poll_count = 0;
-        while empty_poll_count < 2 && node.sessions.get_connection_count() > 0 {
+        while empty_poll_count < 2
+            && node.sessions.get_connection_count() + node.sessions.get_detached_count() > 0
+        {
             sleep(PENDING_POLL_INTERVAL).await;
             let is_empty = node.status.get_pending_request_count() == 0;
             empty_poll_count = if is_empty { empty_poll_count + 1 } else { 0 };

@@ -7,24 +7,26 @@ use std::time::Duration;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until, timeout};
 use tokio_rustls::TlsAcceptor;
 use wulan_archive::{ARCHIVE_PROTOCOL, read_peer_access};
 use wulan_network::client_datagram::SessionSecret;
 use wulan_network::{NetworkError, tls};
-use wulan_replica::PortMonitor;
 use wulan_types::{
-    CLIENT_PROTOCOL, ClientMessage, DATAGRAM_CLIENT_PROTOCOL, Digest, Height, Refusal,
-    decode_client_message,
+    CLIENT_PROTOCOL, ClientMessage, DATAGRAM_CLIENT_PROTOCOL, DETACHABLE_CLIENT_PROTOCOL, Digest,
+    Height, Refusal, decode_client_message,
 };
 
-use super::datagram_port::DatagramPort;
+use super::datagram_path::DatagramPath;
+use super::datagram_port::{DatagramPort, run_port};
 use super::framing::{FrameReader, append_frame};
 use super::registry::SessionRegistry;
 use super::session::Session;
 use crate::archive::ArchiveLink;
 use crate::home::ClientPortConfig;
 use crate::http::accept_socket;
+use crate::process::spawn_thread;
 
 /// For partly received large messages. Connections without an enrolled key have their own.
 const FRAME_BUDGET_BYTES: usize = 64 * 1024 * 1024;
@@ -48,28 +50,45 @@ pub(crate) fn create_acceptor(
     accepts_datagrams: bool,
 ) -> Result<TlsAcceptor, NetworkError> {
     let mut config = tls::create_server_config(transport_seed)?;
-    config.alpn_protocols.extend(accepts_datagrams.then(|| DATAGRAM_CLIENT_PROTOCOL.to_vec()));
+    if accepts_datagrams {
+        config
+            .alpn_protocols
+            .extend([DETACHABLE_CLIENT_PROTOCOL, DATAGRAM_CLIENT_PROTOCOL].map(Vec::from));
+    }
     config.alpn_protocols.extend([CLIENT_PROTOCOL, ARCHIVE_PROTOCOL].map(Vec::from));
     // Resumption saves no round trip, and the session cache is far smaller than a bank.
     config.send_tls13_tickets = 0;
     Ok(Arc::new(config).into())
 }
 
-/// Accepts terminals until the runtime stops.
-pub(crate) async fn serve_client_port(
+/// Starts the port's thread, and returns the task that accepts terminals.
+pub(crate) fn start_client_port(
     listener: TcpListener,
     acceptor: TlsAcceptor,
     sessions: Arc<SessionRegistry>,
     archive: Arc<ArchiveLink>,
     config: ClientPortConfig,
+) -> io::Result<JoinHandle<()>> {
+    let address = Some(listener.local_addr()?).filter(|_| config.accepts_datagrams);
+    let datagram_port = address.and_then(|address| {
+        let result = DatagramPort::bind_address(address, config.max_packets_per_s);
+        if let Err(error) = &result {
+            tracing::warn!(%error, "cannot listen for UDP on client_listen_address; terminals use TCP");
+        }
+        result.ok()
+    });
+    let port = Arc::new(ClientPort::new(sessions.clone(), archive, &config));
+    spawn_thread("port", move || run_port(sessions, datagram_port))?;
+    Ok(tokio::spawn(accept_connections(listener, acceptor, port, config.max_connections)))
+}
+
+async fn accept_connections(
+    listener: TcpListener,
+    acceptor: TlsAcceptor,
+    port: Arc<ClientPort>,
+    max_connections: usize,
 ) {
-    let datagram_port = config.accepts_datagrams.then(|| {
-    let result = listener.local_addr().and_then(|address| DatagramPort::bind_address(address, config.max_packets_per_s));
-    result.inspect_err(|error| tracing::warn!(%error, "cannot listen for UDP on client_listen_address; terminals use TCP")).ok()
-});
-    let port = Arc::new(ClientPort::new(sessions, archive, datagram_port.flatten(), &config));
-    tokio::spawn(port.clone().serve_datagrams());
-    let permits = Arc::new(Semaphore::new(config.max_connections + MAX_CLOSING_COUNT));
+    let permits = Arc::new(Semaphore::new(max_connections + MAX_CLOSING_COUNT));
     let mut accept_timer = interval(ACCEPT_INTERVAL);
     accept_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let worker_count = tokio::runtime::Handle::current().metrics().num_workers();
@@ -95,7 +114,6 @@ pub(crate) async fn serve_client_port(
 struct ClientPort {
     sessions: Arc<SessionRegistry>,
     archive: Arc<ArchiveLink>,
-    datagram_port: Option<DatagramPort>,
     io_timeout: Duration,
     /// Indexed by whether the connection is authenticated.
     frame_budgets: [Arc<Semaphore>; 2],
@@ -105,34 +123,13 @@ impl ClientPort {
     fn new(
         sessions: Arc<SessionRegistry>,
         archive: Arc<ArchiveLink>,
-        datagram_port: Option<DatagramPort>,
         config: &ClientPortConfig,
     ) -> Self {
         Self {
             sessions,
             archive,
-            datagram_port,
             io_timeout: Duration::from_millis(config.io_timeout_ms),
             frame_budgets: std::array::from_fn(|_| Arc::new(Semaphore::new(FRAME_BUDGET_BYTES))),
-        }
-    }
-
-    async fn serve_datagrams(self: Arc<Self>) {
-        let Some(datagram_port) = &self.datagram_port else { return };
-        let mut receiver = datagram_port.create_receiver();
-        loop {
-            let (datagram, source) = receiver.receive_datagram().await;
-            if !self.sessions.is_isolated()
-                && let Some((session, message, hedge_age)) =
-                    datagram_port.open_request(datagram, source)
-            {
-                self.sessions.receive_message(
-                    &session,
-                    message,
-                    hedge_age,
-                    PortMonitor::PACKETS_PER_DATAGRAM,
-                );
-            }
         }
     }
 
@@ -152,14 +149,17 @@ impl ClientPort {
             let forwarding = Box::pin(self.archive.serve_member(member, &mut stream));
             return run_until_closure(session, forwarding).await;
         }
-        let mut _path_registration = None;
         if tls_session.alpn_protocol().is_some() {
             *session.next_notice_at.lock() = 0;
         }
-        if tls_session.alpn_protocol() == Some(DATAGRAM_CLIENT_PROTOCOL) {
-            let path = self.datagram_port.as_ref().zip(SessionSecret::export_secret(tls_session));
-            _path_registration =
-                path.map(|(port, secret)| port.register_session(session, &secret, address));
+        if let Some(protocol @ (DETACHABLE_CLIENT_PROTOCOL | DATAGRAM_CLIENT_PROTOCOL)) =
+            tls_session.alpn_protocol()
+            && let Some(secret) = SessionSecret::export_secret(tls_session)
+        {
+            let (is_detachable, replies) =
+                (protocol == DETACHABLE_CLIENT_PROTOCOL, self.sessions.replies.clone());
+            let path = DatagramPath::new(&secret, address, is_detachable, replies);
+            self.sessions.attach_datagram_path(session, path);
         }
         self.serve_stream(&mut stream, session).await
     }
@@ -183,13 +183,17 @@ impl ClientPort {
         let mut frame_deadline = None;
         let mut paused_until = None;
         let mut certified_height = None;
-        while !session.is_closed() {
-            let is_last_write = session.has_exceeded_invalid_signatures();
+        loop {
+            let (is_closed, is_banned) =
+                (session.is_closed(), session.has_exceeded_invalid_signatures());
             // A write may consume a notification, so the state is examined again after it.
             let has_written = self.write_deliveries(stream, session, &mut certified_height).await?;
-            if is_last_write {
+            if is_banned {
                 return Err(io::Error::other("too many invalid signatures"));
+            } else if is_closed {
+                break;
             } else if has_written {
+                self.sessions.record_stream_use(session);
                 continue;
             }
             let mut input = tokio::select! {
@@ -206,6 +210,7 @@ impl ClientPort {
             if input_length == 0 {
                 break;
             }
+            self.sessions.record_stream_use(session);
             match self.submit_frames(&mut reader, &mut input, session) {
                 Ok(0) if frame_deadline.is_some() => {}
                 Ok(_) => {

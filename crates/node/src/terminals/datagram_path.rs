@@ -1,22 +1,16 @@
 //! One session's state for datagrams.
 
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
 use wulan_network::client_datagram::{
     Poll, ReplicaEndpoint, SessionId, SessionSecret, TerminalDatagram,
 };
 use wulan_types::{Digest, Refusal, ServerMessage};
 
 use super::delivery::Delivery;
-
-pub(super) type QueuedReply = (SessionId, DatagramReply);
-
-pub(super) enum DatagramReply {
-    Delivery(Delivery),
-    PollAnswer(Poll),
-}
+use super::reply_queue::ReplyQueue;
 
 struct PathState {
     endpoint: ReplicaEndpoint,
@@ -24,26 +18,49 @@ struct PathState {
     address: SocketAddr,
 }
 
+enum DatagramReply {
+    Delivery(Delivery),
+    PollAnswer(Poll),
+}
+
+/// It is sent even if its session ends meanwhile.
+pub(super) struct QueuedDatagram {
+    pub session_id: SessionId,
+    state: Arc<Mutex<PathState>>,
+    reply: DatagramReply,
+}
+
 pub(super) struct DatagramPath {
-    state: Mutex<PathState>,
+    state: Arc<Mutex<PathState>>,
     /// That of the TCP connection, so a forged source address cannot direct replies elsewhere.
     terminal_ip: IpAddr,
-    session_id: SessionId,
-    replies: mpsc::Sender<QueuedReply>,
+    pub session_id: SessionId,
+    is_detachable: bool,
+    replies: Arc<ReplyQueue<QueuedDatagram>>,
 }
 
 impl DatagramPath {
     pub fn new(
         secret: &SessionSecret,
         address: SocketAddr,
-        replies: mpsc::Sender<QueuedReply>,
+        is_detachable: bool,
+        replies: Arc<ReplyQueue<QueuedDatagram>>,
     ) -> Self {
         Self {
-            state: PathState { endpoint: ReplicaEndpoint::new(secret), address }.into(),
+            state: Arc::new(PathState { endpoint: ReplicaEndpoint::new(secret), address }.into()),
             terminal_ip: address.ip(),
             session_id: secret.get_session_id(),
+            is_detachable,
             replies,
         }
+    }
+
+    pub fn can_detach(&self) -> bool {
+        self.is_detachable && self.state.lock().endpoint.is_established()
+    }
+
+    pub fn discard_handshake(&self) {
+        self.state.lock().endpoint.discard_handshake();
     }
 
     /// Returns the content of `datagram` if the session's terminal sent it.
@@ -66,7 +83,7 @@ impl DatagramPath {
     }
 
     pub fn queue_poll_answer(&self, poll: Poll) {
-        self.replies.try_send((self.session_id, DatagramReply::PollAnswer(poll))).ok();
+        self.queue_reply(DatagramReply::PollAnswer(poll));
     }
 
     /// Queues `delivery` as a datagram if its request came in one, or returns it for the stream.
@@ -82,21 +99,35 @@ impl DatagramPath {
         if delivery.is_final_reply() {
             state.endpoint.remove_request(&digest);
         }
-        let permit = is_eligible.then(|| self.replies.try_reserve().ok());
-        let Some(permit) = permit.flatten() else { return Some(delivery) };
-        permit.send((self.session_id, DatagramReply::Delivery(delivery)));
-        None
+        if !is_eligible {
+            return Some(delivery);
+        }
+        match self.queue_reply(DatagramReply::Delivery(delivery))? {
+            DatagramReply::Delivery(delivery) => Some(delivery),
+            DatagramReply::PollAnswer(_) => None,
+        }
     }
 
-    /// Returns the datagram of `reply` and its destination, or `None` if it fits no datagram.
-    pub fn seal_reply(&self, reply: DatagramReply) -> Option<(Vec<u8>, SocketAddr)> {
-        let mut state = self.state.lock();
-        let datagram = match reply {
-            DatagramReply::PollAnswer(poll) => state.endpoint.seal_poll_answer(poll),
-            DatagramReply::Delivery(delivery) => {
-                state.endpoint.seal_message(delivery.create_message(&mut None)?)
+    /// Returns `reply` if the queue is full.
+    fn queue_reply(&self, reply: DatagramReply) -> Option<DatagramReply> {
+        let datagram =
+            QueuedDatagram { session_id: self.session_id, state: self.state.clone(), reply };
+        Some(self.replies.push_datagram(datagram)?.reply)
+    }
+}
+
+impl QueuedDatagram {
+    /// Returns the datagram and its destination, or else what the stream must carry.
+    pub fn seal_reply(self) -> Result<(Vec<u8>, SocketAddr), Option<Box<Delivery>>> {
+        let PathState { endpoint, address } = &mut *self.state.lock();
+        let datagram = match self.reply {
+            DatagramReply::PollAnswer(poll) => endpoint.seal_poll_answer(poll).ok_or(None),
+            DatagramReply::Delivery(delivery) => match &delivery {
+                Delivery::Message(message) => endpoint.seal_message(message.clone()),
+                Delivery::Receipt { block, index } => endpoint.seal_receipt(block, *index),
             }
+            .ok_or_else(|| Some(delivery.into())),
         };
-        Some((datagram?, state.address))
+        Ok((datagram?, *address))
     }
 }

@@ -1,126 +1,199 @@
-//! The UDP socket of the client port. A request and its receipt need no TCP acks there.
+//! The port's thread. It distributes the core's replies, and serves the UDP socket, where a request
+//! and its receipt need no TCP acks.
 
-use std::collections::HashMap;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::RwLock;
-use tokio::net::UdpSocket;
-use tokio::sync::mpsc;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use wulan_network::client_datagram::{
-    DatagramReceiver, SessionId, SessionSecret, TerminalDatagram, bind_socket, parse_session_id,
+    MAX_DATAGRAM_BYTES, TerminalDatagram, bind_socket, create_reset, parse_session_id,
 };
-use wulan_types::{ClientMessage, Micros, RateLimiter, SECOND, compute_cost};
+use wulan_replica::PortMonitor;
+use wulan_types::{ClientMessage, MILLISECOND, Micros, RateLimiter, SECOND, compute_cost};
 
-use super::datagram_path::{DatagramPath, DatagramReply, QueuedReply};
-use super::session::Session;
+use super::registry::SessionRegistry;
 use crate::clock::Clock;
 
 /// The kernel grants at most `net.core.rmem_max` and `net.core.wmem_max`.
 const SOCKET_BUFFER_BYTES: usize = 16 * 1024 * 1024;
-/// An element has under 256 bytes. Further replies use their streams.
-const REPLY_QUEUE_LENGTH: usize = 16_384;
+/// What the kernel charges that buffer for a request.
+const BUFFERED_DATAGRAM_BYTES: usize = 2_304;
+/// A pause fills this fraction of the buffer, so a rate that rises by this factor loses nothing.
+const BUFFER_SHARE_DIVISOR: usize = 6;
+/// Receiving and sending alternate after this many datagrams.
+const GROUP_LENGTH: u64 = 64;
 /// The receipts of a large block would otherwise overflow the interface's queue, which is usually
 /// 1,000 packets long and also carries the links.
 const MAX_BURST_COUNT: u64 = 512;
 const MIN_REPLIES_PER_S: u64 = 10_000;
-
-type SessionMap = RwLock<HashMap<SessionId, Arc<Session>>>;
+const MAX_RESETS_PER_S: u64 = 10_000;
 
 pub(super) struct DatagramPort {
-    socket: Arc<UdpSocket>,
-    sessions: Arc<SessionMap>,
-    replies: mpsc::Sender<QueuedReply>,
+    socket: UdpSocket,
+    replies_per_s: u64,
+    reply_limiter: RateLimiter,
+    reset_limiter: RateLimiter,
+    /// A reply for which the send buffer had no space.
+    unsent: Option<(Vec<u8>, SocketAddr)>,
+    /// How many datagrams may arrive during a pause.
+    max_paused_count: u64,
+    paused_until: Micros,
+    /// When the socket was last empty, and the datagrams since then.
+    drained_at: Micros,
+    received_count: u64,
 }
 
-/// Removes its session from the port when dropped.
-pub(super) struct PathRegistration<'a>(&'a DatagramPort, SessionId);
-
-impl Drop for PathRegistration<'_> {
-    fn drop(&mut self) {
-        self.0.sessions.write().remove(&self.1);
+/// Runs for the lifetime of the process.
+pub(super) fn run_port(sessions: Arc<SessionRegistry>, mut port: Option<DatagramPort>) {
+    let clock = Clock::new();
+    loop {
+        let replies = sessions.replies.take_groups().into_iter().flatten();
+        replies.for_each(|reply| sessions.deliver_reply(reply));
+        if let Some(port) = &mut port {
+            port.receive_datagrams(&sessions, clock.get_time());
+            port.send_replies(&sessions, clock.get_time());
+        }
+        sessions.replies.wait_for_reply(|wakeup, has_datagrams| {
+            let (socket, timeout) = port
+                .as_ref()
+                .map_or((None, None), |port| port.plan_wait(clock.get_time(), has_datagrams));
+            let mut descriptors = vec![PollFd::from_borrowed_fd(wakeup, PollFlags::IN)];
+            descriptors.extend(socket.map(|socket| PollFd::new(socket, PollFlags::IN)));
+            let timeout =
+                timeout.and_then(|time| Timespec::try_from(Duration::from_micros(time)).ok());
+            // An interrupted wait only causes another iteration.
+            poll(&mut descriptors, timeout.as_ref()).ok();
+            !descriptors[0].revents().is_empty()
+        });
     }
 }
 
 impl DatagramPort {
     pub fn bind_address(address: SocketAddr, max_packets_per_s: u32) -> io::Result<Self> {
-        let socket = Arc::new(bind_socket(address, SOCKET_BUFFER_BYTES)?);
-        let (replies, receiver) = mpsc::channel(REPLY_QUEUE_LENGTH);
-        let sessions = Arc::<SessionMap>::default();
-        tokio::spawn(send_replies(socket.clone(), sessions.clone(), receiver, max_packets_per_s));
-        Ok(Self { socket, sessions, replies })
+        let socket = bind_socket(address, SOCKET_BUFFER_BYTES)?;
+        let buffer_bytes = rustix::net::sockopt::socket_recv_buffer_size(&socket)?;
+        // Half of the port's packets are replies, so this is 1.5 times their highest mean rate.
+        let replies_per_s = (u64::from(max_packets_per_s) * 3 / 4).max(MIN_REPLIES_PER_S);
+        Ok(Self {
+            socket,
+            replies_per_s,
+            reply_limiter: RateLimiter::new(MAX_BURST_COUNT * SECOND / replies_per_s),
+            reset_limiter: RateLimiter::new(MAX_BURST_COUNT * SECOND / MAX_RESETS_PER_S),
+            max_paused_count: (buffer_bytes / BUFFERED_DATAGRAM_BYTES / BUFFER_SHARE_DIVISOR)
+                as u64,
+            unsent: None,
+            paused_until: 0,
+            drained_at: 0,
+            received_count: 0,
+        })
     }
 
-    /// Accepts the datagrams of `session`, whose TCP connection comes from `address`.
-    pub fn register_session(
-        &self,
-        session: &Arc<Session>,
-        secret: &SessionSecret,
-        address: SocketAddr,
-    ) -> PathRegistration<'_> {
-        let session_id = secret.get_session_id();
-        session
-            .datagram_path
-            .get_or_init(|| DatagramPath::new(secret, address, self.replies.clone()));
-        self.sessions.write().insert(session_id, session.clone());
-        PathRegistration(self, session_id)
+    /// Returns the socket unless reading pauses, and the timeout.
+    fn plan_wait(&self, now: Micros, has_replies: bool) -> (Option<&UdpSocket>, Option<Micros>) {
+        let pause = self.paused_until.checked_sub(now).filter(|&pause| pause > 0);
+        let reply_delay = if self.can_send(now) { 0 } else { MILLISECOND };
+        let timeout = pause.into_iter().chain(has_replies.then_some(reply_delay)).min();
+        (pause.is_none().then_some(&self.socket), timeout)
     }
 
-    pub fn create_receiver(&self) -> DatagramReceiver {
-        DatagramReceiver::new(self.socket.clone())
+    fn receive_datagrams(&mut self, sessions: &SessionRegistry, now: Micros) {
+        let mut buffer = [0; MAX_DATAGRAM_BYTES];
+        for _ in 0..GROUP_LENGTH {
+            match self.socket.recv_from(&mut buffer) {
+                Ok((length, source)) => {
+                    self.received_count += 1;
+                    self.handle_datagram(sessions, now, &buffer[..length], source);
+                }
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    return self.start_pause(now, sessions.get_max_pause().as_micros() as Micros);
+                }
+                // It reports an earlier datagram as undeliverable.
+                Err(_) => {}
+            }
+        }
+        self.paused_until = 0;
     }
 
-    /// Returns the request of `datagram`, unless it is dropped. Answers a handshake or a poll.
-    pub fn open_request(
-        &self,
+    fn start_pause(&mut self, now: Micros, max_pause: Micros) {
+        let elapsed = now - self.drained_at;
+        if let Some(gap) = elapsed.checked_div(std::mem::take(&mut self.received_count)) {
+            self.paused_until = now + max_pause.min(gap.saturating_mul(self.max_paused_count));
+            self.drained_at = now;
+        }
+    }
+
+    fn handle_datagram(
+        &mut self,
+        sessions: &SessionRegistry,
+        now: Micros,
         datagram: &[u8],
         source: SocketAddr,
-    ) -> Option<(Arc<Session>, ClientMessage, Option<Micros>)> {
-        let session = self.sessions.read().get(parse_session_id(datagram)?)?.clone();
+    ) -> Option<()> {
+        let session_id = parse_session_id(datagram).filter(|_| !sessions.is_isolated())?;
+        let Some(session) = sessions.find_datagram_session(session_id) else {
+            let cost = compute_cost(1, MAX_RESETS_PER_S);
+            let reset =
+                create_reset(datagram).filter(|_| self.reset_limiter.admit_cost(now, cost))?;
+            return self.socket.send_to(reset, source).ok().map(drop);
+        };
         let path = session.datagram_path.get()?;
         match path.open_datagram(datagram, source)? {
-            TerminalDatagram::Handshake(response) => {
-                drop(self.socket.try_send_to(&response, source))
-            }
+            TerminalDatagram::Handshake(response) => drop(self.socket.send_to(&response, source)),
             TerminalDatagram::Poll(poll) => path.queue_poll_answer(poll),
+            TerminalDatagram::Request(request, _)
+                if !session.can_read() || session.has_exceeded_invalid_signatures() =>
+            {
+                path.remove_request(&request.digest)
+            }
             TerminalDatagram::Request(request, hedge_age) => {
-                if session.can_read() && !session.has_exceeded_invalid_signatures() {
-                    return Some((session, ClientMessage::Request(request), hedge_age));
-                }
-                path.remove_request(&request.digest);
+                let message = ClientMessage::Request(request);
+                sessions.receive_message(
+                    &session,
+                    message,
+                    hedge_age,
+                    PortMonitor::PACKETS_PER_DATAGRAM,
+                )
             }
         }
-        None
+        Some(())
     }
-}
 
-/// Sends `replies` in order. One that fits no datagram moves to its stream.
-async fn send_replies(
-    socket: Arc<UdpSocket>,
-    sessions: Arc<SessionMap>,
-    mut replies: mpsc::Receiver<QueuedReply>,
-    max_packets_per_s: u32,
-) {
-    // Half of the port's packets are replies, so this is 1.5 times their highest mean rate.
-    let rate = (u64::from(max_packets_per_s) * 3 / 4).max(MIN_REPLIES_PER_S);
-    let (clock, mut limiter) = (Clock::new(), RateLimiter::new(MAX_BURST_COUNT * SECOND / rate));
-    while let Some((session_id, reply)) = replies.recv().await {
-        let now = clock.get_time();
-        limiter.charge_cost(now, compute_cost(1, rate));
-        if !limiter.is_ready(now) {
-            tokio::time::sleep(Duration::from_millis(1)).await;
+    fn can_send(&self, now: Micros) -> bool {
+        self.unsent.is_none() && self.reply_limiter.is_ready(now)
+    }
+
+    fn send_datagram(&mut self, datagram: Vec<u8>, address: SocketAddr) {
+        let result = self.socket.send_to(&datagram, address);
+        if result.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock) {
+            self.unsent = Some((datagram, address));
         }
-        let Some(session) = sessions.read().get(&session_id).cloned() else { continue };
-        let fallback = match &reply {
-            DatagramReply::Delivery(delivery) => Some(delivery.clone()),
-            DatagramReply::PollAnswer(_) => None,
-        };
-        match (session.datagram_path.get().and_then(|path| path.seal_reply(reply)), fallback) {
-            (Some((datagram, address)), _) => drop(socket.send_to(&datagram, address).await),
-            (None, Some(delivery)) => session.push_stream_delivery(delivery),
-            (None, None) => {}
+    }
+
+    /// Sends queued replies in order. One that fits no datagram moves to its stream.
+    fn send_replies(&mut self, sessions: &SessionRegistry, now: Micros) {
+        if let Some((datagram, address)) = self.unsent.take() {
+            self.send_datagram(datagram, address);
+        }
+        let mut sent_count = 0;
+        while sent_count < GROUP_LENGTH
+            && self.can_send(now)
+            && let Some(reply) = sessions.replies.pop_datagram()
+        {
+            sent_count += 1;
+            self.reply_limiter.charge_cost(now, compute_cost(1, self.replies_per_s));
+            let session_id = reply.session_id;
+            match reply.seal_reply() {
+                Ok((datagram, address)) => self.send_datagram(datagram, address),
+                Err(delivery) => {
+                    if let Some((delivery, session)) =
+                        delivery.zip(sessions.find_datagram_session(&session_id))
+                    {
+                        session.push_stream_delivery(*delivery);
+                    }
+                }
+            }
         }
     }
 }

@@ -2,13 +2,19 @@
 
 use std::sync::Arc;
 
+use wulan_replica::ConnectionId;
 use wulan_types::{CertifiedBlock, Digest, Height, ServerMessage};
 
 /// A receipt without its certificate, in a block of a few thousand entries.
 const SHORT_RECEIPT_BYTES: usize = 512;
 
+/// Output of the core for terminals.
+pub(crate) enum Reply {
+    Message { connection: ConnectionId, message: ServerMessage },
+    Receipts { block: Arc<CertifiedBlock>, recipients: Vec<(ConnectionId, u32)> },
+}
+
 /// A queued reply. The connection's own task builds a receipt from its block.
-#[derive(Clone)]
 pub(crate) enum Delivery {
     Message(ServerMessage),
     Receipt { block: Arc<CertifiedBlock>, index: u32 },

@@ -6,10 +6,13 @@ mod datagram_port;
 mod delivery;
 mod framing;
 mod registry;
+mod reply_queue;
 mod session;
+mod table;
 
-pub(crate) use self::connection::{create_acceptor, serve_client_port};
+pub(crate) use self::connection::{create_acceptor, start_client_port};
+pub(crate) use self::delivery::Reply;
 pub(crate) use self::framing::append_frame;
+pub(crate) use self::registry::MessageVerifier;
 pub use self::registry::SessionRegistry;
-pub(crate) use self::registry::{MessageVerifier, Reply};
 pub(crate) use self::session::Session;

@@ -1,6 +1,7 @@
-//! The table of sessions, through which messages enter and replies leave.
+//! Passes sessions' messages to the verifier, and the core's replies to their sessions.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
@@ -8,59 +9,25 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
+use wulan_network::client_datagram::SessionId;
 use wulan_replica::{AdmissionState, ConnectionId, PortMonitor};
-use wulan_types::{
-    CertifiedBlock, ClientMessage, Committee, Digest, Micros, Refusal, ServerMessage,
-};
+use wulan_types::{ClientMessage, Committee, Digest, Micros, Refusal, ServerMessage};
 
-use super::delivery::Delivery;
+use super::datagram_path::{DatagramPath, QueuedDatagram};
+use super::delivery::{Delivery, Reply};
+use super::reply_queue::ReplyQueue;
 use super::session::Session;
+use super::table::SessionTable;
 use crate::activity::Activity;
 use crate::clock::Clock;
-
-/// Connections that have not shown an enrolled key may always take this fraction of a full port.
-const UNAUTHENTICATED_SHARE_DIVISOR: usize = 8;
+use crate::home::ClientPortConfig;
 
 /// Checks the signatures of terminals' messages, and passes the valid ones to the core.
 pub(crate) trait MessageVerifier: Send + Sync {
     fn submit_terminal_message(&self, session: &Arc<Session>, message: ClientMessage);
     fn get_committee(&self) -> Arc<Committee>;
-}
-
-/// Output of the core for terminals.
-pub(crate) enum Reply {
-    Message { connection: ConnectionId, message: ServerMessage },
-    Receipts { block: Arc<CertifiedBlock>, recipients: Vec<(ConnectionId, u32)> },
-}
-
-#[derive(Default)]
-struct SessionTable {
-    connections: HashMap<ConnectionId, Arc<Session>>,
-    /// The connections that have not shown an enrolled key, oldest first.
-    unauthenticated_ids: BTreeSet<ConnectionId>,
-    local_sessions: HashMap<ConnectionId, Arc<Session>>,
-}
-
-impl SessionTable {
-    fn remove_session(&mut self, id: ConnectionId) -> Option<Arc<Session>> {
-        self.unauthenticated_ids.remove(&id);
-        self.connections.remove(&id).or_else(|| self.local_sessions.remove(&id))
-    }
-
-    fn evict_connection(&mut self) {
-        let find_longest_idle = || {
-            let sessions = self.connections.values().filter(|session| session.is_authenticated());
-            sessions.min_by_key(|session| session.served_at.load(Relaxed)).map(|session| session.id)
-        };
-        // Without this reserve, each new terminal at a full port would evict the previous one.
-        let has_reserve = self.unauthenticated_ids.len() * UNAUTHENTICATED_SHARE_DIVISOR
-            >= self.connections.len();
-        let oldest_id = self.unauthenticated_ids.first().copied();
-        let id = oldest_id.filter(|_| has_reserve).or_else(find_longest_idle);
-        if let Some(session) = id.and_then(|id| self.remove_session(id)) {
-            session.close_connection();
-        }
-    }
+    /// Returns how long messages may wait in the socket, so that one wake-up serves several.
+    fn get_max_pause(&self) -> Duration;
 }
 
 /// Submits requests and queries to the running replica.
@@ -72,7 +39,7 @@ pub struct SessionRegistry {
     is_stopping: AtomicBool,
     timeout_expiry: CancellationToken,
     monitor: Arc<Mutex<PortMonitor>>,
-    max_connections: usize,
+    pub(super) replies: Arc<ReplyQueue<QueuedDatagram>>,
     cluster_id: Digest,
     verifier: Arc<dyn MessageVerifier>,
     activity: Arc<Activity>,
@@ -87,33 +54,36 @@ pub(super) struct Registration<'a> {
 
 impl Drop for Registration<'_> {
     fn drop(&mut self) {
-        self.sessions.table.lock().remove_session(self.session.id);
+        self.sessions.table.lock().handle_disconnected(self.session.id);
     }
 }
 
 impl SessionRegistry {
     pub(crate) fn new(
-        max_connections: usize,
-        max_packets_per_s: u32,
+        config: &ClientPortConfig,
         cluster_id: Digest,
         verifier: Arc<dyn MessageVerifier>,
         activity: Arc<Activity>,
         clock: Clock,
-    ) -> Arc<Self> {
-        Arc::new(Self {
-            table: Mutex::default(),
+    ) -> io::Result<Arc<Self>> {
+        Ok(Arc::new(Self {
+            table: SessionTable::new(config, activity.counters.clone()).into(),
             next_id: AtomicU64::new(1),
             total_outbox_bytes: Arc::default(),
             is_isolated: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),
             timeout_expiry: CancellationToken::new(),
-            monitor: Arc::new(PortMonitor::new(max_packets_per_s).into()),
-            max_connections,
+            monitor: Arc::new(PortMonitor::new(config.max_packets_per_s).into()),
+            replies: ReplyQueue::new()?.into(),
             cluster_id,
             verifier,
             activity,
             clock,
-        })
+        }))
+    }
+
+    pub(super) fn get_max_pause(&self) -> Duration {
+        self.verifier.get_max_pause()
     }
 
     pub(super) fn get_committee(&self) -> Arc<Committee> {
@@ -131,7 +101,7 @@ impl SessionRegistry {
     ) -> Vec<Option<ServerMessage>> {
         let registration = Registration { sessions: self, session: self.create_session() };
         let session = &registration.session;
-        self.table.lock().local_sessions.insert(session.id, session.clone());
+        self.table.lock().insert_local_session(session.clone());
         let mut replies = vec![None; messages.len()];
         let mut unsent = messages.into_iter().enumerate();
         let mut indexes = HashMap::<Digest, Vec<usize>>::new();
@@ -186,7 +156,12 @@ impl SessionRegistry {
 
     /// Returns the number of open TLS connections.
     pub fn get_connection_count(&self) -> usize {
-        self.table.lock().connections.len()
+        self.table.lock().count_connections()
+    }
+
+    /// Returns the number of datagram sessions that continue without their connection.
+    pub fn get_detached_count(&self) -> usize {
+        self.table.lock().count_detached_sessions()
     }
 
     /// Emulates a partition: while it lasts, messages are dropped in both directions.
@@ -210,14 +185,20 @@ impl SessionRegistry {
 
     pub(super) fn register_connection(&self) -> Registration<'_> {
         let session = self.create_session();
-        let mut table = self.table.lock();
-        if table.connections.len() >= self.max_connections {
-            self.activity.counters.evicted_connections.inc();
-            table.evict_connection();
-        }
-        table.unauthenticated_ids.insert(session.id);
-        table.connections.insert(session.id, session.clone());
+        self.table.lock().insert_connection(self.clock.get_time(), session.clone());
         Registration { sessions: self, session }
+    }
+
+    pub(super) fn attach_datagram_path(&self, session: &Session, path: DatagramPath) {
+        self.table.lock().attach_datagram_path(session.id, path);
+    }
+
+    pub(super) fn find_datagram_session(&self, id: &SessionId) -> Option<Arc<Session>> {
+        self.table.lock().find_datagram_session(id).cloned()
+    }
+
+    pub(super) fn record_stream_use(&self, session: &Session) {
+        session.stream_used_at.store(self.clock.get_time(), Relaxed);
     }
 
     pub(super) fn submit_message(&self, session: &Arc<Session>, message: ClientMessage) {
@@ -266,8 +247,11 @@ impl SessionRegistry {
         self.monitor.lock().set_admission(self.clock.get_time(), state);
     }
 
-    /// Hands `reply` to its sessions. It runs inside the runtime, where waking a task needs no
-    /// system call.
+    /// Queues the core's `replies` for the port's thread. Returns false if that has dropped them.
+    pub(crate) fn queue_replies(&self, replies: Vec<Reply>) -> bool {
+        self.replies.push_group(replies)
+    }
+
     pub(crate) fn deliver_reply(&self, reply: Reply) {
         if self.is_isolated() {
             return;
@@ -292,16 +276,13 @@ impl SessionRegistry {
         let now = self.clock.get_time().max(1);
         let table = &mut *self.table.lock();
         for (id, delivery) in deliveries {
-            let Some(session) =
-                table.connections.get(&id).or_else(|| table.local_sessions.get(&id))
-            else {
-                continue;
-            };
+            let Some(session) = table.find_session(id) else { continue };
             let is_refusal = matches!(delivery, Delivery::Message(ServerMessage::Refusal { .. }));
-            if !is_refusal && session.served_at.swap(now, Relaxed) == 0 {
-                table.unauthenticated_ids.remove(&id);
-            }
+            let is_first_answer = !is_refusal && session.served_at.swap(now, Relaxed) == 0;
             session.push_delivery(delivery);
+            if is_first_answer {
+                table.handle_authenticated(now, id);
+            }
         }
     }
 }

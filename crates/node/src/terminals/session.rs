@@ -36,6 +36,8 @@ pub(crate) struct Session {
     /// The driver's time of the latest receipt or answer, or zero before the first. Only an
     /// enrolled key gets either.
     pub served_at: AtomicU64,
+    /// The same for the latest read or write on the connection.
+    pub(super) stream_used_at: AtomicU64,
     /// The earliest time of the next notice. It is infinite unless the terminal accepts notices.
     pub(super) next_notice_at: Mutex<Micros>,
     monitor: Arc<Mutex<PortMonitor>>,
@@ -60,6 +62,7 @@ impl Session {
         Arc::new(Self {
             id,
             served_at: AtomicU64::new(0),
+            stream_used_at: AtomicU64::new(0),
             next_notice_at: Micros::MAX.into(),
             monitor,
             datagram_path: OnceLock::new(),
@@ -93,6 +96,12 @@ impl Session {
     pub fn close_connection(&self) {
         self.is_closed.store(true, Relaxed);
         self.change.notify_one();
+    }
+
+    /// The terminal gets `message` unless the socket's buffer is full.
+    pub(super) fn close_after_message(&self, message: ServerMessage) {
+        self.push_stream_delivery(Delivery::Message(message));
+        self.close_connection();
     }
 
     /// Returns after a new delivery, the end of a reading pause, or closure.
@@ -153,12 +162,13 @@ impl Session {
     }
 
     /// Queues a reply on the stream, or closes the connection if its terminal reads too slowly.
+    /// A detached terminal learns of the dropped reply by its poll, and connects again.
     pub(super) fn push_stream_delivery(&self, delivery: Delivery) {
         let byte_count = delivery.estimate_bytes();
         let mut outbox = self.outbox.lock();
         let is_port_full = self.total_outbox_bytes.load(Relaxed) > MAX_TOTAL_OUTBOX_BYTES;
         let limit = if is_port_full { GUARANTEED_OUTBOX_BYTES } else { MAX_OUTBOX_BYTES };
-        if outbox.byte_count > limit {
+        if outbox.byte_count > limit || self.is_closed() {
             return self.close_connection();
         }
         self.total_outbox_bytes.fetch_add(byte_count, Relaxed);

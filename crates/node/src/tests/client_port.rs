@@ -13,7 +13,7 @@ use wulan_replica::ConnectionId;
 use super::*;
 use crate::archive::ArchiveLink;
 use crate::http::bind_listener;
-use crate::terminals::{Reply, append_frame, create_acceptor, serve_client_port};
+use crate::terminals::{Reply, append_frame, create_acceptor, start_client_port};
 use crate::{ClientPortConfig, SessionRegistry};
 
 const TRANSPORT_SEED: [u8; 32] = [3; 32];
@@ -33,19 +33,19 @@ impl Port {
         let fixture = Fixture::new();
         fixture.verifier.start_workers(1).unwrap();
         let sessions = SessionRegistry::new(
-            config.max_connections,
-            config.max_packets_per_s,
+            &config,
             fixture.cluster.committee.cluster_id,
             fixture.verifier.clone(),
             fixture.activity.clone(),
             Clock::new(),
-        );
+        )
+        .unwrap();
         let listener = bind_listener((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
         let address = listener.local_addr().unwrap();
         let acceptor = create_acceptor(&TRANSPORT_SEED, config.accepts_datagrams).unwrap();
         let directory = tempfile::tempdir().unwrap();
         let archive = ArchiveLink::new(&directory.path().join("archive.sock"));
-        tokio::spawn(serve_client_port(listener, acceptor, sessions.clone(), archive, config));
+        start_client_port(listener, acceptor, sessions.clone(), archive, config).unwrap();
         Self { fixture, sessions, address, directory }
     }
 
@@ -213,21 +213,24 @@ async fn concurrent_new_terminals_enter_a_port_that_is_full_of_established_ones(
     assert!(first.read_message().await.is_some(), "the second new connection evicted the first");
 }
 
-/// An open bug: see `journal/bugs/b142-full-client-port.md`.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "connections without a key evicted 2 established ones")]
-async fn a_flood_of_new_connections_evicts_only_one_established_terminal() {
-    let port =
-        Port::start_port(ClientPortConfig { max_connections: 16, ..ClientPortConfig::default() });
-    let mut reads = tokio::task::JoinSet::new();
-    for _ in 0..16 {
-        let (mut connection, _) = port.open_authenticated_connection().await;
-        reads.spawn(async move { connection.0.read_u8().await });
+async fn a_full_port_refuses_a_further_terminal_and_a_flood_evicts_none() {
+    let port = Port::start_port(ClientPortConfig { max_connections: 16, ..Default::default() });
+    let (mut terminals, mut flood) = (Vec::new(), Vec::new());
+    for _ in 0..14 {
+        terminals.push(port.open_authenticated_connection().await);
     }
-    let _flood = (port.open_connection().await, port.open_connection().await);
-    reads.join_next().await;
-    let is_second_evicted = timeout(TEST_TIMEOUT, reads.join_next()).await.is_ok();
-    assert!(!is_second_evicted, "connections without a key evicted 2 established ones");
+    let (mut excess, _) = port.open_authenticated_connection().await;
+    assert_eq!(excess.read_message().await, Some(ServerMessage::PORT_FULL));
+    assert_eq!(excess.read_message().await, None);
+    for _ in 0..40 {
+        flood.push(port.open_connection().await);
+    }
+    assert_eq!(port.sessions.get_connection_count(), 16);
+    for (connection, id) in &mut terminals {
+        port.send_receipts(*id, 2, &[port.fixture.sign_request(2, 0)]);
+        assert!(matches!(connection.read_message().await, Some(ServerMessage::Receipt(_))));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -336,8 +339,11 @@ struct DatagramTerminal {
 
 impl DatagramTerminal {
     async fn open_terminal(port: &Port) -> Self {
-        let mut connection =
-            port.open_connection_with(vec![DATAGRAM_CLIENT_PROTOCOL.to_vec()]).await;
+        Self::open_with_protocol(port, DATAGRAM_CLIENT_PROTOCOL).await
+    }
+
+    async fn open_with_protocol(port: &Port, protocol: &[u8]) -> Self {
+        let mut connection = port.open_connection_with(vec![protocol.to_vec()]).await;
         // The port reads this request after it has registered the session's secret.
         connection.send_requests(&[port.fixture.sign_request(1, 0)]).await;
         port.wait_for_requests(1);
@@ -367,6 +373,13 @@ impl DatagramTerminal {
     async fn send_request(&mut self, request: &Request) {
         let datagram = self.seal_request(request);
         self.socket.send(&datagram).await.unwrap();
+    }
+
+    async fn settle_request(&mut self, port: &Port, created_at: Micros) {
+        self.send_request(&port.fixture.sign_request(created_at, 0)).await;
+        let (id, request) = port.wait_for_requests(1).remove(0);
+        port.send_receipts(id, 1, &[request]);
+        assert!(matches!(self.receive_message().await, Some(ServerMessage::Receipt(_))));
     }
 
     async fn receive_message(&mut self) -> Option<ServerMessage> {
@@ -527,4 +540,70 @@ async fn stopping_port_refuses_new_requests_and_delivers_earlier_receipts() {
     connection.expect_refusal(requests[1].digest, Refusal::NotReady).await;
     port.send_receipts(id, 2, &requests[..1]);
     assert!(matches!(connection.read_message().await, Some(ServerMessage::Receipt(_))));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn terminals_beyond_the_connections_continue_with_datagrams_up_to_their_own_limit() {
+    let config =
+        ClientPortConfig { max_connections: 2, max_detached_sessions: 3, ..Default::default() };
+    let (port, mut terminals) = (Port::start_port(config), Vec::new());
+    for _ in 0..5 {
+        let mut terminal =
+            DatagramTerminal::open_with_protocol(&port, DETACHABLE_CLIENT_PROTOCOL).await;
+        terminal.settle_request(&port, 2).await;
+        terminals.push(terminal);
+    }
+    let mut refused = terminals.pop().unwrap();
+    assert_eq!(refused.connection.read_message().await, Some(ServerMessage::PORT_FULL));
+    refused.send_request(&port.fixture.sign_request(3, 0)).await;
+    let reset_length = timeout(TEST_TIMEOUT, refused.socket.recv(&mut [0; 2_000])).await.unwrap();
+    assert_eq!(reset_length.unwrap(), 8);
+
+    let mut flood = Vec::new();
+    for _ in 0..5 {
+        flood.push(DatagramTerminal::open_with_protocol(&port, DETACHABLE_CLIENT_PROTOCOL).await);
+    }
+    assert_eq!((port.sessions.get_connection_count(), port.sessions.get_detached_count()), (2, 3));
+    for terminal in &mut terminals[..3] {
+        assert_eq!(terminal.connection.read_message().await, Some(ServerMessage::DETACHED));
+        assert_eq!(terminal.connection.read_message().await, None);
+    }
+    for terminal in &mut terminals {
+        terminal.settle_request(&port, 3).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_detached_client_keeps_its_session_and_connects_again_for_a_large_request() {
+    let port = Port::start_port(ClientPortConfig { max_connections: 2, ..Default::default() });
+    let keys = &port.fixture.cluster;
+    let mut genesis = Genesis::clone(&keys.genesis);
+    genesis.members[0].client_address = port.address.to_string();
+    genesis.members[0].transport_key =
+        PublicKey(tls::derive_transport_key(&TRANSPORT_SEED).unwrap());
+    let cluster = wulan_client::Cluster::with_scheme(genesis.into(), keys.committee.scheme.clone());
+    let signer = keys.create_signer("terminal", 0, 0);
+    let client = wulan_client::Client::new(cluster.unwrap(), signer, 0, Default::default());
+    // A dropped submission has no timer, so only the connection can repeat its request.
+    let send_request = |request: &Request| {
+        drop(client.start_request(request.clone(), None, TEST_TIMEOUT));
+    };
+    let (deadline, mut flood) = (std::time::Instant::now() + TEST_TIMEOUT, Vec::new());
+    // A connection that is evicted before its datagram handshake is closed instead.
+    while port.sessions.get_detached_count() == 0 {
+        assert!(std::time::Instant::now() < deadline, "no session was detached");
+        _ = client.connect().await;
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        flood.extend([port.open_connection().await, port.open_connection().await]);
+    }
+    let requests = [0, 5_000].map(|size| port.fixture.sign_request(size as Micros, size));
+    send_request(&requests[0]);
+    let (detached_id, _) = port.wait_for_requests(1).remove(0);
+    assert_eq!(port.sessions.get_connection_count(), 2);
+    // Lets the client read the notice, which only the replica's state has shown so far.
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    send_request(&requests[1]);
+    let (ids, received): (Vec<_>, Vec<_>) = port.wait_for_requests(2).into_iter().unzip();
+    assert!(ids.iter().all(|&id| id > detached_id), "{ids:?} after {detached_id}");
+    assert!(requests.iter().all(|request| received.contains(request)));
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use wulan_replica::Event;
-use wulan_types::testing::{TestCluster, create_header};
+use wulan_types::testing::{TestCluster, create_bare_block};
 use wulan_types::*;
 
 use crate::activity::Activity;
@@ -72,17 +72,8 @@ fn create_block(height: Height, requests: &[Request]) -> Arc<CertifiedBlock> {
         operation: request.operation.clone(),
         outcome: Outcome::Balance(height),
     };
-    let entries: Vec<_> = requests.iter().map(create_entry).collect();
-    let header = create_header(height, &entries);
-    let certificate = BlockCertificate { header: header.clone(), signatures: Vec::new() };
-    let block = Block {
-        header,
-        cut: Cut::default(),
-        batches: Vec::new(),
-        entries,
-        net_positions: vec![1, -1],
-        commitments: None,
-        decision: Default::default(),
-    };
+    let mut block = create_bare_block(height, requests.iter().map(create_entry).collect());
+    block.net_positions = vec![1, -1];
+    let certificate = BlockCertificate { header: block.header.clone(), signatures: Vec::new() };
     Arc::new(CertifiedBlock::new(Arc::new(block), certificate))
 }

@@ -185,6 +185,19 @@ pub fn create_member(
     }
 }
 
+/// Returns a block with nothing but `entries` and their header.
+pub fn create_bare_block(height: crate::Height, entries: Vec<crate::Entry>) -> crate::Block {
+    crate::Block {
+        header: create_header(height, &entries),
+        entries,
+        commitments: None,
+        cut: Default::default(),
+        batches: Vec::new(),
+        net_positions: Vec::new(),
+        decision: None.into(),
+    }
+}
+
 /// Returns the header of a block of epoch 0 with `entries`. Its other digests are zero.
 pub fn create_header(height: Height, entries: &[Entry]) -> BlockHeader {
     BlockHeader {
