@@ -20,6 +20,8 @@ pub struct LoadPlan {
     /// How many terminals share their connections to other replicas than their home replica.
     pub connection_group_size: usize,
     pub emulates_links: bool,
+    /// Whether replicas need the same cores.
+    pub shares_host: bool,
     /// Connects on demand, and skips the requests that were due before the process started.
     pub is_resumed: bool,
     /// The Unix time from which a request counts as unanswered, since replicas may then stop.

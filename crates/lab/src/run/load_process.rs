@@ -81,6 +81,7 @@ pub(super) fn plan_load(plan: &Plan) -> Vec<LoadPlan> {
             record_file: plan.get_host_directory().join(file_name),
             terminals: threads.to_vec(),
             connection_group_size,
+            shares_host: has_replicas,
             emulates_links: !plan.arguments.process_options.no_emulation,
             is_resumed: plan.is_resumed(),
             drain_deadline: plan.get_drain_deadline(),
