@@ -54,6 +54,7 @@ time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs) has
 ## Ledger and payments
 
 - [Ledger tables that never stall the core thread](ledger-tables.md)
+- [The cost of execution](execution-cost.md)
 - [Request ids for processes that share a key](request-ids.md)
 - [Dated references](dated-references.md)
 - [References on disk](reference-store.md)
@@ -71,6 +72,7 @@ time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs) has
 
 - [The worst gap between the client interfaces](client-interfaces.md)
 - [Packets at the client port](client-datagrams.md)
+- [The client port with 400,000 terminals](client-port.md)
 - [Client failover](client-failover.md)
 - [Hedging and moving by measured latency](client-hedging.md)
 - [Client retries](client-retries.md)

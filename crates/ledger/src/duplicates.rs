@@ -1,9 +1,10 @@
 //! The duplicate table: a log of executed ids, and an index of it by creation time.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use wulan_types::{Digest, Height, Micros, RequestId};
+use wulan_types::{Digest, Height, Micros, RequestId, SECOND};
 
 use crate::hash_index::HashIndex;
 
@@ -18,6 +19,11 @@ pub(crate) type Fingerprint = [u8; 20];
 
 pub(crate) fn get_fingerprint(digest: &Digest) -> Fingerprint {
     std::array::from_fn(|index| digest.0[index])
+}
+
+/// The latest buckets sort first, where the map's linear search of each node starts.
+fn get_bucket_key(created_at: Micros) -> Reverse<u64> {
+    Reverse(created_at >> BUCKET_BITS)
 }
 
 /// One executed id.
@@ -98,25 +104,44 @@ impl ExecutionLog {
 #[derive(Default)]
 pub(crate) struct DuplicateTable {
     log: ExecutionLog,
-    buckets: BTreeMap<u64, HashIndex>,
+    buckets: BTreeMap<Reverse<u64>, HashIndex>,
     hasher: ahash::RandomState,
 }
 
 impl DuplicateTable {
     /// `key_row` is the row of `id.terminal`.
     pub fn find_execution(&self, key_row: u32, id: &RequestId) -> Option<&Execution> {
-        let bucket = self.buckets.get(&(id.created_at >> BUCKET_BITS))?;
+        let bucket = self.buckets.get(&get_bucket_key(id.created_at))?;
         let key: ExecutionKey = (key_row, id.created_at, id.nonce);
         bucket.find_row(self.hasher.hash_one(key), |row| {
             self.log.get_execution(row).filter(|execution| execution.get_key() == key)
         })
     }
 
+    /// Loads what a lookup and an insertion of `id` need into the cache.
+    pub fn prefetch_id(&self, key_row: u32, id: &RequestId) {
+        if let Some(bucket) = self.buckets.get(&get_bucket_key(id.created_at)) {
+            bucket.prefetch_hash(self.hasher.hash_one::<ExecutionKey>((
+                key_row,
+                id.created_at,
+                id.nonce,
+            )));
+        }
+    }
+
     /// Adds an id that the table lacks.
     pub fn insert_execution(&mut self, execution: Execution) {
         let hash = self.hasher.hash_one(execution.get_key());
-        let bucket = self.buckets.entry(execution.created_at >> BUCKET_BITS).or_default();
-        bucket.insert_row(hash, self.log.get_next_row());
+        let (key, row) = (get_bucket_key(execution.created_at), self.log.get_next_row());
+        if let Some(bucket) = self.buckets.get_mut(&key) {
+            bucket.insert_row(hash, row);
+        } else {
+            // The bucket of a second earlier is complete, and predicts the size.
+            let earlier =
+                self.buckets.get(&get_bucket_key(execution.created_at.wrapping_sub(SECOND)));
+            let bucket = HashIndex::with_capacity(earlier.map_or(0, HashIndex::count_rows));
+            self.buckets.entry(key).or_insert(bucket).insert_row(hash, row);
+        }
         self.log.push_execution(execution);
     }
 
@@ -126,7 +151,7 @@ impl DuplicateTable {
             if execution.height < height {
                 return self.log.push_execution(execution);
             }
-            if let Some(bucket) = self.buckets.get_mut(&(execution.created_at >> BUCKET_BITS)) {
+            if let Some(bucket) = self.buckets.get_mut(&get_bucket_key(execution.created_at)) {
                 let hash = self.hasher.hash_one(execution.get_key());
                 bucket.remove_row(hash, self.log.get_next_row());
             }
@@ -143,8 +168,8 @@ impl DuplicateTable {
             self.log.first_row = self.log.first_row.wrapping_add(PAGE_LENGTH as u32);
         }
         let mut pruned_count = 0;
-        while let Some(bucket) = self.buckets.first_entry()
-            && *bucket.key() < horizon >> BUCKET_BITS
+        while let Some(bucket) = self.buckets.last_entry()
+            && *bucket.key() > get_bucket_key(horizon)
             && pruned_count < record_limit
         {
             pruned_count += bucket.remove().count_rows();

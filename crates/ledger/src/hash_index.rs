@@ -1,50 +1,93 @@
-//! A hash index that grows in small steps.
+//! A hash index whose lookups and insertions touch one cache line, which callers can prefetch.
+//!
+//! `hashbrown` touches two, and exposes the address of neither. See `journal/execution-cost.md`.
 
-use hashbrown::HashTable;
+use prefetch_index::prefetch_index;
 
 /// A shard grows by itself, so one insertion rehashes at most this fraction of the index.
-const SHARD_COUNT: usize = 64;
+const SHARD_COUNT: usize = 16;
+const MIN_SLOT_COUNT: usize = 8;
 
-/// Maps keyed hashes to row numbers. The caller holds the rows and compares the keys.
-pub(crate) struct HashIndex {
-    /// Pairs of hash bits and row number. With the bits, growth does not read the rows.
-    shards: Box<[HashTable<(u32, u32)>; SHARD_COUNT]>,
+/// With the hash's bits, growth does not read the rows.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct Slot {
+    /// Zero in an empty slot.
+    bits: u32,
+    row: u32,
 }
 
-impl Default for HashIndex {
-    fn default() -> Self {
-        Self { shards: Box::new([const { HashTable::new() }; SHARD_COUNT]) }
+/// A table with linear probing, at most three quarters full.
+#[derive(Default)]
+struct Shard {
+    slots: Box<[Slot]>,
+    row_count: usize,
+}
+
+impl Shard {
+    /// Ascends with `bits`, so growth writes sequentially.
+    fn get_first_index(&self, bits: u32) -> usize {
+        ((u64::from(bits) * self.slots.len() as u64) >> u32::BITS) as usize
+    }
+
+    fn get_next_index(&self, index: usize) -> usize {
+        if index + 1 == self.slots.len() { 0 } else { index + 1 }
+    }
+
+    /// Iterates over the occupied slots from the first index of `bits` to the next empty one.
+    #[inline]
+    fn probe_slots(&self, bits: u32) -> impl Iterator<Item = (usize, Slot)> {
+        let mut index = self.get_first_index(bits);
+        std::iter::from_fn(move || {
+            let found = (index, *self.slots.get(index).filter(|slot| slot.bits != 0)?);
+            index = self.get_next_index(index);
+            Some(found)
+        })
+    }
+
+    fn store_slot(&mut self, slot: Slot) {
+        let mut index = self.get_first_index(slot.bits);
+        while self.slots[index].bits != 0 {
+            index = self.get_next_index(index);
+        }
+        self.slots[index] = slot;
+    }
+
+    #[cold]
+    fn resize_slots(&mut self, slot_count: usize) {
+        let slots = std::mem::replace(&mut self.slots, vec![Slot::default(); slot_count].into());
+        slots.iter().filter(|slot| slot.bits != 0).for_each(|&slot| self.store_slot(slot));
+    }
+
+    /// Moves later slots back, so that no tombstone remains.
+    fn remove_slot(&mut self, mut index: usize) {
+        self.slots[index] = Slot::default();
+        self.row_count -= 1;
+        loop {
+            index = self.get_next_index(index);
+            match std::mem::take(&mut self.slots[index]) {
+                Slot { bits: 0, .. } => return,
+                slot => self.store_slot(slot),
+            }
+        }
     }
 }
 
+/// Maps keyed hashes to row numbers. The caller holds the rows and compares the keys.
+#[derive(Default)]
+pub(crate) struct HashIndex {
+    shards: Box<[Shard; SHARD_COUNT]>,
+}
+
 fn split_hash(hash: u64) -> (usize, u32) {
-    ((hash >> 32) as usize % SHARD_COUNT, hash as u32)
-}
-
-/// `HashTable` uses both the highest and the lowest bits.
-fn widen_hash(bits: u32) -> u64 {
-    u64::from(bits) << 32 | u64::from(bits)
-}
-
-fn insert_entry(shard: &mut HashTable<(u32, u32)>, entry: (u32, u32)) {
-    shard.insert_unique(widen_hash(entry.0), entry, |entry| widen_hash(entry.0));
+    (hash as usize % SHARD_COUNT, ((hash >> u32::BITS) as u32).max(1))
 }
 
 impl HashIndex {
-    /// Indexes rows `0..row_count`. It fills one shard at a time, which stays in the cache.
-    pub fn from_hashes(row_count: usize, hashes: impl Iterator<Item = u64>) -> Self {
-        let capacity = row_count / SHARD_COUNT * 9 / 8;
-        let mut shard_entries = [(); SHARD_COUNT].map(|()| Vec::with_capacity(capacity));
-        hashes.enumerate().for_each(|(row, hash)| {
-            let (shard, bits) = split_hash(hash);
-            shard_entries[shard].push((bits, row as u32));
-        });
-        let shards = shard_entries.map(|entries| {
-            let mut shard = HashTable::with_capacity(entries.len());
-            entries.into_iter().for_each(|entry| insert_entry(&mut shard, entry));
-            shard
-        });
-        Self { shards: Box::new(shards) }
+    /// Creates an index that `row_count` rows fill by half.
+    pub fn with_capacity(row_count: usize) -> Self {
+        let mut index = Self::default();
+        index.shards.iter_mut().for_each(|shard| shard.resize_slots(2 * row_count / SHARD_COUNT));
+        index
     }
 
     /// Returns the first result of `match_row` for a row with this hash.
@@ -57,32 +100,72 @@ impl HashIndex {
     #[inline]
     pub fn iterate_rows(&self, hash: u64) -> impl Iterator<Item = u32> {
         let (shard, bits) = split_hash(hash);
-        self.shards[shard]
-            .iter_hash(widen_hash(bits))
-            .filter(move |entry| entry.0 == bits)
-            .map(|entry| entry.1)
+        let slots = self.shards[shard].probe_slots(bits);
+        slots.filter_map(move |(_, slot)| (slot.bits == bits).then_some(slot.row))
     }
 
-    /// Starts to load the control bytes of `hash`. No branch depends on them, so cache misses overlap.
+    #[inline]
     pub fn prefetch_hash(&self, hash: u64) {
         let (shard, bits) = split_hash(hash);
-        std::hint::black_box(&self.shards[shard].iter_hash(widen_hash(bits)));
+        let shard = &self.shards[shard];
+        // Most probes end within four slots.
+        for offset in [0, 3] {
+            prefetch_index(&shard.slots, shard.get_first_index(bits) + offset);
+        }
     }
 
     pub fn insert_row(&mut self, hash: u64, row: u32) {
         let (shard, bits) = split_hash(hash);
-        insert_entry(&mut self.shards[shard], (bits, row));
+        let shard = &mut self.shards[shard];
+        shard.row_count += 1;
+        if 4 * shard.row_count > 3 * shard.slots.len() {
+            shard.resize_slots(MIN_SLOT_COUNT.max(2 * shard.slots.len()));
+        }
+        shard.store_slot(Slot { bits, row });
     }
 
     pub fn remove_row(&mut self, hash: u64, row: u32) {
         let (shard, bits) = split_hash(hash);
-        let entry = self.shards[shard].find_entry(widen_hash(bits), |entry| *entry == (bits, row));
-        if let Ok(entry) = entry {
-            entry.remove();
+        let shard = &mut self.shards[shard];
+        let found = shard.probe_slots(bits).find(|&(_, slot)| slot == Slot { bits, row });
+        if let Some((index, _)) = found {
+            shard.remove_slot(index);
         }
     }
 
     pub fn count_rows(&self) -> usize {
-        self.shards.iter().map(HashTable::len).sum()
+        self.shards.iter().map(|shard| shard.row_count).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use itertools::Itertools;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        /// The hashes share a shard, and their probes collide and wrap around its end.
+        #[test]
+        fn index_equals_a_set(
+            capacity in 0..100usize,
+            pairs in prop::collection::vec((0..8u64, 0..6u32), 0..150),
+        ) {
+            let (mut index, mut expected) = (HashIndex::with_capacity(capacity), BTreeSet::new());
+            for (key, row) in pairs {
+                if expected.remove(&(key, row)) {
+                    index.remove_row(key << 61, row);
+                } else {
+                    expected.insert((key, row));
+                    index.insert_row(key << 61, row);
+                }
+                let list_pairs = |key| index.iterate_rows(key << 61).map(move |row| (key, row));
+                prop_assert!((0..8).flat_map(list_pairs).sorted().eq(expected.iter().copied()));
+                prop_assert_eq!(index.count_rows(), expected.len());
+            }
+        }
     }
 }

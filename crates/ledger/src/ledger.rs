@@ -13,12 +13,13 @@ use wulan_types::{
 use crate::duplicates::{DuplicateTable, Execution, get_fingerprint};
 use crate::references::{
     ClaimDigests, PrefetchedBatch, ReferenceEviction, ReferenceExtents, ReferenceReads, TableId,
+    prefetch_operation,
 };
 use crate::state::{Authority, Role, State, Totals, Undo};
 use crate::{BalanceCheckpoint, CommittedView};
 
 /// Few enough requests that their state stays in the first-level cache.
-const PREFETCH_LENGTH: usize = 64;
+const PREFETCH_LENGTH: usize = 32;
 /// How long before its creation a request may execute: 1 s for its clock, and 1 s for ledger time's lag.
 pub const MAX_BACKDATING: Micros = 2 * wulan_types::SECOND;
 
@@ -136,10 +137,17 @@ impl Ledger {
         ledger_time: Micros,
         batches: impl Iterator<Item = (&'a [CompactRequest], Option<&'a PrefetchedBatch>)>,
     ) -> Result<BlockExecution, ReferenceReads> {
-        let mut requests = Vec::new();
+        let (mut requests, mut prefetch) = (Vec::new(), None);
         for (batch, prefetched) in batches {
-            let get_digests = |index| prefetched?.get_digests(index, &self.state.references);
-            requests.extend(batch.iter().zip((0..batch.len()).map(get_digests)));
+            if let Some(prefetched) = prefetched {
+                let get_digests = |index| prefetched.get_digests(index, &self.state.references);
+                requests.extend(batch.iter().zip((0..batch.len()).map(get_digests)));
+            } else {
+                let prefetch = prefetch.get_or_insert_with(|| self.state.create_prefetch());
+                requests.extend(
+                    batch.iter().zip(prefetch.look_up_requests(batch, &mut Default::default())),
+                );
+            }
         }
         self.execute_requests(height, ledger_time, &requests)
     }
@@ -154,7 +162,7 @@ impl Ledger {
         let ledger_time = ledger_time.max(previous_totals.ledger_time);
         self.state.totals.ledger_time = ledger_time;
         self.state.prune_returned_amounts();
-        self.state.undo_log.reserve(2 * requests.len());
+        self.state.undo_log.reserve(3 * requests.len());
         let mut entries = Vec::with_capacity(requests.len());
         let mut refusals = Vec::new();
         for (index, &(request, digests)) in requests.iter().enumerate() {
@@ -207,12 +215,11 @@ impl Ledger {
 
     /// Reads what `requests` will need in short independent loops, so that cache misses overlap.
     fn prefetch_state(&self, requests: &[(&CompactRequest, Option<ClaimDigests>)]) {
+        requests.iter().for_each(|(request, _)| prefetch_operation(&request.operation));
         let key_rows =
             self.state.keys.prefetch_rows(requests.iter().map(|(request, _)| &request.id.terminal));
         for ((request, _), key_row) in requests.iter().zip(&key_rows) {
-            std::hint::black_box(
-                key_row.map(|row| self.duplicates.find_execution(row, &request.id)),
-            );
+            key_row.inspect(|&row| self.duplicates.prefetch_id(row, &request.id));
         }
         let claims = requests
             .iter()

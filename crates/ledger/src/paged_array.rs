@@ -1,6 +1,8 @@
 //! A sparse copy-on-write array.
 
-use std::sync::Arc;
+use prefetch_index::prefetch_index;
+// It has no weak count, so `make_mut` needs no locked instruction, which waits for all pending stores.
+use triomphe::Arc;
 
 /// Small, so that the first write to a page after a snapshot copies little.
 pub(crate) const PAGE_LENGTH: usize = wulan_types::CHECKPOINT_PAGE_LENGTH;
@@ -16,12 +18,14 @@ pub(crate) struct PagedArray<T> {
 }
 
 impl<T: Copy + Default> PagedArray<T> {
+    #[inline]
     fn find_page(&self, index: usize) -> Option<&Arc<Page<T>>> {
         let page_index = index / PAGE_LENGTH;
         let directory = self.directories.get(page_index / DIRECTORY_LENGTH)?.as_ref()?;
         directory[page_index % DIRECTORY_LENGTH].as_ref()
     }
 
+    #[inline]
     pub fn get_element(&self, index: usize) -> T {
         self.find_page(index).map_or_else(T::default, |page| page[index % PAGE_LENGTH])
     }
@@ -29,11 +33,31 @@ impl<T: Copy + Default> PagedArray<T> {
     /// Loads an element and its page's reference count into the cache.
     pub fn prefetch_element(&self, index: usize) {
         if let Some(page) = self.find_page(index) {
-            std::hint::black_box((page[index % PAGE_LENGTH], Arc::strong_count(page)));
+            // The count precedes the first element, and an element may end in another cache line.
+            for offset in [0, index % PAGE_LENGTH, index % PAGE_LENGTH + 1] {
+                prefetch_index(page.as_slice(), offset);
+            }
         }
     }
 
+    #[inline]
     pub fn set_element(&mut self, index: usize, value: T) {
+        match self.find_unshared_page(index / PAGE_LENGTH) {
+            Some(page) => page[index % PAGE_LENGTH] = value,
+            None => self.set_in_new_page(index, value),
+        }
+    }
+
+    #[inline]
+    fn find_unshared_page(&mut self, page_index: usize) -> Option<&mut Page<T>> {
+        let directory = self.directories.get_mut(page_index / DIRECTORY_LENGTH)?.as_mut()?;
+        Arc::get_mut(Arc::get_mut(directory)?[page_index % DIRECTORY_LENGTH].as_mut()?)
+    }
+
+    /// Its stack frame holds a whole page.
+    #[cold]
+    #[inline(never)]
+    fn set_in_new_page(&mut self, index: usize, value: T) {
         let page_index = index / PAGE_LENGTH;
         let directory_index = page_index / DIRECTORY_LENGTH;
         if self.directories.len() <= directory_index {

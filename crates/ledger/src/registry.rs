@@ -51,7 +51,8 @@ impl<K: Copy + Default + Eq + Hash, V: Copy + Default> Registry<K, V> {
     where
         K: 'a,
     {
-        let hashes: Vec<_> = keys.map(|key| self.hasher.hash_one(key)).collect();
+        let hashes = keys.map(|key| self.hasher.hash_one(key));
+        let hashes = Vec::from_iter(hashes.inspect(|&hash| self.index.prefetch_hash(hash)));
         let rows: Vec<_> = hashes.iter().map(|&hash| self.index.find_row(hash, Some)).collect();
         rows.iter().flatten().for_each(|&row| self.rows.array.prefetch_element(row as usize));
         rows

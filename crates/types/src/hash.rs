@@ -60,6 +60,30 @@ pub fn hash_bytes(domain: &str, bytes: &[u8]) -> Digest {
     Hasher::new(domain).add_bytes(bytes).finish()
 }
 
+/// Returns [`hash_value`] of each of `values`, and hashes them in parallel where possible.
+pub fn hash_values(
+    domain: &str,
+    values: impl IntoIterator<Item = impl BorshSerialize>,
+) -> Vec<Digest> {
+    /// That of a settled payment's entry, rounded up.
+    const TYPICAL_LENGTH: usize = 192;
+    /// Few enough messages that they stay in the first-level cache.
+    const GROUP_LENGTH: usize = 128;
+    let values = values.into_iter();
+    let (min_count, max_count) = values.size_hint();
+    let value_count = max_count.unwrap_or(min_count);
+    let mut queue = HashQueue::new(value_count.min(GROUP_LENGTH), TYPICAL_LENGTH);
+    let mut digests = Vec::with_capacity(value_count + 1);
+    for value in values {
+        queue.add_message(domain, |bytes| encode_into(bytes, &value));
+        if queue.ranges.len() == GROUP_LENGTH {
+            digests.extend(queue.take_digests());
+        }
+    }
+    digests.extend(queue.take_digests());
+    digests
+}
+
 /// Independent messages to hash. With AVX-512, 16 messages of one length are hashed in parallel.
 pub(crate) struct HashQueue {
     bytes: Vec<u8>,

@@ -1,9 +1,6 @@
 //! The Merkle tree over a block's entries. A node without a sibling moves up unchanged.
 
-use borsh::BorshSerialize;
-
-use crate::hash::HashQueue;
-use crate::{Digest, Entry, Hasher, encode_into, hash_value};
+use crate::{Digest, Entry, Hasher, hash_value, hash_values};
 
 /// All levels of a tree, leaves first.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -13,24 +10,6 @@ pub struct MerkleTree {
 
 const LEAF_DOMAIN: &str = "leaf";
 const NODE_DOMAIN: &str = "node";
-/// The encoded size of a settled transfer's entry, rounded up.
-const TYPICAL_ENTRY_BYTES: usize = 128;
-/// Few enough messages that they stay in the first-level cache.
-const HASH_GROUP_LENGTH: usize = 128;
-
-/// Hashes the encoding of each of `values`.
-fn hash_values(domain: &str, values: &[impl BorshSerialize]) -> Vec<Digest> {
-    let mut queue = HashQueue::new(values.len().min(HASH_GROUP_LENGTH), TYPICAL_ENTRY_BYTES);
-    let mut digests = Vec::with_capacity(values.len() + 1);
-    for group in values.chunks(HASH_GROUP_LENGTH) {
-        for value in group {
-            queue.add_message(domain, |bytes| encode_into(bytes, value));
-        }
-        digests.extend(queue.take_digests());
-    }
-    digests
-}
-
 fn hash_level(level: &[Digest]) -> Vec<Digest> {
     let (pairs, unpaired) = level.as_chunks::<2>();
     let mut parents = hash_values(NODE_DOMAIN, pairs);

@@ -2,13 +2,15 @@
 
 use wulan_types::{
     Access, AccountId, BankId, ContentRule, Lifetime, ListDeclaration, Micros, Operation,
-    PaymentDate, PaymentStatus, PaymentView, Reference, StatusSubject, VerdictImport,
+    PaymentDate, PaymentStatus, PaymentView, Reference, StatusSubject, VerdictImport, hash_values,
 };
 
-use super::record::{ReferenceKey, ReferenceRecord, Verdict, compute_key};
+use super::record::{ReferenceKey, ReferenceRecord, Verdict, compute_key, truncate_key};
 use super::table::{ReferenceExtents, ReferenceReads, TableId, TableLookup};
 use crate::duplicates::{Fingerprint, get_fingerprint};
 use crate::state::State;
+
+const REFERENCE_DOMAIN: &str = "reference";
 
 /// What is looked up.
 #[derive(Clone, Copy)]
@@ -29,6 +31,26 @@ pub(crate) struct ClaimDigests {
     pub(super) content: Fingerprint,
     /// By lifetime. False if a prefetch has found that the table's current stored pages lack `key`.
     pub(super) may_be_stored: [bool; 2],
+}
+
+/// Returns the digests of `payments` for their payers' banks, and hashes them in parallel.
+pub(super) fn hash_payments(payments: &[PaymentView]) -> Vec<ClaimDigests> {
+    let rules = Vec::from_iter(payments.iter().map(PaymentView::get_record_rule));
+    let keys = hash_values(REFERENCE_DOMAIN, payments.iter().map(|own| &own.transfer.reference));
+    let contents = (payments.iter().zip(&rules))
+        .map(|(payment, &rule)| payment.view_content(rule).expect("a payment has its own rule"));
+    let contents = hash_values(PaymentView::CONTENT_DOMAIN, contents);
+    let digests =
+        itertools::izip!(payments, keys, rules, contents).map(|(payment, key, rule, content)| {
+            ClaimDigests {
+                bank: payment.transfer.from.bank,
+                key: truncate_key(&key),
+                rule,
+                content: get_fingerprint(&content),
+                may_be_stored: [true; 2],
+            }
+        });
+    digests.collect()
 }
 
 impl<'a> Claim<'a> {
@@ -85,20 +107,15 @@ impl<'a> Claim<'a> {
     }
 
     pub fn compute_digests(&self, bank: BankId) -> ClaimDigests {
-        let hash_reference = |reference| compute_key("reference", reference);
         let (key, rule, content) = match *self {
-            Self::Payment(payment) => {
-                let rule = payment.get_record_rule();
-                let content = payment.compute_content(rule).expect("a payment has its own rule");
-                (hash_reference(&payment.transfer.reference), rule, get_fingerprint(&content))
-            }
+            Self::Payment(payment) => return ClaimDigests { bank, ..hash_payments(&[payment])[0] },
             Self::List(ListDeclaration { list_id, date, rows }) => {
                 (compute_key("list", &(list_id, date)), rows.rule, get_fingerprint(&rows.digest))
             }
             Self::Import(VerdictImport { reference, .. }) | Self::Reference(reference) => {
                 let number = self.get_account().map_or(0, |account| account.number);
                 let content = ReferenceRecord::encode_account_number(number);
-                (hash_reference(reference), ContentRule::REFERENCE_ONLY, content)
+                (compute_key(REFERENCE_DOMAIN, reference), ContentRule::REFERENCE_ONLY, content)
             }
         };
         ClaimDigests { bank, key, rule, content, may_be_stored: [true; 2] }

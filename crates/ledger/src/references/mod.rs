@@ -19,6 +19,7 @@ pub(crate) use self::items::ReferenceSnapshot;
 pub use self::key_usage::KeyUsage;
 pub(crate) use self::policy::ReferencePolicy;
 pub use self::policy::{BankPolicy, EarlierRecords, LifetimePolicy};
+pub(crate) use self::prefetch::prefetch_operation;
 pub use self::prefetch::{PrefetchedBatch, ReferencePrefetch};
 pub use self::record::{ReferenceRecord, Verdict};
 pub use self::status::{RecordStatus, StatusLookup};

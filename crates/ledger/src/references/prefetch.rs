@@ -1,14 +1,15 @@
 //! Hashes and looks up the references of batches while they are being ordered, off the core thread.
 //!
-//! The result only saves work. Without it, execution hashes, probes the filters and asks for the reads.
+//! The result only saves work. Without it, execution does the same, and asks for the reads.
 
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use itertools::Itertools;
-use wulan_types::{ChunkRange, CompactRequest, Lifetime, Micros};
+use prefetch_index::prefetch_index;
+use wulan_types::{ChunkRange, CompactRequest, Lifetime, Micros, Operation};
 
-use super::claim::{Claim, ClaimDigests};
+use super::claim::{Claim, ClaimDigests, hash_payments};
 use super::table::StoredPages;
 use super::{
     ReferenceExtents, ReferencePolicy, ReferenceReads, ReferenceTables, StoredReferences, TableId,
@@ -48,6 +49,31 @@ impl PrefetchedBatch {
     }
 }
 
+/// Starts to load the part of `operation` that is on the heap into the CPU's cache.
+pub(crate) fn prefetch_operation(operation: &Operation) {
+    if let Operation::ReferencedTransfer(transfer) = operation {
+        // Its start, its end, and the field between them.
+        (0..2).for_each(|index| prefetch_index(std::slice::from_ref(&**transfer), index));
+        prefetch_index(std::slice::from_ref(&transfer.reference), 0);
+        prefetch_index(transfer.remittance_digest.0.as_slice(), 0);
+    }
+}
+
+/// Returns the digests of each request that claims a key of one of the first `bank_count` banks.
+fn hash_claims(requests: &[CompactRequest], bank_count: usize) -> Vec<Option<ClaimDigests>> {
+    let operations = requests.iter().map(|request| &request.operation);
+    operations.clone().for_each(prefetch_operation);
+    let mut payments = Vec::with_capacity(requests.len());
+    payments.extend(operations.clone().filter_map(Operation::view_payment));
+    payments.iter().for_each(|own| prefetch_index(own.transfer.reference.as_str().as_bytes(), 0));
+    let mut payment_digests = hash_payments(&payments).into_iter();
+    let claims = operations.map(|operation| match Claim::from_operation(operation)? {
+        Claim::Payment(_) => payment_digests.next(),
+        claim => Some(claim.compute_digests(claim.get_account()?.bank)),
+    });
+    claims.map(|claim| claim.filter(|claim| usize::from(claim.bank) < bank_count)).collect()
+}
+
 impl ReferencePrefetch {
     /// Returns a result for each of `batches`, and the extents that they need. A failed read is
     /// left for execution to repeat and report.
@@ -66,17 +92,12 @@ impl ReferencePrefetch {
         (batches, reads.load_extents(read_ranges).unwrap_or_default())
     }
 
-    fn look_up_requests(
+    pub(crate) fn look_up_requests(
         &self,
         requests: &[CompactRequest],
         reads: &mut ReferenceReads,
     ) -> Vec<Option<ClaimDigests>> {
-        let hash_claim = |request: &CompactRequest| {
-            let claim = Claim::from_operation(&request.operation)?;
-            let bank = claim.get_account()?.bank;
-            (usize::from(bank) < self.policy.banks.len()).then(|| claim.compute_digests(bank))
-        };
-        let mut claims = Vec::from_iter(requests.iter().map(hash_claim));
+        let mut claims = hash_claims(requests, self.policy.banks.len());
         let mut sorted_claims =
             claims.iter_mut().flatten().sorted_by_key(|claim| claim.bank).collect_vec();
         for group in sorted_claims.chunk_by_mut(|left, right| left.bank == right.bank) {
@@ -84,6 +105,12 @@ impl ReferencePrefetch {
             for lifetime in Lifetime::ALL {
                 let id = TableId { bank: group[0].bank, lifetime };
                 let pages = &self.stored.0[id.get_index()];
+                if pages.count_extents() == 0 {
+                    group
+                        .iter_mut()
+                        .for_each(|claim| claim.may_be_stored[lifetime as usize] = false);
+                    continue;
+                }
                 let horizon = self.policy.get_table(id).get_horizon(self.ledger_time);
                 pages.prefetch_keys(&keys);
                 for claim in group.iter_mut() {
@@ -103,28 +130,28 @@ impl ReferencePrefetch {
 impl State {
     /// Loads what the execution of `claims`, each with its key's row, reads into the CPU's cache.
     pub fn prefetch_claims<'a>(&self, claims: impl Iterator<Item = (&'a ClaimDigests, u32)>) {
-        let mut probes = Vec::new();
-        for ((digests, key_row), lifetime) in claims.cartesian_product(Lifetime::ALL) {
-            probes.extend(
-                self.references[TableId { bank: digests.bank, lifetime }].hash_key(digests.key),
-            );
-            self.key_usages[lifetime as usize].prefetch_element(key_row as usize);
+        for (digests, key_row) in claims {
+            for lifetime in Lifetime::ALL {
+                self.references[TableId { bank: digests.bank, lifetime }].prefetch_key(digests.key);
+                self.key_usages[lifetime as usize].prefetch_element(key_row as usize);
+            }
         }
-        // A loop of its own is short enough for its cache misses to overlap.
-        probes.into_iter().for_each(|(index, hash)| index.prefetch_hash(hash));
+    }
+
+    pub fn create_prefetch(&self) -> ReferencePrefetch {
+        ReferencePrefetch {
+            stored: self.references.share_stored_pages(),
+            policy: self.totals.reference_policy.clone(),
+            ledger_time: self.totals.ledger_time,
+        }
     }
 }
 
 impl Ledger {
     /// Returns `None` while all records are in memory.
     pub fn create_prefetch(&self) -> Option<ReferencePrefetch> {
-        let State { references, totals, .. } = &self.state;
-        let is_needed = references.iterate_tables().any(|table| table.stored.count_extents() > 0);
-        is_needed.then(|| ReferencePrefetch {
-            stored: references.share_stored_pages(),
-            policy: totals.reference_policy.clone(),
-            ledger_time: totals.ledger_time,
-        })
+        let mut tables = self.state.references.iterate_tables();
+        tables.any(|table| table.stored.count_extents() > 0).then(|| self.state.create_prefetch())
     }
 
     /// Like [`Self::add_extents`], but drops `extents` if the cache is full.

@@ -19,7 +19,10 @@ const UNVERIFIED_BYTE: u8 = u8::MAX - 1;
 pub(super) type ReferenceKey = [u8; 12];
 
 pub(super) fn compute_key(domain: &str, value: &impl BorshSerialize) -> ReferenceKey {
-    let digest = hash_value(domain, value);
+    truncate_key(&hash_value(domain, value))
+}
+
+pub(super) fn truncate_key(digest: &wulan_types::Digest) -> ReferenceKey {
     std::array::from_fn(|index| digest.0[index])
 }
 

@@ -3,7 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Entry, EntryPosition, Height, MerkleTree, Micros, hash_bytes, hash_value};
+use crate::hash::HashQueue;
+use crate::{Digest, Entry, EntryPosition, Height, MerkleTree, Micros, encode_into, hash_value};
 
 /// A block's rows are hashed in groups, so the proof of a part of a large block stays small.
 pub(crate) const GROUP_ROW_COUNT: usize = 64;
@@ -43,14 +44,18 @@ impl FeedHead {
 
 /// Returns the digest of each group of `rows`, which start at a group boundary.
 pub(crate) fn hash_groups(rows: &[RowHash]) -> impl Iterator<Item = Digest> {
-    rows.chunks(GROUP_ROW_COUNT).map(|group| {
-        let mut encodings = [[0; ROW_HASH_BYTES]; GROUP_ROW_COUNT];
-        for (encoding, row) in encodings.iter_mut().zip(group) {
-            encoding[..4].copy_from_slice(&row.index.to_le_bytes());
-            encoding[4..].copy_from_slice(&row.leaf.0);
-        }
-        hash_bytes("feed rows", encodings[..group.len()].as_flattened())
-    })
+    hash_bank_groups(&[rows]).into_iter()
+}
+
+/// Concatenates [`hash_groups`] of several banks, whose full groups are hashed in parallel.
+fn hash_bank_groups(bank_rows: &[impl AsRef<[RowHash]>]) -> Vec<Digest> {
+    let groups = bank_rows.iter().flat_map(|rows| rows.as_ref().chunks(GROUP_ROW_COUNT));
+    let mut queue = HashQueue::new(groups.clone().count(), GROUP_ROW_COUNT * ROW_HASH_BYTES);
+    for group in groups {
+        queue
+            .add_message("feed rows", |bytes| group.iter().for_each(|row| encode_into(bytes, row)));
+    }
+    queue.take_digests()
 }
 
 pub(super) struct BankRows {
@@ -76,9 +81,10 @@ impl BlockRows {
                 }
             }
         }
+        let mut digests = hash_bank_groups(&bank_rows).into_iter();
         let hash_rows = |rows: &Vec<RowHash>| BankRows {
             end_index: rows.last().map_or(0, |row| row.index + 1),
-            groups: hash_groups(rows).collect(),
+            groups: digests.by_ref().take(rows.len().div_ceil(GROUP_ROW_COUNT)).collect(),
         };
         Self(bank_rows.iter().map(hash_rows).collect())
     }

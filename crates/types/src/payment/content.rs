@@ -148,6 +148,13 @@ impl PaymentView<'_> {
 
     /// Returns the digest of the payment under `rule`, or `None` if it lacks a tag of that rule.
     pub fn compute_content(&self, rule: ContentRule) -> Option<Digest> {
+        Some(hash_value(Self::CONTENT_DOMAIN, &self.view_content(rule)?))
+    }
+
+    pub const CONTENT_DOMAIN: &'static str = "payment";
+
+    /// Returns what [`Self::compute_content`] hashes.
+    pub fn view_content(&self, rule: ContentRule) -> Option<impl BorshSerialize> {
         let ReferencedTransfer { from, to, amount, reference, remittance_digest, terms } =
             self.transfer;
         let details = match rule {
@@ -159,7 +166,7 @@ impl PaymentView<'_> {
         let details = (self.credit).map_or(details, |credit| {
             hash_value("return", &(credit.position, credit.reason, details))
         });
-        Some(hash_value("payment", &(from, to, amount, reference, details)))
+        Some((from, to, amount, reference, details))
     }
 
     /// Returns whether this is the same payment as `first`, under the content rule of `first`.

@@ -7,6 +7,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use prefetch_index::prefetch_index;
+
 use super::page::{EXTENT_LENGTH, KeyPrefix};
 use crate::references::record::ReferenceKey;
 
@@ -115,15 +117,16 @@ impl Filter {
         self.runs.iter().flat_map(move |run| run.find_extents(prefix))
     }
 
-    /// Loads the buckets of `keys` into the CPU's cache. The loops have no branch that depends on
-    /// a loaded value, so their cache misses overlap.
+    /// Starts to load the buckets of `keys` into the CPU's cache.
     pub fn prefetch_buckets(&self, keys: &[ReferenceKey]) {
-        for run in &self.runs {
-            let get_bucket = |key: &ReferenceKey| {
-                run.get_bucket(get_prefix(key) << run.index_bits >> ENTRY_BITS)
-            };
-            for entries in Vec::from_iter(keys.iter().map(get_bucket)) {
-                std::hint::black_box((entries.first().copied(), entries.last().copied()));
+        let buckets = self.runs.iter().flat_map(|run| {
+            keys.iter()
+                .map(move |key| (run, (get_prefix(key) << run.index_bits >> ENTRY_BITS) as usize))
+        });
+        buckets.clone().for_each(|(run, bucket)| prefetch_index(&run.offsets, bucket));
+        for (run, bucket) in buckets {
+            for &offset in &run.offsets[bucket..=bucket + 1] {
+                prefetch_index(&run.entries, offset as usize);
             }
         }
     }

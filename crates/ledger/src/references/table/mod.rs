@@ -65,7 +65,7 @@ pub(crate) struct ReferenceTable {
     pub stored: Arc<StoredPages>,
     /// The records after `stored`.
     log: RecordLog,
-    /// Each eviction rebuilds it, so removals leave no tombstones that would make it grow.
+    /// Of `log`. Each eviction rebuilds it.
     index: HashIndex,
     hasher: ahash::RandomState,
 }
@@ -95,8 +95,12 @@ impl ReferenceTable {
     }
 
     /// Returns the index in memory with the hash of `key`, unless it is empty.
-    pub(super) fn hash_key(&self, key: ReferenceKey) -> Option<(&HashIndex, u64)> {
+    fn hash_key(&self, key: ReferenceKey) -> Option<(&HashIndex, u64)> {
         (self.log.count_records() > 0).then(|| (&self.index, self.hasher.hash_one(key)))
+    }
+
+    pub(super) fn prefetch_key(&self, key: ReferenceKey) {
+        self.hash_key(key).inspect(|(index, hash)| index.prefetch_hash(*hash));
     }
 
     #[inline]
@@ -111,7 +115,7 @@ impl ReferenceTable {
             let rows = index.iterate_rows(hash);
             lookup.record = lookup.select_latest(rows.map(|row| self.log.get_record(row as usize)));
         }
-        if may_be_stored && lookup.record.is_none() {
+        if may_be_stored && lookup.record.is_none() && self.stored.count_extents() > 0 {
             lookup.candidates = self.stored.list_candidates(&key, horizon);
         }
         lookup
@@ -183,7 +187,10 @@ impl ReferenceTable {
     }
 
     fn rebuild_index(&mut self) {
-        let hashes = self.log.iterate_keys().map(|key| self.hasher.hash_one(key));
-        self.index = HashIndex::from_hashes(self.log.count_records(), hashes);
+        // About as many records will follow as were evicted, so the index need not grow again.
+        self.index = HashIndex::with_capacity(self.index.count_rows() * 3 / 4);
+        for (row, key) in (0..).zip(self.log.iterate_keys()) {
+            self.index.insert_row(self.hasher.hash_one(key), row);
+        }
     }
 }
