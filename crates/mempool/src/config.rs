@@ -4,8 +4,8 @@ use std::borrow::Borrow;
 
 use serde::{Deserialize, Serialize};
 use wulan_types::{
-    Batch, CompactRequest, MAX_BATCH_BYTES, MAX_REQUEST_BYTES, MILLISECOND, Micros, Nanos, Request,
-    SECOND, compute_cost,
+    Batch, CompactRequest, MAX_BATCH_BYTES, MAX_REQUEST_BYTES, MILLISECOND, Micros,
+    NANOS_PER_MICRO, Nanos, Request, SECOND, compute_cost,
 };
 
 const MEBIBYTE: usize = 1024 * 1024;
@@ -17,6 +17,8 @@ pub(crate) const MAX_RESPONSE_MEMORY: usize = 2 * MEBIBYTE;
 pub(crate) const MIN_QUEUE_MEMORY: usize = 64 * 1024;
 /// The memory charged for a batch beside its payload. It also bounds the count of empty batches.
 const BATCH_OVERHEAD_BYTES: usize = 1024;
+/// The bytes that cost about as much as one signature under the default rate limits.
+const SIGNATURE_WEIGHT: usize = 1024;
 
 /// The lanes. The `cluster_` limits are divided evenly among them, and should be the same on
 /// all replicas.
@@ -59,8 +61,8 @@ impl Default for MempoolConfig {
             heartbeat_interval_us: 100 * MILLISECOND,
             ack_interval_us: 4 * MILLISECOND,
             batch_bytes: 256 * 1024,
-            cluster_bytes_per_s: 540_000_000,
-            cluster_requests_per_s: 496_000,
+            cluster_bytes_per_s: 810_000_000,
+            cluster_requests_per_s: 744_000,
             cluster_window_bytes: 372 * MEBIBYTE,
             lane_batches_per_s: 500,
             max_queueing_delay_us: SECOND,
@@ -120,6 +122,11 @@ impl Limits {
         self.compute_payload_cost(byte_count, count_signatures(requests))
     }
 
+    /// Returns the bytes that a lane at its rate limit carries at `cost`.
+    pub fn convert_to_bytes(&self, cost: Nanos) -> usize {
+        ((cost / NANOS_PER_MICRO).saturating_mul(self.bytes_per_s) / SECOND) as usize
+    }
+
     pub fn compute_batch_cost(&self, batch: &Batch) -> Nanos {
         self.compute_payload_cost(batch.get_full_length(), count_signatures(&batch.requests))
             .max(self.min_batch_cost)
@@ -133,6 +140,11 @@ fn count_signatures(requests: &[impl Borrow<CompactRequest>]) -> usize {
 
 pub(crate) fn compute_request_memory(request: &Request) -> usize {
     request.get_bytes().len() + size_of::<Request>()
+}
+
+/// Returns what a forwarded request counts against a grant.
+pub(crate) fn compute_request_weight(request: &Request) -> usize {
+    compute_request_memory(request).max(request.count_signatures() * SIGNATURE_WEIGHT)
 }
 
 /// Both forms have the memory size of the full one, which may replace the compact one at any time.

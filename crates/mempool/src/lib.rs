@@ -5,39 +5,31 @@
 //! iteration, and carries out the [`Output`]s.
 
 mod ack_queue;
-mod admission;
 mod coding;
 mod config;
 mod context;
-mod fetch_server;
-mod fetcher;
-mod forward_target;
-mod forwarder;
+mod fetch;
 mod lane;
-mod lane_credit;
-mod lane_window;
 mod mempool;
 mod message;
 mod producer;
 mod propagation;
 mod rate;
-mod recent_batches;
 mod replication;
 mod request_index;
-mod router;
-mod send_window;
-mod sender;
+mod routing;
+mod sending;
 mod timing;
 
 use std::sync::Arc;
 
 use wulan_types::{Batch, Evidence, Observation, Recipients, ReplicaId, Request, Tip};
 
-pub use admission::AdmissionState;
 pub use coding::{CodingResult, CodingTask};
 pub use config::MempoolConfig;
 pub use mempool::Mempool;
 pub use message::{DeliveryTag, FetchRange, LaneStatus, Message, MessageKind};
+pub use routing::AdmissionState;
 
 /// The state of one lane after the replica's executed prefix.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]

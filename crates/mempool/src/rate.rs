@@ -20,7 +20,8 @@ impl<const TIME_CONSTANT: Micros> RateMeter<TIME_CONSTANT> {
         self.get_total(now).saturating_mul(SECOND / TIME_CONSTANT)
     }
 
-    fn get_total(&self, now: Micros) -> u64 {
+    /// Returns the amount of about the latest time constant.
+    pub fn get_total(&self, now: Micros) -> u64 {
         let elapsed = now.saturating_sub(self.updated_at);
         self.total.saturating_mul(TIME_CONSTANT) / (TIME_CONSTANT + elapsed)
     }
@@ -32,6 +33,8 @@ impl<const TIME_CONSTANT: Micros> RateMeter<TIME_CONSTANT> {
 pub struct ProgressClock {
     time: Micros,
     progressed_at: Micros,
+    /// The progress time at the end of the latest long stall.
+    resumed_time: Micros,
 }
 
 impl ProgressClock {
@@ -42,9 +45,17 @@ impl ProgressClock {
         self.time
     }
 
+    /// Returns the progress time since the latest stall of over a second, which empties rate meters.
+    pub fn get_time_since_stall(&self) -> Micros {
+        self.time - self.resumed_time
+    }
+
     pub fn record_progress(&mut self, now: Micros) {
-        self.time +=
-            (now - std::mem::replace(&mut self.progressed_at, now)).min(Self::MAX_BLOCK_GAP);
+        let gap = now - std::mem::replace(&mut self.progressed_at, now);
+        self.time += gap.min(Self::MAX_BLOCK_GAP);
+        if gap > SECOND {
+            self.resumed_time = self.time;
+        }
     }
 }
 

@@ -1,6 +1,6 @@
 //! Timeouts, derived from measured delays.
 
-use wulan_types::{Environment, LinkLoad, MILLISECOND, Micros, SECOND};
+use wulan_types::{Environment, LinkLoad, MILLISECOND, Micros, ReplicaId, SECOND};
 
 use crate::MempoolConfig;
 use crate::ack_queue::DEFERRED_ACK_DELAY;
@@ -76,6 +76,13 @@ impl Timing {
         self.base_round_trip = base;
         self.has_round_trip_jumped =
             earlier > 0 && self.round_trip > 2 * earlier + 2 * JITTER_MARGIN;
+    }
+
+    /// Returns the round trip to `peer` without queueing, or zero before its first measurement.
+    pub fn get_base_round_trip(&self, peer: ReplicaId) -> Micros {
+        self.propagation_estimates
+            .get(usize::from(peer))
+            .map_or(0, PropagationEstimate::get_round_trip)
     }
 
     pub fn set_epoch_interval(&mut self, interval: Micros) {

@@ -8,7 +8,7 @@ use wulan_types::{
 };
 
 use super::Mempool;
-use crate::forwarder::has_valid_size;
+use crate::routing::has_valid_size;
 use crate::{AdmissionState, LaneStatus, Message, Output};
 
 /// Returns whether `operation` can free space for the history, or stop what fills it.
@@ -118,9 +118,8 @@ impl Mempool {
         requests: Vec<Request>,
     ) {
         self.context.set_time(now);
-        // If the queue has filled during verification, the sender takes the requests back.
-        if self.context.is_peer(from) && self.producer.is_queue_short(&self.context, 1) {
-            requests.into_iter().for_each(|request| self.producer.push_request(request));
+        if self.context.is_peer(from) {
+            self.router.queue_forward(&mut self.producer, from, requests);
         }
     }
 

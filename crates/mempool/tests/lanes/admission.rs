@@ -1,6 +1,8 @@
 //! Who is refused in an overload, and which lanes get forwards.
 
+use std::cell::Cell;
 use std::ops::Range;
+use std::rc::Rc;
 
 use wulan_mempool::{MempoolConfig, Message};
 use wulan_types::{MILLISECOND, SECOND};
@@ -58,9 +60,7 @@ fn flood_of_forwards_does_not_displace_a_lanes_own_terminals() {
     assert!(latency < SECOND, "{latency}");
 }
 
-/// See `journal/bugs/k29-tcp-handshakes.md`.
 #[test]
-#[should_panic(expected = "the start of the flood displaces small banks")]
 fn start_of_a_flood_does_not_displace_a_lanes_own_terminals() {
     let refused_count = flood_small_banks(0..400).results.refused_count;
     assert_eq!(refused_count, 0, "the start of the flood displaces small banks");
@@ -123,6 +123,57 @@ fn slow_or_bursty_flood_leaves_a_large_bank_an_equal_share() {
     }
 }
 
+/// Two members probe each lane as TCP does, so that few of their forwards are declined.
+#[test]
+fn adaptive_flood_leaves_a_large_bank_an_equal_share() {
+    let mut cluster = create_small_cluster(20 * MILLISECOND);
+    cluster.replicas[5..].iter_mut().for_each(|replica| replica.is_up = false);
+    cluster.executions_per_s = 2_000;
+    cluster.set_load(1_500, 80);
+    // For each lane, the requests that each member sends in 100 steps.
+    let rates = Rc::new([100_u64; 5].map(Cell::new));
+    let shared_rates = rates.clone();
+    cluster.drop_rule = Box::new(move |from, to, packet| {
+        if to == 6 && matches!(packet, Packet::Message(Message::Decline { .. })) {
+            shared_rates[usize::from(from)].update(|rate| rate * 95 / 100);
+        }
+        false
+    });
+    for sequence_number in 0..1_400 {
+        if sequence_number == 800 {
+            reset_measurements(&mut cluster);
+        }
+        for (to, rate) in (0..).zip(rates.iter()) {
+            rate.update(|rate| rate + 1);
+            for from in [5, 6] {
+                let request_count = rate.get().div_ceil(100);
+                let requests = (0..request_count).map(|_| cluster.create_request()).collect();
+                let packet = Packet::Message(Message::Forward { sequence_number, requests });
+                cluster.send_packet(from, to, &packet);
+            }
+        }
+        cluster.run_for(10 * MILLISECOND);
+    }
+    let admitted_rate = 1_200 - cluster.replicas[0].counters.refused_requests / 6;
+    assert!(admitted_rate >= 566, "{admitted_rate}");
+}
+
+#[test]
+fn forwards_use_distant_lanes_only_if_the_near_ones_are_full() {
+    for (total_rate, first_percent, expected) in [(1_000, 70, false), (5_000, 70, true)] {
+        let mut cluster = create_small_cluster(20 * MILLISECOND);
+        cluster.replicas[5..].iter_mut().for_each(|replica| replica.distance = 10 * MILLISECOND);
+        cluster.run_for(SECOND);
+        cluster.set_load(total_rate, first_percent);
+        cluster.replicas[5..].iter_mut().for_each(|replica| replica.rate = 0);
+        cluster.run_for(2 * SECOND);
+        assert!(cluster.replicas[0].counters.forwarded_requests > 100);
+        let distant_count = cluster.replicas[6].counters.sealed_requests;
+        assert_eq!(distant_count > 0, expected, "{distant_count} at {total_rate}");
+        assert_eq!(cluster.results.refused_count, 0);
+    }
+}
+
 #[test]
 fn forwards_avoid_a_slow_lane_and_return_to_it() {
     let mut cluster = create_small_cluster(50 * MILLISECOND);
@@ -143,6 +194,15 @@ fn forwards_avoid_a_slow_lane_and_return_to_it() {
 
 #[test]
 fn default_limits_allow_300_000_requests_a_second() {
+    check_default_limits(7);
+}
+
+#[test]
+fn default_limits_allow_300_000_requests_a_second_without_the_faulty_members() {
+    check_default_limits(5);
+}
+
+fn check_default_limits(live_count: usize) {
     let default = MempoolConfig::default();
     // Seven lanes with the limits of 31 carry their part of that load.
     let config = MempoolConfig {
@@ -152,6 +212,7 @@ fn default_limits_allow_300_000_requests_a_second() {
         ..default
     };
     let mut cluster = Cluster::new(7, 50 * MILLISECOND, config);
+    cluster.replicas[live_count..].iter_mut().for_each(|replica| replica.is_up = false);
     cluster.run_for(300 * MILLISECOND);
     cluster.set_load(300_000 * 7 / 31, 25);
     cluster.run_for(2 * SECOND);

@@ -84,6 +84,8 @@ pub struct Replica {
     pub queued_sender: Option<ReplicaId>,
     /// Added to the delay of each forward on its way here.
     pub forward_delay: Micros,
+    /// Added to the delay of each packet from or to this replica.
+    pub distance: Micros,
     pub egress_permille: u16,
     pub egress_queue_us: Micros,
     executing_until: Micros,
@@ -158,6 +160,7 @@ impl Cluster {
                 batch_queue_delay: 0,
                 queued_sender: None,
                 forward_delay: 0,
+                distance: 0,
                 egress_permille: 500,
                 egress_queue_us: 0,
                 executing_until: 0,
@@ -227,6 +230,7 @@ impl Cluster {
         for _ in 0..=u8::from(self.random.random_bool(self.duplication_probability)) {
             let mut delay = self.round_trip / 2 + self.random.random_range(0..=self.jitter);
             let receiver = &self.replicas[usize::from(to)];
+            delay += self.replicas[usize::from(from)].distance + receiver.distance;
             if matches!(packet, Packet::Batch(_))
                 && receiver.queued_sender.is_none_or(|sender| sender == from)
             {
@@ -294,13 +298,13 @@ impl Cluster {
             active_lanes: self.active_lanes.clone(),
             ..create_configuration(self.replicas.len())
         };
-        let link = LinkMeasurement {
-            is_connected: true,
-            round_trip_us: self.measured_round_trip,
-            loss_ppm: 0,
-        };
+        let distances = Vec::from_iter(self.replicas.iter().map(|replica| replica.distance));
         for (id, replica) in self.replicas.iter_mut().enumerate() {
-            let mut links = vec![link; replica.executed.len()];
+            let mut links = Vec::from_iter(distances.iter().map(|distance| LinkMeasurement {
+                is_connected: true,
+                round_trip_us: self.measured_round_trip + 2 * (distance + replica.distance),
+                loss_ppm: 0,
+            }));
             links[id].round_trip_us = 0;
             let environment = Environment {
                 links,

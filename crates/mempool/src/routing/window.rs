@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 
-use wulan_types::{MILLISECOND, Micros, NANOS_PER_MICRO, Nanos, SECOND};
+use wulan_types::{MILLISECOND, Micros, NANOS_PER_MICRO, RateLimiter, SECOND};
 
 use crate::config::{MIN_QUEUE_MEMORY, compute_batch_memory};
 use crate::context::Context;
@@ -30,6 +30,7 @@ const EXHAUSTED_BACKLOG_DURATION: Micros = 2 * SECOND;
 const EXHAUSTED_WINDOW_DIVISOR: usize = 128;
 /// A lane floods only with more than the largest window divided by this.
 const FLOOD_WINDOW_DIVISOR: usize = 8;
+const PACING_BURST: Micros = 30 * MILLISECOND;
 
 struct PendingBatch {
     position: u64,
@@ -64,6 +65,7 @@ pub struct LaneWindow {
     queueing_delay: Micros,
     /// The time in which a full window is expected to execute, or zero if the window is not reduced.
     latency: Micros,
+    pacer: RateLimiter,
     /// The latest progress time at which the delay showed no queue.
     unqueued_at: Micros,
     above_target_since: Option<Micros>,
@@ -81,6 +83,7 @@ impl LaneWindow {
             ordering_delay: 0,
             queueing_delay: 0,
             latency: 0,
+            pacer: RateLimiter::new(PACING_BURST),
             unqueued_at: 0,
             above_target_since: None,
             updated_at: 0,
@@ -91,9 +94,34 @@ impl LaneWindow {
         self.delay_limit.min(self.growth_limit)
     }
 
-    /// Returns how much of a reduced window `memory_per_s` occupies, and zero of another.
-    pub fn estimate_memory(&self, memory_per_s: u64) -> usize {
-        (memory_per_s * self.latency / SECOND) as usize
+    /// Returns the size up to which the lane takes forwards. Once its oldest batch is late, that is
+    /// what executes in time. The window shrinks only later, and a flood would fill it meanwhile.
+    pub fn get_forward_size(&self, context: &Context) -> usize {
+        let (target, latency) = self.compute_target_delays(context);
+        match self.batches.front() {
+            Some(oldest) if oldest.get_processing_delay(context.now) > target => {
+                let rate = self.executed_memory.get_rate(context.now);
+                self.get_size().min((rate.saturating_mul(latency) / SECOND) as usize)
+            }
+            _ => self.get_size(),
+        }
+    }
+
+    /// Returns the uncertified memory size that the lane has shown to deliver in time. It doubles
+    /// with each round trip in which the peers keep up.
+    pub fn get_deliverable_memory(&self, context: &Context) -> usize {
+        let rate = self.certified_memory.get_rate(context.now);
+        MIN_QUEUE_MEMORY
+            + (rate.saturating_mul(2 * context.timing.get_certification_timeout()) / SECOND)
+                as usize
+    }
+
+    /// Returns the processing delay that the window permits, and the latency of a batch with it.
+    fn compute_target_delays(&self, context: &Context) -> (Micros, Micros) {
+        let round_trip = context.timing.base_round_trip;
+        let target = 2 * round_trip + TARGET_QUEUEING_DELAY;
+        let ordering_delay = self.ordering_delay.min(3 * round_trip + MAX_ORDERING_MARGIN);
+        (target, context.timing.batch_interval + target + ordering_delay)
     }
 
     /// Records that own batches of `memory_bytes` have become weakly certified since the last call.
@@ -120,9 +148,15 @@ impl LaneWindow {
 
     /// Paces the lane at 1.25 windows for each latency. If all lanes refilled their windows at once,
     /// one block would take everything, and links and executors would be idle in turn.
-    pub fn compute_pacing_cost(&self, memory_bytes: usize) -> Nanos {
-        (self.latency * NANOS_PER_MICRO / 5 * 4).saturating_mul(memory_bytes as u64)
-            / self.delay_limit as u64
+    pub fn charge_pacer(&mut self, now: Micros, memory_bytes: usize) {
+        let cost = (self.latency * NANOS_PER_MICRO / 5 * 4).saturating_mul(memory_bytes as u64)
+            / self.delay_limit as u64;
+        self.pacer.charge_cost(now, cost);
+    }
+
+    /// Returns when the pacer lets the lane take the next request of its own terminals.
+    pub fn get_ready_at(&self) -> Micros {
+        self.pacer.get_ready_at()
     }
 
     /// Returns whether all recent own batches have queued on their way to the peers.
@@ -202,10 +236,7 @@ impl LaneWindow {
         let (now, time) = (context.now, context.progress.get_time());
         let delay = batch.get_processing_delay(now);
         let elapsed = time - std::mem::replace(&mut self.updated_at, time);
-        let round_trip = context.timing.base_round_trip;
-        let target = 2 * round_trip + TARGET_QUEUEING_DELAY;
-        let ordering_delay = self.ordering_delay.min(3 * round_trip + MAX_ORDERING_MARGIN);
-        let latency = context.timing.batch_interval + target + ordering_delay;
+        let (target, latency) = self.compute_target_delays(context);
         let previous = self.delay_limit as u64;
         let (pending_memory, rate) = (pending_memory as u64, self.executed_memory.get_rate(now));
         let has_backlog = pending_memory

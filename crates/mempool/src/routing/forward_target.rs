@@ -2,6 +2,7 @@
 
 use wulan_types::{MILLISECOND, Micros, SECOND};
 
+use super::grants::EXCESS_TIME_CONSTANT;
 use crate::LaneStatus;
 use crate::context::Context;
 use crate::rate::RateMeter;
@@ -9,7 +10,7 @@ use crate::rate::RateMeter;
 const MAX_LAG: Micros = 200 * MILLISECOND;
 /// Lag decays without samples, so a lane that has recovered is tried again.
 const LAG_TIME_CONSTANT: Micros = 4 * SECOND;
-/// A delay of this or half a batch interval halves a target's weight. Three times that leaves a tenth.
+/// A delay of this or half a batch interval halves a target's preference. Three times that leaves a tenth.
 const MIN_HALVING_DELAY: Micros = 5 * MILLISECOND;
 const SENT_TIME_CONSTANT: Micros = 100 * MILLISECOND;
 
@@ -21,20 +22,21 @@ pub struct ForwardTarget {
     /// How much longer forwards take to execute here than in the fastest lanes. What delays all
     /// lanes alike, such as a stall or a longer round trip, does not change it.
     lag: Micros,
-    sent_memory: RateMeter<SENT_TIME_CONSTANT>,
-    outstanding_memory: usize,
-    /// Limits `outstanding_memory` from the first failure on, whatever the target claims.
-    max_outstanding_memory: Option<usize>,
+    sent_weight: RateMeter<SENT_TIME_CONSTANT>,
+    outstanding_weight: usize,
+    /// The target counts declined forwards against the grant for a while.
+    declined_weight: RateMeter<EXCESS_TIME_CONSTANT>,
+    /// Limits `outstanding_weight` from the first failure on, whatever the target claims.
+    max_outstanding_weight: Option<usize>,
 }
 
 impl ForwardTarget {
-    /// The status does not count the forwards of the last round trip yet.
-    pub fn has_credit(&self, context: &Context) -> bool {
-        let sent_rate = self.sent_memory.get_rate(context.now);
-        let free_bytes = self.status.get_free_bytes(context.keyring.own_id);
-        self.status.spare_percent > 0
-            && sent_rate * context.timing.round_trip / SECOND < free_bytes.into()
-            && self.max_outstanding_memory.is_none_or(|limit| self.outstanding_memory <= limit)
+    /// Returns the weight that may still be sent. The last request may exceed it.
+    pub fn get_credit(&self, now: Micros) -> usize {
+        let is_usable = self.status.spare_percent > 0
+            && self.max_outstanding_weight.is_none_or(|limit| self.outstanding_weight <= limit);
+        let grant = if is_usable { self.status.grant_bytes as usize } else { 0 };
+        grant.saturating_sub(self.outstanding_weight + self.declined_weight.get_total(now) as usize)
     }
 
     pub fn get_status(&self) -> LaneStatus {
@@ -45,8 +47,9 @@ impl ForwardTarget {
         (self.status, self.status_at) = (status, now);
     }
 
-    pub fn record_decline(&mut self) {
-        (self.status.free_bytes, self.status.reserve) = (0, None);
+    pub fn record_decline(&mut self, now: Micros, weight: usize) {
+        self.declined_weight.add_amount(now, weight as u64);
+        self.status.grant_bytes = 0;
     }
 
     pub fn get_status_time(&self) -> Micros {
@@ -72,33 +75,28 @@ impl ForwardTarget {
         self.lag + status_delay + self.status.get_queueing_delay()
     }
 
-    /// Returns the recent bytes, with `memory_bytes` more, divided by the target's weight. Choosing
-    /// the lowest score divides the forwards in proportion to the weights.
-    pub fn compute_score(
-        &self,
-        context: &Context,
-        memory_bytes: usize,
-        excess_delay: Micros,
-    ) -> u64 {
-        let sent_memory = self.sent_memory.get_rate(context.now) * SENT_TIME_CONSTANT / SECOND;
+    /// Returns the recent weight, with `weight` more, divided by the target's preference. Choosing
+    /// the lowest score divides the forwards in proportion to the preferences.
+    pub fn compute_score(&self, context: &Context, weight: usize, excess_delay: Micros) -> u64 {
+        let sent_weight = self.sent_weight.get_rate(context.now) * SENT_TIME_CONSTANT / SECOND;
         let halving_delay = MIN_HALVING_DELAY.max(context.timing.batch_interval / 2);
         let penalty_percent = 100 + (10 * excess_delay.min(SECOND) / halving_delay).pow(2);
-        (sent_memory + memory_bytes as u64) * penalty_percent
+        (sent_weight + weight as u64) * penalty_percent
             / u64::from(self.status.spare_percent.clamp(1, 100))
     }
 
-    pub fn record_forward(&mut self, now: Micros, memory_bytes: usize) {
-        self.sent_memory.add_amount(now, memory_bytes as u64);
-        self.outstanding_memory += memory_bytes;
+    pub fn record_forward(&mut self, now: Micros, weight: usize) {
+        self.sent_weight.add_amount(now, weight as u64);
+        self.outstanding_weight += weight;
     }
 
     /// The estimate rises faster than it falls, so it lies near the upper tail.
-    pub fn record_execution(&mut self, memory_bytes: usize, lag: Micros) {
+    pub fn record_execution(&mut self, weight: usize, lag: Micros) {
         let divisor = if lag > self.lag { 4 } else { 16 };
         self.lag = ((divisor - 1) * self.lag + lag.min(MAX_LAG)) / divisor;
-        self.outstanding_memory -= memory_bytes;
-        self.max_outstanding_memory =
-            self.max_outstanding_memory.map(|limit| limit.saturating_add(memory_bytes / 2));
+        self.outstanding_weight -= weight;
+        self.max_outstanding_weight =
+            self.max_outstanding_weight.map(|limit| limit.saturating_add(weight / 2));
     }
 
     /// Records the lag so far of a forward that is still outstanding.
@@ -108,13 +106,14 @@ impl ForwardTarget {
 
     /// Records a declined or hedged forward that has lost `delay`. The losses add up, so that a
     /// target cannot keep a low lag by failing quickly.
-    pub fn record_failure(&mut self, memory_bytes: usize, delay: Micros) {
+    pub fn record_failure(&mut self, weight: usize, delay: Micros) {
         self.lag = (self.lag + delay / 4).min(MAX_LAG);
-        self.outstanding_memory -= memory_bytes;
-        self.max_outstanding_memory = Some(self.outstanding_memory);
+        self.outstanding_weight -= weight;
+        self.max_outstanding_weight = Some(self.outstanding_weight);
     }
 
-    pub fn decay_lag(&mut self, elapsed: Micros) {
+    pub fn decay_penalties(&mut self, now: Micros, elapsed: Micros) {
+        self.declined_weight.add_amount(now, 0);
         self.lag = self.lag.saturating_mul(LAG_TIME_CONSTANT) / (LAG_TIME_CONSTANT + elapsed);
     }
 }

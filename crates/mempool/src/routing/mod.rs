@@ -1,18 +1,28 @@
 //! Moves requests from the entry queue to the own lane or to another, as far as lanes have capacity.
 
+mod entry_queue;
+mod forward_target;
+mod forwarder;
+mod grants;
+mod share;
+mod window;
+
 use wulan_types::{
     BankId, Digest, EpochConfiguration, Leadership, MILLISECOND, Micros, NANOS_PER_SECOND, Refusal,
     ReplicaId, ReplicaSet, Request, SECOND, Tip,
 };
 
+pub use self::entry_queue::AdmissionState;
+use self::entry_queue::EntryQueue;
+use self::forwarder::Forwarder;
+pub use self::forwarder::has_valid_size;
+use self::grants::ForwardGrants;
+use self::share::{Congestion, LaneShare};
+use self::window::LaneWindow;
 use crate::LaneStatus;
-use crate::admission::{AdmissionState, EntryQueue};
-use crate::config::compute_batch_memory;
+use crate::config::{compute_batch_memory, compute_request_memory};
 use crate::context::Context;
-use crate::forwarder::Forwarder;
 use crate::lane::{Lane, PendingBatch, get_parent_tip};
-use crate::lane_credit::{Congestion, LaneCredit};
-use crate::lane_window::LaneWindow;
 use crate::producer::Producer;
 use crate::rate::{RateMeter, compute_median};
 
@@ -26,13 +36,14 @@ const OUTAGE_SILENCE: Micros = SECOND;
 const OUTAGE_TIMEOUT: Micros = 20 * SECOND;
 const SLOW_LINK_MARGIN_MS: u16 = 15;
 /// The load is high above the cluster's rate limits divided by this, and for a timeout afterwards.
-const HIGH_LOAD_DIVISOR: u64 = 6;
+const HIGH_LOAD_DIVISOR: u64 = 9;
 const HIGH_LOAD_TIMEOUT: Micros = 5 * SECOND;
 
 pub struct Router {
     entry_queue: EntryQueue,
-    credit: LaneCredit,
+    share: LaneShare,
     window: LaneWindow,
+    grants: ForwardGrants,
     forwarder: Forwarder,
     /// The cost of all lanes' weakly certified batches, and the time of each lane's latest.
     total_load: RateMeter,
@@ -42,7 +53,7 @@ pub struct Router {
     /// Whether the own links queue far more than most members'. With a bare quorum all lanes are
     /// certified equally late, so nothing else shows which member should shed load.
     has_slow_links: bool,
-    is_leaderless: bool,
+    leadership: Leadership,
     high_load_until: Micros,
     outage_until: Micros,
     /// Whether own terminals' requests wait for a lane. They go before other replicas' forwards.
@@ -57,15 +68,16 @@ impl Router {
         let replica_count = context.get_replica_count();
         Self {
             entry_queue: EntryQueue::new(replica_count),
-            credit: LaneCredit::new(context),
+            share: LaneShare::new(context),
             window: LaneWindow::new(context),
+            grants: ForwardGrants::new(replica_count),
             forwarder: Forwarder::new(replica_count),
             total_load: RateMeter::default(),
             batch_times: vec![0; replica_count],
             inactive_lanes: ReplicaSet::default(),
             is_lagging: false,
             has_slow_links: false,
-            is_leaderless: false,
+            leadership: Leadership::Stable,
             high_load_until: 0,
             outage_until: 0,
             has_backlog: false,
@@ -114,6 +126,10 @@ impl Router {
         self.is_lagging || self.has_slow_links
     }
 
+    pub fn get_deliverable_memory(&self, context: &Context) -> usize {
+        self.window.get_deliverable_memory(context)
+    }
+
     pub fn get_queued_count(&self) -> usize {
         self.entry_queue.get_request_count()
     }
@@ -123,8 +139,9 @@ impl Router {
     }
 
     pub fn get_deadline(&self, now: Micros) -> Micros {
-        let ready_at = Some(self.credit.get_ready_at()).filter(|&ready_at| ready_at > now);
-        self.forwarder.get_deadline().min(ready_at.unwrap_or(Micros::MAX))
+        // What is overdue waits for credit, which only an event can bring.
+        let times = [self.window.get_ready_at(), self.forwarder.get_due_time()];
+        times.into_iter().filter(|&time| time > now).min().unwrap_or(Micros::MAX)
     }
 
     pub fn get_lane_status(
@@ -133,25 +150,25 @@ impl Router {
         producer: &Producer,
         own_lane: &Lane,
     ) -> LaneStatus {
-        let used_memory =
-            producer.get_used_memory(context, own_lane, 8).filter(|_| !self.should_shed_load());
-        // The margin holds the forwards of several senders that use the same credit.
-        let free_bytes =
-            self.get_free_bytes(context, used_memory).saturating_sub(self.window.get_size() / 4);
-        let reserve = (free_bytes == 0 && !self.should_shed_load())
-            .then(|| self.find_reserve(context, producer, own_lane, self.window.get_size() / 4))
-            .flatten();
+        let grant = if self.should_shed_load() {
+            0
+        } else {
+            self.compute_grant(context, producer, own_lane)
+        };
+        let ordering_round_trip =
+            (context.leader.filter(|_| self.leadership == Leadership::Stable))
+                .map_or(context.timing.base_round_trip, |leader| {
+                    context.timing.get_base_round_trip(leader)
+                });
         LaneStatus {
-            free_bytes: u32::try_from(free_bytes).unwrap_or(u32::MAX),
-            spare_percent: match used_memory {
-                Some(_) => self.credit.get_spare_percent(),
-                None => self.credit.get_spare_percent().min(reserve.is_some().into()),
-            },
+            grant_bytes: u32::try_from(grant).unwrap_or(u32::MAX),
+            spare_percent: if grant > 0 { self.share.get_spare_percent() } else { 0 },
             is_queueing: self.window.is_queueing(context),
             queueing_delay_ms: (self.window.get_queueing_delay() / MILLISECOND) as u16,
             entry_delay_ms: self.entry_queue.get_delay_ms(context),
             egress_delay_ms: context.get_egress_delay_ms(),
-            reserve,
+            ordering_delay_ms: u8::try_from(ordering_round_trip / 2 / MILLISECOND)
+                .unwrap_or(u8::MAX),
         }
     }
 
@@ -166,7 +183,11 @@ impl Router {
         self.inactive_lanes = (context.keyring.committee.get_ids())
             .filter(|lane| !configuration.active_lanes.contains(lane))
             .collect();
-        self.is_leaderless = configuration.protocol.get_leadership() == Leadership::Fallback;
+        self.leadership = configuration.protocol.get_leadership();
+    }
+
+    fn is_leaderless(&self) -> bool {
+        self.leadership == Leadership::Fallback
     }
 
     /// Sets the lanes that the leader orders a round trip late. Requests avoid them while they are few.
@@ -194,40 +215,49 @@ impl Router {
         sender: ReplicaId,
         requests: &[Request],
     ) -> bool {
-        let has_capacity =
-            self.get_free_bytes(context, producer.get_used_memory(context, own_lane, 2)) > 0
-                || self
-                    .find_reserve(context, producer, own_lane, 0)
-                    .is_some_and(|(senders, _)| senders.contains(sender));
-        self.credit.admit_forward(context, &self.window, sender, requests, has_capacity)
+        let grant = self.compute_grant(context, producer, own_lane);
+        let is_admitted = self.grants.admit_forward(context, grant, sender, requests);
+        if is_admitted {
+            self.share.record_forward(context.now, context.limits.compute_requests_cost(requests));
+        }
+        is_admitted
     }
 
-    /// Returns the underserved senders and the memory size, less `margin`, that the lane takes from
-    /// them. What the other senders hold does not count against them, so they displace only that.
-    fn find_reserve(
-        &self,
-        context: &Context,
-        producer: &Producer,
-        own_lane: &Lane,
-        margin: usize,
-    ) -> Option<(ReplicaSet, u32)> {
-        let used_memory =
-            producer.get_used_memory(context, own_lane, 1).filter(|_| !self.has_backlog)?;
-        let (senders, reserve_size) = self.credit.find_reserve(context, &self.window);
-        let byte_count =
-            (self.window.get_size() + reserve_size).checked_sub(used_memory + margin)?;
-        (senders.get_count() > 0).then(|| (senders, u32::try_from(byte_count).unwrap_or(u32::MAX)))
+    /// Queues the valid `requests` of an admitted forward for the own lane.
+    pub fn queue_forward(
+        &mut self,
+        producer: &mut Producer,
+        sender: ReplicaId,
+        requests: Vec<Request>,
+    ) {
+        let request_count = producer.get_pushed_count() + requests.len() as u64;
+        self.grants.record_verification(sender, &requests, request_count);
+        requests.into_iter().for_each(|request| producer.push_request(request));
     }
 
-    fn get_free_bytes(&self, context: &Context, used_memory: Option<usize>) -> usize {
-        (used_memory.filter(|_| !self.has_backlog))
-            .map_or(0, |memory| self.credit.get_free_bytes(context, &self.window, memory))
+    /// Forwards get what the own terminals leave of the window, and at most half of the queue.
+    fn compute_grant(&self, context: &Context, producer: &Producer, own_lane: &Lane) -> usize {
+        let used_memory = producer.get_used_memory(context, own_lane).filter(|_| !self.has_backlog);
+        used_memory.map_or(0, |used_memory| {
+            let window_space =
+                self.window.get_forward_size(context) as isize - used_memory as isize;
+            self.grants.compute_grant(window_space.min(producer.get_queue_space(context, 2)))
+        })
+    }
+
+    /// Returns whether the lane takes a request of its own terminals. Forwards do not count against them.
+    fn has_own_capacity(&self, context: &Context, producer: &Producer, own_lane: &Lane) -> bool {
+        let max_memory = self.window.get_size() + self.grants.get_peak_memory();
+        producer.get_used_memory(context, own_lane).is_some_and(|memory| memory < max_memory)
+            && self.window.get_ready_at() <= context.now
+// A request above the share waits where it can still be forwarded.
+&& (self.share.is_ready(context.now) || producer.get_queue_space(context, 2) > 0)
     }
 
     /// Counts the lanes that carry load or offer to.
     fn count_live_lanes(&self, now: Micros) -> usize {
         let live = (0..).zip(&self.batch_times).filter(|&(lane, &time)| {
-            now < time + LIVE_LANE_TIMEOUT || self.forwarder.get_status(lane).free_bytes > 0
+            now < time + LIVE_LANE_TIMEOUT || self.forwarder.get_status(lane).grant_bytes > 0
         });
         live.count().max(1)
     }
@@ -245,7 +275,8 @@ impl Router {
         {
             context.progress.record_progress(context.now);
         }
-        self.forwarder.update_targets(context);
+        self.grants.expire_charges(context.now);
+        self.forwarder.update_targets(context, self.share.get_excess_percent(context.now));
         let median_ms = self.compute_peer_median(context, |status| status.egress_delay_ms.into());
         self.has_slow_links =
             u16::from(context.get_egress_delay_ms()) > 2 * median_ms + SLOW_LINK_MARGIN_MS;
@@ -264,7 +295,7 @@ impl Router {
         }
         let median_delay = self.forwarder.get_median_queueing_delay();
         // Rounds have a common clock, so a longer interval would only delay their acks.
-        context.timing.set_queueing_delay(if self.is_leaderless { 0 } else { median_delay });
+        context.timing.set_queueing_delay(if self.is_leaderless() { 0 } else { median_delay });
         context.total_load = self.total_load.get_rate(context.now);
         if context.total_load * HIGH_LOAD_DIVISOR
             > NANOS_PER_SECOND * context.get_replica_count() as u64
@@ -277,7 +308,7 @@ impl Router {
     fn update_share(&mut self, context: &Context, median_delay: Micros) {
         let is_late = self.forwarder.is_lane_late(context.keyring.own_id);
         if is_late {
-            self.credit.reset_share();
+            self.share.reset_share();
         }
         let congestion = match self.window.is_queueing(context) {
             _ if self.forwarder.is_cluster_queueing() => Congestion::Cluster,
@@ -291,7 +322,7 @@ impl Router {
             || self.forwarder.is_faster_than_own_lane()
             || self.window.get_queueing_delay() > 2 * median_delay + hop_delay;
         let mean_load = context.total_load / self.count_live_lanes(context.now) as u64;
-        self.credit.update_share(context, mean_load, congestion, are_forwards_faster);
+        self.share.update_share(context, mean_load, congestion, are_forwards_faster);
     }
 
     /// Forwards that have failed go first, because their requests are the oldest.
@@ -312,15 +343,13 @@ impl Router {
             self.batch_times[usize::from(batch.id.lane)] = context.now;
         }
         self.window.record_certification(context, own_lane, own_memory);
+        self.grants.record_execution(producer.get_executed_count());
         // Citations take one delay more than a forward.
-        let needs_citations = self.is_leaderless && self.inactive_lanes.contains(own_lane.owner);
+        let needs_citations = self.is_leaderless() && self.inactive_lanes.contains(own_lane.owner);
         loop {
-            let has_own_capacity = (producer.get_used_memory(context, own_lane, 1))
-                .is_some_and(|memory| self.credit.has_own_credit(context, &self.window, memory));
-            if let Some(requests) = self.forwarder.send_forwards(context, has_own_capacity) {
-                requests
-                    .into_iter()
-                    .for_each(|request| self.push_to_lane(context, producer, request));
+            let has_own_capacity = self.has_own_capacity(context, producer, own_lane);
+            if let Some(request) = self.forwarder.send_forwards(context, has_own_capacity) {
+                self.push_to_lane(context, producer, request);
                 continue;
             }
             let can_forward = self.forwarder.has_capacity(context);
@@ -331,7 +360,7 @@ impl Router {
             }
             let Some(request) = self.entry_queue.pop_request(context) else { return };
             let cost = context.limits.compute_requests_cost(std::slice::from_ref(&request));
-            let is_within_share = self.credit.admit_cost(context.now, cost) && !needs_citations;
+            let is_within_share = self.share.admit_cost(context.now, cost) && !needs_citations;
             if has_own_capacity && (is_within_share || !can_forward) {
                 self.push_to_lane(context, producer, request);
             } else {
@@ -341,7 +370,7 @@ impl Router {
     }
 
     fn push_to_lane(&mut self, context: &Context, producer: &mut Producer, request: Request) {
-        self.credit.charge_own_request(context, &self.window, &request);
+        self.window.charge_pacer(context.now, compute_request_memory(&request));
         producer.push_request(request);
     }
 

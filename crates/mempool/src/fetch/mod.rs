@@ -1,5 +1,7 @@
 //! Chooses the peers to fetch from, and buffers batches that cannot be stored yet.
 
+mod recent_batches;
+mod server;
 mod shards;
 
 use std::collections::BTreeMap;
@@ -10,10 +12,11 @@ use wulan_types::{
     Tally, Threshold, Tip, compute_cost,
 };
 
+pub use self::recent_batches::RecentBatches;
+pub use self::server::{BatchSources, FetchServer};
 use crate::config::MAX_RESPONSE_MEMORY;
 use crate::context::Context;
 use crate::lane::{FetchAttempts, Lane, Need, Response};
-use crate::recent_batches::RecentBatches;
 use crate::{FetchRange, Message, Output};
 
 pub const MAX_RANGES_PER_MESSAGE: usize = 256;

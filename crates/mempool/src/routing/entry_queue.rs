@@ -251,7 +251,8 @@ impl EntryQueue {
             let is_overloaded = time < queue.overloaded_until
                 || (!has_outage
                     && queue.cost > min_cost
-                    && queue.get_oldest_age(time) > PREDICTION_DELAY
+                    && queue.get_oldest_age(time).min(context.progress.get_time_since_stall())
+                        > PREDICTION_DELAY
                     && queue.is_longer_than(context.now, max_delay));
             if is_overloaded && queue.is_longer_than(context.now, OVERLOAD_QUEUEING_DELAY) {
                 queue.overloaded_until = time + OVERLOAD_TIMEOUT;

@@ -393,6 +393,24 @@ impl Lane {
             .map(|pending| &*pending.batch)
     }
 
+    /// Returns the highest tip in the chain of `tip` whose uncertified batches have at most `max_memory`.
+    pub fn limit_uncertified_memory(
+        &self,
+        context: &Context,
+        mut tip: Tip,
+        max_memory: usize,
+    ) -> Tip {
+        let chain = Vec::from_iter(self.list_uncertified_chain(context, tip));
+        let mut memory_bytes: usize = chain.iter().map(|batch| compute_batch_memory(batch)).sum();
+        for batch in chain {
+            if memory_bytes > max_memory {
+                memory_bytes -= compute_batch_memory(batch);
+                tip = get_parent_tip(batch);
+            }
+        }
+        tip
+    }
+
     /// Returns the lowest held batch of the chain of `tip` that may be undecodable: it is coded, and
     /// neither certified nor an own full form. Voters ask only the owner for a full form.
     pub fn find_unavailable_batch<'a>(

@@ -1,15 +1,17 @@
 //! Sends batches through the peers' windows.
 
+mod window;
+
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use wulan_types::{Batch, Micros, Recipients, ReplicaId, ReplicaSet, Tip};
 
+use self::window::SendWindow;
 use crate::context::Context;
 use crate::lane::{Lane, PendingBatch, get_tip_range};
 use crate::message::DeliveryTag;
-use crate::send_window::SendWindow;
 use crate::{CodingTask, Output};
 
 /// A pending own batch that is synced.

@@ -7,10 +7,10 @@ use wulan_types::{Batch, BatchForm, BatchId, Micros, RateLimiter, ReplicaId, com
 use crate::FetchRange;
 use crate::config::{MAX_RESPONSE_MEMORY, compute_batch_memory, compute_form_memory};
 use crate::context::Context;
-use crate::fetcher::{FETCH_BURST, MAX_RANGES_PER_MESSAGE};
+use crate::fetch::RecentBatches;
+use crate::fetch::{FETCH_BURST, MAX_RANGES_PER_MESSAGE};
 use crate::lane::{Lane, convert_to_compact, get_parent_tip};
-use crate::recent_batches::RecentBatches;
-use crate::sender::Sender;
+use crate::sending::Sender;
 
 /// What a fetch is charged for each range, even if it finds nothing.
 const RANGE_OVERHEAD_BYTES: usize = 256;
