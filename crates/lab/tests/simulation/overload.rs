@@ -32,6 +32,33 @@ fn fetches_do_not_crowd_out_batches_on_saturated_links() {
     assert!(saved_per_s > 400.0, "saved_per_s is {saved_per_s}");
 }
 
+const BURST_SCENARIO: &str = r#"
+name = "burst"
+seed = 1
+replicas = 4
+terminals = 1000
+accounts = 1000
+request_bytes = 1024
+workload = { bank_zipf = 2.5 }
+phase = [
+  { name = "warm_up", duration_s = 4, rate = 30, rtt_ms = 200, bandwidth_mbit = 8 },
+  { name = "burst", duration_s = 0.05, rate = 100000, rtt_ms = 200, bandwidth_mbit = 8 },
+  { name = "drain", duration_s = 6, rate = 30, rtt_ms = 200, bandwidth_mbit = 8 },
+]
+"#;
+
+#[test]
+fn burst_on_narrow_uplinks_does_not_stall_a_bare_quorum() {
+    for protocol in [ProtocolKind::Leaderless, ProtocolKind::Zyzzyva] {
+        let scenario = Scenario::parse_toml(BURST_SCENARIO).unwrap();
+        let mut plan = Plan::from_scenario(scenario, Policy::Fixed(protocol), 0);
+        plan.set_hardware(Hardware { core_count: 64, entry_cost_us: 1, ..Hardware::default() });
+        add_disruption(&mut plan, 0..10 * SECOND, create_fault(FaultKind::Crash, &[3]));
+        let gap_ms = run_checked(&plan).summary.phases[2].longest_gap_ms;
+        assert!(gap_ms < 800.0, "longest_gap_ms is {gap_ms} under {protocol}");
+    }
+}
+
 /// Plans `phases` for 7 replicas, each a name, seconds, a rate and further keys. Each simulated
 /// request stands for `hardware.request_weight` real ones.
 fn plan_phases(hardware: Hardware, phases: &[(&str, u32, u32, &str)]) -> Plan {

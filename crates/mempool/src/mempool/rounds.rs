@@ -28,9 +28,7 @@ impl Mempool {
             } else if is_backlogged {
                 lane.ordering.find_certified_tip(now)?
             } else {
-                // A burst fills a narrow uplink for seconds before its first batch is overdue.
-                let max_memory = self.router.get_deliverable_memory(&self.context);
-                lane.limit_uncertified_memory(&self.context, self.producer.get_tip(), max_memory)
+                self.limit_own_tip(self.producer.get_tip())
             };
             (lane.is_pending(tip) && !lane.is_closed).then(|| lane.get_batch_id(tip))
         };
