@@ -155,7 +155,7 @@ impl ForwardGrants {
 
     /// Call it in each maintenance interval.
     pub fn expire_charges(&mut self, now: Micros) {
-        self.peak_memory = self.get_peak_memory() * 63 / 64;
+        self.peak_memory = self.get_peak_memory() * 31 / 32;
         for account in &mut self.accounts {
             // A meter decays exponentially only while it is updated.
             account.excess_weight.add_amount(now, 0);
