@@ -48,6 +48,18 @@ so no lane lags and nobody sends readings. The rounds then commit with the time 
 **Fix.** Outside the rules: the gateway keeps a request that is over 2 s ahead of ledger time but not of a permitted clock. If a block refuses it, it is ordered again,
 2 s after the previous time and until it is 10 s old. That covers every cause of a lag. Ordering it again before the refusal was not built, since a lane that is still full would refuse it.
 
-**Cost.** Up to 32 MiB of kept requests. While most clocks are behind, `busy` can come 10 s later. The stall itself remains.
+**Cost.** Up to 32 MiB of kept requests. While most clocks are behind, `busy` can come 10 s later.
 
 **Test.** `request_that_is_ahead_of_ledger_time_is_ordered_again_unless_its_clock_is_wrong`.
+
+## The stall
+
+**Cause.** An idle lane's first window is larger than a narrow uplink carries in seconds. Its owner named all of it in a round, or proposed it as the leader,
+before the first batch was overdue. With a bare quorum, every later block waited for that upload. So `zyzzyva` stalled too.
+
+**Fix.** An owner names only 64 KiB of uncertified batches, plus twice what its lane has recently certified within the timeout. The rest follows as it is certified.
+Simulated at n = 4 and 8 Mbit/s, the longest gap of `leaderless` fell from 1,869 to 444 ms. The runs on real processes were not repeated.
+
+**Cost.** After a step of the load, the owner's own requests can take one more round trip until the bound has grown.
+
+**Test.** `burst_on_narrow_uplinks_does_not_stall_a_bare_quorum`.

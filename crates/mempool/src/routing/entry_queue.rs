@@ -162,12 +162,13 @@ impl EntryQueue {
         }
     }
 
-    /// Returns the next request that still needs a lane.
-    pub fn pop_request(&mut self, context: &Context) -> Option<Request> {
+    /// Returns the next request that still needs a lane, and its bank.
+    pub fn pop_request(&mut self, context: &Context) -> Option<(BankId, Request)> {
         loop {
+            let bank = *self.schedule.front()?;
             let request = self.pop_scheduled(context)?;
             if self.unexecuted.remove(&compute_fingerprint(&request)) {
-                return Some(request);
+                return Some((bank, request));
             }
         }
     }

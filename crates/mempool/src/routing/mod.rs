@@ -358,9 +358,11 @@ impl Router {
             if is_full {
                 return;
             }
-            let Some(request) = self.entry_queue.pop_request(context) else { return };
+            let Some((bank, request)) = self.entry_queue.pop_request(context) else { return };
             let cost = context.limits.compute_requests_cost(std::slice::from_ref(&request));
-            let is_within_share = self.share.admit_cost(context.now, cost) && !needs_citations;
+            let is_remote = bank != context.keyring.get_own_bank();
+            let is_within_share =
+                self.share.admit_cost(context, cost, is_remote) && !needs_citations;
             if has_own_capacity && (is_within_share || !can_forward) {
                 self.push_to_lane(context, producer, request);
             } else {

@@ -159,10 +159,19 @@ impl LaneShare {
         self.share_limiter.is_ready(now)
     }
 
-    /// Charges a request's `cost` to the share, and returns false if it exceeds it.
-    pub fn admit_cost(&mut self, now: Micros, cost: Nanos) -> bool {
-        self.offered_load.add_amount(now, cost);
-        self.share_limiter.admit_cost(now, cost.saturating_mul(NANOS_PER_SECOND) / self.share)
+    /// Charges a request's `cost` to the share, and returns false if the request should be forwarded.
+    /// One that `is_remote` has made two extra hops, so a lane that is not slow forwards others instead.
+    pub fn admit_cost(&mut self, context: &Context, cost: Nanos, is_remote: bool) -> bool {
+        self.offered_load.add_amount(context.now, cost);
+        let is_admitted = self.is_ready(context.now)
+            || (is_remote
+                && self.scale_percent == 100
+                && context.get_mean_link_load() < LinkLoad::Full);
+        if is_admitted {
+            self.share_limiter
+                .charge_cost(context.now, cost.saturating_mul(NANOS_PER_SECOND) / self.share);
+        }
+        is_admitted
     }
 
     /// Returns the load above the share, in the unit of [`Self::get_spare_percent`].
