@@ -66,6 +66,7 @@ pub struct LaneWindow {
     /// The time in which a full window is expected to execute, or zero if the window is not reduced.
     latency: Micros,
     pacer: RateLimiter,
+    polled_at: Micros,
     /// The latest progress time at which the delay showed no queue.
     unqueued_at: Micros,
     above_target_since: Option<Micros>,
@@ -84,6 +85,7 @@ impl LaneWindow {
             queueing_delay: 0,
             latency: 0,
             pacer: RateLimiter::new(PACING_BURST),
+            polled_at: 0,
             unqueued_at: 0,
             above_target_since: None,
             updated_at: 0,
@@ -151,7 +153,8 @@ impl LaneWindow {
     pub fn charge_pacer(&mut self, now: Micros, memory_bytes: usize) {
         let cost = (self.latency * NANOS_PER_MICRO / 5 * 4).saturating_mul(memory_bytes as u64)
             / self.delay_limit as u64;
-        self.pacer.charge_cost(now, cost);
+        // A busy replica polls rarely, and must not lose the rate since its previous poll.
+        self.pacer.charge_cost(self.polled_at.max(now.saturating_sub(DETECTION_INTERVAL)), cost);
     }
 
     /// Returns when the pacer lets the lane take the next request of its own terminals.
@@ -172,6 +175,7 @@ impl LaneWindow {
     /// Records the stages that own batches have reached since the previous call.
     pub fn record_stages(&mut self, context: &Context, lane: &Lane, sealed_position: u64) {
         let now = context.now;
+        self.polled_at = now;
         let known_position = self.batches.back().map_or(0, |batch| batch.position);
         if sealed_position > known_position.max(lane.executed.position) {
             self.batches.push_back(PendingBatch {
