@@ -126,10 +126,13 @@ impl DatagramHandler for Task {
         if is_reset(datagram) {
             return self.reset.notify_waiters();
         }
-        let message = self.update_endpoint(|endpoint, now| endpoint.handle_datagram(now, datagram));
-        if let Some(message) = message.flatten() {
-            self.deliver_message(message);
-        }
+        let messages = self.update_endpoint(|endpoint, now| {
+            let first = endpoint.handle_datagram(now, datagram);
+            first
+                .into_iter()
+                .chain(Vec::from_iter(std::iter::from_fn(|| endpoint.take_early_receipt(now))))
+        });
+        messages.into_iter().flatten().for_each(|message| self.deliver_message(message));
     }
 
     fn handle_timer(&self) {

@@ -1,14 +1,17 @@
 //! The replica's end of one datagram session, without I/O.
 
+use borsh::BorshSerialize;
 use bytes::Bytes;
 use wulan_types::{
-    CertifiedBlock, ClientMessage, Digest, Micros, Request, ServerMessage, decode_client_message,
-    encode_into,
+    CertifiedBlock, ClientMessage, Digest, Height, Micros, Request, ServerMessage,
+    decode_client_message, encode_into,
 };
 
 use super::SessionSecret;
 use super::noise::{MAX_PAYLOAD_BYTES, NoiseMessage, NoiseSession};
-use super::payload::{DigestPrefix, POLL_TAG, ReplicaPayload, encode_receipt, get_prefix};
+use super::payload::{
+    CompactProof, DigestPrefix, POLL_TAG, RECEIPT_TAG, ReplicaPayload, get_prefix,
+};
 
 /// Limits the burst of replies to one terminal. Replies to older requests use the stream.
 const MAX_PENDING_COUNT: usize = 32;
@@ -35,12 +38,22 @@ pub struct ReplicaEndpoint {
     /// The requests whose replies use datagrams, oldest first.
     pending: Vec<DigestPrefix>,
     last_poll_nonce: u32,
+    /// Whether the terminal has offered version 3 of the protocol.
+    pub is_version_3: bool,
+    /// That of the latest certificate in a datagram.
+    certified_height: Option<Height>,
 }
 
 impl ReplicaEndpoint {
     pub fn new(secret: &SessionSecret) -> Self {
         let session = NoiseSession::create_responder(secret);
-        Self { session, pending: Vec::new(), last_poll_nonce: 0 }
+        Self {
+            session,
+            pending: Vec::new(),
+            last_poll_nonce: 0,
+            is_version_3: true,
+            certified_height: None,
+        }
     }
 
     /// Returns `None` if `datagram` is forged, replayed or malformed.
@@ -54,6 +67,8 @@ impl ReplicaEndpoint {
         if nonce < self.last_poll_nonce {
             return None;
         }
+        // A terminal without pending requests discards its certificate.
+        self.certified_height = None;
         if payload.first() == Some(&POLL_TAG) {
             self.last_poll_nonce = nonce;
             let poll = Poll { nonce, pending: self.pending.clone(), payload_length: payload.len() };
@@ -86,11 +101,23 @@ impl ReplicaEndpoint {
         self.seal_payload(&ReplicaPayload::Message(message), 0)
     }
 
-    /// Returns `None` if the receipt of entry `index` must use the stream.
-    pub fn seal_receipt(&mut self, block: &CertifiedBlock, index: u32) -> Option<Vec<u8>> {
-        let mut bytes = Vec::with_capacity(MAX_PAYLOAD_BYTES);
-        encode_receipt(&mut bytes, block, index)?;
-        self.session.seal_payload(&bytes)
+    /// Returns the one or two datagrams of the receipt of entry `index`, or `None` if it must use the stream.
+    pub fn seal_receipt(&mut self, block: &CertifiedBlock, index: u32) -> Option<Vec<Vec<u8>>> {
+        let (proof, certificate) = (CompactProof::new(block, index)?, &block.certificate);
+        let (height, mut datagrams) = (certificate.header.height, Vec::new());
+        if self.certified_height != Some(height) || !self.is_version_3 {
+            if let Some(datagram) = self.seal_payload(&(RECEIPT_TAG, &proof, certificate), 0) {
+                self.certified_height = Some(height);
+                return Some(vec![datagram]);
+            }
+            let payload = self
+                .is_version_3
+                .then(|| ReplicaPayload::Certificate(certificate.clone().into()))?;
+            datagrams.push(self.seal_payload(&payload, 0)?);
+            self.certified_height = Some(height);
+        }
+        datagrams.push(self.seal_payload(&ReplicaPayload::ShortReceipt(proof, height), 0)?);
+        Some(datagrams)
     }
 
     pub fn is_established(&self) -> bool {
@@ -108,7 +135,11 @@ impl ReplicaEndpoint {
         self.seal_payload(&answer, poll.payload_length)
     }
 
-    fn seal_payload(&mut self, payload: &ReplicaPayload, min_length: usize) -> Option<Vec<u8>> {
+    fn seal_payload(
+        &mut self,
+        payload: &impl BorshSerialize,
+        min_length: usize,
+    ) -> Option<Vec<u8>> {
         let mut bytes = Vec::with_capacity(MAX_PAYLOAD_BYTES);
         encode_into(&mut bytes, payload);
         bytes.resize(bytes.len().max(min_length), 0);

@@ -6,12 +6,13 @@
 
 use borsh::BorshDeserialize;
 use wulan_types::{
-    ClientMessage, Digest, Micros, Request, SECOND, ServerMessage, encode_client_message,
+    BlockCertificate, ClientMessage, Digest, Height, Micros, Request, SECOND, ServerMessage,
+    encode_client_message,
 };
 
 use super::SessionSecret;
 use super::noise::{MAX_PAYLOAD_BYTES, NoiseMessage, NoiseSession};
-use super::payload::{POLL_TAG, ReplicaPayload, get_prefix};
+use super::payload::{CompactProof, POLL_TAG, ReplicaPayload, get_prefix};
 
 const INITIAL_WINDOW: usize = 8;
 const MAX_WINDOW: usize = 24;
@@ -28,6 +29,8 @@ struct PendingRequest {
     sent_at: Micros,
     /// `None` once it is repeated on the stream. It is kept to expand a reordered receipt.
     poll_at: Option<Micros>,
+    /// A short receipt that has overtaken its certificate.
+    early_receipt: Option<Box<(CompactProof, Height)>>,
 }
 
 /// What the caller must send.
@@ -40,6 +43,7 @@ pub enum Transmission {
 pub struct TerminalEndpoint {
     session: NoiseSession,
     pending: Vec<PendingRequest>,
+    certificate: Option<Box<BlockCertificate>>,
     /// The congestion window, in requests. At zero, only an answered probe opens it.
     window: usize,
     reply_timeout: Micros,
@@ -56,6 +60,7 @@ impl TerminalEndpoint {
         let mut endpoint = Self {
             session: NoiseSession::create_initiator(secret)?,
             pending: Vec::new(),
+            certificate: None,
             window: 0,
             reply_timeout: MIN_REPLY_TIMEOUT,
             poll_deadline: None,
@@ -102,6 +107,7 @@ impl TerminalEndpoint {
             hedge_age,
             nonce,
             sent_at: now,
+            early_receipt: None,
             poll_at: Some(now + self.reply_timeout),
         }));
         is_sent
@@ -115,15 +121,15 @@ impl TerminalEndpoint {
         }
         let NoiseMessage::Transport { payload, follows_gap, .. } = message else { return None };
         let message = match ReplicaPayload::deserialize(&mut &payload[..]).ok()? {
-            ReplicaPayload::Message(message) => message,
-            ReplicaPayload::Receipt(receipt) => {
-                let mut requests = self.pending.iter();
-                let own = requests.find(|own| get_prefix(&own.request.digest) == receipt.prefix)?;
-                let latency = now.saturating_sub(own.sent_at);
-                self.reply_timeout = (2 * latency).clamp(MIN_REPLY_TIMEOUT, MAX_REPLY_TIMEOUT);
-                self.window = MAX_WINDOW.min(self.window + 1);
-                self.probe_interval = 0;
-                receipt.expand_receipt(&own.request)
+            ReplicaPayload::Message(message) => Some(message),
+            ReplicaPayload::Receipt(proof, certificate) => {
+                let height = self.certificate.insert(certificate).header.height;
+                self.expand_receipt(now, proof, height)
+            }
+            ReplicaPayload::ShortReceipt(proof, height) => self.expand_receipt(now, proof, height),
+            ReplicaPayload::Certificate(certificate) => {
+                self.certificate = Some(certificate);
+                None
             }
             ReplicaPayload::PollAnswer { poll_nonce, pending } => {
                 self.poll_deadline = None;
@@ -138,18 +144,53 @@ impl TerminalEndpoint {
                 return None;
             }
         };
-        if message.is_final_reply() {
+        if let Some(message) = message.as_ref().filter(|message| message.is_final_reply()) {
             self.remove_request(&message.get_digest());
         }
         if follows_gap && self.poll_deadline.is_none() && self.get_deadline().is_some() {
             self.send_poll(now);
         }
+        message
+    }
+
+    /// Returns a further receipt that the certificate of the last datagram completes.
+    pub fn take_early_receipt(&mut self, now: Micros) -> Option<ServerMessage> {
+        let height = self.certificate.as_ref()?.header.height;
+        let mut requests = self.pending.iter_mut();
+        let receipt =
+            requests.find_map(|own| own.early_receipt.take_if(|early| early.1 == height))?;
+        let message = self.expand_receipt(now, receipt.0, height)?;
+        self.remove_request(&message.get_digest());
         Some(message)
+    }
+
+    /// Without the certificate of `height`, the request stays pending until a poll reports it as lost.
+    fn expand_receipt(
+        &mut self,
+        now: Micros,
+        proof: CompactProof,
+        height: Height,
+    ) -> Option<ServerMessage> {
+        let own =
+            self.pending.iter_mut().find(|own| get_prefix(&own.request.digest) == proof.prefix)?;
+        let Some(certificate) =
+            self.certificate.as_deref().filter(|own| own.header.height == height)
+        else {
+            own.early_receipt = Some((proof, height).into());
+            return None;
+        };
+        let latency = now.saturating_sub(own.sent_at);
+        self.reply_timeout = (2 * latency).clamp(MIN_REPLY_TIMEOUT, MAX_REPLY_TIMEOUT);
+        self.window = MAX_WINDOW.min(self.window + 1);
+        self.probe_interval = 0;
+        Some(proof.expand_receipt(&own.request, certificate.clone()))
     }
 
     /// Forgets a request that has had its final reply.
     pub fn remove_request(&mut self, digest: &Digest) {
         self.pending.retain(|pending| pending.request.digest != *digest);
+        // The replica sends it again after any new request.
+        self.certificate.take_if(|_| self.pending.is_empty());
     }
 
     /// Returns when [`Self::handle_timeout`] is due.

@@ -80,10 +80,8 @@ fn create_request(cluster: &TestCluster, created_at: Micros) -> Request {
 }
 
 /// Returns a receipt of the size that it has at 31 members, in a block of 16,384 entries.
-/// Returns a block of the most entries whose receipts fit a datagram.
-fn create_large_block(cluster: &TestCluster) -> CertifiedBlock {
-    let entry = Entry::new(&create_request(cluster, 0), Outcome::Settled);
-    let block = create_bare_block(1, vec![entry; 1 << 14]);
+fn create_certified_block(entries: Vec<Entry>) -> CertifiedBlock {
+    let block = create_bare_block(1, entries);
     let signatures = (0..11).map(|signer| (signer, Signature([0; 64]))).collect();
     let certificate = BlockCertificate { header: block.header.clone(), signatures };
     CertifiedBlock::new(block.into(), certificate)
@@ -122,7 +120,9 @@ fn run_session(
     let submissions =
         (1..=REQUEST_COUNT as u64).map(|index| (index * SECOND / 4, vec![Event::Submit]));
     let (mut events, mut unanswered) = (BTreeMap::from_iter(submissions), BTreeSet::new());
-    let mut block = create_large_block(&cluster);
+    // The most entries whose receipts fit one datagram.
+    let entry = Entry::new(&create_request(&cluster, 0), Outcome::Settled);
+    let mut block = create_certified_block(vec![entry; 1 << 14]);
     // Sends the handshake.
     events.insert(0, Vec::new());
     while let Some(now) =
@@ -158,7 +158,8 @@ fn run_session(
                 Event::Execute(request) => {
                     replica.remove_request(&request.digest);
                     set_first_entry(&mut block, &request);
-                    reply = Some(replica.seal_receipt(&block, 0).unwrap());
+                    let [datagram] = replica.seal_receipt(&block, 0).unwrap().try_into().unwrap();
+                    reply = Some(datagram);
                 }
                 Event::ArriveAtTerminal(datagram) => {
                     let message = terminal.handle_datagram(now, &datagram);
@@ -254,5 +255,63 @@ fn blocked_path_and_reduced_mtu_use_the_stream_until_they_recover() {
             }
         });
         assert!(statistics.repeated_count <= 10 && (230..270).contains(&statistics.stream_count));
+    }
+}
+
+/// Delivers the terminal's datagrams, and the responses to its handshakes and polls. Returns how many
+/// requests it repeats on the stream.
+fn exchange_datagrams(terminal: &mut TerminalEndpoint, replica: &mut ReplicaEndpoint) -> usize {
+    let mut repeated_count = 0;
+    for transmission in Vec::from_iter(terminal.drain_transmissions()) {
+        let Transmission::Datagram(datagram) = transmission else {
+            repeated_count += 1;
+            continue;
+        };
+        let response = match replica.open_datagram(&datagram).unwrap() {
+            TerminalDatagram::Handshake(response) => response,
+            TerminalDatagram::Poll(poll) => replica.seal_poll_answer(poll).unwrap(),
+            TerminalDatagram::Request(..) => continue,
+        };
+        terminal.handle_datagram(0, &response);
+        repeated_count += exchange_datagrams(terminal, replica);
+    }
+    repeated_count
+}
+
+#[test]
+fn receipts_of_one_block_share_a_certificate_and_survive_its_loss() {
+    let cluster = TestCluster::new(4);
+    let requests = [1, 2].map(|created_at| create_request(&cluster, created_at));
+    for (is_version_3, entry_count, arrivals, expected_lengths) in [
+        (false, 4_096, &[0, 1][..], &[1_327, 1_327][..]),
+        (true, 4_096, &[0, 1], &[1_327, 438]),
+        (true, 4_096, &[1, 0], &[1_327, 438]),
+        (true, 65_536, &[2, 1, 0], &[926, 566, 566]),
+        (true, 65_536, &[1, 2], &[926, 566, 566]),
+    ] {
+        let (mut terminal, mut replica) =
+            (TerminalEndpoint::new(0, &SECRET).unwrap(), ReplicaEndpoint::new(&SECRET));
+        replica.is_version_3 = is_version_3;
+        exchange_datagrams(&mut terminal, &mut replica);
+        for request in &requests {
+            assert!(terminal.try_send_message(0, &ClientMessage::Request(request.clone()), None));
+        }
+        exchange_datagrams(&mut terminal, &mut replica);
+        let entries = requests.iter().map(|request| Entry::new(request, Outcome::Settled));
+        let block = create_certified_block(entries.cycle().take(entry_count).collect());
+        let datagrams = [0, 1].map(|index| replica.seal_receipt(&block, index).unwrap()).concat();
+        assert_eq!(Vec::from_iter(datagrams.iter().map(Vec::len)), expected_lengths);
+        requests.iter().for_each(|request| replica.remove_request(&request.digest));
+        let messages = arrivals
+            .iter()
+            .filter_map(|&index: &usize| terminal.handle_datagram(0, &datagrams[index]));
+        let mut messages = Vec::from_iter(messages);
+        messages.extend(std::iter::from_fn(|| terminal.take_early_receipt(0)));
+        let lost_count = if arrivals.contains(&0) { 0 } else { 2 };
+        let receipts = (lost_count as u32..2).filter_map(|index| block.create_receipt(index));
+        assert!(
+            messages.into_iter().eq(receipts.map(|receipt| ServerMessage::Receipt(receipt.into())))
+        );
+        assert_eq!(exchange_datagrams(&mut terminal, &mut replica), lost_count);
     }
 }

@@ -156,9 +156,9 @@ impl ClientPort {
             tls_session.alpn_protocol()
             && let Some(secret) = SessionSecret::export_secret(tls_session)
         {
-            let (is_detachable, replies) =
+            let (is_version_3, replies) =
                 (protocol == DETACHABLE_CLIENT_PROTOCOL, self.sessions.replies.clone());
-            let path = DatagramPath::new(&secret, address, is_detachable, replies);
+            let path = DatagramPath::new(&secret, address, is_version_3, replies);
             self.sessions.attach_datagram_path(session, path);
         }
         self.serve_stream(&mut stream, session).await

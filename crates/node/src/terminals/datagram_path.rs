@@ -35,7 +35,6 @@ pub(super) struct DatagramPath {
     /// That of the TCP connection, so a forged source address cannot direct replies elsewhere.
     terminal_ip: IpAddr,
     pub session_id: SessionId,
-    is_detachable: bool,
     replies: Arc<ReplyQueue<QueuedDatagram>>,
 }
 
@@ -43,20 +42,22 @@ impl DatagramPath {
     pub fn new(
         secret: &SessionSecret,
         address: SocketAddr,
-        is_detachable: bool,
+        is_version_3: bool,
         replies: Arc<ReplyQueue<QueuedDatagram>>,
     ) -> Self {
+        let mut endpoint = ReplicaEndpoint::new(secret);
+        endpoint.is_version_3 = is_version_3;
         Self {
-            state: Arc::new(PathState { endpoint: ReplicaEndpoint::new(secret), address }.into()),
+            state: Arc::new(PathState { endpoint, address }.into()),
             terminal_ip: address.ip(),
             session_id: secret.get_session_id(),
-            is_detachable,
             replies,
         }
     }
 
     pub fn can_detach(&self) -> bool {
-        self.is_detachable && self.state.lock().endpoint.is_established()
+        let endpoint = &self.state.lock().endpoint;
+        endpoint.is_version_3 && endpoint.is_established()
     }
 
     pub fn discard_handshake(&self) {
@@ -116,18 +117,24 @@ impl DatagramPath {
     }
 }
 
+type SealedReply = (Vec<Vec<u8>>, SocketAddr);
+
 impl QueuedDatagram {
-    /// Returns the datagram and its destination, or else what the stream must carry.
-    pub fn seal_reply(self) -> Result<(Vec<u8>, SocketAddr), Option<Box<Delivery>>> {
+    /// Returns the datagrams and their destination, or else what the stream must carry.
+    pub fn seal_reply(self) -> Result<SealedReply, Option<Box<Delivery>>> {
         let PathState { endpoint, address } = &mut *self.state.lock();
-        let datagram = match self.reply {
-            DatagramReply::PollAnswer(poll) => endpoint.seal_poll_answer(poll).ok_or(None),
+        let datagrams = match self.reply {
+            DatagramReply::PollAnswer(poll) => {
+                endpoint.seal_poll_answer(poll).map(|own| vec![own]).ok_or(None)
+            }
             DatagramReply::Delivery(delivery) => match &delivery {
-                Delivery::Message(message) => endpoint.seal_message(message.clone()),
+                Delivery::Message(message) => {
+                    endpoint.seal_message(message.clone()).map(|own| vec![own])
+                }
                 Delivery::Receipt { block, index } => endpoint.seal_receipt(block, *index),
             }
             .ok_or_else(|| Some(delivery.into())),
         };
-        Ok((datagram?, *address))
+        Ok((datagrams?, *address))
     }
 }

@@ -1,6 +1,7 @@
 //! The port's thread. It distributes the core's replies, and serves the UDP socket, where a request
 //! and its receipt need no TCP acks.
 
+use std::collections::VecDeque;
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
@@ -35,8 +36,8 @@ pub(super) struct DatagramPort {
     replies_per_s: u64,
     reply_limiter: RateLimiter,
     reset_limiter: RateLimiter,
-    /// A reply for which the send buffer had no space.
-    unsent: Option<(Vec<u8>, SocketAddr)>,
+    /// The datagrams for which the send buffer had no space.
+    unsent: VecDeque<(Vec<u8>, SocketAddr)>,
     /// How many datagrams may arrive during a pause.
     max_paused_count: u64,
     paused_until: Micros,
@@ -83,7 +84,7 @@ impl DatagramPort {
             reset_limiter: RateLimiter::new(MAX_BURST_COUNT * SECOND / MAX_RESETS_PER_S),
             max_paused_count: (buffer_bytes / BUFFERED_DATAGRAM_BYTES / BUFFER_SHARE_DIVISOR)
                 as u64,
-            unsent: None,
+            unsent: VecDeque::new(),
             paused_until: 0,
             drained_at: 0,
             received_count: 0,
@@ -161,21 +162,21 @@ impl DatagramPort {
     }
 
     fn can_send(&self, now: Micros) -> bool {
-        self.unsent.is_none() && self.reply_limiter.is_ready(now)
+        self.unsent.is_empty() && self.reply_limiter.is_ready(now)
     }
 
-    fn send_datagram(&mut self, datagram: Vec<u8>, address: SocketAddr) {
-        let result = self.socket.send_to(&datagram, address);
-        if result.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock) {
-            self.unsent = Some((datagram, address));
+    fn flush_datagrams(&mut self) {
+        while let Some((datagram, address)) = self.unsent.front() {
+            match self.socket.send_to(datagram, address) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return,
+                _ => self.unsent.pop_front(),
+            };
         }
     }
 
     /// Sends queued replies in order. One that fits no datagram moves to its stream.
     fn send_replies(&mut self, sessions: &SessionRegistry, now: Micros) {
-        if let Some((datagram, address)) = self.unsent.take() {
-            self.send_datagram(datagram, address);
-        }
+        self.flush_datagrams();
         let mut sent_count = 0;
         while sent_count < GROUP_LENGTH
             && self.can_send(now)
@@ -185,7 +186,10 @@ impl DatagramPort {
             self.reply_limiter.charge_cost(now, compute_cost(1, self.replies_per_s));
             let session_id = reply.session_id;
             match reply.seal_reply() {
-                Ok((datagram, address)) => self.send_datagram(datagram, address),
+                Ok((datagrams, address)) => {
+                    self.unsent.extend(datagrams.into_iter().map(|datagram| (datagram, address)));
+                    self.flush_datagrams();
+                }
                 Err(delivery) => {
                     if let Some((delivery, session)) =
                         delivery.zip(sessions.find_datagram_session(&session_id))
