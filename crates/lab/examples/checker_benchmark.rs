@@ -30,31 +30,31 @@ fn write_history(
     let request_files = (0..LOAD_PROCESS_COUNT).map(|index| create_file(index.to_string()));
     let mut request_files = request_files.collect::<Result<Vec<_>, _>>()?;
     let keys: Vec<_> = genesis.members.iter().flat_map(|member| &member.terminals).collect();
-    let mut arrivals =
-        workload.create_arrivals((0..keys.len() as u32).collect()).zip(0..).peekable();
+    // Arrivals may share a microsecond, but their ids must differ.
+    let mut created_at = 0;
+    let arrivals = workload.create_arrivals((0..keys.len() as u32).collect()).map(|arrival| {
+        created_at = arrival.due.max(created_at + 1);
+        (arrival, created_at)
+    });
+    let mut arrivals = arrivals.peekable();
     let cluster_id = genesis.compute_cluster_id();
     let mut parent = cluster_id;
     for height in 1..=workload.get_scenario().get_duration().div_ceil(block_interval) {
         let time = height * block_interval;
         let block: Vec<_> =
             std::iter::from_fn(|| arrivals.next_if(|(next, _)| next.due < time)).collect();
-        let entries = block.iter().map(|(arrival, serial_number)| Entry {
-            // Arrivals may share a microsecond, and the serial number keeps their ids apart.
+        let entries = block.iter().map(|(arrival, created_at)| Entry {
             id: RequestId {
                 nonce: 0,
                 terminal: *keys[arrival.terminal as usize],
-                created_at: *serial_number,
+                created_at: *created_at,
             },
             request_digest: Digest(rand::random()),
             operation: arrival.operation.clone(),
             outcome: Outcome::Settled,
         });
         let entries: Vec<_> = entries.collect();
-        let header = BlockHeader {
-            parent,
-            ledger_time: entries.first().map_or(0, |entry| entry.id.created_at),
-            ..create_header(height, &entries)
-        };
+        let header = BlockHeader { parent, ledger_time: time, ..create_header(height, &entries) };
         parent = header.compute_digest(&cluster_id);
         for (index, ((arrival, _), entry)) in (0..).zip(block.iter().zip(&entries)) {
             let position = EntryPosition { height, index };
@@ -98,6 +98,7 @@ fn main() -> Result<()> {
     };
     let mut scenario = Scenario::parse_toml(include_str!("../../../scenarios/steady.toml"))?;
     (scenario.workload.read_fraction, scenario.workload.overdraft_fraction) = (0.0, 0.0);
+    scenario.workload.reference_fraction = 1.0;
     scenario.phases.truncate(1);
     scenario.phases[0].rate = Rate::Constant(rate.into());
     scenario.phases[0].duration_s = duration_s.into();

@@ -1,7 +1,8 @@
 //! Who may perform an administrative operation, independently of the product's ledger.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 
+use foldhash::{HashMap, HashMapExt};
 use wulan_types::testing::EncryptionModel;
 use wulan_types::{
     AccountId, ApprovedEnrolment, BankAction, BankId, ConsortiumAction, ConsortiumProposal,

@@ -31,7 +31,7 @@ pub use witness::EpochRecord;
 
 /// How far the clocks of two hosts may differ. Within one host the tolerance is zero.
 pub const CLOCK_TOLERANCE_MS: u32 = 50;
-const REPLAY_QUEUE_BLOCKS: usize = 256;
+const REPLAY_QUEUE_BLOCKS: usize = 128;
 
 /// Checks the history of one host, and counts its requests. Every stream gets its own thread.
 pub fn check_host(

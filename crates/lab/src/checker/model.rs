@@ -1,7 +1,6 @@
 //! A simple ledger that shares no code with the product's. It judges every operation.
 
-use std::collections::HashMap;
-
+use foldhash::{HashMap, HashMapExt};
 use rayon::prelude::*;
 use wulan_types::testing::{ModelRequest, ReferenceModel};
 use wulan_types::{

@@ -125,6 +125,8 @@ impl<'a> Replay<'a> {
                     });
                 }
             }
+            // Freeing the entries would otherwise delay the model, which is the serial part.
+            rayon::spawn(move || drop(chunk));
         }
         model.check_executions(violations);
     }

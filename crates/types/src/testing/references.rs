@@ -1,7 +1,13 @@
 //! The rule of references in plain maps, for the ledger's property test and the lab's checker. It shares
-//! no code with the ledger, and compares whole payments instead of digests.
+//! no code with the ledger, and compares payments by hashes of its own, so that tens of millions
+//! fit in memory.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::num::NonZeroU16;
+use std::sync::LazyLock;
+
+use foldhash::{HashMap, HashMapExt};
 
 use crate::Rejection::{
     BankSuspended, ContentNotComparable, DeadlinePassed, InvalidArgument, NotAuthorized,
@@ -9,22 +15,54 @@ use crate::Rejection::{
     ReturnWindowEnded,
 };
 use crate::{
-    Access, BankId, ConsortiumAction, Date, Digest, EntryPosition, Genesis, Lifetime, Micros,
-    Operation, Outcome, PaymentDate, PublicKey, Reference, ReferenceLimits, SECOND, TimeZone,
+    Access, BankId, ConsortiumAction, Digest, EntryPosition, Genesis, Lifetime, Micros, Operation,
+    Outcome, PaymentDate, PublicKey, ReferenceLimits, SECOND, TimeZone,
 };
 
 const MAX_LEAD: Micros = 10 * SECOND;
+static EMPTY_DIGEST: LazyLock<Digest> = LazyLock::new(|| crate::hash_remittance(b""));
 
-#[derive(Clone, PartialEq, Eq, Hash)]
-enum Key {
-    Reference(Reference),
-    List(Digest, Date),
+/// Two hashes of a reference or a list's name.
+type Key = [u64; 2];
+
+fn compute_hash(value: impl Hash) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    value.hash(&mut hasher);
+    hasher.finish()
+}
+
+#[derive(Clone)]
+enum Content {
+    /// `details` is the hash of the tag, or without one that of the remittance.
+    Payment { fields: u32, details: u64, tag_rule: Option<NonZeroU16>, is_bare: bool },
+    /// A list or an import.
+    Other(Box<Operation>),
+}
+
+impl Content {
+    fn from_operation(operation: &Operation) -> Self {
+        let Some(remittance_digest) =
+            operation.get_referenced_transfer().map(|own| &own.remittance_digest)
+        else {
+            return Self::Other(operation.clone().into());
+        };
+        let credit = operation
+            .get_return()
+            .map(|own| crate::encode(&(own.get_original_position(), own.reason)));
+        let tag = operation.get_terms().content_tag;
+        Self::Payment {
+            fields: compute_hash((operation.get_transfer(), credit)) as u32,
+            details: compute_hash(tag.map_or(*remittance_digest, |tag| tag.digest)),
+            tag_rule: tag.and_then(|tag| NonZeroU16::new(tag.rule.0)),
+            is_bare: tag.is_none() && *remittance_digest == *EMPTY_DIGEST,
+        }
+    }
 }
 
 /// The entry that decided a key.
 #[derive(Clone)]
 struct Record {
-    operation: Operation,
+    content: Content,
     position: EntryPosition,
     outcome: Outcome,
 }
@@ -89,7 +127,7 @@ impl Table {
             [_, _, _, _, latest] => *latest = (bucket_end, latest.1 + 1),
             _ => buckets.push((bucket_end, 1)),
         }
-        self.queue.push_back((last_time, key.clone()));
+        self.queue.push_back((last_time, key));
         self.records.insert(key, (record, last_time));
     }
 }
@@ -108,14 +146,16 @@ impl ModelRequest<'_> {
         let date = match self.operation {
             Operation::DeclareList(list) => {
                 return Some((
-                    Key::List(list.list_id, list.date),
+                    [2u8, 3]
+                        .map(|seed| compute_hash(crate::encode(&(seed, list.list_id, list.date)))),
                     Some(PaymentDate::Day(list.date)),
                 ));
             }
             Operation::ImportVerdict(import) => import.date,
             operation => operation.get_terms().date,
         };
-        Some((Key::Reference(self.operation.get_reference()?.clone()), date))
+        let reference = self.operation.get_reference()?;
+        Some(([0u64, 1].map(|seed| compute_hash((seed, reference))), date))
     }
 
     fn get_table_index(&self) -> usize {
@@ -124,42 +164,49 @@ impl ModelRequest<'_> {
     }
 
     /// Returns whether it has the content of `first`, or `None` if the two cannot be compared.
-    fn has_content_of(&self, first: &Operation) -> Option<bool> {
-        let get_fields = |operation: &Operation| {
-            let credit =
-                operation.get_return().map(|own| (own.get_original_position(), own.reason));
-            (operation.get_transfer(), credit)
-        };
-        let has_equal_fields = get_fields(first) == get_fields(self.operation);
-        let is_bare = |operation: &Operation| {
-            operation.get_content_tag().is_none()
-                && operation.get_remittance_digest() == Some(&crate::hash_remittance(b""))
-        };
-        let has_hidden_remittance = |operation: &Operation| {
-            operation.get_content_tag().is_some_and(|tag| tag.rule.0 & 0x8003 == 0x8000)
-        };
+    fn has_content_of(&self, first: &Content) -> Option<bool> {
+        match (first, Content::from_operation(self.operation)) {
+            (Content::Other(first), _) => self.is_repeat_of(first),
+            (_, Content::Other(_)) => Some(true),
+            (
+                &Content::Payment {
+                    fields: first_fields,
+                    details: first_details,
+                    tag_rule: first_rule,
+                    is_bare: was_bare,
+                },
+                Content::Payment { fields, details, tag_rule, is_bare },
+            ) => {
+                let hides_remittance = |rule: Option<NonZeroU16>| {
+                    rule.is_some_and(|rule| rule.get() & 0x8003 == 0x8000)
+                };
+                let is_equal = |details| (fields, details) == (first_fields, first_details);
+                if (was_bare && hides_remittance(tag_rule))
+                    || (is_bare && hides_remittance(first_rule))
+                {
+                    Some(false)
+                } else if first_rule == tag_rule {
+                    Some(is_equal(details))
+                } else if first_rule.is_none() && tag_rule?.get() < 0x8000 {
+                    let digest = self.operation.get_referenced_transfer()?.remittance_digest;
+                    is_equal(compute_hash(digest)).then_some(true)
+                } else {
+                    None
+                }
+            }
+        }
+    }
+
+    /// The same if `first` is a list or an import.
+    fn is_repeat_of(&self, first: &Operation) -> Option<bool> {
         match (first, self.operation) {
             (Operation::ImportVerdict(import), _) => (import.rejection.is_some()
                 && self.access.can_read_account(import.from))
             .then_some(true),
-            (_, Operation::ImportVerdict(_)) => Some(true),
             (Operation::DeclareList(first), Operation::DeclareList(own)) => {
                 (first.rows.rule == own.rows.rule).then_some(first == own)
             }
-            (bare, other) | (other, bare) if is_bare(bare) && has_hidden_remittance(other) => {
-                Some(false)
-            }
-            (first, own) => match (first.get_terms().content_tag, own.get_terms().content_tag) {
-                (None, Some(tag)) if tag.rule.0 >= 0x8000 => None,
-                (Some(first_tag), tag) => tag
-                    .filter(|tag| tag.rule == first_tag.rule)
-                    .map(|tag| has_equal_fields && tag == first_tag),
-                (None, tag) => {
-                    let is_equal = has_equal_fields
-                        && first.get_remittance_digest() == own.get_remittance_digest();
-                    (is_equal || tag.is_none()).then_some(is_equal)
-                }
-            },
+            _ => Some(true),
         }
     }
 }
@@ -318,7 +365,7 @@ impl ReferenceModel {
         };
         let EntryPosition { height, index } = first.position;
         let (outcome, overriding_reason) =
-            match (request.has_content_of(&first.operation), first.outcome) {
+            match (request.has_content_of(&first.content), first.outcome) {
                 (None, _) => (Outcome::Rejected(ContentNotComparable), late_reason),
                 (Some(false), _) => (Outcome::Rejected(ReferenceConflict), late_reason.or(denial)),
                 (_, Outcome::Rejected(_)) => {
@@ -369,7 +416,7 @@ impl ReferenceModel {
             _ => outcome,
         };
         let last_time = self.convert_date(date).map_or(0, |(_, last)| last).max(self.time);
-        let record = Record { operation: operation.clone(), position, outcome };
+        let record = Record { content: Content::from_operation(operation), position, outcome };
         self.get_table(request).add_record(signer, key, record, last_time);
     }
 }
