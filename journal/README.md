@@ -62,6 +62,7 @@ time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs) has
 - [The result of a repeat](repeats.md)
 - [Returns and the currency](returns.md)
 - [Delivering remittances](remittances.md)
+- [Encrypted remittances](encrypted-remittances.md)
 - [Paying a file exactly once](payment-files.md)
 - [Immutable payment files](immutable-payment-files.md)
 - [ISO 20022](iso-20022.md)

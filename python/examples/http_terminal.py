@@ -3,6 +3,8 @@
 Usage: http_terminal.py API_URL CLUSTER_ID KEY_FILE FROM TO AMOUNT [REFERENCE [REMITTANCE [DATE]]]
 
 It prints the result. Trust its receipt only after verifying it, as `wulan verify-receipt` does.
+API_URL must be the replica of the key's own bank, which states the keys of a remittance's readers.
+A remittance also needs `tag.key` beside KEY_FILE.
 """
 
 import hashlib
@@ -15,8 +17,10 @@ import urllib.request
 from datetime import date
 from itertools import accumulate
 from pathlib import Path
+from typing import Any
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from remittance_encryption import create_content_tag, encode_scope, seal_seed
 
 # Shards of a shorter remittance save no bytes.
 MIN_CODED_BYTES = 128
@@ -72,6 +76,33 @@ class Signer:
         self.cluster_id = bytes.fromhex(cluster_id)
         self.key = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(key_path.read_text()))
         self.public_key = self.key.public_key().public_bytes_raw()
+        self.tag_key_path = key_path.with_name("tag.key")
+        self.key_directory: dict[str, Any] | None = None
+        """The answer to `sign_directory_query`, which a remittance needs. Renew it each minute."""
+
+    def encrypt_text(
+        self, payment: bytes, reference: str | None, text: bytes
+    ) -> tuple[bytes, bytes]:
+        """Return the remittance, and the content tag if the payment needs one."""
+        if text and self.key_directory is None:
+            raise ValueError("key_directory is None, expected the ledger's encryption keys")
+        if not text or not self.key_directory or self.key_directory["required_since"] is None:
+            return text, b""
+        scope, slots = encode_scope(self.cluster_id, payment), self.key_directory["banks"]
+        payer, payee = (slots[bank]["current"] for bank in struct.unpack("<32xHH", scope))
+        keys = [bank["keys"]["reading_key"] for bank in (payer, payee)]
+        keys.append(self.key_directory["regulator"]["current"])
+        seed = seal_seed(scope, [bytes.fromhex(key) for key in keys if key])
+        tag = b""
+        if reference is not None:
+            tag_keys = map(bytes.fromhex, self.tag_key_path.read_text().split()[1::2])
+            keys_by_digest = {compute_hash(b"tag-key", key).hex(): key for key in tag_keys}
+            tag_key, generation = (
+                keys_by_digest[payer["keys"]["tag_key_digest"]],
+                payer["tag_generation"],
+            )
+            tag = create_content_tag(self.cluster_id, tag_key, generation, reference.encode(), text)
+        return seed.encrypt_text(payment, text), tag
 
     def create_id(self, is_idempotent: bool = False) -> bytes:
         """A top byte of 0x80 in the time announces a nonce, which lets processes share the key."""
@@ -94,18 +125,22 @@ class Signer:
     ) -> str:
         fields = encode_account(from_account) + encode_account(to_account)
         fields += struct.pack("<Q", amount)
-        if reference is None:
-            operation = b"\x00" + fields
-        else:
-            remittance_digest = compute_hash(b"remittance", remittance.encode())
-            operation = b"\x04" + fields + encode_bytes(reference.encode()) + remittance_digest
-            if day is not None:
-                # The terms: this day, no deadline, no final rejection and no content tag.
-                day_number = int(date.fromisoformat(day).strftime("%Y%m%d"))
-                operation = b"\x06" + operation[1:] + struct.pack("<BBI3x", 1, 0, day_number)
         request_id = self.create_id(reference is not None)
+        data, tag = self.encrypt_text(request_id + fields, reference, remittance.encode())
+        operation = b"\x00" + fields
+        if reference is not None:
+            fields += encode_bytes(reference.encode())
+            # The terms before the content tag: the day if any, no deadline and no final rejection.
+            terms = bytes(3)
+            if day is not None:
+                terms = struct.pack("<BBI2x", 1, 0, int(date.fromisoformat(day).strftime("%Y%m%d")))
+            if tag:
+                operation = b"\x0b" + fields + terms + b"\x01" + tag
+            elif day is not None:
+                operation = b"\x06" + fields + compute_hash(b"remittance", data) + terms + b"\x00"
+            else:
+                operation = b"\x04" + fields + compute_hash(b"remittance", data)
         head = self.cluster_id + request_id + operation
-        data = remittance.encode()
         if self.member_count is None or len(data) < MIN_CODED_BYTES:
             body = b"\x02" + head + encode_bytes(data)
             return (body + self.create_signature(b"request", body)).hex()
@@ -119,6 +154,9 @@ class Signer:
         query = self.public_key + struct.pack("<Q", time.time_ns() // 1_000) + encoded_kind
         return (query + self.create_signature(b"query", self.cluster_id + query)).hex()
 
+    def sign_directory_query(self) -> str:
+        return self.sign_query(bytes([40]))
+
     def sign_feed_query(self, bank: int, start: dict[str, int], row_limit: int = 1_000) -> str:
         """Ask for a page of the bank's feed from `start` on, with its proof and remittances."""
         fields = (bank, start["height"], start["index"], row_limit, True)
@@ -130,16 +168,24 @@ class Signer:
         return self.sign_query(b"\x06" + struct.pack("<I", len(items)) + b"".join(items))
 
 
+def post_json(url: str, body: dict[str, str]) -> Any:
+    headers = {"Content-Type": "application/json"}
+    call = urllib.request.Request(url, json.dumps(body).encode(), headers)
+    with urllib.request.urlopen(call) as response:
+        return json.load(response)
+
+
 def run_example() -> None:
     api_url, cluster_id, key_path, from_account, to_account, amount, *texts = sys.argv[1:]
     with urllib.request.urlopen(f"{api_url}/v1/cluster") as response:
         signer = Signer(cluster_id, Path(key_path), json.load(response)["member_count"])
+    if any(texts[1:2]):
+        answer = post_json(f"{api_url}/v1/queries", {"query": signer.sign_directory_query()})
+        if answer["status"] != "key_directory":
+            sys.exit(f"cannot read the encryption keys: {json.dumps(answer)}")
+        signer.key_directory = answer
     request = signer.sign_transfer(from_account, to_account, int(amount), *texts)
-    body = json.dumps({"request": request})
-    headers = {"Content-Type": "application/json"}
-    call = urllib.request.Request(f"{api_url}/v1/requests", body.encode(), headers)
-    with urllib.request.urlopen(call) as response:
-        print(response.read().decode())
+    print(json.dumps(post_json(f"{api_url}/v1/requests", {"request": request})))
 
 
 if __name__ == "__main__":

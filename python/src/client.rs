@@ -1,11 +1,12 @@
 //! The calls behind `wulan.Client`.
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use pyo3::exceptions::PyTimeoutError;
 use pyo3::prelude::*;
-use wulan_client::{Client, ClientError, ClientOptions, Lookup, Settlement};
+use wulan_client::{Client, ClientError, ClientOptions, Lookup, RemittanceKeys, Settlement};
 use wulan_payment_file::{ClusterLedger, RunError};
 use wulan_types::{
     BankAction, BankId, EntryPosition, Operation, PageScope, PaymentDate, PaymentStatus,
@@ -15,13 +16,17 @@ use wulan_types::{
 
 use crate::messages::{RawReport, pay_message};
 use crate::money::{Currency, ReturnLink};
-use crate::reports::{ClosedDay, RawRow, Statement, convert_link, convert_posting};
+use crate::reports::{ClosedDay, RawRow, Statement, convert_link, convert_posting, is_unreadable};
 use crate::request::Request;
 use crate::runtime::{ProcessOwned, ProcessRuntime};
 use crate::values::{Cluster, Key, Receipt};
 use crate::{
     InvalidReceiptError, RefusedError, create_signer_error, create_value_error, format_code,
 };
+
+/// How long signing waits for the ledger's encryption keys, and how long it does not after a failure.
+const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(3);
+const DIRECTORY_RETRY_DELAY: Duration = Duration::from_secs(30);
 
 /// The status, the code of a rejection or refusal, and the receipt.
 type RawResult = (&'static str, Option<String>, Option<Receipt>);
@@ -41,7 +46,7 @@ fn convert_settlement(settlement: Settlement) -> RawResult {
 }
 
 /// The rows, `next` and `is_complete`.
-type RawPage = (Vec<(RawRow, Option<Receipt>, Option<ReturnLink>)>, (u64, u32), bool);
+type RawPage = (Vec<(RawRow, Option<Receipt>, Option<ReturnLink>, bool)>, (u64, u32), bool);
 
 #[derive(FromPyObject)]
 enum RawScope {
@@ -100,7 +105,7 @@ fn convert_client_error(error: ClientError) -> PyErr {
             RefusedError::new_err((format_code(reason), reason.to_string()))
         }
         ClientError::Signer(_) => create_signer_error(error),
-        ClientError::InvalidRequest(_) => create_value_error(error),
+        ClientError::InvalidRequest(_) | ClientError::Encryption(_) => create_value_error(error),
         ClientError::Remittances(cause) => convert_client_error(*cause),
         ClientError::FalseRow(_) | ClientError::InvalidStatement(_) => {
             InvalidReceiptError::new_err(error.to_string())
@@ -119,11 +124,31 @@ pub struct Terminal {
     cluster: ProcessOwned<std::sync::Arc<wulan_client::Cluster>>,
     runtime: ProcessRuntime,
     has_token_key: bool,
+    directory_failed_at: Mutex<Option<Instant>>,
 }
 
 impl Terminal {
+    /// A failure is ignored, so that signing works offline. The submission checks the keys again.
+    fn update_key_directory(&self) -> PyResult<()> {
+        let has_failed = self
+            .directory_failed_at
+            .lock()
+            .is_some_and(|time| time.elapsed() < DIRECTORY_RETRY_DELAY);
+        if !has_failed && !self.client.has_recent_key_directory() {
+            let read = async {
+                tokio::time::timeout(DIRECTORY_TIMEOUT, self.client.read_key_directory()).await
+            };
+            let result = Python::attach(|python| self.runtime.run_future(python, read))?;
+            *self.directory_failed_at.lock() = (!matches!(result, Ok(Ok(_)))).then(Instant::now);
+        }
+        Ok(())
+    }
+
     fn sign_operation(&self, operation: Operation, remittance: &[u8]) -> PyResult<Request> {
         self.runtime.check_process()?;
+        if operation.needs_encryption(remittance) {
+            self.update_key_directory()?;
+        }
         let sign_request = || self.client.sign_request(operation, remittance);
         // Regaining the GIL can take far longer than a signature in memory.
         let result = match self.has_token_key {
@@ -168,11 +193,12 @@ impl Terminal {
                 posting.ok_or_else(|| convert_client_error(ClientError::FalseRow(row.position)))?;
             let remittance =
                 remittances.next().unwrap_or_else(|| receipt.as_ref()?.remittance.clone());
-            let link = convert_link(&posting);
+            let posting = Posting { remittance, ..posting };
             Ok((
-                convert_posting(&Posting { remittance, ..posting }),
+                convert_posting(&posting),
                 receipt.map(Box::new).map(Receipt),
-                link,
+                convert_link(&posting),
+                is_unreadable(&posting),
             ))
         });
         Ok((rows.collect::<PyResult<_>>()?, (page.next.height, page.next.index), page.is_complete))
@@ -187,6 +213,8 @@ impl Terminal {
         key: &Key,
         replica: Option<ReplicaId>,
         timeout_s: Option<f64>,
+        reading_key_file: Option<PathBuf>,
+        tag_key_file: Option<PathBuf>,
     ) -> PyResult<Self> {
         let cluster = cluster.get_state();
         let genesis = cluster.get_genesis();
@@ -199,7 +227,13 @@ impl Terminal {
             return Err(create_value_error(ClientError::UnknownReplica { replica, replica_count }));
         }
         let timeout = timeout_s.map(Duration::try_from_secs_f64).transpose();
+        let keys = RemittanceKeys::read_files(
+            reading_key_file.as_deref(),
+            tag_key_file.as_deref(),
+            key.directory.as_deref(),
+        );
         let options = ClientOptions {
+            remittance_keys: keys.map_err(create_value_error)?.into(),
             timeout: timeout.map_err(create_value_error)?,
             is_home_arbitrary,
             ..Default::default()
@@ -210,6 +244,7 @@ impl Terminal {
             cluster: ProcessOwned::new(cluster),
             runtime: ProcessRuntime::get_current()?,
             has_token_key: key.is_in_token,
+            directory_failed_at: Mutex::default(),
         })
     }
 

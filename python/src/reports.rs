@@ -23,8 +23,12 @@ pub fn convert_posting(posting: &Posting) -> RawRow {
         posting.to.map(String::from),
         posting.amount,
         posting.reference.as_ref().map(ToString::to_string),
-        posting.remittance.clone().map(|remittance| remittance.0),
+        posting.remittance.clone().filter(|own| !own.is_encrypted()).map(|remittance| remittance.0),
     )
+}
+
+pub fn is_unreadable(posting: &Posting) -> bool {
+    posting.remittance.as_ref().is_some_and(|own| own.is_encrypted())
 }
 
 pub fn convert_link(posting: &Posting) -> Option<ReturnLink> {
@@ -81,8 +85,11 @@ impl Statement {
         let row_class = python.import("wulan")?.getattr("Row")?;
         let create_row = |posting| {
             let keywords =
-                convert_link(posting).map(|link| [("return_link", link)].into_py_dict(python));
-            row_class.call(convert_posting(posting), keywords.transpose()?.as_ref())
+                convert_link(posting).map(|link| ("return_link", link)).into_py_dict(python)?;
+            if is_unreadable(posting) {
+                keywords.set_item("is_unreadable", true)?;
+            }
+            row_class.call(convert_posting(posting), Some(&keywords))
         };
         self.0.rows.iter().map(create_row).collect()
     }

@@ -57,10 +57,9 @@ impl Request {
     /// the window. An equal return settles once.
     pub fn has_result(&self, receipt: &Receipt) -> bool {
         let request = self.pin_bytes();
-        receipt.is_result_of(&request)
-            && (receipt.proof.entry.request_digest == request.digest
-                || request.operation.get_return().is_some()
-                || self.has_recorded_result(receipt))
+        self.has_recorded_result(receipt)
+            || receipt.proof.entry.request_digest == request.digest
+            || (request.operation.get_return().is_some() && receipt.is_result_of(&request))
     }
 
     /// Like [`Self::pin_bytes`], but first renews a request that is not pinned.

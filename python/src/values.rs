@@ -65,9 +65,14 @@ impl Cluster {
             .map_err(create_value_error)
     }
 
-    #[pyo3(signature = (receipt_json, request=None))]
-    fn verify_receipt(&self, receipt_json: &str, request: Option<&Request>) -> PyResult<Receipt> {
-        let receipt: wulan_types::Receipt = parse_proof(receipt_json, "a receipt")?;
+    #[pyo3(signature = (receipt_json, request=None, *, reading_key_file=None))]
+    fn verify_receipt(
+        &self,
+        receipt_json: &str,
+        request: Option<&Request>,
+        reading_key_file: Option<PathBuf>,
+    ) -> PyResult<Receipt> {
+        let mut receipt: wulan_types::Receipt = parse_proof(receipt_json, "a receipt")?;
         if !self.get_state().verify_receipt(&receipt) {
             return Err(InvalidReceiptError::new_err(format!(
                 "the Merkle path, the remittance or the signatures are invalid for cluster {}",
@@ -89,6 +94,11 @@ impl Cluster {
             let message =
                 format!("the receipt proves no result: {}", reason.get_inconclusive_message());
             return Err(InvalidReceiptError::new_err(message));
+        }
+        if let Some(path) = reading_key_file {
+            let keys = wulan_client::RemittanceKeys::read_files(Some(&path), None, None);
+            keys.map_err(create_value_error)?
+                .decrypt_receipt(self.get_state().get_id(), &mut receipt);
         }
         Ok(Receipt(Box::new(receipt)))
     }
@@ -118,20 +128,23 @@ impl Cluster {
 pub struct Key {
     pub signer: Arc<dyn ClientSigner>,
     pub is_in_token: bool,
+    /// Where a client looks for `reading.key` and `tag.key`.
+    pub directory: Option<PathBuf>,
 }
 
 #[pymethods]
 impl Key {
     #[new]
-    fn new(seed: &[u8]) -> PyResult<Self> {
+    #[pyo3(signature = (seed, *, directory=None))]
+    fn new(seed: &[u8], directory: Option<PathBuf>) -> PyResult<Self> {
         let seed = seed.try_into().map_err(|_| {
             create_value_error(format!("seed has {} bytes, expected 32", seed.len()))
         })?;
-        Ok(Self { signer: Ed25519.create_signer(seed), is_in_token: false })
+        Ok(Self { signer: Ed25519.create_signer(seed), is_in_token: false, directory })
     }
 
     #[staticmethod]
-    #[pyo3(signature = (module, token, label, *, pin=None, pin_file=None))]
+    #[pyo3(signature = (module, token, label, *, pin=None, pin_file=None, directory=None))]
     fn open_token(
         python: Python<'_>,
         module: PathBuf,
@@ -139,10 +152,11 @@ impl Key {
         label: String,
         pin: Option<&str>,
         pin_file: Option<PathBuf>,
+        directory: Option<PathBuf>,
     ) -> PyResult<Self> {
         let key = wulan_pkcs11::TokenKey { module, token, label, pin_file };
         let signer = python.detach(|| key.open_signer(pin)).map_err(create_signer_error)?;
-        Ok(Self { signer: Arc::new(signer), is_in_token: true })
+        Ok(Self { signer: Arc::new(signer), is_in_token: true, directory })
     }
 
     #[getter]
@@ -199,7 +213,12 @@ impl Receipt {
 
     #[getter]
     fn get_remittance(&self) -> Option<&[u8]> {
-        self.0.remittance.as_ref().map(|remittance| &remittance.0[..])
+        self.0.remittance.as_ref().filter(|own| !own.is_encrypted()).map(|own| &own.0[..])
+    }
+
+    #[getter]
+    fn get_is_unreadable(&self) -> bool {
+        self.0.remittance.as_ref().is_some_and(|own| own.is_encrypted())
     }
 
     #[getter]

@@ -93,6 +93,8 @@ class LocalCluster:
         request = self.run_command("admin", "request-enrolment", "--bank", bank, key_path=path)
         admin_path = self.directory / f"bank-{bank}/admin.key"
         self.run_command("admin", "enrol", request["enrolment"], key_path=admin_path)
+        for name in ("reading.key", "tag.key"):
+            shutil.copy(admin_path.with_name(name), path.parent)
         return path
 
     def read_credit(self, account: str) -> int:
@@ -128,11 +130,14 @@ def run_cluster(directory: Path) -> Iterator[LocalCluster]:
             process.terminate()
 
 
-def create_cluster(directory: Path, **parameters: object) -> None:
+def create_cluster(directory: Path, is_encrypted: bool = True, **parameters: object) -> None:
     """Create a stopped cluster without history, whose genesis has `parameters`."""
     with run_cluster(directory) as cluster:
         genesis = json.loads(cluster.genesis_path.read_text())
     genesis["parameters"].update(parameters)
+    if not is_encrypted:
+        for member in genesis["members"]:
+            del member["encryption_keys"]
     for path in directory.glob("**/genesis.json"):
         path.write_text(json.dumps(genesis))
     for data_directory in directory.glob("bank-*/data"):

@@ -29,6 +29,7 @@ class Api:
             network.cluster.id, network.directory / f"bank-{bank}/{role}.key"
         )
         self.document = yaml.safe_load(self.send_call("GET", "/openapi.yaml")[1])
+        self.signer.key_directory = self.send_query(bytes([40]))
 
     def send_call(self, method, path, body=None, headers=None):
         connection = http.client.HTTPConnection(self.address, timeout=TEST_TIMEOUT_S)
@@ -157,7 +158,10 @@ def test_only_the_two_banks_get_a_remittance(api, network):
         rows += page["rows"]
     positions = [row["position"] for row in rows]
     result = payee.send_json("/v1/queries", {"query": payee.signer.sign_receipts_query(positions)})
-    (receipt,) = (network.cluster.verify_receipt(json.dumps(item)) for item in result["receipts"])
+    (text,) = map(json.dumps, result["receipts"])
+    assert network.cluster.verify_receipt(text).is_unreadable
+    key_path = network.directory / "bank-2/reading.key"
+    receipt = network.cluster.verify_receipt(text, reading_key_file=key_path)
     assert (receipt.reference, receipt.remittance) == ("INV-8", b"tables")
     lookup = b"\x00" + bytes.fromhex(request)[33:81]
     assert payee.send_query(lookup)["receipt"]["proof"] == result["receipts"][0]["proof"]

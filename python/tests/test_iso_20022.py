@@ -252,6 +252,7 @@ def test_a_key_reads_no_rejection_of_another_account(network, pay_text, tmp_path
     (tmp_path / "map.csv").write_text(ACCOUNT_MAP.replace("0-1", "0-50"))
     (tmp_path / "copy.xml").write_text(text)
     arguments = ["--file", tmp_path / "copy.xml", "--account-map", tmp_path / "map.csv"]
+    arguments += ["--tag-key", network.key_path.with_name("tag.key")]
     plan = network.run_command("transfer", *arguments, "--dry-run", key_path=key_path, exit_code=3)
     assert plan["payments"][0]["code"] == "reference_conflict"
 

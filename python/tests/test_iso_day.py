@@ -16,7 +16,10 @@ GENESIS_PARAMETERS = {"currency": {"code": "EUR", "exponent": 2}}
 
 
 def test_two_banks_settle_a_day(network, token_directory, tmp_path):
-    key_paths = [network.enrol_token_key(bank, token_directory / f"{bank}.key") for bank in (0, 1)]
+    key_paths = [
+        network.enrol_token_key(bank, token_directory / f"bank-{bank}/{bank}.key")
+        for bank in (0, 1)
+    ]
     map_path = tmp_path / "map.csv"
     map_path.write_text(ACCOUNT_MAP)
 

@@ -164,7 +164,9 @@ def test_a_wrong_key_neither_hides_a_payment_nor_blocks_the_file(network, path):
     assert pay_file(network, path, 4, key_path=key_path)["code"] == "unknown_terminal"
     pay_file(network, path, 0)
     key_path = network.directory / "bank-1/terminal.key"
-    assert pay_file(network, path, 4, key_path=key_path)["code"] == "not_authorized"
+    assert "tag key of bank 0" in pay_file(network, path, 1, key_path=key_path)["error"]
+    options = ["--tag-key", network.key_path.with_name("tag.key")]
+    assert pay_file(network, path, 4, *options, key_path=key_path)["code"] == "not_authorized"
     assert (list_results(path), network.read_credit("1-8")) == ([("settled", "")], 9)
 
 

@@ -28,7 +28,11 @@ def test_the_command_returns_a_credit_once_and_both_statements_link_it(network, 
     assert first["currency"] == GENESIS_PARAMETERS["currency"]
     excess = network.run_command(*by_position, "R2", key_path=payee_key, exit_code=3)
     assert excess["code"] == "return_exceeds_original"
-    assert network.run_command(*by_position, "R1", exit_code=3)["code"] == "not_authorized"
+    tag_option = ["--tag-key", payee_key.with_name("tag.key")]
+    assert (
+        network.run_command(*by_position, "R1", *tag_option, exit_code=3)["code"]
+        == "not_authorized"
+    )
     found = network.run_command("lookup", "--reference", "R1", key_path=payee_key)
     assert found["return_link"]["original_position"] == {"height": height, "index": index}
     assert network.read_credit("1-1") == 40

@@ -13,6 +13,9 @@ import http_terminal
 import pytest
 from local_cluster import TEST_TIMEOUT_S, wait_until
 
+# Only plaintext has escapes, with which an answer exceeds the sockets' buffers.
+GENESIS_PARAMETERS = {"is_encrypted": False}
+
 
 def start_call(address, path, body=None):
     connection = http.client.HTTPConnection(address, timeout=TEST_TIMEOUT_S)
@@ -155,6 +158,7 @@ def test_a_listener_that_the_advertised_address_misses_is_named(replica):
 
 
 def test_unread_answers_block_neither_a_batch_nor_a_query(replica):
+    replica.signer.key_directory = {"required_since": None}
     replica.start_process()
 
     def pay_batch():

@@ -80,6 +80,8 @@ class Client:
     It is thread-safe, and its calls release the GIL while they wait. `replica` is tried first; it
     defaults to the key's bank if the genesis lists the key. Without `timeout_s`, a request waits
     until 15 s past its expiry and a read 10 s.
+
+    It encrypts and decrypts remittances. The two key files default to those beside the key's file.
     """
 
     def __init__(
@@ -89,8 +91,10 @@ class Client:
         *,
         replica: int | None = None,
         timeout_s: float | None = None,
+        reading_key_file: str | os.PathLike[str] | None = None,
+        tag_key_file: str | os.PathLike[str] | None = None,
     ) -> None:
-        self._terminal = Terminal(cluster, key, replica, timeout_s)
+        self._terminal = Terminal(cluster, key, replica, timeout_s, reading_key_file, tag_key_file)
 
     def sign_transfer(
         self,

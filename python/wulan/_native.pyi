@@ -66,7 +66,13 @@ class Cluster:
     def attach_change_file(self, path: str | PathLike[str]) -> None:
         """Load and verify the key changes in `path`, and store later ones there."""
 
-    def verify_receipt(self, receipt_json: str, request: Request | None = None) -> Receipt:
+    def verify_receipt(
+        self,
+        receipt_json: str,
+        request: Request | None = None,
+        *,
+        reading_key_file: str | PathLike[str] | None = None,
+    ) -> Receipt:
         """Verify a receipt offline, and that it is the result of `request` if one is given.
 
         Raises InvalidReceiptError. A valid receipt may prove a rejection or a repeat: credit it
@@ -83,9 +89,9 @@ class Cluster:
 
 @final
 class Key:
-    """A terminal's Ed25519 key."""
+    """A terminal's Ed25519 key. A client looks for `reading.key` and `tag.key` in `directory`."""
 
-    def __new__(cls, seed: bytes) -> Key: ...
+    def __new__(cls, seed: bytes, *, directory: str | PathLike[str] | None = None) -> Key: ...
     @staticmethod
     def open_token(
         module: str | PathLike[str],
@@ -94,6 +100,7 @@ class Key:
         *,
         pin: str | None = None,
         pin_file: str | PathLike[str] | None = None,
+        directory: str | PathLike[str] | None = None,
     ) -> Key:
         """Open the key `label` in a PKCS#11 token. Raises SignerError, as does a failed signature.
 
@@ -142,7 +149,11 @@ class Receipt:
     def return_link(self) -> ReturnLink | None: ...
     @property
     def remittance(self) -> bytes | None:
-        """The proven remittance, or None if this receipt does not include it."""
+        """The proven remittance, or None if this receipt lacks it or it is unreadable."""
+
+    @property
+    def is_unreadable(self) -> bool:
+        """Whether the remittance is encrypted, and no available reading key decrypts it."""
 
     @property
     def first_position(self) -> tuple[int, int] | None:
@@ -206,7 +217,13 @@ class ClosedDay:
 @final
 class Terminal:
     def __new__(
-        cls, cluster: Cluster, key: Key, replica: int | None, timeout_s: float | None
+        cls,
+        cluster: Cluster,
+        key: Key,
+        replica: int | None,
+        timeout_s: float | None,
+        reading_key_file: str | PathLike[str] | None,
+        tag_key_file: str | PathLike[str] | None,
     ) -> Terminal: ...
     def sign_transfer(
         self,

@@ -92,6 +92,8 @@ class Row:
     """Proves all other fields offline. It and `remittance` are None without `with_receipts`."""
     return_link: ReturnLink | None = None
     """The credit that this row returns, if it is a return."""
+    is_unreadable: bool = False
+    """Whether `remittance` is None because it does not decrypt with this client's reading keys."""
 
 
 @dataclass(frozen=True, slots=True)

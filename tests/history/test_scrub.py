@@ -32,9 +32,10 @@ def test_archive_repairs_each_file_from_the_data_directory_or_from_other_archive
         cluster.start_replicas(cluster.members)
         cluster.start_archives([1])
         height = cluster.pay_transfers(0, 1, 1, 1_000)
-        [(_, remittance)] = cluster.payments[1].values()
         cluster.wait_for_archive(height, 1)
         files = cluster.list_segment_files(1, "archive", height)
+        contents = files["remittances"].read_bytes()
+        remittance = contents[contents.index(b"\xffWE\x01") :][:1_290]
 
         def assert_repair(damage_file, path):
             count = cluster.get_archive_status(1)["damaged_segment_count"]
@@ -44,7 +45,7 @@ def test_archive_repairs_each_file_from_the_data_directory_or_from_other_archive
                 lambda: cluster.get_archive_status(1)["damaged_segment_count"] > count,
             )
             cluster.wait_until("it is repaired", lambda: cluster.has_complete_archive(1, height))
-            assert remittance.encode() in files["remittances"].read_bytes()
+            assert remittance in files["remittances"].read_bytes()
 
         assert_repair(flip_byte, files["share"])
         cluster.start_archives([2, 3])

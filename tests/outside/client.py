@@ -12,7 +12,15 @@ from functools import partial
 from .coding import commit_shards, compute_salt, encode_root, encode_shards
 from .connection import Connection
 from .days import ClosedDay, SignedSummary, encode_summary, find_closed_day_error, verify_summary
-from .encoding import Signer, compute_hash, encode_bytes, encode_integer, encode_list
+from .encoding import (
+    Signer,
+    compute_hash,
+    derive_lab_seed,
+    encode_bytes,
+    encode_integer,
+    encode_list,
+)
+from .encryption import create_content_tag, encode_scope, seal_seed
 from .feeds import FeedPage, find_page_error
 from .genesis import Genesis
 from .invalid_remittances import InvalidRemittance, find_record_error
@@ -160,12 +168,34 @@ class Client:
         self.signers[signer.public_key] = signer
         return self.sign_under_id(RequestId(signer.public_key, created_at, nonce), operation)
 
+    def encrypt_transfer(
+        self, encoded_id: bytes, transfer: Transfer, text: bytes
+    ) -> tuple[Transfer, bytes]:
+        """Each request gets a new seed and nonce, so no two retries have equal remittances."""
+        cluster_id, accounts = self.genesis.cluster_id, (transfer.source, transfer.target)
+        payment = (
+            encoded_id
+            + b"".join(map(encode_account, accounts))
+            + encode_integer(transfer.amount, 8)
+        )
+        readers = [self.genesis.reading_keys[account.bank] for account in accounts]
+        envelope = seal_seed(encode_scope(cluster_id, payment), readers).encrypt_text(payment, text)
+        if transfer.reference:
+            tag_key = derive_lab_seed("tag", transfer.source.bank)
+            tag = create_content_tag(cluster_id, tag_key, 0, transfer.reference, text)
+            digest = compute_hash("remittance", envelope) if transfer.original else b""
+            terms = transfer.terms._replace(content_tag=tag)
+            transfer = replace(transfer, remittance_digest=digest, terms=terms)
+        return transfer, envelope
+
     def sign_under_id(self, request_id: RequestId, operation: Operation) -> Request:
         signer = self.signers[request_id.terminal]
         reference = operation.reference if isinstance(operation, Transfer) else b""
         remittance = create_remittance(reference or self.generator.randbytes(4))
         is_coded = request_id.created_at % 5 != 0
         encoded_id = encode_request_id(request_id)
+        if isinstance(operation, Transfer) and self.genesis.reading_keys:
+            operation, remittance = self.encrypt_transfer(encoded_id, operation, remittance)
         request = sign_request_body(
             self.genesis.cluster_id,
             signer,

@@ -72,6 +72,8 @@ class Genesis:
             )
             for member in fields["members"]
         ]
+        self.reading_keys = [keys[:32] for keys in list_encryption_keys(fields)]
+        """By bank. It is empty unless the cluster encrypts."""
         self.retired_keys: list[RetiredKeys] = []
         self.fault_limit = (len(self.members) - 1) // 3
         self.quorum_size = (len(self.members) + self.fault_limit + 2) // 2
@@ -87,7 +89,19 @@ def encode_genesis(fields: dict[str, Any]) -> bytes:
         + encode_currency(parameters.get("currency"))
         + encode_rules_version(parameters.get("rules_version"))
         + encode_retention(parameters.get("retention"))
+        + encode_encryption(fields)
     )
+
+
+def list_encryption_keys(fields: dict[str, Any]) -> list[bytes]:
+    members = filter(None, (member.get("encryption_keys") for member in fields["members"]))
+    return [bytes.fromhex(keys["reading_key"] + keys["tag_key_digest"]) for keys in members]
+
+
+def encode_encryption(fields: dict[str, Any]) -> bytes:
+    """The lab's cluster has no regulator."""
+    keys = list_encryption_keys(fields)
+    return encode_bytes(b"encryption") + encode_list(keys) + b"\0" if keys else b""
 
 
 def encode_retention(retention: dict[str, Any] | None) -> bytes:

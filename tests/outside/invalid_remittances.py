@@ -55,9 +55,9 @@ def read_record_prefix(reader: Reader) -> tuple[int, int]:
         for _ in range(5):
             read_varint(reader)
         if flags & HAS_REFERENCE:
-            _reference, _remittance_digest = reader.read_bytes(), reader.read_digest()
-        if not flags & HAS_NO_TERMS:
-            read_terms(reader)
+            _reference = reader.read_bytes()
+            if flags & HAS_NO_TERMS or not read_terms(reader).content_tag:
+                _remittance_digest = reader.read_digest()
     else:
         read_operation(reader)
     _cluster_id = reader.read_digest()

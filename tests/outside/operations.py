@@ -61,13 +61,13 @@ class Original(NamedTuple):
 
 
 class Terms(NamedTuple):
-    """This client sends no content tag."""
-
     day: int | None = None
     """As YYYYMMDD."""
     accepted_at: int | None = None
     deadline: int | None = None
     is_rejection_final: bool = False
+    content_tag: bytes = b""
+    """The encoding of a keyed tag. This client sends no other."""
 
 
 NO_TERMS = Terms()
@@ -87,7 +87,10 @@ class Transfer:
     terms: Terms = NO_TERMS
 
     def has_content_of(self, other: "Transfer") -> bool:
-        return replace(self, terms=other.terms) == other
+        if self.terms.content_tag != other.terms.content_tag:
+            return False
+        digest = (other if self.terms.content_tag else self).remittance_digest
+        return replace(self, terms=other.terms, remittance_digest=digest) == other
 
     def get_reference_key(self) -> ReferenceKey:
         return ReferenceKey(self.source.bank, self.reference)
@@ -254,7 +257,8 @@ def encode_terms(terms: Terms) -> bytes:
     elif terms.accepted_at is not None:
         date = b"\x01\x01" + encode_integer(terms.accepted_at, 8)
     deadline = encode_option(None if terms.deadline is None else encode_integer(terms.deadline, 8))
-    return b"" if terms == NO_TERMS else date + deadline + bytes([terms.is_rejection_final, 0])
+    rest = bytes([terms.is_rejection_final]) + encode_option(terms.content_tag or None)
+    return b"" if terms == NO_TERMS else date + deadline + rest
 
 
 def read_terms(reader: Reader) -> Terms:
@@ -266,8 +270,9 @@ def read_terms(reader: Reader) -> Terms:
             day = reader.read_integer(4)
     deadline = reader.read_integer(8) if reader.read_bool() else None
     terms = Terms(day, accepted_at, deadline, reader.read_bool())
-    if reader.read_bool() or terms == NO_TERMS:
-        raise DecodeError("the terms are empty or have a content tag")
+    terms = terms._replace(content_tag=reader.read_fixed(34 * reader.read_bool()))
+    if terms == NO_TERMS:
+        raise DecodeError("the terms are empty")
     return terms
 
 
@@ -280,6 +285,8 @@ def encode_operation(operation: Operation) -> bytes:
             tag = bytes([4 + bool(operation.original) + 2 * bool(terms)])
             if operation.original:
                 payment += operation.reason + operation.original.encoding
+            elif operation.terms.content_tag:
+                tag = b"\x0b"
             return tag + payment + terms if reference else b"\x00" + fields
         case ReadBalance(account):
             return b"\x01" + encode_account(account)
@@ -315,9 +322,9 @@ def read_operation(reader: Reader) -> Operation:
         case [3]:
             fields = read_action(reader), reader.read_integer(8), reader.read_integer(8)
             return Proposal(*fields, reader.read_list(lambda _: reader.read_fixed(96)))
-        case [4 | 5 | 6 | 7 as tag]:
+        case [4 | 5 | 6 | 7 | 11 as tag]:
             fields = read_account(reader), read_account(reader), reader.read_integer(8)
-            fields += reader.read_bytes(), reader.read_digest()
+            fields += reader.read_bytes(), b"" if tag == 11 else reader.read_digest()
             if tag in (5, 7):
                 fields += reader.read_fixed(4), read_original(reader)
             return Transfer(*fields, terms=read_terms(reader) if tag >= 6 else NO_TERMS)

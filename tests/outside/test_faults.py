@@ -16,6 +16,7 @@ from .payment_promises import measure_probes
 
 
 def test_promises_hold_under_faults(run: Run) -> None:
+    assert run.record.genesis.reading_keys, "the cluster does not encrypt"
     result = check_record(run.record, run.conditions)
     # Its bound is on real time. The next test checks the rest of that promise.
     del result.violations["service"]

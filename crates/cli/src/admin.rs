@@ -58,6 +58,14 @@ pub enum AdminCommand {
         #[command(flatten)]
         submission: SubmissionArguments,
     },
+    /// Publish the latest keys of reading.key and tag.key, once the bank's terminals have both files
+    PublishKeys {
+        /// Refuse the previous keys at once, and not after an hour
+        #[arg(long)]
+        revoke: bool,
+        #[command(flatten)]
+        submission: SubmissionArguments,
+    },
     /// Write a proposal for an action that a quorum of banks must approve; offline
     #[command(subcommand)]
     Propose(ProposeCommand),
@@ -184,6 +192,12 @@ pub async fn run_admin(command: AdminCommand, printer: Printer) -> Result<Exit> 
         AdminCommand::List(arguments) => return run_list(arguments, printer).await,
         AdminCommand::SetAddresses { addresses, submission } => {
             (BankAction::SetAddresses(addresses.into_addresses()?), submission)
+        }
+        AdminCommand::PublishKeys { revoke, submission } => {
+            let keys = submission.terminal.key_files.read_keys(&submission.terminal.key)?.get_public_keys().context(
+                "expected reading.key and tag.key beside --key; `wulan keygen --reading-key FILE` and `wulan keygen --tag-key FILE` create them",
+            )?;
+            (BankAction::PublishKeys { keys, revokes_previous: revoke }, submission)
         }
         AdminCommand::Propose(command) => return run_propose(command, printer),
         AdminCommand::Approve(arguments) => return run_approve(arguments, printer),

@@ -4,6 +4,7 @@ mod admin;
 mod archive;
 mod audit;
 mod currency;
+mod encryption;
 mod files;
 mod members;
 mod output;
@@ -58,7 +59,7 @@ enum Command {
     Demo(wulan_lab::DemoArguments),
     /// Create or reopen a local cluster with funded accounts, and run it until interrupted
     Testnet(testnet::TestnetArguments),
-    /// Create a bank's keys and public member file, or one terminal key
+    /// Create a bank's keys and public member file, or one further key
     Keygen(setup::KeygenArguments),
     /// Merge member files into a genesis, and print its digest
     Genesis(setup::GenesisArguments),
@@ -86,6 +87,8 @@ enum Command {
     NetPositions(positions::NetPositionsArguments),
     /// Check a receipt offline, with the genesis and its key changes
     VerifyReceipt(receipts::VerifyReceiptArguments),
+    /// Decrypt one receipt's remittance offline, so that anyone can verify its text
+    DiscloseRemittance(encryption::DiscloseArguments),
     /// Check a statement offline, with the genesis alone or against stored blocks
     VerifyStatement(statement::VerifyArguments),
     /// Check a business day's positions offline, with the genesis alone
@@ -145,6 +148,7 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitCode> {
             run_async(positions::run_net_positions(arguments, printer))
         }
         Command::VerifyReceipt(arguments) => receipts::run_verify_receipt(arguments, printer),
+        Command::DiscloseRemittance(arguments) => encryption::run_disclose(arguments, printer),
         Command::VerifyStatement(arguments) => statement::run_verify(arguments, printer),
         Command::VerifyPositions(arguments) => positions::run_verify_positions(arguments, printer),
         Command::RebuildStatement(arguments) => statement::run_rebuild(arguments, printer),

@@ -97,6 +97,22 @@ pub enum ProposeCommand {
         #[command(flatten)]
         proposal: ProposalArguments,
     },
+    /// Make an upgraded cluster encrypt remittances, once every bank has published keys; it cannot be reversed
+    RequireEncryption(ProposalArguments),
+    /// Name or replace the regulator, who can read every later remittance
+    RegulatorKey {
+        /// What the regulator's `wulan keygen --reading-key` printed
+        #[arg(long, value_name = "KEY", required_unless_present = "remove")]
+        public_key: Option<wulan_types::ReadingKey>,
+        /// Have no regulator
+        #[arg(long, conflicts_with = "public_key")]
+        remove: bool,
+        /// Refuse the previous setting at once, and not after an hour
+        #[arg(long)]
+        revoke: bool,
+        #[command(flatten)]
+        proposal: ProposalArguments,
+    },
     /// Set the time zone of payments' dates, from the next day on
     TimeZone {
         /// A name such as Europe/Berlin, or a POSIX rule
@@ -327,6 +343,14 @@ pub fn run_propose(command: ProposeCommand, printer: Printer) -> Result<Exit> {
         ProposeCommand::Approver { bank, approver, proposal } => {
             (ConsortiumAction::SetApprover { bank, approver }, Some(bank), proposal)
         }
+        ProposeCommand::RequireEncryption(proposal) => {
+            (ConsortiumAction::RequireEncryption, None, proposal)
+        }
+        ProposeCommand::RegulatorKey { public_key, revoke, proposal, .. } => (
+            ConsortiumAction::SetRegulator { key: public_key, revokes_previous: revoke },
+            None,
+            proposal,
+        ),
         ProposeCommand::TimeZone { zone, proposal } => {
             (ConsortiumAction::SetTimeZone(zone), None, proposal)
         }

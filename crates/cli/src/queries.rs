@@ -126,6 +126,9 @@ async fn look_up_request(terminal: &Terminal, id: RequestId) -> RequestResult {
 pub async fn run_statement(arguments: StatementArguments, printer: Printer) -> Result<Exit> {
     let StatementArguments { scope, export, page } = arguments;
     let terminal = page.terminal.create_terminal(Some(scope.get_bank()))?;
+    if !page.without_receipts {
+        terminal.warn_without_reading_key(printer);
+    }
     match export.get_period()? {
         Some(period) => {
             export_statement(&terminal, (scope, period), &export, !page.without_receipts, printer)
@@ -138,6 +141,9 @@ pub async fn run_statement(arguments: StatementArguments, printer: Printer) -> R
 pub async fn run_feed(arguments: FeedArguments, printer: Printer) -> Result<Exit> {
     let FeedArguments { bank, page } = arguments;
     let terminal = page.terminal.create_terminal(Some(bank))?;
+    if !page.without_receipts {
+        terminal.warn_without_reading_key(printer);
+    }
     print_pages(&terminal, &page, PageScope::Bank(bank), printer).await
 }
 
@@ -278,6 +284,8 @@ struct PrintedRow<'a> {
     remittance: Option<&'a Remittance>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     has_invalid_remittance: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    is_unreadable: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     receipt: Option<&'a Receipt>,
 }
@@ -287,7 +295,8 @@ impl<'a> PrintedRow<'a> {
         let (row, receipt) = (&printed.page.rows[index], printed.receipts.get(index));
         let (request_id, reference) =
             (row.entry.id.to_string(), row.entry.operation.get_reference());
-        let remittance = printed.remittances.get(index).and_then(Option::as_ref);
+        let mut remittance = printed.remittances.get(index).and_then(Option::as_ref);
+        let is_unreadable = remittance.take_if(|own| own.is_encrypted()).is_some();
         let return_link = row.entry.operation.get_return().map(|own| own.create_link());
         let has_invalid_remittance = printed.remittances.get(index) == Some(&None);
         Self {
@@ -297,6 +306,7 @@ impl<'a> PrintedRow<'a> {
             return_link,
             remittance,
             has_invalid_remittance,
+            is_unreadable,
             receipt,
         }
     }
@@ -315,6 +325,7 @@ impl<'a> PrintedRow<'a> {
         let remittance = self.remittance.filter(|remittance| !remittance.0.is_empty());
         match self.has_invalid_remittance {
             true => "invalid_remittance".into(),
+            false if self.is_unreadable => "unreadable".into(),
             false => remittance.map(describe_remittance).unwrap_or_default(),
         }
     }

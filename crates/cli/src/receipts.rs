@@ -75,6 +75,8 @@ pub struct RequestResult {
     reference: Option<Reference>,
     #[serde(skip_serializing_if = "Option::is_none")]
     remittance: Option<Remittance>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    is_unreadable: bool,
     /// Whether another request carried out the operation.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     is_repeat: bool,
@@ -99,6 +101,7 @@ impl RequestResult {
             return_link: None,
             reference: None,
             remittance: None,
+            is_unreadable: false,
             is_repeat: false,
             first_position: None,
             receipt: None,
@@ -202,7 +205,9 @@ impl RequestResult {
             (entry.is_repeat(), receipt.get_first_position());
         result.return_link = entry.operation.get_return().map(|own| own.create_link());
         let reference = entry.operation.get_reference().cloned();
-        Self { reference, remittance: receipt.remittance.clone(), receipt: Some(receipt), ..result }
+        let mut remittance = receipt.remittance.clone();
+        result.is_unreadable = remittance.take_if(|own| own.is_encrypted()).is_some();
+        Self { reference, remittance, receipt: Some(receipt), ..result }
     }
 
     /// Returns the balance, or the amount of a transfer or a return.
@@ -224,7 +229,8 @@ impl RequestResult {
         if self.is_repeat {
             text += "  repeat    it took effect once, and the repeat changed nothing\n";
         }
-        if let Some(remittance) = self.remittance.as_ref().filter(|data| !data.0.is_empty()) {
+        let remittance = self.receipt.as_ref().and_then(|receipt| receipt.remittance.as_ref());
+        if let Some(remittance) = remittance.filter(|data| !data.0.is_empty()) {
             text += &format!("  remittance {}\n", describe_remittance(remittance));
         }
         if let Some(Receipt { proof, certificate, .. }) = &self.receipt {
@@ -254,6 +260,7 @@ impl RequestResult {
 pub fn describe_remittance(remittance: &Remittance) -> String {
     match remittance.get_text() {
         Some(text) => format!("{text:?}"),
+        None if remittance.is_encrypted() => "unreadable".into(),
         None => format!("hex {}", hex::encode(&remittance.0)),
     }
 }
@@ -447,12 +454,20 @@ pub fn read_proof_file<T: DeserializeOwned>(
 }
 
 pub fn run_verify_receipt(arguments: VerifyReceiptArguments, printer: Printer) -> Result<Exit> {
-    let cluster = arguments.genesis.open_cluster()?;
-    let committee = cluster.get_committee();
     let receipt: Receipt = match read_proof_file(&arguments.path, "a receipt")? {
         Ok(receipt) => receipt,
         Err(result) => return Ok(result.print_with_advice("", printer)),
     };
+    Ok(verify_receipt(&arguments.genesis, receipt, printer)?.print_with_advice("", printer))
+}
+
+pub fn verify_receipt(
+    genesis: &GenesisFile,
+    receipt: Receipt,
+    printer: Printer,
+) -> Result<RequestResult> {
+    let cluster = genesis.open_cluster()?;
+    let committee = cluster.get_committee();
     let result = if !receipt.proof.verify_inclusion(&receipt.certificate.header) {
         RequestResult::new(
             Status::Invalid,
@@ -468,7 +483,7 @@ pub fn run_verify_receipt(arguments: VerifyReceiptArguments, printer: Printer) -
             committee.get_threshold(Threshold::ExecutionResult),
             committee.cluster_id,
             committee.get_change_count(),
-            arguments.genesis.get_change_file().0.display()
+            genesis.get_change_file().0.display()
         );
         RequestResult::new(Status::Invalid, None, message)
     } else if committee.is_backdated(&receipt.proof.entry, &receipt.certificate.header) {
@@ -496,5 +511,5 @@ pub fn run_verify_receipt(arguments: VerifyReceiptArguments, printer: Printer) -
         let status = if result.is_repeat { Status::AlreadySettled } else { result.status };
         RequestResult { status, currency: cluster.get_currency(), ..result }
     };
-    Ok(result.print_with_advice("", printer))
+    Ok(result)
 }

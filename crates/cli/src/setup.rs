@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use clap::{ArgGroup, Args};
 use serde_json::json;
+use wulan_client::SecretKind;
 use wulan_node::{Home, NodeConfig, ReplicaSecrets, create_home_with_config_text};
 use wulan_types::{
     Addresses, Digest, Genesis, Member, Parameters, Policy, get_fault_bound, get_quorum,
@@ -14,6 +15,7 @@ use wulan_types::{
 };
 
 use crate::HomeArguments;
+use crate::encryption::{create_encryption_keys, run_key_addition};
 use crate::files::{GenesisFile, read_json_file, write_json_file};
 use crate::output::{Exit, Printer, format_table};
 use crate::references::{RateArguments, describe_initial_rates, parse_time_zone};
@@ -25,9 +27,9 @@ pub const ADMIN_KEY_FILE: &str = "admin.key";
 const MEMBER_FILE: &str = "member.json";
 
 #[derive(Args)]
-#[command(group(ArgGroup::new("kind").required(true).args(["home", "terminal"])))]
+#[command(group(ArgGroup::new("kind").required(true).args(["home", "terminal", "reading_key", "tag_key"])))]
 pub struct KeygenArguments {
-    /// Create replica.key, admin.key and the public member.json in this directory
+    /// Create replica.key, admin.key, reading.key, tag.key and the public member.json in this directory
     #[arg(long, value_name = "DIRECTORY", requires_all = ["name", "peer_address", "client_address"])]
     home: Option<PathBuf>,
     /// The bank's name
@@ -42,6 +44,12 @@ pub struct KeygenArguments {
     /// Create one terminal key in this file, and print its public key
     #[arg(long, value_name = "FILE")]
     terminal: Option<PathBuf>,
+    /// Add a bank's or a regulator's new reading key to this file, and print its public key
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["name", "peer_address", "client_address", "pkcs11_module"])]
+    reading_key: Option<PathBuf>,
+    /// Add a new tag key to this file, and print its digest
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["name", "peer_address", "client_address", "pkcs11_module"])]
+    tag_key: Option<PathBuf>,
     #[command(flatten)]
     token: TokenArguments,
 }
@@ -60,6 +68,9 @@ pub struct GenesisArguments {
     /// The time zone of payments' dates, such as Europe/Berlin [default: UTC]
     #[arg(long, value_name = "ZONE", value_parser = parse_time_zone)]
     time_zone: Option<wulan_types::TimeZone>,
+    /// Let the holder of this public reading key read every remittance [default: nobody]
+    #[arg(long, value_name = "KEY")]
+    regulator_key: Option<wulan_types::ReadingKey>,
     #[command(flatten)]
     rates: RateArguments,
     #[command(flatten)]
@@ -94,6 +105,12 @@ pub fn run_keygen(arguments: KeygenArguments, printer: Printer) -> Result<Exit> 
             let public_key = token.create_key(&path)?;
             printer.print_result(&json!({"public_key": public_key}), &public_key.to_string());
         }
+        KeygenArguments { reading_key: Some(path), .. } => {
+            run_key_addition(SecretKind::Reading, &path, printer)?
+        }
+        KeygenArguments { tag_key: Some(path), .. } => {
+            run_key_addition(SecretKind::Tag, &path, printer)?
+        }
         KeygenArguments {
             home: Some(directory),
             name: Some(name),
@@ -109,7 +126,9 @@ pub fn run_keygen(arguments: KeygenArguments, printer: Printer) -> Result<Exit> 
                 "Created in {}:\n  \
                  {MEMBER_FILE}  public: send it to the other banks\n  \
                  {REPLICA_KEY_FILE}  secret: stays on the replica's machine; back it up\n  \
-                 {ADMIN_KEY_FILE}    secret: move it off the replica's machine",
+                 {ADMIN_KEY_FILE}    secret: move it off the replica's machine\n  \
+                 reading.key  secret: move it to the terminals that read remittances; back it up\n  \
+                 tag.key      secret: move it to the terminals that pay; back it up",
                 directory.display()
             );
             printer.print_result(&member, &text);
@@ -130,7 +149,11 @@ pub fn create_member(
     token: &TokenArguments,
 ) -> Result<(Member, ReplicaSecrets)> {
     check_member_fields(&name, [&peer_address, &client_address])?;
-    for path in [REPLICA_KEY_FILE, ADMIN_KEY_FILE, MEMBER_FILE].map(|file| directory.join(file)) {
+    let [reading_file, tag_file] =
+        [SecretKind::Reading, SecretKind::Tag].map(SecretKind::get_file_name);
+    for path in [REPLICA_KEY_FILE, ADMIN_KEY_FILE, MEMBER_FILE, reading_file, tag_file]
+        .map(|file| directory.join(file))
+    {
         ensure!(!path.exists(), "{} exists, and is never overwritten", path.display());
     }
     let admin_key = token.create_key(&directory.join(ADMIN_KEY_FILE))?;
@@ -146,7 +169,7 @@ pub fn create_member(
         client_address,
         accounts: Vec::new(),
         terminals: Vec::new(),
-        encryption_keys: None,
+        encryption_keys: Some(create_encryption_keys(directory)?),
     };
     Ok((member, secrets))
 }
@@ -195,6 +218,11 @@ pub fn run_genesis(arguments: GenesisArguments, printer: Printer) -> Result<Exit
         let member: Member = read_json_file(path, "a member file")?;
         check_member_fields(&member.name, [&member.peer_address, &member.client_address])
             .with_context(|| path.display().to_string())?;
+        ensure!(
+            member.encryption_keys.is_some(),
+            "{} lacks encryption_keys; create it with this release's `wulan keygen`",
+            path.display()
+        );
         for (field, value) in [
             ("name", &member.name),
             ("peer_address", &member.peer_address),
@@ -210,6 +238,7 @@ pub fn run_genesis(arguments: GenesisArguments, printer: Printer) -> Result<Exit
     let parameters = Parameters {
         currency: arguments.currency,
         time_zone: arguments.time_zone,
+        regulator_key: arguments.regulator_key,
         retention: arguments.retention.create_policy()?,
         ..Parameters::new(arguments.policy, members.len())
     };
@@ -261,6 +290,11 @@ pub fn run_init(arguments: InitArguments, printer: Printer) -> Result<Exit> {
     )?;
     create_home_with_config_text(home_directory, genesis, &secrets, &config_text)?;
     Home::get_public_change_file(home_directory).store_history(&history)?;
+    if home_directory.join(SecretKind::Reading.get_file_name()).exists() {
+        printer.print_note(
+            "note: the replica reads neither reading.key nor tag.key; move both off its machine",
+        );
+    }
     let text = format!(
         "{0} is the home of bank {bank} ({1}) in cluster {cluster_id}.\nRun: wulan start --home {0}",
         home_directory.display(),

@@ -9,6 +9,7 @@ use clap::Args;
 use wulan_client::{Client, ClientOptions, Cluster, Settlement};
 use wulan_types::{BankId, Genesis, Operation, PublicKey, ReplicaId};
 
+use crate::encryption::KeyFileArguments;
 use crate::files::{GenesisFile, read_key_file, write_json_file};
 use crate::output::{Exit, Printer};
 use crate::receipts::{RequestResult, Status};
@@ -23,6 +24,8 @@ pub struct TerminalArguments {
     /// The key that signs: a terminal's, or a bank's admin key for `admin`
     #[arg(long, env = "WULAN_KEY", value_name = "FILE")]
     pub key: PathBuf,
+    #[command(flatten)]
+    pub key_files: KeyFileArguments,
     /// The index of the replica to try first [default: the key's or the account's bank]
     #[arg(long, env = "WULAN_REPLICA", value_name = "INDEX")]
     pub replica: Option<ReplicaId>,
@@ -65,9 +68,22 @@ impl TerminalArguments {
         }
         let bank = cluster.find_bank(&public_key).or(likely_bank);
         let replica = self.replica.or(bank.and_then(|bank| committee.find_replica(bank)));
-        let options = ClientOptions { timeout: self.timeout, ..ClientOptions::default() };
+        let remittance_keys = self.key_files.read_keys(&self.key)?.into();
+        let options =
+            ClientOptions { timeout: self.timeout, remittance_keys, ..ClientOptions::default() };
         let client = Client::new(cluster.clone(), signer, replica.unwrap_or(0), options);
         Ok(Terminal { client, cluster, genesis, public_key })
+    }
+}
+
+impl Terminal {
+    /// Tells the user if every remittance will be unreadable, which is then not the payers' fault.
+    pub fn warn_without_reading_key(&self, printer: Printer) {
+        if self.cluster.get_key_directory().is_required()
+            && !self.client.get_remittance_keys().has_reading_key()
+        {
+            printer.print_note("warning: there is no reading.key beside --key and no --reading-key, so remittances are unreadable");
+        }
     }
 }
 
@@ -91,6 +107,13 @@ impl SubmissionArguments {
     ) -> Result<Exit> {
         self.check_receipt_path()?;
         let is_read = matches!(operation, Operation::Balance { .. });
+        if operation.needs_encryption(remittance)
+            && let Err(error) = terminal.client.read_key_directory().await
+        {
+            let advice =
+                "This command sent no payment, because it could not read the encryption keys.";
+            return Ok(RequestResult::from_error(None, error).print_with_advice(advice, printer));
+        }
         let request = terminal.client.sign_request(operation, remittance)?;
         let id = request.id;
         if !is_read {
@@ -106,7 +129,7 @@ impl SubmissionArguments {
         };
         let result = match terminal.client.attempt_settlement(&request).await {
             Settlement::Saved(mut receipt) => {
-                receipt.attach_remittance(&request);
+                terminal.client.attach_remittance(&mut receipt, &request);
                 terminal.client.complete_receipt(&mut receipt).await;
                 RequestResult::from_receipt(*receipt).mark_repeat(id)
             }

@@ -9,10 +9,12 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
 use wulan_types::{
     BankId, CertifiedChange, CertifiedCurrency, Committee, Currency, Digest, Ed25519, Genesis,
-    Identity, KeyHistory, KeyRole, Micros, PublicKey, Receipt, ReplicaId, SignatureScheme,
+    Identity, KeyDirectory, KeyHistory, KeyRole, Micros, PublicKey, Receipt, ReplicaId,
+    SignatureScheme,
 };
 
 use crate::connection::ConnectionPool;
+use crate::encryption::DirectoryCache;
 use crate::selector::ReplicaSelector;
 use crate::verifier::Verifier;
 use crate::{ChangeFile, ChangeFileError, ClientError};
@@ -29,6 +31,7 @@ pub struct Cluster {
     key_refresh_at: Arc<AtomicU64>,
     /// One that a quorum has set.
     currency: Arc<OnceLock<CertifiedCurrency>>,
+    pub(crate) key_directory: Arc<DirectoryCache>,
     /// By transport key.
     pub(crate) tls_configs: Arc<Mutex<HashMap<PublicKey, Arc<rustls::ClientConfig>>>>,
     pub(crate) connection_pool: Arc<ConnectionPool>,
@@ -58,6 +61,7 @@ impl Cluster {
             change_file: OnceLock::new(),
             key_refresh_at: Arc::new(KEY_REFRESH_INTERVAL.into()),
             currency: Arc::default(),
+            key_directory: DirectoryCache::new(KeyDirectory::from_genesis(&genesis).into()),
             tls_configs: Arc::default(),
             connection_pool: Arc::default(),
             started_at: Instant::now(),
@@ -72,6 +76,7 @@ impl Cluster {
             change_file: self.change_file.clone(),
             key_refresh_at: Arc::default(),
             currency: Arc::new(OnceLock::clone(&self.currency)),
+            key_directory: DirectoryCache::new(self.get_key_directory()),
             ..Self::with_history(self.genesis.clone(), KeyHistory::clone(&self.get_key_history()))
         })
     }
@@ -86,6 +91,7 @@ impl Cluster {
             change_file: self.change_file.clone(),
             key_refresh_at: self.key_refresh_at.clone(),
             currency: self.currency.clone(),
+            key_directory: self.key_directory.clone(),
             tls_configs: self.tls_configs.clone(),
             connection_pool: self.connection_pool.clone(),
             started_at: self.started_at,
@@ -113,6 +119,11 @@ impl Cluster {
     /// Returns the known changes, and the keys and addresses after them.
     pub fn get_key_history(&self) -> Arc<KeyHistory> {
         self.verifier.read_history(Arc::clone)
+    }
+
+    /// Returns the genesis's keys, or else those that [`crate::Client::read_key_directory`] has found.
+    pub fn get_key_directory(&self) -> Arc<KeyDirectory> {
+        self.key_directory.directory.load_full()
     }
 
     pub(crate) fn get_change_count(&self) -> u32 {

@@ -9,6 +9,7 @@ mod client;
 mod cluster;
 mod connection;
 mod currency;
+mod encryption;
 mod pages;
 mod payments;
 mod positions;
@@ -24,6 +25,7 @@ mod verifier;
 pub use change_file::{ChangeFile, ChangeFileError};
 pub use client::{Client, ClientOptions, DelayFunction, create_nonce, tag_idempotent_nonce};
 pub use cluster::Cluster;
+pub use encryption::{EncryptionError, RemittanceKeys, Secret, SecretKind};
 pub use pages::PageWithRemittances;
 pub use payments::FetchedReceipts;
 pub use proof_json::{ProofJsonError, ProofPart, parse_proof_json};
@@ -74,6 +76,8 @@ pub enum ClientError {
     Signer(#[from] wulan_types::SignerError),
     #[error(transparent)]
     InvalidOriginal(#[from] wulan_types::OriginalError),
+    #[error(transparent)]
+    Encryption(#[from] EncryptionError),
     #[error("replica {replica} does not exist, expected an index below {replica_count}")]
     UnknownReplica { replica: ReplicaId, replica_count: usize },
     #[error("cannot connect to replica {replica} at {address}: {reason}")]

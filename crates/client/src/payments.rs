@@ -89,6 +89,13 @@ pub(crate) fn is_receipt_of_row(receipt: &Receipt, row: &StatementRow) -> bool {
         && receipt.certificate.header.ledger_time == row.ledger_time
 }
 
+/// Returns the position of the settlement that `receipt` repeats, or of which it lacks the remittance.
+fn find_completing_position(receipt: &Receipt) -> Option<EntryPosition> {
+    let lacks_remittance =
+        receipt.proof.entry.outcome == Outcome::Settled && receipt.remittance.is_none();
+    receipt.get_first_position().or(lacks_remittance.then(|| receipt.get_position()))
+}
+
 impl Client {
     pub(crate) fn get_query_timeout(&self) -> Duration {
         self.0.options.timeout.unwrap_or(Duration::from_micros(DEFAULT_QUERY_TIMEOUT))
@@ -140,6 +147,16 @@ impl Client {
         &self,
         positions: impl IntoIterator<Item = EntryPosition>,
     ) -> FetchedReceipts {
+        let mut fetched = self.fetch_encrypted_receipts(positions).await;
+        fetched.receipts.values_mut().for_each(|receipt| self.decrypt_receipt(receipt));
+        fetched
+    }
+
+    /// Like [`Self::fetch_receipts`], but leaves the remittances as their payers signed them.
+    pub async fn fetch_encrypted_receipts(
+        &self,
+        positions: impl IntoIterator<Item = EntryPosition>,
+    ) -> FetchedReceipts {
         let positions = stream::iter(BTreeSet::from_iter(positions));
         let mut chunks = (positions.chunks(MAX_PAGE_ROWS as usize))
             .map(|chunk| self.fetch_chunk(chunk))
@@ -169,6 +186,7 @@ impl Client {
         while let Some(chunk) = chunks.next().await {
             receipts.extend(chunk?);
         }
+        receipts.values_mut().for_each(|receipt| self.decrypt_receipt(receipt));
         Ok(receipts)
     }
 
@@ -256,19 +274,17 @@ impl Client {
     /// Replaces a repeat's receipt with that of the first settlement, and adds a settled transfer's
     /// remittance. If no replica supplies them, `receipt` stays as it is: a proof of the outcome.
     pub async fn complete_receipt(&self, receipt: &mut Receipt) {
-        let lacks_remittance =
-            receipt.proof.entry.outcome == Outcome::Settled && receipt.remittance.is_none();
-        let own_position = lacks_remittance.then(|| receipt.get_position());
-        let position = receipt.get_first_position().or(own_position);
+        let position = find_completing_position(receipt);
         if let Some((_, complete)) = self.fetch_receipts(position).await.receipts.pop_first() {
             *receipt = complete;
         }
     }
 
-    /// Replaces the receipts of repeats with those of their first settlements, where available.
+    /// Replaces the receipts of repeats with those of their first settlements, where available. One
+    /// from the history lacks its remittance, which a repeat's own envelope cannot supply.
     pub(crate) async fn replace_repeats(&self, receipts: impl IntoIterator<Item = &mut Receipt>) {
         let repeats: Vec<_> = (receipts.into_iter())
-            .filter_map(|receipt| Some((receipt.get_first_position()?, receipt)))
+            .filter_map(|receipt| Some((find_completing_position(receipt)?, receipt)))
             .collect();
         let positions: Vec<_> = repeats.iter().map(|(position, _)| *position).collect();
         let fetched = self.fetch_receipts(positions).await;

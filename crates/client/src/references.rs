@@ -3,8 +3,9 @@
 use futures_util::future::try_join_all;
 use tokio::time::Instant;
 use wulan_types::{
-    EntryPosition, Height, MAX_STATUS_SUBJECTS, Operation, PaymentStatus, QueryAnswer, QueryKind,
-    Receipt, Reference, ReferenceRules, Refusal, Rejection, Request, StatusSubject, Threshold,
+    BankId, EntryPosition, Height, MAX_STATUS_SUBJECTS, Operation, PaymentStatus, QueryAnswer,
+    QueryKind, Receipt, Reference, ReferenceRules, Refusal, Rejection, Request, StatusSubject,
+    Threshold,
 };
 
 use crate::agreement::ReplicaPoll;
@@ -66,10 +67,10 @@ impl Client {
         subjects: &[StatusSubject],
         min_height: Height,
     ) -> Result<Vec<PaymentStatus>, ClientError> {
-        let mut result = Vec::new();
+        let (encrypted, mut result) = (self.encrypt_subjects(subjects).await?, Vec::new());
         // No valid answer is empty, so the loop ends.
         while result.len() < subjects.len() {
-            let subjects = subjects[result.len()..].to_vec();
+            let subjects = encrypted[result.len()..].to_vec();
             let mut poll = ReplicaPoll::new(self, QueryKind::PaymentStatuses { subjects });
             let threshold = poll.get_threshold(Threshold::ExecutionResult);
             result.extend(loop {
@@ -84,6 +85,31 @@ impl Client {
                     break statuses;
                 }
             });
+        }
+        Ok(subjects
+            .iter()
+            .zip(result)
+            .map(|(subject, status)| self.resolve_status(subject, status))
+            .collect())
+    }
+
+    /// Reads unverified statuses from the replica of `bank` alone, and so need not encrypt `subjects`.
+    pub async fn read_unencrypted_statuses(
+        &self,
+        bank: BankId,
+        subjects: &[StatusSubject],
+    ) -> Result<Vec<PaymentStatus>, ClientError> {
+        let replica =
+            self.0.cluster.get_committee().find_replica(bank).ok_or(ClientError::Timeout)?;
+        let mut result = Vec::new();
+        while let Some(chunk) = subjects[result.len()..].chunks(MAX_STATUS_SUBJECTS).next() {
+            let query = QueryKind::PaymentStatuses { subjects: chunk.to_vec() };
+            let answer =
+                self.repeat_query_to(query, Some(replica), self.get_query_timeout()).await?;
+            let QueryAnswer::PaymentStatuses { statuses, .. } = answer else {
+                return Err(ClientError::Timeout);
+            };
+            result.extend(statuses);
         }
         Ok(result)
     }
@@ -152,7 +178,8 @@ impl Client {
     }
 
     /// Returns the receipt that proves the result of the executed operation of `receipt`: for a payment
-    /// that came too late, that of its first result. Fails with the rejection if that is no verdict.
+    /// that came too late or under another tag key, that of its first result.
+    /// Fails with the rejection if that is no verdict.
     pub(crate) async fn find_verdict(
         &self,
         receipt: Box<Receipt>,
@@ -160,6 +187,11 @@ impl Client {
         let entry = &receipt.proof.entry;
         let reason = match entry.get_inconclusive_rejection() {
             Some(Rejection::PaymentExpired) => Rejection::PaymentExpired,
+            Some(reason @ Rejection::ContentNotComparable)
+                if entry.operation.get_terms().has_keyed_tag() =>
+            {
+                reason
+            }
             Some(reason) => return Err(reason),
             None if entry.get_late_return().is_some() => Rejection::ReturnWindowEnded,
             None => return Ok(receipt),

@@ -180,9 +180,10 @@ impl Client {
             .try_buffered(RECEIPT_CONCURRENCY)
             .boxed();
         let mut verifier = PostingVerifier::new(&self.0.cluster.get_committee(), summary);
-        while let Some(postings) = pages.try_next().await? {
+        while let Some(mut postings) = pages.try_next().await? {
             let result = postings.iter().try_for_each(|posting| verifier.add_posting(posting));
             result.map_err(ClientError::from)?;
+            postings.iter_mut().for_each(|posting| self.decrypt_posting(posting));
             append_rows(postings)?;
         }
         Ok(verifier.verify_totals().map_err(ClientError::from)?)

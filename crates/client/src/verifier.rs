@@ -151,7 +151,8 @@ impl Verifier {
                 QueryKind::PaymentStatuses { subjects },
                 QueryAnswer::PaymentStatuses { statuses, .. },
             ) => (1..=subjects.len()).contains(&statuses.len()),
-            (QueryKind::ReferenceRules, QueryAnswer::ReferenceRules(_)) => true,
+            (QueryKind::ReferenceRules, QueryAnswer::ReferenceRules(_))
+            | (QueryKind::KeyDirectory, QueryAnswer::KeyDirectory(_)) => true,
             (QueryKind::Currency, QueryAnswer::Currency(signed)) => signed
                 .as_ref()
                 .is_none_or(|signed| signed.signer == replica && self.verify_signed(signed)),

@@ -17,6 +17,7 @@ pub mod simulation;
 pub mod statistics;
 pub mod summary;
 pub mod workload;
+mod workload_encryption;
 mod workload_references;
 
 pub use command::{LabCommand, run_lab_command};

@@ -14,7 +14,8 @@ use wulan_types::{
 };
 
 use crate::scenario::Scenario;
-use crate::workload_references::ReferenceSource;
+use crate::workload_encryption::compute_text_length;
+use crate::workload_references::{KEYED_REFERENCE_OVERHEAD_BYTES, ReferenceSource};
 
 /// Index of a terminal among those of all banks, in the order of the genesis.
 pub type TerminalIndex = u32;
@@ -224,6 +225,14 @@ impl Arrivals {
     /// Names the Unix time at which the first phase starts, from which payments are dated.
     pub fn set_start_time(&mut self, started_at: Micros) {
         self.references.started_at = started_at;
+    }
+
+    /// Shortens the texts of referenced transfers by what encryption adds in the cluster of `genesis`.
+    pub fn reserve_encryption_bytes(&mut self, genesis: &Genesis) {
+        if genesis.members[0].encryption_keys.is_some() {
+            let byte_count = self.workload.get_remittance_length() - KEYED_REFERENCE_OVERHEAD_BYTES;
+            self.references.remittance_length = compute_text_length(genesis, byte_count);
+        }
     }
 
     // Thinning: sample at the phase's peak rate, and keep each sample in proportion to the current rate.

@@ -10,6 +10,7 @@ use wulan_types::{
 };
 
 use crate::scenario::WorkloadMix;
+use crate::workload_encryption::remove_envelope_marker;
 
 /// Few enough that a reuse often races the first request.
 const RECENT_PAYMENT_COUNT: usize = 16;
@@ -17,6 +18,8 @@ const RECENT_PAYMENT_COUNT: usize = 16;
 const LATE_REPEAT_DELAY: Micros = 40 * SECOND;
 /// The encoded size of a sampled reference, the remittance's digest and an instant payment's terms.
 const REFERENCE_OVERHEAD_BYTES: usize = 4 + 32 + 32 + 13;
+/// A keyed tag and its rule replace the digest.
+pub(crate) const KEYED_REFERENCE_OVERHEAD_BYTES: usize = REFERENCE_OVERHEAD_BYTES + 2;
 
 #[derive(Debug, Clone)]
 struct Payment {
@@ -32,7 +35,7 @@ pub(crate) struct ReferenceSource {
     /// The Unix time from which arrivals are due.
     pub started_at: Micros,
     mix: WorkloadMix,
-    remittance_length: usize,
+    pub remittance_length: usize,
     /// Separate from the arrivals', which therefore do not depend on `reference_fraction`.
     rng: ChaCha8Rng,
     recent_payments: BTreeMap<ReplicaId, Vec<Payment>>,
@@ -103,6 +106,7 @@ impl ReferenceSource {
         let text = format!("{:032x}", self.rng.random::<u128>());
         let mut remittance = vec![0; self.remittance_length];
         self.rng.fill_bytes(&mut remittance);
+        remove_envelope_marker(&mut remittance);
         let reference = text.parse().expect("32 digits are a valid reference");
         let payment = Payment { transfer, reference, remittance, terms: self.sample_terms(due) };
         let recent_payments = self.recent_payments.entry(transfer.0.bank.0).or_default();

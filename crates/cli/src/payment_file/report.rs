@@ -50,7 +50,7 @@ fn format_advice(list: &PaymentList, results: &[RowResult]) -> String {
 /// Reports a run that sent no payment. `context` starts an error's message.
 pub fn print_failure(error: RunError, context: String, printer: Printer) -> Result<Exit> {
     match error {
-        RunError::Query(error) => {
+        RunError::Query(error) if !matches!(error, wulan_client::ClientError::Encryption(_)) => {
             let advice = "This run sent no payment. Rows of earlier runs may be paid.";
             Ok(RequestResult::from_error(None, error).print_with_advice(advice, printer))
         }

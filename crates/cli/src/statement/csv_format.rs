@@ -12,8 +12,8 @@ use wulan_payment_file::spreadsheet::{
     BYTE_ORDER_MARK, DELIMITERS, decode_text_cell, encode_text_cell,
 };
 use wulan_types::{
-    AccountId, CertifiedCurrency, EntryPosition, Genesis, PaymentTerms, Posting, Reference,
-    Remittance, ReturnLink, StatementCertificate, StatementSummary, decode, encode,
+    AccountId, CertifiedCurrency, Disclosure, EntryPosition, Genesis, PaymentTerms, Posting,
+    Reference, Remittance, ReturnLink, StatementCertificate, StatementSummary, decode, encode,
 };
 
 use super::check::{StatementCheck, describe_subject};
@@ -48,6 +48,9 @@ const REQUIRED_COLUMN_COUNT: usize = 16;
 /// Marks a remittance that is not UTF-8.
 const HEX_PREFIX: &str = "hex:";
 const TERMS_PREFIX: &str = "terms:";
+const DISCLOSURE_PREFIX: &str = "key:";
+/// Precedes the bytes of a remittance that the export could not decrypt.
+const UNREADABLE_PREFIX: &str = "unreadable:";
 
 type Cells<T> = [T; HEADER.len()];
 
@@ -76,11 +79,36 @@ fn parse_opening_proof(cell: &str) -> Option<(StatementCertificate, Option<Certi
     Some((certificate, (!rest.is_empty()).then(|| decode(rest)).transpose().ok()?))
 }
 
-/// Formats the row's return link and then its terms, each if it has them.
-fn format_posting_proof(Posting { return_link, terms, .. }: &Posting) -> String {
+/// Formats the row's return link, terms and disclosure, each if it has one.
+fn format_posting_proof(Posting { return_link, terms, disclosure, .. }: &Posting) -> String {
     let terms =
         (!terms.is_default()).then(|| format!("{TERMS_PREFIX}{}", hex::encode(encode(terms))));
-    return_link.iter().map(|link| format_hex(&encode(link))).chain(terms).collect()
+    let disclosure =
+        disclosure.as_ref().map(|own| format!("{DISCLOSURE_PREFIX}{}", hex::encode(encode(own))));
+    return_link
+        .iter()
+        .map(|link| format_hex(&encode(link)))
+        .chain(terms)
+        .chain(disclosure)
+        .collect()
+}
+
+/// Returns the rest of the cell, and its disclosure.
+fn split_disclosure(cell: &str) -> Option<(&str, Option<Box<Disclosure>>)> {
+    let Some((rest, digits)) = cell.split_once(DISCLOSURE_PREFIX) else {
+        return Some((cell, None));
+    };
+    Some((rest, Some(decode(&hex::decode(digits).ok()?).ok()?)))
+}
+
+fn format_remittance(remittance: &Remittance) -> String {
+    match remittance.get_text() {
+        Some(text) => encode_text_cell(text),
+        None if remittance.is_encrypted() => {
+            format!("{UNREADABLE_PREFIX}{}", hex::encode(&remittance.0))
+        }
+        None => format_hex(&remittance.0),
+    }
 }
 
 fn parse_posting_proof(cell: &str) -> Option<(Option<Box<ReturnLink>>, PaymentTerms)> {
@@ -136,9 +164,7 @@ impl RowFormatter {
             (_, 0) => "debit",
             _ => "internal",
         };
-        let remittance = posting.remittance.as_ref().map(|remittance| {
-            remittance.get_text().map_or_else(|| format_hex(&remittance.0), encode_text_cell)
-        });
+        let remittance = posting.remittance.as_ref().map(format_remittance);
         let link = posting.return_link.as_deref();
         let format_reference = |reference: Option<&Reference>| {
             format_optional(reference.map(|text| encode_text_cell(text.as_str())))
@@ -271,7 +297,10 @@ impl Row {
 
     fn parse_posting(&self) -> Result<Posting> {
         let (height, index) = (self.parse_cell("height")?, self.parse_cell("index")?);
-        let (return_link, terms) = self.decode_cell("proof", parse_posting_proof)?;
+        let ((return_link, terms), disclosure) = self.decode_cell("proof", |cell| {
+            let (rest, disclosure) = split_disclosure(cell)?;
+            Some((parse_posting_proof(rest)?, disclosure))
+        })?;
         Ok(Posting {
             position: EntryPosition { height, index },
             ledger_time: self.decode_cell("ledger_time", |cell| parse_time(cell).ok())?,
@@ -284,11 +313,12 @@ impl Row {
                 .decode_optional("reference", |cell| decode_text_cell(cell)?.try_into().ok())?,
             return_link,
             terms,
-            disclosure: None,
+            disclosure,
             remittance: self.decode_optional("remittance", |cell| {
                 decode_text_cell(cell)
                     .map(String::into_bytes)
                     .or_else(|| parse_hex(cell))
+                    .or_else(|| hex::decode(cell.strip_prefix(UNREADABLE_PREFIX)?).ok())
                     .map(Remittance)
             })?,
         })

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use rustix::process::{Pid, Signal, kill_process, kill_process_group, test_kill_process};
 use serde::Deserialize;
 use serde_json::Value;
+use wulan_client::{ClientOptions, RemittanceKeys};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_wulan");
 const TEST_TIMEOUT: Duration = Duration::from_secs(90);
@@ -51,6 +52,12 @@ pub fn create_command(directory: &Path, arguments: &str) -> Command {
     command.env("WULAN_GENESIS", "genesis.json").env("WULAN_KEY", "bank-0/terminal.key");
     command.env("WULAN_HOME", "bank-0").env_remove("WULAN_REPLICA");
     command
+}
+
+/// Returns the default options, with the encryption keys of `bank`.
+pub fn create_client_options(directory: &Path, bank: u16) -> ClientOptions {
+    let keys = RemittanceKeys::read_beside(directory.join(format!("bank-{bank}/terminal.key")));
+    ClientOptions { remittance_keys: keys.unwrap().into(), ..ClientOptions::default() }
 }
 
 /// Checks the exit code, and returns the last line of JSON.

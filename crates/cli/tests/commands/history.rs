@@ -212,7 +212,7 @@ fn find_bytes(bytes: &[u8], pattern: &[u8]) -> Option<usize> {
 }
 
 fn find_remittance(bytes: &[u8]) -> Option<usize> {
-    find_bytes(bytes, b"Invoice-77")
+    find_bytes(bytes, &wulan_types::ENVELOPE_MARKER)
 }
 
 /// Returns a file below `directory` that has the remittance, and its offset.

@@ -5,13 +5,15 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use wulan_client::{Client, ClientError, ClientOptions, Cluster, Resolution};
+use wulan_client::{Client, ClientError, Cluster, Resolution};
 use wulan_ledger::{REFERENCE_PAGE_BYTES, REFERENCE_PAGE_LENGTH};
 use wulan_storage::HistoryDirectory;
 use wulan_storage::history::HistoryReader;
 use wulan_types::*;
 
-use crate::harness::{Testnet, run_wulan, submit_proposal, wait_for_replicas, wait_until};
+use crate::harness::{
+    Testnet, create_client_options, run_wulan, submit_proposal, wait_for_replicas, wait_until,
+};
 use crate::history::{
     archive_and_prune, create_testnet, create_testnet_with_references, start_archive,
 };
@@ -30,13 +32,19 @@ impl Payer {
         let key = fs::read_to_string(path.join(format!("bank-{bank}/{key_name}"))).unwrap();
         let signer = Ed25519.create_signer(&hex::FromHex::from_hex(key.trim()).unwrap());
         let runtime = tokio::runtime::Runtime::new().unwrap();
-        Self { runtime, client: Client::new(cluster, signer, bank, ClientOptions::default()) }
+        Self {
+            runtime,
+            client: Client::new(cluster, signer, bank, create_client_options(path, bank)),
+        }
+    }
+
+    fn sign_transfer(&self, transfer: &ReferencedTransfer) -> wulan_types::Request {
+        let operation = Operation::ReferencedTransfer(transfer.clone().into());
+        self.client.sign_request(operation, b"rent").unwrap()
     }
 
     fn submit_transfer(&self, transfer: &ReferencedTransfer) -> Box<Receipt> {
-        let operation = Operation::ReferencedTransfer(transfer.clone().into());
-        let request = self.client.sign_request(operation, b"rent").unwrap();
-        match self.runtime.block_on(self.client.submit_request(request)) {
+        match self.runtime.block_on(self.client.submit_request(self.sign_transfer(transfer))) {
             Resolution::Saved(receipt) => receipt,
             resolution => panic!("the resolution is {resolution:?}, expected a receipt"),
         }
@@ -54,8 +62,9 @@ impl Payer {
 
     /// Asks one replica.
     fn read_statuses(&self, transfers: Vec<ReferencedTransfer>) -> Vec<PaymentStatus> {
-        let subjects =
-            transfers.into_iter().map(|transfer| StatusSubject::Payment { transfer, credit: None });
+        let subjects = transfers.iter().filter_map(|transfer| {
+            StatusSubject::from_operation(&self.sign_transfer(transfer).operation)
+        });
         match self.send_query(QueryKind::PaymentStatuses { subjects: subjects.collect() }) {
             Ok(QueryAnswer::PaymentStatuses { statuses, .. }) => statuses,
             answer => panic!("{answer:?}"),

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use serde::Deserialize;
 use serde_json::Value;
-use wulan_client::{Client, ClientOptions, Cluster, Resolution};
+use wulan_client::{Client, Cluster, Resolution};
 use wulan_types::*;
 
 use crate::harness::*;
@@ -150,7 +150,8 @@ fn seven_banks_reconcile_a_day_with_stolen_keys_and_a_moved_replica() {
     for bank in 0..BANK_COUNT {
         let seed = fs::read_to_string(path.join(format!("bank-{bank}/terminal.key"))).unwrap();
         let cluster = Cluster::new(genesis.clone()).unwrap();
-        let client = Client::new(cluster, create_signer(&seed), bank, ClientOptions::default());
+        let client =
+            Client::new(cluster, create_signer(&seed), bank, create_client_options(path, bank));
         for from in (0..WORKERS_PER_BANK).map(|number| AccountId { bank: BankId(bank), number }) {
             workers.push(runtime.spawn(send_payments(
                 client.clone(),

@@ -93,7 +93,14 @@ impl Client {
         start: EntryPosition,
         row_limit: u32,
     ) -> Result<PageWithRemittances, ClientError> {
-        self.complete_remittances(self.read_rows(scope, start, row_limit, true).await?).await
+        let mut read =
+            self.complete_remittances(self.read_rows(scope, start, row_limit, true).await?).await?;
+        for (row, remittance) in read.page.rows.iter().zip(&mut read.remittances) {
+            remittance
+                .as_mut()
+                .and_then(|remittance| self.decrypt_remittance(&row.entry, remittance));
+        }
+        Ok(read)
     }
 
     /// Verifies the remittances that came with the rows, and fetches the others.
@@ -135,7 +142,9 @@ impl Client {
     /// The call for the next page reports that error.
     pub async fn prove_page(&self, page: &mut Page) -> Result<Vec<Receipt>, ClientError> {
         let indexes = Vec::from_iter(0..page.rows.len());
-        self.fetch_page_receipts(page, &indexes).await
+        let mut receipts = self.fetch_page_receipts(page, &indexes).await?;
+        receipts.iter_mut().for_each(|receipt| self.decrypt_receipt(receipt));
+        Ok(receipts)
     }
 
     /// Like [`Self::prove_page`], for the rows with the ascending `indexes`.
@@ -145,7 +154,8 @@ impl Client {
         indexes: &[usize],
     ) -> Result<Vec<Receipt>, ClientError> {
         let positions = Vec::from_iter(indexes.iter().map(|&index| page.rows[index].position));
-        let (mut fetched, mut receipts) = (self.fetch_receipts(positions).await, Vec::new());
+        let (mut fetched, mut receipts) =
+            (self.fetch_encrypted_receipts(positions).await, Vec::new());
         for &index in indexes {
             let (row, position) = (&page.rows[index], page.rows[index].position);
             match (fetched.receipts.remove(&position), &fetched.error) {

@@ -44,6 +44,13 @@ impl Plan {
         let workload = Workload::new(&scenario);
         let options = &arguments.process_options;
         let mut genesis = workload.create_genesis(&Ed25519, arguments.scenario_options.policy);
+        workload.add_encryption_keys(&mut genesis);
+        if !workload.can_encrypt() {
+            eprintln!(
+                "note: request_bytes is {}, too few for an encrypted remittance, so this cluster does not encrypt",
+                scenario.request_bytes
+            );
+        }
         for (id, member) in (0..).zip(&mut genesis.members) {
             member.peer_address = placement.get_public_address(id, Port::Peer);
             member.client_address = placement.get_public_address(id, Port::Client);

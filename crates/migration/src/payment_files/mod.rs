@@ -104,7 +104,9 @@ pub async fn continue_old_run(
     if let Some(declaration) = plan.list.get_declaration()
         && (has_unbound_results || has_unbound_journal)
     {
-        check_binding(ledger, declaration, options).await?;
+        let declaration =
+            ledger.client.encrypt_declaration(plan.list.get_bank(), declaration.clone()).await?;
+        check_binding(ledger, &declaration, options).await?;
     } else if options.is_confirmed && !has_bound_results && journal.is_none() {
         Err(anyhow!(
             "--continue-old-run found neither results nor a journal of an earlier release for this list. Put them beside it, or restore the list id and the date with which it was continued. docs/upgrades.md covers a file that has none"

@@ -175,6 +175,7 @@ impl<W: Write> CamtWriter<W> {
         if let Some(remittance) = &posting.remittance {
             match remittance.get_text() {
                 Some(text) => self.write_remittance(text)?,
+                None if remittance.is_encrypted() => {}
                 None => self.write_remittance(&format!("hex:{}", hex::encode(&remittance.0)))?,
             }
         }
@@ -188,7 +189,9 @@ impl<W: Write> CamtWriter<W> {
         if !fits_id && uetr != Some(reference) {
             self.writer.write_text("AddtlTxInf", reference)?;
         }
-        self.writer.close_path()
+        self.writer.close_path()?;
+        let is_unreadable = posting.remittance.as_ref().is_some_and(|own| own.is_encrypted());
+        self.writer.write_text("AddtlNtryInf", if is_unreadable { "unreadable" } else { "" })
     }
 
     fn write_parties(&mut self, from: AccountId, to: AccountId) -> Result<()> {

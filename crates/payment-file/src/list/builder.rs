@@ -5,7 +5,8 @@ use std::collections::HashMap;
 use anyhow::{Context, Result, bail, ensure};
 use csv::StringRecord;
 use wulan_types::{
-    Digest, MAX_REMITTANCE_BYTES, PublicKey, Reference, Request, RequestId, Signature,
+    Digest, MAX_ENVELOPE_OVERHEAD_BYTES, MAX_REMITTANCE_BYTES, MAX_REQUEST_BYTES, PublicKey,
+    Reference, Request, RequestId, Signature,
 };
 
 use super::{InputCells, Payment, PaymentList, Row, Source};
@@ -34,6 +35,10 @@ fn check_request_size(row: &Row) -> Result<()> {
     let (operation, remittance) = (row.create_operation(), row.payment.remittance.as_bytes());
     let create_signature = |_: &Digest| anyhow::Ok(Signature::default());
     Request::create_signed(&Digest::default(), None, id, operation, remittance, create_signature)
+        .ok()
+        .filter(|request| {
+            request.get_bytes().len() + MAX_ENVELOPE_OVERHEAD_BYTES <= MAX_REQUEST_BYTES
+        })
         .map(drop)
         .with_context(|| {
             format!("a remittance of {} bytes does not fit this return", remittance.len())

@@ -8,6 +8,7 @@ use std::str::FromStr;
 
 use anyhow::{Error, Result, anyhow, ensure};
 use unicode_normalization::UnicodeNormalization;
+use wulan_client::Secret;
 use wulan_types::{
     ContentRule, ContentTag, Date, Digest, ListDeclaration, PaymentDate, PaymentTerms, Reference,
     check_unambiguous_text, hash_value,
@@ -47,7 +48,25 @@ pub struct CsvIdentity {
     pub has_derived_references: bool,
 }
 
+/// Returns the form of a derived `reference` that lets no rival confirm a guess of its row.
+pub fn hide_reference(reference: &Reference, secret: Secret) -> Reference {
+    let digest = hash_value("hidden-row", &(secret.0, reference));
+    format!("H{}", hex::encode(&digest.0[..15]))
+        .try_into()
+        .expect("31 ASCII characters are a reference")
+}
+
 impl CsvIdentity {
+    /// Binds the `secret` of the references too, so that no copy pays them under another one.
+    pub fn create_declaration(&self, secret: Option<Secret>) -> ListDeclaration {
+        let mut declaration = self.declaration.clone();
+        if let Some(secret) = secret {
+            declaration.rows.digest =
+                hash_value("hidden-rows", &(secret.0, declaration.rows.digest));
+        }
+        declaration
+    }
+
     /// Returns the reference with which a rejected row is tried again. The rejection of a derived
     /// reference is final, so it gets a successor, which is equal on every machine.
     pub fn create_retry_reference(&self, reference: &Reference) -> String {

@@ -11,7 +11,9 @@ use wulan_types::{
 
 pub(crate) use self::builder::ListBuilder;
 pub use self::builder::ListOptions;
-pub(crate) use self::identity::{CsvIdentity, IdentityBuilder, ListId, normalize_text};
+pub(crate) use self::identity::{
+    CsvIdentity, IdentityBuilder, ListId, hide_reference, normalize_text,
+};
 use crate::amount::DeclaredCurrency;
 
 /// What a row pays.

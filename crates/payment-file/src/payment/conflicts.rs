@@ -20,7 +20,12 @@ async fn resolve_conflict(
 ) -> Result<Option<RowResult>, ClientError> {
     let PaymentStatus::Conflict { is_settled, position } = status else { return Ok(None) };
     Ok(match ledger.fetch_payment(position).await? {
-        Some(first) if first.operation.get_terms().content_tag == row.terms.content_tag => {
+        Some(first)
+            if row
+                .terms
+                .content_tag
+                .is_some_and(|tag| ledger.has_content_tag(&first.operation, tag)) =>
+        {
             Some(match first.outcome {
                 Outcome::Rejected(reason) => RowResult::from_rejection(reason),
                 _ => RowResult::from_settlement(position, true),

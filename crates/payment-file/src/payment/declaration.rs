@@ -1,12 +1,12 @@
 //! Has the ledger bind a CSV's list id and date to its rows, before any row is sent.
 
 use anyhow::{Error, anyhow};
-use wulan_client::ClientError;
-use wulan_types::{Operation, PaymentStatus, Rejection, StatusSubject};
+use wulan_client::{ClientError, Secret};
+use wulan_types::{ListDeclaration, Operation, PaymentStatus, Rejection, StatusSubject};
 
 use super::{Answer, Ledger};
 use crate::RunError;
-use crate::list::CsvIdentity;
+use crate::list::{CsvIdentity, PaymentList, Row, Source, hide_reference};
 
 fn describe_conflict(CsvIdentity { id, declaration, .. }: &CsvIdentity) -> Error {
     anyhow!(
@@ -16,21 +16,88 @@ fn describe_conflict(CsvIdentity { id, declaration, .. }: &CsvIdentity) -> Error
     )
 }
 
-/// Returns whether the list needs a declaration. Fails if it is declared with other rows.
-pub async fn check_declaration(
-    ledger: &impl Ledger,
-    identity: &CsvIdentity,
-) -> Result<bool, RunError> {
-    let subject = StatusSubject::List(identity.declaration.clone());
-    match ledger.read_statuses([subject].into_iter(), 0).await?[..] {
-        [PaymentStatus::Settled(_) | PaymentStatus::Expired] => Ok(false),
-        [PaymentStatus::Conflict { .. }] => Err(describe_conflict(identity).into()),
-        _ => Ok(true),
-    }
+fn describe_mismatch(identity: &CsvIdentity) -> Error {
+    describe_conflict(identity).context("unless tag.key lacks the key of its first run")
 }
 
-pub async fn declare_list(ledger: &impl Ledger, identity: &CsvIdentity) -> Result<(), RunError> {
-    let operation = Operation::DeclareList(identity.declaration.clone().into());
+/// Returns whether the ledger knows any row under the references of `secret`.
+async fn has_earlier_rows(
+    ledger: &impl Ledger,
+    rows: &[Row],
+    secret: Option<Secret>,
+) -> Result<bool, ClientError> {
+    let statuses = match secret {
+        Some(secret) => {
+            let create_subject = |index: usize| {
+                Row {
+                    reference: hide_reference(&rows[index].reference, secret),
+                    ..rows[index].clone()
+                }
+                .create_subject()
+            };
+            ledger.read_statuses((0..rows.len()).map(create_subject), 0).await?
+        }
+        None => ledger.read_statuses_before_encryption(rows).await?,
+    };
+    let absent = [PaymentStatus::Unused, PaymentStatus::Expired, PaymentStatus::Postdated];
+    Ok(statuses.iter().any(|status| !absent.contains(status)))
+}
+
+/// Gives a CSV's rows their final references, and returns its declaration if the ledger needs that.
+/// Fails if the list is declared with other rows.
+///
+/// Derived references depend on the tag key, or on none before encryption was required. A list keeps
+/// those of its declaration, or else those under which the ledger knows one of its rows.
+pub async fn prepare_declaration(
+    ledger: &impl Ledger,
+    list: &mut PaymentList,
+) -> Result<Option<ListDeclaration>, RunError> {
+    let (bank, Source::Csv(identity)) = (list.get_bank(), &list.source) else { return Ok(None) };
+    let mut secrets = Vec::new();
+    if identity.has_derived_references {
+        secrets.extend(
+            ledger
+                .derive_list_secrets(bank, identity.declaration.list_id)
+                .await?
+                .into_iter()
+                .map(Some),
+        );
+    }
+    secrets.push(None);
+    let mut declarations = Vec::new();
+    for &secret in &secrets {
+        declarations
+            .push(ledger.encrypt_declaration(bank, identity.create_declaration(secret)).await?);
+    }
+    let subjects = Vec::from_iter(declarations.iter().cloned().map(StatusSubject::List));
+    let statuses = ledger.read_statuses(subjects.into_iter(), 0).await?;
+    let declared_index =
+        statuses.iter().position(|status| matches!(status, PaymentStatus::Settled(_)));
+    let mut index = declared_index.unwrap_or(0);
+    let needs_declaration = match statuses[index] {
+        PaymentStatus::Settled(_) | PaymentStatus::Expired => false,
+        PaymentStatus::Conflict { .. } => Err(describe_conflict(identity))?,
+        PaymentStatus::NotComparable => Err(describe_mismatch(identity))?,
+        _ => true,
+    };
+    for other in (1..secrets.len()).filter(|_| declared_index.is_none()) {
+        if has_earlier_rows(ledger, &list.rows, secrets[other]).await? {
+            index = other;
+            break;
+        }
+    }
+    if let Some(secret) = secrets[index] {
+        list.rows.iter_mut().for_each(|row| row.reference = hide_reference(&row.reference, secret));
+    }
+    Ok(needs_declaration.then(|| declarations.swap_remove(index)))
+}
+
+pub async fn declare_list(
+    ledger: &impl Ledger,
+    identity: &CsvIdentity,
+    declaration: ListDeclaration,
+) -> Result<(), RunError> {
+    let operation = Operation::DeclareList(declaration.into());
     match ledger.submit_request(ledger.sign_request(operation, String::new()).await?).await {
         Answer::Settled { .. } => Ok(()),
         Answer::Rejected { reason: Rejection::ReferenceConflict, .. } => {

@@ -4,11 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::task::{JoinError, spawn_blocking};
-use wulan_client::{Client, ClientError, Cluster, Settlement};
+use wulan_client::{Client, ClientError, Cluster, Secret, Settlement};
 use wulan_types::{
-    Currency, Entry, EntryPosition, Height, Operation, Outcome, PaymentStatus, QueryAnswer,
-    QueryKind, Refusal, Rejection, Request, StatusSubject,
+    BankId, ContentTag, Currency, DAY, Digest, Entry, EntryPosition, Height, ListDeclaration,
+    Operation, Outcome, PaymentDate, PaymentStatus, QueryAnswer, QueryKind, Refusal, Rejection,
+    Request, StatusSubject,
 };
+
+use crate::list::Row;
 
 const MAX_RECEIPT_CHUNK_BYTES: usize = 64 << 20;
 /// The receipts in memory at a time. Their sizes are unknown before they arrive, and a request
@@ -35,6 +38,7 @@ pub enum Answer {
 }
 
 /// [`ClusterLedger`] implements it for a real cluster. Tests inject faults through it.
+/// The provided methods are those of a cluster that does not encrypt.
 pub trait Ledger: Clone + Send + Sync + 'static {
     /// Returns how long after its creation a request may execute.
     fn get_request_validity(&self) -> Duration;
@@ -61,6 +65,38 @@ pub trait Ledger: Clone + Send + Sync + 'static {
     ) -> impl Future<Output = Result<Request, ClientError>> + Send;
 
     fn submit_request(&self, request: Request) -> impl Future<Output = Answer> + Send;
+
+    /// See [`Client::derive_list_secrets`].
+    fn derive_list_secrets(
+        &self,
+        _: BankId,
+        _: Digest,
+    ) -> impl Future<Output = Result<Vec<Secret>, ClientError>> + Send {
+        async { Ok(Vec::new()) }
+    }
+
+    /// See [`Client::encrypt_declaration`].
+    fn encrypt_declaration(
+        &self,
+        _: BankId,
+        list: ListDeclaration,
+    ) -> impl Future<Output = Result<ListDeclaration, ClientError>> + Send {
+        async { Ok(list) }
+    }
+
+    /// Returns the statuses of a CSV's `rows` under their plain references, or none if no such record
+    /// can exist. Only their own bank's replica sees the references.
+    fn read_statuses_before_encryption(
+        &self,
+        _: &[Row],
+    ) -> impl Future<Output = Result<Vec<PaymentStatus>, ClientError>> + Send {
+        async { Ok(Vec::new()) }
+    }
+
+    /// See [`Client::has_content_tag`].
+    fn has_content_tag(&self, operation: &Operation, tag: ContentTag) -> bool {
+        operation.get_content_tag() == Some(tag)
+    }
 }
 
 /// A client and the cluster that it was created with.
@@ -111,6 +147,47 @@ impl Ledger for ClusterLedger {
             // The runtime is shutting down.
             Err(Err(_)) => Err(ClientError::Timeout),
         }
+    }
+
+    async fn derive_list_secrets(
+        &self,
+        bank: BankId,
+        list_id: Digest,
+    ) -> Result<Vec<Secret>, ClientError> {
+        self.client.derive_list_secrets(bank, list_id).await
+    }
+
+    async fn encrypt_declaration(
+        &self,
+        bank: BankId,
+        list: ListDeclaration,
+    ) -> Result<ListDeclaration, ClientError> {
+        self.client.encrypt_declaration(bank, list).await
+    }
+
+    async fn read_statuses_before_encryption(
+        &self,
+        rows: &[Row],
+    ) -> Result<Vec<PaymentStatus>, ClientError> {
+        let required_since = self.client.read_key_directory().await?.required_since;
+        let (Some(required_since @ 1..), Some(PaymentDate::Day(date))) =
+            (required_since, rows[0].terms.date)
+        else {
+            return Ok(Vec::new());
+        };
+        let rules = self.client.read_reference_rules().await?;
+        // A lifetime counts from the end of a day, which may have 25 hours.
+        if rules.time_zone.get_day_start(date)
+            > required_since + rules.standard_lifetime_us + 2 * DAY
+        {
+            return Ok(Vec::new());
+        }
+        let subjects = Vec::from_iter(rows.iter().map(Row::create_subject));
+        self.client.read_unencrypted_statuses(rows[0].payment.from.bank, &subjects).await
+    }
+
+    fn has_content_tag(&self, operation: &Operation, tag: ContentTag) -> bool {
+        self.client.has_content_tag(operation, tag)
     }
 
     async fn submit_request(&self, request: Request) -> Answer {

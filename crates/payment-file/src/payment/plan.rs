@@ -6,10 +6,10 @@ use std::pin::pin;
 use anyhow::anyhow;
 use serde::Serialize;
 use wulan_client::ClientError;
-use wulan_types::{PaymentStatus, StatusSubject};
+use wulan_types::{ListDeclaration, PaymentStatus, StatusSubject};
 
 use super::conflicts::{resolve_conflicts, take_conflicts};
-use super::declaration::{check_declaration, declare_list};
+use super::declaration::{declare_list, prepare_declaration};
 use super::payer::{Payer, Progress, StopReason};
 use super::{Ledger, RowResult, RowStatus};
 use crate::RunError;
@@ -53,8 +53,8 @@ pub struct Plan {
     pub list: PaymentList,
     /// One for each row. A row is sent if its result [`RowResult::needs_request`].
     pub results: Vec<RowResult>,
-    /// Even without rows to send, since an edited copy would have some.
-    needs_declaration: bool,
+    /// It is sent even without rows to send, since an edited copy would have some.
+    declaration: Option<ListDeclaration>,
 }
 
 /// Reads what the present records say of `rows`, even if they expire before the rows' dates do.
@@ -74,17 +74,15 @@ pub async fn preview_statuses(
 
 impl Plan {
     /// Fails if `list` is an edited copy of a declared list, or is dated in the ledger's future.
-    pub async fn read_statuses(ledger: &impl Ledger, list: PaymentList) -> Result<Self, RunError> {
+    pub async fn read_statuses(
+        ledger: &impl Ledger,
+        mut list: PaymentList,
+    ) -> Result<Self, RunError> {
         if !list.currency.is_empty() {
             list.currency.check_currency(ledger.read_currency().await?)?;
         }
-        let check_list = async {
-            let Source::Csv(identity) = &list.source else { return Ok(false) };
-            check_declaration(ledger, identity).await
-        };
-        let read_rows = ledger.read_statuses(list.rows.iter().map(Row::create_subject), 0);
-        let (needs_declaration, statuses) =
-            tokio::try_join!(check_list, async { Ok(read_rows.await?) })?;
+        let declaration = prepare_declaration(ledger, &mut list).await?;
+        let statuses = ledger.read_statuses(list.rows.iter().map(Row::create_subject), 0).await?;
         if let Some(index) = statuses.iter().position(|&status| status == PaymentStatus::Postdated)
         {
             Err(anyhow!(
@@ -95,7 +93,7 @@ impl Plan {
         let mut results = Vec::from_iter(statuses.into_iter().map(RowResult::from_status));
         let conflict_indexes = take_conflicts(&list, &mut results, 0..list.rows.len());
         resolve_conflicts(ledger, &list, &mut results, &conflict_indexes, 0).await?;
-        Ok(Self { list, results, needs_declaration })
+        Ok(Self { list, results, declaration })
     }
 
     /// Returns the results of a dry run, in which the rows that a real run would pay are `NotSent`.
@@ -123,15 +121,14 @@ impl Plan {
         interrupt: impl Future<Output = ()> + Send,
         report_progress: &(impl Fn(Progress) + Sync),
     ) -> Result<Report, RunError> {
-        let (Self { list, mut results, needs_declaration }, mut interrupt) =
-            (self, pin!(interrupt));
+        let (Self { list, mut results, declaration }, mut interrupt) = (self, pin!(interrupt));
         if let Source::Csv(identity) = &list.source
-            && needs_declaration
+            && let Some(declaration) = declaration
         {
             let outcome = tokio::select! {
                 biased;
                 () = &mut interrupt => None,
-                outcome = declare_list(ledger, identity) => Some(outcome),
+                outcome = declare_list(ledger, identity, declaration) => Some(outcome),
             };
             if outcome.transpose()?.is_none() {
                 return Ok(Report { list, results, stop_reason: Some(StopReason::Interrupted) });

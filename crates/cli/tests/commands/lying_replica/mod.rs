@@ -16,11 +16,11 @@ use wulan_payment_file::{ClusterLedger, ListOptions, Plan, RowResult, read_csv};
 use wulan_types::*;
 
 use self::proxy::{Fault, alter_field, list_fields, sign_again, start_proxy};
-use crate::harness::{Testnet, run_wulan, submit_proposal, wait_until};
+use crate::harness::{Testnet, create_client_options, run_wulan, submit_proposal, wait_until};
 use crate::history::edit_config;
 
 /// The variants of [`QueryAnswer`].
-const ANSWER_KINDS: &[u8] = &[0, 1, 2, 3, 6, 7, 8, 9, 10, 11, 12, 13, 14, 17, 18, 19, 20, 21];
+const ANSWER_KINDS: &[u8] = &[0, 1, 2, 3, 6, 7, 8, 9, 10, 11, 12, 13, 14, 17, 18, 19, 20, 21, 40];
 const TIMEOUT: Duration = Duration::from_secs(60);
 const ACCOUNT: PageScope = PageScope::Account(AccountId { bank: BankId(0), number: 1 });
 
@@ -48,7 +48,7 @@ fn create_ledger(path: &Path, bank: ReplicaId) -> ClusterLedger {
     let genesis = read_genesis_file(&path.join("genesis.json")).unwrap();
     let key = std::fs::read_to_string(path.join(format!("bank-{bank}/admin.key"))).unwrap();
     let signer = Ed25519.create_signer(&hex::FromHex::from_hex(key.trim()).unwrap());
-    let options = ClientOptions { timeout: Some(TIMEOUT), ..ClientOptions::default() };
+    let options = ClientOptions { timeout: Some(TIMEOUT), ..create_client_options(path, bank) };
     let cluster = Cluster::new(genesis.into()).unwrap();
     ClusterLedger { client: Client::new(cluster.clone(), signer, bank, options), cluster }
 }

@@ -1,0 +1,246 @@
+//! Encrypts a client's requests, and keeps those with outdated keys from being sent.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+use std::time::Duration;
+
+use wulan_types::{
+    BankId, ContentRule, ContentTag, Disclosure, Entry, KeyDirectory, ListDeclaration, Operation,
+    Posting, Receipt, ReferencedTransfer, Refusal, Remittance, ReplicaId, Request, RequestId,
+    hash_remittance,
+};
+
+use super::EncryptionError;
+use super::tags::{TagKey, TagScope, create_remittance_tag};
+use crate::client::get_unix_time;
+use crate::{Client, ClientError, RemittanceKeys, Resolution};
+
+/// Gives a referenced transfer or a return another tag and remittance.
+fn replace_details(
+    mut operation: Operation,
+    content_tag: Option<ContentTag>,
+    remittance: &[u8],
+) -> Operation {
+    let (transfer, has_digest) = match &mut operation {
+        Operation::ReferencedTransfer(transfer) => {
+            (Arc::make_mut(transfer), content_tag.is_none_or(|tag| !tag.rule.is_keyed()))
+        }
+        Operation::Return(credit_return) => (&mut credit_return.transfer, true),
+        _ => return operation,
+    };
+    transfer.terms.content_tag = content_tag;
+    transfer.remittance_digest =
+        if has_digest { hash_remittance(remittance) } else { Default::default() };
+    operation
+}
+
+impl Client {
+    pub fn get_remittance_keys(&self) -> &RemittanceKeys {
+        &self.0.options.remittance_keys
+    }
+
+    /// See [`RemittanceKeys::decrypt_remittance`].
+    pub fn decrypt_remittance(
+        &self,
+        entry: &Entry,
+        remittance: &mut Remittance,
+    ) -> Option<Disclosure> {
+        self.get_remittance_keys().decrypt_remittance(self.0.cluster.get_id(), entry, remittance)
+    }
+
+    /// See [`RemittanceKeys::decrypt_receipt`].
+    pub fn decrypt_receipt(&self, receipt: &mut Receipt) {
+        self.get_remittance_keys().decrypt_receipt(self.0.cluster.get_id(), receipt);
+    }
+
+    /// See [`RemittanceKeys::decrypt_posting`].
+    pub fn decrypt_posting(&self, posting: &mut Posting) {
+        self.get_remittance_keys().decrypt_posting(self.0.cluster.get_id(), posting);
+    }
+
+    /// Like [`Receipt::attach_remittance`], and decrypts it. The signing process needs no reading key.
+    pub fn attach_remittance(&self, receipt: &mut Receipt, request: &Request) {
+        receipt.attach_remittance(request);
+        self.decrypt_receipt(receipt);
+    }
+
+    /// Returns the latest tag key of `bank` that the ledger accepts and this client has.
+    pub(super) fn select_tag_key(
+        &self,
+        directory: &KeyDirectory,
+        bank: BankId,
+    ) -> Result<(u16, TagKey), EncryptionError> {
+        let mut accepted = directory.list_accepted_keys(bank, get_unix_time()).peekable();
+        accepted.peek().ok_or(EncryptionError::MissingBankKeys(bank))?;
+        let find_key = |digest| self.get_remittance_keys().find_tag_key(digest);
+        (accepted.find_map(|own| Some((own.tag_generation, find_key(own.keys.tag_key_digest)?))))
+            .ok_or(EncryptionError::MissingTagKey(bank))
+    }
+
+    fn encrypt_tag(
+        &self,
+        directory: &KeyDirectory,
+        bank: BankId,
+        scope: TagScope,
+        tag: ContentTag,
+    ) -> Result<ContentTag, EncryptionError> {
+        if tag.rule.is_keyed() {
+            return Ok(tag);
+        }
+        let (generation, key) = self.select_tag_key(directory, bank)?;
+        let rule = tag
+            .rule
+            .add_generation(generation)
+            .ok_or(EncryptionError::UnknownContentRule(tag.rule))?;
+        Ok(ContentTag { rule, digest: key.encrypt_tag(scope, tag) })
+    }
+
+    /// Returns the keyed tag of a payment that has a remittance or a tag.
+    pub(super) fn create_keyed_tag(
+        &self,
+        directory: &KeyDirectory,
+        transfer: &ReferencedTransfer,
+    ) -> Result<ContentTag, EncryptionError> {
+        let tag = transfer.terms.content_tag.unwrap_or(create_remittance_tag(transfer));
+        self.encrypt_tag(
+            directory,
+            transfer.from.bank,
+            TagScope::from_transfer(self.0.cluster.get_id(), transfer),
+            tag,
+        )
+    }
+
+    /// Returns the form in which a list of `bank` is signed and looked up.
+    pub async fn encrypt_declaration(
+        &self,
+        bank: BankId,
+        mut list: ListDeclaration,
+    ) -> Result<ListDeclaration, ClientError> {
+        let directory = self.read_key_directory().await?;
+        if directory.is_required() {
+            list.rows = self.encrypt_tag(
+                &directory,
+                bank,
+                TagScope::from_list(self.0.cluster.get_id(), &list),
+                list.rows,
+            )?;
+        }
+        Ok(list)
+    }
+
+    /// Returns the operation and the remittance that the request `id` signs.
+    pub(crate) fn encrypt_request<'a>(
+        &self,
+        id: RequestId,
+        operation: Operation,
+        text: &'a [u8],
+    ) -> Result<(Operation, Cow<'a, [u8]>), ClientError> {
+        let directory = self.0.cluster.key_directory.directory.load();
+        if !directory.is_required() || !operation.needs_encryption(text) {
+            return Ok((operation, text.into()));
+        }
+        let Some(transfer) = operation.get_transfer() else {
+            operation
+                .get_content_tag()
+                .filter(|tag| tag.rule.is_keyed())
+                .ok_or(EncryptionError::PlainDeclaration)?;
+            return Ok((operation, text.into()));
+        };
+        let mut tag = None;
+        if let Some(transfer) = operation.get_referenced_transfer() {
+            operation.check_remittance_digest(hash_remittance(text))?;
+            tag = Some(self.create_keyed_tag(&directory, transfer)?);
+        }
+        let envelope = match text {
+            [] => Vec::new(),
+            _ => self.get_remittance_keys().encrypt_text(
+                self.0.cluster.get_id(),
+                &directory,
+                (id, transfer),
+                text,
+            )?,
+        };
+        Ok((replace_details(operation, tag, &envelope), envelope.into()))
+    }
+
+    /// Reverses [`Self::encrypt_request`], if this client has the keys.
+    pub(crate) fn decrypt_request(&self, request: &Request) -> Option<(Operation, Vec<u8>)> {
+        let (keys, cluster_id) = (self.get_remittance_keys(), self.0.cluster.get_id());
+        let (operation, mut text) =
+            (&request.operation, Remittance(request.get_remittance().to_vec()));
+        if text.is_encrypted() {
+            keys.decrypt_payment(cluster_id, (request.id, operation.get_transfer()?), &mut text)?;
+        }
+        let mut tag = operation.get_terms().content_tag;
+        if let Some(keyed_tag) = tag.filter(|tag| tag.rule.is_keyed()) {
+            let transfer = operation.get_referenced_transfer()?;
+            let slot =
+                *self.0.cluster.get_key_directory().banks.get(usize::from(transfer.from.bank))?;
+            let mut published = slot.current.into_iter().chain(slot.previous);
+            let published = published
+                .find(|own| Some(own.tag_generation) == keyed_tag.rule.get_generation())?;
+            let key = keys.find_tag_key(published.keys.tag_key_digest)?;
+            tag = Some(key.decrypt_tag(TagScope::from_transfer(cluster_id, transfer), keyed_tag))
+                .filter(|tag| tag.rule != ContentRule::REMITTANCE);
+        }
+        Some((replace_details(operation.clone(), tag, &text.0), text.0))
+    }
+
+    /// Encrypts a referenced payment with the current keys. It keeps the id, so at most one of the two
+    /// executes. Without a reference, the other one's conflict would read as "never executed".
+    fn reencrypt_request(&self, request: &Request) -> Option<Request> {
+        let is_own = request.id.terminal == self.0.signer.get_verifying_key();
+        request.operation.view_payment().filter(|_| is_own)?;
+        let (operation, text) = self.decrypt_request(request)?;
+        self.sign_with_id(request.id, operation, &text).ok()
+    }
+
+    /// Like [`Self::start_request`], but sends no remittance that the wrong parties could read.
+    /// If it `may_reencrypt`, the receipt can be that of another request with the same id and payment.
+    pub(crate) async fn submit_checked_request(
+        &self,
+        request: &Request,
+        replica: Option<ReplicaId>,
+        may_reencrypt: bool,
+    ) -> Resolution {
+        let submit = |request| self.start_request(request, replica, Duration::MAX);
+        let remittance = request.get_remittance();
+        if !request.operation.needs_encryption(remittance) {
+            return submit(request.clone()).await;
+        }
+        loop {
+            let directory = match self.read_key_directory().await {
+                Ok(directory) => directory,
+                Err(ClientError::Refused(reason)) => return Resolution::Refused(reason),
+                Err(_) => return Resolution::Unknown,
+            };
+            let is_current = directory
+                .check_request(None, &request.operation, remittance, get_unix_time())
+                .is_ok();
+            let replacement = (!is_current && may_reencrypt)
+                .then(|| self.reencrypt_request(request))
+                .flatten()
+                .map(Box::new);
+            if !is_current && replacement.is_none() {
+                return Resolution::Refused(Refusal::OutdatedKeys);
+            }
+            let mut resolution = submit(replacement.as_deref().unwrap_or(request).clone()).await;
+            if let (Resolution::Saved(receipt), Some(replacement)) = (&mut resolution, &replacement)
+            {
+                self.attach_remittance(receipt, replacement);
+            }
+            let may_be_outdated = matches!(
+                resolution,
+                Resolution::Refused(Refusal::Malformed | Refusal::OutdatedKeys)
+            );
+            if !may_be_outdated
+                || !self
+                    .refresh_key_directory()
+                    .await
+                    .is_ok_and(|new| new.version > directory.version)
+            {
+                return resolution;
+            }
+        }
+    }
+}

@@ -1,0 +1,45 @@
+# Encrypted remittances
+
+Up to 0.4.0, `grep` found one bank's customers' IBANs on the disks of uninvolved banks, also under coded replication, whose first shards are plain slices.
+[The manual](../docs/encryption.md) has the result. This file has the decisions.
+
+## Where the keys are named and checked
+
+The first design put three key numbers into each operation, and had execution reject stale ones. Two things were wrong with that:
+
+- A rejected request is on every disk already, so the rejection hides nothing. Only the entry replica can keep plaintext, or a text under a stolen key, from spreading.
+- An operation's bytes go to all 30 peers, but only a ninth of a remittance's.
+
+So the envelope names its readers, and admission checks them. No outcome depends on the directory, and a stale key is a refusal, which is never final.
+The price: a payer with a faulty replica can omit the regulator. It could also have sent garbage.
+
+The envelope holds whole public keys, not numbers. That adds 32 sharded bytes for each reader. In return the ledger keeps two keys for each bank instead of all,
+and a reader needs no directory, also offline. A keyed transfer drops `remittance_digest`, which no rule reads, so its operation grows by 2 bytes and not by 34.
+
+## The same payment under other keys
+
+| Option | Why not |
+|---|---|
+| Deterministic encryption | A new reading key or regulator changes the bytes. |
+| No tag: compare accounts and amount only | A UETR with another creditor would get `ACSC`. |
+| No tag: fetch and decrypt the first payment | Every paying terminal would need the reading key, and unpruned blocks. |
+| An HMAC under one rule | After a rotation a retry is a `reference_conflict`, so a paid payment reads as rejected. |
+| Ask again with the plain digest | It gives f + 1 replicas a digest against which to test guesses. |
+
+Each tag key has its own content rule, so the ledger says "not comparable", and a status query returns the record's fingerprint for a local comparison.
+The tag is a block cipher's output instead of a MAC, because a stored request has no text from which to compute a MAC under another key.
+
+Payments without a remittance have no tag and need no key. At first that made "the same reference, once with and once without a text" not comparable, where it had been a conflict.
+Their records now have a rule of their own.
+
+A stale referenced request is encrypted again under its own id. With a new id, the second could be rejected for lack of funds while a faulty replica still held the first.
+A request without a reference is not encrypted again: its stored bytes would later find another digest under their id, and report `never_executed` for a payment that settled.
+
+## Payment files
+
+A derived reference was a public hash of the row, remittance included. References from the row's rank among equal amounts need no key. But a list id that returns with one more row
+shifts the ranks, and pays an old row again. So they are keyed, and the declaration binds the key. A copy under another key is refused before it pays.
+
+## Left out
+
+Sealing the two key files to each terminal's key, through the ledger, would save copying them. Token keys cannot decrypt, and every terminal would get the reading key.

@@ -1,0 +1,1 @@
+../../python/examples/remittance_encryption.py
