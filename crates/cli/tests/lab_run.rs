@@ -108,7 +108,9 @@ impl Drop for Run {
 fn get_parent(process_id: u32) -> Option<u32> {
     let text = std::fs::read_to_string(format!("/proc/{process_id}/stat")).ok()?;
     let mut fields = text.rsplit_once(')')?.1.split_whitespace();
-    fields.next().filter(|&state| state != "Z")?;
+    // The main thread can be a zombie while other threads still hold the sockets.
+    let thread_count = std::fs::read_dir(format!("/proc/{process_id}/task")).ok()?.count();
+    fields.next().filter(|&state| state != "Z" || thread_count > 1)?;
     fields.next()?.parse().ok()
 }
 
