@@ -85,7 +85,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     }
     let started_at = Instant::now();
     let chunks: Vec<_> = (snapshot.encode_chunks())
-        .filter_map(|chunk| Some(Chunk { bytes: chunk.bytes?, digest: chunk.digest }))
+        .filter_map(|chunk| Some(Chunk { digest: chunk.digest, bytes: chunk.encode_bytes()? }))
         .collect();
     let (encode_time, byte_count) =
         (started_at.elapsed(), chunks.iter().map(|chunk| chunk.bytes.len()).sum::<usize>());

@@ -5,7 +5,7 @@
 //! One key sends 40% of the payments. One in ten has the standard lifetime, and one in a thousand repeats
 //! a payment that is on disk. The default of 900 s leaves 135 million records, in 8.3 GB of the directory.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::error::Error;
 use std::fs;
 use std::os::unix::fs::FileExt;
@@ -28,6 +28,8 @@ const REPEAT_DISTANCE: u64 = 3 * SNAPSHOT_BLOCK_COUNT * BLOCK_PAYMENT_COUNT + 1;
 struct ChunkDirectory {
     path: PathBuf,
     digests: Vec<Digest>,
+    /// What a restore reads of each file.
+    prefix_lengths: BTreeMap<Digest, usize>,
 }
 
 impl ChunkDirectory {
@@ -40,15 +42,25 @@ impl ChunkDirectory {
         let (snapshot, mut byte_count) = (ledger.create_snapshot(), 0);
         let mut unused_digests = BTreeSet::from_iter(self.digests.drain(..));
         for chunk in snapshot.encode_chunks() {
-            self.digests.push(chunk.digest);
-            if let (false, Some(bytes)) = (unused_digests.remove(&chunk.digest), chunk.bytes) {
+            let digest = chunk.digest;
+            self.digests.push(digest);
+            if !unused_digests.remove(&digest)
+                && let Some(bytes) = chunk.encode_bytes()
+            {
                 byte_count += bytes.len();
-                fs::write(self.get_path(&chunk.digest), bytes)?;
+                self.prefix_lengths
+                    .insert(digest, wulan_ledger::find_index_length(&bytes).unwrap_or(bytes.len()));
+                fs::write(self.get_path(&digest), bytes)?;
             }
         }
         unused_digests.iter().try_for_each(|digest| fs::remove_file(self.get_path(digest)))?;
         ledger.evict_references(snapshot.prepare_evictions());
         Ok(byte_count)
+    }
+
+    fn read_prefix(&self, digest: Digest) -> Option<Chunk> {
+        let bytes = self.read_ranges(&[(digest, 0..self.prefix_lengths[&digest])]).pop()??;
+        Some(Chunk { bytes, digest })
     }
 
     fn read_ranges(&self, ranges: &[ChunkRange]) -> Vec<Option<Bytes>> {
@@ -169,7 +181,8 @@ fn count_records(ledger: &Ledger) -> [u32; 2] {
 fn main() -> Result<(), Box<dyn Error>> {
     let path = std::env::args().nth(1).ok_or("expected NEW_DIRECTORY")?.into();
     let duration_s: u64 = std::env::args().nth(2).map_or(Ok(900), |text| text.parse())?;
-    let mut directory = ChunkDirectory { path, digests: Vec::new() };
+    let mut directory =
+        ChunkDirectory { path, digests: Vec::new(), prefix_lengths: BTreeMap::new() };
     fs::create_dir(&directory.path)?;
     let members =
         (0..BANK_COUNT).map(|bank| create_member(&HashScheme, bank, 1, ACCOUNTS_PER_BANK, 1 << 30));
@@ -200,8 +213,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let expected_counts = count_records(&ledger);
     drop(ledger);
     let (started_at, mut byte_count) = (Instant::now(), 0);
-    let files = directory.digests.iter().flat_map(|digest| fs::read(directory.get_path(digest)));
-    let chunks = files.inspect(|bytes| byte_count += bytes.len()).map(Chunk::new);
+    let chunks = directory.digests.iter().flat_map(|&digest| directory.read_prefix(digest));
+    let chunks = chunks.inspect(|chunk| byte_count += chunk.bytes.len());
     let ledger = Ledger::restore_stored(&genesis, StoredReferences::default(), chunks)?;
     assert_eq!(count_records(&ledger), expected_counts);
     println!(

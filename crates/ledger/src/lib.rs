@@ -5,6 +5,7 @@
 //! they omit. So the random hash keys never reach an output.
 
 mod accounts;
+mod balance_layers;
 mod checkpoint;
 mod committed;
 mod duplicates;
@@ -25,7 +26,6 @@ mod state;
 
 pub use checkpoint::{BalanceCheckpoint, CheckpointKey};
 pub use committed::CommittedView;
-pub use execution_pages::ExecutionPages;
 pub use ledger::{Admission, BlockExecution, Ledger, MAX_BACKDATING};
 pub use members::{MAX_ADDRESS_CHANGES, MemberRecord};
 pub use operations::{MAX_ENROLLED_KEYS, MAX_OPENED_ACCOUNTS};
@@ -33,7 +33,9 @@ pub use references::{
     BankPolicy, EarlierRecords, KeyUsage, LifetimePolicy, PrefetchedBatch, REFERENCE_PAGE_BYTES,
     REFERENCE_PAGE_LENGTH, RecordStatus, ReferenceEviction, ReferenceExtents, ReferenceItem,
     ReferencePrefetch, ReferenceReads, ReferenceRecord, StatusLookup, StoredReferences, Verdict,
-    encode_reference_pages,
+    encode_reference_pages, find_index_length,
 };
 pub use returns::{CreditKey, MAX_RETURNED_CREDITS, ReturnItem, ReturnedAmount};
-pub use snapshot::{Item as SnapshotItem, LedgerSnapshot, SnapshotChunk, encode_snapshot_items};
+pub use snapshot::{
+    Item as SnapshotItem, LedgerPages, LedgerSnapshot, SnapshotChunk, encode_snapshot_items,
+};

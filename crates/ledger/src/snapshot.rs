@@ -1,9 +1,10 @@
-//! Snapshots. The first chunks are pages of references and of the duplicate table, most of which
-//! the previous snapshot has too. Each later chunk is a sequence of whole [`Item`]s,
+//! Snapshots. The first chunks are pages of references, of the duplicate table and of balances, most
+//! of which the previous snapshot has too. Each later chunk is a sequence of whole [`Item`]s,
 //! and the last item is `End`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use itertools::Itertools;
 use wulan_types::{
     BankId, Chunk, Day, DecodeError, Digest, Genesis, Height, Micros, Permissions, PublicKey,
     RulesVersion, WriteTime, encode_into,
@@ -11,9 +12,12 @@ use wulan_types::{
 
 use crate::Ledger;
 use crate::accounts::AccountKey;
+use crate::balance_layers::{
+    BALANCE_PAGE_TAG, BalanceLayers, LayerCounts, iterate_changes, restore_offset,
+};
 use crate::encryption::{DirectoryItem, iterate_directory_items};
-use crate::execution_pages::{EXECUTION_PAGE_TAG, ExecutionPages, restore_page};
-use crate::paged_array::PagedArray;
+use crate::execution_pages::{EXECUTION_PAGE_TAG, ExecutionPages, PageCache, restore_page};
+use crate::paged_array::{PAGE_LENGTH, PagedArray};
 use crate::references::{
     REFERENCE_PAGE_TAG, ReferenceEviction, ReferenceItem, ReferenceSnapshot, StoredReferences,
 };
@@ -33,7 +37,7 @@ pub enum Item {
     OpenedAccount(AccountKey),
     Frozen(AccountKey, bool),
     AppliedProposal(Digest),
-    /// The balance offsets of one page that are not zero, by index in the page.
+    /// The balance offsets of one page that differ from those of the layers, by index in the page.
     Balances {
         first_index: u64,
         offsets: Vec<(u8, u64)>,
@@ -52,6 +56,7 @@ pub enum Item {
     Return(ReturnItem),
     Approver(BankId, PublicKey),
     KeyDirectory(DirectoryItem),
+    LayerCounts(LayerCounts),
 }
 
 /// Packs `items` into chunks.
@@ -68,15 +73,41 @@ pub fn encode_snapshot_items(mut items: impl Iterator<Item = Item>) -> impl Iter
 }
 
 /// One chunk of a snapshot that is being written.
-pub struct SnapshotChunk {
+pub struct SnapshotChunk<'a> {
     pub digest: Digest,
-    /// `None` for a full reference page that only an earlier snapshot holds.
-    pub bytes: Option<Bytes>,
+    encode: Box<dyn FnOnce() -> Option<Bytes> + 'a>,
 }
 
-impl From<Chunk> for SnapshotChunk {
+impl<'a> SnapshotChunk<'a> {
+    pub(crate) fn new(digest: Digest, encode: impl FnOnce() -> Option<Bytes> + 'a) -> Self {
+        Self { digest, encode: Box::new(encode) }
+    }
+
+    /// Returns `None` for a full reference page that only an earlier snapshot holds.
+    pub fn encode_bytes(self) -> Option<Bytes> {
+        (self.encode)()
+    }
+}
+
+impl From<Chunk> for SnapshotChunk<'_> {
     fn from(Chunk { bytes, digest }: Chunk) -> Self {
-        Self { digest, bytes: Some(bytes) }
+        Self::new(digest, || Some(bytes))
+    }
+}
+
+/// The parts of a ledger whose chunks later snapshots share.
+pub struct LedgerPages {
+    references: ReferenceSnapshot,
+    executions: ExecutionPages,
+    balance_layers: BalanceLayers,
+}
+
+impl LedgerPages {
+    /// Encodes lazily.
+    pub fn encode_chunks(&self) -> impl Iterator<Item = SnapshotChunk<'_>> {
+        (self.references.tables.iter().flat_map(|table| table.encode_chunks()))
+            .chain(self.executions.encode_chunks())
+            .chain(self.balance_layers.encode_chunks().map(SnapshotChunk::from))
     }
 }
 
@@ -92,31 +123,33 @@ pub struct LedgerSnapshot {
     setting_times: Rows<Digest, WriteTime>,
     closed_days: Rows<Day, Height>,
     balance_offsets: PagedArray<u64>,
-    executions: ExecutionPages,
-    references: ReferenceSnapshot,
+    pages: LedgerPages,
 }
 
 impl LedgerSnapshot {
     /// Encodes lazily. The bytes depend only on the committed blocks.
-    pub fn encode_chunks(&self) -> impl Iterator<Item = SnapshotChunk> {
-        (self.references.tables.iter().flat_map(|table| table.encode_chunks()))
-            .chain(self.executions.encode_chunks().map(SnapshotChunk::from))
+    pub fn encode_chunks(&self) -> impl Iterator<Item = SnapshotChunk<'_>> {
+        self.pages
+            .encode_chunks()
             .chain(encode_snapshot_items(self.iterate_items()).map(SnapshotChunk::from))
     }
 
     /// Adds the new full reference pages to copies of the filters, for [`Ledger::evict_references`].
     pub fn prepare_evictions(&self) -> Vec<ReferenceEviction> {
-        self.references.tables.iter().filter_map(|table| table.prepare_eviction()).collect()
+        self.pages.references.tables.iter().filter_map(|table| table.prepare_eviction()).collect()
     }
 
-    /// Omits zero offsets, whose presence in memory depends on local history.
     fn iterate_items(&self) -> impl Iterator<Item = Item> {
-        let balances = self.balance_offsets.iterate_pages().filter_map(|(first_index, page)| {
-            let offsets: Vec<_> =
-                (0..).zip(*page).filter(|&(_, offset): &(u8, u64)| offset != 0).collect();
-            (!offsets.is_empty())
-                .then_some(Item::Balances { first_index: first_index as u64, offsets })
+        let layers = &self.pages.balance_layers;
+        let changes = iterate_changes(&layers.offsets, &self.balance_offsets).peekable();
+        let balances = changes.batching(|changes| {
+            let first_index = changes.peek()?.0 / PAGE_LENGTH * PAGE_LENGTH;
+            let offsets = (changes
+                .peeking_take_while(|(index, _)| *index < first_index + PAGE_LENGTH))
+            .map(|(index, offset)| ((index - first_index) as u8, offset));
+            Some(Item::Balances { first_index: first_index as u64, offsets: offsets.collect() })
         });
+        let layer_counts = Some(layers.counts).filter(|counts| *counts != LayerCounts::default());
         let keys = self.keys.iterate_rows().map(|(key, authority)| match authority.permissions {
             Permissions::UNRESTRICTED => Item::Key(key, authority),
             permissions => Item::RestrictedKey(key, authority, permissions),
@@ -136,7 +169,10 @@ impl LedgerSnapshot {
             .chain(self.setting_times.iterate_rows().map(|row| Item::SettingTime(row.0, row.1)))
             .chain(self.approvers.iterate_rows().map(|(bank, key)| Item::Approver(bank, key)))
             .chain(balances)
-            .chain(self.references.iterate_items(&self.totals, &self.keys).map(Item::Reference))
+            .chain(layer_counts.map(Item::LayerCounts))
+            .chain(
+                self.pages.references.iterate_items(&self.totals, &self.keys).map(Item::Reference),
+            )
             .chain([Item::ApprovedRulesVersion(self.totals.approved_rules_version)])
             .chain(self.totals.pinned_replication.map(Item::PinnedReplication))
             .chain(self.totals.currency.map(Item::Currency))
@@ -166,16 +202,31 @@ impl Ledger {
             setting_times: state.setting_times.share_rows(),
             closed_days: state.closed_days.share_rows(),
             balance_offsets: state.accounts.balance_offsets.clone(),
-            executions: self.share_execution_pages(state.totals.ledger_time),
-            references: state.share_references(),
+            pages: self.capture_pages(state.totals.ledger_time, self.page_cache.clone()),
         }
     }
 
-    /// Captures the ids that have not expired by `ledger_time`. A snapshot of that time has their pages.
-    pub fn share_execution_pages(&self, ledger_time: Micros) -> ExecutionPages {
-        ExecutionPages {
-            log: self.duplicates.share_log(),
-            horizon: self.compute_horizon(ledger_time),
+    /// Ends a layer of balances, after `request_count` requests. Every replica calls this wherever a
+    /// snapshot is due, also if it writes none. The caller has committed or rolled back every block.
+    pub fn add_balance_layer(&mut self, request_count: u64) {
+        if request_count > 0 {
+            self.balance_layers.add_layer(&self.state.accounts, request_count);
+        }
+    }
+
+    /// Captures the pages that a later snapshot of `ledger_time` may have.
+    pub fn share_pages(&self, ledger_time: Micros) -> LedgerPages {
+        let mut pages = self.capture_pages(ledger_time, self.page_cache.create_copy());
+        pages.references.tables.iter_mut().for_each(|table| table.omit_synthetic_pages());
+        pages
+    }
+
+    fn capture_pages(&self, ledger_time: Micros, cache: PageCache) -> LedgerPages {
+        let (log, horizon) = (self.duplicates.share_log(), self.compute_horizon(ledger_time));
+        LedgerPages {
+            references: self.state.share_references(),
+            executions: ExecutionPages { log, horizon, cache },
+            balance_layers: self.balance_layers.clone(),
         }
     }
 
@@ -194,7 +245,7 @@ impl Ledger {
     }
 
     /// Like [`Self::restore`], but the full reference pages stay on disk. `chunks` omits those
-    /// that [`StoredReferences::retain_pages`] has returned for `known`.
+    /// that [`StoredReferences::retain_pages`] has returned for `known`. Of the others, the index suffices.
     pub fn restore_stored(
         genesis: &Genesis,
         known: StoredReferences,
@@ -210,19 +261,29 @@ impl Ledger {
         chunks: impl Iterator<Item = Chunk>,
         is_stored: bool,
     ) -> Result<Self, DecodeError> {
+        let mut balance_pages = Vec::new();
         for chunk in chunks {
             if chunk.bytes.starts_with(&[REFERENCE_PAGE_TAG]) {
                 ledger.state.references.restore_page(&chunk, is_stored)?;
                 continue;
             }
-            if let [EXECUTION_PAGE_TAG, page @ ..] = &chunk.bytes[..] {
-                restore_page(&mut ledger.duplicates, page)?;
+            if chunk.bytes.starts_with(&[EXECUTION_PAGE_TAG]) {
+                restore_page(&mut ledger.duplicates, &ledger.page_cache, &chunk)?;
+                continue;
+            }
+            if chunk.bytes.starts_with(&[BALANCE_PAGE_TAG]) {
+                balance_pages.push(chunk);
                 continue;
             }
             let mut rest = &chunk.bytes[..];
             while !rest.is_empty() {
                 let item = Item::deserialize(&mut rest)?;
                 let is_last = matches!(item, Item::End(_));
+                // The opened accounts precede these items.
+                if (is_last || matches!(item, Item::Balances { .. })) && !balance_pages.is_empty() {
+                    let pages = std::mem::take(&mut balance_pages);
+                    ledger.balance_layers.restore_layers(&mut ledger.state.accounts, pages)?;
+                }
                 ledger.restore_item(item)?;
                 if is_last {
                     ledger.state.references.finish_restore();
@@ -255,13 +316,7 @@ impl Ledger {
             Item::Balances { first_index, offsets } => {
                 for (index_in_page, offset) in offsets {
                     let index = (first_index as usize).saturating_add(index_in_page.into());
-                    let account_count = state.accounts.count_accounts();
-                    if index >= account_count {
-                        return Err(DecodeError(format!(
-                            "account index is {index}, expected less than {account_count}"
-                        )));
-                    }
-                    state.accounts.balance_offsets.set_element(index, offset);
+                    restore_offset(&mut state.accounts, index, offset)?;
                 }
             }
 
@@ -271,6 +326,7 @@ impl Ledger {
             Item::Currency(currency) => state.totals.currency = Some(currency),
             Item::Return(item) => state.restore_return_item(item)?,
             Item::KeyDirectory(item) => state.restore_directory_item(item)?,
+            Item::LayerCounts(counts) => self.balance_layers.counts = counts,
             Item::End(totals) => {
                 let (bank_count, expected_count) = (totals.banks.len(), state.totals.banks.len());
                 if bank_count != expected_count {

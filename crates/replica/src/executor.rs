@@ -209,10 +209,14 @@ impl Executor {
             state.members[usize::from(lane)]
                 .close_lane(state.ledger_time.saturating_add(parameters.lane_closure_us));
         }
+        state.logged_request_count += block.entries.len() as u64;
         let is_snapshot_due = ends_epoch && state.enter_next_epoch(parameters);
         // Later speculation assumed that the epoch goes on and that no lane starts an incarnation.
         if ends_epoch || state.get_executed_tips() != frontier.tips {
             self.roll_back();
+        }
+        if is_snapshot_due {
+            self.ledger.add_balance_layer(std::mem::take(&mut self.state.logged_request_count));
         }
         Some(ExecutedBlock {
             block: Arc::new(block),

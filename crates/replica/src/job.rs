@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use wulan_ledger::{
-    BalanceCheckpoint, ExecutionPages, PrefetchedBatch, ReferenceEviction, ReferenceExtents,
+    BalanceCheckpoint, LedgerPages, PrefetchedBatch, ReferenceEviction, ReferenceExtents,
     ReferencePrefetch, ReferenceReads, StoredReferences,
 };
 use wulan_mempool::{CodingResult, CodingTask};
@@ -20,7 +20,9 @@ use crate::handover::SignatureRequest;
 use crate::history::recent::RecentBlocks;
 use crate::history::{HistoryResult, HistoryTask};
 use crate::queries::{IncompleteReceipts, Read};
-use crate::snapshot_chunks::{LoadError, SnapshotDraft, link_chunks, load_snapshot, store_pages};
+use crate::snapshot_chunks::{
+    LoadError, SnapshotDraft, link_chunks, load_snapshot, store_chunk, store_pages,
+};
 use crate::transfer::{DownloadedBlock, FillResult, read_response, store_blocks};
 use crate::{ConnectionId, HeightSignature, TransferRequest, TransferResponse};
 
@@ -55,7 +57,7 @@ pub(crate) enum Task {
     InstallSnapshot(Arc<SnapshotCertificate>, Arc<Genesis>, RulesVersion, u32, StoredReferences),
     LinkChunks(Arc<SnapshotCertificate>),
     /// With the indexes of the missing chunks.
-    StorePages(Arc<SnapshotCertificate>, BTreeSet<u32>, ExecutionPages),
+    StorePages(Arc<SnapshotCertificate>, BTreeSet<u32>, Box<LedgerPages>),
     FillHistory(Vec<DownloadedBlock>, Arc<wulan_types::Committee>),
     History(Box<HistoryTask>, Keyring),
     Code(CodingTask),
@@ -137,10 +139,13 @@ impl Job {
                 let ids = batches.iter().map(|batch| batch.id);
                 TaskResult::ReferencesPrefetched(ids.zip(results).collect(), extents)
             }
-            Task::ReadReferences(height, reads) => TaskResult::ReferencesRead(
-                height,
-                reads.load_extents(|ranges| store.read_chunk_ranges(ranges)),
-            ),
+            Task::ReadReferences(height, reads) => {
+                let extents = reads.load_extents(|ranges| store.read_chunk_ranges(ranges));
+                if extents.is_none() {
+                    store.report_chunk_damage();
+                }
+                TaskResult::ReferencesRead(height, extents)
+            }
             Task::WriteSnapshot(draft) => TaskResult::SnapshotWritten(
                 draft.write_chunks(store)?,
                 draft.ledger.prepare_evictions(),
@@ -153,7 +158,7 @@ impl Job {
                 let chunk = Chunk::new(chunk);
                 let is_valid = chunk.digest == digest;
                 if is_valid {
-                    store.write_chunk(height, index, &chunk)?;
+                    store_chunk(store, height, index, &chunk)?;
                 }
                 TaskResult::ChunkStored { peer, height, index, is_valid }
             }

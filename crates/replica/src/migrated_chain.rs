@@ -47,6 +47,7 @@ impl MigratedChain {
             history: HistoryState::new(genesis.members.len(), retention, self.header.height),
             decided_at: time,
             snapshot_at: time,
+            logged_request_count: 0,
             ..ChainState::new(genesis, cluster_id)
         };
         for (member, penalties) in state.members.iter_mut().zip(self.penalties) {

@@ -7,12 +7,14 @@ use std::io;
 
 use borsh::BorshDeserialize;
 use wulan_ledger::{
-    ExecutionPages, Ledger, LedgerSnapshot, REFERENCE_PAGE_BYTES, SnapshotChunk, StoredReferences,
+    Ledger, LedgerPages, LedgerSnapshot, REFERENCE_PAGE_BYTES, SnapshotChunk, StoredReferences,
+    find_index_length,
 };
 use wulan_storage::SnapshotStore;
 use wulan_storage::history::ReadError;
 use wulan_types::{
-    Chunk, Digest, Genesis, RulesVersion, SnapshotCertificate, SnapshotManifest, decode, encode,
+    Chunk, Digest, Genesis, Height, RulesVersion, SnapshotCertificate, SnapshotManifest, decode,
+    encode,
 };
 
 use crate::chain::ChainState;
@@ -53,24 +55,37 @@ impl SnapshotDraft {
         let mut chunk_digests = Vec::new();
         let chunks =
             state.encode_chunks().map(SnapshotChunk::from).chain(self.ledger.encode_chunks());
-        for (index, SnapshotChunk { digest, bytes }) in (0..).zip(chunks) {
+        for (index, chunk) in (0..).zip(chunks) {
+            let digest = chunk.digest;
             chunk_digests.push(digest);
-            let chunk = match bytes {
-                Some(bytes) => Chunk { bytes, digest },
-                None if store.link_chunk(state.height, index, &digest) => continue,
-                None => read_page(store, digest)?,
-            };
-            store.write_chunk(state.height, index, &chunk)?;
+            if !store.link_chunk(state.height, index, &digest) {
+                let chunk = match chunk.encode_bytes() {
+                    Some(bytes) => Chunk { bytes, digest },
+                    None => read_page(store, digest)?,
+                };
+                store_chunk(store, state.height, index, &chunk)?;
+            }
         }
         Ok(state.create_manifest(chunk_digests))
     }
 }
 
+pub(crate) fn store_chunk(
+    store: &dyn SnapshotStore,
+    height: Height,
+    index: u32,
+    chunk: &Chunk,
+) -> io::Result<()> {
+    store.write_chunk_with_prefix(height, index, chunk, find_index_length(&chunk.bytes))
+}
+
 /// Copies a reference page that cannot be linked.
 fn read_page(store: &dyn SnapshotStore, digest: Digest) -> io::Result<Chunk> {
     let bytes = store.read_chunk_ranges(&[(digest, 0..REFERENCE_PAGE_BYTES)]).pop().flatten();
-    (bytes.map(Chunk::new).filter(|chunk| chunk.digest == digest))
-        .ok_or_else(|| io::Error::other(DAMAGED_PAGE_MESSAGE))
+    (bytes.map(Chunk::new).filter(|chunk| chunk.digest == digest)).ok_or_else(|| {
+        store.report_chunk_damage();
+        io::Error::other(DAMAGED_PAGE_MESSAGE)
+    })
 }
 
 pub(crate) enum LoadError {
@@ -119,7 +134,7 @@ pub(crate) fn load_snapshot(
         .unzip();
     let stored_chunks = indexes
         .chunks(READ_GROUP_LENGTH)
-        .flat_map(|group| store.read_chunks(manifest.height, group));
+        .flat_map(|group| store.read_chunk_prefixes(manifest.height, group));
     let mut chunks = stored_chunks.zip(digests).map_while(|(chunk, digest)| {
         if let Err(ReadError::Unavailable { cause }) = &chunk {
             transient_cause.set(Some(cause.clone()));
@@ -152,13 +167,15 @@ pub(crate) fn store_pages(
     store: &dyn SnapshotStore,
     manifest: &SnapshotManifest,
     missing: BTreeSet<u32>,
-    pages: &ExecutionPages,
+    pages: &LedgerPages,
 ) -> io::Result<Vec<u32>> {
     let indexes: BTreeMap<_, _> =
         missing.into_iter().map(|index| (manifest.chunk_digests[index as usize], index)).collect();
-    let matches =
-        pages.encode_chunks().filter_map(|chunk| Some((*indexes.get(&chunk.digest)?, chunk)));
+    let matches = pages.encode_chunks().filter_map(|chunk| {
+        let digest = chunk.digest;
+        Some((*indexes.get(&digest)?, Chunk { digest, bytes: chunk.encode_bytes()? }))
+    });
     matches
-        .map(|(index, chunk)| store.write_chunk(manifest.height, index, &chunk).map(|()| index))
+        .map(|(index, chunk)| store_chunk(store, manifest.height, index, &chunk).map(|()| index))
         .collect()
 }

@@ -34,6 +34,8 @@ pub(crate) enum FrameKind {
     /// Empty. Ends a log file whose successor already exists.
     Seal,
     Chunk,
+    /// Follows a `Chunk`, and verifies its first bytes alone.
+    ChunkPrefix,
 }
 
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]

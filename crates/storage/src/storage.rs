@@ -196,8 +196,14 @@ impl HistoryStore for Storage {
 }
 
 impl SnapshotStore for Storage {
-    fn write_chunk(&self, height: Height, index: u32, chunk: &Chunk) -> io::Result<()> {
-        self.chunks.write_chunk(height, index, chunk)
+    fn write_chunk_with_prefix(
+        &self,
+        height: Height,
+        index: u32,
+        chunk: &Chunk,
+        prefix_length: Option<usize>,
+    ) -> io::Result<()> {
+        self.chunks.write_chunk(height, index, chunk, prefix_length)
     }
 
     fn link_chunk(&self, height: Height, index: u32, digest: &Digest) -> bool {
@@ -208,8 +214,16 @@ impl SnapshotStore for Storage {
         self.chunks.read_chunk(height, index).with_height(height)
     }
 
-    fn read_chunks(&self, height: Height, indexes: &[u32]) -> Vec<Result<Chunk, ReadError>> {
-        let read_chunk = |&index: &u32| self.read_chunk(height, index).map(Chunk::new);
+    fn report_chunk_damage(&self) {
+        self.chunks.mark_damage();
+    }
+
+    fn read_chunk_prefixes(
+        &self,
+        height: Height,
+        indexes: &[u32],
+    ) -> Vec<Result<Chunk, ReadError>> {
+        let read_chunk = |&index: &u32| self.chunks.read_prefix(height, index).with_height(height);
         self.layout.file_system.read_in_parallel(indexes, read_chunk)
     }
 

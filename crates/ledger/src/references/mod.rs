@@ -25,6 +25,6 @@ pub use self::record::{ReferenceRecord, Verdict};
 pub use self::status::{RecordStatus, StatusLookup};
 pub use self::table::{
     REFERENCE_PAGE_BYTES, REFERENCE_PAGE_LENGTH, ReferenceEviction, ReferenceExtents,
-    ReferenceReads, StoredReferences, encode_reference_pages,
+    ReferenceReads, StoredReferences, encode_reference_pages, find_index_length,
 };
 pub(crate) use self::table::{REFERENCE_PAGE_TAG, ReferenceTables, TableId};

@@ -47,7 +47,11 @@ pub fn find_status(ledger: &Ledger, access: Access, operation: &Operation) -> Op
 }
 
 pub fn encode_ledger(ledger: &Ledger) -> Vec<Vec<u8>> {
-    ledger.create_snapshot().encode_chunks().map(|chunk| chunk.bytes.unwrap().into()).collect()
+    ledger
+        .create_snapshot()
+        .encode_chunks()
+        .map(|chunk| chunk.encode_bytes().unwrap().into())
+        .collect()
 }
 
 pub fn restore_ledger(genesis: &Genesis, chunks: Vec<Vec<u8>>) -> Result<Ledger, DecodeError> {

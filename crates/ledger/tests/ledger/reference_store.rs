@@ -25,7 +25,10 @@ impl Disk {
             self.0.drain(..).map(|chunk| (chunk.digest, chunk.bytes)).collect();
         let snapshot = ledger.create_snapshot();
         for chunk in snapshot.encode_chunks() {
-            self.0.push(Chunk::new(chunk.bytes.unwrap_or_else(|| previous[&chunk.digest].clone())));
+            let digest = chunk.digest;
+            self.0.push(Chunk::new(
+                chunk.encode_bytes().unwrap_or_else(|| previous[&digest].clone()),
+            ));
         }
         ledger.evict_references(snapshot.prepare_evictions());
     }
@@ -34,7 +37,11 @@ impl Disk {
         let known_digests =
             known.retain_pages(&Vec::from_iter(self.0.iter().map(|chunk| chunk.digest)));
         let chunks = self.0.iter().filter(|chunk| !known_digests.contains(&chunk.digest));
-        Ledger::restore_stored(genesis, known, chunks.cloned()).unwrap()
+        let prefixes = chunks.map(|Chunk { bytes, digest }| Chunk {
+            bytes: bytes.slice(..wulan_ledger::find_index_length(bytes).unwrap_or(bytes.len())),
+            digest: *digest,
+        });
+        Ledger::restore_stored(genesis, known, prefixes).unwrap()
     }
 
     fn read_ranges(&self, ranges: &[ChunkRange]) -> Vec<Option<Bytes>> {

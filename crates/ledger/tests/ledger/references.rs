@@ -168,7 +168,7 @@ fn a_rollback_across_a_page_boundary_leaves_no_trace() {
             std::iter::empty::<&wulan_types::Request>(),
         )
         .unwrap();
-    assert!(snapshot.encode_chunks().map(|chunk| chunk.bytes.unwrap()).eq(chunks.clone()));
+    assert!(snapshot.encode_chunks().map(|chunk| chunk.encode_bytes().unwrap()).eq(chunks.clone()));
     fixture.ledger.roll_back();
     assert!(encode_ledger(&fixture.ledger) == chunks);
     let retained_numbers = list_retained_numbers(&fixture.ledger, PAGE_LENGTH + 10);

@@ -56,7 +56,7 @@ fn large_snapshot_is_isolated_chunked_and_restorable() {
     fixture.ledger.roll_back();
     fixture.ledger.execute_block(2, fixture.time, later_requests.iter()).unwrap();
     assert!(
-        snapshot.encode_chunks().map(|chunk| chunk.bytes.unwrap()).eq(chunks.clone()),
+        snapshot.encode_chunks().map(|chunk| chunk.encode_bytes().unwrap()).eq(chunks.clone()),
         "a later block changed the snapshot"
     );
     fixture.ledger.roll_back();
@@ -107,4 +107,53 @@ fn successive_snapshots_share_the_pages_of_the_duplicate_table() {
     chunks.retain(|chunk| !earlier_chunks.contains(chunk));
     let new_bytes = chunks.concat().len();
     assert!(new_bytes < total_bytes / 2, "{new_bytes} of {total_bytes} bytes are new");
+}
+
+#[test]
+fn reused_digests_are_those_of_the_encoded_pages() {
+    let mut fixture = create_large_fixture();
+    for second in 1..=44 {
+        fixture.time += SECOND;
+        // These ids expire in the middle of a page.
+        let age = if second % 8 == 0 { 25 * SECOND } else { 0 };
+        fixture.time -= age;
+        let requests = create_transfers(&fixture, 3_000);
+        fixture.time += age;
+        fixture.commit_requests(&requests);
+        if second == 22 {
+            fixture.restart_ledger();
+        }
+        if second % 4 == 0 {
+            for chunk in fixture.ledger.create_snapshot().encode_chunks() {
+                let digest = chunk.digest;
+                assert_eq!(digest, hash_chunk(&chunk.encode_bytes().unwrap()), "second {second}");
+            }
+        }
+    }
+}
+
+#[test]
+fn snapshot_adds_only_the_changed_balances_also_after_a_restore() {
+    let mut fixtures = [create_large_fixture(), create_large_fixture()];
+    let (mut earlier_chunks, mut new_sizes) = (Vec::new(), Vec::new());
+    for round in 0..70 {
+        let [chunks, restored_chunks] = fixtures.each_mut().map(|fixture| {
+            fixture.time += 40 * SECOND;
+            let requests = create_transfers(fixture, if round == 0 { 10_000 } else { 0 });
+            fixture.commit_requests(&requests);
+            // The debit of account 0-ROUND in the first round is reversed, so its offset is 0 again.
+            assert_eq!(fixture.run_transfer((2, round), (0, round), 1), Outcome::Settled);
+            fixture.ledger.add_balance_layer(requests.len() as u64 + 1);
+            encode_ledger(&fixture.ledger)
+        });
+        assert!(chunks == restored_chunks, "the snapshots differ in round {round}");
+        let new_chunks = chunks.iter().filter(|&chunk| !earlier_chunks.contains(chunk));
+        new_sizes.push(new_chunks.map(Vec::len).sum::<usize>());
+        earlier_chunks = chunks;
+        fixtures[1].restart_ledger();
+        assert_eq!(fixtures[0].ledger.sum_bank_balances(), fixtures[1].ledger.sum_bank_balances());
+    }
+    let large_rounds = Vec::from_iter((0..70).filter(|&round| new_sizes[round] > 4_000));
+    assert_eq!(large_rounds, [0, 64], "{new_sizes:?}");
+    assert!(earlier_chunks.len() < 10);
 }

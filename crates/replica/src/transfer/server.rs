@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use wulan_types::{
     Batch, BlockCertificate, CertifiedBlock, Height, IntervalLimit, MILLISECOND, Micros, ReplicaId,
-    SECOND, SnapshotCertificate, compute_cost,
+    SECOND, SnapshotCertificate, compute_cost, estimate_shard_record_bytes,
 };
 
 use super::responses::create_metadata;
 use super::snapshot::MIN_LEASE_INTERVAL;
 use super::spare_capacity::{SharedLimiter, compute_spare_rate};
-use super::{MAX_HEADER_COUNT, MAX_ITEM_COUNT, estimate_compact_bytes};
+use super::{MAX_HEADER_COUNT, MAX_ITEM_COUNT};
 use crate::context::Context;
 use crate::history::recent::RecentBlocks;
 use crate::job::Task;
@@ -74,7 +74,7 @@ pub(crate) struct TransferServer {
     read_bytes: SharedLimiter<ReplicaId>,
     sent_bytes: SharedLimiter<ReplicaId>,
     recent_metadata: RecentMetadata,
-    /// What each block of the last second adds to a download from the own lane, with its time.
+    /// What the own lane has sent each peer for each block of the last second, with its time.
     lane_bytes: VecDeque<(Micros, u64)>,
 }
 
@@ -93,9 +93,15 @@ impl TransferServer {
 
     pub fn handle_executed(&mut self, context: &Context, batches: &[Arc<Batch>]) {
         let own_batches = batches.iter().filter(|batch| batch.id.lane == context.keyring.own_id);
-        let sizes = own_batches.map(|batch| match batch.header.value.partial {
-            Some(_) => estimate_compact_bytes(1, batch.requests.len()),
-            None => batch.get_bytes().len() as u64,
+        let sizes = own_batches.map(|batch| {
+            let (full_bytes, request_count) = (batch.get_full_length(), batch.requests.len());
+            batch.header.value.get_code().map_or(full_bytes, |code| {
+                request_count
+                    * estimate_shard_record_bytes(
+                        full_bytes / request_count.max(1),
+                        code.get_shard_count(),
+                    )
+            }) as u64
         });
         while self.lane_bytes.pop_front_if(|(time, _)| *time + SECOND <= context.now).is_some() {}
         self.lane_bytes.push_back((context.now, sizes.sum()));

@@ -334,7 +334,7 @@ impl SnapshotFetch {
     ) {
         if let Some(fetch) = self.get_fetch_at(height).filter(|fetch| fetch.download.is_none()) {
             let pages =
-                executor.ledger.share_execution_pages(fetch.certificate.block.header.ledger_time);
+                executor.ledger.share_pages(fetch.certificate.block.header.ledger_time).into();
             context.run_task(Task::StorePages(fetch.certificate.clone(), missing.clone(), pages));
             fetch.download = Some(ChunkDownload::new(fetch.certificate.clone(), missing));
         }
@@ -342,7 +342,7 @@ impl SnapshotFetch {
 
     pub fn handle_pages_stored(&mut self, height: Height, indexes: &[u32]) {
         if let Some(Fetch { download: Some(download), .. }) = self.get_fetch_at(height) {
-            tracing::info!(height, page_count = indexes.len(), "reused the own duplicate table");
+            tracing::info!(height, page_count = indexes.len(), "reused pages of the own ledger");
             download.handle_pages_stored(indexes);
         }
     }

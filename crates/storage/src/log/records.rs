@@ -36,6 +36,8 @@ pub(super) fn decode_record(kind: FrameKind, payload: &[u8]) -> io::Result<Optio
             Record::Consensus { epoch, payload }
         }
         FrameKind::RejoinState => Record::RejoinState { is_rejoining: borsh::from_slice(payload)? },
-        FrameKind::SyncPoint | FrameKind::Seal | FrameKind::Chunk => return Ok(None),
+        FrameKind::SyncPoint | FrameKind::Seal | FrameKind::Chunk | FrameKind::ChunkPrefix => {
+            return Ok(None);
+        }
     }))
 }

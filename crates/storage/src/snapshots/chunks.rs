@@ -1,4 +1,6 @@
 //! Snapshot chunks, one file each. Snapshots share an unchanged chunk through a hard link.
+//!
+//! A file has a `Chunk` frame, and may have a `ChunkPrefix` frame after it.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -11,13 +13,17 @@ use wulan_types::{
 };
 
 use crate::error::{PathContext, create_data_error};
-use crate::file_system::{OpenMode, allow_missing};
+use crate::file_system::{File, OpenMode, allow_missing};
 use crate::frame::{FrameGroup, FrameKind, HEADER_BYTES, Marker, read_frame};
 use crate::layout::Layout;
 use crate::manifest::StoredSnapshot;
 
 /// A shared chunk is never written again, so it is read back once in this many snapshots.
 const SCRUB_PERIOD: u8 = 64;
+
+/// The payload of a `ChunkPrefix` frame: the digest of the chunk, and the length and CRC-32 of its prefix.
+type Prefix = (Digest, u32, u32);
+const PREFIX_FRAME_BYTES: usize = HEADER_BYTES + size_of::<Prefix>();
 
 /// The stored chunks by digest. A chunk that it lacks is only written again.
 #[derive(Default)]
@@ -108,18 +114,30 @@ impl ChunkStore {
         self.chunk_index.lock().insert_chunk(height, index, digest, length.unwrap_or(0));
     }
 
-    pub fn write_chunk(&self, height: Height, index: u32, chunk: &Chunk) -> io::Result<()> {
+    pub fn write_chunk(
+        &self,
+        height: Height,
+        index: u32,
+        chunk: &Chunk,
+        prefix_length: Option<usize>,
+    ) -> io::Result<()> {
         if self.link_chunk(height, index, &chunk.digest) {
             return Ok(());
         }
         // The file is missing if a commit of a newer snapshot has deleted the directory.
-        if allow_missing(self.write_file(height, index, chunk))?.is_some() {
+        if allow_missing(self.write_file(height, index, chunk, prefix_length))?.is_some() {
             self.index_chunk(height, index, chunk.digest);
         }
         Ok(())
     }
 
-    fn write_file(&self, height: Height, index: u32, chunk: &Chunk) -> io::Result<()> {
+    fn write_file(
+        &self,
+        height: Height,
+        index: u32,
+        chunk: &Chunk,
+        prefix_length: Option<usize>,
+    ) -> io::Result<()> {
         let (file_system, path) = (&self.layout.file_system, self.get_chunk_path(height, index));
         // A restarted replica writes the snapshots of replayed heights again.
         if let Some(file) = allow_missing(file_system.open_file(&path, OpenMode::Read))? {
@@ -134,6 +152,11 @@ impl ChunkStore {
         }
         let mut group = FrameGroup::new(self.get_chunk_marker(), 0);
         group.push_frame(FrameKind::Chunk, chunk.bytes.clone())?;
+        if let Some(length) = prefix_length {
+            let prefix: Prefix =
+                (chunk.digest, length as u32, crc32fast::hash(&chunk.bytes[..length]));
+            group.push_frame(FrameKind::ChunkPrefix, encode(&prefix))?;
+        }
         self.layout.create_parents(&path)?;
         let file = file_system.open_file(&path, OpenMode::Create)?;
         // The sync paces the snapshot: a log sync never queues behind more than one chunk.
@@ -151,14 +174,12 @@ impl ChunkStore {
         let path = self.get_chunk_path(height, index);
         let Ok(metadata) = self.layout.file_system.get_metadata(&source_path) else { return false };
         let is_trusted = metadata.length == length && !is_scrub_due;
+        let link_file = || self.layout.file_system.link_file(&source_path, &path);
         let is_linked = (is_trusted
             || self.verify_chunk(source_height, source_index, digest).is_ok())
             && (source_path == path
-                || self
-                    .layout
-                    .create_parents(&path)
-                    .and_then(|()| self.layout.file_system.link_file(&source_path, &path))
-                    .is_ok());
+                || link_file().is_ok()
+                || self.layout.create_parents(&path).and_then(|()| link_file()).is_ok());
         if is_linked {
             self.chunk_index.lock().insert_chunk(height, index, *digest, metadata.length);
         }
@@ -172,6 +193,48 @@ impl ChunkStore {
             .map_err(convert_to_damage)
             .with_path(&path)
             .inspect_err(|_| self.chunk_index.lock().remove_chunk(height, index))
+    }
+
+    fn read_verified_prefix(&self, file: &dyn File) -> Option<Chunk> {
+        let offset = file.get_metadata().ok()?.length.checked_sub(PREFIX_FRAME_BYTES as u64)?;
+        let payload =
+            read_frame(file, self.get_chunk_marker(), offset, FrameKind::ChunkPrefix).ok()?;
+        let (digest, length, checksum): Prefix = borsh::from_slice(&payload).ok()?;
+        let mut bytes = vec![0; length as usize];
+        file.read_exact_at(&mut bytes, HEADER_BYTES as u64).ok()?;
+        (crc32fast::hash(&bytes) == checksum).then(|| Chunk { bytes: bytes.into(), digest })
+    }
+
+    /// Returns the whole chunk unless it has an intact prefix.
+    pub fn read_prefix(&self, height: Height, index: u32) -> io::Result<Chunk> {
+        let file = self
+            .layout
+            .file_system
+            .open_file(&self.get_chunk_path(height, index), OpenMode::Read)?;
+        self.read_verified_prefix(&*file)
+            .map_or_else(|| self.read_chunk(height, index).map(Chunk::new), Ok)
+    }
+
+    fn get_damage_marker_path(&self) -> PathBuf {
+        self.layout.root.join("snapshots.damaged")
+    }
+
+    /// It needs no sync: without the marker, the same read fails again.
+    pub fn mark_damage(&self) {
+        if let Err(error) =
+            self.layout.file_system.open_file(&self.get_damage_marker_path(), OpenMode::Create)
+        {
+            tracing::error!(%error, "cannot record the damage of a snapshot");
+        }
+    }
+
+    /// Due once a committed snapshot is known to lack the damage.
+    pub fn clear_damage(&self) {
+        self.layout.file_system.remove_file(&self.get_damage_marker_path()).ok();
+    }
+
+    pub fn has_damage_marker(&self) -> io::Result<bool> {
+        self.layout.file_system.has_entry(&self.get_damage_marker_path())
     }
 
     /// A checksum does not depend on the position, so it passes the bytes of another chunk.
@@ -195,11 +258,17 @@ impl ChunkStore {
     }
 
     /// Checks the chunks of a committed snapshot. The valid ones can be linked even if one is not.
-    pub fn index_chunks(&self, manifest: &SnapshotManifest) -> io::Result<()> {
+    pub fn index_chunks(
+        &self,
+        manifest: &SnapshotManifest,
+        trusts_prefixes: bool,
+    ) -> io::Result<()> {
         let (height, digests) =
             (manifest.height, Vec::from_iter((0..).zip(&manifest.chunk_digests)));
         let results = self.layout.file_system.read_in_parallel(&digests, |&(index, digest)| {
-            self.verify_chunk(height, index, digest)?;
+            if !trusts_prefixes || self.read_prefix(height, index)?.digest != *digest {
+                self.verify_chunk(height, index, digest)?;
+            }
             self.index_chunk(height, index, *digest);
             Ok(())
         });

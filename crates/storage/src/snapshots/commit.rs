@@ -53,10 +53,10 @@ impl Snapshots {
     /// Returns the latest snapshot that is intact and whose log files are not deleted.
     pub fn select_snapshot(&self) -> io::Result<Option<(StoredSnapshot, SnapshotCertificate)>> {
         let (chunks, manifest) = (&self.parts.chunks, self.parts.manifest.get_manifest());
-        let mut selected = None;
+        let (mut selected, trusts_prefixes) = (None, !chunks.has_damage_marker()?);
         for &snapshot in manifest.snapshots.iter().rev() {
             let result = (chunks.read_certificate(&snapshot))
-                .and_then(|own| chunks.index_chunks(&own.manifest).map(|()| own));
+                .and_then(|own| chunks.index_chunks(&own.manifest, trusts_prefixes).map(|()| own));
             match result {
                 Ok(certificate) => {
                     let has_log = snapshot.replay_file >= manifest.first_log_file;
@@ -69,6 +69,9 @@ impl Snapshots {
                     self.damaged_heights.lock().insert(snapshot.height);
                 }
             }
+        }
+        if !trusts_prefixes && self.damaged_heights.lock().is_empty() {
+            chunks.clear_damage();
         }
         // No job runs yet, so every uncommitted snapshot is abandoned.
         self.delete_snapshots(&manifest, Height::MAX)?;
@@ -106,7 +109,9 @@ impl Snapshots {
             manifest.log_damage.lost_snapshot_height = None;
             manifest.snapshots = previous.into_iter().chain([snapshot]).collect();
         })?;
-        self.damaged_heights.lock().clear();
+        if !std::mem::take(&mut *self.damaged_heights.lock()).is_empty() {
+            chunks.clear_damage();
+        }
         chunks.advance_scrub();
         if is_disk_full {
             *self.leases.lock() = SnapshotLeases::default();

@@ -12,7 +12,18 @@ use crate::history::ReadError;
 
 pub trait SnapshotStore: Send + Sync {
     /// Stores one chunk of the snapshot at `height`. It writes no bytes if [`Self::link_chunk`] succeeds.
-    fn write_chunk(&self, height: Height, index: u32, chunk: &Chunk) -> io::Result<()>;
+    fn write_chunk(&self, height: Height, index: u32, chunk: &Chunk) -> io::Result<()> {
+        self.write_chunk_with_prefix(height, index, chunk, None)
+    }
+
+    /// Like [`Self::write_chunk`]. With a `prefix_length`, a start reads and verifies only that much.
+    fn write_chunk_with_prefix(
+        &self,
+        height: Height,
+        index: u32,
+        chunk: &Chunk,
+        prefix_length: Option<usize>,
+    ) -> io::Result<()>;
 
     /// Adds the chunk with `digest` to the snapshot at `height`, if any stored snapshot, committed
     /// or not, has it. Returns whether it did.
@@ -20,10 +31,13 @@ pub trait SnapshotStore: Send + Sync {
 
     fn read_chunk(&self, height: Height, index: u32) -> Result<Bytes, ReadError>;
 
-    /// Reads and hashes several chunks of the snapshot at `height`, possibly in parallel.
-    fn read_chunks(&self, height: Height, indexes: &[u32]) -> Vec<Result<Chunk, ReadError>> {
-        indexes.iter().map(|&index| self.read_chunk(height, index).map(Chunk::new)).collect()
-    }
+    /// Reads several chunks of the snapshot at `height`, possibly in parallel. Of one that was
+    /// written with a prefix, it returns only that, with the digest of the whole.
+    fn read_chunk_prefixes(&self, height: Height, indexes: &[u32])
+    -> Vec<Result<Chunk, ReadError>>;
+
+    /// Makes the next start verify every byte of its snapshot.
+    fn report_chunk_damage(&self);
 
     /// Reads parts of chunks that any stored snapshot has, possibly in parallel. It verifies nothing.
     fn read_chunk_ranges(&self, ranges: &[ChunkRange]) -> Vec<Option<Bytes>>;

@@ -223,3 +223,33 @@ fn a_chunk_with_the_valid_bytes_of_another_is_neither_loaded_nor_linked() {
     assert_eq!(harness.recovered.snapshot_height, None);
     assert!(!harness.store.link_chunk(20, 1, &hash_chunk(&create_chunks(10)[1])));
 }
+
+#[test]
+fn start_reads_only_the_prefix_of_a_chunk_until_damage_is_reported() {
+    for (marker, reports_damage, expected_height) in
+        [("prefix", false, 10), ("suffix", false, 20), ("suffix", true, 10)]
+    {
+        let directory = tempdir().unwrap();
+        let mut harness = Harness::open(directory.path(), &create_config(8192));
+        harness.append_blocks(&Chain::new(0), 1..=20);
+        harness.commit_snapshot(10);
+        let bytes = b"prefix, then suffix".to_vec();
+        let chunk = Chunk::new(bytes.clone());
+        harness.store.write_chunk_with_prefix(20, 0, &chunk, Some(6)).unwrap();
+        harness.store.commit_snapshot(&create_snapshot(20, &[bytes])).unwrap();
+        let prefix = harness.store.read_chunk_prefixes(20, &[0]).remove(0).unwrap();
+        assert_eq!((&prefix.bytes[..], prefix.digest), (&b"prefix"[..], chunk.digest));
+        let path = directory.path().join("snapshots/000000000020/000000.chunk");
+        let mut contents = std::fs::read(&path).unwrap();
+        let offset = contents.windows(6).position(|window| window == marker.as_bytes()).unwrap();
+        contents[offset] ^= 1;
+        std::fs::write(path, contents).unwrap();
+        if reports_damage {
+            harness.store.report_chunk_damage();
+        }
+        drop(harness);
+        for _ in 0..2 {
+            assert_eq!(recover_directory(directory.path()).snapshot_height, Some(expected_height));
+        }
+    }
+}

@@ -17,7 +17,9 @@ use wulan_types::{BankId, Lifetime, Micros};
 
 use self::log::RecordLog;
 use self::page::EXTENT_LENGTH;
-pub use self::page::{REFERENCE_PAGE_BYTES, REFERENCE_PAGE_LENGTH, encode_reference_pages};
+pub use self::page::{
+    REFERENCE_PAGE_BYTES, REFERENCE_PAGE_LENGTH, encode_reference_pages, find_index_length,
+};
 pub(crate) use self::page::{REFERENCE_PAGE_TAG, TableId};
 pub(super) use self::reads::TableLookup;
 pub use self::reads::{ReferenceExtents, ReferenceReads};

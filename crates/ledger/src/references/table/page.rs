@@ -37,6 +37,16 @@ pub(super) const INDEX_BYTES: usize = HEADER_BYTES + PAGE_EXTENTS * SUMMARY_BYTE
 /// The length of a full page's chunk.
 pub const REFERENCE_PAGE_BYTES: usize = INDEX_BYTES + REFERENCE_PAGE_LENGTH * RECORD_BYTES;
 
+const _: () = assert!(
+    !(INDEX_BYTES - HEADER_BYTES).is_multiple_of(RECORD_BYTES),
+    "no tail page has the length of an index"
+);
+
+/// Returns how much of `chunk` a restore needs, if it is a full page.
+pub fn find_index_length(chunk: &[u8]) -> Option<usize> {
+    (chunk.len() == REFERENCE_PAGE_BYTES && chunk[0] == REFERENCE_PAGE_TAG).then_some(INDEX_BYTES)
+}
+
 /// The first bytes of a key.
 pub(super) type KeyPrefix = [u8; 6];
 
@@ -90,9 +100,11 @@ impl Page {
         Self { id, records: bytes.into(), index: OnceLock::new() }
     }
 
+    /// `bytes` may end after the index of a full page.
     pub fn decode_chunk(Chunk { bytes, digest }: &Chunk) -> Result<Self, DecodeError> {
         let (_tag, id) = <(u8, TableId)>::deserialize(&mut &bytes[..])?;
-        let (length, is_full) = (bytes.len(), bytes.len() == REFERENCE_PAGE_BYTES);
+        let (length, is_full) =
+            (bytes.len(), [INDEX_BYTES, REFERENCE_PAGE_BYTES].contains(&bytes.len()));
         let offset = if is_full { INDEX_BYTES } else { HEADER_BYTES };
         let (index, records) = (bytes.slice(..offset), bytes.slice(offset..));
         let is_valid = match index.split_last_chunk() {
@@ -131,6 +143,11 @@ impl Page {
 
     pub fn is_full(&self) -> bool {
         self.get_encodings().len() == REFERENCE_PAGE_LENGTH
+    }
+
+    /// Returns whether this is a full page, or its index.
+    pub fn has_summaries(&self) -> bool {
+        self.get_index().bytes.len() == INDEX_BYTES
     }
 
     /// Returns this page if it is full, and otherwise its tail pages.

@@ -26,6 +26,11 @@ pub struct ReferenceEviction {
 }
 
 impl TableSnapshot {
+    /// They stand for payments in a measurement, which an empty disk could not derive from the genesis.
+    pub fn omit_synthetic_pages(&mut self) {
+        self.synthetic_page_count = 0;
+    }
+
     /// Returns the full pages that no earlier snapshot has stored, unless they have expired.
     fn iterate_new_pages(&self) -> impl Iterator<Item = Arc<Page>> {
         (0..self.synthetic_page_count)
@@ -36,14 +41,14 @@ impl TableSnapshot {
 
     /// Omits the full pages that have expired, whose presence depends on local history. The open
     /// page always stays, since its length decides where later pages start.
-    pub fn encode_chunks(&self) -> impl Iterator<Item = SnapshotChunk> {
+    pub fn encode_chunks(&self) -> impl Iterator<Item = SnapshotChunk<'_>> {
         let tail_pages = self.log.encode_open_page().split_page().map(Arc::new);
         (self.stored.iterate_digests())
             .skip(self.stored.count_expired_pages(self.horizon))
-            .map(|digest| SnapshotChunk { digest, bytes: None })
-            .chain(
-                self.iterate_new_pages().chain(tail_pages).map(|page| page.create_chunk().into()),
-            )
+            .map(|digest| SnapshotChunk::new(digest, || None))
+            .chain(self.iterate_new_pages().chain(tail_pages).map(|page| {
+                SnapshotChunk::new(page.get_index().digest, move || Some(page.create_chunk().bytes))
+            }))
     }
 
     pub fn prepare_eviction(&self) -> Option<ReferenceEviction> {
@@ -98,8 +103,12 @@ impl ReferenceTables {
         let table = (self.0.get_mut(page.id.get_index()))
             .ok_or_else(|| DecodeError(format!("bank {} does not exist", page.id.bank)))?;
         let stored = Arc::make_mut(&mut table.stored);
-        if is_stored && page.is_full() && table.log.count_records() == 0 {
+        if is_stored && page.has_summaries() && table.log.count_records() == 0 {
             stored.add_page(page.get_index());
+        } else if page.has_summaries() && !page.is_full() {
+            return Err(DecodeError(
+                "a reference page that belongs in memory has no records".into(),
+            ));
         } else {
             // The tail pages are a table's last, so the next table can reuse the memory of the sort.
             stored.flush_pages();

@@ -25,6 +25,8 @@ use self::usage::Usage;
 use crate::ledger_time::MAX_CLOCK_STEP;
 
 const MAX_SEGMENT_BYTES: u64 = 256 << 20;
+/// A snapshot closes a segment of this size.
+const LARGE_SEGMENT_BYTES: u64 = 32 << 20;
 const MAX_SEGMENT_BLOCKS: u64 = 65_536;
 /// Members store up to one segment beyond the retention.
 const SEGMENTS_PER_RETENTION: u64 = 8;
@@ -306,6 +308,13 @@ impl HistoryState {
         let duration_s =
             self.policy.duration_s.map_or(u64::MAX, |own| own / SEGMENTS_PER_RETENTION);
         duration_s.clamp(1, self.policy.max_segment_duration_s) * SECOND
+    }
+
+    /// Closes a large open segment at a snapshot, which would otherwise copy it into fragments.
+    pub fn close_large_segment(&mut self, height: Height, digest: Digest) {
+        if self.open_bytes >= LARGE_SEGMENT_BYTES {
+            self.close_segment(height, digest);
+        }
     }
 
     fn close_segment(&mut self, last_height: Height, last_digest: Digest) {

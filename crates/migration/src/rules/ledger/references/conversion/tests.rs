@@ -74,7 +74,7 @@ impl OldCluster {
             .encode_chunks()
             .last()
             .unwrap()
-            .bytes
+            .encode_bytes()
             .unwrap();
         let mut rest = &initial[..];
         let end = std::iter::from_fn(|| SnapshotItem::deserialize(&mut rest).ok()).last();
