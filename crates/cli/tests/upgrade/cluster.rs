@@ -242,7 +242,8 @@ impl Cluster {
             &home.data_directory,
             cluster_id,
             bank,
-            home.config.storage,
+            // A direct write repeats the log's last page, which would undo damage that a test injects.
+            wulan_storage::StorageConfig { direct_io: false, ..home.config.storage },
         )
         .unwrap()
     }
