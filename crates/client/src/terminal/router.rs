@@ -307,7 +307,16 @@ impl Router {
                     && selector.has_answer_since(attempt.sent_at))
         };
         let mut is_failover = submission.list_waiting().all(is_lost);
-        let is_hedge = !is_search && submission.list_waiting().next().is_some();
+        // A replica that has answered a later request is not as slow as this one, whatever it reports.
+        let faster_replica =
+            self.list_answering_replicas(now, selector, submission).find(|&replica| {
+                is_failover
+                    && submission.find_attempt(replica).is_none()
+                    && !self.is_overloaded(now, selector)
+                    && now >= submission.submitted_at + loss_timeout
+            });
+        let is_hedge =
+            !is_search && faster_replica.is_none() && submission.list_waiting().next().is_some();
         let targets = if is_search {
             self.list_search_targets(
                 now,
@@ -316,6 +325,8 @@ impl Router {
                 (now - search_at) / round,
                 loss_timeout,
             )
+        } else if let Some(replica) = faster_replica {
+            vec![replica]
         } else {
             // In a slow cluster, an older report of the standby is probably still true.
             let report_time = if is_failover { now } else { now.saturating_sub(2 * round) };
@@ -346,6 +357,19 @@ impl Router {
         }
     }
 
+    /// Lists the replicas that have answered a request which is no older than `submission`.
+    fn list_answering_replicas(
+        &self,
+        now: Micros,
+        selector: &ReplicaSelector,
+        submission: &Submission,
+    ) -> impl Iterator<Item = ReplicaId> {
+        self.order.iter().copied().filter(move |&replica| {
+            selector.has_answered_since(submission.submitted_at, replica)
+                && !selector.is_avoided(now, replica)
+        })
+    }
+
     /// Returns a connected replica for a copy of `submission`, if all that have it are late.
     fn find_hedge_target(
         &self,
@@ -354,10 +378,7 @@ impl Router {
         submission: &Submission,
         report_time: Micros,
     ) -> Option<ReplicaId> {
-        let answering = self.order.iter().copied().filter(|&replica| {
-            selector.has_answered_since(submission.submitted_at, replica)
-                && !selector.is_avoided(now, replica)
-        });
+        let answering = self.list_answering_replicas(now, selector, submission);
         answering.chain(self.list_active_replicas(now, selector)).find(|&replica| {
             submission.list_waiting().all(|attempt| {
                 attempt.replica != replica

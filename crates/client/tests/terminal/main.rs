@@ -347,3 +347,32 @@ fn absence_is_proved_although_ten_of_the_first_eleven_replicas_are_unresponsive(
     };
     assert!(matches!(completion, Completion::Absent(_)), "{completion:?}");
 }
+
+/// B390: the home replica drops one request, and every replica keeps reporting a delay.
+#[test]
+fn lost_request_goes_to_a_replica_that_has_answered_a_later_one() {
+    let (keys, mut terminals) = create_terminals(1, 1);
+    let terminal = &mut terminals[0];
+    let [lost, later] = [1, 2].map(|time| terminal.sign_request(time, READ, &[]).unwrap());
+    let (digest, receipt) = (lost.digest, create_receipt(&keys, &later));
+    let ticket = terminal.submit_request(1, lost, None, 30 * SECOND);
+    terminal.submit_request(2, later, Some(2), 30 * SECOND);
+    terminal.handle_message(3, 2, ServerMessage::Receipt(receipt));
+    terminal.drain_outputs().for_each(drop);
+    let resent_at = (1..100).map(|step| step * SECOND / 10).find(|&now| {
+        for replica in keys.committee.get_ids() {
+            terminal.handle_message(
+                now,
+                replica,
+                ServerMessage::Notice { digest, notice: Notice::Delayed },
+            );
+        }
+        if terminal.get_deadline(ticket) <= Some(now) {
+            terminal.handle_timer(now, ticket);
+        }
+        terminal
+            .drain_outputs()
+            .any(|output| matches!(output, Output::Send { replica: 2, hedge_age: None, .. }))
+    });
+    assert!(resent_at.is_some_and(|time| time < 5 * SECOND), "{resent_at:?}");
+}
