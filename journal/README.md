@@ -10,6 +10,7 @@ time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs) has
 - [Timeouts and failed leaders](consensus-timeouts.md)
 - [When votes are verified](vote-verification.md)
 - [Removing the hop through the leader](leaderless.md)
+- [Distant lanes under `leaderless`](distant-lanes.md)
 - [Ending an epoch with a closing cut](epoch-handover.md)
 - [Liveness against Byzantine leaders](byzantine-liveness.md)
 - [One monitor for leaders](leader-monitor.md)

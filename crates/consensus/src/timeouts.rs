@@ -20,6 +20,12 @@ const ROUND_TIMEOUT_MARGIN: Micros = 100 * MILLISECOND;
 const QUORUM_LAG_FACTOR: Micros = 3;
 /// Keeps the timeouts finite if more than f lanes have batches that no quorum will ack.
 const MAX_QUORUM_LAG: Micros = SECOND;
+/// `view_timeout_us` is from an earlier epoch, and a censor keeps newer reports out of the log. So
+/// it counts only up to this many commits, as the members measure them now, or the least cap.
+const VIEW_TIMEOUT_CAP_FACTOR: Micros = 4;
+const MIN_VIEW_TIMEOUT_CAP: Micros = 600 * MILLISECOND;
+/// Bounds the wait for a distant lane, since a faulty member can inflate its round trip.
+const MAX_EXTRA_DELAY: Micros = 150 * MILLISECOND;
 const MAX_LEVEL: u32 = 64;
 /// This many consecutive commits within the unscaled timeout lower the level by a quarter.
 const RECOVERY_COMMIT_COUNT: u32 = 4;
@@ -63,7 +69,8 @@ impl Timeouts {
         let environment = host.get_environment();
         self.round_trip = environment.get_quorum_round_trip().min(MAX_INPUT);
         self.sync_duration = environment.sync_us.min(MAX_INPUT);
-        self.block_interval = configuration.block_interval_us.min(MAX_INPUT);
+        self.block_interval =
+            configuration.block_interval_us.max(host.get_min_interval()).min(MAX_INPUT);
         self.slot_timeout = 3 * self.round_trip
             + 4 * self.sync_duration
             + configuration.fast_path_wait_us.min(MAX_INPUT)
@@ -72,7 +79,11 @@ impl Timeouts {
         let measured_timeout = self.slot_timeout
             + 2 * (self.round_trip + self.sync_duration)
             + 2 * self.block_interval;
-        let configured_timeout = configuration.view_timeout_us.min(MAX_INPUT);
+        let commit_duration =
+            host.get_claimed_commit_duration().unwrap_or(MAX_INPUT).min(MAX_INPUT);
+        let cap = VIEW_TIMEOUT_CAP_FACTOR * (commit_duration + 2 * self.block_interval);
+        let configured_timeout =
+            configuration.view_timeout_us.min(cap.clamp(MIN_VIEW_TIMEOUT_CAP, MAX_INPUT));
         self.quorum_lag =
             host.measure_quorum_lag().clamp(self.quorum_lag * 15 / 16, MAX_QUORUM_LAG);
         let lag_allowance = self.get_lag_allowance();
@@ -136,6 +147,16 @@ impl Timeouts {
 
     pub fn get_round_trip(&self) -> Micros {
         self.round_trip
+    }
+
+    pub fn get_block_interval(&self) -> Micros {
+        self.block_interval
+    }
+
+    /// Returns how much later than a quorum's the messages of `peer` arrive, if it sends any.
+    pub fn get_extra_delay(&self, host: &dyn Host, peer: ReplicaId) -> Micros {
+        let excess = host.get_environment().get_round_trip(peer).saturating_sub(self.round_trip);
+        if self.is_unresponsive(peer) { 0 } else { (excess / 2).min(MAX_EXTRA_DELAY) }
     }
 
     /// Returns the wait that the late voters of a quorum explain, whoever leads.

@@ -158,6 +158,15 @@ impl Host for InstanceHost<'_> {
         self.is_closing
     }
 
+    fn get_min_interval(&self) -> Micros {
+        self.mempool.get_congestion_interval()
+    }
+
+    fn get_claimed_commit_duration(&self) -> Option<Micros> {
+        let own_duration = wulan_consensus::estimate_commit_duration(&self.context.environment);
+        self.context.peers.find_commit_duration(own_duration)
+    }
+
     fn create_cut(&mut self, must_be_available: bool) -> Option<Cut> {
         let now = self.context.now;
         // The next epoch's blocks wait for the closing cut, so it is not paced.

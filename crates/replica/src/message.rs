@@ -136,6 +136,8 @@ pub struct Progress {
     pub unprobed_peers: wulan_types::ReplicaSet,
     /// The peers whose answer to the handshake the sender's process has received.
     pub answered_peers: wulan_types::ReplicaSet,
+    /// See [`wulan_consensus::estimate_commit_duration`].
+    pub commit_duration_us: u32,
     /// The rest is only for the operator's status.
     pub state: ReplicaState,
     /// The latest epoch that it has entered.

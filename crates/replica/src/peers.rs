@@ -1,7 +1,7 @@
 //! When each peer was last heard, and what it claims to hold.
 
 use wulan_types::{
-    Epoch, Height, IntervalLimit, MILLISECOND, Micros, ReplicaId, ReplicaSet, Tally,
+    Epoch, Height, IntervalLimit, MILLISECOND, Micros, ReplicaId, ReplicaSet, Tally, Threshold,
 };
 
 use crate::Progress;
@@ -112,6 +112,15 @@ impl Peers {
             .collect();
         offsets[usize::from(own_id)] = Some(own_offset_us);
         *offsets.select_nth_unstable((self.peers.len() - 1) / 2).1
+    }
+
+    /// Returns the highest `commit_duration_us` that f + 1 members claim, of which one is correct.
+    pub fn find_commit_duration(&self, own_duration: Micros) -> Option<Micros> {
+        let peers = self.peers.iter().filter(|peer| peer.is_progress_current);
+        let claims = peers.map(|peer| peer.progress.commit_duration_us.into());
+        let mut durations: Vec<_> = claims.chain([own_duration]).collect();
+        durations.sort_unstable();
+        durations.into_iter().nth_back(Threshold::Timeout.get_size(self.peers.len()) - 1)
     }
 
     pub fn record_checkpoint(&mut self, id: ReplicaId, height: Height) {

@@ -5,7 +5,11 @@
 //! local monotonic clock. Each member moves towards the midpoint of the schedules that remain
 //! without the f earliest and the f latest, so faulty members cannot pull it outside the correct ones.
 
-use wulan_types::{Micros, ReplicaId, Slot};
+use wulan_types::{Micros, ReplicaId, SECOND, Slot};
+
+fn clamp_interval(interval: Micros) -> Micros {
+    interval.clamp(2, SECOND)
+}
 
 pub struct RoundClock {
     interval: Micros,
@@ -22,7 +26,7 @@ pub struct RoundClock {
 impl RoundClock {
     pub fn new(replica_count: usize, interval: Micros, first_round_at: Micros) -> Self {
         Self {
-            interval,
+            interval: clamp_interval(interval),
             fault_bound: wulan_types::get_fault_bound(replica_count),
             next_round: 1,
             due_at: first_round_at,
@@ -30,6 +34,10 @@ impl RoundClock {
             resumed_round: 1,
             samples: vec![(0, 0); replica_count],
         }
+    }
+
+    pub fn set_interval(&mut self, interval: Micros) {
+        self.interval = clamp_interval(interval);
     }
 
     pub fn get_next_round(&self) -> Slot {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use wulan_types::{
-    Availability, MILLISECOND, Micros, Observation, ReplicaId, ReplicaSet, SECOND, Slot, Threshold,
+    Availability, MILLISECOND, Micros, Observation, ReplicaId, ReplicaSet, Slot, Threshold,
 };
 
 use crate::context::Context;
@@ -26,6 +26,8 @@ pub struct LagMonitor {
     rounds: BTreeMap<Slot, RoundArrivals>,
     /// Each lane's headers that are not ready, by round.
     waiting_headers: Vec<BTreeMap<Slot, Arc<RoundHeader>>>,
+    /// How much later than a quorum each lane's link lets it be ready.
+    extra_delays: Vec<Micros>,
     /// The time in which a round was overdue, minus the later time in which none was.
     overdue_time: Micros,
     updated_at: Micros,
@@ -44,8 +46,15 @@ impl LagMonitor {
         Self {
             rounds: BTreeMap::new(),
             waiting_headers: vec![BTreeMap::new(); replica_count],
+            extra_delays: vec![0; replica_count],
             overdue_time: 0,
             updated_at: now,
+        }
+    }
+
+    pub fn update_extra_delays(&mut self, context: &Context, host: &dyn Host) {
+        for (lane, delay) in (0..).zip(&mut self.extra_delays) {
+            *delay = context.timeouts.get_extra_delay(host, lane);
         }
     }
 
@@ -95,36 +104,43 @@ impl LagMonitor {
 
     /// Returns when `lane` is late for `round`, for which it is not ready. Its timeout runs from its
     /// first such round, so the later rounds of a stall do not wait again.
-    pub fn compute_deadline(
-        &self,
-        context: &Context,
-        host: &dyn Host,
-        round: Slot,
-        lane: ReplicaId,
-    ) -> Micros {
+    pub fn compute_deadline(&self, context: &Context, round: Slot, lane: ReplicaId) -> Micros {
         let earlier_rounds = self.rounds.range(..=round).rev().map(|(_, arrivals)| arrivals);
         let missed_rounds =
             earlier_rounds.take_while(|arrivals| !arrivals.ready_times.contains_key(&lane));
         let expected_at =
             missed_rounds.filter_map(|arrivals| arrivals.quorum_at).min().unwrap_or(0);
-        let excess = host
-            .get_environment()
-            .get_round_trip(lane)
-            .saturating_sub(context.timeouts.get_round_trip());
-        expected_at + excess.min(SECOND) / 2 + context.timeouts.get_lane_timeout()
+        expected_at + self.extra_delays[usize::from(lane)] + context.timeouts.get_lane_timeout()
     }
 
-    /// Returns the active lanes that were not ready for `round` within `max_lag` of a quorum.
-    pub fn find_late_lanes(&self, context: &Context, round: Slot, max_lag: Micros) -> ReplicaSet {
+    /// Returns the active lanes that were not ready for `round` within `max_lag` of when their links
+    /// allowed, as far as that is known at `now`.
+    pub fn find_late_lanes(
+        &self,
+        context: &Context,
+        now: Micros,
+        round: Slot,
+        max_lag: Micros,
+    ) -> ReplicaSet {
         let Some(RoundArrivals { ready_times, quorum_at: Some(quorum_at) }) =
             self.rounds.get(&round)
         else {
             return ReplicaSet::default();
         };
         let is_late = |lane: &ReplicaId| {
-            ready_times.get(lane).is_none_or(|time| time.saturating_sub(*quorum_at) > max_lag)
+            let expected_at = quorum_at + self.extra_delays[usize::from(*lane)];
+            ready_times.get(lane).unwrap_or(&now).saturating_sub(expected_at) > max_lag
         };
         context.configuration.active_lanes.iter().copied().filter(is_late).collect()
+    }
+
+    /// Returns the active lanes that are not ready for `round`.
+    pub fn find_missing_lanes(&self, context: &Context, round: Slot) -> ReplicaSet {
+        let arrivals = self.rounds.get(&round);
+        let is_missing = |lane: &ReplicaId| {
+            arrivals.is_none_or(|arrivals| !arrivals.ready_times.contains_key(lane))
+        };
+        context.configuration.active_lanes.iter().copied().filter(is_missing).collect()
     }
 
     /// Accounts for the time since the previous call, and returns whether rounds have been overdue
@@ -138,8 +154,11 @@ impl LagMonitor {
         let elapsed = now.saturating_sub(self.updated_at).min(MAX_UPDATE_INTERVAL);
         self.updated_at = now;
         let quorum_at = blocked_round.and_then(|round| self.get_quorum_time(round));
+        let lanes = context.configuration.active_lanes.iter();
+        let extra_delay =
+            lanes.map(|&lane| self.extra_delays[usize::from(lane)]).max().unwrap_or(0);
         self.overdue_time = match quorum_at {
-            Some(time) if time + context.timeouts.get_round_allowance() < now => {
+            Some(time) if time + extra_delay + context.timeouts.get_round_allowance() < now => {
                 self.overdue_time + elapsed
             }
             _ => self.overdue_time.saturating_sub(elapsed),

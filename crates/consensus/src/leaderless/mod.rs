@@ -14,8 +14,8 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use wulan_types::{
-    Cut, MILLISECOND, Micros, Observation, Recipients, ReplicaId, ReplicaSet, SECOND, Slot,
-    Threshold, VoteKind,
+    Cut, MILLISECOND, Micros, Observation, Recipients, ReplicaId, ReplicaSet, Slot, Threshold,
+    VoteKind,
 };
 
 use self::clock::RoundClock;
@@ -70,7 +70,7 @@ fn get_first_retained_round(context: &Context) -> Slot {
 impl Rounds {
     pub fn new(setup: &Setup) -> Self {
         let replica_count = setup.keyring.committee.get_size();
-        let interval = setup.configuration.block_interval_us.clamp(2, SECOND);
+        let interval = setup.configuration.block_interval_us;
         let lead = setup.configuration.get_round_lead(setup.keyring.own_id);
         let first_round_at = setup.first_round_at.unwrap_or(setup.now).saturating_sub(lead);
         Self {
@@ -85,6 +85,12 @@ impl Rounds {
             closing_round_count: 0,
             fetch_count: 0,
         }
+    }
+
+    /// Follows the timeouts' latest measurements.
+    pub fn update_timing(&mut self, context: &Context, host: &dyn Host) {
+        self.clock.set_interval(context.timeouts.get_block_interval());
+        self.lag_monitor.update_extra_delays(context, host);
     }
 
     pub fn get_deadline(&self) -> Option<Micros> {
@@ -251,9 +257,8 @@ impl Rounds {
         self.lane_deadline = None;
         for round in self.timed_round.max(*open_rounds.start())..=*open_rounds.end() {
             self.lag_monitor.get_quorum_time(round)?;
-            let lanes = self.lag_monitor.find_late_lanes(context, round, Micros::MAX);
-            let compute_deadline =
-                |lane| self.lag_monitor.compute_deadline(context, host, round, lane);
+            let lanes = self.lag_monitor.find_missing_lanes(context, round);
+            let compute_deadline = |lane| self.lag_monitor.compute_deadline(context, round, lane);
             self.lane_deadline =
                 lanes.list_members().map(compute_deadline).max().filter(|&time| time > now);
             if self.lane_deadline.is_some() {
@@ -337,16 +342,13 @@ impl Rounds {
         host: &mut dyn Host,
         open_rounds: RangeInclusive<Slot>,
     ) {
-        let due_before = host.get_time().saturating_sub(context.timeouts.get_round_allowance() / 2);
+        let (now, max_lag) = (host.get_time(), context.timeouts.get_round_allowance() / 2);
         let list_awaited_lanes = |round| {
-            let late_lanes = self.lag_monitor.find_late_lanes(context, round, Micros::MAX);
+            let late_lanes = self.lag_monitor.find_late_lanes(context, now, round, max_lag);
             let awaited_lanes = late_lanes.subtract(self.get_omitted_lanes(context, round));
             awaited_lanes.list_members().map(move |lane| (round, lane))
         };
         let missing: Vec<_> = open_rounds
-            .filter(|&round| {
-                self.lag_monitor.get_quorum_time(round).is_some_and(|time| time < due_before)
-            })
             .flat_map(list_awaited_lanes)
             .filter(|&(round, lane)| self.get_header(round, lane).is_none())
             .take(MAX_FETCHED_HEADERS)
@@ -384,8 +386,8 @@ impl Rounds {
     /// suffices, because a lane that was just in time here may have been late elsewhere.
     pub fn list_failed_lanes(&self, context: &Context, blocked_round: Option<Slot>) -> ReplicaSet {
         let max_lag = context.timeouts.get_round_allowance() / 2;
-        let late_lanes =
-            blocked_round.map(|round| self.lag_monitor.find_late_lanes(context, round, max_lag));
+        let late_lanes = blocked_round
+            .map(|round| self.lag_monitor.find_late_lanes(context, Micros::MAX, round, max_lag));
         let active_lanes = context.configuration.active_lanes.iter().copied();
         let failed_lanes = active_lanes.filter(|&lane| context.has_failed(lane)).collect();
         late_lanes.unwrap_or_default().unite(failed_lanes)

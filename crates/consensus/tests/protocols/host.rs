@@ -22,6 +22,7 @@ pub struct TestHost {
     pub unresponsive_since: Vec<Option<Micros>>,
     /// `None` if the host creates no cuts.
     pub cut_interval: Option<Micros>,
+    pub min_interval: Micros,
     pub next_cut_at: Micros,
     /// Differs for each cut and each twin.
     pub next_position: u64,
@@ -83,6 +84,10 @@ impl Host for TestHost {
 
     fn was_replaced(&self, member: ReplicaId) -> bool {
         self.replaced_leader == Some(member)
+    }
+
+    fn get_min_interval(&self) -> Micros {
+        self.min_interval
     }
 
     fn create_cut(&mut self, must_be_available: bool) -> Option<Cut> {

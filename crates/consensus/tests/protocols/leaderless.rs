@@ -372,3 +372,46 @@ fn epoch_closes_once_all_lanes_have_decided_or_a_weak_quorum_has_waited() {
         assert_eq!(closing.map(|(&slot, _)| slot), expected_slot);
     }
 }
+
+/// Returns a cluster in which lane 6 has a round trip of 250 ms to all others.
+fn create_cluster_with_distant_lane() -> Cluster {
+    let mut cluster = create_cluster(7, 7);
+    cluster.extra_delays.insert(6, 100 * MILLISECOND);
+    for (index, peer) in (0..6).flat_map(|index| [(index, 6), (6, index)]) {
+        cluster.nodes[index].host.environment.links[peer].round_trip_us = 250 * MILLISECOND;
+    }
+    cluster
+}
+
+#[test]
+fn distant_lane_stays_in_every_cut() {
+    let mut cluster = create_cluster_with_distant_lane();
+    cluster.run_for(2 * SECOND);
+    assert_eq!((cluster.get_instance(1).get_view(), cluster.fallback_causes.len()), (0, 0));
+    assert!(cluster.commits.len() > 50);
+    assert!(cluster.commits.values().all(|(cut, _)| cut.tips[6].position > 0));
+}
+
+/// Only some members have measured its long round trip, and their positions are needed.
+#[test]
+fn crashed_distant_lane_is_omitted_without_a_fallback() {
+    let mut cluster = create_cluster(7, 7);
+    for index in 0..2 {
+        cluster.nodes[index].host.environment.links[6].round_trip_us = 900 * MILLISECOND;
+    }
+    cluster.crash_node(6, true);
+    cluster.run_for(2 * SECOND);
+    assert_omission(&cluster, 6);
+}
+
+#[test]
+fn rounds_follow_the_least_interval_of_the_hosts() {
+    let mut cluster = create_cluster(4, 4);
+    cluster.run_for(SECOND / 2);
+    cluster.nodes.iter_mut().for_each(|node| node.host.min_interval = 100 * MILLISECOND);
+    let earlier_count = cluster.nodes[0].host.round_times.len();
+    cluster.run_for(2 * SECOND);
+    let round_count = cluster.nodes[0].host.round_times.len() - earlier_count;
+    assert!((18..=24).contains(&round_count), "round_count is {round_count}");
+    assert_eq!(cluster.get_instance(1).get_view(), 0);
+}

@@ -157,9 +157,8 @@ fn censor_whose_cut_is_refused_gets_no_further_view_timeout() {
     run_censor_after_slow_network(250.0);
 }
 
-/// Shows what remains of B270: one `view_timeout_us` of the slow network exceeds the bound.
+/// One `view_timeout_us` of the slow network exceeds the bound.
 #[test]
-#[should_panic(expected = "settlement bound exceeded")]
 fn view_timeout_of_a_slower_network_does_not_protect_a_censor() {
     run_censor_after_slow_network(600.0);
 }

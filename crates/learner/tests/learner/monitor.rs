@@ -405,3 +405,17 @@ fn leader_that_keeps_stalling_is_reported() {
         assert_eq!(is_reported, expected, "period_ms: {period_ms}");
     }
 }
+
+/// B291: in each epoch, view 0 of `leaderless` stalls for 180 ms before the same leader takes over.
+#[test]
+fn leader_of_a_fallback_is_not_charged_for_the_view_before() {
+    let mut watch = Watch::new(ProtocolKind::Pbft);
+    for _ in 0..10 {
+        watch.run_for(20, |_| 5);
+        watch.start_epoch();
+        watch.now += 180 * MILLISECOND;
+        watch.record_observation(Observation::Fallback { epoch: watch.configuration.epoch });
+        watch.run_for(5, |_| 180);
+    }
+    assert_eq!(watch.list_accused(), NOBODY);
+}

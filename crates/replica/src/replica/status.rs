@@ -33,6 +33,11 @@ impl Replica {
             snapshot_height: self.snapshots.get_height(),
             key_change_count: self.context.key_history.get_change_count(),
             load_permille: self.context.load_permille,
+            commit_duration_us: wulan_consensus::estimate_commit_duration(
+                &self.context.environment,
+            )
+            .try_into()
+            .unwrap_or(u32::MAX),
             declines_batches: self.declines_batches,
             stored_chunks: self.snapshot_fetch.get_stored_chunks(),
             watermark: self.executor.state.history.get_watermark(),

@@ -192,7 +192,12 @@ impl Cluster {
             if (self.filter)(index, peer_index, &mut message)
                 && !self.random.random_bool(self.loss_probability)
             {
-                let time = self.now + self.delay + self.random.random_range(0..=self.jitter);
+                let extra_delay =
+                    self.extra_delays.get(&index).max(self.extra_delays.get(&peer_index));
+                let time = self.now
+                    + self.delay
+                    + extra_delay.unwrap_or(&0)
+                    + self.random.random_range(0..=self.jitter);
                 self.schedule_event(time, peer_index, Event::Receive { from, message });
             }
         }

@@ -65,6 +65,8 @@ pub struct Cluster {
     pub now: Micros,
     pub random: ChaCha8Rng,
     pub delay: Micros,
+    /// Added to every message from or to one node, by its index.
+    pub extra_delays: BTreeMap<usize, Micros>,
     pub jitter: Micros,
     pub loss_probability: f64,
     pub sync_duration: Micros,
@@ -131,6 +133,7 @@ impl Cluster {
             now: 0,
             random: ChaCha8Rng::seed_from_u64(0),
             delay: 25 * MILLISECOND,
+            extra_delays: BTreeMap::new(),
             jitter: 0,
             loss_probability: 0.0,
             sync_duration: 0,
