@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 
-use crate::comparison::{CompareArguments, run_comparison};
+use crate::comparison::{CompareArguments, RegretArguments, run_comparison, run_regrets};
 use crate::run::{ReportArguments, RunArguments, run_report, run_scenario};
 use crate::simulation::{SimulateArguments, run_simulate};
 
@@ -20,6 +20,8 @@ pub enum LabCommand {
     Simulate(Box<SimulateArguments>),
     /// Compare policies and fixed protocols on one scenario
     Compare(Box<CompareArguments>),
+    /// Simulate scenarios under several policies, and print each one's ratio to the best fixed protocol
+    Regrets(RegretArguments),
     /// A load process of `lab run`
     #[command(hide = true)]
     Load { plan_file: PathBuf },
@@ -40,6 +42,7 @@ pub fn run_lab_command(command: LabCommand) -> Result<ExitCode> {
         LabCommand::Report(arguments) => run_report(&arguments),
         LabCommand::Simulate(arguments) => run_simulate(*arguments),
         LabCommand::Compare(arguments) => run_comparison(&arguments),
+        LabCommand::Regrets(arguments) => run_regrets(&arguments),
         LabCommand::Load { plan_file } => {
             crate::load::run_load(&plan_file).map(|()| ExitCode::SUCCESS)
         }

@@ -1,5 +1,6 @@
 //! `lab compare`: one scenario under several policies, in a table and a chart.
 
+mod regrets;
 mod setup;
 
 use std::path::PathBuf;
@@ -16,8 +17,9 @@ use crate::report::{
 };
 use crate::run::{HostOptions, ProcessOptions, RunArguments, run_host};
 use crate::scenario::{Scenario, ScenarioOptions};
-use crate::simulation::{Hardware, simulate_scenario};
+use crate::simulation::{ClusterHardware, simulate_scenario};
 use crate::summary::{Summary, format_milliseconds, format_table};
+pub use regrets::{RegretArguments, run_regrets};
 
 /// An infinite p99 enters a geometric mean as the time after which a request expires.
 const INFINITE_LATENCY_MS: f64 = 30_000.0;
@@ -161,8 +163,8 @@ impl CompareArguments {
         let summary = if self.simulate {
             let scenario = scenario_options.apply_overrides(scenario.clone())?;
             let hardware =
-                Hardware::read_file(self.hardware.as_deref(), scenario_options.rate_scale)?;
-            simulate_scenario(&scenario, &scenario_options, hardware)?
+                ClusterHardware::read_file(self.hardware.as_deref(), scenario_options.rate_scale)?;
+            simulate_scenario(&scenario, &scenario_options, &hardware, 0)?
         } else {
             let arguments = RunArguments {
                 scenario: self.scenario.clone(),

@@ -120,3 +120,53 @@ fn partitioned_arrivals_have_the_scenario_rate_and_mix() {
         }
     }
 }
+
+const UNEQUAL_LINKS: &str = r#"
+name = "unequal"
+seed = 1
+replicas = 4
+terminals = 4
+accounts = 8
+request_bytes = 256
+sites = { west = [0, 1], east = [2, 3] }
+[[phase]]
+name = "day"
+onset_s = 2
+duration_s = 3
+rate = [10, 20]
+rtt_ms = 100
+uplink = [{ replicas = [1], bandwidth_mbit = 5 }]
+link = [{ between = ["west", "east"], forward_delay_percent = 80, reverse_loss_percent = 2, loss_burst_ms = 30 }]
+fault = [{ kind = "crash", replicas = [3], at_s = 1 }]
+"#;
+
+#[test]
+fn links_have_directions_and_members_have_uplinks() {
+    let scenario = Scenario::parse_toml(UNEQUAL_LINKS).unwrap();
+    let [forward, reverse] = [(0, 2), (2, 0)].map(|(from, to)| scenario.get_link(1, from, to));
+    assert_eq!((forward.delay_us, forward.loss_fraction), (80_000, 0.0));
+    assert_eq!((reverse.delay_us, reverse.loss_fraction), (20_000, 0.02));
+    assert_eq!(reverse.loss_burst_us, 30_000);
+    assert_eq!([0, 1].map(|id| scenario.phases[1].get_bandwidth_mbit(id)), [None, Some(5.0)]);
+    let error = Scenario::parse_toml(&UNEQUAL_LINKS.replace("\"east\"]", "\"west\"]")).unwrap_err();
+    assert!(format!("{error:#}").contains("have no direction"), "{error:#}");
+}
+
+#[test]
+fn onset_takes_the_ramp_and_starts_the_faults() {
+    let scenario = Scenario::parse_toml(UNEQUAL_LINKS).unwrap();
+    let phases = scenario.phases.iter().map(|phase| (&*phase.name, phase.rate.get_bounds()));
+    assert_eq!(Vec::from_iter(phases), [("day_onset", [10.0, 20.0]), ("day", [20.0, 20.0])]);
+    let faults = scenario.list_faults().into_iter().map(|fault| (fault.start, fault.end));
+    assert_eq!(Vec::from_iter(faults), [(1_000_000, 5_000_000)]);
+}
+
+#[test]
+fn member_hardware_inherits_the_common_keys() {
+    let parse_toml = |text: &str| wulan_lab::simulation::ClusterHardware::parse_toml(text, 0.5);
+    let text = "core_count = 8\njitter_us = 9\n[[member]]\nreplicas = [2]\ncore_count = 2\n";
+    let member = parse_toml(text).unwrap().members[&2];
+    assert_eq!((member.core_count, member.jitter_us, member.request_weight), (2, 9, 2.0));
+    assert!(parse_toml(&format!("{text}cores = 2")).is_err());
+    assert!(parse_toml(&format!("{text}request_weight = 2")).is_err());
+}

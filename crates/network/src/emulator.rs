@@ -19,8 +19,10 @@ pub struct PeerConditions {
     pub delay_us: u64,
     /// A uniformly random extra delay of up to this much. Packets keep their order.
     pub jitter_us: u64,
-    /// Independent loss of each packet, in parts per million.
+    /// Lost packets, in parts per million.
     pub loss_ppm: u32,
+    /// All packets of an interval of this length are lost together. Zero makes losses independent.
+    pub loss_burst_us: u64,
     /// Packets that later ones overtake, in parts per million.
     pub reordering_ppm: u32,
     /// The extra delay of those packets.
@@ -72,6 +74,8 @@ pub(crate) struct EmulatedPath {
     conditions: PeerConditions,
     bandwidth_mbit: Option<u32>,
     isolated: bool,
+    /// The end of the current interval of `loss_burst_us`, and whether its packets are lost.
+    loss_interval: (Micros, bool),
     random: SmallRng,
 }
 
@@ -82,6 +86,7 @@ impl EmulatedPath {
             conditions: PeerConditions::default(),
             bandwidth_mbit: None,
             isolated: false,
+            loss_interval: (0, false),
             random: SmallRng::seed_from_u64(seed),
         }
     }
@@ -119,7 +124,11 @@ impl EmulatedPath {
             }
             None => now,
         };
-        (!self.sample_event(self.conditions.loss_ppm)).then_some(departure)
+        let PeerConditions { loss_ppm, loss_burst_us, .. } = self.conditions;
+        if loss_burst_us == 0 || now >= self.loss_interval.0 {
+            self.loss_interval = (now.saturating_add(loss_burst_us), self.sample_event(loss_ppm));
+        }
+        (!self.loss_interval.1).then_some(departure)
     }
 
     /// Returns when `bytes` of a stream, which cannot be dropped, arrive.

@@ -241,14 +241,16 @@ impl Supervisor {
         let peers = (0..scenario.replicas as ReplicaId).map(|peer| {
             let link = scenario.get_link(phase_index, self.replica_id, peer);
             PeerConditions {
-                delay_us: link.round_trip_us / 2,
+                delay_us: link.delay_us,
+                loss_burst_us: link.loss_burst_us,
                 jitter_us: link.jitter_us / 2,
                 loss_ppm: (link.loss_fraction * 1e6).round() as u32,
                 ..PeerConditions::default()
             }
         });
-        let bandwidth_mbit =
-            scenario.phases[phase_index].bandwidth_mbit.map(|mbit| mbit.ceil() as u32);
+        let bandwidth_mbit = scenario.phases[phase_index]
+            .get_bandwidth_mbit(self.replica_id)
+            .map(|mbit| mbit.ceil() as u32);
         LinkConditions { peers: peers.collect(), bandwidth_mbit, isolated }
     }
 

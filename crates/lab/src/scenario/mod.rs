@@ -58,10 +58,13 @@ pub struct WorkloadMix {
 }
 
 /// An interval with one arrival rate or ramp, and one set of links.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Phase {
     pub name: String,
+    /// Parsing replaces this with a preceding phase of that duration, and of the same conditions.
+    #[serde(skip_serializing)]
+    pub onset_s: Option<f64>,
     pub duration_s: f64,
     pub rate: Rate,
     pub rtt_ms: f64,
@@ -69,11 +72,45 @@ pub struct Phase {
     pub jitter_ms: f64,
     #[serde(default)]
     pub loss_percent: f64,
+    pub loss_burst_ms: Option<f64>,
     pub bandwidth_mbit: Option<f64>,
+    #[serde(default, rename = "uplink", skip_serializing_if = "Vec::is_empty")]
+    pub uplinks: Vec<UplinkOverride>,
     #[serde(default, rename = "link")]
     pub links: Vec<LinkOverride>,
     #[serde(default, rename = "fault")]
     pub faults: Vec<Fault>,
+}
+
+/// Ends the name of a phase in which the cluster adapts to the conditions of the next one.
+pub const ONSET_SUFFIX: &str = "_onset";
+
+impl Phase {
+    /// Returns the limit on the egress of `replica`.
+    pub fn get_bandwidth_mbit(&self, replica: ReplicaId) -> Option<f64> {
+        let uplink = self.uplinks.iter().find(|uplink| uplink.replicas.contains(&replica));
+        uplink.map(|uplink| uplink.bandwidth_mbit).or(self.bandwidth_mbit)
+    }
+
+    /// Returns the phases that this one stands for. An onset takes the ramp and starts the faults.
+    fn split_onset(mut self) -> Vec<Self> {
+        let Some(duration_s) = self.onset_s.take() else { return vec![self] };
+        let name = format!("{}{ONSET_SUFFIX}", self.name);
+        let mut onset = Self { name, duration_s, ..self.clone() };
+        for fault in &mut onset.faults {
+            fault.for_s.get_or_insert(duration_s + self.duration_s - fault.at_s);
+        }
+        let rate = Rate::Constant(self.rate.get_bounds()[1]);
+        vec![onset, Self { rate, faults: Vec::new(), ..self }]
+    }
+}
+
+/// Replaces the phase's `bandwidth_mbit` for some members.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct UplinkOverride {
+    pub replicas: Vec<ReplicaId>,
+    pub bandwidth_mbit: f64,
 }
 
 /// Arrivals a second.
@@ -82,6 +119,12 @@ pub struct Phase {
 pub enum Rate {
     Constant(f64),
     Ramp([f64; 2]),
+}
+
+impl Default for Rate {
+    fn default() -> Self {
+        Self::Constant(0.0)
+    }
 }
 
 impl Rate {
@@ -95,23 +138,32 @@ impl Rate {
 }
 
 /// Replaces the phase's defaults between two sites. An absent key keeps the default.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct LinkOverride {
     pub between: [String; 2],
     pub rtt_ms: Option<f64>,
     pub jitter_ms: Option<f64>,
     pub loss_percent: Option<f64>,
+    pub loss_burst_ms: Option<f64>,
+    /// The share of the round trip that the direction from the first site to the second takes.
+    pub forward_delay_percent: Option<f64>,
+    /// The loss from the second site to the first, if it is not `loss_percent`.
+    pub reverse_loss_percent: Option<f64>,
 }
 
-/// The symmetric link between two replicas in one phase.
+/// The link from one replica to another in one phase.
 #[derive(Debug, Clone, Copy, Default, PartialEq)]
 pub struct Link {
     pub round_trip_us: Micros,
+    /// The part of the round trip in this direction.
+    pub delay_us: Micros,
     /// The largest uniform extra on the round trip.
     pub jitter_us: Micros,
-    /// The probability that a packet is lost, in each direction.
+    /// The probability that a packet is lost.
     pub loss_fraction: f64,
+    /// All packets of an interval of this length are lost together. Zero makes losses independent.
+    pub loss_burst_us: Micros,
 }
 
 /// Converts seconds to microseconds.
@@ -135,7 +187,8 @@ impl Scenario {
 
     /// Parses and validates the text of a scenario file.
     pub fn parse_toml(text: &str) -> Result<Self> {
-        let scenario: Self = toml::from_str(text)?;
+        let mut scenario: Self = toml::from_str(text)?;
+        scenario.phases = scenario.phases.into_iter().flat_map(Phase::split_onset).collect();
         scenario.validate_contents()?;
         Ok(scenario)
     }
@@ -166,7 +219,7 @@ impl Scenario {
         self.phases.iter().take_while(has_ended).count().min(self.phases.len() - 1)
     }
 
-    /// Returns the link between two replicas. A replica's link to itself has no delay or loss.
+    /// Returns the link from `first` to `second`. A replica's link to itself has no delay or loss.
     pub fn get_link(&self, phase_index: usize, first: ReplicaId, second: ReplicaId) -> Link {
         if first == second {
             return Link::default();
@@ -181,10 +234,17 @@ impl Scenario {
         let rtt_ms = link.and_then(|link| link.rtt_ms).unwrap_or(phase.rtt_ms);
         let jitter_ms = link.and_then(|link| link.jitter_ms).unwrap_or(phase.jitter_ms);
         let loss_percent = link.and_then(|link| link.loss_percent).unwrap_or(phase.loss_percent);
+        let is_reverse = link.is_some_and(|link| !is_in(&link.between[0], first));
+        let reverse_loss = link.filter(|_| is_reverse).and_then(|link| link.reverse_loss_percent);
+        let forward_percent = link.and_then(|link| link.forward_delay_percent).unwrap_or(50.0);
+        let delay_percent = if is_reverse { 100.0 - forward_percent } else { forward_percent };
+        let loss_burst_ms = link.and_then(|link| link.loss_burst_ms).or(phase.loss_burst_ms);
         Link {
             round_trip_us: convert_milliseconds(rtt_ms),
+            delay_us: convert_milliseconds(rtt_ms * delay_percent / 100.0),
             jitter_us: convert_milliseconds(jitter_ms),
-            loss_fraction: loss_percent / 100.0,
+            loss_fraction: reverse_loss.unwrap_or(loss_percent) / 100.0,
+            loss_burst_us: loss_burst_ms.map_or(0, convert_milliseconds),
         }
     }
 

@@ -43,6 +43,7 @@ impl ScenarioOptions {
         scenario.sites.values_mut().for_each(|ids| ids.retain(is_member));
         for phase in &mut scenario.phases {
             phase.rate = Rate::Ramp(phase.rate.get_bounds().map(|rate| rate * self.rate_scale));
+            phase.uplinks.iter_mut().for_each(|uplink| uplink.replicas.retain(is_member));
             phase.faults.retain_mut(|fault| match &mut fault.replicas {
                 FaultTargets::Leader => true,
                 FaultTargets::List(ids) => {

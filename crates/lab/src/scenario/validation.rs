@@ -12,6 +12,7 @@ use wulan_types::{
 use super::{Fault, FaultKind, FaultTargets, Phase, Scenario};
 
 const DURATION_S: RangeInclusive<f64> = 0.001..=86_400.0;
+const BANDWIDTH_MBIT: RangeInclusive<f64> = 0.001..=1_000_000.0;
 const DELAY_MS: RangeInclusive<f64> = 0.0..=60_000.0;
 
 fn check_range<T: PartialOrd + Display>(
@@ -82,7 +83,12 @@ impl Scenario {
             check_range("rate", rate, 0.0..=10_000_000.0)?;
         }
         check_link(Some(phase.rtt_ms), Some(phase.jitter_ms), Some(phase.loss_percent))?;
-        check_range("bandwidth_mbit", phase.bandwidth_mbit, 0.001..=1_000_000.0)?;
+        check_range("bandwidth_mbit", phase.bandwidth_mbit, BANDWIDTH_MBIT)?;
+        check_range("loss_burst_ms", phase.loss_burst_ms, DELAY_MS)?;
+        self.check_replica_ids(phase.uplinks.iter().flat_map(|uplink| &uplink.replicas))?;
+        for uplink in &phase.uplinks {
+            check_range("bandwidth_mbit", uplink.bandwidth_mbit, BANDWIDTH_MBIT)?;
+        }
         let mut site_pairs = BTreeSet::new();
         for link in &phase.links {
             let [left, right] = &link.between;
@@ -94,6 +100,13 @@ impl Scenario {
                 "the link between {left:?} and {right:?} appears twice"
             );
             check_link(link.rtt_ms, link.jitter_ms, link.loss_percent)?;
+            check_range("loss_burst_ms", link.loss_burst_ms, DELAY_MS)?;
+            check_range("forward_delay_percent", link.forward_delay_percent, 0.0..=100.0)?;
+            check_range("reverse_loss_percent", link.reverse_loss_percent, 0.0..=100.0)?;
+            ensure!(
+                left != right || link.forward_delay_percent.or(link.reverse_loss_percent).is_none(),
+                "the links inside {left:?} have no direction for forward_delay_percent or reverse_loss_percent"
+            );
         }
         phase.faults.iter().try_for_each(|fault| {
             self.check_fault(phase, fault).with_context(|| format!("in fault {}", fault.kind))

@@ -10,7 +10,9 @@ use anyhow::{Context, Result, ensure};
 use wulan_types::{MAX_REPLICAS, MILLISECOND, MIN_REPLICAS, Policy};
 
 use super::stored_plans::refresh_plans;
-use super::{Hardware, Plan, RunOutcome, SampleOptions, Sweep, run_plan, run_sweep, sample_plan};
+use super::{
+    ClusterHardware, Plan, RunOutcome, SampleOptions, Sweep, run_plan, run_sweep, sample_plan,
+};
 use crate::report::publish_summary;
 use crate::scenario::{Scenario, ScenarioOptions};
 use crate::summary::{Summary, convert_to_seconds};
@@ -95,13 +97,10 @@ impl SimulateArguments {
         };
         options.apply_overrides(sample_plan(0, sample_options).scenario)?;
         let epoch_duration_ms = self.epoch_duration_ms;
-        let hardware = Hardware::read_file(self.hardware.as_deref(), rate_scale)?;
+        let hardware = ClusterHardware::read_file(self.hardware.as_deref(), rate_scale)?;
         Ok(move |seed| match &scenario {
             Some(scenario) => {
-                let mut plan = Plan::from_scenario(scenario.clone(), policy, seed);
-                plan.set_hardware(hardware);
-                // Real hosts also wait for their start time, and make their first decision meanwhile.
-                plan.idle_start_us = 1_500 * MILLISECOND;
+                let mut plan = Plan::create_measurement(scenario.clone(), policy, seed, &hardware);
                 if let Some(duration_ms) = epoch_duration_ms {
                     plan.parameters.epoch_duration_us = duration_ms * MILLISECOND;
                 }
@@ -166,11 +165,11 @@ impl SimulateArguments {
 pub fn simulate_scenario(
     scenario: &Scenario,
     options: &ScenarioOptions,
-    hardware: Hardware,
+    hardware: &ClusterHardware,
+    seed: u64,
 ) -> Result<Summary> {
     scenario.validate_contents()?;
-    let mut plan = Plan::from_scenario(scenario.clone(), options.policy, 0);
-    plan.set_hardware(hardware);
+    let plan = Plan::create_measurement(scenario.clone(), options.policy, seed, hardware);
     let summary = run_plan(&plan, false).summary;
     Ok(Summary { rate_scale: options.rate_scale, ..summary })
 }

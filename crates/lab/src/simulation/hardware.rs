@@ -1,11 +1,12 @@
 //! The limits of the simulated machines.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use wulan_replica::{PeerMessage, Priority, TransferResponse};
-use wulan_types::Micros;
+use wulan_types::{Micros, ReplicaId};
 
 /// The part of a batch or a forward that does not grow with its requests.
 const MESSAGE_HEADER_BYTES: usize = 200;
@@ -38,6 +39,8 @@ pub struct Hardware {
     pub sync_us: Option<Micros>,
     /// What every third machine adds to each sync.
     pub slow_disk_us: Micros,
+    /// What this machine adds to each sync.
+    pub extra_sync_us: Micros,
     /// How many requests each simulated one stands for in CPU time, bytes and packets.
     pub request_weight: f64,
 }
@@ -56,23 +59,68 @@ impl Default for Hardware {
             has_rate_control: false,
             sync_us: None,
             slow_disk_us: 0,
+            extra_sync_us: 0,
             request_weight: 1.0,
         }
     }
 }
 
-impl Hardware {
+/// The machines of a cluster: the contents of a `--hardware` file.
+#[derive(Debug, Clone, Default)]
+pub struct ClusterHardware {
+    pub common: Hardware,
+    /// The members whose machines differ.
+    pub members: BTreeMap<ReplicaId, Hardware>,
+}
+
+#[derive(Deserialize)]
+struct HardwareFile {
+    #[serde(default, rename = "member")]
+    members: Vec<MemberTable>,
+    #[serde(flatten)]
+    keys: toml::Table,
+}
+
+#[derive(Deserialize)]
+struct MemberTable {
+    replicas: Vec<ReplicaId>,
+    #[serde(flatten)]
+    keys: toml::Table,
+}
+
+impl ClusterHardware {
     /// Reads a TOML file, if any. A run at `rate_scale` then has the costs of the unscaled rates.
     pub fn read_file(path: Option<&Path>, rate_scale: f64) -> Result<Self> {
         let Some(path) = path else { return Ok(Self::default()) };
-        let parse_file = || {
-            let mut hardware: Self = toml::from_str(&std::fs::read_to_string(path)?)?;
-            hardware.request_weight /= rate_scale;
-            hardware.validate_contents().map(|()| hardware)
-        };
+        let parse_file = || Self::parse_toml(&std::fs::read_to_string(path)?, rate_scale);
         parse_file().with_context(|| format!("cannot load hardware {}", path.display()))
     }
 
+    /// Parses and validates the text of such a file.
+    pub fn parse_toml(text: &str, rate_scale: f64) -> Result<Self> {
+        let file: HardwareFile = toml::from_str(text)?;
+        let merge_keys = |overrides: &toml::Table| {
+            let mut keys = file.keys.clone();
+            keys.extend(overrides.clone());
+            let mut hardware: Hardware = keys.try_into()?;
+            hardware.request_weight /= rate_scale;
+            hardware.validate_contents().map(|()| hardware)
+        };
+        let mut members = BTreeMap::new();
+        for MemberTable { replicas, keys } in &file.members {
+            for key in ["request_weight", "packet_bytes", "has_rate_control", "sync_us"] {
+                ensure!(!keys.contains_key(key), "{key} cannot differ in a [[member]]");
+            }
+            for &replica in replicas {
+                let previous = members.insert(replica, merge_keys(keys)?);
+                ensure!(previous.is_none(), "replica index {replica} appears twice");
+            }
+        }
+        Ok(Self { common: merge_keys(&toml::Table::new())?, members })
+    }
+}
+
+impl Hardware {
     pub(super) fn validate_contents(&self) -> Result<()> {
         let Self { core_count, packet_bytes, request_weight, .. } = *self;
         ensure!(core_count >= 2, "core_count is {core_count}, expected at least 2");

@@ -1,14 +1,17 @@
 //! The links between machines: delay, retransmissions, egress limits and partitions.
 
 use std::collections::BTreeMap;
+use std::rc::{Rc, Weak};
+use std::sync::LazyLock;
 
+use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use wulan_replica::{PeerMessage, Priority};
 use wulan_types::{MILLISECOND, Micros, ReplicaId, SECOND};
 
 use super::hardware::Hardware;
-use super::plan::Traffic;
+use super::plan::{Plan, Traffic};
 use super::rate_control::{Path, RateControl};
 use crate::scenario::{Link, Scenario};
 
@@ -28,15 +31,24 @@ const JITTER_INTERVAL: Micros = 20 * MILLISECOND;
 /// Scheduling delays stop growing at this utilisation. The interface's queue then dominates.
 const MAX_JITTER_PERMILLE: u16 = 900;
 
+fn create_generator(seed: u64) -> Xoshiro256PlusPlus {
+    Xoshiro256PlusPlus::seed_from_u64(seed)
+}
+
 /// Samples a Weibull distribution of shape 0.8. Its median is 0.56 and its p99 6 times the mean,
 /// about as in the stage traces of real machines.
 fn sample_jitter(seed: u64, mean_us: Micros) -> Micros {
-    const UNIT_MEAN: f64 = 1.133;
+    const UNIT_MEAN: f32 = 1.133;
+    const QUANTILE_COUNT: usize = 4_096;
+    static QUANTILES: LazyLock<[f32; QUANTILE_COUNT]> = LazyLock::new(|| {
+        let compute_tail = |index| (index as f32 + 0.5) / QUANTILE_COUNT as f32;
+        std::array::from_fn(|index| (-compute_tail(index).ln()).powf(1.25) / UNIT_MEAN)
+    });
     if mean_us == 0 {
         return 0;
     }
-    let quantile: f64 = ChaCha8Rng::seed_from_u64(seed).random();
-    ((-(1.0 - quantile).ln()).powf(1.25) / UNIT_MEAN * mean_us as f64) as Micros
+    let index = create_generator(seed).random::<u32>() as usize % QUANTILE_COUNT;
+    (QUANTILES[index] * mean_us as f32) as Micros
 }
 
 /// A resource that serves bulk data in order of arrival.
@@ -77,11 +89,15 @@ pub(super) struct MessageDelay {
 }
 
 pub(super) struct Links {
-    hardware: Hardware,
+    /// By replica.
+    hardware: Vec<Hardware>,
+    /// The latest message and its bytes, which are counted once for all its receivers.
+    counted_message: (Weak<PeerMessage>, f64),
     replica_count: usize,
     /// Indexed by source and then by target.
     links: Vec<Link>,
-    bytes_per_us: Option<f64>,
+    /// By replica. Infinite without a limit.
+    bytes_per_us: Vec<f64>,
     /// Each replica's cap on the bytes that it sends.
     egresses: Vec<Bottleneck>,
     /// Empty unless `Hardware::has_rate_control`.
@@ -94,13 +110,15 @@ pub(super) struct Links {
 }
 
 impl Links {
-    pub fn new(scenario: &Scenario, hardware: Hardware) -> Self {
+    pub fn new(plan: &Plan) -> Self {
+        let Plan { scenario, hardware, .. } = plan;
         let replica_count = scenario.replicas;
         let mut links = Self {
             replica_count,
             links: Vec::new(),
-            bytes_per_us: None,
-            hardware,
+            bytes_per_us: Vec::new(),
+            hardware: (0..replica_count as ReplicaId).map(|id| plan.get_hardware(id)).collect(),
+            counted_message: Default::default(),
             egresses: vec![Bottleneck::default(); replica_count],
             rate_controls: (0..replica_count)
                 .filter_map(|_| hardware.has_rate_control.then(RateControl::new))
@@ -111,7 +129,7 @@ impl Links {
         };
         links.start_phase(scenario, 0);
         // A cap may be below the idle traffic, and the start-up would then never end.
-        links.bytes_per_us = None;
+        links.bytes_per_us.fill(f64::INFINITY);
         links
     }
 
@@ -121,11 +139,22 @@ impl Links {
         self.links = ids.clone().flat_map(list_links).collect();
         let mut round_trips: Vec<_> = self.links.iter().map(|link| link.round_trip_us).collect();
         self.median_round_trip_us = *round_trips.select_nth_unstable(self.links.len() / 2).1;
-        self.bytes_per_us = scenario.phases[phase_index].bandwidth_mbit.map(|mbit| mbit / 8.0);
-        if self.bytes_per_us.is_none() {
-            // New messages no longer pass these queues, so replicas must not measure them.
-            self.egresses.iter_mut().for_each(|egress| egress.free_at = 0.0);
+        let limits = ids.map(|id| scenario.phases[phase_index].get_bandwidth_mbit(id));
+        self.bytes_per_us = limits.map(|mbit| mbit.unwrap_or(f64::INFINITY) / 8.0).collect();
+        for (egress, limit) in self.egresses.iter_mut().zip(&self.bytes_per_us) {
+            if limit.is_infinite() {
+                // New messages no longer pass this queue, so the replica must not measure it.
+                egress.free_at = 0.0;
+            }
         }
+    }
+
+    fn get_hardware(&self, replica: ReplicaId) -> &Hardware {
+        &self.hardware[usize::from(replica)]
+    }
+
+    fn get_hop_delay(&self, from: ReplicaId, to: ReplicaId) -> Micros {
+        self.get_hardware(from).hop_delay_us.midpoint(self.get_hardware(to).hop_delay_us)
     }
 
     fn get_index(&self, from: ReplicaId, to: ReplicaId) -> usize {
@@ -143,15 +172,18 @@ impl Links {
             return 0;
         }
         let seed = (now / SECOND) << 16 | self.get_index(from, to) as u64;
-        let error_us = sample_jitter(seed, self.hardware.round_trip_noise_us);
-        round_trip_us + jitter_us / 2 + 2 * self.hardware.hop_delay_us + error_us
+        let error_us = sample_jitter(seed, self.get_hardware(from).round_trip_noise_us);
+        round_trip_us + jitter_us / 2 + 2 * self.get_hop_delay(from, to) + error_us
     }
 
     /// Returns the delay that `host` adds at `now`. All its messages share it, as after a pause.
     pub fn sample_host_delay(&self, now: Micros, host: ReplicaId) -> Micros {
         let permille = self.interfaces[usize::from(host)].permille.min(MAX_JITTER_PERMILLE);
         let seed = (now / JITTER_INTERVAL) << 16 | 1 << 15 | u64::from(host);
-        sample_jitter(seed, self.hardware.jitter_us * 1_000 / Micros::from(1_000 - permille))
+        sample_jitter(
+            seed,
+            self.get_hardware(host).jitter_us * 1_000 / Micros::from(1_000 - permille),
+        )
     }
 
     /// Returns the one-way delay between a terminal of `bank` and `replica`.
@@ -164,7 +196,7 @@ impl Links {
         // The terminal's machine is as busy as the replica's, at independent times.
         let host_delays = [now, !now].map(|time| self.sample_host_delay(time, replica));
         self.get_link(bank, replica).round_trip_us / 2
-            + self.hardware.hop_delay_us
+            + self.get_hop_delay(bank, replica)
             + host_delays.iter().sum::<Micros>()
     }
 
@@ -197,9 +229,11 @@ impl Links {
     /// Charges one request of a terminal and its receipt, and returns the delay that it adds.
     pub fn charge_terminal(&mut self, now: Micros, replica: ReplicaId) -> Micros {
         let (packet_count, byte_count) = TERMINAL_TRAFFIC;
-        let service_us = self.hardware.compute_packet_time(packet_count, byte_count);
+        let hardware = self.get_hardware(replica);
+        let service_us =
+            hardware.compute_packet_time(packet_count, byte_count) * hardware.request_weight;
         let interface = &mut self.interfaces[usize::from(replica)];
-        interface.charge_service(now, service_us * self.hardware.request_weight, false)
+        interface.charge_service(now, service_us, false)
     }
 
     pub fn clear_egress_queue(&mut self, replica: ReplicaId) {
@@ -212,10 +246,11 @@ impl Links {
         rng: &mut ChaCha8Rng,
         now: Micros,
         (from, to): (ReplicaId, ReplicaId),
-        message: &PeerMessage,
+        message: &Rc<PeerMessage>,
     ) -> Option<MessageDelay> {
         let index = self.get_index(from, to);
-        let Link { round_trip_us, jitter_us, loss_fraction } = self.links[index];
+        let Link { round_trip_us, delay_us, jitter_us, loss_fraction, loss_burst_us } =
+            self.links[index];
         if loss_fraction >= 1.0
             || self.filters[index].values().any(|traffic| traffic.contains_message(message))
         {
@@ -223,37 +258,51 @@ impl Links {
         }
         let is_small = message.get_priority() == Priority::Control;
         let mut delay =
-            (round_trip_us + rng.random_range(0..=jitter_us)) / 2 + self.hardware.hop_delay_us;
+            delay_us + rng.random_range(0..=jitter_us) / 2 + self.get_hop_delay(from, to);
         delay += self.sample_host_delay(now, from);
         delay += self.sample_host_delay(now + delay, to);
-        if loss_fraction > 0.0 {
+        let retransmission_us = MIN_RETRANSMISSION_US + round_trip_us + jitter_us;
+        if loss_burst_us > 0 {
+            // A burst also takes a message's copies and parity.
+            let is_lost = |sent_at: &Micros| {
+                create_generator(!((sent_at / loss_burst_us) << 16 | index as u64))
+                    .random_bool(loss_fraction)
+            };
+            let attempts = (now..).step_by(retransmission_us as usize);
+            delay += attempts.take_while(is_lost).count() as Micros * retransmission_us;
+        } else if loss_fraction > 0.0 {
             let expected_wait =
                 if is_small { SMALL_EXPECTED_WAIT_US } else { CODED_EXPECTED_WAIT_US };
             let residual_loss = (expected_wait / round_trip_us as f64)
                 .clamp(loss_fraction.powi(MAX_COPY_COUNT), loss_fraction);
             while rng.random_bool(residual_loss) {
-                delay += MIN_RETRANSMISSION_US + round_trip_us + jitter_us;
+                delay += retransmission_us;
             }
         }
-        if self.bytes_per_us.is_none() && self.hardware.packets_per_s.is_none() {
+        let bytes_per_us = self.bytes_per_us[usize::from(from)];
+        let has_packet_limit = |end| self.get_hardware(end).packets_per_s.is_some();
+        if bytes_per_us.is_infinite() && !has_packet_limit(from) && !has_packet_limit(to) {
             return Some(MessageDelay { total_us: delay, egress_us: 0 });
         }
-        let byte_count = self.hardware.count_bytes(message);
+        if self.counted_message.0.as_ptr() != Rc::as_ptr(message) {
+            self.counted_message =
+                (Rc::downgrade(message), self.get_hardware(from).count_bytes(message));
+        }
+        let byte_count = self.counted_message.1;
         let egress = &mut self.egresses[usize::from(from)];
-        let path = Path {
-            bytes_per_us: self.bytes_per_us.unwrap_or(f64::INFINITY),
-            round_trip_us: self.median_round_trip_us,
-        };
+        let path = Path { bytes_per_us, round_trip_us: self.median_round_trip_us };
         let bytes_per_us = (self.rate_controls.get_mut(usize::from(from)))
             .map_or(path.bytes_per_us, |control| control.send_bytes(now, byte_count, path));
         let egress_delay = Some(bytes_per_us)
             .filter(|rate| rate.is_finite())
             .map_or(0, |rate| egress.charge_service(now, byte_count / rate, is_small));
         let least_count = if is_small { SMALL_MESSAGE_PACKETS } else { 1.0 };
-        let packet_count = (byte_count / self.hardware.packet_bytes as f64).max(least_count);
-        let service_us = self.hardware.compute_packet_time(packet_count, byte_count);
-        let [send_delay, receive_delay] = [from, to]
-            .map(|end| self.interfaces[usize::from(end)].charge_service(now, service_us, is_small));
+        let packet_count =
+            (byte_count / self.get_hardware(from).packet_bytes as f64).max(least_count);
+        let [send_delay, receive_delay] = [from, to].map(|end| {
+            let service_us = self.get_hardware(end).compute_packet_time(packet_count, byte_count);
+            self.interfaces[usize::from(end)].charge_service(now, service_us, is_small)
+        });
         let total_us = delay + egress_delay.max(send_delay).max(receive_delay);
         Some(MessageDelay { total_us, egress_us: egress_delay })
     }

@@ -41,7 +41,7 @@ mod world;
 
 pub use self::client_port::PortSettings;
 pub use command::{SimulateArguments, run_simulate, simulate_scenario};
-pub use hardware::Hardware;
+pub use hardware::{ClusterHardware, Hardware};
 pub use invariants::FirstProposal;
 pub use outcome::{Coverage, RunOutcome, run_plan, run_scripted_plan};
 pub use plan::{

@@ -1,5 +1,6 @@
 //! The complete input of one simulated run.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -10,7 +11,7 @@ use wulan_replica::{PeerMessage, ReplicaConfig};
 use wulan_types::{MILLISECOND, Micros, Parameters, Policy, ReplicaId, SECOND, VoteKind};
 
 use super::adversary::Strategy;
-use super::hardware::Hardware;
+use super::hardware::{ClusterHardware, Hardware};
 use super::storage::{StorageFault, StorageSettings};
 use super::thief::ThiefStrategy;
 use crate::scenario::{Fault, Scenario};
@@ -31,6 +32,9 @@ pub struct Plan {
     pub noise: Noise,
     #[serde(default)]
     pub hardware: Hardware,
+    /// The members whose machines differ from `hardware`.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub member_hardware: BTreeMap<ReplicaId, Hardware>,
     #[serde(default)]
     pub storage: StorageSettings,
     pub disruptions: Vec<Disruption>,
@@ -270,7 +274,27 @@ impl Plan {
     fn validate_contents(&self) -> Result<()> {
         anyhow::ensure!(self.noise.tick_us > 0, "noise.tick_us is 0, expected at least 1");
         self.hardware.validate_contents()?;
+        self.member_hardware.values().try_for_each(Hardware::validate_contents)?;
         self.scenario.validate_contents()
+    }
+
+    pub(super) fn get_hardware(&self, member: ReplicaId) -> Hardware {
+        *self.member_hardware.get(&member).unwrap_or(&self.hardware)
+    }
+
+    /// Plans a run whose latencies are to be compared with those of real hosts.
+    pub fn create_measurement(
+        scenario: Scenario,
+        policy: Policy,
+        seed: u64,
+        hardware: &ClusterHardware,
+    ) -> Self {
+        let mut plan = Self::from_scenario(scenario, policy, seed);
+        plan.set_hardware(hardware.common);
+        plan.member_hardware.clone_from(&hardware.members);
+        // Real hosts also wait for their start time, and make their first decision meanwhile.
+        plan.idle_start_us = 1_500 * MILLISECOND;
+        plan
     }
 
     /// Runs the plan on `hardware`. The replicas' limits shrink by its `request_weight`.
@@ -322,6 +346,7 @@ impl Plan {
             config: ReplicaConfig::default(),
             noise: Noise::default(),
             hardware: Hardware::default(),
+            member_hardware: BTreeMap::new(),
             storage: StorageSettings::default(),
             disruptions: disruptions.collect(),
             adversary: None,

@@ -149,6 +149,7 @@ pub fn sample_plan(seed: u64, options: SampleOptions) -> Plan {
     let mut plan = Plan {
         idle_start_us: 0,
         hardware: super::Hardware::default(),
+        member_hardware: Default::default(),
         seed,
         scenario,
         parameters,
@@ -256,8 +257,7 @@ impl PlanSampler {
         let far_link = self.rng.random_bool(0.3).then(|| LinkOverride {
             between: ["near".into(), "far".into()],
             rtt_ms: Some(self.choose_item(&[30.0, 100.0, 300.0])),
-            jitter_ms: None,
-            loss_percent: None,
+            ..LinkOverride::default()
         });
         Phase {
             name: format!("phase_{index}"),
@@ -268,7 +268,7 @@ impl PlanSampler {
             loss_percent: self.choose_item(&[0.0, 0.0, 2.0]),
             bandwidth_mbit: self.rng.random_bool(0.15).then(|| self.choose_item(&[0.3, 3.0])),
             links: far_link.into_iter().collect(),
-            faults: Vec::new(),
+            ..Phase::default()
         }
     }
 
@@ -281,10 +281,7 @@ impl PlanSampler {
             rate: Rate::Constant(0.0),
             rtt_ms,
             jitter_ms: rtt_ms / 10.0,
-            loss_percent: 0.0,
-            bandwidth_mbit: None,
-            links: Vec::new(),
-            faults: Vec::new(),
+            ..Phase::default()
         });
         self.choose_item(&[1, 1, 1, 1, 2, 2, 2, 10]) * SECOND
     }

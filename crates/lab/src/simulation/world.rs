@@ -101,8 +101,9 @@ impl<'a> World<'a> {
                 disk: Disk::new(plan.seed.rotate_left(8) ^ index),
                 faults: may_be_byzantine(id).then(Default::default),
                 is_byzantine: plan.twins.contains(&id),
-                cpu: super::cpu::Cpu::new(plan.hardware),
-                extra_sync_us: if id % 3 == 2 { plan.hardware.slow_disk_us } else { 0 },
+                cpu: super::cpu::Cpu::new(plan.get_hardware(id)),
+                extra_sync_us: plan.get_hardware(id).extra_sync_us
+                    + if id % 3 == 2 { plan.get_hardware(id).slow_disk_us } else { 0 },
                 ..Machine::default()
             },
         );
@@ -112,7 +113,7 @@ impl<'a> World<'a> {
 
             rng: ChaCha8Rng::seed_from_u64(!plan.seed),
             queue: EventQueue::new(plan.noise.tick_us),
-            links: Links::new(&plan.scenario, plan.hardware),
+            links: Links::new(plan),
             machines: machines.collect(),
             certified_blocks: CertifiedBlocks::new(),
             history: HistoryCheck::new(plan.scenario.replicas),

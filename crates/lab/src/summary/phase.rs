@@ -33,6 +33,11 @@ pub struct PhaseSummary {
     pub p99_ms: Option<f64>,
     pub p999_ms: Option<f64>,
     pub worst_bank_p99_ms: Option<f64>,
+    #[serde(default)]
+    pub worst_correct_bank_p99_ms: Option<f64>,
+    /// The requests of the bank that has the fewest.
+    #[serde(default)]
+    pub min_bank_offered: u64,
     /// Present if a fault of the scenario hits a replica during the phase.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fault_impact: Option<FaultImpact>,
@@ -121,6 +126,7 @@ impl PhaseSummary {
         self.bank_p99_ms =
             statistics.banks.iter().map(|bank| bank.get_percentile_ms(0.99)).collect();
         self.worst_bank_p99_ms = find_worst_latency(self.bank_p99_ms.iter().copied());
+        self.min_bank_offered = statistics.banks.iter().map(|bank| bank.offered).min().unwrap_or(0);
         self.send_lag_p99_ms = statistics.send_lags.get_percentile_ms(0.99).unwrap_or_default();
         self.refusal_reasons = statistics.refusals.clone();
     }
@@ -136,6 +142,10 @@ impl PhaseSummary {
         for (bank, latencies) in statistics.banks.iter().enumerate() {
             if is_faulty(bank) { &mut faulty } else { &mut others }.merge_latencies(latencies);
         }
+        let correct_banks =
+            self.bank_p99_ms.iter().enumerate().filter(|(bank, _)| !is_faulty(*bank));
+        self.worst_correct_bank_p99_ms =
+            find_worst_latency(correct_banks.map(|(_, p99_ms)| *p99_ms));
         self.fault_impact = (faulty.offered > 0 && others.offered > 0).then(|| FaultImpact {
             faulty_banks_p99_ms: faulty.get_percentile_ms(0.99),
             other_banks_p99_ms: others.get_percentile_ms(0.99),

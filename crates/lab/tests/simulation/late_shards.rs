@@ -47,8 +47,7 @@ impl Attack {
             let others = (0..self.replica_count as ReplicaId).filter(|&id| id != member).collect();
             let between = ["near", "distant"].map(String::from);
             scenario.sites.extend(between.clone().into_iter().zip([others, vec![member]]));
-            let link =
-                LinkOverride { between, rtt_ms: Some(200.0), jitter_ms: None, loss_percent: None };
+            let link = LinkOverride { between, rtt_ms: Some(200.0), ..Default::default() };
             scenario.phases[0].links.push(link);
         }
         let mut phase = scenario.phases[0].clone();
