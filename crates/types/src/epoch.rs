@@ -1,15 +1,18 @@
 //! Epoch configurations and the decisions that choose them.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, Epoch, KeyChange, Leadership, Micros, ProtocolKind, ProtocolRules, Reason, ReplicaId,
-    Replication, Report, RulesVersion, Signed, Tip, TipMode, hash_value, version_1, version_2,
+    BASE_RULES_VERSION, Digest, Epoch, KeyChange, Leadership, Micros, ProtocolKind, ProtocolRules,
+    Reason, ReplicaId, Replication, Report, RulesVersion, Signed, Tip, TipMode, hash_value,
+    version_1, version_2,
 };
 
 /// Everything that replicas must agree on to run one epoch.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EpochConfiguration {
     pub epoch: Epoch,
     pub rules_version: RulesVersion,
@@ -48,7 +51,44 @@ pub struct EpochConfiguration {
     pub view_timeout_us: Micros,
     /// Lanes that made voters fetch, or withheld shards. Their tips wait one more fetch time.
     pub delayed_lanes: Vec<ReplicaId>,
+    /// Whether masked header signatures travel with the votes.
+    #[serde(default)]
+    pub has_early_receipts: bool,
 }
+
+/// Encodes `$field`s, and then the fields that the digests of legacy rules versions lack.
+macro_rules! implement_configuration_encoding {
+    ($($field:ident)+) => {
+        impl BorshSerialize for EpochConfiguration {
+            fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+                $(BorshSerialize::serialize(&self.$field, writer)?;)+
+                if self.rules_version >= BASE_RULES_VERSION {
+                    BorshSerialize::serialize(&self.has_early_receipts, writer)?;
+                }
+                Ok(())
+            }
+        }
+
+        impl BorshDeserialize for EpochConfiguration {
+            fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+                let mut configuration = Self {
+                    $($field: BorshDeserialize::deserialize_reader(reader)?,)+
+                    has_early_receipts: false,
+                };
+                if configuration.rules_version >= BASE_RULES_VERSION {
+                    configuration.has_early_receipts = bool::deserialize_reader(reader)?;
+                }
+                Ok(configuration)
+            }
+        }
+    };
+}
+
+implement_configuration_encoding!(
+    epoch rules_version legacy_tip protocol leader_order trusted_count block_count overlap
+    max_duration_us block_interval_us batch_interval_us tip_mode replication full_load_limit
+    partial_load_threshold active_lanes round_leads_us fast_path_wait_us view_timeout_us delayed_lanes
+);
 
 impl EpochConfiguration {
     /// Returns the digest that every vote of the epoch covers.

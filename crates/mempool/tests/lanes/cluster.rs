@@ -579,5 +579,6 @@ pub fn create_configuration(replica_count: usize) -> EpochConfiguration {
         delayed_lanes: Vec::new(),
         full_load_limit: None,
         partial_load_threshold: None,
+        has_early_receipts: false,
     }
 }

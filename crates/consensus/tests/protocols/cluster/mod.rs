@@ -115,6 +115,7 @@ pub fn create_configuration(protocol: ProtocolKind, replica_count: usize) -> Epo
         delayed_lanes: Vec::new(),
         full_load_limit: None,
         partial_load_threshold: None,
+        has_early_receipts: false,
     }
 }
 

@@ -160,6 +160,7 @@ impl Tuning {
             replication: arm.replication,
             full_load_limit: None,
             partial_load_threshold: None,
+            has_early_receipts: false,
             active_lanes: (0..self.replica_count as ReplicaId).collect(),
             round_leads_us: Vec::new(),
             fast_path_wait_us: if waits_for_fast_path { self.get_fast_path_wait() } else { 0 },
