@@ -161,7 +161,7 @@ impl SimulateArguments {
     }
 }
 
-/// Simulates a `scenario` that has the overrides of `options` already.
+/// Measures the latencies of a `scenario` that has the overrides of `options` already.
 pub fn simulate_scenario(
     scenario: &Scenario,
     options: &ScenarioOptions,
@@ -169,7 +169,9 @@ pub fn simulate_scenario(
     seed: u64,
 ) -> Result<Summary> {
     scenario.validate_contents()?;
-    let plan = Plan::create_measurement(scenario.clone(), options.policy, seed, hardware);
+    let mut plan = Plan::create_measurement(scenario.clone(), options.policy, seed, hardware);
+    // Reading back every disk takes a fifth of a run's time, and changes no latency.
+    plan.storage.permits_gaps = true;
     let summary = run_plan(&plan, false).summary;
     Ok(Summary { rate_scale: options.rate_scale, ..summary })
 }

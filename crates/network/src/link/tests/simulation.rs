@@ -161,7 +161,7 @@ impl Simulation {
             loss_ppm,
             reordering_ppm: self.reordering_percent * 10_000,
             reordering_delay_us: 10 * MILLISECOND,
-            max_packet_bytes: None,
+            ..PeerConditions::default()
         }];
         let conditions = LinkConditions { peers, bandwidth_mbit: None, isolated: false };
         for (sender, receiver) in self.sender.ends.iter_mut().zip(&mut self.receivers) {
