@@ -107,7 +107,7 @@ impl ReferenceSource {
         let mut remittance = vec![0; self.remittance_length];
         self.rng.fill_bytes(&mut remittance);
         remove_envelope_marker(&mut remittance);
-        let reference = text.parse().expect("32 digits are a valid reference");
+        let reference = text.try_into().expect("32 digits are a valid reference");
         let payment = Payment { transfer, reference, remittance, terms: self.sample_terms(due) };
         let recent_payments = self.recent_payments.entry(transfer.0.bank.0).or_default();
         if recent_payments.len() == RECENT_PAYMENT_COUNT {

@@ -25,6 +25,8 @@ use crate::scenario::{FaultKind, FaultTargets};
 const STATUS_INTERVAL: Duration = Duration::from_millis(200);
 const CONDITION_INTERVAL: Duration = Duration::from_millis(50);
 const STARTUP_TIMEOUT: Micros = 120 * SECOND;
+/// A port accepts at least 2,000 connections a second.
+const STARTUP_TIMEOUT_PER_TERMINAL: Micros = 1_000;
 /// Lets the start time reach the load threads before the first request is due.
 const START_DELAY: Micros = 300 * MILLISECOND;
 /// The copy for a rollback is 30 s old at the crash even if copying takes 5 s.
@@ -157,12 +159,13 @@ impl Timeline {
         let is_ready =
             || list_unready_replicas().is_empty() && count_connected() == load_process_count;
         let agreed_start = self.plan.get_agreed_start();
-        if !wait_until(agreed_start.unwrap_or(get_unix_time() + STARTUP_TIMEOUT), is_ready).await {
+        let timeout = STARTUP_TIMEOUT
+            + STARTUP_TIMEOUT_PER_TERMINAL * u64::from(self.plan.scenario.terminals);
+        if !wait_until(agreed_start.unwrap_or(get_unix_time() + timeout), is_ready).await {
             bail!(
                 "the host was not ready {}: replicas [{}] were not ready, and {} of {load_process_count} load processes had connected; the logs are in {}",
                 agreed_start
-                    .map_or(format!("within {} s", STARTUP_TIMEOUT / SECOND), |_| "at --start-at"
-                        .into()),
+                    .map_or(format!("within {} s", timeout / SECOND), |_| "at --start-at".into()),
                 list_unready_replicas().join(", "),
                 count_connected(),
                 self.plan.get_host_directory().display()
