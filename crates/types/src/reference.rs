@@ -1,9 +1,11 @@
 //! Payment references, which make a transfer idempotent across requests and keys.
 
+use std::cmp::Ordering;
 use std::fmt;
 use std::io;
 use std::str::FromStr;
 
+use arrayvec::ArrayString;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
@@ -19,16 +21,26 @@ pub const MAX_REFERENCE_BYTES: usize = 140;
 
 /// The payer's name for a payment. References are compared byte for byte, so the text has no
 /// control character and no white space at either end, which a reader would not see.
-#[derive(
-    Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, Serialize, Deserialize,
-)]
+#[derive(Clone, PartialEq, Eq, Hash, Deserialize)]
 #[serde(try_from = "String")]
-pub struct Reference(String);
+pub struct Reference(Text);
+
+/// Every replica decodes each payment, so a usual reference needs no allocation.
+#[derive(Clone, PartialEq, Eq, Hash)]
+enum Text {
+    Inline(ArrayString<MAX_REFERENCE_CHARACTERS>),
+    /// Only for a text that does not fit.
+    Boxed(Box<str>),
+}
 
 impl Reference {
     /// Returns the text.
+    #[inline]
     pub fn as_str(&self) -> &str {
-        &self.0
+        match &self.0 {
+            Text::Inline(text) => text,
+            Text::Boxed(text) => text,
+        }
     }
 
     /// Parses the text of a lookup. Unlike [`FromStr`], it accepts all that the ledger accepts.
@@ -39,35 +51,48 @@ impl Reference {
 
     /// Lists this reference, and then its Unicode forms NFC and NFD where they differ from it.
     pub fn list_unicode_forms(&self) -> Vec<Self> {
-        let forms: [String; 2] = [self.0.nfc().collect(), self.0.nfd().collect()];
-        let others = forms.into_iter().filter(|form| *form != self.0).flat_map(Self::try_from);
+        let forms: [String; 2] = [self.as_str().nfc().collect(), self.as_str().nfd().collect()];
+        let others =
+            forms.into_iter().filter(|form| form != self.as_str()).flat_map(Self::try_from);
         std::iter::once(self.clone()).chain(others).collect()
     }
+}
+
+fn create_length_error(byte_count: usize) -> DecodeError {
+    DecodeError(format!("the reference has {byte_count} bytes, the limit is {MAX_REFERENCE_BYTES}"))
 }
 
 impl TryFrom<String> for Reference {
     type Error = DecodeError;
 
     fn try_from(text: String) -> Result<Self, DecodeError> {
-        let character_count = text.chars().count();
+        text.as_str().try_into()
+    }
+}
+
+impl TryFrom<&str> for Reference {
+    type Error = DecodeError;
+
+    fn try_from(text: &str) -> Result<Self, DecodeError> {
+        // Unlike the general checks, this loop is vectorized.
+        let is_printable_ascii =
+            text.bytes().fold(true, |all, byte| all & (b' '..=b'~').contains(&byte));
+        let character_count = if is_printable_ascii { text.len() } else { text.chars().count() };
         if !(1..=MAX_REFERENCE_CHARACTERS).contains(&character_count) {
             return Err(DecodeError(format!(
                 "the reference has {character_count} characters, expected 1 to {MAX_REFERENCE_CHARACTERS}"
             )));
         }
         if text.len() > MAX_REFERENCE_BYTES {
-            return Err(DecodeError(format!(
-                "the reference has {} bytes, the limit is {MAX_REFERENCE_BYTES}",
-                text.len()
-            )));
+            return Err(create_length_error(text.len()));
         }
-        if text.contains(char::is_control) {
+        if !is_printable_ascii && text.contains(char::is_control) {
             return Err(DecodeError(format!("reference {text:?} contains a control character")));
         }
         if text.trim() != text {
             return Err(DecodeError(format!("reference {text:?} starts or ends with white space")));
         }
-        Ok(Self(text))
+        Ok(Self(ArrayString::from(text).map_or_else(|_| Text::Boxed(text.into()), Text::Inline)))
     }
 }
 
@@ -109,14 +134,55 @@ impl FromStr for Reference {
 
 impl BorshDeserialize for Reference {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        Self::try_from(String::deserialize_reader(reader)?)
+        let (length, mut buffer) = (u32::deserialize_reader(reader)?, [0; MAX_REFERENCE_BYTES]);
+        let bytes = buffer
+            .get_mut(..length as usize)
+            .ok_or_else(|| io::Error::other(create_length_error(length as usize).0))?;
+        // Like Borsh's own types, it reports a truncated input as invalid data.
+        reader.read_exact(bytes).map_err(|error| match error.kind() {
+            io::ErrorKind::UnexpectedEof => {
+                io::Error::new(io::ErrorKind::InvalidData, "the reference is truncated")
+            }
+            _ => error,
+        })?;
+        Self::try_from(str::from_utf8(bytes).map_err(io::Error::other)?)
             .map_err(|error| io::Error::other(error.0))
+    }
+}
+
+impl BorshSerialize for Reference {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        BorshSerialize::serialize(self.as_str(), writer)
+    }
+}
+
+impl Serialize for Reference {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(self.as_str())
+    }
+}
+
+impl Ord for Reference {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.as_str().cmp(other.as_str())
+    }
+}
+
+impl PartialOrd for Reference {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl fmt::Debug for Reference {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("Reference").field(&self.as_str()).finish()
     }
 }
 
 impl fmt::Display for Reference {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.pad(&self.0)
+        formatter.pad(self.as_str())
     }
 }
 

@@ -268,9 +268,7 @@ impl Operation {
         match self {
             Self::Transfer { .. } | Self::Balance { .. } => 0,
             // A constant spares the core thread a cache miss for each entry.
-            Self::ReferencedTransfer(_) => {
-                size_of::<ReferencedTransfer>() + MAX_REFERENCE_BYTES / 2
-            }
+            Self::ReferencedTransfer(_) => size_of::<ReferencedTransfer>(),
             Self::Bank(_)
             | Self::RenewedBank(..)
             | Self::Consortium(_)

@@ -65,7 +65,6 @@ fn hash_claims(requests: &[CompactRequest], bank_count: usize) -> Vec<Option<Cla
     operations.clone().for_each(prefetch_operation);
     let mut payments = Vec::with_capacity(requests.len());
     payments.extend(operations.clone().filter_map(Operation::view_payment));
-    payments.iter().for_each(|own| prefetch_index(own.transfer.reference.as_str().as_bytes(), 0));
     let mut payment_digests = hash_payments(&payments).into_iter();
     let claims = operations.map(|operation| match Claim::from_operation(operation)? {
         Claim::Payment(_) => payment_digests.next(),
