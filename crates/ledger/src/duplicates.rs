@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use wulan_types::{Digest, Height, Micros, RequestId, SECOND};
 
+use crate::append::push_with_prefetch;
 use crate::hash_index::HashIndex;
 
 const PAGE_LENGTH: usize = 2048;
@@ -90,7 +91,7 @@ impl ExecutionLog {
                 executions.iter().map(|execution| execution.created_at).max().unwrap_or(0);
             self.full_pages.push_back(Arc::new(Page { executions, latest_created_at }));
         }
-        self.last_page.push(execution);
+        push_with_prefetch(&mut self.last_page, execution);
     }
 
     fn pop_execution(&mut self) -> Option<Execution> {

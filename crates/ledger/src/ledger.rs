@@ -4,12 +4,14 @@ use std::borrow::Borrow;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use prefetch_index::prefetch_index;
 use wulan_types::{
     Access, AccountId, BankId, CompactRequest, Day, Digest, Entry, EntryPosition, Genesis, Height,
     Lifetime, Micros, Outcome, Parameters, ProtocolRules, PublicKey, Refusal, Rejection, RequestId,
     RulesVersion,
 };
 
+use crate::append::PREFETCH_DISTANCE;
 use crate::duplicates::{DuplicateTable, Execution, get_fingerprint};
 use crate::references::{
     ClaimDigests, PrefetchedBatch, ReferenceEviction, ReferenceExtents, ReferenceReads, TableId,
@@ -175,12 +177,16 @@ impl Ledger {
             }
             let position = EntryPosition { height, index: entries.len() as u32 };
             match self.execute_request(position, request, digests) {
-                Ok(Some(outcome)) => entries.push(Entry {
-                    id: request.id,
-                    request_digest: request.digest,
-                    operation: request.operation.clone(),
-                    outcome,
-                }),
+                Ok(Some(outcome)) => {
+                    entries.push(Entry::new(request, outcome));
+                    // An entry has two cache lines.
+                    let (digest, offset) = (
+                        &entries[position.index as usize].request_digest.0,
+                        PREFETCH_DISTANCE * size_of::<Entry>(),
+                    );
+                    prefetch_index(digest, offset);
+                    prefetch_index(digest, offset + 64);
+                }
                 Ok(None) => {}
                 Err(refusal) => refusals.push((request.digest, refusal)),
             }

@@ -5,6 +5,7 @@
 //! they omit. So the random hash keys never reach an output.
 
 mod accounts;
+mod append;
 mod balance_layers;
 mod checkpoint;
 mod committed;

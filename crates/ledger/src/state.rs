@@ -9,6 +9,7 @@ use wulan_types::{
 };
 
 use crate::accounts::{Account, Accounts};
+use crate::append::push_with_prefetch;
 use crate::members::MemberRecord;
 use crate::paged_array::PagedArray;
 use crate::references::{
@@ -207,7 +208,7 @@ impl State {
     }
 
     pub fn set_balance(&mut self, account: Account, balance: u64) {
-        self.undo_log.push(Undo::Balance(account));
+        push_with_prefetch(&mut self.undo_log, Undo::Balance(account));
         self.accounts.set_balance(account, balance);
     }
 

@@ -42,6 +42,7 @@ impl BankId {
 
 /// The index into a table that has a row for each bank.
 impl From<BankId> for usize {
+    #[inline]
     fn from(bank: BankId) -> Self {
         bank.0.into()
     }

@@ -12,6 +12,7 @@ use wulan_types::{
 use super::claim::{Claim, ClaimDigests};
 use super::record::{ReferenceRecord, Verdict};
 use super::table::{ReferenceReads, TableId};
+use crate::append::push_with_prefetch;
 use crate::operations::{compute_share, require_condition};
 use crate::state::{State, Undo};
 
@@ -195,7 +196,7 @@ impl State {
         record.last_time = record.last_time.max(self.totals.ledger_time).max(table.get_last_time());
         table.push_record(record);
         let mut usage = usages.get_element(key_row as usize);
-        self.undo_log.push(Undo::Record { id, key_row, usage });
+        push_with_prefetch(&mut self.undo_log, Undo::Record { id, key_row, usage });
         usage.add_records(1, record.last_time, horizon, window_us);
         table.record_key_usage(usage, horizon);
         usages.set_element(key_row as usize, usage);

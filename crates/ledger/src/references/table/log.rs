@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use super::page::{Page, REFERENCE_PAGE_LENGTH, TableId};
+use crate::append::PREFETCH_DISTANCE;
 use crate::paged_array::PagedArray;
 use crate::references::record::{ReferenceKey, ReferenceRecord};
 
@@ -63,6 +64,7 @@ impl RecordLog {
     pub fn push_record(&mut self, record: ReferenceRecord) {
         self.open_page.set_element(self.open_length, record);
         self.open_length += 1;
+        self.open_page.prefetch_element(self.open_length + PREFETCH_DISTANCE);
         if self.open_length == REFERENCE_PAGE_LENGTH {
             self.full_pages.push_back(self.encode_open_page().into());
             self.open_length = 0;
