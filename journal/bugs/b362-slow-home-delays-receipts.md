@@ -8,4 +8,6 @@ It took 1.2 s with `--compact`, and 0.4 s without the delay.
 **Cause.** The rows come from the fastest replica, which `FeedSource` records. `fetch_chunk` ignores that: it starts each chunk of receipts at the home replica,
 and asks others only after 1 s.
 
-**Open.** Starting at the feed's source would remove the delay, but that replica may have to decode the remittances that the home replica has cached. It was not tried.
+**Fix.** A stream needs no receipts. Where they are asked for, a feed's source that is not the home replica gets the query at once too.
+
+**Test.** `receipts_come_from_the_replica_that_has_replaced_a_slow_home_replica`.

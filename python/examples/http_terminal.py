@@ -157,10 +157,12 @@ class Signer:
     def sign_directory_query(self) -> str:
         return self.sign_query(bytes([40]))
 
-    def sign_feed_query(self, bank: int, start: dict[str, int], row_limit: int = 1_000) -> str:
-        """Ask for a page of the bank's feed from `start` on, with its proof and remittances."""
-        fields = (bank, start["height"], start["index"], row_limit, True)
-        return self.sign_query(b"\x13" + struct.pack("<HQII?", *fields))
+    def sign_feed_query(
+        self, bank: int, start: dict[str, int], row_limit: int = 10_000, max_wait_ms: int = 0
+    ) -> str:
+        """Ask for the bank's feed from `start` on, with its proofs and remittances."""
+        fields = (bank, start["height"], start["index"], row_limit, True, 2**64 - 1, max_wait_ms)
+        return self.sign_query(b"\x13" + struct.pack("<HQII?QH", *fields))
 
     def sign_receipts_query(self, positions: list[dict[str, int]]) -> str:
         """Ask for the receipts and remittances of the rows of a feed at `positions`."""

@@ -6,17 +6,20 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use pyo3::exceptions::PyTimeoutError;
 use pyo3::prelude::*;
-use wulan_client::{Client, ClientError, ClientOptions, Lookup, RemittanceKeys, Settlement};
+use wulan_client::{
+    Client, ClientError, ClientOptions, FeedEnd, FeedOptions, Lookup, RemittanceKeys, Settlement,
+};
 use wulan_payment_file::{ClusterLedger, RunError};
 use wulan_types::{
     BankAction, BankId, EntryPosition, Operation, PageScope, PaymentDate, PaymentStatus,
-    PaymentTerms, Period, PermissionUpdate, Permissions, Posting, Reference, Rejection, ReplicaId,
+    PaymentTerms, Period, PermissionUpdate, Permissions, Reference, Rejection, ReplicaId,
     ReturnOrder, TableRow,
 };
 
+use crate::feed::{FeedStream, RawPage, convert_page, select_contents};
 use crate::messages::{RawReport, pay_message};
-use crate::money::{Currency, ReturnLink};
-use crate::reports::{ClosedDay, RawRow, Statement, convert_link, convert_posting, is_unreadable};
+use crate::money::Currency;
+use crate::reports::{ClosedDay, Statement};
 use crate::request::Request;
 use crate::runtime::{ProcessOwned, ProcessRuntime};
 use crate::values::{Cluster, Key, Receipt};
@@ -44,9 +47,6 @@ fn convert_settlement(settlement: Settlement) -> RawResult {
         Settlement::Unknown => ("unknown", None, None),
     }
 }
-
-/// The rows, `next` and `is_complete`.
-type RawPage = (Vec<(RawRow, Option<Receipt>, Option<ReturnLink>, bool)>, (u64, u32), bool);
 
 #[derive(FromPyObject)]
 enum RawScope {
@@ -99,7 +99,7 @@ fn convert_table_row(row: TableRow) -> RawTableRow {
     }
 }
 
-fn convert_client_error(error: ClientError) -> PyErr {
+pub fn convert_client_error(error: ClientError) -> PyErr {
     match error {
         ClientError::Refused(reason) => {
             RefusedError::new_err((format_code(reason), reason.to_string()))
@@ -173,35 +173,11 @@ impl Terminal {
         scope: PageScope,
         (height, index): (u64, u32),
         row_limit: u32,
-        (with_receipts, with_remittances): (bool, bool),
+        contents: (bool, bool),
     ) -> PyResult<RawPage> {
         let start = EntryPosition { height, index };
-        let (mut page, remittances) = if with_remittances && !with_receipts {
-            let read = self.client.read_page_with_remittances(scope, start, row_limit);
-            self.run_read(python, read).map(|own| (own.page, own.remittances))?
-        } else {
-            (self.run_read(python, self.client.read_page(scope, start, row_limit))?, Vec::new())
-        };
-        let receipts = match with_receipts {
-            true => self.run_read(python, self.client.prove_page(&mut page))?,
-            false => Vec::new(),
-        };
-        let (mut receipts, mut remittances) = (receipts.into_iter(), remittances.into_iter());
-        let rows = page.rows.iter().map(|row| {
-            let (posting, receipt) = (Posting::from_row(row), receipts.next());
-            let posting =
-                posting.ok_or_else(|| convert_client_error(ClientError::FalseRow(row.position)))?;
-            let remittance =
-                remittances.next().unwrap_or_else(|| receipt.as_ref()?.remittance.clone());
-            let posting = Posting { remittance, ..posting };
-            Ok((
-                convert_posting(&posting),
-                receipt.map(Box::new).map(Receipt),
-                convert_link(&posting),
-                is_unreadable(&posting),
-            ))
-        });
-        Ok((rows.collect::<PyResult<_>>()?, (page.next.height, page.next.index), page.is_complete))
+        let read = self.client.read_page_with(scope, start, row_limit, select_contents(contents));
+        self.run_read(python, async { convert_page(read.await?) })
     }
 }
 
@@ -444,6 +420,25 @@ impl Terminal {
         contents: (bool, bool),
     ) -> PyResult<RawPage> {
         self.read_page(python, PageScope::Bank(BankId(bank)), start, row_limit, contents)
+    }
+
+    fn stream_feed(
+        &self,
+        bank: u16,
+        start: (u64, u32),
+        row_limit: u32,
+        contents: (bool, bool),
+        is_following: bool,
+    ) -> FeedStream {
+        let (start, contents) =
+            (EntryPosition { height: start.0, index: start.1 }, select_contents(contents));
+        let end = if is_following { FeedEnd::Never } else { FeedEnd::Latest };
+        let options = FeedOptions { start, end, contents, row_limit };
+        FeedStream::new(
+            self.client.stream_feed_with(PageScope::Bank(BankId(bank)), options, convert_page),
+            self.runtime,
+            is_following,
+        )
     }
 
     fn confirm_replacement(

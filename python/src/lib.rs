@@ -1,6 +1,7 @@
 //! `wulan._native`: the Rust SDK for the Python package. `wulan/_native.pyi` documents it.
 
 mod client;
+mod feed;
 mod messages;
 mod money;
 mod reports;
@@ -30,6 +31,8 @@ create_exception!(wulan, SignerError, PyException, "A token did not open or did 
 mod _native {
     #[pymodule_export]
     use super::client::Terminal;
+    #[pymodule_export]
+    use super::feed::FeedStream;
     #[pymodule_export]
     use super::money::{Currency, ReturnLink};
     #[pymodule_export]

@@ -191,6 +191,28 @@ def test_a_bank_reads_its_proven_feed_and_any_key_a_block_proof(api, network):
     assert proof["header_digest"] == receipt["certificate"]["header"]["parent"]
 
 
+def test_a_feed_streams_later_credits_and_ends_at_a_refusal(api, network):
+    def pay_credit():
+        request = api.signer.sign_transfer("0-8", "3-8", 1)
+        receipt = api.send_json("/v1/requests", {"request": request})["receipt"]
+        return receipt["certificate"]["header"]["height"], receipt["proof"]
+
+    (height, proof), payee = pay_credit(), Api(network, 3)
+    query = payee.signer.sign_feed_query(3, {"height": height, "index": proof["index"]})
+    connection = http.client.HTTPConnection(api.address, timeout=TEST_TIMEOUT_S)
+    connection.request("POST", "/v1/feed?timeout_ms=60000", json.dumps({"query": query}))
+    with connection.getresponse() as response:
+        blocks = (block for line in response for block in json.loads(line)["page"]["blocks"])
+        entries = (row["entry"] for block in blocks for row in block["rows"])
+        assert next(entries) == proof["entry"]
+        for _ in range(2):
+            assert pay_credit()[1]["entry"] == next(entries)
+    connection.close()
+    _, lines = api.send_call("POST", "/v1/feed", json.dumps({"query": query[:-128] + "01" * 64}))
+    assert [json.loads(line)["code"] for line in lines.splitlines()] == ["invalid_signature"]
+    api.send_json("/v1/feed", {"query": api.signer.sign_query(b"\x14")}, 400)
+
+
 def test_invalid_input_submits_nothing(api, network):
     valid = api.signer.sign_transfer("0-4", "1-4", 1)
     path = "/v1/requests/batch"

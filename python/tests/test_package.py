@@ -189,6 +189,12 @@ def test_the_payee_gets_each_remittance_with_its_proof(network):
     page = payee.read_feed(3, with_receipts=False, with_remittances=True)
     expected = {(row.position, row.remittance, None) for row in rows}
     assert {(row.position, row.remittance, row.receipt) for row in page.rows} == expected
+    streamed = [row for page in payee.stream_feed(3, follow=False) for row in page.rows]
+    assert streamed == page.rows
+    later_rows = (row for page in payee.stream_feed(3, page.next) for row in page.rows)
+    for remittance in [b"first", b"second"]:
+        payer.submit_request(payer.sign_transfer("2-1", "3-1", 1, remittance))
+        assert next(later_rows).remittance == remittance
 
 
 @pytest.mark.parametrize("amount", [12.5, 12.0, "12", True, 0, -1, 2**64])

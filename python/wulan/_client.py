@@ -2,7 +2,7 @@
 
 import json
 import os
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from datetime import date, datetime, timedelta, timezone
 
 from wulan._fork import close_lock_after_forks
@@ -238,6 +238,26 @@ class Client:
         """Like `read_statement`, for all accounts of `bank`."""
         contents = (with_receipts, with_remittances)
         return create_page(*self._terminal.read_feed(bank, start, row_limit, contents))
+
+    def stream_feed(
+        self,
+        bank: int,
+        start: tuple[int, int] = (0, 0),
+        row_limit: int = 10_000,
+        *,
+        follow: bool = True,
+        with_receipts: bool = False,
+        with_remittances: bool = True,
+    ) -> Iterator[Page]:
+        """Yield the verified pages of `bank` from `start` on, without a gap or a repeated row.
+
+        With `follow` it waits for new rows, also through outages. Otherwise it ends at the latest
+        block. A page may have no rows. It reads at most 12 pages ahead of the caller.
+        """
+        contents = (with_receipts, with_remittances)
+        stream = self._terminal.stream_feed(bank, start, row_limit, contents, follow)
+        while page := stream.receive_page():
+            yield create_page(*page)
 
     def refresh_keys(self) -> int:
         """Fetch the certified changes of the members' keys now, and return their total count."""

@@ -215,6 +215,10 @@ class ClosedDay:
     def to_json(self) -> str: ...
 
 @final
+class FeedStream:
+    def receive_page(self) -> _RawPage | None: ...
+
+@final
 class Terminal:
     def __new__(
         cls,
@@ -271,6 +275,14 @@ class Terminal:
     def read_feed(
         self, bank: int, start: tuple[int, int], row_limit: int, contents: tuple[bool, bool]
     ) -> _RawPage: ...
+    def stream_feed(
+        self,
+        bank: int,
+        start: tuple[int, int],
+        row_limit: int,
+        contents: tuple[bool, bool],
+        is_following: bool,
+    ) -> FeedStream: ...
     def confirm_replacement(self, replacement_json: str, timeout_s: float) -> None: ...
     def refresh_keys(self) -> int: ...
     def read_net_positions(self, height: int | None) -> str: ...

@@ -96,6 +96,7 @@ def read_block_rows(reader: Reader) -> tuple[Row, ...]:
     def read_row(_: Reader) -> Row:
         row = Row(Position(height, reader.read_integer(4)), ledger_time, read_entry(reader))
         _remittance = reader.read_bool() and reader.read_bytes()
+        _shard_root = reader.read_bool() and reader.read_fixed(17)
         return row
 
     return reader.read_list(read_row)

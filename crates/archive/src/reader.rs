@@ -6,6 +6,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use wulan_storage::history::{
     BlockMatches, HistoryReader, IndexKey, ReadError, Segment, SegmentReader, SegmentSource,
@@ -101,6 +102,14 @@ impl HistoryReader for ArchiveReader {
 
     fn read_single_requests(&self, height: Height) -> Result<Vec<Request>, ReadError> {
         self.read_segment(height, |reader| reader.read_single_requests(height))
+    }
+
+    fn read_encoded_batch(&self, height: Height, id: &BatchId) -> Result<Bytes, ReadError> {
+        self.read_segment(height, |reader| reader.read_encoded_batch(height, id))
+    }
+
+    fn read_encoded_requests(&self, height: Height) -> Result<Vec<Bytes>, ReadError> {
+        self.read_segment(height, |reader| reader.read_encoded_requests(height))
     }
 
     fn read_header_digests(&self, heights: Heights) -> Result<Vec<Digest>, ReadError> {

@@ -5,6 +5,7 @@ mod archive;
 mod audit;
 mod currency;
 mod encryption;
+mod feed;
 mod files;
 mod members;
 mod output;
@@ -124,6 +125,14 @@ fn run_async(command: impl Future<Output = Result<Exit>>) -> Result<Exit> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
 }
 
+/// Like [`run_async`], with threads that verify pages in parallel.
+fn run_parallel(command: impl Future<Output = Result<Exit>>) -> Result<Exit> {
+    const MAX_THREAD_COUNT: usize = 8;
+    let thread_count = std::thread::available_parallelism()?.get().min(MAX_THREAD_COUNT);
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(thread_count).enable_all().build()?.block_on(command)
+}
+
 fn run_command(command: Command, printer: Printer) -> Result<ExitCode> {
     let exit = match command {
         Command::Demo(arguments) => return wulan_lab::run_demo(arguments),
@@ -142,8 +151,8 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitCode> {
         Command::Currency(arguments) => run_async(currency::run_currency(arguments, printer)),
         Command::Balance(arguments) => run_async(transfer::run_balance(arguments, printer)),
         Command::Lookup(arguments) => run_async(queries::run_lookup(arguments, printer)),
-        Command::Statement(arguments) => run_async(queries::run_statement(arguments, printer)),
-        Command::Feed(arguments) => run_async(queries::run_feed(arguments, printer)),
+        Command::Statement(arguments) => run_parallel(queries::run_statement(arguments, printer)),
+        Command::Feed(arguments) => run_parallel(queries::run_feed(arguments, printer)),
         Command::NetPositions(arguments) => {
             run_async(positions::run_net_positions(arguments, printer))
         }

@@ -67,6 +67,12 @@ impl Printer {
         self.check_write(result.and_then(|()| output.flush()))
     }
 
+    /// Prints a formatted result. Returns false if the write failed.
+    pub fn print_bytes(self, bytes: &[u8]) -> bool {
+        let mut output = io::stdout().lock();
+        self.check_write(output.write_all(bytes).and_then(|()| output.flush()))
+    }
+
     /// Returns whether a write to standard output succeeded. A failure rules out exit code 0.
     pub fn check_write(self, result: io::Result<()>) -> bool {
         let Err(error) = result else { return true };

@@ -156,6 +156,20 @@ fn replicas_return_from_every_kind_of_outage() {
 }
 
 #[test]
+fn each_feed_matches_the_log_although_its_replica_crashes_or_pauses() {
+    let faults = r#"{ kind = "crash", replicas = [0], at_s = 0.5, for_s = 1 },
+                    { kind = "pause", replicas = [1], at_s = 2.5, for_s = 1.5 }"#;
+    let lab = Lab::new(5, faults);
+    let path = lab.0.path().join("scenario.toml");
+    let scenario = std::fs::read_to_string(&path).unwrap().replace("= 300", "= 1024");
+    std::fs::write(path, scenario.replace("workload = {", "workload = { follows_feeds = true,"))
+        .unwrap();
+    lab.spawn_run("out", "--policy fixed:pbft:coded").assert_success();
+    let phase = &lab.read_summary("out")["phases"][0];
+    assert!(phase["feed_lag_p99_ms"].as_f64() > phase["p50_ms"].as_f64(), "{phase}");
+}
+
+#[test]
 fn hosts_merge_into_one_report_after_one_is_killed_and_resumed() {
     let lab = Lab::new(6, "");
     let (options, _reservation) = create_host_options(3, 10);

@@ -26,11 +26,12 @@ pub use change_file::{ChangeFile, ChangeFileError};
 pub use client::{Client, ClientOptions, DelayFunction, create_nonce, tag_idempotent_nonce};
 pub use cluster::Cluster;
 pub use encryption::{EncryptionError, RemittanceKeys, Secret, SecretKind};
-pub use pages::PageWithRemittances;
+pub use pages::{FeedContents, FeedEnd, FeedOptions, FeedStream, VerifiedPage};
 pub use payments::FetchedReceipts;
 pub use proof_json::{ProofJsonError, ProofPart, parse_proof_json};
 pub use references::ReferenceLookup;
 pub use settlement::{SETTLEMENT_WINDOW, Settlement};
+pub use statements::ExportProgress;
 pub use terminal::{Completion, ConnectionFailure, Output, Terminal, Ticket};
 use wulan_types::{
     Absence, DecodeError, EntryPosition, GenesisError, Height, Receipt, Refusal, ReplicaId, Signed,

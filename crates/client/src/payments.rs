@@ -242,6 +242,9 @@ impl Client {
         replicas.rotate_left(usize::from(self.0.home_replica) + 1);
         // `None` is the pause before each round.
         replicas.insert(0, None);
+        // A feed has left the home replica only because that is slow.
+        let source = self.0.state.lock().feed_source.get_replica();
+        replicas.splice(..0, source.filter(|&id| id != self.0.home_replica).map(Some));
         let mut turns = FuturesUnordered::new();
         for (number, replica) in replicas.into_iter().cycle().enumerate() {
             turns.push(async move {

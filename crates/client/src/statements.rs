@@ -3,21 +3,28 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 use wulan_types::{
-    ClosedDay, Day, EntryPosition, LedgerTable, PageScope, Period, Posting, PostingVerifier,
-    QueryAnswer, QueryKind, Refusal, ReplicaId, Signable, Signed, Statement, StatementCertificate,
-    StatementSummary, TableRow, Threshold,
+    ClosedDay, Day, EntryPosition, LedgerTable, MAX_FEED_PAGE_ROWS, PageScope, Period, Posting,
+    PostingVerifier, QueryAnswer, QueryKind, Refusal, ReplicaId, Signable, Signed, Statement,
+    StatementCertificate, StatementSummary, TableRow, Threshold,
 };
 
-use crate::payments::RECEIPT_CONCURRENCY;
 use crate::settlement::{FIRST_BACKOFF, MAX_BACKOFF};
-use crate::{Client, ClientError, PageWithRemittances};
+use crate::{Client, ClientError, FeedContents, FeedEnd, FeedOptions, VerifiedPage};
 
 /// How often an export tries one page, for a query timeout each time.
 const PAGE_ATTEMPT_COUNT: u32 = 6;
+
+/// How far the rows of a statement have been read.
+#[derive(Debug, Clone, serde::Serialize, serde::Deserialize)]
+pub struct ExportProgress {
+    /// Of the rows before `next`.
+    pub partial_summary: StatementSummary,
+    pub next: EntryPosition,
+}
 
 impl Client {
     /// Reads and verifies the statement of `scope` for `period`. For one that does not fit in
@@ -163,50 +170,66 @@ impl Client {
         with_remittances: bool,
         mut append_rows: impl FnMut(Vec<Posting>) -> Result<(), E>,
     ) -> Result<(), E> {
-        let summary = &certificate.summary;
-        let read_rows = move |(start, missing_count): (EntryPosition, u64)| async move {
-            if missing_count == 0 || start.height > summary.closing_height {
-                return Ok(None);
-            }
-            let row_limit = missing_count.try_into().unwrap_or(u32::MAX);
-            let rows =
-                retry_read(|| self.read_rows(summary.scope, start, row_limit, with_remittances))
-                    .await?;
-            let rest = (rows.page.next, missing_count - rows.page.rows.len() as u64);
-            Ok::<_, ClientError>(Some((rows, rest)))
-        };
-        let mut pages = stream::try_unfold((summary.get_start(), summary.row_count), read_rows)
-            .map_ok(|rows| self.create_postings(rows, with_remittances))
-            .try_buffered(RECEIPT_CONCURRENCY)
-            .boxed();
+        self.resume_postings(certificate, with_remittances, None, |rows, _| append_rows(rows)).await
+    }
+
+    /// Like [`Self::stream_postings`], from the `progress` that an earlier call passed to `append_rows`.
+    pub async fn resume_postings<E: From<ClientError>>(
+        &self,
+        certificate: &StatementCertificate,
+        with_remittances: bool,
+        progress: Option<ExportProgress>,
+        mut append_rows: impl FnMut(Vec<Posting>, ExportProgress) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let (summary, client) = (&certificate.summary, self.clone());
         let mut verifier = PostingVerifier::new(&self.0.cluster.get_committee(), summary);
-        while let Some(mut postings) = pages.try_next().await? {
-            let result = postings.iter().try_for_each(|posting| verifier.add_posting(posting));
+        let mut options = FeedOptions {
+            start: summary.get_start(),
+            end: FeedEnd::Height(summary.closing_height),
+            contents: if with_remittances {
+                FeedContents::ProvableRemittances
+            } else {
+                FeedContents::Rows
+            },
+            row_limit: summary.row_count.min(MAX_FEED_PAGE_ROWS.into()) as u32,
+        };
+        if let Some(ExportProgress { partial_summary, next }) = progress {
+            (verifier, options.start) = (verifier.resume_after(partial_summary), next);
+        }
+        let convert_page = move |own: VerifiedPage| (own.page.next, client.create_postings(own));
+        let mut pages = self.stream_feed_with(summary.scope, options, convert_page);
+        let mut failure_count = 0;
+        while verifier.get_partial_summary().row_count < summary.row_count
+            && let Some(result) = pages.receive_page().await
+        {
+            failure_count = if result.is_ok() { 0 } else { failure_count + 1 };
+            let (next, postings) = match result {
+                Err(error) if error.is_transient() && failure_count < PAGE_ATTEMPT_COUNT => {
+                    continue;
+                }
+                result => result?,
+            };
+            let result = postings.iter().try_for_each(|own| verifier.add_verified_posting(own));
             result.map_err(ClientError::from)?;
-            postings.iter_mut().for_each(|posting| self.decrypt_posting(posting));
-            append_rows(postings)?;
+            let partial_summary = verifier.get_partial_summary().clone();
+            append_rows(postings, ExportProgress { partial_summary, next })?;
         }
         Ok(verifier.verify_totals().map_err(ClientError::from)?)
     }
 
-    async fn create_postings(
+    fn create_postings(
         &self,
-        rows: PageWithRemittances,
-        with_remittances: bool,
-    ) -> Result<Vec<Posting>, ClientError> {
-        let mut postings: Vec<_> = rows.page.rows.iter().filter_map(Posting::from_row).collect();
-        if with_remittances {
-            let remittances = match retry_read(|| self.complete_remittances(rows.clone())).await {
-                Ok(complete) if complete.page.next == rows.page.next => Ok(complete.remittances),
-                result => Err(result.err().unwrap_or(ClientError::Refused(Refusal::TooOld))),
-            };
-            let remittances =
-                remittances.map_err(|error| ClientError::Remittances(error.into()))?;
-            for (posting, remittance) in postings.iter_mut().zip(remittances) {
-                posting.remittance = posting.from.and(posting.to).and(remittance);
-            }
-        }
-        Ok(postings)
+        VerifiedPage { page, remittances, .. }: VerifiedPage,
+    ) -> Vec<Posting> {
+        let mut remittances = remittances.into_iter();
+        let create_posting = |row| {
+            let remittance = remittances.next().flatten();
+            let mut posting = Posting::from_row(row)?;
+            posting.remittance = posting.from.and(posting.to).and(remittance);
+            self.decrypt_posting(&mut posting);
+            Some(posting)
+        };
+        page.rows.iter().filter_map(create_posting).collect()
     }
 
     /// Reads the verified positions of `day`. It needs an admin key.
@@ -245,18 +268,4 @@ fn remove_balances(answer: &QueryAnswer) -> QueryAnswer {
         });
     }
     answer
-}
-
-/// Repeats `read` after a transient error, up to [`PAGE_ATTEMPT_COUNT`] times in all.
-async fn retry_read<T, F: Future<Output = Result<T, ClientError>>>(
-    read: impl Fn() -> F,
-) -> Result<T, ClientError> {
-    for _ in 1..PAGE_ATTEMPT_COUNT {
-        match read().await {
-            Err(error) if error.is_transient() => {}
-            result => return result,
-        }
-        tokio::time::sleep(MAX_BACKOFF).await;
-    }
-    read().await
 }

@@ -9,7 +9,9 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use servers::{create_client, create_provable_row, start_partly_silent_servers};
-use wulan_client::{Client, ClientError, ClientOptions, Cluster};
+use wulan_client::{
+    Client, ClientError, ClientOptions, Cluster, FeedContents, FeedEnd, FeedOptions, FeedStream,
+};
 use wulan_types::testing::{TestChain, create_transfer_entry};
 use wulan_types::*;
 
@@ -112,7 +114,7 @@ const OMISSIONS: [fn(&mut FeedPage); 5] = [
 #[tokio::test]
 async fn a_replica_that_omits_or_invents_rows_causes_a_failover() {
     let invent_row: fn(&mut FeedPage) = |page| {
-        let row = FeedRow { index: 2, entry: create_transfer_entry(1, 0, 5), remittance: None };
+        let row = FeedRow::new(2, create_transfer_entry(1, 0, 5));
         page.blocks.iter_mut().take(1).for_each(|block| block.rows.push(row.clone()));
     };
     for alter_page in OMISSIONS.into_iter().chain([invent_row]) {
@@ -302,7 +304,118 @@ async fn false_and_absent_remittances_of_a_page_are_replaced_from_receipts() {
     });
     let client = fixture.await.create_client();
     for height in 1..=3 {
-        let page = client.read_page_with_remittances(FEED, create_position(height), 1).await;
+        let page = client
+            .read_page_with(FEED, create_position(height), 1, FeedContents::Remittances)
+            .await;
         assert_eq!(page.unwrap().remittances, [Some(Remittance(Vec::new()))], "{height}");
     }
+}
+
+/// Returns the rows, and the number of transient errors.
+async fn drain_stream(mut stream: FeedStream) -> (Vec<StatementRow>, usize) {
+    let (mut rows, mut error_count) = (Vec::new(), 0);
+    while let Some(result) = stream.receive_page().await {
+        match result {
+            Ok(verified) => rows.extend(verified.page.rows),
+            Err(error) if error.is_transient() => error_count += 1,
+            Err(error) => panic!("{error}"),
+        }
+    }
+    (rows, error_count)
+}
+
+fn create_options(end: FeedEnd, row_limit: u32) -> FeedOptions {
+    FeedOptions { end, row_limit, contents: FeedContents::Rows, ..Default::default() }
+}
+
+/// The ledger grows by three blocks with each query. Every fifth answer is false or a refusal, and
+/// every third ends early.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_stream_has_each_row_once_although_its_sources_fail_and_the_ledger_grows() {
+    for row_limit in [3, 20, 10_000] {
+        let query_count = Arc::new(AtomicU32::new(0));
+        let fixture = Fixture::start(move |chain, _, kind| {
+            let number = query_count.fetch_add(1, Ordering::Relaxed);
+            let (height, mut kind) = (BLOCK_COUNT.min(60 + 3 * u64::from(number)), kind.clone());
+            if let (QueryKind::ProvenFeed(query), 0) = (&mut kind, number % 3) {
+                query.row_limit = 1;
+            }
+            match number % 10 {
+                4 => Some(Err(Refusal::Busy)),
+                9 => alter_reply(reply_at(chain, height, &kind), OMISSIONS[0]),
+                _ => reply_at(chain, height, &kind),
+            }
+        });
+        let fixture = fixture.await;
+        let start = EntryPosition { height: 2, index: 1 };
+        let options = FeedOptions { start, ..create_options(FeedEnd::Height(190), row_limit) };
+        let (rows, _) = drain_stream(fixture.create_client().stream_feed(FEED, options)).await;
+        assert!(rows == fixture.chain.list_rows(BANK)[3..380], "{row_limit}: {} rows", rows.len());
+    }
+}
+
+#[tokio::test]
+async fn a_stream_reports_an_outage_and_continues_at_the_same_row() {
+    let outage_start = Arc::new(OnceLock::new());
+    let timeout = Duration::from_secs(1);
+    let fixture = Fixture::start(move |chain, _, kind| {
+        let is_silent = matches!(kind, QueryKind::ProvenFeed(query) if query.start.height > 100)
+            && outage_start.get_or_init(std::time::Instant::now).elapsed() < 3 * timeout;
+        reply_truly(chain, kind).filter(|_| !is_silent)
+    });
+    let chain = fixture.await.chain;
+    let client = create_client(&chain.cluster, timeout);
+    let (rows, error_count) =
+        drain_stream(client.stream_feed(FEED, create_options(FeedEnd::Latest, 10))).await;
+    assert!(
+        rows == chain.list_rows(BANK) && error_count > 0,
+        "{} rows, {error_count} errors",
+        rows.len()
+    );
+}
+
+#[tokio::test]
+async fn a_stream_reads_several_pages_ahead_of_its_caller_and_then_waits() {
+    let starts = Arc::<Mutex<std::collections::BTreeSet<_>>>::default();
+    let shared_starts = starts.clone();
+    let fixture = Fixture::start(move |chain, _, kind| {
+        if let QueryKind::ProvenFeed(query) = kind {
+            shared_starts.lock().unwrap().insert(query.start.height);
+        }
+        reply_truly(chain, kind)
+    });
+    let mut stream =
+        fixture.await.create_client().stream_feed(FEED, create_options(FeedEnd::Never, 2));
+    for height in 1..=10 {
+        let verified = stream.receive_page().await.unwrap().unwrap();
+        assert_eq!(verified.page.next, create_position(height + 1));
+    }
+    let has_read_ahead = async {
+        while starts.lock().unwrap().len() < 22 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(TIMEOUT, has_read_ahead).await.unwrap();
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    assert_eq!(starts.lock().unwrap().last(), Some(&22));
+}
+
+/// The home replica answers nothing. Replica 1 is next in the order of a failover and of a hedge.
+#[tokio::test]
+async fn receipts_come_from_the_replica_that_has_replaced_a_slow_home_replica() {
+    let receipt_sources = Arc::<Mutex<Vec<_>>>::default();
+    let shared_sources = receipt_sources.clone();
+    let fixture = Fixture::start(move |chain, id, kind| match (id, kind) {
+        (0, _) => None,
+        (1 | 2, QueryKind::ProvenFeed(_)) => Some(Err(Refusal::Busy)),
+        (_, QueryKind::Receipts { .. }) => {
+            shared_sources.lock().unwrap().push(id);
+            reply_truly(chain, kind)
+        }
+        _ => reply_truly(chain, kind),
+    });
+    let client = fixture.await.create_client();
+    let read = client.read_page_with(FEED, create_position(1), 1, FeedContents::Receipts);
+    assert_eq!(read.await.unwrap().receipts.len(), 1);
+    assert_eq!(receipt_sources.lock().unwrap()[0], 3);
 }

@@ -7,6 +7,8 @@ mod clock;
 mod command;
 pub mod comparison;
 mod demo;
+mod due_time;
+pub mod feed_digest;
 pub mod host_summary;
 mod load;
 pub mod records;

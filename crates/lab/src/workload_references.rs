@@ -107,6 +107,7 @@ impl ReferenceSource {
         let mut remittance = vec![0; self.remittance_length];
         self.rng.fill_bytes(&mut remittance);
         remove_envelope_marker(&mut remittance);
+        crate::due_time::write_due_time(&self.mix, &mut remittance, due);
         let reference = text.try_into().expect("32 digits are a valid reference");
         let payment = Payment { transfer, reference, remittance, terms: self.sample_terms(due) };
         let recent_payments = self.recent_payments.entry(transfer.0.bank.0).or_default();

@@ -19,7 +19,7 @@ use crate::executor::Executor;
 use crate::handover::SignatureRequest;
 use crate::history::recent::RecentBlocks;
 use crate::history::{HistoryResult, HistoryTask};
-use crate::queries::{IncompleteReceipts, Read};
+use crate::queries::{IncompleteAnswer, Read};
 use crate::snapshot_chunks::{
     LoadError, SnapshotDraft, link_chunks, load_snapshot, store_chunk, store_pages,
 };
@@ -77,7 +77,7 @@ pub(crate) enum TaskResult {
     ChunksLinked { height: Height, missing: BTreeSet<u32> },
     PagesStored { height: Height, indexes: Vec<u32> },
     HistoryFilled(FillResult),
-    IncompleteRead(Box<IncompleteReceipts>),
+    IncompleteRead(Box<IncompleteAnswer>),
     History(Box<HistoryResult>),
     Coded(CodingResult),
     HeadersSigned(ReplicaId, Vec<HeightSignature>),

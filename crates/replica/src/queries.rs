@@ -1,6 +1,7 @@
 //! Reads of history for terminals.
 
 pub(crate) mod feed;
+mod incomplete;
 mod receipts;
 pub(crate) mod references;
 pub(crate) mod statements;
@@ -12,12 +13,14 @@ use wulan_storage::Store;
 use wulan_storage::history::{ReadError, RequestSearch};
 use wulan_types::{
     Absence, Access, BankId, Block, CertifiedBlock, CertifiedSummary, ClosedDay, Digest,
-    EntryPosition, Height, Keyring, LEGACY_UNDISCLOSED_POSITION, Micros, PageScope, QueryAnswer,
-    Receipt, Refusal, RequestId, ServerMessage,
+    EntryPosition, FeedQuery, Height, Keyring, LEGACY_UNDISCLOSED_POSITION, Micros, PageScope,
+    QueryAnswer, Receipt, Refusal, RequestId, ServerMessage,
 };
 
 use self::feed::FeedRead;
-pub(crate) use self::receipts::IncompleteReceipts;
+use self::incomplete::Draft;
+pub(crate) use self::incomplete::IncompleteAnswer;
+use self::receipts::ReceiptDraft;
 use self::references::StatusQuery;
 use self::statements::SummaryRead;
 use crate::ConnectionId;
@@ -32,6 +35,8 @@ pub(crate) fn has_query_share(own_count: usize, total_count: usize, capacity: us
 pub(crate) enum Plan {
     Answer(QueryAnswer),
     Read(ReadKind),
+    /// A read that may wait for a block.
+    Feed(FeedQuery),
 }
 
 /// An authorised read that needs the disk.
@@ -171,7 +176,7 @@ fn read_receipt(
 /// Why a read has no answer yet.
 enum ReadFailure {
     Refused(Refusal),
-    Incomplete(Box<IncompleteReceipts>),
+    Incomplete(Box<IncompleteAnswer>),
 }
 
 impl From<Refusal> for ReadFailure {
@@ -186,7 +191,7 @@ impl Read {
         self,
         store: &dyn Store,
         keyring: &Keyring,
-    ) -> Result<ServerMessage, Box<IncompleteReceipts>> {
+    ) -> Result<ServerMessage, Box<IncompleteAnswer>> {
         let digest = self.digest;
         let is_request = matches!(self.kind, ReadKind::Receipt { is_query: false, .. });
         Ok(match self.read_answer(store, keyring) {
@@ -197,11 +202,19 @@ impl Read {
                 ServerMessage::Refusal { digest, reason: Refusal::NotReady }
             }
             Err(ReadFailure::Refused(reason)) => ServerMessage::Refusal { digest, reason },
-            Err(ReadFailure::Incomplete(receipts)) => return Err(receipts),
+            Err(ReadFailure::Incomplete(answer)) => return Err(answer),
         })
     }
 
     fn read_answer(self, store: &dyn Store, keyring: &Keyring) -> Result<QueryAnswer, ReadFailure> {
+        let Self { connection, digest, .. } = self;
+        let complete_draft = |bank, draft: Draft, missing_payloads: Vec<_>| {
+            if missing_payloads.is_empty() {
+                return Ok(draft.create_answer([], false)?);
+            }
+            let answer = IncompleteAnswer { connection, bank, digest, draft, missing_payloads };
+            Err(ReadFailure::Incomplete(answer.into()))
+        };
         Ok(match self.kind {
             ReadKind::Receipt { height, id, .. } => {
                 QueryAnswer::Receipt(read_receipt(store, height, &id)?)
@@ -231,10 +244,12 @@ impl Read {
                 page.is_complete &= is_current;
                 QueryAnswer::Page(page)
             }
-            ReadKind::Feed { read, unavailable_heights } => read
-                .read_page(store, &keyring.committee)
-                .map_err(|error| get_page_refusal(error, &unavailable_heights))?
-                .ok_or(Refusal::NotReady)?,
+            ReadKind::Feed { read, unavailable_heights } => {
+                let (page, missing_payloads) = (read.read_page(store, keyring))
+                    .map_err(|error| get_page_refusal(error, &unavailable_heights))?
+                    .ok_or(Refusal::NotReady)?;
+                complete_draft(read.query.bank, Draft::Feed(page.into()), missing_payloads)?
+            }
             ReadKind::BlockProof { height, latest } => {
                 let proof = feed::read_block_proof(store, &keyring.committee, height, *latest);
                 QueryAnswer::BlockProof(proof.map_err(get_refusal)?.ok_or(Refusal::TooOld)?.into())
@@ -249,13 +264,10 @@ impl Read {
             ReadKind::Summary(read) => read.read_summary(store, keyring)?,
             ReadKind::PaymentStatuses(query) => query.read_answer(store)?,
             ReadKind::Receipts { access, positions } => {
-                let mut receipts =
-                    IncompleteReceipts::new(self.connection, access.bank, self.digest);
-                receipts.read_positions(store, access, &positions)?;
-                if !receipts.is_complete() {
-                    return Err(ReadFailure::Incomplete(receipts.into()));
-                }
-                receipts.create_answer(false)?
+                let mut receipts = ReceiptDraft::default();
+                receipts.read_positions(store, keyring, access, &positions)?;
+                let missing_payloads = std::mem::take(&mut receipts.missing_payloads);
+                complete_draft(access.bank, Draft::Receipts(receipts), missing_payloads)?
             }
             ReadKind::RowReceipt { access, position } => {
                 let receipt = (read_certified_block(store, position.height)?

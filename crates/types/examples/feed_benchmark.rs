@@ -39,8 +39,7 @@ fn main() {
         compute_summary_digest(&[], &[0; BANK_COUNT as usize], Some(&commitments))
     });
 
-    let (start, row_limit) = (EntryPosition { height: 1, index: 1_000 }, MAX_FEED_PAGE_ROWS);
-    let query = FeedQuery { bank: BankId(0), start, row_limit, with_remittances: false };
+    let query = FeedQuery::new(BankId(0), EntryPosition { height: 1, index: 1_000 });
     let (row_count, bytes) = (query.get_row_limit(), encode(&chain.create_feed_page(query)));
     report_time("build and encode, for each row", row_count, || {
         encode(&chain.create_feed_page(query))

@@ -46,7 +46,10 @@ impl Remittance {
         operation: &Operation,
         expected: Digest,
     ) -> bool {
-        [None, Some(committee.get_shard_code())].into_iter().any(|code| {
+        let code = committee.get_shard_code();
+        let is_usually_coded = code.saves_bytes(self.0.len());
+        [is_usually_coded, !is_usually_coded].into_iter().any(|is_coded| {
+            let code = is_coded.then_some(code);
             let record =
                 RequestRecord::new(&committee.cluster_id, id, operation.clone(), &self.0, code);
             record.compute_digest() == Ok(expected)

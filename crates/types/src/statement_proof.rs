@@ -280,11 +280,26 @@ impl PostingVerifier {
         Self { committee: committee.clone(), expected: expected.clone(), actual }
     }
 
+    /// Continues after the rows of `partial_summary`, which [`Self::get_partial_summary`] returned.
+    pub fn resume_after(self, partial_summary: StatementSummary) -> Self {
+        Self { actual: partial_summary, ..self }
+    }
+
+    /// Returns the summary of the rows that have been added.
+    pub fn get_partial_summary(&self) -> &StatementSummary {
+        &self.actual
+    }
+
     /// Adds the next row. No row is proven until [`Self::verify_totals`] succeeds.
     pub fn add_posting(&mut self, posting: &Posting) -> Result<(), StatementError> {
         if !posting.verify_remittance(&self.committee) {
             return Err(StatementError::WrongRemittance(posting.position));
         }
+        self.add_verified_posting(posting)
+    }
+
+    /// Like [`Self::add_posting`], for a row whose remittance the caller has verified.
+    pub fn add_verified_posting(&mut self, posting: &Posting) -> Result<(), StatementError> {
         self.actual.append_posting(posting);
         if self.actual.row_count > self.expected.row_count { self.verify_totals() } else { Ok(()) }
     }

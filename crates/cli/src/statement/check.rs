@@ -24,8 +24,9 @@ pub(super) fn describe_subject(summary: &StatementSummary) -> String {
 }
 
 /// The sums over a statement's rows.
-#[derive(Default)]
+#[derive(Clone, Copy, Default, serde::Serialize, serde::Deserialize)]
 pub(super) struct Turnover {
+    pub row_count: u64,
     pub debits: i128,
     pub credits: i128,
     /// Credits minus debits against other banks.
@@ -37,6 +38,7 @@ pub(super) struct Turnover {
 impl Turnover {
     pub fn add_posting(&mut self, scope: PageScope, posting: &Posting) {
         let (debit, credit) = posting.get_debit_and_credit(scope);
+        self.row_count += 1;
         self.debits += i128::from(debit);
         self.credits += i128::from(credit);
         if posting.from.and(posting.to).is_some() {
@@ -52,7 +54,7 @@ impl Turnover {
         proof: &str,
         printer: Printer,
     ) -> Exit {
-        let Self { debits, credits, net_position, missing_remittance_count } = self;
+        let Self { debits, credits, net_position, missing_remittance_count, .. } = self;
         let StatementSummary { opening_balance, closing_balance, row_count, .. } = summary;
         let mut text = format!(
             "verified: statement of {}\n  opening   {} after block {}\n  credits   {}\n  debits    {}\n  closing   {} after block {}\n  net       {} against other banks\n  proof     {proof}\n  rows      {row_count}",

@@ -2,7 +2,7 @@
 //!
 //! The reader formats each parsed row again and compares the cells, so no cell is unverified.
 
-use std::io::{BufRead, Write};
+use std::io::BufRead;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -55,7 +55,8 @@ const UNREADABLE_PREFIX: &str = "unreadable:";
 type Cells<T> = [T; HEADER.len()];
 
 /// Formats the rows of one statement, in order.
-struct RowFormatter {
+#[derive(Clone)]
+pub(super) struct RowFormatter {
     summary: StatementSummary,
     currency: Option<CertifiedCurrency>,
     balance: i128,
@@ -120,7 +121,7 @@ fn parse_posting_proof(cell: &str) -> Option<(Option<Box<ReturnLink>>, PaymentTe
 }
 
 impl RowFormatter {
-    fn new(summary: &StatementSummary, currency: Option<CertifiedCurrency>) -> Self {
+    pub fn new(summary: &StatementSummary, currency: Option<CertifiedCurrency>) -> Self {
         Self { summary: summary.clone(), currency, balance: summary.opening_balance.into() }
     }
 
@@ -196,32 +197,28 @@ impl RowFormatter {
     }
 }
 
-pub(super) struct CsvWriter<W: Write> {
-    writer: csv::Writer<W>,
-    formatter: RowFormatter,
-}
-
-impl<W: Write> CsvWriter<W> {
-    pub fn new(
-        mut output: W,
-        certificate: &StatementCertificate,
-        currency: Option<&CertifiedCurrency>,
-    ) -> Result<Self> {
-        output.write_all(BYTE_ORDER_MARK.as_bytes())?;
-        let mut writer = csv::Writer::from_writer(output);
-        let formatter = RowFormatter::new(&certificate.summary, currency.cloned());
+impl RowFormatter {
+    pub fn encode_opening(&self, certificate: &StatementCertificate) -> Result<Vec<u8>> {
+        let mut writer = csv::Writer::from_writer(Vec::from(BYTE_ORDER_MARK));
         writer.write_record(HEADER)?;
-        writer.write_record(formatter.format_opening(certificate))?;
-        Ok(Self { writer, formatter })
+        writer.write_record(self.format_opening(certificate))?;
+        Ok(writer.into_inner()?)
     }
 
-    pub fn write_posting(&mut self, posting: &Posting) -> Result<()> {
-        Ok(self.writer.write_record(self.formatter.format_posting(posting)?)?)
+    /// `change` is the sum of the changes of all earlier rows.
+    pub fn encode_rows(&self, change: i128, postings: &[Posting]) -> Result<Vec<u8>> {
+        let mut formatter = Self { balance: self.balance + change, ..self.clone() };
+        let mut writer = csv::Writer::from_writer(Vec::new());
+        for posting in postings {
+            writer.write_record(formatter.format_posting(posting)?)?;
+        }
+        Ok(writer.into_inner()?)
     }
 
-    pub fn write_closing(mut self) -> Result<()> {
-        self.writer.write_record(self.formatter.format_closing())?;
-        Ok(self.writer.flush()?)
+    pub fn encode_closing(&self) -> Result<Vec<u8>> {
+        let mut writer = csv::Writer::from_writer(Vec::new());
+        writer.write_record(self.format_closing())?;
+        Ok(writer.into_inner()?)
     }
 }
 

@@ -1,12 +1,11 @@
 //! Statement files of any size. One is published only after all of its rows are verified.
 
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, BufWriter, Write};
-use std::path::PathBuf;
+use std::io::{self, BufRead, BufReader, Seek, Write};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use jiff::civil::Date;
-use tempfile::NamedTempFile;
+use rayon::prelude::*;
 use wulan_payment_file::iso20022::{AccountMap, CamtWriter};
 use wulan_payment_file::spreadsheet::BYTE_ORDER_MARK;
 use wulan_types::{
@@ -15,17 +14,32 @@ use wulan_types::{
 
 use super::ExportArguments;
 use super::check::{StatementCheck, Turnover};
-use super::csv_format::{CsvWriter, read_csv};
-use super::json_format::{JsonWriter, read_json};
+use super::csv_format::{RowFormatter, read_csv};
+use super::json_format::{self, read_json};
+use super::partial_file::PartialFile;
 use crate::output::{Exit, Printer};
 
 const BUFFER_BYTES: usize = 256 * 1024;
+/// The rows that one thread encodes at a time.
+const CHUNK_ROWS: usize = 256;
 
-/// A temporary file with its destination.
+pub(super) enum Output {
+    File(PartialFile),
+    /// A temporary file that is copied to standard output.
+    Standard(File),
+}
+
+impl Output {
+    fn append_bytes(&mut self, bytes: &[u8]) -> Result<()> {
+        match self {
+            Self::File(file) => file.append_bytes(bytes),
+            Self::Standard(file) => Ok(file.write_all(bytes)?),
+        }
+    }
+}
+
 pub(super) struct StatementWriter {
-    file: NamedTempFile,
-    /// `None` stands for standard output.
-    path: Option<PathBuf>,
+    pub output: Output,
     format: Format,
     printer: Printer,
 }
@@ -37,18 +51,18 @@ enum Format {
 }
 
 enum Encoder {
-    Camt(Box<CamtWriter<BufWriter<File>>>),
-    Csv(Box<CsvWriter<BufWriter<File>>>),
-    Json(JsonWriter<BufWriter<File>>),
+    Camt(Box<CamtWriter<Vec<u8>>>),
+    Csv(Box<RowFormatter>),
+    Json,
 }
 
 /// A [`StatementWriter`] that has written the opening.
 pub(super) struct RowWriter {
-    destination: StatementWriter,
+    pub destination: StatementWriter,
     encoder: Encoder,
     summary: StatementSummary,
     currency: Option<Currency>,
-    turnover: Turnover,
+    pub turnover: Turnover,
 }
 
 impl StatementWriter {
@@ -56,8 +70,7 @@ impl StatementWriter {
         let ExportArguments { output, date, account_map, .. } = arguments;
         let Some(path) = output else {
             let format = if printer.is_json { Format::Json } else { Format::Csv };
-            let file = NamedTempFile::new()?;
-            return Ok(Self { file, path: None, format, printer });
+            return Ok(Self { output: Output::Standard(tempfile::tempfile()?), format, printer });
         };
         ensure!(!path.exists(), "--output {} exists, and is never overwritten", path.display());
         let format = match path.extension().unwrap_or_default().to_ascii_lowercase().to_str() {
@@ -75,9 +88,7 @@ impl StatementWriter {
             matches!(format, Format::Camt(..)) || (date.is_none() && account_map.is_none()),
             "--date and --account-map need an --output with the extension .xml"
         );
-        let file = NamedTempFile::new_in(path.parent().unwrap_or(path))
-            .with_context(|| format!("cannot create {}", path.display()))?;
-        Ok(Self { file, path: Some(path.into()), format, printer })
+        Ok(Self { output: Output::File(PartialFile::open(path)?), format, printer })
     }
 
     pub fn needs_currency(&self) -> bool {
@@ -85,60 +96,97 @@ impl StatementWriter {
     }
 
     pub fn write_opening(
-        self,
+        mut self,
         certificate: &StatementCertificate,
         currency: Option<&CertifiedCurrency>,
     ) -> Result<RowWriter> {
-        let output = BufWriter::with_capacity(BUFFER_BYTES, self.file.reopen()?);
-        let encoder = match &self.format {
+        if let Output::File(file) = &mut self.output {
+            file.resume_writing(|()| false)?;
+        }
+        let (mut writer, opening) = self.create_row_writer(certificate, currency)?;
+        writer.destination.output.append_bytes(&opening).map(|()| writer)
+    }
+
+    /// Continues an output that has the opening and the rows of `turnover`.
+    pub fn continue_rows(
+        self,
+        certificate: &StatementCertificate,
+        currency: Option<&CertifiedCurrency>,
+        turnover: Turnover,
+    ) -> Result<RowWriter> {
+        Ok(RowWriter { turnover, ..self.create_row_writer(certificate, currency)?.0 })
+    }
+
+    /// Also returns the opening.
+    fn create_row_writer(
+        self,
+        certificate: &StatementCertificate,
+        currency: Option<&CertifiedCurrency>,
+    ) -> Result<(RowWriter, Vec<u8>)> {
+        let (summary, value) = (certificate.summary.clone(), currency.map(|own| own.value));
+        let (opening, encoder) = match &self.format {
             Format::Camt(account_map, date) => {
-                let (summary, currency) = (&certificate.summary, currency.map(|own| own.value));
-                Encoder::Camt(
-                    CamtWriter::new(output, summary, currency, account_map.clone(), *date)?.into(),
-                )
+                let mut writer =
+                    CamtWriter::new(Vec::new(), &summary, value, account_map.clone(), *date)?;
+                (std::mem::take(writer.get_output_mut()), Encoder::Camt(writer.into()))
             }
-            Format::Json => Encoder::Json(JsonWriter::new(output, certificate, currency)?),
-            Format::Csv => Encoder::Csv(CsvWriter::new(output, certificate, currency)?.into()),
+            Format::Json => (json_format::encode_opening(certificate, currency)?, Encoder::Json),
+            Format::Csv => {
+                let formatter = RowFormatter::new(&summary, currency.cloned());
+                (formatter.encode_opening(certificate)?, Encoder::Csv(formatter.into()))
+            }
         };
-        let summary = certificate.summary.clone();
-        let currency = currency.map(|currency| currency.value);
-        Ok(RowWriter {
-            destination: self,
-            encoder,
-            summary,
-            currency,
-            turnover: Turnover::default(),
-        })
+        let turnover = Turnover::default();
+        Ok((RowWriter { destination: self, encoder, summary, currency: value, turnover }, opening))
     }
 }
 
 impl RowWriter {
-    pub fn write_posting(&mut self, posting: &Posting) -> Result<()> {
-        self.turnover.add_posting(self.summary.scope, posting);
-        match &mut self.encoder {
-            Encoder::Camt(writer) => writer.write_posting(posting),
-            Encoder::Csv(writer) => writer.write_posting(posting),
-            Encoder::Json(writer) => writer.write_posting(posting),
-        }
+    pub fn write_postings(&mut self, postings: &[Posting]) -> Result<()> {
+        let chunks = Vec::from_iter(postings.chunks(CHUNK_ROWS).map(|chunk| {
+            let earlier = self.turnover;
+            chunk.iter().for_each(|posting| self.turnover.add_posting(self.summary.scope, posting));
+            (earlier, chunk)
+        }));
+        let encodings: Result<Vec<_>> = match &mut self.encoder {
+            Encoder::Camt(writer) => {
+                postings.iter().try_for_each(|posting| writer.write_posting(posting))?;
+                Ok(vec![std::mem::take(writer.get_output_mut())])
+            }
+            Encoder::Csv(formatter) => (chunks.par_iter())
+                .map(|(earlier, chunk)| {
+                    formatter.encode_rows(earlier.credits - earlier.debits, chunk)
+                })
+                .collect(),
+            Encoder::Json => (chunks.par_iter())
+                .map(|(earlier, chunk)| json_format::encode_rows(earlier.row_count, chunk))
+                .collect(),
+        };
+        encodings?.iter().try_for_each(|bytes| self.destination.output.append_bytes(bytes))
     }
 
     /// `proof` says what the statement was verified against.
     pub fn finish_statement(self, proof: &str) -> Result<Exit> {
-        match self.encoder {
-            Encoder::Camt(writer) => writer.write_closing()?,
-            Encoder::Csv(writer) => writer.write_closing()?,
-            Encoder::Json(writer) => writer.write_closing()?,
+        let StatementWriter { mut output, printer, .. } = self.destination;
+        output.append_bytes(&match self.encoder {
+            Encoder::Camt(mut writer) => {
+                writer.write_closing().map(|()| std::mem::take(writer.get_output_mut()))?
+            }
+            Encoder::Csv(formatter) => formatter.encode_closing()?,
+            Encoder::Json => json_format::CLOSING.into(),
+        })?;
+        match output {
+            Output::Standard(mut file) => {
+                file.rewind()?;
+                let mut output = io::stdout().lock();
+                printer.check_write(io::copy(&mut file, &mut output).and_then(|_| output.flush()));
+                Ok(Exit::Success)
+            }
+            Output::File(file) => {
+                file.publish_file()?;
+                Ok(self.turnover.print_report(&self.summary, self.currency, proof, printer))
+            }
         }
-        let StatementWriter { mut file, path, printer, .. } = self.destination;
-        let Some(path) = path else {
-            let mut output = io::stdout().lock();
-            printer.check_write(io::copy(&mut file, &mut output).and_then(|_| output.flush()));
-            return Ok(Exit::Success);
-        };
-        file.as_file().sync_data()?;
-        file.persist_noclobber(&path)
-            .with_context(|| format!("cannot create {}", path.display()))?;
-        Ok(self.turnover.print_report(&self.summary, self.currency, proof, printer))
     }
 }
 

@@ -11,34 +11,29 @@ use wulan_types::{CertifiedCurrency, Genesis, Posting, StatementCertificate};
 
 use super::check::StatementCheck;
 
-pub(super) struct JsonWriter<W> {
-    output: W,
-    separator: &'static [u8],
+pub(super) const CLOSING: &[u8] = b"]}\n";
+
+pub(super) fn encode_opening(
+    certificate: &StatementCertificate,
+    currency: Option<&CertifiedCurrency>,
+) -> Result<Vec<u8>> {
+    let mut output = Vec::new();
+    write!(output, r#"{{"certificate":{},"#, serde_json::to_string(certificate)?)?;
+    if let Some(currency) = currency {
+        write!(output, r#""currency":{},"#, serde_json::to_string(currency)?)?;
+    }
+    output.extend(br#""rows":["#);
+    Ok(output)
 }
 
-impl<W: Write> JsonWriter<W> {
-    pub fn new(
-        mut output: W,
-        certificate: &StatementCertificate,
-        currency: Option<&CertifiedCurrency>,
-    ) -> Result<Self> {
-        write!(output, r#"{{"certificate":{},"#, serde_json::to_string(certificate)?)?;
-        if let Some(currency) = currency {
-            write!(output, r#""currency":{},"#, serde_json::to_string(currency)?)?;
-        }
-        output.write_all(br#""rows":["#)?;
-        Ok(Self { output, separator: b"" })
+/// `first_index` is the number of earlier rows.
+pub(super) fn encode_rows(first_index: u64, postings: &[Posting]) -> Result<Vec<u8>> {
+    let mut output = Vec::new();
+    for (index, posting) in (first_index..).zip(postings) {
+        output.extend((index > 0).then_some(b','));
+        serde_json::to_writer(&mut output, posting)?;
     }
-
-    pub fn write_posting(&mut self, posting: &Posting) -> Result<()> {
-        self.output.write_all(std::mem::replace(&mut self.separator, b","))?;
-        Ok(serde_json::to_writer(&mut self.output, posting)?)
-    }
-
-    pub fn write_closing(mut self) -> Result<()> {
-        self.output.write_all(b"]}\n")?;
-        Ok(self.output.flush()?)
-    }
+    Ok(output)
 }
 
 /// Yields whether it has checked the rows. It skips rows that precede the certificate.

@@ -2,27 +2,29 @@
 
 mod check;
 mod csv_format;
+mod export;
 mod file;
 mod json_format;
+mod partial_file;
 mod replay;
 
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use wulan_client::ClientError;
 use wulan_node::get_unix_time;
 use wulan_types::{
-    CertifiedCurrency, Day, Micros, PageScope, Period, Posting, Refusal, StatementCertificate,
+    CertifiedCurrency, Day, MAX_FEED_PAGE_ROWS, Micros, PageScope, Period, StatementCertificate,
 };
 
 use self::check::StatementCheck;
+pub use self::export::export_statement;
 use self::file::{StatementWriter, read_statement_file};
 use self::replay::{HistoryArguments, InvalidHistory};
 use crate::files::GenesisFile;
 use crate::output::{Exit, Printer, format_time, parse_time};
 use crate::receipts::{RequestResult, Status};
-use crate::terminal::{Terminal, check_bank};
+use crate::terminal::check_bank;
 
 #[derive(Args)]
 #[command(next_help_heading = "Certified statement")]
@@ -51,7 +53,8 @@ pub struct ExportArguments {
 impl ExportArguments {
     pub fn get_period(&self) -> Result<Option<Period>> {
         let Some(from) = self.from else { return Ok(self.day.map(Period::Day)) };
-        let until = self.before.unwrap_or_else(get_unix_time);
+        // Whole milliseconds are printed, so `--before` can name the same period again.
+        let until = self.before.unwrap_or_else(|| get_unix_time().next_multiple_of(1_000));
         ensure!(from <= until, "--from is later than the period's end, {}", format_time(until));
         Ok(Some(Period::Time { from, until }))
     }
@@ -96,39 +99,6 @@ fn describe_signatures(certificate: &StatementCertificate) -> String {
     format!("{} replica signatures", certificate.signatures.len())
 }
 
-pub async fn export_statement(
-    terminal: &Terminal,
-    (scope, period): (PageScope, Period),
-    arguments: &ExportArguments,
-    with_remittances: bool,
-    printer: Printer,
-) -> Result<Exit> {
-    // An unusable --output fails before the replicas do any work.
-    let writer = StatementWriter::new(arguments, printer)?;
-    let export = async {
-        let certificate = terminal.client.certify_statement(scope, period).await?;
-        terminal.client.read_currency().await?;
-        let currency = terminal.cluster.get_certified_currency();
-        let mut writer = writer.write_opening(&certificate, currency.as_ref())?;
-        let append_rows = |postings: Vec<Posting>| {
-            postings.iter().try_for_each(|posting| writer.write_posting(posting))
-        };
-        terminal.client.stream_postings(&certificate, with_remittances, append_rows).await?;
-        writer.finish_statement(&describe_signatures(&certificate))
-    };
-    export.await.or_else(|error: anyhow::Error| {
-        let error = error.downcast::<ClientError>()?;
-        let advice = match error {
-            ClientError::Refused(Refusal::TooOld) => {
-                "Too few replicas hold every block since the start of the period. `wulan rebuild-statement` needs only one complete archive."
-            }
-            ClientError::Remittances(_) => "--without-receipts omits the remittances.",
-            _ => "",
-        };
-        Ok(RequestResult::from_error(None, error).print_with_advice(advice, printer))
-    })
-}
-
 fn print_invalid(error: &anyhow::Error, printer: Printer) -> Exit {
     RequestResult::new(Status::Invalid, None, format!("{error:#}")).print_with_advice("", printer)
 }
@@ -155,7 +125,15 @@ pub fn run_rebuild(arguments: RebuildArguments, printer: Printer) -> Result<Exit
             replay.currency.map(|value| CertifiedCurrency { value, signatures: Vec::new() });
         let currency = cluster.get_certified_currency().or(replayed);
         let mut writer = writer.write_opening(&certificate, currency.as_ref())?;
-        replay.read_postings(&certificate.summary, |posting| writer.write_posting(posting))?;
+        let mut postings = Vec::new();
+        replay.read_postings(&certificate.summary, |posting| {
+            postings.push(posting.clone());
+            if postings.len() == MAX_FEED_PAGE_ROWS as usize {
+                writer.write_postings(&std::mem::take(&mut postings))?;
+            }
+            Ok(())
+        })?;
+        writer.write_postings(&postings)?;
         writer.finish_statement(replay.describe_proof())
     };
     rebuild().or_else(|error| report_replay_error(error, printer))

@@ -7,6 +7,7 @@ mod agreed;
 mod latest;
 mod proven;
 mod source;
+mod stream;
 
 use wulan_types::{
     EntryPosition, FeedQuery, MAX_FEED_PAGE_ROWS, Page, PageScope, Receipt, Refusal, Remittance,
@@ -15,20 +16,55 @@ use wulan_types::{
 
 pub(crate) use self::agreed::is_valid_page;
 pub(crate) use self::source::FeedSource;
+pub use self::stream::{FeedEnd, FeedOptions, FeedStream};
 use crate::payments::is_receipt_of_row;
 use crate::{Client, ClientError};
 
-/// A page with one element of `remittances` for each row.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct PageWithRemittances {
+/// What a page has besides its rows.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum FeedContents {
+    Rows,
+    #[default]
+    Remittances,
+    /// The signed bytes, which are not decrypted. Like the verifier of a statement, the read encodes
+    /// each into shards, and so has none that a faulty payer has made impossible to prove.
+    ProvableRemittances,
+    /// Each row's receipt, of several kilobytes, and its remittance.
+    Receipts,
+}
+
+/// `remittances` and `receipts` each have one element for each row, or none if the read did not
+/// ask for them.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct VerifiedPage {
     pub page: Page,
     /// `None` if the payer signed an invalid remittance.
     pub remittances: Vec<Option<Remittance>>,
+    pub receipts: Vec<Receipt>,
 }
 
-impl PageWithRemittances {
+#[derive(Clone, Copy)]
+struct PageRequest {
+    scope: PageScope,
+    contents: FeedContents,
+    query: FeedQuery,
+    /// Whether a complete page covers every block whose receipt this process has verified.
+    covers_receipts: bool,
+}
+
+impl PageRequest {
+    fn new(scope: PageScope, start: EntryPosition, row_limit: u32, contents: FeedContents) -> Self {
+        let with_remittances =
+            matches!(contents, FeedContents::Remittances | FeedContents::ProvableRemittances);
+        let query =
+            FeedQuery { row_limit, with_remittances, ..FeedQuery::new(scope.get_bank(), start) };
+        Self { scope, contents, query, covers_receipts: true }
+    }
+}
+
+impl VerifiedPage {
     fn new(page: Page) -> Self {
-        Self { remittances: vec![None; page.rows.len()], page }
+        Self { remittances: vec![None; page.rows.len()], page, receipts: Vec::new() }
     }
 
     /// Appends those of `rows` that follow `next`, and then advances it to `end`. Returns false if
@@ -82,44 +118,50 @@ impl Client {
         start: EntryPosition,
         row_limit: u32,
     ) -> Result<Page, ClientError> {
-        Ok(self.read_rows(scope, start, row_limit, false).await?.page)
+        Ok(self.read_page_with(scope, start, row_limit, FeedContents::Rows).await?.page)
     }
 
-    /// Like [`Self::read_page`], with each row's verified remittance. The page ends before a later
-    /// row whose remittance no replica has, and the call for the next page reports that error.
-    pub async fn read_page_with_remittances(
+    /// Like [`Self::read_page`], with `contents`. The page ends before a later row whose remittance
+    /// no replica has, and the call for the next page reports that error.
+    pub async fn read_page_with(
         &self,
         scope: PageScope,
         start: EntryPosition,
         row_limit: u32,
-    ) -> Result<PageWithRemittances, ClientError> {
-        let mut read =
-            self.complete_remittances(self.read_rows(scope, start, row_limit, true).await?).await?;
-        for (row, remittance) in read.page.rows.iter().zip(&mut read.remittances) {
-            remittance
-                .as_mut()
-                .and_then(|remittance| self.decrypt_remittance(&row.entry, remittance));
-        }
-        Ok(read)
+        contents: FeedContents,
+    ) -> Result<VerifiedPage, ClientError> {
+        self.read_contents(PageRequest::new(scope, start, row_limit, contents)).await
     }
 
-    /// Verifies the remittances that came with the rows, and fetches the others.
-    pub(crate) async fn complete_remittances(
-        &self,
-        PageWithRemittances { mut page, mut remittances }: PageWithRemittances,
-    ) -> Result<PageWithRemittances, ClientError> {
-        let committee = self.0.cluster.get_committee();
-        for (row, remittance) in page.rows.iter().zip(&mut remittances) {
-            remittance.take_if(|own| !row.entry.verify_remittance(&committee, own));
+    /// Reads the rows, and then fetches what did not come with them.
+    async fn read_contents(&self, request: PageRequest) -> Result<VerifiedPage, ClientError> {
+        let VerifiedPage { mut page, mut remittances, .. } = self.read_rows(request).await?;
+        let height = request.query.last_height.saturating_add(1);
+        truncate_page(&mut page, EntryPosition { height, index: 0 });
+        if request.contents == FeedContents::Rows {
+            return Ok(VerifiedPage { page, ..Default::default() });
         }
         let absent_indexes =
-            Vec::from_iter((0..remittances.len()).filter(|&index| remittances[index].is_none()));
-        let receipts = self.fetch_page_receipts(&mut page, &absent_indexes).await?;
-        for (index, receipt) in absent_indexes.into_iter().zip(receipts) {
-            remittances[index] = receipt.remittance;
+            Vec::from_iter((0..page.rows.len()).filter(|&index| remittances[index].is_none()));
+        let fetched = self.fetch_page_receipts(&mut page, &absent_indexes).await;
+        let mut receipts = fetched.map_err(|error| match request.contents {
+            FeedContents::ProvableRemittances => ClientError::Remittances(error.into()),
+            _ => error,
+        })?;
+        if request.contents == FeedContents::Receipts {
+            receipts.iter_mut().for_each(|receipt| self.decrypt_receipt(receipt));
+        }
+        for (index, receipt) in absent_indexes.into_iter().zip(&receipts) {
+            remittances[index].clone_from(&receipt.remittance);
         }
         remittances.truncate(page.rows.len());
-        Ok(PageWithRemittances { page, remittances })
+        for (row, remittance) in page.rows.iter().zip(&mut remittances) {
+            if let (Some(remittance), FeedContents::Remittances) = (remittance, request.contents) {
+                self.decrypt_remittance(&row.entry, remittance);
+            }
+        }
+        receipts.retain(|_| request.contents == FeedContents::Receipts);
+        Ok(VerifiedPage { page, remittances, receipts })
     }
 
     /// Like [`Self::read_page`], but any one archive may supply pruned blocks for which no proof
@@ -170,21 +212,15 @@ impl Client {
         Ok(receipts)
     }
 
-    /// The remittances of the result are unverified, and any may be absent.
-    pub(crate) async fn read_rows(
-        &self,
-        scope: PageScope,
-        start: EntryPosition,
-        row_limit: u32,
-        with_remittances: bool,
-    ) -> Result<PageWithRemittances, ClientError> {
+    /// Any of the result's remittances may be absent.
+    async fn read_rows(&self, request: PageRequest) -> Result<VerifiedPage, ClientError> {
+        let PageRequest { scope, query: query @ FeedQuery { start, row_limit, .. }, .. } = request;
         if start == EntryPosition::OLDEST_RETAINED {
             let next = EntryPosition { height: self.read_oldest_height().await?, index: 0 };
-            return Ok(PageWithRemittances::new(Page { next, ..Page::default() }));
+            return Ok(VerifiedPage::new(Page { next, ..Page::default() }));
         }
-        let query = FeedQuery { bank: scope.get_bank(), start, row_limit, with_remittances };
         if let PageScope::Bank(_) = scope {
-            match self.read_proven_page(query).await {
+            match self.read_proven_page(request).await {
                 Ok(Some(page)) => return Ok(page),
                 // Lost blocks can break the path from a retired committee's header to a current one.
                 Ok(None) | Err(ClientError::Refused(Refusal::TooOld)) => {}
@@ -198,13 +234,13 @@ impl Client {
                 PageScope::Account(_),
             ) => {
                 let bank_query = FeedQuery { row_limit: MAX_FEED_PAGE_ROWS, ..query };
-                match self.read_proven_page(bank_query).await {
+                match self.read_proven_page(PageRequest { query: bank_query, ..request }).await {
                     Ok(Some(page)) => Ok(page.select_rows(scope, query.get_row_limit())),
                     Err(error @ ClientError::ArchivesUnavailable { .. }) => Err(error),
                     _ => Err(error),
                 }
             }
-            (result, _) => result.map(PageWithRemittances::new),
+            (result, _) => result.map(VerifiedPage::new),
         }
     }
 

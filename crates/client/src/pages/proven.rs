@@ -11,11 +11,11 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep, timeout_at};
 use wulan_types::{
-    CertifiedSummary, FeedPage, FeedQuery, Height, Micros, Page, PageScope, QueryAnswer, QueryKind,
-    Refusal, ReplicaId, SECOND, Threshold,
+    CertifiedSummary, FeedPage, FeedQuery, FeedRow, Height, Micros, Page, PageScope, QueryAnswer,
+    QueryKind, Refusal, ReplicaId, SECOND, Threshold,
 };
 
-use super::PageWithRemittances;
+use super::{FeedContents, PageRequest, VerifiedPage};
 use crate::agreement::{ReplicaPoll, STRAGGLER_TIMEOUT};
 use crate::client::get_unix_time;
 use crate::settlement::{FIRST_BACKOFF, MAX_BACKOFF};
@@ -23,6 +23,11 @@ use crate::{Client, ClientError};
 
 /// If a replica's latest block is older, f + 1 replicas must confirm that no later one exists.
 const MAX_UNCONFIRMED_AGE: Micros = SECOND;
+/// A page ends with the answer whose remittances reach this size.
+const MAX_PAGE_BYTES: usize = 8 * 1024 * 1024;
+/// Another replica must fetch the remittances that the home replica has, so it is compared with
+/// that only once a page has taken this long.
+const COMPARISON_DELAY: Duration = Duration::from_millis(250);
 
 enum Event {
     /// The result of a query that was sent after `delay`.
@@ -33,6 +38,7 @@ enum Event {
     },
     /// The replicas asked so far have had [`STRAGGLER_TIMEOUT`].
     HedgeDue,
+    ComparisonDue,
     LatestBlock(Result<Box<CertifiedSummary>, ClientError>),
     /// No replica has supplied the start of the page.
     NoArchive(ClientError),
@@ -51,7 +57,11 @@ enum Freshness {
 struct PageRead<'a> {
     client: &'a Client,
     query: FeedQuery,
-    output: PageWithRemittances,
+    contents: FeedContents,
+    output: VerifiedPage,
+    remittance_bytes: usize,
+    /// Whether an answer had more false or absent remittances than true ones.
+    lacks_remittances: bool,
     /// A block that is known to exist.
     min_height: Height,
     freshness: Freshness,
@@ -63,29 +73,43 @@ struct PageRead<'a> {
 }
 
 impl<'a> PageRead<'a> {
-    fn start(client: &'a Client, query: FeedQuery, home: ReplicaId) -> Self {
+    fn start(client: &'a Client, request: PageRequest, home: ReplicaId) -> Self {
+        let PageRequest { query, contents, covers_receipts, .. } = request;
         let replica_count = client.0.cluster.get_committee().get_size();
         let (replicas, first_count) =
             client.0.state.lock().feed_source.order_replicas(Instant::now(), home, replica_count);
         let mut read = Self {
             client,
             query,
-            output: PageWithRemittances::new(Page { next: query.get_start(), ..Page::default() }),
-            min_height: client.0.cluster.verifier.get_latest_height(),
+            output: VerifiedPage::new(Page { next: query.get_start(), ..Page::default() }),
+            contents,
+            remittance_bytes: 0,
+            lacks_remittances: false,
+            min_height: if covers_receipts {
+                client.0.cluster.verifier.get_latest_height()
+            } else {
+                0
+            },
             freshness: Freshness::Unclaimed,
             source: replicas[0],
             unasked_replicas: replicas.into_iter(),
             refusals: BTreeMap::new(),
             events: FuturesUnordered::new(),
         };
-        (0..first_count).for_each(|_| read.ask_next_replica());
+        read.ask_next_replica();
+        match (first_count > 1, read.source == home) {
+            (true, true) => {
+                read.events.push(sleep(COMPARISON_DELAY).map(|()| Event::ComparisonDue).boxed())
+            }
+            (true, false) => read.ask_next_replica(),
+            (false, _) => {}
+        }
         read.schedule_hedge();
         read
     }
 
     fn schedule_hedge(&mut self) {
-        let delay = STRAGGLER_TIMEOUT.min(self.client.get_query_timeout() / 4);
-        self.events.push(sleep(delay).map(|()| Event::HedgeDue).boxed());
+        self.events.push(sleep(self.client.get_hedge_delay()).map(|()| Event::HedgeDue).boxed());
     }
 
     fn ask_next_replica(&mut self) {
@@ -119,8 +143,29 @@ impl<'a> PageRead<'a> {
         self.output.page.next > self.query.get_start()
     }
 
+    fn verify_remittances(&mut self, answer: &mut FeedPage) {
+        let (committee, contents) = (self.client.0.cluster.get_committee(), self.contents);
+        if contents == FeedContents::Remittances {
+            answer.remove_false_remittances(&committee);
+        }
+        let mut surplus_count = 0;
+        for FeedRow { entry, remittance, .. } in answer.iterate_rows_mut() {
+            remittance.take_if(|remittance| match contents {
+                FeedContents::Remittances => false,
+                FeedContents::ProvableRemittances => {
+                    !entry.verify_remittance(&committee, remittance)
+                }
+                FeedContents::Rows | FeedContents::Receipts => true,
+            });
+            self.remittance_bytes += remittance.as_ref().map_or(0, |own| own.0.len());
+            surplus_count += if remittance.is_some() { 1 } else { -1 };
+        }
+        self.lacks_remittances |= self.query.with_remittances && surplus_count < 0;
+    }
+
     /// Returns whether `answer` has advanced the page.
-    fn append_answer(&mut self, replica: ReplicaId, answer: FeedPage) -> bool {
+    fn append_answer(&mut self, replica: ReplicaId, mut answer: FeedPage) -> bool {
+        self.verify_remittances(&mut answer);
         let (previous_end, end, claims_completion) =
             (self.output.page.next, answer.get_end(), answer.is_complete);
         let age = get_unix_time().abs_diff(answer.anchor.certificate.header.ledger_time);
@@ -177,6 +222,9 @@ impl<'a> PageRead<'a> {
     fn is_finished(&self) -> bool {
         self.is_complete()
             || self.count_missing_rows() == 0
+            || self.remittance_bytes >= MAX_PAGE_BYTES
+            || self.output.page.next.height > self.query.last_height
+            || (self.query.max_wait_ms > 0 && !self.output.page.rows.is_empty())
             || self.find_refusal().is_some_and(|reason| match reason {
                 // The source may be the only archive.
                 Refusal::TooOld => self.has_progress() && self.refusals.contains_key(&self.source),
@@ -214,19 +262,24 @@ impl<'a> PageRead<'a> {
 }
 
 impl Client {
-    /// Reads until the page is full or complete, or the query timeout has passed. Returns `None` if
-    /// it starts before the first block with running hashes.
+    pub(super) fn get_hedge_delay(&self) -> Duration {
+        STRAGGLER_TIMEOUT.min(self.get_query_timeout() / 4)
+    }
+
+    /// Reads until the page is full or complete, or the query timeout has passed. A query that may
+    /// wait ends with its first rows. Returns `None` if it starts before the first block with running hashes.
     pub(super) async fn read_proven_page(
         &self,
-        query: FeedQuery,
-    ) -> Result<Option<PageWithRemittances>, ClientError> {
+        request: PageRequest,
+    ) -> Result<Option<VerifiedPage>, ClientError> {
+        let query = request.query;
         if query.get_start().height < self.0.state.lock().feed_source.first_proven_height {
             return Ok(None);
         }
         let replica_count = self.0.cluster.get_committee().get_size();
         let home = self.select_page_home(PageScope::Bank(query.bank));
         let (mut read, mut deadline) =
-            (PageRead::start(self, query, home), sleep(self.get_query_timeout()).deadline());
+            (PageRead::start(self, request, home), sleep(self.get_query_timeout()).deadline());
         let mut is_polling = false;
         while !read.is_finished()
             && Instant::now() < deadline
@@ -244,6 +297,7 @@ impl Client {
                 Event::Result { replica, delay, result } => {
                     read.handle_result(replica, delay, result)
                 }
+                Event::ComparisonDue => read.ask_next_replica(),
                 Event::HedgeDue => {
                     // Doubling passes f silent replicas within a few steps.
                     let asked_count = replica_count - read.unasked_replicas.len();
@@ -275,7 +329,9 @@ impl Client {
             }
         }
         read.output.page.is_complete = read.is_complete();
-        self.0.state.lock().feed_source.record_page(read.source, read.is_complete());
+        // Omitting the remittances must not make a replica the fastest.
+        let source = if read.lacks_remittances { home } else { read.source };
+        self.0.state.lock().feed_source.record_page(source, read.is_complete());
         Ok(Some(read.output))
     }
 }

@@ -46,6 +46,10 @@ impl FeedSource {
         (replicas, 1 + usize::from(is_comparison))
     }
 
+    pub(crate) fn get_replica(&self) -> Option<ReplicaId> {
+        self.last_page.map(|(replica, _)| replica)
+    }
+
     pub(super) fn record_page(&mut self, replica: ReplicaId, is_complete: bool) {
         self.last_page = Some((replica, is_complete));
     }

@@ -8,6 +8,7 @@
 mod authority;
 mod chain;
 mod commitments;
+mod feeds;
 mod members;
 mod model;
 mod receipts;
@@ -20,6 +21,7 @@ pub(crate) mod witness;
 use rayon::prelude::*;
 use wulan_types::Genesis;
 
+pub use self::feeds::check_feeds;
 pub use self::witness::Witness;
 use crate::records::{RecordStream, ReplicaHistory, RequestRecord, RunDescription};
 use crate::statistics::{LoadStatistics, Traces};
@@ -44,6 +46,9 @@ pub fn check_host(
     let first_protocol = wulan_learner::Learner::new(genesis).get_configuration().protocol;
     let mut witness = Witness::default();
     let mut replay = Replay::new(genesis, !requests.is_empty());
+    if run.scenario.workload.follows_feeds {
+        replay.feeds.resize(genesis.members.len(), Default::default());
+    }
     std::thread::scope(|scope| {
         let mut readers = Vec::new();
         let mut receivers = Vec::new();
@@ -62,6 +67,7 @@ pub fn check_host(
         }
     });
     witness.replayed_height = replay.get_height();
+    witness.feeds = std::mem::take(&mut replay.feeds);
     let checker = ReceiptChecker::new(run, genesis, &replay);
     let results: Vec<_> =
         requests.into_par_iter().map(|records| checker.check_records(records)).collect();

@@ -11,6 +11,7 @@ use wulan_types::{
 use super::commitments::CommitmentModel;
 use super::model::LedgerModel;
 use super::{ViolationKind, Violations};
+use crate::feed_digest::FeedDigest;
 use crate::records::{BlockRecord, get_digest_prefix};
 
 /// Blocks are hashed in parallel in chunks of about this many entries.
@@ -48,6 +49,7 @@ pub(super) struct Replay<'a> {
     needs_index: bool,
     /// One element for each replayed block, from height 1.
     fingerprints: Vec<Vec<Fingerprint>>,
+    pub feeds: Vec<FeedDigest>,
 }
 
 /// Yields heights 1, 2, … for as long as any queue has the next one.
@@ -69,7 +71,7 @@ fn get_entries(block: &BlockRecord) -> &[Entry] {
 
 impl<'a> Replay<'a> {
     pub fn new(genesis: &'a Genesis, needs_index: bool) -> Self {
-        Self { genesis, needs_index, fingerprints: Vec::new() }
+        Self { genesis, needs_index, fingerprints: Vec::new(), feeds: Vec::new() }
     }
 
     pub fn get_height(&self) -> Height {
@@ -109,6 +111,9 @@ impl<'a> Replay<'a> {
                 || rayon::join(hash_blocks, list_wrong_summaries),
                 || chunk.iter().for_each(|block| execute_block(&mut model, block, violations)),
             );
+            for block in &chunk {
+                super::feeds::add_block(&mut self.feeds, &block.header, get_entries(block));
+            }
             for height in wrong_heights {
                 violations.add_violation(ViolationKind::InvalidBlock, || {
                     format!("the summary_digest of block {height} does not match its history")

@@ -23,6 +23,8 @@ pub enum ViolationKind {
     WrongOutcome,
     MoneyNotConserved,
     InvalidReceipt,
+    /// A feed with other rows than the log, or without a remittance.
+    WrongFeed,
     /// Too little was recorded to check everything.
     IncompleteHistory,
     /// A process failed, or the run could not follow its scenario.

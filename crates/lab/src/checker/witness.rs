@@ -27,6 +27,9 @@ pub struct Witness {
     pub(super) receipt_headers: HeaderTable,
     pub(super) highest_receipt_height: Height,
     pub(super) order: OrderTable,
+    /// Each bank's rows in the replayed blocks, if feeds are followed.
+    #[serde(default)]
+    pub(super) feeds: Vec<crate::feed_digest::FeedDigest>,
 }
 
 impl Witness {
@@ -50,6 +53,9 @@ impl Witness {
     pub fn merge_witness(&mut self, other: Self) {
         self.violations.merge_violations(other.violations);
         self.receipt_count += other.receipt_count;
+        if other.replayed_height >= self.replayed_height && !other.feeds.is_empty() {
+            self.feeds = other.feeds;
+        }
         self.replayed_height = self.replayed_height.max(other.replayed_height);
         self.highest_receipt_height = self.highest_receipt_height.max(other.highest_receipt_height);
         if let Some(height) = self.replica_headers.merge_table(other.replica_headers) {

@@ -3,6 +3,7 @@
 //! The process connects its terminals and prints [`LoadMessage::Connected`]. It then reads the
 //! start time from its standard input, and exits when every request has ended.
 
+mod follower;
 pub(crate) mod plan;
 mod worker;
 
@@ -17,7 +18,7 @@ use borsh::BorshSerialize;
 use wulan_client::Cluster;
 use wulan_types::Micros;
 
-use self::plan::{LoadMessage, LoadPlan};
+use self::plan::{FEED_EXTENSION, LoadMessage, LoadPlan};
 use crate::records::RequestRecord;
 use crate::statistics::{Latencies, get_saved_latency};
 use crate::workload::Workload;
@@ -50,8 +51,17 @@ pub fn run_load(plan_file: &Path) -> Result<()> {
     connected_receiver.recv().ok();
     print_message(&LoadMessage::Connected)?;
     read_start_time(&shared.started_at)?;
+    let (load_sender, load_end) = tokio::sync::watch::channel(());
+    let feed_file = plan.record_file.with_extension(FEED_EXTENSION);
+    if !plan.feed_terminals.is_empty() {
+        threads.push(std::thread::Builder::new().name("feed".into()).spawn(move || {
+            let feeds = follower::follow_feeds(&shared, &plan.feed_terminals, load_end)?;
+            Ok(std::fs::write(feed_file, serde_json::to_vec(&feeds)?)?)
+        })?);
+    }
     write_records(&plan.record_file, &record_receiver)
         .with_context(|| format!("cannot write {}", plan.record_file.display()))?;
+    drop(load_sender);
     threads
         .into_iter()
         .try_for_each(|thread| thread.join().map_err(|_| anyhow!("a load thread panicked"))?)

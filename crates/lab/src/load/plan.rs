@@ -9,6 +9,9 @@ use crate::scenario::Scenario;
 use crate::statistics::Latencies;
 use crate::workload::TerminalIndex;
 
+/// Replaces the extension of `record_file` in the name of the feeds' statistics.
+pub const FEED_EXTENSION: &str = "feeds";
+
 /// What one load process does.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct LoadPlan {
@@ -17,6 +20,8 @@ pub struct LoadPlan {
     pub record_file: PathBuf,
     /// The terminals of each thread.
     pub terminals: Vec<Vec<TerminalIndex>>,
+    /// One terminal of each bank whose feed this process follows.
+    pub feed_terminals: Vec<TerminalIndex>,
     /// How many terminals share their connections to other replicas than their home replica.
     pub connection_group_size: usize,
     pub emulates_links: bool,

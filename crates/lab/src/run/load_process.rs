@@ -72,6 +72,11 @@ pub(super) fn plan_load(plan: &Plan) -> Vec<LoadPlan> {
         threads[index].extend(group);
     }
     threads.retain(|terminals| !terminals.is_empty());
+    // A resumed host would have to read its feeds from the start, which may be pruned.
+    let follows_feeds = plan.scenario.workload.follows_feeds && !plan.is_resumed();
+    let is_first_of_bank = |&terminal: &u32| {
+        terminal == 0 || plan.workload.get_bank(terminal - 1) != plan.workload.get_bank(terminal)
+    };
     let plans = threads.chunks(threads_per_process).enumerate().map(|(index, threads)| {
         // The time keeps a resumed run from appending to a file with a torn tail.
         let file_name = format!("load-{index}-{}.{RECORD_EXTENSION}", get_unix_time());
@@ -80,6 +85,11 @@ pub(super) fn plan_load(plan: &Plan) -> Vec<LoadPlan> {
             genesis_file: plan.get_genesis_file(),
             record_file: plan.get_host_directory().join(file_name),
             terminals: threads.to_vec(),
+            feed_terminals: threads
+                .concat()
+                .into_iter()
+                .filter(|own| follows_feeds && is_first_of_bank(own))
+                .collect(),
             connection_group_size,
             shares_host: has_replicas,
             emulates_links: !plan.arguments.process_options.no_emulation,

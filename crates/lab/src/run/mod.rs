@@ -177,6 +177,9 @@ fn check_history(plan: &Plan, run_record: RunRecord) -> Result<HostSummary> {
         requests,
         run_record.observations,
     );
+    for path in plan.list_host_files(crate::load::plan::FEED_EXTENSION)? {
+        summary.statistics.feeds.append(&mut serde_json::from_slice(&std::fs::read(path)?)?);
+    }
     for replica_id in plan.placement.list_local_replicas() {
         // A replica that never started has no file.
         if let Ok(file) = File::open(plan.get_trace_file(replica_id)) {

@@ -55,6 +55,9 @@ pub struct WorkloadMix {
     /// The lifetime of instant payments, if it is not the ledger's default.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reference_lifetime_s: Option<f64>,
+    /// Whether each bank reads and verifies its feed, with remittances. The simulator ignores it.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub follows_feeds: bool,
 }
 
 /// An interval with one arrival rate or ramp, and one set of links.

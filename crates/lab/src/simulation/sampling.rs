@@ -236,6 +236,7 @@ impl PlanSampler {
             accounts: 4 * self.replica_count as u32,
             request_bytes: TRANSFER_OVERHEAD_BYTES + self.choose_item(&[0, 0, 0, 100, 4_000]),
             workload: WorkloadMix {
+                follows_feeds: false,
                 account_zipf: 1.0,
                 bank_zipf: self.choose_item(&[0.0, 1.0, 3.0]),
                 retry_fraction: 0.15,

@@ -9,6 +9,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use wulan_types::{MILLISECOND, Micros, Outcome, Rejection, ReplicaId, SECOND};
 
+use crate::feed_digest::FeedDigest;
 use crate::records::{Answer, RequestRecord, RunDescription};
 
 pub use histogram::Histogram;
@@ -65,6 +66,18 @@ pub struct SecondStatistics {
     pub arrived_count: u64,
 }
 
+/// What one bank has read from its feed.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct FeedStatistics {
+    pub bank: ReplicaId,
+    pub digest: FeedDigest,
+    /// From due to verified, by the phase in which the row was due. It lacks the phases that the
+    /// reader did not finish.
+    pub lags: Vec<Latencies>,
+    /// The rows whose remittance was invalid or could not be decrypted.
+    pub unreadable_count: u64,
+}
+
 /// The requests of a set of terminals.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct LoadStatistics {
@@ -72,6 +85,8 @@ pub struct LoadStatistics {
     pub seconds: Vec<SecondStatistics>,
     #[serde(default)]
     pub traces: Traces,
+    #[serde(default)]
+    pub feeds: Vec<FeedStatistics>,
     /// For each millisecond, whether a request was waiting and whether one was saved.
     activity: Vec<u8>,
 }
@@ -98,6 +113,7 @@ impl LoadStatistics {
         });
         merge_elements(&mut self.activity, &other.activity, |own, other| *own |= other);
         self.traces.merge_traces(&other.traces);
+        self.feeds.extend_from_slice(&other.feeds);
     }
 
     /// Halves the resolution of each second's histogram. The phases keep theirs.
@@ -157,6 +173,7 @@ impl LoadCounter {
                 phases: vec![phase; scenario.phases.len()],
                 seconds: vec![SecondStatistics::default(); second_count],
                 traces: Traces::new(run),
+                feeds: Vec::new(),
                 activity: vec![0; millisecond_count],
             },
             waiting_until: vec![None; millisecond_count],

@@ -133,6 +133,7 @@ impl Summary {
         }
         faults.sort_by(|left, right| left.start_s.total_cmp(&right.start_s));
         let mut witness = check_witnesses(witnesses);
+        crate::checker::check_feeds(&mut witness, &statistics.feeds);
         if !missing_hosts.is_empty() {
             witness.violations.add_violation(ViolationKind::IncompleteHistory, || {
                 format!("hosts {missing_hosts:?} have no summary")

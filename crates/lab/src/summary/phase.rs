@@ -38,6 +38,9 @@ pub struct PhaseSummary {
     /// The requests of the bank that has the fewest.
     #[serde(default)]
     pub min_bank_offered: u64,
+    /// Present if feeds were followed. The inner `None` is infinite.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub feed_lag_p99_ms: Option<Option<f64>>,
     /// Present if a fault of the scenario hits a replica during the phase.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fault_impact: Option<FaultImpact>,
@@ -97,6 +100,13 @@ pub(super) fn summarize_phases(
         summary.add_fault_impact(&requests, faults);
         summary.add_seconds(&statistics.seconds);
         summary.add_epochs(epochs);
+        let lags =
+            statistics.feeds.iter().map(|feed| feed.lags.get(index)?.get_percentile_ms(0.99));
+        let has_all_feeds = lags.len() == scenario.replicas;
+        summary.feed_lag_p99_ms = scenario
+            .workload
+            .follows_feeds
+            .then(|| find_worst_latency(lags).filter(|_| has_all_feeds));
         summary.add_usage(usage.iter().filter(|usage| usage.phase_index == index));
         summary
     });

@@ -52,6 +52,11 @@ const REQUEST_COLUMNS: &[Column] = &[
     ("view changes", |phase| phase.view_changes.to_string()),
 ];
 
+const FEED_COLUMNS: &[Column] = &[
+    ("phase", |phase| phase.name.clone()),
+    ("feed lag p99 ms", |phase| phase.format_latency(phase.feed_lag_p99_ms.flatten())),
+];
+
 const RESOURCE_COLUMNS: &[Column] = &[
     ("phase", |phase| phase.name.clone()),
     ("replica cores", |phase| format!("{:.2}", phase.replica_mean_cores)),
@@ -96,9 +101,10 @@ impl Summary {
             let create_row = |phase| columns.iter().map(|column| column.1(phase)).collect();
             std::iter::once(header).chain(self.phases.iter().map(create_row)).collect()
         };
-        let table_count = if self.simulated { 1 } else { 2 };
+        let has_feeds = self.phases.iter().any(|phase| phase.feed_lag_p99_ms.is_some());
+        let table_count = if self.simulated { 1 } else { 2 + usize::from(has_feeds) };
         let traced: Vec<_> = self.phases.iter().filter(|phase| !phase.stages.is_empty()).collect();
-        [REQUEST_COLUMNS, RESOURCE_COLUMNS]
+        [REQUEST_COLUMNS, RESOURCE_COLUMNS, FEED_COLUMNS]
             .into_iter()
             .take(table_count)
             .map(create_table)

@@ -134,3 +134,39 @@ fn ignores_a_torn_record_but_not_a_corrupt_one() {
     bytes[20] = 0xff;
     assert!(read_request_records(&bytes[..]).next().unwrap().is_err());
 }
+
+#[test]
+fn a_feed_must_match_the_log_of_another_host_and_an_unfinished_one_has_an_infinite_lag() {
+    let mut scenario = Scenario::parse_toml(SCENARIO).unwrap();
+    scenario.workload.follows_feeds = true;
+    let fixture = Fixture::from_scenario(scenario);
+    let history = fixture.create_history();
+    for omitted_height in [0, 17] {
+        let mut hosts = fixture.list_hosts(&history);
+        for bank in 0..4 {
+            let mut feed = wulan_lab::statistics::FeedStatistics { bank, ..Default::default() };
+            feed.lags.resize(if bank == 3 { 1 } else { 2 }, Default::default());
+            for BlockRecord { header, entries, .. } in &history.replicas[0] {
+                for (index, entry) in (0..).zip(entries.iter().flatten()) {
+                    if entry.has_party(wulan_types::BankId(bank))
+                        && (bank, header.height) != (0, omitted_height)
+                    {
+                        let position = wulan_types::EntryPosition { height: header.height, index };
+                        feed.digest.add_row(position, header.ledger_time, entry);
+                    }
+                }
+                feed.digest.complete_height(header.height);
+            }
+            hosts.last_mut().unwrap().statistics.feeds.push(feed);
+        }
+        let summary = Summary::from_hosts(hosts).unwrap();
+        let expected = "WrongFeed: the feed of bank 0 differs from the log up to height 40";
+        assert_eq!(
+            summary.check.violations,
+            Vec::from_iter((omitted_height > 0).then_some(expected))
+        );
+        assert!(
+            summary.phases.iter().map(|own| own.feed_lag_p99_ms).eq([Some(Some(0.0)), Some(None)])
+        );
+    }
+}

@@ -31,8 +31,8 @@ struct Options {
 }
 
 pub(super) struct Call {
-    sessions: Arc<SessionRegistry>,
-    timeout: Duration,
+    pub sessions: Arc<SessionRegistry>,
+    pub timeout: Duration,
     body_bytes: usize,
     reservation: Reservation,
 }
@@ -49,8 +49,8 @@ impl AsRef<[u8]> for ResponseBuffer {
     }
 }
 
-fn encode_json(value: &impl Serialize) -> Box<[u8]> {
-    serde_json::to_vec(value).expect("results have only string keys").into()
+fn encode_json(value: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(value).expect("results have only string keys")
 }
 
 impl Call {
@@ -103,9 +103,18 @@ impl Call {
         Ok(self.create_response(json))
     }
 
-    fn create_response(self, json: Box<[u8]>) -> Response {
+    /// Returns one line of a streamed response. Its reservation replaces that of the previous one.
+    pub fn encode_line(&self, value: &impl Serialize) -> Option<Bytes> {
+        let mut line = encode_json(value);
+        line.push(b'\n');
         self.reservation.set_in_transit(true);
-        let body = Bytes::from_owner(ResponseBuffer { json, _reservation: self.reservation });
+        self.reservation.try_resize(line.capacity()).then(|| line.into())
+    }
+
+    fn create_response(self, json: Vec<u8>) -> Response {
+        self.reservation.set_in_transit(true);
+        let body =
+            Bytes::from_owner(ResponseBuffer { json: json.into(), _reservation: self.reservation });
         ([(header::CONTENT_TYPE, "application/json")], body).into_response()
     }
 }

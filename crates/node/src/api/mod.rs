@@ -5,6 +5,7 @@
 mod budget;
 mod call;
 mod certificate;
+mod feed;
 mod results;
 mod routes;
 

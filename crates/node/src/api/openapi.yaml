@@ -76,17 +76,9 @@ paths:
       summary: Read a request, a reference, a statement, a feed, remittances or the net positions
       description: |
         A terminal reads only its own bank's requests, accounts and credits. To receive payments,
-        send a `feed` query, then a `receipts` query with the positions of its rows.
+        use `/v1/feed`.
       parameters: [{$ref: "#/components/parameters/Timeout"}]
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              additionalProperties: false
-              required: [query]
-              properties: {query: {$ref: "#/components/schemas/SignedBytes"}}
+      requestBody: {$ref: "#/components/requestBodies/Query"}
       responses:
         "200":
           description: The answer. Pages and net positions are this replica's unverified response.
@@ -95,7 +87,36 @@ paths:
         "408": {$ref: "#/components/responses/SlowBody"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "503": {$ref: "#/components/responses/Overloaded"}
+  /v1/feed:
+    post:
+      operationId: streamFeed
+      summary: Stream a bank's debits and credits, with their proofs and remittances
+      description: |
+        The query is a `proven_feed`. Each line continues at the `next` of the previous one, and an
+        empty page arrives after a second without a row. The response ends after `last_height`, after
+        `timeout_ms`, when the query is 55 s old, under overload, or with a line that is no
+        `feed_page`. Then sign a query from the last `next`.
+      parameters: [{$ref: "#/components/parameters/Timeout"}]
+      requestBody: {$ref: "#/components/requestBodies/Query"}
+      responses:
+        "200":
+          description: One result on each line
+          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/QueryResult"}}}
+        "400": {$ref: "#/components/responses/InvalidInput"}
+        "408": {$ref: "#/components/responses/SlowBody"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "503": {$ref: "#/components/responses/Overloaded"}
 components:
+  requestBodies:
+    Query:
+      required: true
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [query]
+            properties: {query: {$ref: "#/components/schemas/SignedBytes"}}
   parameters:
     Timeout:
       name: timeout_ms
@@ -371,6 +392,7 @@ components:
             type: object
             required: [index, entry, remittance]
             properties:
+              shard_root: {type: string, description: "The shard count and the root of a version 3 request, in hexadecimal"}
               index: {$ref: "#/components/schemas/Integer"}
               entry: {$ref: "#/components/schemas/Entry"}
               remittance: {description: "As in a receipt, or null if the replica lacks it.", type: [string, object, "null"]}

@@ -18,6 +18,7 @@ use wulan_types::{ClientMessage, DecodeError, Request, SignedQuery, decode};
 
 use super::budget::MemoryBudget;
 use super::call::Call;
+use super::feed::stream_feed;
 use super::results::ApiResult;
 use crate::clock::get_unix_time;
 use crate::home::Home;
@@ -77,6 +78,7 @@ pub(crate) fn create_router(home: &Home, sessions: Arc<SessionRegistry>) -> Rout
         .route("/v1/requests", post(submit_request))
         .route("/v1/requests/batch", post(submit_batch))
         .route("/v1/queries", post(submit_query))
+        .route("/v1/feed", post(submit_feed_query))
         .fallback(async || {
             HttpError(StatusCode::NOT_FOUND, "unknown path; see /openapi.yaml".into())
         })
@@ -108,12 +110,24 @@ async fn submit_batch(State(api): State<Api>, http: HttpRequest) -> Result<Respo
     Ok(block_in_place(|| call.send_results(&BatchResults { results })))
 }
 
-async fn submit_query(State(api): State<Api>, http: HttpRequest) -> Result<Response, HttpError> {
+async fn read_query(api: Api, http: HttpRequest) -> Result<(Call, SignedQuery), HttpError> {
     let (call, body) = Call::read_input(api.sessions, &api.query_budget, http).await?;
     let body: QueryBody = parse_body(body)?;
-    let query: SignedQuery = decode_field("query", &body.query, |bytes| decode(&bytes))?;
+    Ok((call, decode_field("query", &body.query, |bytes| decode(&bytes))?))
+}
+
+async fn submit_query(State(api): State<Api>, http: HttpRequest) -> Result<Response, HttpError> {
+    let (call, query) = read_query(api, http).await?;
     let results = call.exchange_messages(vec![ClientMessage::Query(query)]).await?;
     call.send_answer(&results.first())
+}
+
+async fn submit_feed_query(
+    State(api): State<Api>,
+    http: HttpRequest,
+) -> Result<Response, HttpError> {
+    let (call, query) = read_query(api, http).await?;
+    stream_feed(call, query).await
 }
 
 fn parse_body<T: DeserializeOwned>(body: Vec<u8>) -> Result<T, HttpError> {

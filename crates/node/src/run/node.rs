@@ -34,6 +34,10 @@ impl MessageVerifier for Verifier {
         Verifier::submit_terminal_message(self, session, message);
     }
 
+    fn submit_verified_query(&self, session: &Session, query: wulan_types::Query) {
+        Verifier::submit_verified_query(self, session, query);
+    }
+
     fn get_committee(&self) -> Arc<Committee> {
         Verifier::get_committee(self)
     }

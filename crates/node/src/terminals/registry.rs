@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use wulan_network::client_datagram::SessionId;
 use wulan_replica::{AdmissionState, ConnectionId, PortMonitor};
-use wulan_types::{ClientMessage, Committee, Digest, Micros, Refusal, ServerMessage};
+use wulan_types::{ClientMessage, Committee, Digest, Micros, Query, Refusal, ServerMessage};
 
 use super::datagram_path::{DatagramPath, QueuedDatagram};
 use super::delivery::{Delivery, Reply};
@@ -25,6 +25,8 @@ use crate::home::ClientPortConfig;
 /// Checks the signatures of terminals' messages, and passes the valid ones to the core.
 pub(crate) trait MessageVerifier: Send + Sync {
     fn submit_terminal_message(&self, session: &Arc<Session>, message: ClientMessage);
+    /// Passes on a query whose authority the caller has established.
+    fn submit_verified_query(&self, session: &Session, query: Query);
     fn get_committee(&self) -> Arc<Committee>;
     /// Returns how long messages may wait in the socket, so that one wake-up serves several.
     fn get_max_pause(&self) -> Duration;
@@ -99,9 +101,8 @@ impl SessionRegistry {
         messages: Vec<ClientMessage>,
         timeout: Duration,
     ) -> Vec<Option<ServerMessage>> {
-        let registration = Registration { sessions: self, session: self.create_session() };
+        let registration = self.register_local_session();
         let session = &registration.session;
-        self.table.lock().insert_local_session(session.clone());
         let mut replies = vec![None; messages.len()];
         let mut unsent = messages.into_iter().enumerate();
         let mut indexes = HashMap::<Digest, Vec<usize>>::new();
@@ -133,6 +134,28 @@ impl SessionRegistry {
             () = self.wait_for_timeout(timeout) => {}
         }
         replies
+    }
+
+    /// Returns the reply to an unsigned `query`, which continues a signed one that has been answered.
+    pub(crate) async fn continue_query(
+        &self,
+        query: Query,
+        timeout: Duration,
+    ) -> Option<ServerMessage> {
+        let registration = self.register_local_session();
+        let session = &registration.session;
+        self.verifier.submit_verified_query(session, query);
+        tokio::select! {
+            biased;
+            () = self.wait_for_timeout(timeout) => None,
+            () = session.wait_for_change() => session.take_deliveries().pop()?.create_message(&mut None),
+        }
+    }
+
+    fn register_local_session(&self) -> Registration<'_> {
+        let session = self.create_session();
+        self.table.lock().insert_local_session(session.clone());
+        Registration { sessions: self, session }
     }
 
     /// Returns after `timeout`, or after [`Self::expire_timeouts`].

@@ -120,6 +120,15 @@ impl Verifier {
         }
     }
 
+    pub fn submit_verified_query(&self, session: &Session, query: wulan_types::Query) {
+        let digest =
+            wulan_types::Signable::compute_digest(&query, &self.committee.read().cluster_id);
+        let event = Event::Query { connection: session.id, digest, query };
+        if self.inbox.push_terminal_events(vec![event], 0).is_err() {
+            session.send_refusal(digest, Refusal::Busy);
+        }
+    }
+
     fn trace_work(&self, milestone: Milestone, work: &Work) {
         if let Work::Terminal { message: ClientMessage::Request(request), .. } = work {
             self.activity.tracer.record_request(milestone, &request.digest, get_unix_time);

@@ -221,7 +221,11 @@ impl<W: Write> CamtWriter<W> {
         self.writer.close_path()
     }
 
-    pub fn write_closing(self) -> Result<()> {
+    pub fn get_output_mut(&mut self) -> &mut W {
+        self.writer.get_output_mut()
+    }
+
+    pub fn write_closing(&mut self) -> Result<()> {
         self.writer.finish_message()
     }
 }

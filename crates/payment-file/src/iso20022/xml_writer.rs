@@ -99,7 +99,11 @@ impl<W: Write> MessageWriter<W> {
         Ok(())
     }
 
-    pub fn finish_message(mut self) -> Result<()> {
+    pub fn get_output_mut(&mut self) -> &mut W {
+        self.writer.get_mut()
+    }
+
+    pub fn finish_message(&mut self) -> Result<()> {
         while !self.open_paths.is_empty() {
             self.close_line()?;
         }

@@ -9,7 +9,7 @@ use super::remittances::{RemittanceScan, cache_payloads};
 use super::shares::{ShareScan, store_shares};
 use super::survey::{Gaps, Survey};
 use crate::ConnectionId;
-use crate::queries::IncompleteReceipts;
+use crate::queries::IncompleteAnswer;
 use crate::transfer::{FetchedPayload, MissingPayload};
 
 pub(crate) enum HistoryTask {
@@ -18,7 +18,7 @@ pub(crate) enum HistoryTask {
     StoreShares(Vec<FetchedPayload>),
     ScanRemittances(RemittanceScan),
     CacheRemittances(Vec<FetchedPayload>),
-    Answer { receipts: Box<IncompleteReceipts>, fetched: Vec<FetchedPayload>, is_busy: bool },
+    Answer { answer: Box<IncompleteAnswer>, fetched: Vec<FetchedPayload>, is_busy: bool },
 }
 
 pub(crate) enum HistoryResult {
@@ -53,9 +53,9 @@ impl HistoryTask {
                 cache_payloads(store, &fetched);
                 HistoryResult::RemittancesCached
             }
-            Self::Answer { mut receipts, fetched, is_busy } => {
-                receipts.add_requests(fetched.iter().flat_map(FetchedPayload::decode_requests));
-                HistoryResult::Answered(receipts.connection, receipts.create_reply(is_busy))
+            Self::Answer { answer, fetched, is_busy } => {
+                let requests = fetched.iter().flat_map(FetchedPayload::decode_requests);
+                HistoryResult::Answered(answer.connection, answer.create_reply(requests, is_busy))
             }
         })
     }

@@ -26,7 +26,7 @@ use self::reports::Reporter;
 pub(crate) use self::state::HistoryState;
 use crate::context::Context;
 use crate::job::Task;
-use crate::queries::{IncompleteReceipts, has_query_share};
+use crate::queries::{IncompleteAnswer, has_query_share};
 use crate::transfer::{FetchPolicy, FinishedFetch, PayloadFetcher};
 
 const POLL_INTERVAL: Micros = 10 * MILLISECOND;
@@ -37,7 +37,7 @@ const WAITING_QUERY_CAPACITY: usize = 64;
 pub(crate) enum FetchPurpose {
     Repair,
     Cache,
-    Query(Box<IncompleteReceipts>),
+    Query(Box<IncompleteAnswer>),
 }
 
 #[derive(Default)]
@@ -74,22 +74,19 @@ impl History {
     }
 
     /// Fetches the remittances that a query's answer lacks, and then replies.
-    pub fn complete_receipts(
-        &mut self,
-        context: &mut Context,
-        mut receipts: Box<IncompleteReceipts>,
-    ) {
+    pub fn complete_answer(&mut self, context: &mut Context, mut answer: Box<IncompleteAnswer>) {
         let (mut own_count, mut total_count) = (0, 0);
         for purpose in self.fetcher.list_tags() {
             if let FetchPurpose::Query(waiting) = purpose {
-                own_count += usize::from(waiting.bank == receipts.bank);
+                own_count += usize::from(waiting.bank == answer.bank);
                 total_count += 1;
             }
         }
         if !has_query_share(own_count, total_count, WAITING_QUERY_CAPACITY) {
-            return context.send_reply(receipts.connection, receipts.create_reply(true));
+            return context.send_reply(answer.connection, answer.create_reply([], true));
         }
-        let (missing, purpose) = (receipts.take_missing_payloads(), FetchPurpose::Query(receipts));
+        let (missing, purpose) =
+            (std::mem::take(&mut answer.missing_payloads), FetchPurpose::Query(answer));
         self.fetcher.start_fetch(context.now, purpose, FetchPolicy::Interactive, missing);
         self.poll_at = 0;
     }
@@ -183,7 +180,7 @@ fn create_fetch_task(
     match fetch.tag {
         FetchPurpose::Repair => HistoryTask::StoreShares(fetch.payloads),
         FetchPurpose::Cache => HistoryTask::CacheRemittances(fetch.payloads),
-        FetchPurpose::Query(receipts) => {
+        FetchPurpose::Query(answer) => {
             // Of this many peers that have not denied having a payload, a correct one may have it.
             let threshold = context.get_committee().get_threshold(Threshold::CorrectRecipient);
             let optional_heights = state.list_optional_heights();
@@ -191,7 +188,7 @@ fn create_fetch_task(
                 !optional_heights.contains(height) || peers.get_count() >= threshold
             };
             let is_busy = fetch.has_timed_out || fetch.failures.iter().any(may_exist);
-            HistoryTask::Answer { receipts, fetched: fetch.payloads, is_busy }
+            HistoryTask::Answer { answer, fetched: fetch.payloads, is_busy }
         }
     }
 }

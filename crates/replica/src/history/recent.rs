@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use wulan_types::{
-    BankId, Batch, BatchId, Block, Digest, Height, IntervalLimit, Micros, Request, SECOND,
+    BankId, Batch, BatchId, Block, Digest, Height, IntervalLimit, Micros, RemittanceSearch,
+    Request, SECOND,
 };
 
 const RETENTION: Micros = 3 * SECOND;
@@ -69,6 +70,23 @@ impl RecentBlocks {
         let blocks =
             self.blocks.iter().filter(|recent| heights.contains(&recent.block.header.height));
         blocks.cloned().collect()
+    }
+
+    /// Returns a view of `heights` for a job.
+    pub fn select_heights(&self, heights: RangeInclusive<Height>) -> Self {
+        Self { blocks: self.list_blocks(heights).into(), ..Self::default() }
+    }
+
+    /// Passes the requests of block `height` to `search`. Returns false if the block is not here.
+    pub fn find_remittances(&self, height: Height, search: &mut RemittanceSearch) -> bool {
+        let Some(recent) = self.find_block(height) else { return false };
+        recent.submitted_requests.iter().for_each(|request| search.add_request(request));
+        let mut batches = Vec::from_iter(&recent.batches);
+        batches.sort_by_key(|batch| batch.is_full());
+        while let Some(batch) = batches.pop().filter(|_| !search.is_complete()) {
+            search.add_batch(batch);
+        }
+        true
     }
 
     fn find_block(&self, height: Height) -> Option<&RecentBlock> {

@@ -1,22 +1,31 @@
 //! Reads the pages of a bank's feed with their proofs, and the proofs of blocks.
 
+use std::sync::Arc;
+
+use foldhash::HashSet;
 use wulan_storage::history::{HistoryReader, IndexKey, ReadError};
 use wulan_types::{
-    Block, BlockProof, CertifiedSummary, Committee, Digest, FeedPageBuilder, FeedQuery, Height,
-    QueryAnswer, Remittance, Request,
+    Block, BlockProof, CertifiedBlock, CertifiedSummary, Committee, FeedPage, FeedPageBuilder,
+    FeedQuery, Height, Keyring,
 };
+
+use crate::history::recent::RecentBlocks;
+use crate::transfer::MissingPayload;
 
 /// A page ends after this much work, which is about 20 ms. Decoding one entry costs 1.
 const MAX_PAGE_COST: usize = 200_000;
 const BLOCK_READ_COST: usize = 150;
-/// Reading a block's remittances hashes all its requests.
-const REQUEST_READ_COST: usize = 5;
+/// Finding a block's remittances may read all its requests.
+const REQUEST_READ_COST: usize = 1;
 const INDEX_SEARCH_COST: usize = MAX_PAGE_COST / 64;
 
 pub(crate) struct FeedRead {
     pub query: FeedQuery,
     /// The latest certified block. It has commitments for the query's `start`.
-    pub latest: CertifiedSummary,
+    pub latest: Arc<CertifiedBlock>,
+    /// Consecutive blocks from the query's `start` on. If there are any, the page has no other.
+    pub recent_blocks: Vec<Arc<CertifiedBlock>>,
+    pub recent_payloads: RecentBlocks,
     /// Whether the page may state that no row follows.
     pub is_current: bool,
 }
@@ -32,68 +41,115 @@ pub(super) fn read_block_proof(
     BlockProof::create(&committee.cluster_id, height, latest, read_block)
 }
 
-/// The reader gets the absent ones with a `Receipts` query, which asks the other replicas.
-fn read_remittances(
-    history: &dyn HistoryReader,
-    block: &Block,
-    digests: &[Digest],
-) -> Vec<Option<Remittance>> {
-    let get_remittance = |request: Request| Remittance(request.get_remittance().to_vec());
-    let requests = history.read_requests(block, digests).unwrap_or_default();
-    requests.into_iter().map(|request| request.map(get_remittance)).collect()
+/// A page that covers the blocks below `next_height`.
+struct PageDraft<'a> {
+    read: &'a FeedRead,
+    history: &'a dyn HistoryReader,
+    keyring: &'a Keyring,
+    builder: FeedPageBuilder,
+    next_height: Height,
+    cost: usize,
+    missing_payloads: Vec<MissingPayload>,
 }
 
 impl FeedRead {
-    /// Returns `None` while the store has no block with commitments.
+    /// Returns the page, and the remittances of it that other replicas have. Returns `None` while
+    /// the store has no block with commitments.
     pub(super) fn read_page(
-        self,
-        history: &dyn HistoryReader,
-        committee: &Committee,
-    ) -> Result<Option<QueryAnswer>, ReadError> {
-        let last_height = self.latest.get_height().min(*history.get_heights().end());
-        let start_height = self.query.get_start().height;
-        let (mut builder, mut next_height) = (FeedPageBuilder::new(self.query), start_height);
-        let result = self.append_blocks(history, &mut builder, &mut next_height, last_height);
-        // A page ends before a gap, and the next one reports it.
-        if next_height == start_height {
-            result?;
-        }
-        let (anchor, certificate) = history.read_block(last_height.min(next_height - 1))?;
-        let Some(mut page) = builder.finish_page(&anchor, certificate) else { return Ok(None) };
-        if !page.anchor.certificate.is_unforgeable(committee) {
-            let height = anchor.header.height;
-            page.anchor_proof = read_block_proof(history, committee, height, self.latest.clone())?;
-        }
-        page.is_complete = self.is_current && page.get_end().height > self.latest.get_height();
-        Ok(Some(QueryAnswer::FeedPage(page.into())))
-    }
-
-    /// Advances `next_height` past the blocks that `builder` covers.
-    fn append_blocks(
         &self,
         history: &dyn HistoryReader,
-        builder: &mut FeedPageBuilder,
-        next_height: &mut Height,
-        last_height: Height,
-    ) -> Result<(), ReadError> {
-        let (key, mut cost) = (IndexKey::Bank(self.query.bank), 0);
-        let entry_cost = 1 + usize::from(self.query.with_remittances) * REQUEST_READ_COST;
-        while *next_height <= last_height && cost < MAX_PAGE_COST {
-            let matches = history.find_blocks(&key, *next_height..=last_height)?;
-            cost += INDEX_SEARCH_COST;
+        keyring: &Keyring,
+    ) -> Result<Option<(FeedPage, Vec<MissingPayload>)>, ReadError> {
+        let (start_height, latest_height) =
+            (self.query.get_start().height, self.latest.block.header.height);
+        let mut draft = PageDraft {
+            read: self,
+            history,
+            keyring,
+            builder: FeedPageBuilder::new(self.query),
+            next_height: start_height,
+            cost: 0,
+            missing_payloads: Vec::new(),
+        };
+        let recent_anchor = (self.recent_blocks.iter().find(|own| !draft.append_block(&own.block)))
+            .or(self.recent_blocks.last())
+            .or((start_height > latest_height).then_some(&self.latest));
+        let (anchor, certificate) = match recent_anchor {
+            Some(anchor) => (anchor.block.clone(), anchor.certificate.clone()),
+            None => {
+                let last_height = latest_height.min(*history.get_heights().end());
+                let result =
+                    draft.append_stored_blocks(last_height.min(self.query.get_last_height()));
+                // A page ends before a gap, and the next one reports it.
+                if draft.next_height == start_height {
+                    result?;
+                }
+                history.read_block(last_height.min(draft.next_height - 1))?
+            }
+        };
+        let Some(mut page) = draft.builder.finish_page(&anchor, certificate) else {
+            return Ok(None);
+        };
+        if !page.anchor.certificate.is_unforgeable(&keyring.committee)
+            && let Some(latest) =
+                CertifiedSummary::new(&self.latest.block, self.latest.certificate.clone())
+        {
+            let height = anchor.header.height;
+            page.anchor_proof = read_block_proof(history, &keyring.committee, height, latest)?;
+        }
+        page.is_complete = self.is_current && page.get_end().height > latest_height;
+        Ok(Some((page, draft.missing_payloads)))
+    }
+}
+
+impl PageDraft<'_> {
+    fn append_stored_blocks(&mut self, last_height: Height) -> Result<(), ReadError> {
+        let key = IndexKey::Bank(self.read.query.bank);
+        while self.next_height <= last_height && self.cost < MAX_PAGE_COST {
+            let matches = self.history.find_blocks(&key, self.next_height..=last_height)?;
+            self.cost += INDEX_SEARCH_COST;
             for height in matches.heights {
-                *next_height = height;
-                let (block, _) = history.read_block(height)?;
-                builder.append_block(&block, |digests| read_remittances(history, &block, digests));
-                *next_height += 1;
-                cost += BLOCK_READ_COST + entry_cost * block.entries.len();
-                if builder.is_full() || cost >= MAX_PAGE_COST {
+                self.next_height = height;
+                if !self.append_block(&self.history.read_block(height)?.0) {
                     return Ok(());
                 }
             }
-            *next_height = matches.next_height;
+            self.next_height = matches.next_height;
         }
         Ok(())
+    }
+
+    /// Returns whether the page may take another block.
+    fn append_block(&mut self, block: &Block) -> bool {
+        let (height, payloads) = (block.header.height, &self.read.recent_payloads);
+        let mut partial_batches = Vec::new();
+        let rows = self.builder.append_block(block, |search| {
+            if payloads.find_remittances(height, search) {
+                let cached =
+                    (!search.is_complete()).then(|| self.history.read_encoded_requests(height));
+                let cached = cached.and_then(Result::ok).unwrap_or_default();
+                cached.iter().for_each(|request| _ = search.add_encoded_request(request));
+            } else {
+                // The reader gets the error when it asks for the receipts of these rows.
+                _ = self.history.find_remittances(block, self.keyring.own_id, search);
+            }
+            partial_batches = std::mem::take(&mut search.partial_batches);
+        });
+        let rows =
+            rows.iter().filter(|row| row.remittance.is_none() && !partial_batches.is_empty());
+        let mut digests: HashSet<_> = rows.map(|row| row.entry.request_digest).collect();
+        while let Some(id) = partial_batches.pop().filter(|_| !digests.is_empty()) {
+            let batch = (payloads.find_share(height, &id)).or_else(|| {
+                self.history.read_batch(height, &id).ok().filter(|own| !own.is_compact())
+            });
+            self.missing_payloads.extend(batch.and_then(|batch| {
+                MissingPayload::for_requests(height, &batch, |digest| digests.remove(digest))
+            }));
+        }
+        let entry_cost = 1 + usize::from(self.read.query.with_remittances) * REQUEST_READ_COST;
+        self.next_height = height + 1;
+        self.cost += BLOCK_READ_COST + entry_cost * block.entries.len();
+        !self.builder.is_full() && self.cost < MAX_PAGE_COST
     }
 }
 

@@ -2,18 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use wulan_storage::history::HistoryReader;
+use wulan_storage::history::{HistoryReader, ReadError};
 use wulan_types::{
-    Access, BankId, BlockCertificate, BlockReceipts, CertifiedBlock, Digest, EntryPosition,
-    EntryProof, InconsistencyProof, InvalidRemittance, MAX_SERVER_MESSAGE_BYTES, QueryAnswer,
-    Receipt, Refusal, Remittance, Request, ServerMessage,
+    Access, BatchId, Block, BlockCertificate, BlockReceipts, CertifiedBlock, Digest, EntryPosition,
+    EntryProof, FeedRow, InconsistencyProof, InvalidRemittance, Keyring, MAX_SERVER_MESSAGE_BYTES,
+    QueryAnswer, Receipt, Refusal, Remittance, RemittanceSearch, Request,
 };
 
-use crate::ConnectionId;
 use crate::transfer::MissingPayload;
 
 /// An answer ends after the block that reaches this many entries. Reading a block hashes all its
-/// entries and requests, so the limit bounds the time of one query.
+/// entries, so the limit bounds the time of one query.
 const MAX_READ_ENTRIES: usize = 32 * 1024;
 /// The same for few, but large entries.
 const MAX_READ_BYTES: usize = 16 * 1024 * 1024;
@@ -24,33 +23,21 @@ const MAX_ANSWER_BLOCKS: usize = 128;
 const MAX_PROOF_BYTES: usize = MAX_SERVER_MESSAGE_BYTES / 4;
 
 /// The answer to a `Receipts` query, while other replicas may have some of its remittances.
-pub(crate) struct IncompleteReceipts {
-    pub connection: ConnectionId,
-    pub bank: BankId,
-    digest: Digest,
+#[derive(Default)]
+pub(crate) struct ReceiptDraft {
     blocks: Vec<(BlockCertificate, Vec<EntryProof>)>,
     /// By request digest.
     remittances: BTreeMap<Digest, Result<Remittance, InconsistencyProof>>,
-    missing_payloads: Vec<MissingPayload>,
+    pub(super) missing_payloads: Vec<MissingPayload>,
 }
 
-impl IncompleteReceipts {
-    pub fn new(connection: ConnectionId, bank: BankId, digest: Digest) -> Self {
-        Self {
-            connection,
-            bank,
-            digest,
-            blocks: Vec::new(),
-            remittances: BTreeMap::new(),
-            missing_payloads: Vec::new(),
-        }
-    }
-
+impl ReceiptDraft {
     /// Reads the receipts at `positions`, which are sorted and certified. It omits those whose block
     /// this replica does not hold, and those beyond the limits.
     pub(super) fn read_positions(
         &mut self,
         store: &dyn HistoryReader,
+        keyring: &Keyring,
         access: Access,
         positions: &[EntryPosition],
     ) -> Result<(), Refusal> {
@@ -71,34 +58,24 @@ impl IncompleteReceipts {
                     continue;
                 }
             };
-            let get_digest = |position: &EntryPosition| {
-                let entry = block.entries.get(position.index as usize);
-                entry.filter(|entry| access.can_read_entry(entry)).map(|entry| entry.request_digest)
+            let create_row = |position: &EntryPosition| {
+                let entry = block.entries.get(position.index as usize)?;
+                access.can_read_entry(entry).then(|| FeedRow::new(position.index, entry.clone()))
             };
-            let digests: Option<Vec<_>> = group.iter().map(get_digest).collect();
-            let digests = digests.ok_or(Refusal::NotAuthorized)?;
+            let rows: Option<Vec<_>> = group.iter().map(create_row).collect();
+            let rows = rows.ok_or(Refusal::NotAuthorized)?;
             entry_count += block.entries.len();
             entry_bytes += block.estimate_entry_bytes();
-            let requests = match store.read_requests(&block, &digests) {
-                Ok(requests) => requests,
-                Err(error) => {
-                    first_error.get_or_insert(error);
-                    continue;
-                }
-            };
-            let mut missing_digests = BTreeSet::new();
-            for (digest, request) in digests.iter().zip(requests) {
-                match request {
-                    _ if byte_count >= MAX_PROOF_BYTES => break,
-                    Some(request) => {
-                        byte_count += request.get_bytes().len();
-                        self.add_requests([Ok(request)]);
+            let (missing_digests, partial_batches) =
+                match self.read_remittances(store, keyring, &block, rows, &mut byte_count) {
+                    Ok(missing) => missing,
+                    Err(error) => {
+                        first_error.get_or_insert(error);
+                        continue;
                     }
-                    None => _ = missing_digests.insert(*digest),
-                }
-            }
+                };
             if !missing_digests.is_empty() {
-                let batches = block.batches.iter().flat_map(|id| store.read_batch(height, id));
+                let batches = partial_batches.iter().flat_map(|id| store.read_batch(height, id));
                 for batch in batches.filter(|batch| !batch.is_full()) {
                     let is_allowed = byte_count < MAX_PROOF_BYTES;
                     let missing = MissingPayload::for_requests(height, &batch, |digest| {
@@ -116,15 +93,43 @@ impl IncompleteReceipts {
         first_error.filter(|_| self.blocks.is_empty()).map(super::get_refusal).map_or(Ok(()), Err)
     }
 
-    pub(super) fn is_complete(&self) -> bool {
-        self.missing_payloads.is_empty()
+    /// Adds the stored remittances of `rows`. Returns the request digests of the others, and the
+    /// batches that may have them.
+    fn read_remittances(
+        &mut self,
+        store: &dyn HistoryReader,
+        keyring: &Keyring,
+        block: &Block,
+        mut rows: Vec<FeedRow>,
+        byte_count: &mut usize,
+    ) -> Result<(BTreeSet<Digest>, Vec<BatchId>), ReadError> {
+        let mut search = RemittanceSearch::new(&mut rows);
+        store.find_remittances(block, keyring.own_id, &mut search)?;
+        let mut partial_batches = search.into_partial_batches();
+        let (mut missing_digests, mut unverified_digests) = (BTreeSet::new(), Vec::new());
+        for FeedRow { entry, remittance, .. } in rows {
+            match remittance {
+                _ if *byte_count >= MAX_PROOF_BYTES => break,
+                Some(remittance) if entry.verify_remittance(&keyring.committee, &remittance) => {
+                    *byte_count += remittance.0.len();
+                    self.remittances.insert(entry.request_digest, Ok(remittance));
+                }
+                Some(_) => unverified_digests.push(entry.request_digest),
+                None => _ = missing_digests.insert(entry.request_digest),
+            }
+        }
+        if !unverified_digests.is_empty() {
+            // A faulty terminal has signed a wrong root, or two requests with one id.
+            let requests = store.read_requests(block, &unverified_digests)?;
+            self.add_requests(requests.into_iter().flatten().map(Ok));
+            unverified_digests.retain(|digest| !self.remittances.contains_key(digest));
+            missing_digests.extend(unverified_digests);
+            partial_batches.clone_from(&block.batches);
+        }
+        Ok((missing_digests, partial_batches))
     }
 
-    pub fn take_missing_payloads(&mut self) -> Vec<MissingPayload> {
-        std::mem::take(&mut self.missing_payloads)
-    }
-
-    pub fn add_requests(
+    pub(super) fn add_requests(
         &mut self,
         requests: impl IntoIterator<Item = Result<Request, InconsistencyProof>>,
     ) {
@@ -143,14 +148,6 @@ impl IncompleteReceipts {
 
     /// Returns the receipts that have their remittance, or else the first invalid one, or a refusal.
     /// `is_busy` means that a holder may not have answered.
-    pub fn create_reply(self, is_busy: bool) -> ServerMessage {
-        let digest = self.digest;
-        match self.create_answer(is_busy) {
-            Ok(answer) => ServerMessage::Answer { digest, answer },
-            Err(reason) => ServerMessage::Refusal { digest, reason },
-        }
-    }
-
     pub(super) fn create_answer(mut self, is_busy: bool) -> Result<QueryAnswer, Refusal> {
         let (mut answer, mut byte_count) = (Vec::new(), 0);
         let mut first_invalid = None;
@@ -185,12 +182,13 @@ impl IncompleteReceipts {
 #[cfg(test)]
 mod tests {
     use wulan_types::testing::{TestCluster, create_header, sign_inconsistent_request};
-    use wulan_types::{AccountId, Block, Entry, Operation, Outcome, Rejection};
+    use wulan_types::{AccountId, BankId, Entry, Operation, Outcome, Rejection};
 
     use super::*;
     use crate::Setup;
     use crate::context::Context;
     use crate::history::History;
+    use crate::queries::incomplete::{Draft, IncompleteAnswer};
 
     #[test]
     fn request_with_a_wrong_root_is_answered_with_its_proof() {
@@ -214,12 +212,11 @@ mod tests {
             decision: Default::default(),
         };
         let proof = CertifiedBlock::new(block.into(), certificate.clone()).create_proof(0).unwrap();
-        let mut receipts = IncompleteReceipts::new(0, BankId(0), Digest::default());
+        let mut receipts = ReceiptDraft::default();
         receipts.blocks.push((certificate, vec![proof]));
         receipts.add_requests([Ok(request.clone())]);
-        let reply = receipts.create_reply(false);
-        let ServerMessage::Answer { answer: QueryAnswer::InvalidRemittance(invalid), .. } = reply
-        else {
+        let reply = receipts.create_answer(false);
+        let Ok(QueryAnswer::InvalidRemittance(invalid)) = reply else {
             panic!("{reply:?}");
         };
         assert_eq!(
@@ -237,8 +234,14 @@ mod tests {
         let mut context = Context::new(Setup { genesis, keyring, key_changes, config, nonce });
         let waiting_counts = [1, 2].map(|bank| {
             for _ in 0..100 {
-                let receipts = IncompleteReceipts::new(0, BankId(bank), Digest::default());
-                history.complete_receipts(&mut context, receipts.into());
+                let answer = IncompleteAnswer {
+                    connection: 0,
+                    bank: BankId(bank),
+                    digest: Digest::default(),
+                    draft: Draft::Receipts(ReceiptDraft::default()),
+                    missing_payloads: Vec::new(),
+                };
+                history.complete_answer(&mut context, answer.into());
             }
             let refusal_count = context.actions.drain(..).count();
             100 - refusal_count

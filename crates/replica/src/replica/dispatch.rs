@@ -160,6 +160,16 @@ impl Replica {
         self.terminal_service.handle_query(&mut self.context, &inputs, connection, digest, query)
     }
 
+    pub(super) fn serve_feeds(&mut self) {
+        let service_level = self.get_service_level(self.context.now);
+        let inputs = create_service_inputs(&self.executor, &self.certifier, service_level);
+        self.terminal_service.serve_feeds(
+            &mut self.context,
+            &inputs,
+            self.history.get_recent_blocks(),
+        );
+    }
+
     /// Orders the time of an enrolled terminal if ledger time waits for one that agrees with it.
     fn confirm_clock_jump(&mut self, event: &Event) {
         let (terminal, time) = match event {
@@ -330,9 +340,9 @@ impl Replica {
                 self.terminal_service.finish_read(context);
                 context.send_reply(connection, message);
             }
-            TaskResult::IncompleteRead(receipts) => {
+            TaskResult::IncompleteRead(answer) => {
                 self.terminal_service.finish_read(context);
-                self.history.complete_receipts(context, receipts);
+                self.history.complete_answer(context, answer);
             }
             TaskResult::History(result) => {
                 self.history.handle_result(context, &self.executor.state.history, *result)

@@ -1,5 +1,6 @@
 //! Admits terminals' requests and answers them when their block is certified.
 
+mod feed_queue;
 mod query_plans;
 mod quotas;
 mod read_queue;
@@ -17,6 +18,7 @@ use wulan_types::{
     Request, RequestId, SECOND,
 };
 
+use self::feed_queue::FeedQueue;
 use self::quotas::{ConnectionQuotas, QueryTimes, Signer, SignerQuotas};
 use self::read_queue::{ReadQueue, Reader};
 use crate::context::Context;
@@ -89,6 +91,7 @@ pub(crate) struct TerminalService {
     connection_quotas: ConnectionQuotas,
     query_times: QueryTimes,
     reads: ReadQueue,
+    feeds: FeedQueue,
     admission: AdmissionState,
 }
 

@@ -9,10 +9,10 @@ use wulan_types::{
 
 use crate::ConnectionId;
 use crate::context::Context;
-use crate::queries::feed::FeedRead;
 use crate::queries::references::StatusQuery;
 use crate::queries::statements::{Bounds, SummaryRead};
 use crate::queries::{Plan, PositionsRead, Read, ReadKind, create_payment_answer, find_receipt};
+use crate::terminal_service::feed_queue::WaitingFeed;
 use crate::terminal_service::read_queue::Reader;
 use crate::terminal_service::{ServiceInputs, ServiceLevel, TerminalService};
 
@@ -53,6 +53,13 @@ impl TerminalService {
                         inputs.require_current_state()?;
                     }
                     context.send_reply(connection, ServerMessage::Answer { digest, answer });
+                    Ok(())
+                }
+                Plan::Feed(feed_query) => {
+                    let terminal = query.terminal;
+                    let feed =
+                        WaitingFeed { connection, digest, terminal, is_repeat, query: feed_query };
+                    self.feeds.add_feed(context.now, feed);
                     Ok(())
                 }
                 Plan::Read(kind) => {
@@ -173,14 +180,16 @@ impl TerminalService {
                 plan_page(PageScope::Bank(bank), start, row_limit)
             }
             QueryKind::ProvenFeed(query) if access.can_read_scope(PageScope::Bank(query.bank)) => {
-                let latest = self.create_latest_summary()?;
-                if query.get_start().height < latest.summary.first_height {
-                    return Ok(Plan::Answer(QueryAnswer::Summary(latest.into())));
-                }
-                Ok(ReadKind::Feed {
-                    read: FeedRead { query, latest, is_current }.into(),
-                    unavailable_heights: context.unavailable_heights.clone(),
-                })
+                let latest = self.get_recent_blocks().back();
+                let commitments = latest.and_then(|own| own.block.commitments.as_ref());
+                return Ok(
+                    match commitments.filter(|own| query.get_start().height >= own.first_height) {
+                        Some(_) => Plan::Feed(query),
+                        None => {
+                            Plan::Answer(QueryAnswer::Summary(self.create_latest_summary()?.into()))
+                        }
+                    },
+                );
             }
             QueryKind::LatestSummary => {
                 return Ok(Plan::Answer(QueryAnswer::Summary(

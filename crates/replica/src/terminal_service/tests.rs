@@ -608,3 +608,31 @@ fn request_that_is_ahead_of_ledger_time_is_ordered_again_if_other_lanes_hold_it(
         assert_eq!((reorder_count, fixture.take_busy_count()), (5, 1));
     }
 }
+
+#[test]
+fn a_feed_query_waits_for_a_row_of_its_bank_or_for_its_deadline() {
+    let mut fixture = Fixture::new();
+    let mut chain = testing::TestChain::new(fixture.cluster.clone(), 0);
+    let Fixture { cluster, executor, context, terminal_service: service, .. } = &mut fixture;
+    let inputs = create_inputs(executor, 0);
+    let mut read_counts = Vec::new();
+    for (payee, delay_ms) in [(1, 0), (1, 100), (2, 100), (1, 299), (1, 1)] {
+        context.now += delay_ms * MILLISECOND;
+        chain.append_block(0, vec![testing::create_transfer_entry(0, payee, 1)]);
+        let height = chain.get_height();
+        let block =
+            CertifiedBlock::new(chain.get_block(height).clone(), chain.certify_block(height));
+        service.handle_certified(context, &block.into(), &[]);
+        for bank in [2, 3].into_iter().filter(|_| height == 1) {
+            let terminal = cluster.create_signer("terminal", bank, 0).get_public_key();
+            let query = FeedQuery::new(BankId(bank), EntryPosition::default());
+            let kind = QueryKind::ProvenFeed(FeedQuery { max_wait_ms: 500, ..query });
+            let query = Query { terminal, created_at: context.get_unix_time(), kind };
+            service.handle_query(context, &inputs, 0, Digest::default(), &query);
+        }
+        service.serve_feeds(context, &inputs, &Default::default());
+        read_counts
+            .push(context.actions.drain(..).filter(|own| matches!(own, Action::Run(_))).count());
+    }
+    assert_eq!(read_counts, [0, 0, 1, 0, 1]);
+}

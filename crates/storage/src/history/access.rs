@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use wulan_types::{Batch, BatchId, Block, BlockCertificate, Digest, Height, Micros, Request};
 
 use super::error::ReadError;
@@ -35,6 +36,14 @@ impl<A: HistoryAccess> HistoryReader for A {
 
     fn read_single_requests(&self, height: Height) -> Result<Vec<Request>, ReadError> {
         self.access_history(height, |history| history.read_single_requests(height))
+    }
+
+    fn read_encoded_batch(&self, height: Height, id: &BatchId) -> Result<Bytes, ReadError> {
+        self.access_history(height, |history| history.read_encoded_batch(height, id))
+    }
+
+    fn read_encoded_requests(&self, height: Height) -> Result<Vec<Bytes>, ReadError> {
+        self.access_history(height, |history| history.read_encoded_requests(height))
     }
 
     fn read_header_digests(

@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use wulan_types::{
-    Batch, BatchId, Block, BlockCertificate, Digest, EntryPosition, Height, MAX_PAGE_ROWS, Micros,
-    Page, PageScope, Request, RequestId,
+    Batch, BatchId, Block, BlockCertificate, DecodeError, Digest, EntryPosition, Height,
+    MAX_PAGE_ROWS, Micros, Page, PageScope, RemittanceSearch, ReplicaId, Request, RequestId,
 };
 
 use super::error::ReadError;
@@ -70,6 +71,42 @@ pub trait HistoryReader: Send + Sync {
         key: &IndexKey,
         heights: RangeInclusive<Height>,
     ) -> Result<BlockMatches, ReadError>;
+
+    /// Like [`Self::read_batch`], but need not decode the batch, which hashes all its requests.
+    fn read_encoded_batch(&self, height: Height, id: &BatchId) -> Result<Bytes, ReadError> {
+        Ok(self.read_batch(height, id)?.get_bytes().clone())
+    }
+
+    /// Like [`Self::read_single_requests`], but need not decode them.
+    fn read_encoded_requests(&self, height: Height) -> Result<Vec<Bytes>, ReadError> {
+        Ok(self.read_single_requests(height)?.iter().map(|own| own.get_bytes().clone()).collect())
+    }
+
+    /// Passes the stored requests of `block` to `search` until that is complete, first those of
+    /// `own_lane`, which are whole. Fails if an unreadable part may have a missing remittance.
+    fn find_remittances(
+        &self,
+        block: &Block,
+        own_lane: ReplicaId,
+        search: &mut RemittanceSearch,
+    ) -> Result<(), ReadError> {
+        let height = block.header.height;
+        let convert_error = |DecodeError(cause)| ReadError::Damaged { height, cause };
+        let mut result = self.read_encoded_requests(height).and_then(|requests| {
+            requests
+                .iter()
+                .try_for_each(|own| search.add_encoded_request(own))
+                .map_err(convert_error)
+        });
+        let mut ids = Vec::from_iter(&block.batches);
+        ids.sort_by_key(|id| id.lane == own_lane);
+        while let Some(id) = ids.pop().filter(|_| !search.is_complete()) {
+            let bytes = self.read_encoded_batch(height, id);
+            result = result
+                .and(bytes.and_then(|own| search.add_encoded_batch(own).map_err(convert_error)));
+        }
+        if search.is_complete() { Ok(()) } else { result }
+    }
 
     fn read_stored_block(&self, height: Height) -> Result<StoredBlock, ReadError> {
         let (block, certificate) = self.read_block(height)?;

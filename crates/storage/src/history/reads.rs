@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use wulan_types::{Batch, BatchId, Block, BlockCertificate, Digest, Height, Micros, Request};
 
 use super::copies::{BlockCopies, BlockCopy};
@@ -131,10 +132,26 @@ impl HistoryReader for History {
     fn read_single_requests(&self, height: Height) -> Result<Vec<Request>, ReadError> {
         let read_local = |copies: &BlockCopies| {
             let mut requests = copies.read_single_requests()?;
-            requests.extend(self.request_cache.read_requests(height));
+            let cached = self.request_cache.read_encoded_requests(height).into_iter();
+            requests.extend(cached.flat_map(Request::decode));
             Ok(requests)
         };
         self.read_height(height, read_local, |archive| archive.read_single_requests(height))
+    }
+
+    fn read_encoded_batch(&self, height: Height, id: &BatchId) -> Result<Bytes, ReadError> {
+        let read_local = |copies: &BlockCopies| Ok(copies.read_batch(id)?.bytes);
+        self.read_height(height, read_local, |archive| archive.read_encoded_batch(height, id))
+    }
+
+    fn read_encoded_requests(&self, height: Height) -> Result<Vec<Bytes>, ReadError> {
+        let read_local = |copies: &BlockCopies| {
+            let mut requests = self.request_cache.read_encoded_requests(height);
+            requests
+                .extend(copies.read_single_requests()?.iter().map(|own| own.get_bytes().clone()));
+            Ok(requests)
+        };
+        self.read_height(height, read_local, |archive| archive.read_encoded_requests(height))
     }
 
     fn read_header_digests(

@@ -11,10 +11,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, IoSlice};
 use std::path::PathBuf;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use wulan_types::{Height, Request, encode};
 
-use super::segment::Extent;
+use super::segment::{Extent, split_requests};
 use crate::file_system::{File, OpenMode};
 use crate::layout::Layout;
 
@@ -102,7 +103,7 @@ impl RequestCache {
     }
 
     /// Omits what is damaged or unreadable.
-    pub fn read_requests(&self, height: Height) -> Vec<Request> {
+    pub fn read_encoded_requests(&self, height: Height) -> Vec<Bytes> {
         let Ok(file) = self.layout.file_system.open_file(&self.get_path(height), OpenMode::Read)
         else {
             return Vec::new();
@@ -112,7 +113,7 @@ impl RequestCache {
         let read_frame = |extent: Extent| {
             let mut payload = vec![0; extent.length as usize];
             file.read_exact_at(&mut payload, extent.offset).ok()?;
-            extent.has_bytes(&payload).then(|| borsh::from_slice::<Vec<Request>>(&payload).ok())?
+            extent.has_bytes(&payload).then(|| split_requests(payload.into()).ok())?
         };
         extents.into_iter().flatten().flatten().filter_map(read_frame).flatten().collect()
     }

@@ -42,8 +42,8 @@ fn check_length(name: &str, length: usize) -> Result<(), DecodeError> {
 }
 
 impl Batch {
-    /// Parses and hashes any form without copying it.
-    pub fn decode(bytes: Bytes) -> Result<Self, DecodeError> {
+    /// Returns the batch with unverified records, and without `requests`.
+    pub(crate) fn parse_preamble(bytes: Bytes) -> Result<Self, DecodeError> {
         check_length("batch", bytes.len())?;
         let mut rest = &bytes[..];
         let header = Signed::<BatchHeader>::deserialize_reader(&mut rest)?;
@@ -62,7 +62,7 @@ impl Batch {
                 "a packed or partially replicated batch has no requests".into(),
             ));
         }
-        let mut batch = Self {
+        Ok(Self {
             id: compute_batch_id(&header),
             header,
             controls,
@@ -73,10 +73,15 @@ impl Batch {
             bytes,
             full_length: 0,
             trees: Arc::default(),
-        };
+        })
+    }
+
+    /// Parses and hashes any form without copying it.
+    pub fn decode(bytes: Bytes) -> Result<Self, DecodeError> {
+        let mut batch = Self::parse_preamble(bytes)?;
         let request_bytes;
         (batch.requests, request_bytes) = match batch.header.value.partial {
-            Some(partial) if form == BatchForm::Compact => {
+            Some(partial) if batch.form == BatchForm::Compact => {
                 let request_bytes = partial.request_bytes as usize;
                 (batch.parse_compact_requests(request_bytes)?, request_bytes)
             }
@@ -106,7 +111,7 @@ impl Batch {
     }
 
     /// Lists the signed records. The compact form yields nothing.
-    pub(super) fn list_records(&self) -> impl Iterator<Item = RequestRecord<'_>> {
+    pub(crate) fn list_records(&self) -> impl Iterator<Item = RequestRecord<'_>> {
         self.parse_records().map_while(Result::ok)
     }
 

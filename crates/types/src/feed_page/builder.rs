@@ -1,10 +1,9 @@
 //! Builds a [`FeedPage`] from stored blocks. Only the omitted rows of a partial block are hashed.
 
-use super::{FeedBlock, FeedPage, FeedQuery, FeedRow, OmittedRows, hash_rows};
+use super::{FeedBlock, FeedPage, FeedQuery, FeedRow, OmittedRows, RemittanceSearch, hash_rows};
 use crate::commitments::running_hash::{GROUP_ROW_COUNT, hash_groups};
 use crate::{
-    Block, BlockCertificate, CertifiedSummary, Digest, EntryPosition, FeedHead,
-    MAX_SERVER_MESSAGE_BYTES, Remittance,
+    Block, BlockCertificate, CertifiedSummary, EntryPosition, FeedHead, MAX_SERVER_MESSAGE_BYTES,
 };
 
 /// A page ends with the row that reaches this size, which leaves room for that row and the proof.
@@ -31,35 +30,36 @@ impl FeedPageBuilder {
     }
 
     /// Adds the bank's rows in `block`. The caller passes every block that has any, in order, until
-    /// the page is full. `read_remittances` returns one element for each request digest.
+    /// the page is full. Returns the added rows, which leave room for their sharded remittances.
     pub fn append_block(
         &mut self,
         block: &Block,
-        read_remittances: impl FnOnce(&[Digest]) -> Vec<Option<Remittance>>,
-    ) {
+        find_remittances: impl FnOnce(&mut RemittanceSearch),
+    ) -> &[FeedRow] {
         let (FeedQuery { bank, start, with_remittances, .. }, height) =
             (self.query, block.header.height);
         let entries = (0..).zip(&block.entries).filter(|(_, entry)| entry.has_party(bank));
         let entries = Vec::from_iter(entries);
         let first = entries.partition_point(|&(index, _)| EntryPosition { height, index } < start);
         let candidates = entries[first..].iter().take(self.query.get_row_limit() - self.row_count);
-        if candidates.len() == 0 {
-            return;
+        let mut rows =
+            Vec::from_iter(candidates.map(|&(index, own)| FeedRow::new(index, own.clone())));
+        if rows.is_empty() {
+            return &[];
         }
-        let digests = candidates.clone().map(|(_, entry)| entry.request_digest);
-        let remittances = with_remittances.then(|| read_remittances(&Vec::from_iter(digests)));
-        let mut remittances = remittances.into_iter().flatten();
-        let mut rows = Vec::with_capacity(candidates.len());
-        for &(index, entry) in candidates {
-            let row =
-                FeedRow { index, entry: entry.clone(), remittance: remittances.next().flatten() };
-            self.byte_count += borsh::object_length(&row).unwrap_or(MAX_ROW_BYTES);
+        let missing_lengths = with_remittances.then(|| {
+            let mut search = RemittanceSearch::new(&mut rows);
+            find_remittances(&mut search);
+            search.into_missing_lengths()
+        });
+        let missing_lengths = missing_lengths.unwrap_or_default();
+        let last_index = rows.iter().position(|row| {
+            self.byte_count += borsh::object_length(row).unwrap_or(MAX_ROW_BYTES);
+            self.byte_count += missing_lengths.get(&row.entry.id).unwrap_or(&0);
             self.row_count += 1;
-            rows.push(row);
-            if self.is_full() {
-                break;
-            }
-        }
+            self.is_full()
+        });
+        rows.truncate(last_index.map_or(usize::MAX, |index| index + 1));
         if first > 0 {
             // One row always stays outside the groups, since its index shows that they precede `start`.
             let mut grouped = hash_rows(entries[..first].iter().copied());
@@ -78,6 +78,7 @@ impl FeedPageBuilder {
             self.previous_head = heads.find(|(own, _)| *own == bank).map(|&(_, head)| head);
         }
         self.blocks.push(FeedBlock { height, ledger_time: block.header.ledger_time, rows });
+        self.blocks.last().map_or(&[], |block| &block.rows)
     }
 
     /// `anchor` is the last appended block, or a later one if the bank has no row in between.

@@ -4,6 +4,7 @@
 //! block. So a cursor is a bare position, and any replica or archive continues from it.
 
 mod builder;
+mod remittances;
 #[cfg(test)]
 mod tests;
 
@@ -11,6 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 pub use self::builder::FeedPageBuilder;
+pub use self::remittances::{EncodedShardRoot, RemittanceSearch};
 use crate::commitments::running_hash::hash_groups;
 use crate::merkle::hash_leaves;
 use crate::{
@@ -30,9 +32,24 @@ pub struct FeedQuery {
     pub start: EntryPosition,
     pub row_limit: u32,
     pub with_remittances: bool,
+    /// The last block to cover, so that a reader can ask for several ranges at once.
+    pub last_height: Height,
+    /// How long the replica may wait for the bank's next row before it answers without one.
+    pub max_wait_ms: u16,
 }
 
 impl FeedQuery {
+    /// Returns the query for a full page without remittances, which does not wait.
+    pub fn new(bank: BankId, start: EntryPosition) -> Self {
+        let (row_limit, last_height) = (MAX_FEED_PAGE_ROWS, Height::MAX);
+        Self { bank, start, row_limit, with_remittances: false, last_height, max_wait_ms: 0 }
+    }
+
+    /// Returns `last_height`, or the height of the start if that is later.
+    pub fn get_last_height(&self) -> Height {
+        self.last_height.max(self.get_start().height)
+    }
+
     /// Returns `start`. Every position at height 0 stands for the start of block 1.
     pub fn get_start(&self) -> EntryPosition {
         self.start.max(EntryPosition { height: 1, index: 0 })
@@ -47,9 +64,18 @@ impl FeedQuery {
 pub struct FeedRow {
     pub index: u32,
     pub entry: Entry,
-    /// Present if it was asked for and the replica stores it. The page's proof does not cover it:
-    /// see [`Entry::verify_remittance`].
+    /// Present if it was asked for and the replica has obtained it. The page's proof does not cover
+    /// it: see [`FeedPage::remove_false_remittances`].
     pub remittance: Option<Remittance>,
+    /// That of a version 3 request. It spares the reader the encoding of `remittance` into shards.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shard_root: Option<EncodedShardRoot>,
+}
+
+impl FeedRow {
+    pub fn new(index: u32, entry: Entry) -> Self {
+        Self { index, entry, remittance: None, shard_root: None }
+    }
 }
 
 /// The bank's rows in one block.
@@ -166,10 +192,13 @@ impl FeedPage {
         partial_block.and_then(FeedBlock::get_end).unwrap_or(EntryPosition { height, index: 0 })
     }
 
-    /// Returns each row with its unverified remittance.
+    pub fn iterate_rows_mut(&mut self) -> impl Iterator<Item = &mut FeedRow> {
+        self.blocks.iter_mut().flat_map(|block| &mut block.rows)
+    }
+
     pub fn into_rows(self) -> impl Iterator<Item = (StatementRow, Option<Remittance>)> {
         self.blocks.into_iter().flat_map(|FeedBlock { height, ledger_time, rows }| {
-            rows.into_iter().map(move |FeedRow { index, entry, remittance }| {
+            rows.into_iter().map(move |FeedRow { index, entry, remittance, .. }| {
                 let position = EntryPosition { height, index };
                 (StatementRow { position, ledger_time, entry }, remittance)
             })

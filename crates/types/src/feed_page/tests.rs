@@ -1,5 +1,8 @@
+use std::sync::Arc;
+
 use super::*;
 use crate::testing::{TestChain, TestCluster, create_transfer_entry};
+use crate::{Batch, Operation, Reference, Request, Tip};
 use crate::{Block, MAX_SERVER_MESSAGE_BYTES, Outcome, Rejection, decode, encode};
 
 const BANK: BankId = BankId(1);
@@ -25,7 +28,7 @@ fn create_chain(old_block_count: Height) -> TestChain {
 
 fn create_query(height: Height, index: u32, row_limit: u32) -> FeedQuery {
     let start = EntryPosition { height, index };
-    FeedQuery { bank: BANK, start, row_limit, with_remittances: false }
+    FeedQuery { row_limit, ..FeedQuery::new(BANK, start) }
 }
 
 /// Returns whether `page` verifies, and then asserts that it has exactly the true rows.
@@ -135,14 +138,68 @@ fn no_page_covers_a_block_without_commitments() {
     assert_eq!(encode(&**chain.get_block(3)), old_encoding);
 }
 
+/// Returns a chain whose only block has a credit for each of `lengths`, and their coded batch.
+fn create_paid_chain(lengths: &[usize]) -> (TestChain, Arc<Batch>) {
+    let mut chain = TestChain::new(TestCluster::new(4), 0);
+    let signer = chain.cluster.create_signer("terminal", 0, 0);
+    let requests = Vec::from_iter((1..).zip(lengths).map(|(nonce, &length)| {
+        let (from, to, _) = create_transfer_entry(0, BANK.0, 1).operation.get_transfer().unwrap();
+        let remittance = vec![nonce as u8; length];
+        let reference = Reference::parse_for_lookup("INV").ok().filter(|_| nonce % 2 == 0);
+        let operation = Operation::create_transfer(from, to, 1, reference, &remittance);
+        Request::sign_for_committee(
+            &*signer,
+            &chain.cluster.committee,
+            1,
+            nonce,
+            operation,
+            &remittance,
+        )
+        .unwrap()
+    }));
+    chain.append_block(1, requests.iter().map(|own| Entry::new(own, Outcome::Settled)).collect());
+    let batch =
+        Batch::sign_coded(&chain.cluster.create_keyring(0), Tip::default(), 0, vec![], requests);
+    (chain, batch.into())
+}
+
+fn build_page(chain: &TestChain, form: &Batch) -> FeedPage {
+    let query = FeedQuery { with_remittances: true, ..create_query(1, 0, 1_000) };
+    let mut builder = FeedPageBuilder::new(query);
+    builder.append_block(chain.get_block(1), |search| search.add_batch(form));
+    let page = builder.finish_page(chain.get_block(1), chain.certify_block(1)).unwrap();
+    assert!(check_page(chain, &query, page.clone()));
+    page
+}
+
 #[test]
 fn a_page_of_the_largest_remittances_fits_a_server_message() {
-    let (chain, query) = (create_chain(0), create_query(3, 0, 1_000));
-    let mut builder = FeedPageBuilder::new(FeedQuery { with_remittances: true, ..query });
-    let remittance = Some(Remittance(vec![0; 128 << 10]));
-    builder.append_block(chain.get_block(3), |digests| vec![remittance; digests.len()]);
-    assert!(builder.is_full());
-    let page = builder.finish_page(chain.get_block(3), chain.certify_block(3)).unwrap();
-    assert!(encode(&page).len() < MAX_SERVER_MESSAGE_BYTES);
-    assert!(check_page(&chain, &query, page));
+    let (chain, batch) = create_paid_chain(&[127 << 10; 40]);
+    for form in [batch.clone(), batch.create_share(2).unwrap()] {
+        let mut page = build_page(&chain, &form);
+        let mut search = RemittanceSearch::new(page.iterate_rows_mut());
+        search.add_batch(&batch);
+        assert!(search.is_complete());
+        assert!(!page.trailing.is_empty() && encode(&page).len() < MAX_SERVER_MESSAGE_BYTES);
+    }
+}
+
+#[test]
+fn only_a_changed_remittance_or_root_is_removed() {
+    let (chain, batch) = create_paid_chain(&[900, 900, 5, 5, 0]);
+    let alterations: [fn(&mut FeedRow); 3] = [
+        |row| row.remittance.as_mut().unwrap().0.push(0),
+        |row| row.shard_root = Some(EncodedShardRoot([4; _])),
+        |row| {
+            let bytes = &mut row.remittance.as_mut().unwrap().0;
+            *bytes = vec![0; bytes.len().max(1)];
+        },
+    ];
+    for (index, alter_row) in (0..5).flat_map(|index| alterations.map(|own| (index, own))) {
+        let mut page = build_page(&chain, &batch);
+        alter_row(&mut page.blocks[0].rows[index]);
+        page.remove_false_remittances(&chain.cluster.committee);
+        let removed = page.iterate_rows_mut().filter(|row| row.remittance.is_none());
+        assert_eq!(Vec::from_iter(removed.map(|row| row.index as usize)), [index]);
+    }
 }

@@ -99,11 +99,12 @@ impl TestChain {
     /// Answers `query` like a replica whose latest block is `latest_height`.
     pub fn create_feed_page_at(&self, latest_height: Height, query: FeedQuery) -> FeedPage {
         let mut builder = FeedPageBuilder::new(query);
-        let full_height = (query.get_start().height..=latest_height).find(|&height| {
-            builder.append_block(self.get_block(height), |_| Vec::new());
+        let last_height = latest_height.min(query.get_last_height());
+        let full_height = (query.get_start().height..=last_height).find(|&height| {
+            builder.append_block(self.get_block(height), |_| {});
             builder.is_full()
         });
-        let height = full_height.unwrap_or(latest_height);
+        let height = full_height.unwrap_or(last_height);
         let page = builder.finish_page(self.get_block(height), self.certify_block(height));
         let page = page.expect("the last block of the page has commitments");
         FeedPage { is_complete: page.get_end().height > latest_height, ..page }

@@ -29,12 +29,17 @@ impl TestHistory {
     /// Returns a verified page.
     fn read_feed(&self, committee: &Committee, height: Height) -> Result<FeedPage, ReadError> {
         let start = EntryPosition { height, index: 0 };
-        let query = FeedQuery { bank: BANK, start, row_limit: 500, with_remittances: true };
-        let latest = self.chain.certify_summary(LATEST_HEIGHT);
-        let answer = FeedRead { query, latest, is_current: true }.read_page(self, committee)?;
-        let Some(QueryAnswer::FeedPage(page)) = answer else { panic!("{answer:?}") };
+        let query =
+            FeedQuery { row_limit: 500, with_remittances: true, ..FeedQuery::new(BANK, start) };
+        let latest = self.chain.get_block(LATEST_HEIGHT).clone();
+        let latest = CertifiedBlock::new(latest, self.chain.certify_block(LATEST_HEIGHT)).into();
+        let (recent_blocks, recent_payloads) = Default::default();
+        let read = FeedRead { query, latest, recent_blocks, recent_payloads, is_current: true };
+        let keyring =
+            Keyring { committee: committee.clone().into(), ..self.chain.cluster.create_keyring(0) };
+        let (page, _) = read.read_page(self, &keyring)?.unwrap();
         assert!(page.verify_rows(&committee.cluster_id, &query));
-        Ok(*page)
+        Ok(page)
     }
 }
 
@@ -131,7 +136,7 @@ fn a_page_that_retired_keys_signed_is_proved_from_the_latest_header() {
     let mut forged = TestChain::new(history.chain.cluster.clone(), 0);
     (0..page.anchor.get_height()).for_each(|time| forged.append_block(time, Vec::new()));
     let start = EntryPosition::default();
-    let query = FeedQuery { bank: BANK, start, row_limit: 500, with_remittances: false };
+    let query = FeedQuery::new(BANK, start);
     page = FeedPage { anchor_proof: page.anchor_proof, ..forged.create_feed_page(query) };
     assert!(!page.verify_rows(&committee.cluster_id, &query));
 }

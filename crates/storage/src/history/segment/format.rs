@@ -13,7 +13,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
 use wulan_types::{
     BlockCertificate, Digest, Height, InconsistencyProof, Micros, ReplicaId, Request, encode,
@@ -125,6 +125,17 @@ pub struct BlockRemittances {
     pub requests: Vec<Request>,
     /// For requests whose shards encode no remittance.
     pub proofs: Vec<InconsistencyProof>,
+}
+
+/// Returns the elements of the `Vec<Request>` with which `bytes` start, without decoding them.
+pub(crate) fn split_requests(mut bytes: Bytes) -> io::Result<Vec<Bytes>> {
+    let count = bytes.try_get_u32_le().ok();
+    let split_request = |_| {
+        let length = bytes.try_get_u32_le().ok()? as usize;
+        (length <= bytes.len()).then(|| bytes.split_to(length))
+    };
+    (count.and_then(|count| (0..count).map(split_request).collect()))
+        .ok_or_else(|| create_data_error("a list of requests is truncated"))
 }
 
 pub(crate) struct ItemWriter<W> {

@@ -10,7 +10,7 @@ mod verifier;
 mod writer;
 
 pub use format::{BlockRemittances, SegmentDescription};
-pub(crate) use format::{Extent, ItemReader, ItemWriter};
+pub(crate) use format::{Extent, ItemReader, ItemWriter, split_requests};
 pub use index::IndexKey;
 pub(crate) use index::{KeyHash, list_key_hashes};
 pub use name::{Segment, SegmentFile};

@@ -5,18 +5,20 @@ use std::io;
 use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use rangemap::RangeInclusiveSet;
 use wulan_types::{
     Batch, BatchId, Block, BlockCertificate, Digest, Height, Micros, ReplicaId, Request,
 };
 
-use super::format::{BlockRemittances, SegmentDescription, ShareRecord};
+use super::format::{BlockRemittances, SegmentDescription, ShareRecord, split_requests};
 use super::index::{IndexKey, KeyHash, search_page};
 use super::name::{Segment, SegmentFile};
 use super::source::SegmentSource;
 use super::table::{TableReader, load_once};
 use crate::error::create_data_error;
+use crate::file_system::allow_missing;
 use crate::history::error::{HeightContext, ReadError};
 use crate::history::reader::{BlockMatches, HistoryReader};
 use crate::history::stored_block::EncodedBatch;
@@ -185,6 +187,21 @@ impl HistoryReader for SegmentReader {
             Err(ReadError::Missing { .. }) => {}
             remittances => requests.extend(remittances?.requests),
         }
+        Ok(requests)
+    }
+
+    fn read_encoded_batch(&self, height: Height, id: &BatchId) -> Result<Bytes, ReadError> {
+        let batch = self.load_batch(height, id).with_height(height)?;
+        Ok(batch.ok_or(ReadError::Missing { height })?.bytes)
+    }
+
+    fn read_encoded_requests(&self, height: Height) -> Result<Vec<Bytes>, ReadError> {
+        let remittances = self.open_table(SegmentFile::Remittances).and_then(|table| {
+            split_requests(table.items.read_bytes(table.read_row(height)?.extent)?)
+        });
+        let mut requests = allow_missing(remittances).with_height(height)?.unwrap_or_default();
+        let others = self.load_requests(height).with_height(height)?;
+        requests.extend(others.iter().map(|request| request.get_bytes().clone()));
         Ok(requests)
     }
 

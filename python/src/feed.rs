@@ -1,0 +1,66 @@
+//! Pages of rows, and their stream.
+
+use pyo3::prelude::*;
+use tokio::sync::Mutex;
+use wulan_client::{ClientError, FeedContents, VerifiedPage};
+use wulan_types::Posting;
+
+use crate::client::convert_client_error;
+use crate::money::ReturnLink;
+use crate::reports::{RawRow, convert_link, convert_posting, is_unreadable};
+use crate::runtime::{ProcessOwned, ProcessRuntime};
+use crate::values::Receipt;
+
+/// The rows, `next` and `is_complete`.
+pub type RawPage = (Vec<(RawRow, Option<Receipt>, Option<ReturnLink>, bool)>, (u64, u32), bool);
+
+pub fn select_contents((with_receipts, with_remittances): (bool, bool)) -> FeedContents {
+    match (with_receipts, with_remittances) {
+        (true, _) => FeedContents::Receipts,
+        (false, true) => FeedContents::Remittances,
+        (false, false) => FeedContents::Rows,
+    }
+}
+
+pub fn convert_page(verified: VerifiedPage) -> Result<RawPage, ClientError> {
+    let VerifiedPage { page, remittances, receipts } = verified;
+    let (mut receipts, mut remittances) = (receipts.into_iter(), remittances.into_iter());
+    let rows = page.rows.iter().map(|row| {
+        let posting = Posting::from_row(row).ok_or(ClientError::FalseRow(row.position))?;
+        let posting = Posting { remittance: remittances.next().flatten(), ..posting };
+        let receipt = receipts.next().map(Box::new).map(Receipt);
+        Ok((convert_posting(&posting), receipt, convert_link(&posting), is_unreadable(&posting)))
+    });
+    let rows: Result<_, ClientError> = rows.collect();
+    Ok((rows?, (page.next.height, page.next.index), page.is_complete))
+}
+
+type PageStream = wulan_client::FeedStream<Result<RawPage, ClientError>>;
+
+#[pyclass(frozen, module = "wulan._native")]
+pub struct FeedStream {
+    stream: ProcessOwned<std::sync::Arc<Mutex<PageStream>>>,
+    runtime: ProcessRuntime,
+    is_following: bool,
+}
+
+impl FeedStream {
+    pub fn new(stream: PageStream, runtime: ProcessRuntime, is_following: bool) -> Self {
+        Self { stream: ProcessOwned::new(Mutex::new(stream).into()), runtime, is_following }
+    }
+}
+
+#[pymethods]
+impl FeedStream {
+    fn receive_page(&self, python: Python<'_>) -> PyResult<Option<RawPage>> {
+        let receive_page = async {
+            loop {
+                match self.stream.lock().await.receive_page().await? {
+                    Err(error) if self.is_following && error.is_transient() => {}
+                    result => return Some(result.flatten()),
+                }
+            }
+        };
+        self.runtime.run_future(python, receive_page)?.transpose().map_err(convert_client_error)
+    }
+}
