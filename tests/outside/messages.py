@@ -127,7 +127,8 @@ def encode_statement_query(account: Account, start: Position) -> bytes:
 
 def encode_feed_query(bank: int, start: Position) -> bytes:
     limit = encode_integer(FEED_ROW_LIMIT, 4)
-    return b"\x13" + encode_integer(bank, 2) + encode_position(start) + limit + b"\x01"
+    options = b"\x01" + encode_integer(2**64 - 1, 8) + encode_integer(0, 2)
+    return b"\x13" + encode_integer(bank, 2) + encode_position(start) + limit + options
 
 
 def encode_reference_query(key: ReferenceKey) -> bytes:
