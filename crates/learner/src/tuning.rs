@@ -16,12 +16,6 @@ const INITIAL_ROUND_TRIP_US: Micros = 200 * MILLISECOND;
 /// What each member adds to the shortest interval, since a block costs packets to all of them.
 /// Less makes requests slower. See `journal/waits.md`.
 const MEMBER_INTERVAL_US: Micros = 300;
-const MAX_INTERVAL_US: Micros = 90 * MILLISECOND;
-/// The interval of a saturated cluster, as a multiple of the shortest.
-const MAX_STRETCH: u64 = 9;
-/// Above this load the interval grows with its square, up to `MAX_LOAD_STRETCH`.
-const UNSTRETCHED_REQUESTS_PER_S: u64 = 100_000;
-const MAX_LOAD_STRETCH: u64 = 5;
 /// Covers a commit after a jump to a 200 ms round trip, so that the pipeline does not drain.
 const MIN_OVERLAP_US: Micros = 600 * MILLISECOND;
 const MIN_VIEW_TIMEOUT_US: Micros = 200 * MILLISECOND;
@@ -33,30 +27,12 @@ pub(crate) struct Tuning {
     /// The lower bound sets the interval and the epoch length, so that Byzantine replicas cannot stretch them.
     round_trip_us: Micros,
     least_round_trip_us: Micros,
-    /// The factor by which CPU pressure lengthens the interval.
-    stretch_permille: u64,
-    /// Falls slowly, since a stall or a collapse lowers the executed load but not the offered one.
-    peak_requests_per_s: u64,
     sync_us: Micros,
     reported_latency_us: Micros,
     /// How long after a quorum of votes the last vote arrives.
     last_vote_lag_us: Micros,
     delayed_lanes: Vec<ReplicaId>,
     has_measurements: bool,
-}
-
-/// Returns 1 / (1 − utilisation⁴), roughly by how much queueing slows work on four cores.
-/// So the fixed costs of blocks and batches shrink with the CPU time that is left.
-fn compute_stretch_permille(cpu_permille: u64) -> u64 {
-    let free_ppm = 1_000_000 - cpu_permille.min(1_000).pow(4) / 1_000_000;
-    (1_000_000_000 / free_ppm.max(1)).min(1_000 * MAX_STRETCH)
-}
-
-/// Threads batch more as the load rises, so the median utilisation stays near 70% while the slowest
-/// members' core threads fall behind. The load shows that sooner. See `journal/capacity.md`.
-fn compute_load_stretch_permille(requests_per_s: u64) -> u64 {
-    let load_permille = requests_per_s * 1_000 / UNSTRETCHED_REQUESTS_PER_S;
-    (load_permille.pow(2) / 1_000).min(1_000 * MAX_LOAD_STRETCH)
 }
 
 impl Tuning {
@@ -66,8 +42,6 @@ impl Tuning {
             min_epoch_duration_us,
             round_trip_us: INITIAL_ROUND_TRIP_US,
             least_round_trip_us: INITIAL_ROUND_TRIP_US,
-            stretch_permille: 1_000,
-            peak_requests_per_s: 0,
             sync_us: 0,
             reported_latency_us: 0,
             last_vote_lag_us: 0,
@@ -77,15 +51,6 @@ impl Tuning {
     }
 
     pub fn update_from_conditions(&mut self, conditions: &Conditions) {
-        self.peak_requests_per_s = (self.peak_requests_per_s * 7 / 8)
-            .max(conditions.requests_per_s.into())
-            .min(3 * UNSTRETCHED_REQUESTS_PER_S);
-        let target = compute_stretch_permille(conditions.cpu_permille.into())
-            .max(compute_load_stretch_permille(self.peak_requests_per_s));
-        // A longer interval lowers the utilisation, so a full step would oscillate. A backlog
-        // builds up while the interval is too short, so it rises faster than it falls.
-        let weight = if target > self.stretch_permille { 2 } else { 1 };
-        self.stretch_permille = ((3 - weight) * self.stretch_permille + weight * target) / 3;
         self.round_trip_us = conditions.round_trip_us.into();
         self.least_round_trip_us = conditions.least_round_trip_us.into();
         self.sync_us = conditions.sync_us.into();
@@ -111,8 +76,7 @@ impl Tuning {
     /// proportion to the member count, so it is a small share of the round trip.
     pub fn get_interval(&self) -> Micros {
         let floor = MEMBER_INTERVAL_US * self.replica_count;
-        let stretched = (floor * self.stretch_permille / 1_000).min(MAX_INTERVAL_US);
-        (floor + (self.least_round_trip_us / 20).min(10 * MILLISECOND)).max(stretched)
+        floor + (self.least_round_trip_us / 20).min(10 * MILLISECOND)
     }
 
     /// Returns the wait that covers the last vote, up to the cost of the second round.

@@ -30,6 +30,7 @@ pub use config::MempoolConfig;
 pub use mempool::Mempool;
 pub use message::{DeliveryTag, FetchRange, LaneStatus, Message, MessageKind};
 pub use routing::AdmissionState;
+pub use timing::TickState;
 
 /// The state of one lane after the replica's executed prefix.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]

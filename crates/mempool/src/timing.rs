@@ -18,8 +18,20 @@ const SATURATED_BATCH_INTERVAL: Micros = 50 * MILLISECOND;
 /// The congestion interval is the queueing delay divided by this, so it adds little to that delay.
 const CONGESTION_INTERVAL_DIVISOR: u64 = 4;
 
+/// The replica's tick, as the lanes see it during one poll. The default is no tick.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct TickState {
+    /// Unless it is zero, acks wait for [`crate::Mempool::flush_acks`].
+    pub interval: Micros,
+    /// That of the median member, which is the least interval of batches and blocks.
+    pub median_interval: Micros,
+    /// Whether this is not the tick's one poll for a batch and a proposal.
+    pub defers_seal: bool,
+}
+
 #[derive(Default)]
 pub struct Timing {
+    pub tick: TickState,
     /// The round trip within which a quorum answers.
     pub round_trip: Micros,
     /// The same without queueing.
@@ -98,12 +110,26 @@ impl Timing {
         self.update_batch_interval();
     }
 
+    pub fn set_tick(&mut self, tick: TickState) {
+        self.tick = tick;
+        self.update_batch_interval();
+    }
+
     pub fn get_congestion_interval(&self) -> Micros {
-        self.congestion_interval
+        self.congestion_interval.max(self.tick.median_interval)
     }
 
     fn update_batch_interval(&mut self) {
-        self.batch_interval = self.epoch_interval.max(self.congestion_interval);
+        self.batch_interval = self.epoch_interval.max(self.get_congestion_interval());
+    }
+
+    pub fn round_to_tick(&self, interval: Micros) -> Micros {
+        interval.saturating_sub(self.tick.interval / 2)
+    }
+
+    /// Returns whether this poll may seal and propose. A short tick leaves that to the intervals.
+    pub fn permits_seal(&self) -> bool {
+        !self.tick.defers_seal || 2 * self.tick.interval <= self.epoch_interval
     }
 
     pub fn record_verification(&mut self, duration: Micros) {

@@ -69,13 +69,6 @@ pub struct NetworkOptions {
     /// Whether links of over 120 ms add parity before they have seen loss, while capacity is spare.
     /// It costs 15% more bytes, and spares the first round trip of loss a retransmission.
     pub preventive_redundancy: bool,
-    /// The least mean interval between the wake-ups of a busy thread. It grows to 500 under load.
-    pub poll_interval_us: u64,
-    /// Packets a second, over all links, up to which a message that does not fill a packet leaves
-    /// at once. Full packets count too, but an eighth of the rate always remains for the others.
-    pub control_packets_per_s: u64,
-    /// Longest time for which a saturated machine holds small messages to share a packet.
-    pub max_coalescing_us: u64,
     /// Limit on the unsent bytes of each peer and priority.
     pub queue_bytes: usize,
     /// Limit on the rate of each UDP link, enforced by both ends. Set it alike on all replicas.
@@ -93,9 +86,6 @@ impl Default for NetworkOptions {
             transport: Transport::default(),
             redundancy: true,
             preventive_redundancy: true,
-            poll_interval_us: 100,
-            control_packets_per_s: 30_000,
-            max_coalescing_us: 8_000,
             queue_bytes: 32 << 20,
             max_link_mbit: 1_000,
             socket_buffer_bytes: 32 << 20,
@@ -109,9 +99,6 @@ impl NetworkOptions {
         let max_thread_count = if cfg!(target_os = "linux") { 64 } else { 1 };
         check_range("packet_bytes", self.packet_bytes, MIN_PACKET_BYTES..=MAX_PACKET_BYTES)?;
         check_range("thread_count", self.get_thread_count(), 1..=max_thread_count)?;
-        check_range("poll_interval_us", self.poll_interval_us, 0..=10_000)?;
-        check_range("control_packets_per_s", self.control_packets_per_s, 1_000..=u64::MAX)?;
-        check_range("max_coalescing_us", self.max_coalescing_us, 0..=20_000)?;
         check_range("queue_bytes", self.queue_bytes, 1 << 16..=1 << 30)?;
         check_range("max_link_mbit", self.max_link_mbit, 10..=100_000)?;
         check_range("socket_buffer_bytes", self.socket_buffer_bytes, 1 << 16..=1 << 29)

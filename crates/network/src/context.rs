@@ -28,6 +28,10 @@ impl Context {
     }
 
     pub fn get_time(&self) -> Micros {
-        self.started_at.elapsed().as_micros() as Micros
+        self.convert_instant(Instant::now())
+    }
+
+    pub fn convert_instant(&self, instant: Instant) -> Micros {
+        instant.saturating_duration_since(self.started_at).as_micros() as Micros
     }
 }

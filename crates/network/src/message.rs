@@ -1,7 +1,10 @@
 //! What the network's user sends and receives.
 
+use std::sync::Arc;
+use std::time::Instant;
+
 use bytes::Bytes;
-use wulan_types::{KeyGeneration, Priority};
+use wulan_types::{KeyGeneration, Micros, Priority};
 
 /// Size of the largest message.
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
@@ -25,8 +28,25 @@ pub trait Receiver: Send + Sync + 'static {
     /// dropped. Called after each connection, and after a queue that overflowed has drained.
     fn handle_connected(&self, peer: u16);
 
+    /// Reports that the tick at `next_tick_at` need not wait for the network's threads any more.
+    /// See [`Network::end_tick`](crate::Network::end_tick).
+    fn handle_input_complete(&self, _next_tick_at: Instant) {}
+
     /// Returns whether the link to `peer` must stay closed for now.
     fn is_suspended(&self, _peer: u16) -> bool {
         false
+    }
+}
+
+/// Asks each network thread for the input of a tick. The last one to drop it reports completion.
+pub(crate) struct InputRequest {
+    pub receiver: Arc<dyn Receiver>,
+    pub tick_interval: Micros,
+    pub next_tick_at: Instant,
+}
+
+impl Drop for InputRequest {
+    fn drop(&mut self) {
+        self.receiver.handle_input_complete(self.next_tick_at);
     }
 }

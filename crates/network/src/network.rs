@@ -8,10 +8,11 @@ use crate::context::Context;
 use crate::datagram::DatagramTransport;
 use crate::egress::InterfaceCounter;
 use crate::emulator::Bottleneck;
+use crate::message::InputRequest;
 use crate::peer_keys::PeerKeys;
 use crate::tcp::TcpTransport;
 use crate::{
-    EgressStatistics, LinkConditions, LinkStatistics, MAX_MESSAGE_BYTES, NetworkConfig,
+    EgressStatistics, LinkConditions, LinkStatistics, MAX_MESSAGE_BYTES, Micros, NetworkConfig,
     NetworkError, Outgoing, Peer, Receiver, Transport, tls,
 };
 
@@ -61,7 +62,19 @@ impl Network {
 
     /// Queues `messages`. Those for one peer share packets, and each thread wakes at most once.
     /// A message for a disconnected peer or a full queue is dropped.
-    pub fn send(&self, mut messages: Vec<Outgoing>) {
+    pub fn send(&self, messages: Vec<Outgoing>) {
+        self.post_messages(messages, None);
+    }
+
+    /// Sends `messages`, and lets received packets wait until `next_tick_at`. Once they are
+    /// delivered, [`Receiver::handle_input_complete`] runs.
+    pub fn end_tick(&self, messages: Vec<Outgoing>, tick_interval: Micros, next_tick_at: Instant) {
+        let receiver = self.context.receiver.clone();
+        let request = InputRequest { receiver, tick_interval, next_tick_at };
+        self.post_messages(messages, Some(Arc::new(request)));
+    }
+
+    fn post_messages(&self, mut messages: Vec<Outgoing>, request: Option<Arc<InputRequest>>) {
         messages.retain(|outgoing| {
             let length = outgoing.message.len();
             if length > MAX_MESSAGE_BYTES {
@@ -70,7 +83,7 @@ impl Network {
             length <= MAX_MESSAGE_BYTES
         });
         match &*self.backend {
-            Backend::Datagram(datagram) => datagram.send(messages),
+            Backend::Datagram(datagram) => datagram.send(messages, request.as_ref()),
             Backend::Tcp(tcp) => tcp.send(messages),
         }
     }

@@ -68,6 +68,8 @@ pub struct EgressStatistics {
     /// of a broadcast arrives than its start, so it is known before a queue stands. If the
     /// network thread is nearer to its limit, this is the share of its time.
     pub utilization_percent: u8,
+    /// The share of the capacity that is not batches, bulk data or parity.
+    pub control_permille: u16,
     /// The standing queue that the links have in common.
     pub queue_delay_us: u64,
     pub packet_counts: PacketCounts,
@@ -81,6 +83,7 @@ impl EgressStatistics {
             sent_bytes_per_s: self.sent_bytes_per_s + other.sent_bytes_per_s,
             rate_limit: self.rate_limit + other.rate_limit,
             utilization_percent: self.utilization_percent.max(other.utilization_percent),
+            control_permille: self.control_permille.max(other.control_permille),
             queue_delay_us: self.queue_delay_us.max(other.queue_delay_us),
             packet_counts: PacketCounts {
                 full: own_counts.full + other_counts.full,

@@ -1,6 +1,6 @@
 //! The driver's clocks.
 
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use rustix::time::{ClockId, clock_gettime};
 use wulan_replica::Event;
@@ -29,9 +29,10 @@ impl Clock {
         measure_offset(get_unix_time, || self.get_time())
     }
 
-    /// Returns the duration until `deadline`, or zero if it has passed.
-    pub fn get_remaining(&self, deadline: Micros) -> Duration {
-        Duration::from_micros(deadline.saturating_sub(self.get_time()))
+    /// Returns the instant of `deadline`, or the present one if it has passed.
+    pub fn convert_deadline(&self, deadline: Micros) -> Instant {
+        let remaining = Duration::from_micros(deadline.saturating_sub(self.get_time()));
+        Instant::now() + remaining
     }
 }
 

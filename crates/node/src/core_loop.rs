@@ -1,18 +1,19 @@
 //! The core thread. Each iteration handles the queued events, polls the replica once, and hands its
-//! actions to other threads in groups.
+//! actions to other threads in groups. The replica's tick decides when it and they run.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::Sender;
-use wulan_replica::{Action, Core, Event, PeerMessage, Priority};
+use wulan_network::Outgoing;
+use wulan_replica::{Action, Core, Event, PeerMessage, Priority, Tick};
 use wulan_storage::Log;
 use wulan_storage::Storage;
 use wulan_types::{Block, Micros, Recipients, Record};
 
 use crate::activity::Counters;
 use crate::clock::{Clock, ClockStepDetector, get_unix_time};
-use crate::inbox::{Backlog, Inbox};
+use crate::inbox::{Backlog, Inbox, TickPhase};
 use crate::key_changes::KeyChangeHandler;
 use crate::peers::Peers;
 use crate::status::StatusSource;
@@ -48,7 +49,8 @@ pub(crate) struct Outputs {
 }
 
 impl Outputs {
-    fn dispatch_actions(&mut self, actions: Vec<Action>) {
+    /// Returns the messages for the links.
+    fn dispatch_actions(&mut self, actions: Vec<Action>) -> Vec<Outgoing> {
         let awaits_space = self.storage.awaits_space();
         if !awaits_space {
             self.key_changes.store_deferred_history();
@@ -92,7 +94,6 @@ impl Outputs {
                     _ = self.reclaimer.send(certified.block.clone());
                     self.recorder.record_block(certified.block.clone(), get_unix_time());
                 }
-                Action::SetPacing(interval) => self.verifier.pacing.set_interval(interval),
                 Action::SetAdmission(state) => self.sessions.set_admission(state),
                 Action::SetCommittee(committee) => self.verifier.set_committee(committee),
                 Action::SetKeyHistory(history) => self.key_changes.apply_history(history),
@@ -101,9 +102,6 @@ impl Outputs {
                     crate::process::stop_process("the replica cannot continue", reason)
                 }
             }
-        }
-        if !messages.is_empty() {
-            self.peers.network.send(messages);
         }
         if !records.is_empty() {
             self.log.append(records);
@@ -114,6 +112,7 @@ impl Outputs {
         if !replies.is_empty() {
             self.count_drop(!self.sessions.queue_replies(replies));
         }
+        messages
     }
 
     /// Peers and terminals repeat what stays unanswered, so a full queue may drop an output.
@@ -145,19 +144,23 @@ impl CoreLoop {
     /// Runs until the inbox is closed, then syncs the log and the history file.
     pub fn run_loop(mut self) {
         let mut backlog = Backlog::default();
-        let (mut deadline, mut duration) = (0, 0);
-        while self.inbox.take_events(&mut backlog, self.clock.get_remaining(deadline)) {
-            let started_at = self.clock.get_time();
-            self.run_iteration(&mut backlog, duration);
-            deadline = self.core.get_deadline();
+        let (mut phase, mut deadline, mut duration) = (TickPhase::Open, Instant::now(), 0);
+        while self.inbox.take_events(&mut backlog, phase, deadline) {
+            let (started_at, previous_tick) = (self.clock.get_time(), self.core.get_tick());
+            let messages = self.run_iteration(&mut backlog, duration);
+            self.send_messages(messages, previous_tick, &mut phase);
+            deadline = self.clock.convert_deadline(self.core.get_deadline());
+            // Rounding must not put a timer of the next tick before that tick's input.
+            if let TickPhase::Closed { next_at, .. } = phase
+                && self.core.get_deadline() >= self.core.get_tick().next_at
+            {
+                deadline = deadline.max(next_at);
+            }
             self.outputs.counters.core_iterations.inc();
             duration = self.clock.get_time() - started_at;
             self.outputs.counters.core_busy_us.inc_by(duration);
             if duration > SLOW_ITERATION {
                 tracing::debug!(duration_us = duration, "an iteration of the core thread was slow");
-            }
-            if !backlog.has_events() {
-                self.outputs.verifier.pacing.pause_thread();
             }
         }
         self.outputs.peers.network.shut_down();
@@ -165,7 +168,31 @@ impl CoreLoop {
         self.outputs.recorder.shut_down();
     }
 
-    fn run_iteration(&mut self, backlog: &mut Backlog, previous_duration: Micros) {
+    /// Sends `messages`, and tells the other threads if a tick has started or ended.
+    fn send_messages(&self, messages: Vec<Outgoing>, previous_tick: Tick, phase: &mut TickPhase) {
+        let (tick, Outputs { peers, verifier, counters, .. }) =
+            (self.core.get_tick(), &self.outputs);
+        if tick != previous_tick {
+            let (interval, next_at) =
+                (Duration::from_micros(tick.interval), self.clock.convert_deadline(tick.next_at));
+            verifier.pacing.set_tick(interval, next_at);
+            *phase = if tick.is_open {
+                TickPhase::Open
+            } else {
+                TickPhase::Closed { next_at, interval }
+            };
+            if !tick.is_open && tick.interval.max(previous_tick.interval) > 0 {
+                counters.ticks.inc();
+                counters.tick_interval_us.set(tick.interval as i64);
+                return peers.network.end_tick(messages, tick.interval, next_at);
+            }
+        }
+        if !messages.is_empty() {
+            peers.network.send(messages);
+        }
+    }
+
+    fn run_iteration(&mut self, backlog: &mut Backlog, previous_duration: Micros) -> Vec<Outgoing> {
         let mut event_count = backlog.completions.len() as u64;
         let mut cpu_permille = None;
         let mut now = self.clock.get_time();
@@ -199,12 +226,13 @@ impl CoreLoop {
         for action in &actions {
             self.tracer.observe_action(now + unix_offset, polled_at + unix_offset, action);
         }
-        self.outputs.dispatch_actions(actions);
+        let messages = self.outputs.dispatch_actions(actions);
         self.outputs.counters.core_events.inc_by(event_count);
         if let Some(cpu_permille) = cpu_permille {
             self.status.publish_status(self.core.get_status(now), cpu_permille, now);
             self.wait_for_log();
         }
+        messages
     }
 
     fn handle_event(&mut self, now: Micros, event: Event) {

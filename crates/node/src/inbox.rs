@@ -1,7 +1,8 @@
 //! The queues into the core thread: one for each peer, one for terminals, one for completions.
+//! An event wakes the core only if the tick can use it.
 
 use std::collections::VecDeque;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use wulan_replica::Event;
@@ -20,13 +21,34 @@ struct Queue {
     byte_count: usize,
 }
 
+/// The state of the replica's tick, on the clock of the other threads.
+#[derive(Clone, Copy)]
+pub(crate) enum TickPhase {
+    /// The tick waits for local work.
+    Open,
+    /// The next tick starts at `next_at`, once the links have delivered its input.
+    Closed { next_at: Instant, interval: Duration },
+}
+
+/// The events that the core takes.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Scope {
+    Nothing,
+    /// All but the peers'.
+    Local,
+    All,
+}
+
 #[derive(Default)]
 struct State {
     /// The core requested each of these, or they are periodic, so they need no limit.
     completions: VecDeque<Event>,
     /// One for each member, then the one for terminals.
     queues: Vec<Queue>,
-    is_core_waiting: bool,
+    /// The latest tick whose input the links have delivered.
+    input_completed_for: Option<Instant>,
+    /// `None` while the core runs.
+    awaited_scope: Option<Scope>,
     is_closed: bool,
 }
 
@@ -64,7 +86,14 @@ impl Inbox {
     pub fn push_completions(&self, events: impl IntoIterator<Item = Event>) {
         let mut state = self.state.lock();
         state.completions.extend(events);
-        self.wake_core(state);
+        self.wake_core(state, Scope::Local);
+    }
+
+    /// Records that the links have delivered the input of the tick at `next_tick_at`.
+    pub fn complete_input(&self, next_tick_at: Instant) {
+        let mut state = self.state.lock();
+        state.input_completed_for = state.input_completed_for.max(Some(next_tick_at));
+        self.wake_core(state, Scope::Nothing);
     }
 
     /// Queues an event of `byte_count` encoded bytes. Returns false if the peer's queue is full.
@@ -96,7 +125,10 @@ impl Inbox {
         };
         queue.byte_count += byte_count;
         queue.events.extend(events);
-        self.wake_core(state);
+        self.wake_core(
+            state,
+            if queue_index == self.terminal_index { Scope::Local } else { Scope::All },
+        );
         Ok(())
     }
 
@@ -104,43 +136,78 @@ impl Inbox {
     pub fn close_queues(&self) {
         let mut state = self.state.lock();
         state.is_closed = true;
-        self.wake_core(state);
+        self.wake_core(state, Scope::Nothing);
     }
 
     pub fn is_closed(&self) -> bool {
         self.state.lock().is_closed
     }
 
-    fn wake_core(&self, mut state: MutexGuard<'_, State>) {
-        let is_core_waiting = std::mem::take(&mut state.is_core_waiting);
+    fn wake_core(&self, mut state: MutexGuard<'_, State>, scope: Scope) {
+        let is_awaited = state.awaited_scope.take_if(|awaited| *awaited >= scope).is_some();
         drop(state);
-        if is_core_waiting {
+        if is_awaited {
             self.wakeup.notify_one();
         }
     }
 
-    /// Refills each empty queue of `backlog`, after waiting up to `timeout` if there is no event
-    /// at all. Returns false once the inbox is closed.
-    pub fn take_events(&self, backlog: &mut Backlog, timeout: Duration) -> bool {
-        let has_backlog = backlog.has_events();
+    /// Waits for an event that `phase` admits, or for `deadline`, and then refills the admitted empty
+    /// queues of `backlog`. Returns false once the inbox is closed.
+    pub fn take_events(&self, backlog: &mut Backlog, phase: TickPhase, deadline: Instant) -> bool {
         let mut state = self.state.lock();
-        let is_idle = !has_backlog
-            && !state.is_closed
-            && state.completions.is_empty()
-            && state.queues.iter().all(|queue| queue.events.is_empty());
-        if is_idle && !timeout.is_zero() {
-            state.is_core_waiting = true;
-            self.wakeup.wait_for(&mut state, timeout);
-            state.is_core_waiting = false;
-        }
+        // The remainder of a flood must not keep the other peers' events from a tick.
+        let scope = match backlog.has_events() {
+            true => Scope::All,
+            false => self.wait_for_events(&mut state, phase, deadline),
+        };
         backlog.completions.append(&mut state.completions);
         backlog.sources.resize_with(state.queues.len(), VecDeque::new);
-        for (events, queue) in backlog.sources.iter_mut().zip(&mut state.queues) {
+        let queues = backlog.sources.iter_mut().zip(&mut state.queues);
+        for (events, queue) in queues.skip(self.get_first_index(scope)) {
             if events.is_empty() {
                 std::mem::swap(events, &mut queue.events);
                 queue.byte_count = 0;
             }
         }
         !state.is_closed
+    }
+
+    fn get_first_index(&self, scope: Scope) -> usize {
+        if scope == Scope::All { 0 } else { self.terminal_index }
+    }
+
+    fn wait_for_events(
+        &self,
+        state: &mut MutexGuard<'_, State>,
+        phase: TickPhase,
+        deadline: Instant,
+    ) -> Scope {
+        loop {
+            let now = Instant::now();
+            let (scope, wake_at) = match phase {
+                TickPhase::Open => (Scope::Local, deadline),
+                TickPhase::Closed { next_at, .. } if now.max(deadline) < next_at => {
+                    (Scope::Nothing, deadline)
+                }
+                TickPhase::Closed { next_at, interval } => {
+                    let is_complete = state.input_completed_for >= Some(next_at);
+                    let starts_at = if is_complete { next_at } else { next_at + interval / 2 };
+                    if now < starts_at {
+                        (Scope::Nothing, starts_at)
+                    } else {
+                        (Scope::All, deadline)
+                    }
+                }
+            };
+            let queues = &state.queues[self.get_first_index(scope)..];
+            let has_events = !state.completions.is_empty()
+                || queues.iter().any(|queue| !queue.events.is_empty());
+            if state.is_closed || now >= wake_at || (has_events && scope > Scope::Nothing) {
+                return scope;
+            }
+            state.awaited_scope = Some(scope);
+            self.wakeup.wait_until(state, wake_at);
+            state.awaited_scope = None;
+        }
     }
 }

@@ -1,36 +1,45 @@
-//! Lets threads wait for larger groups of work while CPU time is scarce.
-//!
-//! Otherwise they wait for nothing. The waits are shares of the batch interval, which follows the
-//! median member, so one slow machine lengthens none. See `journal/waits.md`.
+//! The replica's tick, as the threads beside the core see it. They wake a few times in each.
 
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use wulan_types::{MILLISECOND, Micros};
+use parking_lot::Mutex;
 
-/// The group delay is a growing share of the batch interval, and all of it from this interval on.
-const FULL_DELAY_INTERVAL: Micros = 120 * MILLISECOND;
-const PAUSES_PER_INTERVAL: u64 = 20;
+const PAUSES_PER_TICK: u32 = 8;
 
-#[derive(Default)]
 pub(crate) struct Pacing {
-    interval_us: AtomicU64,
+    /// The interval, and the earliest start of the next tick.
+    tick: Mutex<(Duration, Instant)>,
+}
+
+impl Default for Pacing {
+    fn default() -> Self {
+        Self { tick: Mutex::new((Duration::ZERO, Instant::now())) }
+    }
 }
 
 impl Pacing {
-    /// See [`wulan_replica::Action::SetPacing`].
-    pub fn set_interval(&self, interval: Micros) {
-        self.interval_us.store(interval.min(FULL_DELAY_INTERVAL), Ordering::Relaxed);
+    pub fn set_tick(&self, interval: Duration, next_at: Instant) {
+        *self.tick.lock() = (interval, next_at);
     }
 
-    /// Returns how long signatures may wait for a full group.
-    pub fn get_group_delay(&self) -> Duration {
-        Duration::from_micros(self.interval_us.load(Ordering::Relaxed).pow(2) / FULL_DELAY_INTERVAL)
+    /// Returns zero while nothing should wait.
+    pub fn get_interval(&self) -> Duration {
+        self.tick.lock().0
+    }
+
+    /// Returns when terminals' messages must be verified to be in time for the next tick.
+    pub fn get_verification_time(&self) -> Instant {
+        let (interval, next_at) = *self.tick.lock();
+        next_at - interval / PAUSES_PER_TICK
+    }
+
+    /// Returns how long a thread may let its work queue.
+    pub fn get_pause(&self) -> Duration {
+        self.get_interval() / PAUSES_PER_TICK
     }
 
     /// Sleeps, so that the next wake-up serves all that has become ready meanwhile.
     pub fn pause_thread(&self) {
-        let pause_us = self.interval_us.load(Ordering::Relaxed) / PAUSES_PER_INTERVAL;
-        std::thread::sleep(Duration::from_micros(pause_us));
+        std::thread::sleep(self.get_pause());
     }
 }

@@ -1,6 +1,7 @@
 //! Connects the links to the core: encoding on the way out, decoding on the way in.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -53,6 +54,10 @@ impl Receiver for Decoder {
 
     fn handle_connected(&self, peer: ReplicaId) {
         self.push_event(peer, Event::Connected(peer), 0);
+    }
+
+    fn handle_input_complete(&self, next_tick_at: Instant) {
+        self.inbox.complete_input(next_tick_at);
     }
 
     fn is_suspended(&self, peer: ReplicaId) -> bool {

@@ -27,6 +27,9 @@ pub struct ReplicaConfig {
     /// How long after the last load or change of membership heartbeats and epochs nearly stop.
     /// It exceeds the snapshot interval, so that a restart has little to replay.
     pub idle_timeout_us: Micros,
+    /// Fixes the interval of the tick, up to 100,000. It is unset because the interval then follows
+    /// the load of the cores and the uplink. Set it to compare intervals. See `journal/tick.md`.
+    pub tick_us: Option<Micros>,
     /// Members whose logs the upgrade from an earlier release does not wait for. It is empty because
     /// each one counts as a fault. Set it when the upgrade asks for it. See `journal/upgrade-boundary.md`.
     pub upgrade_absent_members: BTreeSet<ReplicaId>,
@@ -55,6 +58,7 @@ impl Default for ReplicaConfig {
             history_fill_bytes_per_s: 200_000_000,
             min_history_fill_bytes_per_s: 4_000_000,
             idle_timeout_us: 20 * SECOND,
+            tick_us: None,
             upgrade_absent_members: BTreeSet::new(),
             rehearses_next_rules: false,
             mempool: MempoolConfig::default(),

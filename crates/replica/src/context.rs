@@ -11,6 +11,7 @@ use wulan_types::{
 
 use crate::job::Task;
 use crate::peers::Peers;
+use crate::tick::{MAX_TICK_INTERVAL, TickController};
 use crate::transfer::FetchScheduler;
 use crate::transfer::spare_capacity::{LoadMeter, compute_spare_rate, is_busy};
 use crate::{Action, ConnectionId, Job, PeerMessage, ReplicaConfig, Setup};
@@ -37,6 +38,9 @@ pub(crate) struct Context {
     pub load_permille: u16,
     /// The median of that and of the live peers' claims.
     median_load_permille: u16,
+    tick_controller: TickController,
+    /// The median of the own tick interval and of the live peers' claims.
+    pub median_tick_interval: Micros,
     appended_count: u64,
     synced_count: u64,
     /// Messages with the record count that must be durable before they leave.
@@ -69,6 +73,8 @@ impl Context {
             load_meter: LoadMeter::default(),
             load_permille: 0,
             median_load_permille: 0,
+            tick_controller: TickController::default(),
+            median_tick_interval: 0,
             appended_count: 0,
             synced_count: 0,
             deferred_messages: Vec::new(),
@@ -99,13 +105,36 @@ impl Context {
         self.now < self.peers.get_peer(id).heard_at + SECOND
     }
 
-    pub fn set_environment(&mut self, environment: Environment) {
-        self.load_permille = self.load_meter.update_load(self.load_permille, &environment);
+    pub fn get_tick_interval(&self) -> Micros {
+        self.tick_controller.get_interval(&self.config)
+    }
+
+    fn get_peer_tick_interval(&self, id: ReplicaId) -> Micros {
+        Micros::from(self.peers.get_peer(id).progress.tick_us).min(MAX_TICK_INTERVAL)
+    }
+
+    /// Returns the median of `own_value` and of the live peers' claims.
+    fn select_median<T: Ord + Copy>(&self, own_value: T, get_claim: impl Fn(ReplicaId) -> T) -> T {
         let live_peers = self.keyring.get_peers().filter(|&id| self.is_peer_live(id));
-        let claims = live_peers.map(|id| self.peers.get_peer(id).progress.load_permille);
-        let mut loads: Vec<_> = claims.chain([self.load_permille]).collect();
-        loads.sort_unstable();
-        self.median_load_permille = loads[loads.len() / 2];
+        let mut values: Vec<_> = live_peers.map(get_claim).chain([own_value]).collect();
+        values.sort_unstable();
+        values[values.len() / 2]
+    }
+
+    pub fn set_environment(&mut self, mut environment: Environment) {
+        self.tick_controller.update_interval(&environment);
+        let tick_interval = self.get_tick_interval();
+        self.median_tick_interval =
+            self.select_median(tick_interval, |id| self.get_peer_tick_interval(id));
+        // A message waits half of its receiver's tick on average. So every timeout follows the ticks.
+        for (id, link) in self.keyring.committee.get_ids().zip(&mut environment.links) {
+            if link.round_trip_us > 0 {
+                link.round_trip_us += tick_interval.midpoint(self.get_peer_tick_interval(id));
+            }
+        }
+        self.load_permille = self.load_meter.update_load(self.load_permille, &environment);
+        self.median_load_permille = self
+            .select_median(self.load_permille, |id| self.peers.get_peer(id).progress.load_permille);
         self.fetches.set_background_rate(
             self.get_background_rate(),
             self.config.min_history_fill_bytes_per_s,
@@ -168,16 +197,6 @@ impl Context {
     /// Sends a message that promises nothing.
     pub fn send_message(&mut self, to: Recipients, message: PeerMessage) {
         self.actions.push(Action::Send { to, message });
-    }
-
-    /// Returns whether the actions so far send a packet to about every peer.
-    pub fn has_broadcast(&self) -> bool {
-        self.actions.iter().any(|action| match action {
-            Action::Send { to: Recipients::Many(_), message } => {
-                matches!(message, PeerMessage::Batch(_))
-            }
-            _ => matches!(action, Action::Send { to: Recipients::AllPeers, .. }),
-        })
     }
 
     pub fn send_to_peer(&mut self, peer: ReplicaId, message: PeerMessage) {

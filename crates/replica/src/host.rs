@@ -176,7 +176,11 @@ impl Host for InstanceHost<'_> {
                 self.configuration.block_interval_us.max(self.mempool.get_congestion_interval())
             }
         };
-        if !self.pacer.wait_for_interval(now, interval) {
+        if !self.pacer.wait_for_interval(now, self.mempool.round_to_tick(interval)) {
+            return None;
+        }
+        if !self.is_closing && !self.mempool.permits_seal() {
+            self.pacer.wake_at = Some(now);
             return None;
         }
         let tips =

@@ -83,8 +83,6 @@ pub enum Action {
     },
     /// The driver applies it to terminals' messages until the next one.
     SetAdmission(AdmissionState),
-    /// To save CPU time, the driver's threads may delay work by a share of this interval.
-    SetPacing(wulan_types::Micros),
     /// Each connection gets the receipt of one entry index. The driver builds them.
     Receipts {
         block: Arc<CertifiedBlock>,
@@ -104,6 +102,17 @@ pub enum Action {
     Stop(String),
 }
 
+/// Which events a driver may delay. Passing one on sooner is always correct.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Tick {
+    /// Zero while the cores and the uplink are idle.
+    pub interval: Micros,
+    /// The first poll from this time on starts the next tick. Peers' messages can wait for it.
+    pub next_at: Micros,
+    /// Whether the tick's frame still waits for local work. Otherwise every event can wait.
+    pub is_open: bool,
+}
+
 /// A replica as its driver sees it. `now` is monotonic.
 pub trait Core: Send {
     fn handle_event(&mut self, now: Micros, event: Event);
@@ -113,6 +122,8 @@ pub trait Core: Send {
 
     /// Returns when to poll if no event arrives.
     fn get_deadline(&self) -> Micros;
+
+    fn get_tick(&self) -> Tick;
 
     fn get_status(&self, now: Micros) -> ReplicaStatus;
 }

@@ -27,7 +27,7 @@ pub enum PeerMessage {
     },
     HeaderSignature(HeightSignature),
     SnapshotSignature(HeightSignature),
-    /// Sent at least every 50 ms. It also answers traffic of finished epochs.
+    /// Sent at least every 50 ms, or in every tick. It also answers traffic of finished epochs.
     Progress(Progress),
     /// A starting replica asks for the latest statements that it has signed.
     HandshakeRequest {
@@ -127,6 +127,8 @@ pub struct Progress {
     pub key_change_count: u32,
     /// The recent utilisation of the sender's cores or links.
     pub load_permille: u16,
+    /// The interval of its tick.
+    pub tick_us: u32,
     /// Whether the sender is too far behind to store new batches.
     pub declines_batches: bool,
     pub stored_chunks: Option<crate::StoredChunks>,

@@ -127,6 +127,15 @@ impl LinkLoad {
     }
 }
 
+/// The load of the threads through which every message passes.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ThreadLoad {
+    /// The highest utilisation among the core thread and the links' threads.
+    pub busiest_permille: u16,
+    /// The mean wait of a runnable thread for a core.
+    pub run_queue_delay_us: Micros,
+}
+
 /// What the driver measures for the cores, about every 50 ms.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Environment {
@@ -134,8 +143,13 @@ pub struct Environment {
     pub links: Vec<LinkMeasurement>,
     /// Utilisation of the machine's cores.
     pub cpu_permille: u16,
+    #[serde(default)]
+    pub thread_load: Option<ThreadLoad>,
     /// The bytes sent to peers, as a share of what the own links can carry.
     pub egress_permille: u16,
+    /// The part of that which is votes, acks and packet headers.
+    #[serde(default)]
+    pub control_permille: u16,
     /// How long a batch waits for the own links.
     pub egress_queue_us: Micros,
     /// Recent duration of a log sync.

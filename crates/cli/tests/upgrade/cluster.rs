@@ -513,10 +513,7 @@ impl Cluster {
                 let result = job.run(&*process.storage).unwrap();
                 self.pass_event(bank, Event::JobFinished(result));
             }
-            Action::CancelVerification(_)
-            | Action::SetPacing(_)
-            | Action::SetAdmission(_)
-            | Action::SetCommittee(_) => {}
+            Action::CancelVerification(_) | Action::SetAdmission(_) | Action::SetCommittee(_) => {}
             Action::SetKeyHistory(history) => {
                 Home::get_public_change_file(&self.get_home_path(bank))
                     .store_history(&history)

@@ -177,6 +177,10 @@ impl Core for ByzantineReplica {
         deadlines.into_iter().flatten().fold(self.replica.get_deadline(), Micros::min)
     }
 
+    fn get_tick(&self) -> wulan_replica::Tick {
+        self.replica.get_tick()
+    }
+
     fn get_status(&self, now: Micros) -> ReplicaStatus {
         self.replica.get_status(now)
     }

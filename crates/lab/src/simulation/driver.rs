@@ -156,8 +156,8 @@ fn perform_action(
             start_verification(world, index, MemberWork::Forward { from, requests });
         }
         Action::Reply { connection, message } => send_reply(world, index, connection, message)?,
-        // The simulated machine charges a verification when it is queued, and has no wake-ups.
-        Action::CancelVerification(_) | Action::SetPacing(_) => {}
+        // The simulated machine charges a verification when it is queued.
+        Action::CancelVerification(_) => {}
         Action::SetAdmission(state) => {
             let (now, process) = (world.queue.now, &mut world.machines[index].process);
             process.iter_mut().for_each(|own| own.port_monitor.set_admission(now, state))

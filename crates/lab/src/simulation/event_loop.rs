@@ -11,7 +11,7 @@ use super::driver::{handle_process_event, poll_replica};
 use super::operator::Operator;
 use super::plan::Plan;
 use super::progress::{Progress, record_recoveries, start_phase};
-use super::queue::{MachineIndex, WorldEvent};
+use super::queue::{MachineIndex, ProcessEvent, WorldEvent};
 use super::routing::Router;
 use super::script::Script;
 use super::stage::Stage;
@@ -76,15 +76,21 @@ impl<'a> Simulation<'a> {
         }
         let ready_at = machine.cpu.get_ready_time(now);
         if ready_at > now {
-            if std::mem::replace(&mut machine.resumes_at, ready_at) != ready_at {
-                self.world.queue.schedule_at(ready_at, WorldEvent::Tick);
-            }
+            self.schedule_wake_up(index, ready_at);
             return Ok(());
         }
-        let mut inbox = std::mem::take(&mut self.world.machines[index].inbox);
+        let tick = machine.get_tick();
+        let mut inbox = std::mem::take(&mut machine.inbox);
+        // A tick that ends late must not start the next one without its input.
+        let is_due = |event: &mut ProcessEvent| {
+            (now >= tick.next_at && !tick.is_open) || !event.waits_for_tick(tick)
+        };
         inbox
-            .drain(..)
+            .extract_if(.., is_due)
             .try_for_each(|event| handle_process_event(&mut self.world, index, event))?;
+        if !inbox.is_empty() {
+            self.schedule_wake_up(index, tick.next_at.max(now + 1));
+        }
         self.world.machines[index].inbox = inbox;
         if std::mem::take(&mut self.world.machines[index].needs_poll)
             && let Some(crash) = poll_replica(&mut self.world, &mut self.router, index)?
@@ -92,6 +98,12 @@ impl<'a> Simulation<'a> {
             self.disruptions.stop_machine(&mut self.world, crash.disruption_index, index, false);
         }
         Ok(())
+    }
+
+    fn schedule_wake_up(&mut self, index: MachineIndex, time: Micros) {
+        if std::mem::replace(&mut self.world.machines[index].resumes_at, time) != time {
+            self.world.queue.schedule_at(time, WorldEvent::Tick);
+        }
     }
 
     fn handle_event(&mut self, event: WorldEvent) -> CheckResult {

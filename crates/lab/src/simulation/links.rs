@@ -57,6 +57,9 @@ struct Bottleneck {
     free_at: f64,
     /// The service time charged since `measured_at`.
     busy_us: f64,
+    /// The part of it for small messages.
+    control_us: f64,
+    control_permille: u16,
     measured_at: Micros,
     /// The utilisation before `measured_at`.
     permille: u16,
@@ -66,6 +69,7 @@ impl Bottleneck {
     /// Returns the time until the data has passed. Small messages overtake the queue.
     fn charge_service(&mut self, now: Micros, service_us: f64, is_small: bool) -> Micros {
         self.busy_us += service_us;
+        self.control_us += if is_small { service_us } else { 0.0 };
         self.free_at = self.free_at.max(now as f64) + service_us;
         if is_small { service_us as Micros } else { self.get_queue_delay(now) }
     }
@@ -78,6 +82,8 @@ impl Bottleneck {
     fn measure_utilisation(&mut self, now: Micros) -> u16 {
         let elapsed = now - std::mem::replace(&mut self.measured_at, now);
         self.permille = (std::mem::take(&mut self.busy_us) * 1e3 / elapsed.max(1) as f64) as u16;
+        self.control_permille =
+            (std::mem::take(&mut self.control_us) * 1e3 / elapsed.max(1) as f64) as u16;
         self.permille
     }
 }
@@ -224,6 +230,11 @@ impl Links {
             egress.measure_utilisation(now).max(interface.measure_utilisation(now)),
             egress.get_queue_delay(now).max(interface.get_queue_delay(now)),
         )
+    }
+
+    /// Returns the share of small messages in the uplink's capacity, at its latest measurement.
+    pub fn get_control_permille(&self, replica: ReplicaId) -> u16 {
+        self.egresses[usize::from(replica)].control_permille
     }
 
     /// Charges one request of a terminal and its receipt, and returns the delay that it adds.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use wulan_node::Violators;
 use wulan_node::trace::{RequestTrace, Tracer};
-use wulan_replica::{Action, Core, ReplicaStatus};
+use wulan_replica::{Action, Core, ReplicaStatus, Tick};
 use wulan_types::{Block, Height, LinkMeasurement, Micros, ReplicaId};
 
 use super::cpu::Cpu;
@@ -134,6 +134,13 @@ impl Machine {
     /// Returns whether the process has closed its link to `peer`.
     pub fn has_suspended(&self, now: Micros, peer: ReplicaId) -> bool {
         self.process.as_ref().is_some_and(|process| process.violators.is_suspended(now, peer))
+    }
+
+    /// Returns the tick of its process, on the simulation's clock.
+    pub fn get_tick(&self) -> Tick {
+        let Some(process) = &self.process else { return Tick::default() };
+        let tick = process.core.get_tick();
+        Tick { next_at: process.started_at + tick.next_at, ..tick }
     }
 
     pub fn get_status(&self, now: Micros) -> Option<ReplicaStatus> {

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use wulan_client::{ConnectionFailure, Ticket};
 use wulan_node::MemberWork;
-use wulan_replica::{Event, Job, PeerMessage};
+use wulan_replica::{Event, Job, PeerMessage, Tick};
 use wulan_types::{Micros, ReplicaId, SECOND, ServerMessage};
 
 use crate::workload::{Arrival, TerminalIndex};
@@ -41,6 +41,17 @@ pub(super) enum ProcessEvent {
     Reconnect(ReplicaId),
     Measure,
     Wake,
+}
+
+impl ProcessEvent {
+    /// Returns whether the node's inbox would keep it until the next tick.
+    pub fn waits_for_tick(&self, tick: Tick) -> bool {
+        match self {
+            Self::Deliver { .. } | Self::Submit { .. } => true,
+            Self::Reconnect(_) | Self::Measure | Self::Wake => false,
+            _ => !tick.is_open,
+        }
+    }
 }
 
 /// What happens to one terminal.

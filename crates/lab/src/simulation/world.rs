@@ -300,7 +300,9 @@ impl<'a> World<'a> {
         let environment = Environment {
             links: process.links.clone(),
             cpu_permille,
+            thread_load: None,
             egress_permille,
+            control_permille: self.links.get_control_permille(id),
             egress_queue_us,
             sync_us: self.plan.noise.mean_sync_us + machine.extra_sync_us,
             clock_offset_us: (UNIX_START + process.started_at) as i64

@@ -145,9 +145,7 @@ fn pbft_settles_every_request_on_narrow_links() {
     check_settlement_on_narrow_links(Policy::Fixed(Pbft));
 }
 
-/// Known issue: `journal/bugs/b269-rounds-fill-narrow-links.md`.
 #[test]
-#[should_panic(expected = "requests starve on narrow links")]
 fn leaderless_settles_every_request_on_narrow_links() {
     check_settlement_on_narrow_links(Policy::Fixed(Leaderless));
 }

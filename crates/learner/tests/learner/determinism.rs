@@ -36,7 +36,7 @@ fn golden_vectors_hold_with_and_without_restores() {
     let policies = [Policy::Learned, Policy::Forest, Policy::Fixed(ProtocolKind::Sbft)];
     for is_restored in [false, true] {
         let digests = policies.map(|policy| run_golden_history(policy, is_restored));
-        assert_eq!(digests, ["e7bfc2f27e25c77a", "1b195b6d1c641f16", "abbd63ce181b88f4"]);
+        assert_eq!(digests, ["d613fbad502e9c16", "0e2c8088914ce358", "b5c865797fcf051c"]);
     }
 }
 

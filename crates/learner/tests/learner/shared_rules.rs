@@ -172,7 +172,7 @@ fn lane_is_delayed_only_on_the_report_of_a_correct_member() {
 }
 
 #[test]
-fn intervals_follow_the_round_trip_and_cpu_pressure() {
+fn intervals_follow_the_round_trip_and_leave_cpu_pressure_to_the_tick() {
     let get_interval = |fixture: &mut Fixture| fixture.run_epochs(30)[29].block_interval_us / 1_000;
     let mut fixture = Fixture::new(PBFT, Network::Uniform { round_trip_ms: 200 });
     assert!((15..=20).contains(&get_interval(&mut fixture)));
@@ -180,8 +180,6 @@ fn intervals_follow_the_round_trip_and_cpu_pressure() {
     fixture.network = NEAR;
     assert!((8..=10).contains(&get_interval(&mut fixture)));
     fixture.cpu_permille = 1_000;
-    assert!((80..=90).contains(&get_interval(&mut fixture)));
-    fixture.cpu_permille = 300;
     assert!((8..=10).contains(&get_interval(&mut fixture)));
 }
 

@@ -209,12 +209,6 @@ impl Mempool {
         lane.process_at = 0;
     }
 
-    /// Returns the batch interval while CPU time is scarce, and otherwise zero.
-    pub fn get_pacing_interval(&self) -> Micros {
-        let timing = &self.context.timing;
-        if timing.is_cpu_scarce() { timing.batch_interval } else { 0 }
-    }
-
     /// Notes the result of an [`crate::Output::Verify`].
     pub fn handle_batch_verified(&mut self, now: Micros, id: BatchId, is_valid: bool) {
         self.context.set_time(now);

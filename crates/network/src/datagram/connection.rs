@@ -6,7 +6,7 @@ use wulan_types::KeyGeneration;
 use super::output::PacketOutput;
 use super::session::{PollContext, Router, Session};
 use crate::context::Context;
-use crate::link::{Link, LinkConfig, LinkError, Packet, PacketWriter};
+use crate::link::{Arrival, Link, LinkConfig, LinkError, Packet, PacketWriter};
 use crate::{LinkStatistics, MILLISECOND, Micros, SECOND};
 
 /// quinn's timers run before the last packet of a burst, which then carries QUIC's ack, but at most
@@ -163,7 +163,8 @@ impl Connection {
                     message,
                 )
             };
-            self.violation = self.link.handle_packet(polling.now, number, frames, deliver).err();
+            let arrival = Arrival { now: polling.now, received_at: polling.received_at };
+            self.violation = self.link.handle_packet(arrival, number, frames, deliver).err();
         }
     }
 

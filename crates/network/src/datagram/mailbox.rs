@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::{Condvar, Mutex};
 
+use crate::message::InputRequest;
 use crate::{EgressStatistics, LinkConditions, LinkStatistics, Outgoing, SHUTDOWN_TIMEOUT};
 
 /// Limit on what waits for a worker that is held up in a callback.
@@ -16,6 +17,7 @@ const OUTGOING_OVERHEAD_BYTES: usize = 256;
 #[derive(Default)]
 pub struct Inbox {
     pub messages: Vec<Arc<[Outgoing]>>,
+    pub request: Option<Arc<InputRequest>>,
     pub conditions: Option<LinkConditions>,
     pub has_overflowed: bool,
     pub is_shutdown_requested: bool,
@@ -49,10 +51,11 @@ impl Mailbox {
         })
     }
 
-    pub fn push_messages(&self, messages: &Arc<[Outgoing]>) {
+    pub fn push_messages(&self, messages: &Arc<[Outgoing]>, request: Option<&Arc<InputRequest>>) {
         let lengths = messages.iter().map(|outgoing| outgoing.message.len());
         let bytes: usize = lengths.map(|length| length + OUTGOING_OVERHEAD_BYTES).sum();
         self.update_inbox(|inbox| {
+            inbox.request = request.cloned().or(inbox.request.take());
             if inbox.bytes < MAX_INBOX_BYTES {
                 inbox.bytes += bytes;
                 inbox.messages.push(Arc::clone(messages));

@@ -2,7 +2,6 @@
 
 mod admission;
 mod burst;
-mod coalescing;
 mod connection;
 mod endpoint;
 mod mailbox;
@@ -12,6 +11,7 @@ mod session;
 mod socket;
 #[cfg(test)]
 mod tests;
+mod wake_schedule;
 mod worker;
 
 use std::sync::Arc;
@@ -21,6 +21,7 @@ use self::mailbox::Mailbox;
 use self::socket::Sockets;
 use self::worker::{Worker, get_thread_index};
 use crate::context::Context;
+use crate::message::InputRequest;
 use crate::{EgressStatistics, LinkConditions, LinkStatistics, NetworkError, Outgoing};
 
 pub struct DatagramTransport {
@@ -62,13 +63,15 @@ impl DatagramTransport {
         Ok(transport)
     }
 
-    pub fn send(&self, messages: Vec<Outgoing>) {
+    pub fn send(&self, messages: Vec<Outgoing>, request: Option<&Arc<InputRequest>>) {
         let messages: Arc<[Outgoing]> = messages.into();
         for (thread_index, mailbox) in self.mailboxes.iter().enumerate() {
             let mut recipients = messages.iter().flat_map(|outgoing| &outgoing.recipients);
-            if recipients.any(|peer| get_thread_index(*peer, self.mailboxes.len()) == thread_index)
+            if request.is_some()
+                || recipients
+                    .any(|peer| get_thread_index(*peer, self.mailboxes.len()) == thread_index)
             {
-                mailbox.push_messages(&messages);
+                mailbox.push_messages(&messages, request);
             }
         }
     }

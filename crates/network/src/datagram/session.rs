@@ -21,6 +21,8 @@ pub struct PollContext<'a> {
     pub now: Micros,
     /// The same time as `now`, for quinn.
     pub instant: Instant,
+    /// When the current packet arrived, if it has waited for the tick.
+    pub received_at: Micros,
     pub egress: &'a mut Egress,
     pub context: &'a Context,
     pub router: &'a mut Router,

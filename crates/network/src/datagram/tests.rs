@@ -6,21 +6,23 @@ use quinn_proto::congestion::Controller;
 
 use super::admission::{HandshakeLimiter, Origin};
 use super::burst::{Burst, BurstQueue, Route};
-use super::coalescing::CoalescingPolicy;
 use super::endpoint::{MAX_UNACKNOWLEDGED_PACKETS, PacketWindow};
 use super::socket::Sockets;
+use super::wake_schedule::WakeSchedule;
 use crate::{NetworkOptions, SECOND};
 
 const FRAMES: &[u8] = b"the frames of a packet";
 
 #[test]
-fn coalescing_follows_scheduling_delay() {
-    let options = NetworkOptions::default();
-    let mut policy = CoalescingPolicy::new(&options, 4 << 20);
-    for (lag, expected) in [(80, (0, 100)), (2_000, (8_000, 2_000)), (80, (0, 100))] {
-        (0..2_000).for_each(|_| policy.record_wake_up(0, Some(lag)));
-        assert_eq!((policy.get_send_interval(), policy.get_poll_interval()), expected);
-    }
+fn packets_wait_for_the_tick_unless_the_previous_one_had_none() {
+    let mut schedule = WakeSchedule::new(32 << 20);
+    schedule.set_tick(10_000, 5_000, None);
+    schedule.record_receive(1_000, true);
+    assert_eq!(schedule.plan_wait(1_000, SECOND), (5_000, false));
+    schedule.record_receive(5_000, false);
+    assert_eq!(schedule.plan_wait(5_000, SECOND), (15_000, false));
+    schedule.record_receive(15_000, false);
+    assert_eq!(schedule.plan_wait(15_000, SECOND), (SECOND, true));
 }
 
 #[test]
@@ -61,19 +63,19 @@ fn packets_leave_from_the_source_of_their_route() {
 }
 
 #[test]
-fn only_a_busy_thread_waits_for_the_poll_interval() {
-    let mut policy = CoalescingPolicy::new(&NetworkOptions::default(), 4 << 20);
-    for (wake_up_count, expected_wait) in [(30, 0), (100, 100)] {
-        (0..wake_up_count).for_each(|_| policy.record_wake_up(SECOND, None));
-        assert_eq!(policy.get_earliest_wake_up().saturating_sub(SECOND), expected_wait);
+fn only_a_busy_thread_waits_for_the_wake_up_interval() {
+    let mut schedule = WakeSchedule::new(4 << 20);
+    for (wake_up_count, expected) in [(30, (2 * SECOND, true)), (100, (SECOND + 100, false))] {
+        (0..wake_up_count).for_each(|_| schedule.record_wake_up(SECOND));
+        assert_eq!(schedule.plan_wait(SECOND, 2 * SECOND), expected);
     }
 }
 
 #[test]
 fn a_small_receive_buffer_is_polled_before_it_fills() {
-    let mut policy = CoalescingPolicy::new(&NetworkOptions::default(), 212_992);
-    (0..2_000).for_each(|_| policy.record_wake_up(0, Some(2_000)));
-    assert_eq!(policy.get_poll_interval(), 212);
+    let mut schedule = WakeSchedule::new(212_992);
+    schedule.set_tick(8_000, 8_000, None);
+    assert_eq!(schedule.plan_wait(0, SECOND), (212, false));
 }
 
 #[test]

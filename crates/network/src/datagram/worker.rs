@@ -2,7 +2,7 @@
 
 use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::BytesMut;
 use quinn_proto::{DatagramEvent, Incoming, Transmit};
@@ -12,13 +12,13 @@ use smallvec::SmallVec;
 
 use super::admission::Origin;
 use super::burst::{Burst, Route};
-use super::coalescing::CoalescingPolicy;
 use super::endpoint;
 use super::mailbox::{Inbox, Mailbox};
 use super::output::{DelayLine, PacketOutput};
 use super::peer::RemotePeer;
 use super::session::{PollContext, Router};
 use super::socket::{ReceiveBatch, Sockets};
+use super::wake_schedule::WakeSchedule;
 use crate::context::Context;
 use crate::egress::{Egress, UPDATE_INTERVAL};
 use crate::{Micros, NetworkError, Priority, SECOND};
@@ -50,7 +50,7 @@ pub struct Worker {
     peers: PeerTable,
     key_changes: tokio::sync::watch::Receiver<Vec<crate::peer_keys::PeerKey>>,
     egress: Egress,
-    coalescing: CoalescingPolicy,
+    schedule: WakeSchedule,
     is_isolated: bool,
     log_due_at: Micros,
     packet_buffer: BytesMut,
@@ -85,7 +85,7 @@ impl Worker {
                 config.peers.len() - 1,
                 context.interface_counter.clone(),
             ),
-            coalescing: CoalescingPolicy::new(&config.options, buffer_bytes),
+            schedule: WakeSchedule::new(buffer_bytes),
             context,
             mailbox,
             sockets,
@@ -111,8 +111,13 @@ impl Worker {
                 self.key_changes.mark_unchanged();
                 self.visit_peers(self.context.get_time(), RemotePeer::update_key);
             }
+            let mut inbox = self.mailbox.take_inbox();
+            if let Some(request) = inbox.request.take() {
+                let next_at = self.context.convert_instant(request.next_tick_at);
+                self.egress.set_tick_interval(request.tick_interval);
+                self.schedule.set_tick(request.tick_interval, next_at, Some(request));
+            }
             let has_more_packets = self.receive_packets(&mut batch);
-            let inbox = self.mailbox.take_inbox();
             let now = self.context.get_time();
             self.apply_inbox(now, &inbox);
             self.sockets.flush_backlog();
@@ -141,9 +146,7 @@ impl Worker {
 
     fn update_rates(&mut self, now: Micros) {
         let slots = &mut self.peers.0;
-        self.egress.set_min_short_packet_interval(self.coalescing.get_send_interval());
         self.egress.update_rates(now, slots.iter_mut().filter_map(|slot| slot.peer.get_link()));
-        self.coalescing.set_short_packet_interval(self.egress.get_short_packet_interval());
         let mut egress = self.egress.get_statistics();
         egress.packet_counts.total = slots.iter().map(|slot| slot.line.get_packet_count()).sum();
         let links = slots.iter().map(|slot| (slot.index, slot.peer.get_statistics(now)));
@@ -151,33 +154,24 @@ impl Worker {
             self.log_due_at = (now + 1).next_multiple_of(SECOND);
             let retransmission_count: u64 =
                 links.clone().map(|link| link.1.retransmission_count).sum();
-            let short_packet_interval = self.egress.get_short_packet_interval();
             let max_queue_delay_us = links.clone().map(|link| link.1.queue_delay_us).max();
             let max_rate = self.context.config.options.get_max_link_rate() as u64;
             let limited_count =
                 links.clone().filter(|link| (1..max_rate).contains(&link.1.rate_limit)).count();
-            tracing::debug!(
-                ?egress,
-                max_queue_delay_us,
-                limited_count,
-                retransmission_count,
-                short_packet_interval
-            );
+            tracing::debug!(?egress, max_queue_delay_us, limited_count, retransmission_count);
         }
         self.mailbox.publish_statistics(egress, links);
     }
 
-    /// Sleeps until `deadline` or the next input. A thread that has used up its wake-ups sleeps
-    /// until the next without watching the socket, so that one wake-up serves many packets.
+    /// Sleeps until `deadline`, the next tick or the next input.
     fn wait_for_work(&mut self, deadline: Micros) {
         let now = self.context.get_time();
-        let is_polling = self.coalescing.get_earliest_wake_up() > now;
-        let wake_at = if is_polling { self.coalescing.get_earliest_wake_up() } else { deadline };
+        let (wake_at, watches_sockets) = self.schedule.plan_wait(now, deadline);
         let duration = wake_at.saturating_sub(now);
         if duration == 0 {
-            return self.coalescing.record_wake_up(now, None);
+            return self.schedule.record_wake_up(now);
         }
-        let sockets = self.sockets.list_descriptors().filter(|_| !is_polling);
+        let sockets = self.sockets.list_descriptors().filter(|_| watches_sockets);
         let mut descriptors: SmallVec<[PollFd; 3]> =
             std::iter::once(self.mailbox.get_signal().as_fd())
                 .chain(sockets)
@@ -185,10 +179,9 @@ impl Worker {
                 .collect();
         let timeout = Timespec { tv_sec: 0, tv_nsec: (duration * 1_000) as _ };
         // An interrupted wait only starts the next iteration early.
-        let result = poll(&mut descriptors, Some(&timeout));
+        let _ = poll(&mut descriptors, Some(&timeout));
         let resumed_at = self.context.get_time();
-        let lag = resumed_at.checked_sub(wake_at).filter(|_| result.is_ok());
-        self.coalescing.record_wake_up(resumed_at, lag);
+        self.schedule.record_wake_up(resumed_at);
         self.egress.record_idle_time(resumed_at - now);
         if !descriptors[0].revents().is_empty() {
             self.mailbox.clear_signal();
@@ -244,6 +237,7 @@ impl Worker {
         let polling = PollContext {
             now,
             instant: self.context.started_at + Duration::from_micros(now),
+            received_at: now,
             egress: &mut self.egress,
             context: &self.context,
             router: &mut self.router,
@@ -256,24 +250,34 @@ impl Worker {
 
     /// Returns whether more packets may be waiting.
     fn receive_packets(&mut self, batch: &mut ReceiveBatch) -> bool {
-        let socket_indexes = 0..self.sockets.list_descriptors().count();
-        socket_indexes.filter(|index| !self.drain_socket(*index, batch)).count() > 0
-    }
-
-    /// Returns whether the socket is empty.
-    fn drain_socket(&mut self, socket_index: usize, batch: &mut ReceiveBatch) -> bool {
-        (0..MAX_RECEIVE_CALLS).any(|_| {
-            self.sockets.receive_packets(socket_index, batch);
-            if !self.is_isolated && !batch.is_empty() {
-                self.handle_packets(batch);
-            }
-            !batch.is_full()
-        })
+        let (started_at, mut has_packets, mut is_drained) = (self.context.get_time(), false, true);
+        for socket_index in 0..self.sockets.list_descriptors().count() {
+            is_drained &= (0..MAX_RECEIVE_CALLS).any(|_| {
+                self.sockets.receive_packets(socket_index, batch);
+                if !self.is_isolated && !batch.is_empty() {
+                    has_packets = true;
+                    self.handle_packets(batch);
+                }
+                !batch.is_full()
+            });
+        }
+        // Under a flood, the tick begins at its timeout.
+        if is_drained {
+            self.schedule.record_receive(started_at, has_packets);
+        }
+        !is_drained
     }
 
     fn handle_packets(&mut self, batch: &mut ReceiveBatch) {
         let (mut polling, peers, sockets, _) = self.begin_iteration(self.context.get_time());
+        let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         for (metadata, buffer) in batch.list_buffers() {
+            // The wait for the tick is no property of the path, but a backlog beyond it is.
+            let wait =
+                metadata.timestamp.map_or(0, |time| unix_time.saturating_sub(time).as_micros());
+            polling.received_at = polling
+                .now
+                .saturating_sub((wait as Micros).min(polling.egress.get_tick_interval()));
             for packet in buffer.chunks_mut(metadata.stride.max(1)) {
                 if let Some(reply) =
                     handle_quic_packet(&mut polling, peers, sockets, metadata, packet)

@@ -23,8 +23,8 @@ pub struct Traffic {
     pub parity_bytes: f64,
     /// Bytes of short packets and acks.
     pub short_bytes: f64,
-    /// All packets but the short ones.
-    pub mandatory_packets: f64,
+    /// Control messages, acks and the headers of packets.
+    pub control_bytes: f64,
     /// Time that the thread slept.
     pub idle_us: f64,
 }
@@ -38,7 +38,8 @@ pub struct Meters {
 }
 
 impl Meters {
-    pub fn record_packet(&mut self, kind: PacketKind, bytes: usize, bulk_bytes: usize) {
+    pub fn record_packet(&mut self, kind: PacketKind, bytes: usize, message_bytes: [usize; 3]) {
+        let [_, batch_bytes, bulk_bytes] = message_bytes;
         let Self { interval, packet_counts: counts, .. } = self;
         let (count, kind_bytes) = match kind {
             PacketKind::Full => (&mut counts.full, None),
@@ -51,7 +52,9 @@ impl Meters {
             *sum += bytes as f64;
         }
         interval.bulk_bytes += bulk_bytes as f64;
-        interval.mandatory_packets += f64::from(kind != PacketKind::Short);
+        if kind != PacketKind::Parity {
+            interval.control_bytes += (bytes - batch_bytes - bulk_bytes) as f64;
+        }
     }
 
     pub fn record_idle_time(&mut self, duration: Micros) {
@@ -68,7 +71,7 @@ impl Meters {
             (&mut rates.bulk_bytes, interval.bulk_bytes),
             (&mut rates.parity_bytes, interval.parity_bytes),
             (&mut rates.short_bytes, interval.short_bytes),
-            (&mut rates.mandatory_packets, interval.mandatory_packets),
+            (&mut rates.control_bytes, interval.control_bytes),
             (&mut rates.idle_us, interval.idle_us),
         ] {
             *rate = (*rate * TIME_CONSTANT_US + amount * SECOND as f64)

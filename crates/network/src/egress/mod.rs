@@ -1,5 +1,4 @@
-//! What the links of one thread share, without I/O: the bandwidth and the packet rate of the
-//! replica's own interface.
+//! What the links of one thread share, without I/O: the bandwidth of the replica's own interface.
 //!
 //! Congestion that two thirds of the links see is at that interface. So a third of the peers can
 //! neither fake nor hide it, and a slow peer slows only its own link.
@@ -52,8 +51,6 @@ const DOWNLOAD_WEIGHT: f64 = 4.0 / 3.0;
 const BACKLOG_DELAY: Micros = 100 * MILLISECOND;
 const MAX_PROTECTED_UTILIZATION: f64 = 0.75;
 const LINKS_PER_BURST: f64 = 8.0;
-/// Short packets keep this share of their budget, however many full packets are sent.
-const MIN_SHORT_PACKET_SHARE: f64 = 0.125;
 
 pub struct Egress {
     controller: RateController,
@@ -63,12 +60,9 @@ pub struct Egress {
     fair_queue: FairQueue,
     /// This thread's share of the interface.
     share: f64,
-    /// Packets a second up to which short packets are sent without delay.
-    packet_budget: f64,
     /// How many peers may be Byzantine.
     fault_count: usize,
-    short_packet_interval: Micros,
-    min_short_packet_interval: Micros,
+    tick_interval: Micros,
     meters: Meters,
     queue_delay: Micros,
     /// The best estimate of this thread's capacity, and an upper bound, in bytes per second.
@@ -86,10 +80,8 @@ impl Egress {
             bulk_pacer: Pacer::new(INITIAL_BULK_RATE),
             fair_queue: FairQueue::default(),
             share,
-            packet_budget: share * options.control_packets_per_s as f64,
             fault_count: peer_count / 3,
-            short_packet_interval: 0,
-            min_short_packet_interval: 0,
+            tick_interval: 0,
             meters: Meters::default(),
             queue_delay: 0,
             capacity: MAX_RATE,
@@ -98,8 +90,8 @@ impl Egress {
         }
     }
 
-    pub fn set_min_short_packet_interval(&mut self, interval: Micros) {
-        self.min_short_packet_interval = interval;
+    pub fn set_tick_interval(&mut self, interval: Micros) {
+        self.tick_interval = interval;
     }
 
     /// Returns the order in which `link_count` links may each send one burst.
@@ -155,10 +147,6 @@ impl Egress {
         self.pacer.set_rate(now, self.controller.get_rate(now).min(rate_limit));
         self.bulk_pacer
             .set_rate(now, self.compute_spare_rate().max(self.compute_min_bulk_rate(&links)));
-        let short_packet_rate = (self.packet_budget - self.meters.get_rates().mandatory_packets)
-            .max(MIN_SHORT_PACKET_SHARE * self.packet_budget);
-        self.short_packet_interval =
-            (SECOND as f64 * links.len() as f64 / short_packet_rate) as Micros;
     }
 
     fn update_controllers(&mut self, now: Micros, links: &mut [&mut Link]) {
@@ -278,21 +266,26 @@ impl Egress {
         priority == Priority::Bulk && !self.has_backlog()
     }
 
-    /// Returns the least mean interval between the short packets of one link.
-    pub fn get_short_packet_interval(&self) -> Micros {
-        self.short_packet_interval.max(self.min_short_packet_interval)
+    /// Returns the interval at which the links can expect messages to send, or 0.
+    pub fn get_tick_interval(&self) -> Micros {
+        self.tick_interval
     }
 
-    /// Charges a packet of `bytes`, of which `bulk_bytes` are bulk data. Returns the estimated
+    /// Charges a packet of `bytes`, with `message_bytes` of each priority. Returns the estimated
     /// bytes ahead of it in the interface's queue.
-    pub fn record_packet(&mut self, kind: PacketKind, bytes: usize, bulk_bytes: usize) -> f32 {
+    pub fn record_packet(
+        &mut self,
+        kind: PacketKind,
+        bytes: usize,
+        message_bytes: [usize; 3],
+    ) -> f32 {
         self.pacer.spend_tokens(bytes);
         if self.is_limited_to_spare_rate(Priority::Bulk) {
-            self.bulk_pacer.spend_tokens(bulk_bytes);
+            self.bulk_pacer.spend_tokens(message_bytes[Priority::Bulk as usize]);
         }
         let has_tokens = self.pacer.admits_packet(Priority::Batch);
         self.fair_queue.record_packet(bytes, kind == PacketKind::Full, has_tokens);
-        self.meters.record_packet(kind, bytes, bulk_bytes);
+        self.meters.record_packet(kind, bytes, message_bytes);
         self.backlog.add_packet(bytes as u64) as f32
     }
 
@@ -313,6 +306,7 @@ impl Egress {
             sent_bytes_per_s: self.meters.get_rates().bytes as u64,
             rate_limit: self.pacer.get_rate() as u64,
             utilization_percent: (100.0 * self.get_utilization()).round() as u8,
+            control_permille: (1e3 * self.meters.get_rates().control_bytes / self.capacity) as u16,
             queue_delay_us: self.queue_delay,
             packet_counts: self.meters.get_packet_counts(),
         }

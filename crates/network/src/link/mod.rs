@@ -67,6 +67,19 @@ pub struct LinkConfig {
     pub preventive_redundancy: bool,
 }
 
+/// When a packet is handled, and when it reached this host.
+#[derive(Clone, Copy)]
+pub struct Arrival {
+    pub now: Micros,
+    pub received_at: Micros,
+}
+
+impl From<Micros> for Arrival {
+    fn from(now: Micros) -> Self {
+        Self { now, received_at: now }
+    }
+}
+
 pub struct Link {
     config: LinkConfig,
     /// The length of a full packet.
@@ -89,7 +102,6 @@ pub struct Link {
     acknowledged_at: Micros,
     /// The time of the last new ack, the last ping, or the first data on an idle link.
     probe_timer_start: Micros,
-    next_short_packet_at: Micros,
     /// Priorities that dropped a message and have not drained since.
     has_overflowed: [bool; 3],
     sent_bytes: u64,
@@ -118,7 +130,6 @@ impl Link {
             received_at: now,
             acknowledged_at: now,
             probe_timer_start: now,
-            next_short_packet_at: 0,
             has_overflowed: [false; 3],
             sent_bytes: 0,
             retransmission_count: 0,
@@ -168,46 +179,47 @@ impl Link {
     /// Processes the frames of packet `number`, and passes completed messages to `deliver`.
     pub fn handle_packet(
         &mut self,
-        now: Micros,
+        arrival: impl Into<Arrival>,
         number: u64,
         frames: &[u8],
         mut deliver: impl FnMut(Bytes),
     ) -> Result<(), LinkError> {
+        let arrival @ Arrival { now, received_at } = arrival.into();
         let is_limited =
             !self.receive_limiter.is_ready(now) || !self.delivery_limiter.is_ready(now);
         let reveals_loss = number > self.received.get_expected_number();
         if is_limited {
             return Ok(());
         }
-        if !self.received.insert_packet(now, number) {
+        if !self.received.insert_packet(received_at, number) {
             self.received.record_duplicate(number);
             return Ok(());
         }
         self.received_at = now;
         if frames.len() >= LARGE_PACKET_BYTES {
-            self.received.record_large_packet(now, number);
+            self.received.record_large_packet(received_at, number);
         }
         let bytes_per_s = (RECEIVE_RATE_MARGIN * self.config.max_rate) as u64;
         let cost = compute_cost(frames.len() + PACKET_OVERHEAD_BYTES, bytes_per_s);
         self.receive_limiter.charge_full_cost(now, cost);
         let Some((mask, symbol)) = wire::parse_symbol(frames) else {
             if reveals_loss {
-                self.received.schedule_ack(now, LOSS_ACK_DELAY);
+                self.received.schedule_urgent_ack(now + LOSS_ACK_DELAY);
             }
-            return self.handle_frames(now, frames, false, &mut deliver);
+            return self.handle_frames(arrival, frames, false, &mut deliver);
         };
         if mask == 0 {
             self.decoder.insert_source(number, symbol);
-            self.handle_frames(now, symbol, false, &mut deliver)?;
+            self.handle_frames(arrival, symbol, false, &mut deliver)?;
         } else {
             self.decoder.insert_parity(number, mask, symbol);
         }
         let work_bytes = self.decoder.take_work_bytes() / DECODING_COST_DIVISOR;
         self.receive_limiter.charge_full_cost(now, compute_cost(work_bytes, bytes_per_s));
         while let Some((number, frames)) = self.decoder.pop_restored_source() {
-            if self.received.insert_packet(now, number) {
+            if self.received.insert_packet(received_at, number) {
                 self.received.record_restoration(number);
-                self.handle_frames(now, &frames, true, &mut deliver)?;
+                self.handle_frames(arrival, &frames, true, &mut deliver)?;
             }
         }
         Ok(())
@@ -297,15 +309,16 @@ impl Link {
     /// The ack in a restored packet is skipped, because its timing is that of the parity.
     fn handle_frames(
         &mut self,
-        now: Micros,
+        arrival: Arrival,
         mut frames: &[u8],
         is_restored: bool,
         deliver: &mut impl FnMut(Bytes),
     ) -> Result<(), LinkError> {
+        let now = arrival.now;
         while frames.first().is_some_and(|first_byte| *first_byte != PADDING) {
             match Frame::decode(&mut frames)? {
                 Frame::Ack(_) if is_restored => {}
-                Frame::Ack(ack) => self.handle_ack(now, &ack)?,
+                Frame::Ack(ack) => self.handle_ack(arrival, &ack)?,
                 Frame::Ping => self.received.schedule_ack(now, MAX_ACK_DELAY),
                 Frame::Fragment(priority, fragment) => {
                     self.received.schedule_ack(now, MAX_ACK_DELAY);
@@ -321,9 +334,10 @@ impl Link {
         Ok(())
     }
 
-    fn handle_ack(&mut self, now: Micros, ack: &Ack) -> Result<(), LinkError> {
+    fn handle_ack(&mut self, arrival: Arrival, ack: &Ack) -> Result<(), LinkError> {
+        let now = arrival.now;
         let retransmission_count = self.retransmission_count;
-        let sample = self.sent.handle_ack(now, ack, |packet, is_lost| {
+        let sample = self.sent.handle_ack(arrival, ack, |packet, is_lost| {
             self.loss.record_packet(now, is_lost);
             self.feedback.record_packet(packet.bytes, is_lost);
             if is_lost && !packet.contents.is_empty() {

@@ -35,7 +35,7 @@ pub struct ParityEncoder {
     ratio: f64,
     is_preventive: bool,
     trailing_count: usize,
-    short_packet_interval: Micros,
+    tick_interval: Micros,
     max_symbol_bytes: usize,
     /// Each with its packet number, and `parity_count` when it was sent.
     sources: VecDeque<(u64, Bytes, usize)>,
@@ -75,8 +75,8 @@ impl ParityEncoder {
         self.max_symbol_bytes = MIN_SYMBOL_BYTES.max((bytes_per_s / FULL_SYMBOLS_PER_S) as usize);
     }
 
-    pub fn set_short_packet_interval(&mut self, interval: Micros) {
-        self.short_packet_interval = interval;
+    pub fn set_tick_interval(&mut self, interval: Micros) {
+        self.tick_interval = interval;
     }
 
     /// Returns the length of a full source in `space` bytes, or `None` without protection.
@@ -104,7 +104,8 @@ impl ParityEncoder {
         is_end_of_burst: bool,
     ) -> Option<(SourceMask, Vec<u8>)> {
         let (due_at, due_number) = self.deadline?;
-        let is_nearly_due = self.owed_count >= 0.5 || now >= due_at;
+        // Parity that is due before the next frame joins this one.
+        let is_nearly_due = self.owed_count >= 0.5 || now + self.tick_interval >= due_at;
         if !(self.owed_count >= 1.0 || number >= due_number || is_end_of_burst && is_nearly_due) {
             return None;
         }
@@ -127,11 +128,11 @@ impl ParityEncoder {
         Some(parity)
     }
 
-    /// A source's `trailing_count` parity packets are spread over the window. Once packets are
-    /// scarce, they are also spread over all the time that a restoration may take.
+    /// A source's `trailing_count` parity packets are spread over the window. Under a tick,
+    /// they are also spread over all the time that a restoration may take.
     fn compute_deadline(&self, now: Micros, number: u64) -> (Micros, u64) {
         let count = self.trailing_count.max(1) as u64;
-        let span = MAX_TRAILING_COUNT as u64 * self.short_packet_interval.min(TRAILING_INTERVAL);
+        let span = MAX_TRAILING_COUNT as u64 * self.tick_interval.min(TRAILING_INTERVAL);
         let interval = match self.is_preventive {
             true => MAX_RESTORATION_DELAY,
             false => TRAILING_INTERVAL.max(span / count),

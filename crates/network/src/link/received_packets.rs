@@ -38,6 +38,7 @@ pub struct ReceivedPackets {
     /// Restored packets that were only late. The count cannot fall, so they cancel the next ones.
     late_count: u8,
     ack_deadline: Option<Micros>,
+    urgent_deadline: Option<Micros>,
 }
 
 impl ReceivedPackets {
@@ -82,7 +83,7 @@ impl ReceivedPackets {
     }
 
     pub fn record_large_packet(&mut self, now: Micros, number: u64) {
-        if self.large_packet.is_none_or(|(_, received_at)| now - received_at > BURST_DURATION) {
+        if self.large_packet.is_none_or(|(_, received_at)| now > received_at + BURST_DURATION) {
             self.large_packet = Some((number, now));
         }
     }
@@ -106,21 +107,29 @@ impl ReceivedPackets {
         }
     }
 
-    /// Requests an ack within `max_delay`.
+    /// Requests an ack within `max_delay` and a tick.
     pub fn schedule_ack(&mut self, now: Micros, max_delay: Micros) {
-        let is_urgent = self.unacknowledged_count >= ACK_THRESHOLD_PACKETS;
-        let deadline = if is_urgent { now } else { now + max_delay };
-        self.ack_deadline = Some(self.get_ack_deadline().min(deadline));
+        self.ack_deadline.get_or_insert(now + max_delay);
+        if self.unacknowledged_count >= ACK_THRESHOLD_PACKETS {
+            self.schedule_urgent_ack(now);
+        }
+    }
+
+    /// Requests an ack that does not wait for the tick.
+    pub fn schedule_urgent_ack(&mut self, deadline: Micros) {
+        self.urgent_deadline =
+            Some(self.urgent_deadline.map_or(deadline, |time| time.min(deadline)));
     }
 
     /// Returns when an ack must be sent, even in a packet of its own.
-    pub fn get_ack_deadline(&self) -> Micros {
-        self.ack_deadline.unwrap_or(Micros::MAX)
+    pub fn get_ack_deadline(&self, tick_interval: Micros) -> Micros {
+        let deadline = self.ack_deadline.map_or(Micros::MAX, |deadline| deadline + tick_interval);
+        deadline.min(self.urgent_deadline.unwrap_or(Micros::MAX))
     }
 
     /// Returns the ack to send now, if a packet has arrived since the last one.
     pub fn take_ack(&mut self, now: Micros) -> Option<Ack> {
-        self.ack_deadline = None;
+        (self.ack_deadline, self.urgent_deadline) = (None, None);
         if std::mem::take(&mut self.unacknowledged_count) == 0 {
             return None;
         }

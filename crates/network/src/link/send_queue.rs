@@ -60,7 +60,7 @@ impl SendQueue {
     }
 
     /// Returns whether a part of an open message is lost or not yet sent.
-    pub fn has_unfinished_message(&self) -> bool {
+    fn has_unfinished_message(&self) -> bool {
         !self.lost.is_empty() || self.pending.is_some()
     }
 

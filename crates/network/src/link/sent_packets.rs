@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 
 use smallvec::SmallVec;
 
+use super::Arrival;
 use super::limits::{KEEPALIVE_INTERVAL, LinkError};
 use super::parity::MAX_RESTORATION_DELAY;
 use super::reordering::ReorderingEstimator;
@@ -91,10 +92,11 @@ impl SentPackets {
     /// sample if `ack` covers a higher packet than any before.
     pub fn handle_ack(
         &mut self,
-        now: Micros,
+        arrival: impl Into<Arrival>,
         ack: &Ack,
         mut resolve: impl FnMut(SentPacket, bool),
     ) -> Result<Option<AckSample>, LinkError> {
+        let Arrival { now, received_at } = arrival.into();
         let end = ack.ranges.first().map_or(0, |range| range.end);
         if end > self.get_next_number() || ack.ranges.iter().any(|range| range.is_empty()) {
             return Err(LinkError::InvalidAck);
@@ -102,7 +104,7 @@ impl SentPackets {
         self.reordering.record_ack(now, ack);
         let (previous_end, reordering_window) =
             (self.acknowledged_end, self.reordering.get_window(now));
-        let sample = self.record_highest_packet(now, end, ack);
+        let sample = self.record_highest_packet(received_at, end, ack);
         let round_trip = self.get_round_trip().max(self.round_trip.get_latest_sample());
         let max_age = round_trip + (round_trip / 8).max(MILLISECOND);
         let mut ranges = ack.ranges.iter().rev().peekable();
@@ -117,7 +119,7 @@ impl SentPackets {
                 }
                 false => {
                     number + REORDERING_THRESHOLD < self.acknowledged_end
-                        || now - packet.sent_at > max_age
+                        || received_at > packet.sent_at + max_age
                 }
             };
             let get_age = |packet: &SentPacket| self.highest_acknowledged_sent_at - packet.sent_at;
@@ -146,7 +148,7 @@ impl SentPackets {
         let packet = self.packets.get((end - 1 - self.first_number) as usize)?.as_ref()?;
         (self.acknowledged_end, self.highest_acknowledged_sent_at) = (end, packet.sent_at);
         let ack_delay = ack.delay.min(2 * KEEPALIVE_INTERVAL);
-        self.round_trip.add_sample(now, (now - packet.sent_at).saturating_sub(ack_delay).max(1));
+        self.round_trip.add_sample(now, now.saturating_sub(packet.sent_at + ack_delay).max(1));
         let index = (end - 1 - self.first_number).checked_sub(ack.sample_distance.into());
         let packet =
             index.and_then(|index| self.packets[index as usize].as_ref()).unwrap_or(packet);

@@ -1,7 +1,6 @@
 //! Decides when a link sends, and packs its messages back to back into packets.
 //!
-//! A burst holds everything that is queued, so only its last packet is short. Short packets have
-//! a budget. Within it a message leaves at once, and beyond it the message waits for the next burst.
+//! A burst holds everything that is queued, so only its last packet is short.
 
 use bytes::{BufMut, Bytes, BytesMut};
 
@@ -14,7 +13,7 @@ use super::wire::{
     encode_symbol_header,
 };
 use super::{Link, MAX_ACK_DELAY, PACKET_OVERHEAD_BYTES};
-use crate::egress::{Egress, PacketKind, UPDATE_INTERVAL, advance_schedule};
+use crate::egress::{Egress, PacketKind, UPDATE_INTERVAL};
 use crate::{MILLISECOND, Micros, Priority};
 
 /// A link sends only pings after this long without an ack.
@@ -24,8 +23,6 @@ const STALL_TIMEOUT: Micros = 500 * MILLISECOND;
 const PROBE_INTERVAL: Micros = MAX_ACK_DELAY + 10 * MILLISECOND;
 /// An idle link pings too, once it has missed a keepalive.
 const SILENCE_THRESHOLD: Micros = KEEPALIVE_INTERVAL + PROBE_INTERVAL;
-/// Short packets that a quiet link may send in a row.
-const SHORT_PACKET_BURST: Micros = 8;
 /// Packets are cut from buffers of this size, which saves an allocation for each.
 const BUFFER_BYTES: usize = 1 << 16;
 
@@ -55,21 +52,15 @@ impl Link {
             send_time = send_time
                 .min(self.pacer.get_send_time(priority).max(egress.get_send_time(priority)));
         }
-        if send_time < self.next_short_packet_at
-            && self.get_unsent_bytes() < self.packet_capacity
-            && !self.queues[..Priority::Bulk as usize].iter().any(SendQueue::has_unfinished_message)
-        {
-            send_time = self.next_short_packet_at;
-        }
-        let timers = [self.get_ack_deadline(), self.parity.get_deadline()];
-        timers.into_iter().fold(send_time.min(self.get_probe_deadline()), Micros::min)
+        let timers = [self.get_ack_deadline(egress), self.parity.get_deadline()];
+        timers.into_iter().fold(send_time.min(self.get_probe_deadline(egress)), Micros::min)
     }
 
     /// Sends one burst.
     pub fn write_packets(&mut self, writer: &mut PacketWriter<impl FnMut(Packet)>) {
         let now = writer.now;
         self.pacer.refill_tokens(now);
-        self.parity.set_short_packet_interval(writer.egress.get_short_packet_interval());
+        self.parity.set_tick_interval(writer.egress.get_tick_interval());
         let quantum_bytes =
             writer.egress.begin_turn(self.has_data(Priority::Batch), self.has_data(Priority::Bulk));
         if !self.has_open_message() && self.select_priority(now, writer.egress).is_some() {
@@ -85,9 +76,9 @@ impl Link {
         if !self.has_data(Priority::Batch) && !self.has_data(Priority::Bulk) {
             writer.egress.end_turn();
         }
-        self.write_parity_packet(true, writer);
-        let is_probe_due = now >= self.get_probe_deadline();
-        if is_probe_due || now >= self.get_ack_deadline() {
+        while self.write_parity_packet(true, writer) {}
+        let is_probe_due = now >= self.get_probe_deadline(writer.egress);
+        if is_probe_due || now >= self.get_ack_deadline(writer.egress) {
             self.write_ack_packet(is_probe_due, writer);
         }
     }
@@ -97,13 +88,13 @@ impl Link {
     }
 
     /// A keepalive is an ack that nothing requested. Those of all links share a wake-up.
-    fn get_ack_deadline(&self) -> Micros {
+    fn get_ack_deadline(&self, egress: &Egress) -> Micros {
         let keepalive_at = self.sent_at - self.sent_at % UPDATE_INTERVAL + KEEPALIVE_INTERVAL;
-        self.received.get_ack_deadline().min(keepalive_at)
+        self.received.get_ack_deadline(egress.get_tick_interval()).min(keepalive_at)
     }
 
-    fn get_probe_deadline(&self) -> Micros {
-        let deadline = self.probe_timer_start + PROBE_INTERVAL;
+    fn get_probe_deadline(&self, egress: &Egress) -> Micros {
+        let deadline = self.probe_timer_start + PROBE_INTERVAL + 2 * egress.get_tick_interval();
         if self.has_open_message() {
             deadline
         } else {
@@ -163,7 +154,7 @@ impl Link {
             let Some((span, fragment)) = queue.pop_fragment(capacity - writer.buffer.len()) else {
                 break;
             };
-            draft.bulk_bytes += if priority == Priority::Bulk { fragment.bytes.len() } else { 0 };
+            draft.message_bytes[priority as usize] += fragment.bytes.len();
             draft.contents.push((priority, span));
             Frame::Fragment(priority, fragment).encode(writer.buffer);
         }
@@ -171,10 +162,6 @@ impl Link {
             // One segmented send needs packets of equal length.
             writer.buffer.resize(capacity, PADDING);
             draft.kind = PacketKind::Full;
-        } else {
-            let interval = writer.egress.get_short_packet_interval();
-            self.next_short_packet_at =
-                advance_schedule(self.next_short_packet_at, now, interval, SHORT_PACKET_BURST);
         }
         let packet = self.finish_packet(draft, writer);
         if symbol_bytes.is_some() {
@@ -183,22 +170,26 @@ impl Link {
         (writer.emit)(packet);
     }
 
+    /// Returns whether any parity was due.
     fn write_parity_packet(
         &mut self,
         is_end_of_burst: bool,
         writer: &mut PacketWriter<impl FnMut(Packet)>,
-    ) {
+    ) -> bool {
         let number = self.sent.get_next_number();
+        let Some((mask, symbol)) = self.parity.take_parity(writer.now, number, is_end_of_burst)
+        else {
+            return false;
+        };
         // The symbol is too long if the path MTU has fallen since its sources were sent.
-        if let Some((mask, symbol)) = self.parity.take_parity(writer.now, number, is_end_of_burst)
-            && NUMBER_BYTES + SYMBOL_HEADER_BYTES + symbol.len() <= self.packet_capacity
-        {
+        if NUMBER_BYTES + SYMBOL_HEADER_BYTES + symbol.len() <= self.packet_capacity {
             self.begin_packet(writer.buffer);
             encode_symbol_header(mask, writer.buffer);
             writer.buffer.put_slice(&symbol);
             let packet = self.finish_packet(PacketDraft::new(PacketKind::Parity), writer);
             (writer.emit)(packet);
         }
+        true
     }
 
     fn write_ack_packet(&mut self, is_probe: bool, writer: &mut PacketWriter<impl FnMut(Packet)>) {
@@ -226,13 +217,13 @@ impl Link {
     }
 
     fn finish_packet<E>(&mut self, draft: PacketDraft, writer: &mut PacketWriter<E>) -> Packet {
-        let PacketDraft { kind, bulk_bytes, is_protected, contents } = draft;
+        let PacketDraft { kind, message_bytes, is_protected, contents } = draft;
         let (number, bytes) = (self.sent.get_next_number(), writer.buffer.split().freeze());
         let wire_bytes = bytes.len() + PACKET_OVERHEAD_BYTES;
         self.pacer.spend_tokens(wire_bytes);
         self.sent_bytes += wire_bytes as u64;
         self.sent_at = writer.now;
-        let backlog_bytes = writer.egress.record_packet(kind, wire_bytes, bulk_bytes);
+        let backlog_bytes = writer.egress.record_packet(kind, wire_bytes, message_bytes);
         self.sent.insert_packet(SentPacket {
             sent_at: writer.now,
             bytes: wire_bytes as u32,
@@ -247,13 +238,14 @@ impl Link {
 /// What is known about the packet under construction.
 struct PacketDraft {
     kind: PacketKind,
-    bulk_bytes: usize,
+    /// By priority.
+    message_bytes: [usize; 3],
     is_protected: bool,
     contents: PacketContents,
 }
 
 impl PacketDraft {
     fn new(kind: PacketKind) -> Self {
-        Self { kind, bulk_bytes: 0, is_protected: false, contents: PacketContents::new() }
+        Self { kind, message_bytes: [0; 3], is_protected: false, contents: PacketContents::new() }
     }
 }

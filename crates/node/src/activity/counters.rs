@@ -2,6 +2,7 @@
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
 use wulan_types::Refusal;
 
 use crate::codes::get_code;
@@ -12,6 +13,8 @@ pub(crate) type Label = [(&'static str, String); 1];
 #[derive(Default)]
 pub(crate) struct Counters {
     pub core_iterations: Counter,
+    pub ticks: Counter,
+    pub tick_interval_us: Gauge,
     pub core_events: Counter,
     pub core_busy_us: Counter,
     pub verified_signatures: Counter,

@@ -83,6 +83,7 @@ fn register_activity(registry: &mut Registry, activity: &Activity) {
         ),
         ("signature_groups", "Groups that the pools verified", &counters.signature_groups),
         ("core_turns", "Turns of the core thread", &counters.core_iterations),
+        ("ticks", "Ticks that grouped messages into frames", &counters.ticks),
         ("core_events", "Events that the core thread handled", &counters.core_events),
         ("dropped_peer_messages", "Messages over a peer's limit", &counters.dropped_peer_messages),
         ("malformed_peer_messages", "Undecodable messages", &counters.malformed_peer_messages),
@@ -91,6 +92,8 @@ fn register_activity(registry: &mut Registry, activity: &Activity) {
     ] {
         registry.register(name, help, counter.clone());
     }
+    let tick_seconds = ConstGauge::new(convert_to_seconds(counters.tick_interval_us.get() as u64));
+    registry.register("tick_seconds", "Interval of the tick", tick_seconds);
     let busy_seconds = ConstCounter::new(convert_to_seconds(counters.core_busy_us.get()));
     registry.register(
         "core_busy_seconds",

@@ -43,7 +43,7 @@ impl MessageVerifier for Verifier {
     }
 
     fn get_max_pause(&self) -> std::time::Duration {
-        self.pacing.get_group_delay() / 4
+        self.pacing.get_pause()
     }
 }
 
@@ -190,7 +190,7 @@ impl Node {
             clock: self.clock,
         };
         // The core handles completions first, so this precedes every other event.
-        sampler.send_environment(0);
+        sampler.send_environment(0, None);
         spawn_thread("sampler", move || sampler.run_samples())?;
         let executed_requests = self.activity.counters.executed_requests.clone();
         let max_bytes = config.get_max_reserved_memory_bytes();

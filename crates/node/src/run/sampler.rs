@@ -9,9 +9,9 @@ use std::time::Duration;
 use wulan_network::LinkConditions;
 use wulan_replica::Event;
 use wulan_storage::Storage;
-use wulan_types::{Environment, MILLISECOND, Micros};
+use wulan_types::{Environment, MILLISECOND, Micros, ThreadLoad};
 
-use super::cpu::CpuMeter;
+use super::cpu::{CpuMeter, ThreadMeter};
 use crate::activity::Activity;
 use crate::archive::ArchiveLink;
 use crate::clock::Clock;
@@ -36,13 +36,15 @@ pub(crate) struct Sampler {
 }
 
 impl Sampler {
-    pub fn send_environment(&self, cpu_permille: u16) {
+    pub fn send_environment(&self, cpu_permille: u16, thread_load: Option<ThreadLoad>) {
         let statistics = self.storage.get_statistics();
         let egress = self.peers.network.get_egress_statistics();
         self.inbox.push_completions([Event::Environment(Environment {
             links: self.peers.get_measurements(),
             cpu_permille,
+            thread_load,
             egress_permille: 10 * u16::from(egress.utilization_percent),
+            control_permille: egress.control_permille,
             egress_queue_us: egress.queue_delay_us,
             sync_us: statistics.sync_us,
             clock_offset_us: self.clock.measure_unix_offset(),
@@ -75,15 +77,17 @@ impl Sampler {
     pub fn run_samples(self) {
         let mut meter = CpuMeter::new("/");
         meter.measure_permille(self.clock.get_time());
-        let mut cpu_permille = 0;
+        let (mut cpu_permille, mut thread_meter, mut thread_load) =
+            (0, ThreadMeter::default(), None);
         for sample_index in 1.. {
             std::thread::sleep(SAMPLE_INTERVAL);
             if sample_index % SAMPLES_PER_CPU_READING == 0
                 && let Some(permille) = meter.measure_permille(self.clock.get_time())
             {
                 cpu_permille = (cpu_permille + permille) / 2;
+                thread_load = thread_meter.measure_load(self.clock.get_time());
             }
-            self.send_environment(cpu_permille);
+            self.send_environment(cpu_permille, thread_load);
             if sample_index % SAMPLES_PER_LOG_LINE == 0 {
                 tracing::debug!(sent_message_bytes = ?self.activity.counters.sent_message_bytes);
                 self.log_congestion(cpu_permille);

@@ -29,6 +29,7 @@ operator_listen_address = "127.0.0.1:7402"
 const EXAMPLE_LINES: &str = r#"
 storage.marker_file = "/mnt/second-volume/wulan.marker"
 data_directory = "data"
+replica.tick_us = 4000
 thread_count = 8
 max_reserved_memory_bytes = 1610612736
 link_conditions_file = "links.toml"

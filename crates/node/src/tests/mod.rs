@@ -15,7 +15,7 @@ use wulan_types::*;
 
 use crate::activity::Activity;
 use crate::clock::Clock;
-use crate::inbox::{Backlog, Inbox};
+use crate::inbox::{Backlog, Inbox, TickPhase};
 use crate::verifier::Verifier;
 
 const TEST_TIMEOUT: Duration = Duration::from_secs(20);
@@ -57,12 +57,18 @@ impl Fixture {
         let (mut backlog, mut events) = (Backlog::default(), VecDeque::new());
         while events.len() < count {
             assert!(Instant::now() < deadline, "{} of {count} events arrived", events.len());
-            self.inbox.take_events(&mut backlog, Duration::from_millis(100));
+            take_events(&self.inbox, &mut backlog, Duration::from_millis(100));
             events.append(&mut backlog.completions);
             backlog.sources.iter_mut().for_each(|source| events.append(source));
         }
         events.into()
     }
+}
+
+/// Takes events as the core does without a tick.
+fn take_events(inbox: &Inbox, backlog: &mut Backlog, timeout: Duration) -> bool {
+    let phase = TickPhase::Closed { next_at: Instant::now(), interval: Duration::ZERO };
+    inbox.take_events(backlog, phase, Instant::now() + timeout)
 }
 
 fn create_block(height: Height, requests: &[Request]) -> Arc<CertifiedBlock> {

@@ -17,21 +17,41 @@ fn a_flooding_peer_fills_only_its_own_queue() {
     assert!(push_megabyte(2));
 
     let mut backlog = Backlog::default();
-    inbox.take_events(&mut backlog, Duration::ZERO);
+    take_events(&inbox, &mut backlog, Duration::ZERO);
     assert_eq!(backlog.sources.iter().map(VecDeque::len).collect::<Vec<_>>(), [0, 32, 1, 0, 0]);
 
     // The core takes no more of a peer's events until it has handled the previous ones.
     assert_eq!((0..1_000).filter(|_| push_megabyte(1)).count(), 32);
-    inbox.take_events(&mut backlog, Duration::ZERO);
+    take_events(&inbox, &mut backlog, Duration::ZERO);
     assert_eq!(backlog.sources[1].len(), 32);
     assert!(!push_megabyte(1));
+}
+
+#[test]
+fn peers_events_wait_for_the_next_tick_and_local_events_do_not() {
+    let (inbox, mut backlog) = (Inbox::new(2), Backlog::default());
+    inbox.push_peer_event(1, Event::Connected(1), 0);
+    inbox.push_completions([Event::Synced { record_count: 1 }]);
+    let next_at = Instant::now();
+    inbox.take_events(&mut backlog, TickPhase::Open, next_at + TEST_TIMEOUT);
+    assert_eq!((backlog.completions.len(), backlog.has_events()), (1, false));
+
+    let phase = TickPhase::Closed { next_at, interval: 2 * TEST_TIMEOUT };
+    std::thread::scope(|scope| {
+        scope.spawn(|| inbox.take_events(&mut backlog, phase, next_at));
+        std::thread::sleep(Duration::from_millis(50));
+        inbox.push_peer_event(1, Event::Connected(1), 0);
+        inbox.complete_input(next_at);
+    });
+    assert_eq!(backlog.sources[1].len(), 2);
+    assert!(next_at.elapsed() < TEST_TIMEOUT, "the tick started only at its timeout");
 }
 
 #[test]
 fn closing_the_inbox_wakes_the_core() {
     let inbox = Inbox::new(4);
     std::thread::scope(|scope| {
-        let core = scope.spawn(|| inbox.take_events(&mut Backlog::default(), TEST_TIMEOUT));
+        let core = scope.spawn(|| take_events(&inbox, &mut Backlog::default(), TEST_TIMEOUT));
         inbox.close_queues();
         assert!(!core.join().unwrap());
     });

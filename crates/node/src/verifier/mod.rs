@@ -9,7 +9,6 @@ pub(crate) mod work;
 
 use std::io;
 use std::sync::Arc;
-use std::time::Instant;
 
 use parking_lot::RwLock;
 use wulan_replica::Event;
@@ -144,12 +143,9 @@ impl Verifier {
 
     fn run_worker(&self, pool: &Pool) {
         let mut group = Vec::new();
-        let mut partial_group_at = None;
         pool.register_worker();
         loop {
-            pool.take_group(&mut group, partial_group_at);
-            let delay = self.pacing.get_group_delay();
-            partial_group_at = (!delay.is_zero()).then(|| Instant::now() + delay);
+            pool.take_group(&mut group, &self.pacing);
             self.process_group(&mut group);
         }
     }

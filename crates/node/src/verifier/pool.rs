@@ -2,21 +2,25 @@
 //!
 //! A signature costs about 20 µs alone and 5 µs in a group of hundreds. One worker therefore takes
 //! all that has queued during its previous group, and another wakes only for a full group.
+//! The core submits its work once a tick, and terminals' work waits for the next tick.
 
 use std::collections::VecDeque;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use wulan_types::BatchId;
 
 use super::MemberWork;
 use super::work::Work;
+use crate::pacing::Pacing;
 
 /// Bounds the wait where this replica's CPU is the limit.
 const TERMINAL_QUEUE_BYTES: usize = 8 * 1024 * 1024;
 /// A group takes 1 to 2 ms. Behind a backlog it is larger, and so cheaper for each signature.
 const GROUP_SIZE: usize = 256;
 const MAX_GROUP_SIZE: usize = 1_024;
+/// From this tick interval on, CPU time counts for more than the delay of a large group.
+const LARGE_GROUP_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 struct State {
@@ -25,19 +29,21 @@ struct State {
     terminal_works: VecDeque<Work>,
     signature_count: usize,
     terminal_bytes: usize,
-    /// Workers that are verifying a group, or waiting for it to fill.
+    /// Workers that are verifying a group.
     active_count: usize,
+    /// Whether an inactive worker will wake for the next tick.
+    has_timer: bool,
     waits_for_full_groups: bool,
 }
 
 impl State {
     /// Returns how many queued signatures need a further worker.
     fn get_wakeup_count(&self) -> usize {
-        match (self.active_count, self.waits_for_full_groups) {
-            (0, _) => 1,
-            (_, false) => GROUP_SIZE,
-            (_, true) => MAX_GROUP_SIZE,
-        }
+        if self.active_count == 0 && !self.has_timer { 1 } else { self.get_full_count() }
+    }
+
+    fn get_full_count(&self) -> usize {
+        if self.waits_for_full_groups { MAX_GROUP_SIZE } else { GROUP_SIZE }
     }
 }
 
@@ -58,6 +64,7 @@ impl Pool {
         let signature_count: usize = works.iter().map(Work::get_signature_count).sum();
         let mut state = self.state.lock();
         state.signature_count += signature_count;
+        state.has_timer &= works.is_empty();
         state.member_works.extend(works.drain(..));
         self.wake_worker(state);
     }
@@ -93,21 +100,27 @@ impl Pool {
         }
     }
 
-    /// Blocks until there is work, and moves up to one group of it into `group`. Before
-    /// `partial_group_at`, only a group of the largest size ends the wait.
-    pub fn take_group(&self, group: &mut Vec<Work>, partial_group_at: Option<Instant>) {
+    /// Blocks until work is due, and moves up to one group of it into `group`.
+    pub fn take_group(&self, group: &mut Vec<Work>, pacing: &Pacing) {
         let mut state = self.state.lock();
-        state.waits_for_full_groups = partial_group_at.is_some();
-        if let Some(deadline) = partial_group_at
-            && state.active_count == 1
-            && state.signature_count < MAX_GROUP_SIZE
-        {
-            self.wakeup.wait_until(&mut state, deadline);
-        }
+        state.waits_for_full_groups = pacing.get_interval() >= LARGE_GROUP_INTERVAL;
         state.active_count -= 1;
-        // A partial group is left to an active worker, which takes it when it has finished.
-        while state.signature_count < state.get_wakeup_count().div_ceil(2) {
-            self.wakeup.wait(&mut state);
+        while state.signature_count < state.get_full_count() / 2 {
+            let due_at = pacing.get_verification_time();
+            // A partial group is left to an active worker, which takes it when it has finished.
+            if state.active_count > 0 || state.signature_count == 0 {
+                self.wakeup.wait(&mut state);
+            } else if state.member_works.is_empty() && Instant::now() < due_at {
+                state.has_timer = true;
+                let has_timed_out = self.wakeup.wait_until(&mut state, due_at).timed_out();
+                state.has_timer = false;
+                // A late wake-up finds the time of the following tick.
+                if has_timed_out && state.signature_count > 0 {
+                    break;
+                }
+            } else {
+                break;
+            }
         }
         state.active_count += 1;
         let group_size =

@@ -46,6 +46,7 @@ pub(super) fn create_service_inputs<'a>(
 impl Replica {
     pub(super) fn dispatch_event(&mut self, now: Micros, event: Event) {
         self.context.now = now;
+        self.ticker.observe_event(&event);
         self.confirm_clock_jump(&event);
         let inputs = create_service_inputs(
             &self.executor,
@@ -77,12 +78,9 @@ impl Replica {
                     self.sealed_batches.clear();
                     self.idle.record_activity(&self.context);
                 }
-                self.mempool.set_environment(&environment);
-                self.context
-                    .actions
-                    .push(crate::Action::SetPacing(self.mempool.get_pacing_interval()));
-                self.monitor.set_environment(&environment);
                 self.context.set_environment(environment);
+                self.mempool.set_environment(&self.context.environment);
+                self.monitor.set_environment(&self.context.environment);
                 // A later sample may show the next link before its `Connected` event is handled.
                 for peer in self.context.keyring.get_peers() {
                     if is_unresponsive(&self.context, now, peer) {

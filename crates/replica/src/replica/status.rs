@@ -38,6 +38,7 @@ impl Replica {
             )
             .try_into()
             .unwrap_or(u32::MAX),
+            tick_us: self.context.get_tick_interval() as u32,
             declines_batches: self.declines_batches,
             stored_chunks: self.snapshot_fetch.get_stored_chunks(),
             watermark: self.executor.state.history.get_watermark(),

@@ -8,6 +8,7 @@ use crate::{MILLISECOND, PacketCounts, Priority, SECOND};
 #[test]
 fn a_loaded_replica_sends_nearly_the_minimum_of_packets() {
     let mut simulation = Simulation::new(30, 20_000, CONFIG);
+    simulation.set_tick_interval(5 * MILLISECOND);
     simulation.set_conditions(5, 0, None);
     simulation.run_traffic(2 * SECOND);
     let min_count = 2 * 30 * (100 * 20_000 + 400 * 200) / PACKET_CAPACITY as u64;
@@ -26,7 +27,7 @@ fn a_quiet_link_sends_at_once_and_otherwise_only_keepalives() {
         simulation.broadcast_message(Priority::Control, 200);
         simulation.run_without_traffic(MILLISECOND / 2);
     }
-    // The simulation itself takes one tick.
+    // The simulation itself takes one step.
     let delays: Vec<_> = simulation.deliveries.iter().map(|d| d.delivered_at - d.sent_at).collect();
     assert_eq!(delays, [250; 5 * 30]);
 }
@@ -60,6 +61,7 @@ fn parity_restores_any_three_sources_in_any_order() {
 #[test]
 fn rare_loss_costs_a_loaded_replica_little_parity() {
     let mut simulation = Simulation::new(30, 17_000, CONFIG);
+    simulation.set_tick_interval(5 * MILLISECOND);
     simulation.set_path(50, 1_000, None);
     simulation.run_traffic(2 * SECOND);
     let period = simulation.run_traffic(2 * SECOND);

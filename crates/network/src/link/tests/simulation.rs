@@ -20,7 +20,7 @@ pub const CONFIG: LinkConfig = LinkConfig {
     preventive_redundancy: false,
 };
 pub const PACKET_CAPACITY: usize = 1_423;
-const TICK: Micros = 250;
+const STEP: Micros = 250;
 const VOTE_INTERVAL: Micros = 2_500;
 const VOTE_BYTES: usize = 200;
 const BATCH_INTERVAL: Micros = 10 * MILLISECOND;
@@ -106,7 +106,7 @@ impl Host {
             link.set_packet_capacity(*packet_capacity);
             link.write_packets(&mut PacketWriter { now, egress, buffer, emit });
         }
-        egress.record_idle_time(TICK);
+        egress.record_idle_time(STEP);
         if now.is_multiple_of(UPDATE_INTERVAL) {
             egress.update_rates(now, ends.iter_mut().map(|end| &mut end.link));
         }
@@ -128,6 +128,9 @@ pub struct Simulation {
     pub reordering_percent: u32,
     /// How many of the first links get no batches.
     pub declining_count: usize,
+    tick_interval: Micros,
+    /// The messages that wait for the end of the tick.
+    frame: Vec<(Range<usize>, Priority, Bytes)>,
     pub deliveries: Vec<Delivery>,
     sender: Host,
     receivers: Vec<Host>,
@@ -142,6 +145,8 @@ impl Simulation {
             batch_interval: BATCH_INTERVAL,
             reordering_percent: 0,
             declining_count: 0,
+            tick_interval: 0,
+            frame: Vec::new(),
             deliveries: Vec::new(),
             sender: Host::new(0..link_count, config),
             receivers: (link_count..2 * link_count).map(create_receiver).collect(),
@@ -193,9 +198,12 @@ impl Simulation {
 
     pub fn send_message(&mut self, link_indexes: Range<usize>, priority: Priority, length: usize) {
         let message = self.now.to_le_bytes().into_iter().cycle().take(length).collect();
-        for end in &mut self.sender.ends[link_indexes] {
-            end.link.push_message(self.now, priority, &message);
-        }
+        self.frame.push((link_indexes, priority, message));
+    }
+
+    pub fn set_tick_interval(&mut self, interval: Micros) {
+        self.tick_interval = interval;
+        self.sender.egress.set_tick_interval(interval);
     }
 
     /// Broadcasts votes and batches for `duration`, and returns that period.
@@ -208,13 +216,13 @@ impl Simulation {
             if self.now.is_multiple_of(self.batch_interval) {
                 self.broadcast_message(Priority::Batch, self.batch_bytes);
             }
-            self.run_tick();
+            self.run_step();
         }
         period
     }
 
     pub fn run_without_traffic(&mut self, duration: Micros) {
-        (0..duration / TICK).for_each(|_| self.run_tick());
+        (0..duration / STEP).for_each(|_| self.run_step());
     }
 
     /// Returns the delay of the votes, or else the batches, that were sent in `period`.
@@ -253,8 +261,15 @@ impl Simulation {
         self.sender.egress.get_statistics()
     }
 
-    fn run_tick(&mut self) {
+    fn run_step(&mut self) {
         let now = self.now;
+        if now.is_multiple_of(self.tick_interval.max(1)) {
+            for (link_indexes, priority, message) in self.frame.drain(..) {
+                for end in &mut self.sender.ends[link_indexes] {
+                    end.link.push_message(now, priority, &message);
+                }
+            }
+        }
         for (link_index, host) in self.receivers.iter_mut().enumerate() {
             let sender = &mut self.sender.ends[link_index];
             let receiver = &mut host.ends[0];
@@ -273,6 +288,6 @@ impl Simulation {
             host.write_packets(now);
         }
         self.sender.write_packets(now);
-        self.now += TICK;
+        self.now += STEP;
     }
 }

@@ -1,6 +1,8 @@
 //! The utilisation of the CPU that this process may use: the cores of its affinity mask, and the
 //! quotas of its control groups. Without Linux's files it reads as zero.
 
+mod threads;
+
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -8,6 +10,8 @@ use std::path::{Path, PathBuf};
 use procfs::process::Status;
 use procfs::{FromRead, ProcessCGroups};
 use wulan_types::Micros;
+
+pub(crate) use self::threads::ThreadMeter;
 
 /// Cumulative CPU time under one limit, in any one unit.
 #[derive(Debug, Clone, Copy, Default)]

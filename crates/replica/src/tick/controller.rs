@@ -1,0 +1,76 @@
+//! Chooses the tick's interval, from local measurements only.
+
+use wulan_types::{Environment, MILLISECOND, Micros};
+
+use crate::ReplicaConfig;
+
+/// A request takes about seven ticks, and peers expect a frame within 120 ms and a round trip.
+pub(crate) const MAX_TICK_INTERVAL: Micros = 100 * MILLISECOND;
+/// A shorter tick would save nothing, so it is rounded to zero.
+const MIN_TICK_INTERVAL: Micros = 500;
+/// The interval for each member at a utilisation of the cores. A tick costs a burst to each.
+const CPU_CURVE: [(u64, Micros); 7] =
+    [(250, 0), (400, 50), (550, 110), (700, 320), (800, 700), (900, 1_500), (1_000, 2_600)];
+/// The run-queue delay of an idle machine, and what each member adds for a microsecond above it.
+const IDLE_RUN_QUEUE_DELAY: Micros = 40;
+const RUN_QUEUE_GAIN: u64 = 2;
+/// One saturated thread counts as this utilisation. Its backlog already groups its work.
+const SATURATED_THREAD_PERMILLE: u64 = 850;
+/// The uplink's share that control traffic may take.
+const MAX_CONTROL_PERMILLE: u64 = 400;
+
+#[derive(Default)]
+pub(crate) struct TickController {
+    cpu_interval: Micros,
+    uplink_interval: Micros,
+}
+
+impl TickController {
+    pub fn update_interval(&mut self, environment: &Environment) {
+        let member_interval = compute_member_interval(environment);
+        approach_target(
+            &mut self.cpu_interval,
+            member_interval * environment.links.len() as u64,
+            8,
+        );
+        // Control traffic is about inversely proportional to the interval. The capacity is known
+        // best while the uplink is full, so this part falls slowly.
+        let interval = self.uplink_interval.max(MIN_TICK_INTERVAL);
+        let target = interval * u64::from(environment.control_permille) / MAX_CONTROL_PERMILLE;
+        approach_target(&mut self.uplink_interval, target, 32);
+    }
+
+    pub fn get_interval(&self, config: &ReplicaConfig) -> Micros {
+        let interval = self.cpu_interval.max(self.uplink_interval);
+        let interval = if interval < MIN_TICK_INTERVAL { 0 } else { interval };
+        config.tick_us.unwrap_or(interval).min(MAX_TICK_INTERVAL)
+    }
+}
+
+/// Cores are scarce only if they are busy and threads wait for them. A process of low priority
+/// causes the first alone, and threads that share one core of an idle machine the second.
+fn compute_member_interval(environment: &Environment) -> Micros {
+    let interval = interpolate_curve(environment.cpu_permille.into());
+    let Some(load) = environment.thread_load else { return interval };
+    let thread_permille = u64::from(load.busiest_permille) * SATURATED_THREAD_PERMILLE / 1_000;
+    interval
+        .min(RUN_QUEUE_GAIN * load.run_queue_delay_us.saturating_sub(IDLE_RUN_QUEUE_DELAY))
+        .max(interpolate_curve(thread_permille))
+}
+
+fn interpolate_curve(cpu_permille: u64) -> Micros {
+    let compute_rise = |points: &[(u64, Micros)]| {
+        let [(start, low), (end, high)] = [points[0], points[1]];
+        (high - low) * (cpu_permille.clamp(start, end) - start) / (end - start)
+    };
+    CPU_CURVE.windows(2).map(compute_rise).sum()
+}
+
+/// A longer tick lowers the measurement, so a full step would oscillate. A backlog builds up while
+/// the interval is too short, so it rises faster than it falls.
+fn approach_target(interval: &mut Micros, target: Micros, fall_divisor: u64) {
+    match target.min(MAX_TICK_INTERVAL).checked_sub(*interval) {
+        Some(rise) => *interval += rise / 4,
+        None => *interval -= (*interval - target).div_ceil(fall_divisor),
+    }
+}
