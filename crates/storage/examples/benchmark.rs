@@ -166,6 +166,7 @@ fn append_records(
                     arguments.retention_s.map_or(1, |seconds| height.saturating_sub(seconds * 100)),
                 );
             }
+            store.set_segmented_height(height);
             if height.is_multiple_of(SNAPSHOT_HEIGHTS) {
                 snapshot_sender.send(height)?;
             }

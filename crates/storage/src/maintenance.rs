@@ -35,6 +35,7 @@ pub(crate) struct Gauges {
     pub scrub_pass_count: u64,
     pub scrub_age_s: u64,
     pub failed_step_count: u64,
+    scrub_started_at: Micros,
     scrub_verified_at: Option<Micros>,
     measured_at: Option<Micros>,
 }
@@ -87,9 +88,10 @@ impl Storage {
             MaintenanceTask::Space => self.update_space(now).map(|()| false),
             MaintenanceTask::Seal => {
                 let pruning_result = self.prune_history();
+                let scrub_started_at = maintenance.get_gauges().scrub_started_at;
                 let mut sealer = self.sealer.lock();
-                let has_sealed =
-                    !self.awaits_space() && sealer.run_step(history, self.can_grow(), now)?;
+                let has_sealed = !self.awaits_space()
+                    && sealer.run_step(history, self.can_grow(), now, scrub_started_at)?;
                 // A snapshot's commit must not wait for a whole conversion or repair.
                 MutexGuard::unlock_fair(sealer);
                 pruning_result.map(|()| has_sealed)
@@ -100,6 +102,7 @@ impl Storage {
                 let result = scrubber.run_step(history, &self.manifest, now);
                 let mut gauges = maintenance.gauges.lock();
                 gauges.scrub_pass_count = scrubber.pass_count;
+                gauges.scrub_started_at = scrubber.progress.started_at.unwrap_or(0);
                 gauges.scrub_verified_at = scrubber.progress.verified_at;
                 result.map(|()| false)
             }

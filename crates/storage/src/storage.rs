@@ -166,6 +166,10 @@ impl HistoryStore for Storage {
         self.history.require_segments(segments);
     }
 
+    fn set_segmented_height(&self, height: Height) {
+        self.history.set_segmented_height(height);
+    }
+
     fn raise_watermark(&self, watermark: Height) {
         self.history.raise_watermark(watermark);
     }

@@ -87,7 +87,12 @@ impl Repair {
             let height = self.next_due_height.replace(certified_height).unwrap_or(certified_height);
             self.due_height = self.due_height.max(height);
         }
-        if self.filled_heights.is_some() || !self.survey_limit.try_pass(now, SURVEY_INTERVAL) {
+        // A snapshot's commit copies a segment into fragments unless the store knows that it is closed.
+        let has_new_segment = (state.list_segments(self.announced_height + 1).next())
+            .is_some_and(|(heights, _)| *heights.end() <= certified_height);
+        if self.filled_heights.is_some()
+            || !(self.survey_limit.try_pass(now, SURVEY_INTERVAL) || has_new_segment)
+        {
             return None;
         }
         (self.filled_heights, self.is_survey_stale) = (Some(RangeInclusiveSet::new()), false);
@@ -95,7 +100,7 @@ impl Repair {
         let segments: Vec<_> =
             segments.take_while(|(heights, _)| *heights.end() <= certified_height).collect();
         self.announced_height = segments.last().map_or(self.announced_height, |own| *own.0.end());
-        Some(Survey { segments, watermark })
+        Some(Survey { segments, certified_height, watermark })
     }
 
     pub(super) fn handle_survey(&mut self, state: &HistoryState, gaps: Option<Gaps>) {

@@ -9,6 +9,8 @@ use wulan_types::{Digest, Height};
 pub(crate) struct Survey {
     /// The newly closed segments, each with the digest of its last header.
     pub segments: Vec<(RangeInclusive<Height>, Option<Digest>)>,
+    /// No other segment ends up to this height.
+    pub certified_height: Height,
     pub watermark: Height,
 }
 
@@ -34,6 +36,7 @@ impl Survey {
         });
         store.raise_watermark(self.watermark);
         store.require_segments(&Vec::from_iter(segments));
+        store.set_segmented_height(self.certified_height);
         let gaps = Some(store.list_gaps()).filter(|gaps| gaps.is_checked)?;
         Some(Gaps {
             blocks: &gaps.missing | &gaps.damaged,

@@ -180,6 +180,11 @@ impl AtomicFile {
     /// After an error, the file must be dropped.
     pub fn append_slices(&mut self, slices: &mut [IoSlice<'_>]) -> io::Result<()> {
         let byte_count: usize = slices.iter().map(|slice| slice.len()).sum();
+        // An append would hide a truncation behind a hole.
+        if self.length > 0 && self.file.get_metadata()?.length != self.length {
+            return Err(io::Error::other("the file was truncated while in use"))
+                .with_path(&self.temporary_path);
+        }
         self.file.write_slices_at(slices, self.length)?;
         self.length += byte_count as u64;
         if self.length - self.synced_length >= SYNC_INTERVAL_BYTES {
@@ -190,11 +195,17 @@ impl AtomicFile {
     }
 
     /// Syncs the contents, and durably gives them their name.
-    pub fn commit_file(mut self) -> io::Result<()> {
+    pub fn commit_file(self) -> io::Result<()> {
+        let path = self.path.clone();
+        self.commit_file_as(&path)
+    }
+
+    /// Like [`Self::commit_file`], with another `path` in the same directory.
+    pub fn commit_file_as(mut self, path: &Path) -> io::Result<()> {
         self.file.sync_data()?;
-        self.file_system.rename_file(&self.temporary_path, &self.path)?;
+        self.file_system.rename_file(&self.temporary_path, path)?;
         self.is_renamed = true;
-        self.file_system.sync_parent(&self.path)
+        self.file_system.sync_parent(path)
     }
 }
 

@@ -94,6 +94,8 @@ pub(super) struct Catalog {
     pub latest_height: Height,
     /// By last height.
     pub required_segments: BTreeMap<Height, Segment>,
+    /// Every segment that ends up to this height is required.
+    pub segmented_height: Height,
     /// With their lengths when their footers were last read.
     pub files: BTreeMap<FilePair, Option<FileLengths>>,
     pub file_bytes: u64,

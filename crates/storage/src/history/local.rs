@@ -11,6 +11,7 @@ use wulan_types::{Digest, Height, ReplicaId};
 
 use super::catalog::{Catalog, HistoryGaps, Source, count_heights, subtract_heights};
 use super::files::{FilePair, list_file_pairs};
+use super::frame_cache::FrameQueue;
 use super::legacy::{AttachedLegacyHistory, LegacyHistory};
 use super::logged_block::CertifiedHeight;
 use super::reader::HistoryReader;
@@ -49,6 +50,7 @@ pub(crate) struct History {
     pub(super) is_writable: bool,
     /// The log thread takes this lock, so nothing holds it during I/O.
     pub(super) catalog: Mutex<Catalog>,
+    pub frame_queue: Mutex<FrameQueue>,
     pub(super) reader_cache: ReaderCache,
     pub(super) skipped_batches: SkippedBatches,
     pub(super) request_cache: RequestCache,
@@ -70,6 +72,7 @@ impl History {
             member: manifest.owner,
             is_writable,
             catalog: Mutex::default(),
+            frame_queue: Mutex::default(),
             reader_cache: ReaderCache::default(),
             skipped_batches: SkippedBatches::open_directory(layout.clone(), is_writable)?,
             request_cache: RequestCache::new(layout.clone()),
@@ -148,6 +151,12 @@ impl History {
                 .required_segments
                 .extend(retained.map(|segment| (segment.last_height, *segment)));
         }
+        self.set_segmented_height(segments.last().map_or(0, |segment| segment.last_height));
+    }
+
+    pub fn set_segmented_height(&self, height: Height) {
+        let mut catalog = self.catalog.lock();
+        catalog.segmented_height = catalog.segmented_height.max(height);
     }
 
     pub fn raise_watermark(&self, watermark: Height) {

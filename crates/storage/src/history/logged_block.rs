@@ -5,8 +5,9 @@ use std::sync::{Arc, OnceLock};
 
 use wulan_types::{BatchId, Block, BlockCertificate, BlockHeader, Height};
 
+use super::frame_cache::FrameCache;
 use super::segment::{KeyHash, list_key_hashes};
-use super::stored_block::{BatchLabel, EncodedBatch};
+use super::stored_block::{BatchLabel, EncodedBatch, EncodedBlock};
 use crate::frame::FrameKind;
 use crate::layout::{Layout, Location};
 
@@ -59,6 +60,33 @@ impl LoggedBlock {
     ) -> io::Result<Option<EncodedBatch>> {
         let batch = self.batches.iter().find(|batch| batch.label.id == *id);
         batch.map(|batch| batch.read_frame(layout)).transpose()
+    }
+
+    /// Reads from the log only the frames that `frames` lacks.
+    pub(super) fn read_encoded_block(
+        &self,
+        layout: &Layout,
+        frames: &mut FrameCache,
+    ) -> io::Result<EncodedBlock> {
+        let cached =
+            frames.take_frame(self.block).and_then(|frame| Some((frame.block?, frame.payload)));
+        let (block, block_bytes) = cached.unzip();
+        let mut read_payload = |location, kind| match frames.take_frame(location) {
+            Some(frame) => Ok(frame.payload),
+            None => layout.read_payload(location, kind),
+        };
+        let certificate =
+            borsh::from_slice(&read_payload(self.certificate, FrameKind::Certificate)?)?;
+        let batches = self.batches.iter().map(|&LoggedBatch { label, location }| {
+            read_payload(location, FrameKind::Batch).map(|bytes| EncodedBatch { label, bytes })
+        });
+        Ok(EncodedBlock {
+            block: block.map_or_else(|| self.read_block(layout), Ok)?,
+            block_bytes,
+            certificate,
+            batches: batches.collect::<io::Result<_>>()?,
+            requests: Vec::new(),
+        })
     }
 
     /// Verifies the checksums of all frames, and returns the size of the batches.

@@ -14,6 +14,7 @@ use super::files::{FilePair, delete_empty_directories};
 use super::local::{History, ReaderCache};
 use super::logged_block::LoggedBatch;
 use super::segment::Segment;
+use super::stream::SegmentStream;
 
 /// A segment that lacks shares waits this long after the last one arrived, to be written only once.
 const SHARE_TIMEOUT: Micros = 5 * SECOND;
@@ -28,6 +29,7 @@ struct PendingSegment {
 
 #[derive(Default)]
 pub(crate) struct Sealer {
+    stream: SegmentStream,
     /// By first height.
     pending_segments: BTreeMap<Height, PendingSegment>,
     /// Files that have left the catalog, and have yet to be deleted.
@@ -62,14 +64,17 @@ fn contains_segment(heights: &HeightSet, segment: &Segment) -> bool {
 }
 
 impl Sealer {
-    /// Seals or repairs at most one segment. Returns whether it did. Old files are converted only
+    /// Merges or repairs at most one segment. Returns whether it did. Old files are converted only
     /// if `can_convert`, since they may be deleted much later.
     pub fn run_step(
         &mut self,
         history: &History,
         can_convert: bool,
         now: Micros,
+        scrub_started_at: Micros,
     ) -> io::Result<bool> {
+        self.stream.start_step(now, scrub_started_at, can_convert);
+        self.commit_streamed_segments(history);
         let selected = self.select_segment(&history.catalog.lock(), can_convert, now);
         if let Some((segment, is_readable)) = selected {
             let pending = self.pending_segments.entry(segment.first_height).or_default();
@@ -84,6 +89,26 @@ impl Sealer {
             }
         }
         self.delete_unused_files(history).map(|()| selected.is_some())
+    }
+
+    fn commit_streamed_segments(&mut self, history: &History) {
+        while let Some((segment, writer)) = self.stream.complete_segment(history) {
+            let sources = history.catalog.lock().list_unsealed_sources(&segment.get_heights());
+            match history.commit_files(history.create_pair(segment.get_heights(), false), writer) {
+                Ok(()) => {
+                    wulan_types::mark_coverage("segment_is_streamed", true);
+                    self.pending_segments.remove(&segment.first_height);
+                    self.release_sources(history, segment, sources);
+                }
+                Err(error) => tracing::warn!(?segment, %error, "cannot commit the open segment"),
+            }
+        }
+    }
+
+    fn release_sources(&mut self, history: &History, segment: Segment, sources: Vec<Source>) {
+        let mut catalog = history.catalog.lock();
+        let release_source = |source| catalog.release_heights(source, segment.get_heights());
+        self.unused_files.extend(sources.into_iter().filter_map(release_source));
     }
 
     /// Returns a segment with work to do, and whether all its blocks are readable.
@@ -135,9 +160,7 @@ impl Sealer {
             history.write_files(heights.clone(), false, blocks)?;
             history.reader_cache.close_readers(|&pair| Some(pair) == sealed);
         }
-        let mut catalog = history.catalog.lock();
-        let release_source = |source| catalog.release_heights(source, heights.clone());
-        self.unused_files.extend(sources.into_iter().filter_map(release_source));
+        self.release_sources(history, segment, sources);
         Ok(())
     }
 
@@ -150,6 +173,7 @@ impl Sealer {
         height: Height,
         skipped_batches: Vec<LoggedBatch>,
     ) -> io::Result<()> {
+        self.commit_streamed_segments(history);
         let catalog = history.catalog.lock();
         let gaps = catalog.list_gaps();
         let heights = previous_height.min(height - 1) + 1..=height;

@@ -14,6 +14,9 @@ pub trait HistoryStore: HistoryReader {
     /// Adds closed segments, which are then sealed in the background. A restart forgets them.
     fn require_segments(&self, segments: &[Segment]);
 
+    /// Tells that every segment that ends up to `height` is required, so that the open one can be written.
+    fn set_segmented_height(&self, height: Height);
+
     /// Prunes the heights below `watermark` in the background. Nothing else deletes a block.
     fn raise_watermark(&self, watermark: Height);
 

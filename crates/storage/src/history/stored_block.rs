@@ -131,6 +131,8 @@ impl EncodedBatch {
 /// A [`StoredBlock`] whose batches are not decoded.
 pub(crate) struct EncodedBlock {
     pub block: Arc<Block>,
+    /// The encoding of `block`, if it is known.
+    pub block_bytes: Option<Bytes>,
     pub certificate: BlockCertificate,
     pub batches: Vec<EncodedBatch>,
     pub requests: Vec<Request>,
@@ -140,7 +142,7 @@ impl EncodedBlock {
     pub fn new(stored: StoredBlock, member: ReplicaId) -> Self {
         let StoredBlock { block, certificate, batches, requests } = stored;
         let batches = batches.iter().map(|batch| EncodedBatch::new(batch, member)).collect();
-        Self { block, certificate, batches, requests }
+        Self { block, block_bytes: None, certificate, batches, requests }
     }
 
     pub fn estimate_bytes(&self) -> usize {

@@ -13,6 +13,7 @@ use super::local::{History, ReaderCache};
 use super::reader::HistoryReader;
 use super::segment::{Segment, SegmentFile, SegmentWriter};
 use super::stored_block::{EncodedBlock, StoredBlock, VerificationDepth};
+use super::stream::FileWriter;
 use crate::error::create_data_error;
 
 /// Bounds the memory for a fragment, whose name needs its last height before it is written.
@@ -26,18 +27,37 @@ impl History {
         is_fragment: bool,
         blocks: impl Iterator<Item = io::Result<EncodedBlock>>,
     ) -> io::Result<()> {
+        let pair = self.create_pair(heights, is_fragment);
+        let mut writer = self.create_writer(pair)?;
+        for block in blocks {
+            writer.append_encoded_block(block?)?;
+        }
+        self.commit_files(pair, writer)
+    }
+
+    pub(super) fn create_pair(
+        &self,
+        heights: RangeInclusive<Height>,
+        is_fragment: bool,
+    ) -> FilePair {
         let (first_height, last_height) = heights.into_inner();
         let sequence = self.last_sequence.fetch_add(1, Relaxed) + 1;
-        let pair = FilePair { is_fragment, first_height, last_height, sequence };
-        let mut writer = SegmentWriter::new(
+        FilePair { is_fragment, first_height, last_height, sequence }
+    }
+
+    /// `pair` names the temporary files.
+    pub(super) fn create_writer(&self, pair: FilePair) -> io::Result<FileWriter> {
+        Ok(SegmentWriter::new(
             self.cluster_id,
             self.member,
             pair.create_file(&self.layout, SegmentFile::Blocks)?,
             pair.create_file(&self.layout, SegmentFile::Share)?,
-        );
-        for block in blocks {
-            writer.append_encoded_block(block?)?;
-        }
+        ))
+    }
+
+    /// Durably names the files of `writer` after `pair`, and makes them readable.
+    pub(super) fn commit_files(&self, pair: FilePair, writer: FileWriter) -> io::Result<()> {
+        let last_height = pair.last_height;
         let missing_shares = writer.missing_shares.clone();
         let (description, blocks_file, share_file) = writer.finish()?;
         let expected_id = self.catalog.lock().get_expected_segment(pair).id;
@@ -49,8 +69,8 @@ impl History {
         }
         let lengths = [blocks_file.get_length(), share_file.get_length()];
         // A segment's `.blocks` file appears last, so another process that lists it finds both.
-        share_file.commit_file()?;
-        blocks_file.commit_file()?;
+        share_file.commit_file_as(&pair.get_path(&self.layout, SegmentFile::Share))?;
+        blocks_file.commit_file_as(&pair.get_path(&self.layout, SegmentFile::Blocks))?;
         self.layout.file_system.remove_file(&pair.get_damage_marker_path(&self.layout)).ok();
         let mut catalog = self.catalog.lock();
         catalog.add_files(pair);

@@ -18,6 +18,8 @@ pub(crate) enum Command {
     Relocate(Arc<Batch>),
     /// Syncs all earlier records, then replies.
     Checkpoint(SnapshotManifest, Sender<Checkpoint>),
+    /// Writes the certificates that wait for a sync, since a reader needs their blocks.
+    Publish,
     Fail(io::Error),
     /// Syncs all earlier records, and is the last command.
     Stop,
@@ -91,6 +93,9 @@ impl LogQueue {
     pub fn wait_for_height(&self, height: Height) {
         let mut progress = self.progress.lock();
         let height = height.min(progress.appended_height);
+        if progress.published_height < height && progress.is_running {
+            self.send_command(Command::Publish).ok();
+        }
         self.progress_changed
             .wait_while(&mut progress, |own| own.published_height < height && own.is_running);
     }

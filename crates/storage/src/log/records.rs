@@ -11,7 +11,7 @@ pub(super) fn encode_record(record: &Record) -> (FrameKind, Bytes) {
     match record {
         Record::Batch(batch) => (FrameKind::Batch, batch.get_bytes().clone()),
         Record::Block(block) => {
-            let mut bytes = Vec::with_capacity(4096 + 128 * block.entries.len());
+            let mut bytes = Vec::with_capacity(8192 + 192 * block.entries.len());
             encode_into(&mut bytes, block);
             (FrameKind::Block, bytes.into())
         }

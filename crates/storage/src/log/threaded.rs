@@ -14,10 +14,9 @@ use super::workers::{STEP_INTERVAL, Workers};
 use super::writer::{LogObserver, LogOpener, LogWriter, SyncUrgency};
 use crate::{Storage, StorageError};
 
-/// How long a certificate waits for another record's sync.
-const LAZY_SYNC_DELAY: Duration = Duration::from_millis(5);
-/// How long a sync waits for another record to report it, before a `SyncPoint` frame does.
-const SYNC_POINT_DELAY: Duration = Duration::from_millis(50);
+/// How long the log waits for another record's sync, before it syncs a certificate alone, or
+/// reports the last sync with a `SyncPoint` frame.
+const IDLE_DELAY: Duration = Duration::from_millis(50);
 
 type SyncCallback = Box<dyn Fn(Result<u64, StorageError>) + Send>;
 
@@ -53,7 +52,7 @@ impl Log {
             on_synced,
             synced_count: 0,
             write_started_at: Instant::now(),
-            lazy_sync_deadline: None,
+            idle_deadline: None,
         };
         let thread = (thread::Builder::new().name("wulan-log".into()))
             .spawn(move || log_thread.run_thread(open_writer, commands, &stop_signal))?;
@@ -95,7 +94,7 @@ struct LogThread {
     on_synced: SyncCallback,
     synced_count: u64,
     write_started_at: Instant,
-    lazy_sync_deadline: Option<Instant>,
+    idle_deadline: Option<Instant>,
 }
 
 impl LogThread {
@@ -124,16 +123,13 @@ impl LogThread {
         commands: Receiver<Command>,
     ) -> io::Result<()> {
         loop {
-            let timeout = (self.lazy_sync_deadline)
-                .map(|deadline| deadline.saturating_duration_since(Instant::now()))
-                .or(writer.needs_sync_point.then_some(SYNC_POINT_DELAY));
+            let timeout = self
+                .idle_deadline
+                .map(|deadline| deadline.saturating_duration_since(Instant::now()));
             let first_command = match timeout {
                 Some(timeout) => commands.recv_timeout(timeout).ok(),
                 None => commands.recv().ok(),
             };
-            if first_command.is_none() && writer.sync_urgency.is_none() {
-                writer.write_sync_point(self)?;
-            }
             for command in first_command.into_iter().chain(commands.try_iter()) {
                 let is_last = matches!(command, Command::Stop);
                 writer.handle_command(command, self)?;
@@ -141,13 +137,15 @@ impl LogThread {
                     return Ok(());
                 }
             }
-            let is_sync_due = writer.sync_urgency.is_some_and(|urgency| {
-                let now = Instant::now();
-                urgency == SyncUrgency::Immediate
-                    || now >= *self.lazy_sync_deadline.get_or_insert(now + LAZY_SYNC_DELAY)
-            });
-            if is_sync_due {
-                writer.sync_group(self)?;
+            let now = Instant::now();
+            let is_idle = self.idle_deadline.take_if(|deadline| now >= *deadline).is_some();
+            match writer.sync_urgency {
+                Some(SyncUrgency::Lazy) if !is_idle => {
+                    _ = self.idle_deadline.get_or_insert(now + IDLE_DELAY)
+                }
+                Some(_) => writer.sync_group(self)?,
+                None if is_idle => writer.write_sync_point(self)?,
+                None => {}
             }
         }
     }
@@ -159,7 +157,7 @@ impl LogObserver for LogThread {
     }
 
     fn on_synced(&mut self, record_count: u64) {
-        self.lazy_sync_deadline = None;
+        self.idle_deadline = Some(Instant::now() + IDLE_DELAY);
         self.storage.log_queue.record_sync_duration(self.write_started_at.elapsed());
         if std::mem::replace(&mut self.synced_count, record_count) < record_count {
             (self.on_synced)(Ok(record_count));

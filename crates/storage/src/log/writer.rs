@@ -12,7 +12,7 @@ use super::records::encode_record;
 use super::tracker::{Checkpoint, Tracker};
 use crate::Storage;
 use crate::frame::FrameKind;
-use crate::history::CertifiedHeight;
+use crate::history::{CachedFrame, CertifiedHeight};
 use crate::layout::Location;
 
 /// Bounds the time for which a backlog delays the first acknowledgement.
@@ -43,6 +43,8 @@ pub(super) struct LogWriter {
     active: LogFileWriter,
     /// Certificates in the unwritten group.
     certified_heights: Vec<CertifiedHeight>,
+    /// What the sealer needs of that group.
+    history_frames: Vec<CachedFrame>,
     appended_count: u64,
     pub sync_urgency: Option<SyncUrgency>,
     /// Whether no frame reports the last sync yet.
@@ -59,6 +61,7 @@ impl LogWriter {
             tracker,
             active,
             certified_heights: Vec::new(),
+            history_frames: Vec::new(),
             appended_count: 0,
             sync_urgency: None,
             needs_sync_point: false,
@@ -82,6 +85,8 @@ impl LogWriter {
             Command::Checkpoint(snapshot, reply) => {
                 self.create_checkpoint(&snapshot, observer).map(|own| drop(reply.send(own)))
             }
+            Command::Publish if self.certified_heights.is_empty() => Ok(()),
+            Command::Publish => self.write_group(observer),
             Command::Fail(error) => Err(error),
             Command::Stop => {
                 self.sync_group(observer)?;
@@ -121,8 +126,12 @@ impl LogWriter {
 
     fn push_record(&mut self, record: &Record) -> io::Result<()> {
         let (kind, payload) = encode_record(record);
-        let offset = self.active.group.push_frame(kind, payload)?;
+        let offset = self.active.group.push_frame(kind, payload.clone())?;
         let location = Location { file: self.active.file_id, offset };
+        if matches!(kind, FrameKind::Batch | FrameKind::Block | FrameKind::Certificate) {
+            let block = if let Record::Block(block) = record { Some(block.clone()) } else { None };
+            self.history_frames.push(CachedFrame { location, payload, block });
+        }
         self.certified_heights.extend(self.tracker.track_record(record, location));
         Ok(())
     }
@@ -138,6 +147,7 @@ impl LogWriter {
     pub fn write_group(&mut self, observer: &mut impl LogObserver) -> io::Result<()> {
         observer.on_write_started();
         self.active.write_group()?;
+        self.storage.history.frame_queue.lock().add_frames(self.history_frames.drain(..));
         if let Some(height) = self.certified_heights.iter().map(|own| own.height).max() {
             self.storage.history.publish_heights(self.certified_heights.drain(..));
             self.storage.log_queue.record_published(height);

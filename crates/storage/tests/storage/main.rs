@@ -24,3 +24,4 @@ mod shares;
 mod simulated_disk;
 mod snapshots;
 mod stepped;
+mod streaming;

@@ -110,7 +110,8 @@ impl IndexBuilder {
 
     /// Returns the pages, each with its highest hash.
     pub fn encode_pages(mut self) -> Vec<(KeyHash, Vec<u8>)> {
-        self.postings.sort_unstable();
+        // The sort is stable, and the offsets ascend already.
+        radsort::sort_by_key(&mut self.postings, |posting| (posting >> u32::BITS) as KeyHash);
         self.postings.dedup();
         let mut pages: Vec<(KeyHash, Vec<u8>)> = Vec::new();
         for posting in self.postings {

@@ -27,7 +27,7 @@ pub(super) fn load_once<T>(
 pub(super) struct TableWriter<W> {
     pub items: ItemWriter<W>,
     file: SegmentFile,
-    rows: Vec<Row>,
+    pub rows: Vec<Row>,
 }
 
 impl<W: Write> TableWriter<W> {

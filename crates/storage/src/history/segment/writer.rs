@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use rangemap::RangeInclusiveSet;
 use wulan_types::{Digest, Height, ReplicaId, Signable, encode};
 
-use super::format::{BlockRemittances, Extent, FileDetails, SegmentDescription, ShareRecord};
+use super::format::{BlockRemittances, Extent, FileDetails, Row, SegmentDescription, ShareRecord};
 use super::index::IndexBuilder;
 use super::name::SegmentFile;
 use super::reader::SegmentReader;
@@ -65,12 +65,16 @@ impl<W: Write> SegmentWriter<W> {
         });
         (description.last_height, description.id, description.last_time) = (height, id, time);
         self.index.add_block(&encoded.block);
-        self.blocks.append_row(time, id, &*encoded.block)?;
+        let extent = match &encoded.block_bytes {
+            Some(bytes) => self.blocks.items.append_bytes(bytes)?,
+            None => self.blocks.items.append_value(&*encoded.block)?,
+        };
+        self.blocks.rows.push(Row { ledger_time: time, header_digest: id, extent });
         self.append_share(encoded, id)
     }
 
     fn append_share(&mut self, encoded: EncodedBlock, header_digest: Digest) -> io::Result<()> {
-        let EncodedBlock { block, certificate, batches, requests } = encoded;
+        let EncodedBlock { block, certificate, batches, requests, .. } = encoded;
         if !batches.iter().all(|batch| batch.label.has_share()) {
             self.missing_shares.insert(block.header.height..=block.header.height);
         }
