@@ -1,7 +1,7 @@
 //! Downloads certified blocks: first their metadata, then the missing batches from several peers.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use wulan_types::{
@@ -172,15 +172,59 @@ impl Downloader {
                 self.choose_metadata_source(context, peers, first_height)
         {
             let count = (heights.end() - first_height).min(max_count as u64 - 1) as usize + 1;
-            let request = TransferRequest::Metadata {
-                first_height,
-                count: count as u32,
-                with_results: self.needs_results(),
-            };
-            let tag = FetchTag::Blocks(self.purpose, BlockTag::Metadata { first_height, count });
-            send_request(context, peer, request, tag, 0);
+            self.request_metadata(context, peer, first_height, count);
+        }
+        if let Some(first_height) = first_height
+            && self.purpose == Purpose::Execution
+            && self.blocks.contains_key(heights.start())
+            && self.find_change_height(context, *heights.start()).is_none()
+        {
+            let end_height = heights.start() + MAX_BLOCK_COUNT as Height;
+            self.prefetch_metadata(context, first_height..end_height, get_height);
         }
         self.request_batches(context, *heights.start());
+    }
+
+    /// Asks further peers for the metadata that follows the first request for `heights`. One
+    /// response in each round trip would hardly outrun the cluster.
+    fn prefetch_metadata(
+        &self,
+        context: &mut Context,
+        heights: Range<Height>,
+        get_height: impl Fn(&Peer) -> Height,
+    ) {
+        for first_height in heights.step_by(MAX_ITEM_COUNT).take(MAX_METADATA_REQUEST_COUNT).skip(1)
+        {
+            let peers = context
+                .peers
+                .select_peers(|peer| get_height(peer) >= first_height + MAX_ITEM_COUNT as Height);
+            if peers.get_count() == 0 {
+                return;
+            }
+            let is_requested = |tag: &BlockTag| matches!(tag, BlockTag::Metadata { first_height: other, count } if first_height < other + *count as Height);
+            let asked_peers =
+                self.list_pending(context, |tag| matches!(tag, BlockTag::Metadata { .. }));
+            let peers = peers.subtract(asked_peers.iter().map(|&(peer, _)| peer).collect());
+            if !self.blocks.contains_key(&first_height)
+                && self.list_pending(context, is_requested).is_empty()
+                && let Some(peer) = choose_peer(context, self.get_kind(), peers)
+            {
+                self.request_metadata(context, peer, first_height, MAX_ITEM_COUNT);
+            }
+        }
+    }
+
+    fn request_metadata(
+        &self,
+        context: &mut Context,
+        peer: ReplicaId,
+        first_height: Height,
+        count: usize,
+    ) {
+        let with_results = self.needs_results();
+        let request = TransferRequest::Metadata { first_height, count: count as u32, with_results };
+        let tag = FetchTag::Blocks(self.purpose, BlockTag::Metadata { first_height, count });
+        send_request(context, peer, request, tag, 0);
     }
 
     /// Returns the height of the change whose header chain has to prove block `height`. The history
@@ -225,7 +269,7 @@ impl Downloader {
             |tag| matches!(tag, BlockTag::Metadata { first_height, .. } if *first_height == height),
         );
         let long = self.list_pending(context, |tag| {
-            matches!(tag, BlockTag::Metadata { count, .. } if *count > SHORT_METADATA_COUNT || self.needs_results())
+            matches!(tag, BlockTag::Metadata { first_height, count } if (*count > SHORT_METADATA_COUNT && *first_height <= height) || self.needs_results())
         });
         // Metadata with results is large, and only fills the history.
         let max_long_count = if self.needs_results() { 1 } else { MAX_METADATA_REQUEST_COUNT };
