@@ -91,10 +91,11 @@ fn blocks_below_a_gap_are_fetched_if_their_signers_have_kept_their_keys() {
     assert_eq!(restore_below_gap(ChangeKind::Rotation, 20, 1), (vec![20..=24], 0));
 }
 
-/// Member 0 may have forged them with the retired key.
+/// Member 0 may have forged them with the retired key. Block 25 proves those up to 15.
 #[test]
 fn blocks_below_a_gap_that_a_retired_key_signs_are_not_stored_and_count_as_one_fault() {
-    assert_eq!(restore_below_gap(ChangeKind::Rotation, 1, 1), (vec![1..=24], 0));
+    assert_eq!(restore_beside_forger(ChangeKind::Rotation, 1, 1, Some(0)), (vec![1..=24], 0));
+    assert_eq!(restore_below_gap(ChangeKind::Rotation, 1, 1), (vec![16..=24], 0));
     assert_eq!(restore_below_gap(ChangeKind::Rotation, 17, 1), (vec![17..=24], 0));
 }
 
@@ -115,7 +116,7 @@ fn blocks_that_more_than_f_members_store_are_fetched_below_two_unprovable_runs()
 
 #[test]
 fn blocks_below_a_gap_need_equal_headers_from_more_than_f_members() {
-    for (source_count, expected) in [(2, 1..=24), (3, 20..=24)] {
+    for (source_count, expected) in [(2, 16..=24), (3, 20..=24)] {
         let (gaps, _) = restore_beside_forger(ChangeKind::Rotation, 1, source_count, Some(0));
         assert_eq!(gaps, [expected], "source_count {source_count}");
     }

@@ -4,7 +4,9 @@ use std::io;
 use std::sync::Arc;
 
 use wulan_storage::history::{HistoryStore, StoredBlock};
-use wulan_types::{Batch, Block, BlockCertificate, Committee, Entry, Height, ReplicaId, Signable};
+use wulan_types::{
+    Batch, Block, BlockCertificate, BlockCommitments, Committee, Entry, Height, ReplicaId, Signable,
+};
 
 use crate::BlockMetadata;
 use crate::transfer::get_digest_prefix;
@@ -58,6 +60,18 @@ pub(crate) struct FillResult {
     pub invalid_source: Option<ReplicaId>,
     /// The next block, if it cannot be verified until its child is stored or it is confirmed.
     pub unproven_height: Option<Height>,
+    /// The blocks that the one above its gap would prove.
+    pub provable_heights: Vec<Height>,
+}
+
+/// Returns the height and the commitments of the stored block that ends the gap at `height`.
+fn read_commitments_above(
+    store: &dyn HistoryStore,
+    height: Height,
+) -> Option<(Height, BlockCommitments)> {
+    let gaps = store.list_gaps();
+    let next_height = (&gaps.missing | &gaps.damaged).get(&height)?.end() + 1;
+    Some((next_height, store.read_block(next_height).ok()?.0.commitments.clone()?))
 }
 
 /// Stores and syncs `blocks`, up to the first invalid one.
@@ -88,8 +102,15 @@ pub(crate) fn store_blocks(
                     break;
                 }
                 None if !is_confirmed && !certificate.has_current_signers(committee) => {
-                    result.unproven_height = Some(height);
-                    break;
+                    let above = read_commitments_above(store, height);
+                    if !above.iter().any(|(_, own)| own.proves_block(&committee.cluster_id, &block))
+                    {
+                        let heights =
+                            above.iter().flat_map(|(height, own)| own.list_peak_heights(*height));
+                        (result.unproven_height, result.provable_heights) =
+                            (Some(height), heights.collect());
+                        break;
+                    }
                 }
                 _ => {}
             }

@@ -3,6 +3,7 @@
 //! A *pass* tries every gap once. It skips the heights that no peer supplies, so that they delay no
 //! older block, and the next pass tries them again.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use rangemap::RangeInclusiveSet;
@@ -57,6 +58,8 @@ pub(crate) struct HistoryFill {
     untried_heights: Option<RangeInclusive<Height>>,
     /// Doubles with each stall in a row, so that a long run without a source takes few.
     skip_length: u64,
+    /// Blocks that need neither a child nor valid signers. No skip passes one, whatever peers answer.
+    provable_heights: BTreeSet<Height>,
     pass_count: u64,
     pass_at: Micros,
     is_job_running: bool,
@@ -71,6 +74,7 @@ impl Default for HistoryFill {
             skipped_heights: RangeInclusiveSet::new(),
             untried_heights: None,
             skip_length: 1,
+            provable_heights: BTreeSet::new(),
             pass_count: 0,
             pass_at: 0,
             is_job_running: false,
@@ -128,6 +132,7 @@ impl HistoryFill {
         } else if !self.skipped_heights.is_empty() && context.now >= self.pass_at {
             self.skipped_heights.clear();
             (self.skip_length, self.untried_heights) = (1, None);
+            self.provable_heights.retain(|height| gaps.contains(height));
             self.pass_count += 1;
         }
     }
@@ -154,8 +159,10 @@ impl HistoryFill {
         }
         // Each pass tries other heights, and always the lowest of a gap.
         let remaining_count = gaps.get(&last).map_or(0, |gap| last - gap.start());
-        let untried_count =
-            (self.skip_length - 1 + self.pass_count % self.skip_length).min(remaining_count / 2);
+        let provable_height = self.provable_heights.range(..last).next_back();
+        let untried_count = (self.skip_length - 1 + self.pass_count % self.skip_length)
+            .min(remaining_count / 2)
+            .min(provable_height.map_or(u64::MAX, |height| last - height - 1));
         self.skipped_heights.insert(last - untried_count..=last);
         self.untried_heights = (untried_count > 0).then(|| last - untried_count..=last - 1);
         self.skip_length = if remaining_count == 0 { 1 } else { 2 * (untried_count + 1) };
@@ -193,6 +200,7 @@ impl HistoryFill {
 
     pub fn handle_filled(&mut self, context: &mut Context, result: &FillResult) {
         self.is_job_running = false;
+        self.provable_heights.extend(&result.provable_heights);
         let Some(window) = self.window.take() else { return };
         let stored_count = result.stored_heights.len() as u64;
         if stored_count > 0 {

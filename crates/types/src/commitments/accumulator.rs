@@ -8,7 +8,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use super::CertifiedSummary;
+use super::{BlockCommitments, CertifiedSummary};
 use crate::merkle::{compute_root_from_leaf, hash_children};
 use crate::{Block, Digest, Height, Signable};
 
@@ -24,6 +24,25 @@ pub(super) fn append_leaf(peaks: &mut Vec<Digest>, leaf_count: u64, leaf: Digest
 
 pub(super) fn compute_root(peaks: &[Digest]) -> Digest {
     peaks.split_last().map(|(&last, others)| fold_peaks(others, last)).unwrap_or_default()
+}
+
+impl BlockCommitments {
+    /// Lists the last height under each peak, in the order of the peaks.
+    pub fn list_peak_heights(&self, own_height: Height) -> impl Iterator<Item = Height> + use<> {
+        let base_height = self.first_height.saturating_sub(1);
+        let leaf_count = own_height.saturating_sub(base_height);
+        let levels = (0..u64::BITS).rev().filter(move |level| leaf_count >> level & 1 == 1);
+        levels.map(move |level| base_height + (leaf_count >> level << level) - 1)
+    }
+
+    /// Returns whether `block` is the last under one of the peaks. It needs no block in between.
+    pub fn proves_block(&self, cluster_id: &Digest, block: &Block) -> bool {
+        let Some(earlier) = &block.commitments else { return false };
+        let index = block.header.height.saturating_sub(self.first_height.saturating_sub(1));
+        let first_sibling = earlier.peaks.len().saturating_sub(index.trailing_ones() as usize);
+        let leaf = block.header.compute_digest(cluster_id);
+        self.peaks.contains(&fold_peaks(&earlier.peaks[first_sibling..], leaf))
+    }
 }
 
 /// Proves a header from a later one, whichever keys signed the earlier.
