@@ -110,6 +110,9 @@ impl Allocator {
 
     /// Keeps the log files before `first_file` for reuse, or deletes them.
     pub fn recycle_files(&self, first_file: LogFileId) -> io::Result<()> {
+        // The log has not needed these since the previous call, so the pool shrinks after a peak.
+        let unused_count = self.recycled_paths.lock().len();
+        self.truncate_pool(unused_count.div_ceil(2))?;
         let file_system = &self.layout.file_system;
         for (_, directory) in file_system.list_numbered_entries(&self.layout.get_log_directory())? {
             for (file, _) in file_system.list_numbered_entries(&directory)? {
@@ -149,7 +152,14 @@ impl Allocator {
     }
 
     pub fn delete_recycled_files(&self) -> io::Result<()> {
-        let paths = std::mem::take(&mut *self.recycled_paths.lock());
+        self.truncate_pool(0)
+    }
+
+    fn truncate_pool(&self, kept_count: usize) -> io::Result<()> {
+        let mut pool = self.recycled_paths.lock();
+        let kept_count = kept_count.min(pool.len());
+        let paths = pool.split_off(kept_count);
+        drop(pool);
         paths
             .iter()
             .try_for_each(|path| allow_missing(self.layout.file_system.remove_file(path)).map(drop))
