@@ -40,6 +40,23 @@ A request without a reference is not encrypted again: its stored bytes would lat
 A derived reference was a public hash of the row, remittance included. References from the row's rank among equal amounts need no key. But a list id that returns with one more row
 shifts the ranks, and pays an old row again. So they are keyed, and the declaration binds the key. A copy under another key is refused before it pays.
 
+## Cost
+
+Commits 3b23427b and 8e5a46ab ran alternately, four times each, on an idle 32-core machine: 31 replicas on tmpfs under `fixed:pbft:coded`, 4,000 terminals, 1,024-byte requests
+and an emulated round trip of 20 ms. Each run had 8 s at 30,000 a second, and then 12 s at 100,000, which saturates the machine. The table has medians and ranges.
+
+| | Without references: before | After | With references: before | After |
+|---|---|---|---|---|
+| Saved a second, saturated | 40,310 (28,442 to 42,498) | 40,982 (38,088 to 45,839) | 32,936 (28,911 to 35,421) | 32,089 (29,636 to 33,426) |
+| A replica's µs for each request, at 30,000 | 27.2 | 26.9 | 27.6 | 27.4 |
+| All terminals' cores, at 30,000 | 3.33 | 3.48 | 3.29 | 3.50 |
+
+The saturated rates differ by +1.7% and −2.6%, but their ranges are too wide to show 3%. CPU time is steadier: replicas pay nothing measurable, and terminals 5 and 7 µs for each request,
+which is under 1% of the machine. A prototype had suggested 2 µs.
+
+Two costs are not in the table. The requests kept their size, so the text shrank by the envelope's 290 bytes; with an equal text, a request grows by that much, or by 402 with a regulator.
+And the lab's terminals share seeds within a process, while separate ones would each seal one for every payee bank each hour.
+
 ## Left out
 
 Sealing the two key files to each terminal's key, through the ledger, would save copying them. Token keys cannot decrypt, and every terminal would get the reading key.
