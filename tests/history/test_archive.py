@@ -1,11 +1,14 @@
 """Archives of four members, of which one is absent, lost or unavailable."""
 
 import contextlib
+import json
 import shutil
 import signal
+from operator import itemgetter
 from pathlib import Path
 
 import pytest
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from .cluster import Cluster
 
@@ -68,9 +71,23 @@ def test_stopped_payee_without_an_archive_gets_its_remittances(tmp_path, policy)
         assert cluster.assert_payments(0) == 20
 
 
+def read_ciphertexts(cluster, bank):
+    """Return each text of the bank's feed as the members store it, by reference."""
+    output = cluster.run_command(bank, "feed", bank, "--all", "--with-receipts").stdout
+    ciphertexts = {}
+    for row in (row for line in output.splitlines() for row in json.loads(line)["rows"]):
+        key, nonce = map(bytes.fromhex, itemgetter("key", "nonce")(row["receipt"]["disclosure"]))
+        text = row["remittance"].encode()
+        ciphertexts[row["reference"]] = AESGCM(key).encrypt(nonce, text, None)[: len(text)]
+    return ciphertexts
+
+
 def test_restore_reports_each_gap_until_enough_archives_answer(tmp_path):
     with Cluster(tmp_path, 4, "fixed:pbft:coded") as cluster:
         height = pay_absent_member(cluster, is_heard=False)
+        ciphertexts = read_ciphertexts(cluster, 2)
+        files = b"".join(map(Path.read_bytes, cluster.get_home(2).glob("archive/*/*/*.*")))
+        assert all(ciphertexts[name] in files for name in cluster.payments[0])
         cluster.stop_archives([1, 2, 3])
         assert "later blocks may be" in cluster.expect_exit(5, 0, "archive", "restore")["message"]
         cluster.start_replicas([0])
@@ -91,7 +108,7 @@ def test_restore_reports_each_gap_until_enough_archives_answer(tmp_path):
         cluster.expect_exit(5, 0, "find-payment", "--bank", 2, "--reference", "unused")
         # Member 1 is no party. It has only the remittances that were forwarded to its lane.
         shares = b"".join(map(Path.read_bytes, cluster.get_home(1).glob("archive/*/*/*.share")))
-        sharded = [text for _, text in cluster.payments[0].values() if text.encode() not in shares]
+        sharded = [name for name in cluster.payments[0] if ciphertexts[name] not in shares]
         cluster.start_archives([1])
         cluster.wait_until("rows arrive", lambda: not restore_and_find_gap())
         assert cluster.expect_exit(5, 0, "archive", "restore")["heights_without_share"]
