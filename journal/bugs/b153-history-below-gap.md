@@ -29,3 +29,11 @@ On four real processes that had all lost one block and replaced three keys, a re
 **Cost and limits.** One more tried block in each cycle. A member that lies, or claims a run and does not answer, can use up that try. The skip then is as before.
 
 **Test.** `blocks_that_more_than_f_members_store_are_fetched_below_two_unprovable_runs`.
+
+## With header commitments
+
+A block proof from a current header looked like a complete fix. It is not: its path needs the last block under each right sibling, and one of those lies in the gap, which no peer
+has. What survives a gap is the peaks in the block above it. The last block under a peak yields that peak from its own peaks and header, so it is proven without any message,
+and proves all blocks below it. With blocks 20 to 24 lost, block 25 proves 1 to 15, but not 16 to 19. No skip passes such a height, so a faulty member cannot divert the search from it.
+
+The blocks between that peak and the gap, and those of earlier releases, still need f + 1 valid signers or f + 1 equal answers. Counting the union of both would be sound, and is not built.

@@ -16,3 +16,5 @@ margin of m. A first version required an archive of every member. That was needl
 
 The simulator missed this because its archives survived every loss of a disk. They now share the disk in most seeds, and restore
 segments from the others' shards at a sampled rate. Its checks of the margin compare each status with the archives' contents.
+
+The attestation of a replica that is down keeps counting, although its archive may be gone. That needs no fix: such a member is `silent`, so the margin has already counted it.
