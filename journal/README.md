@@ -90,6 +90,7 @@ time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs) has
 - [Telling a torn tail from damage](storage-recovery.md)
 - [Indexes of the history](storage-indexes.md)
 - [History in segment files](segment-files.md)
+- [Incremental snapshots](incremental-snapshots.md)
 - [One agreed retention replaces custody and partial replication](agreed-retention.md)
 - [The archive as a process](archive-process.md)
 - [Which catch-up paths are needed](catch-up-paths.md)

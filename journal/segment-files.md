@@ -70,3 +70,23 @@ With 20,000 segments on tmpfs, a test build opened the directory in 0.18 s, and 
 
 A hole in a file no longer has a quick check. Holes came from appends after a truncation, and nothing appends to a segment. The scrub finds one.
 A start lists the names of all segments and keeps them in memory, so both now grow with the retained history.
+
+## Streaming the open segment
+
+Sealing read each frame back from the log, and decoded and encoded each block, in one burst at the same moment on all members. The log now passes its frames to the
+sealer in memory, which appends them every 100 ms. Any irregularity, such as a missing share, abandons the unfinished files, and the merge does the work as before.
+The scrub reads no unfinished file, so a new pass abandons them too.
+
+Four replicas at 50,000 transfers of 400 bytes a second, `coded`, on tmpfs and a busy machine, one run each, for each transfer and replica:
+
+| | Before | Streamed, with a radix sort of the index |
+|---|---|---|
+| Sealing thread, µs | 1.01 | 0.80 |
+| Log thread, µs | 0.84 (1.05 in an earlier run) | 1.00 |
+| Bytes read; read calls, of the whole process | 546; 0.051 | 130; 0.012 |
+| Bytes written | 1,182 | 1,205 |
+
+So the reads are gone, but the gain in CPU time is within the noise, and far from the floor of 0.1 µs. Both profiles are flat: copies, checksums, the sort, page allocation
+in tmpfs, and cache misses on the entries. History is still written twice. Writing it once would make the log the history again, with the problems above.
+
+The pool of recycled log files kept its highest size for good. It now halves whenever a snapshot interval has not needed it.

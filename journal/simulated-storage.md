@@ -46,3 +46,15 @@ In the simulator itself:
 - A file that cannot be opened counts as damaged until a later attempt succeeds, and so does a fragment whose second rename a crash prevented. The first check demanded that an intact disk never reports damage.
 - The checker and the simulated operator did not know that a genesis without a rules version refuses undated proposals.
 - A batch can be logged between the commit of a fetched snapshot and its use. The model expected the storage to keep that share, although its block was certified without it.
+
+## Five deliberate bugs
+
+Each was inserted alone into the storage crate, and the sampled seeds ran from 0 on.
+
+| Bug | Seeds until the first failure | The report |
+|---|---|---|
+| The log skips the sync of a file's last group | 2 | Lost a synced record |
+| No directory sync after the rename of a `.blocks` file | 4 | Lost blocks from an intact disk |
+| A snapshot chunk is not synced | 4 | Lost its snapshot |
+| Pruning also deletes the segment at the watermark | 6 | Lost blocks from an intact disk |
+| A read takes the first copy of a batch, not the most complete | 3 | Lost shares from an intact disk |
