@@ -58,6 +58,25 @@ pub enum Defect {
     /// Coded: a member that finds an encoding inconsistent acknowledges it without the proof.
     DiscardedProof,
 
+    /// Early receipts: a prepare token leaves before its vote is synced.
+    PrepareTokenBeforeSync,
+    /// Early receipts: a commit token leaves before its lock is synced.
+    CommitTokenBeforeSync,
+    /// Early receipts: a token is the same for every cut of a slot.
+    TokenIgnoresCut,
+    /// Early receipts: the prepare token equals the commit token.
+    TokenIgnoresKind,
+    /// Early receipts: one commit token less than a quorum unmasks a signature.
+    ExtraParityToken,
+    /// Early receipts: the prepare tokens of all members but one unmask a signature.
+    WeakFastMask,
+    /// Early receipts: prepare tokens unmask a signature although reports have no votes.
+    FastMaskWithoutFastPath,
+    /// Early receipts: a mask omits an earlier slot for which the signer has only voted.
+    UnmaskedAncestor,
+    /// Early receipts: a signer keeps the token key of a member whose replica keys were replaced.
+    TokenKeyOutlivesReplacement,
+
     /// References: the ledger accepts a payment of any age.
     PaymentNeverExpires,
     /// References: a record's lifetime counts from its execution, even before the end of its date.

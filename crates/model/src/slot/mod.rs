@@ -5,6 +5,7 @@
 //! arrive at any time, so a step that needs a threshold of messages counts all of them at once.
 
 mod coded;
+mod early_receipts;
 
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use stateright::{Model, Property};
 use wulan_types::{Generations, ReplicaId, Tally, Threshold, get_fault_bound};
 
 pub use self::coded::{AVAILABILITY, TAKEOVER};
+pub use self::early_receipts::{DURABILITY, FINALITY};
 use crate::Defect;
 use crate::membership::{Membership, RepairKind, RepairStep};
 use crate::safe_value::{Ballot, Cut, Report, find_forced_cut};
@@ -30,6 +32,7 @@ pub struct SlotModel {
     pub repair_count: usize,
     pub has_fast_path: bool,
     pub is_coded: bool,
+    pub has_early_receipts: bool,
     pub defect: Option<Defect>,
 }
 
@@ -63,6 +66,12 @@ pub enum Action {
     StoreShard {
         replica: ReplicaId,
     },
+    /// Sends the token of a vote, and loses power before that vote is synced.
+    SendUnsyncedToken {
+        replica: ReplicaId,
+        ballot: Ballot,
+        is_commit: bool,
+    },
     Repair(RepairStep),
 }
 
@@ -89,6 +98,8 @@ struct Replica {
     latest: Report,
     sent_prepares: BallotSet,
     sent_commits: BallotSet,
+    prepare_tokens: BallotSet,
+    commit_tokens: BallotSet,
     sent_reports: [Option<Report>; MAX_VIEW_COUNT],
     buffered_claim: Option<Cut>,
     has_shard: bool,
@@ -231,6 +242,7 @@ impl SlotModel {
             }
             actions.push(Action::Restart { replica });
             actions.extend(self.is_coded.then_some(Action::StoreShard { replica }));
+            actions.extend(self.list_unsynced_tokens(state, replica));
         }
     }
 }
@@ -271,11 +283,18 @@ impl Model for SlotModel {
                 let replica = &mut state.replicas[usize::from(replica)];
                 replica.latest.vote = Some(ballot);
                 replica.sent_prepares.insert_ballot(ballot);
+                replica.prepare_tokens.insert_ballot(ballot);
             }
             Action::Commit { replica, ballot } => {
                 let replica = &mut state.replicas[usize::from(replica)];
                 replica.latest.lock = Some(ballot);
                 replica.sent_commits.insert_ballot(ballot);
+                replica.commit_tokens.insert_ballot(ballot);
+            }
+            Action::SendUnsyncedToken { replica, ballot, is_commit } => {
+                let Replica { prepare_tokens, commit_tokens, .. } =
+                    &mut state.replicas[usize::from(replica)];
+                if is_commit { commit_tokens } else { prepare_tokens }.insert_ballot(ballot);
             }
             Action::EnterView { replica, view } => {
                 let replica = &mut state.replicas[usize::from(replica)];
@@ -330,6 +349,9 @@ impl Model for SlotModel {
         }
         if self.is_coded {
             properties.extend(self.list_coded_properties());
+        }
+        if self.has_early_receipts {
+            properties.extend(self.list_receipt_properties());
         }
         if self.repair_count > 0 {
             properties.push(sometimes("a member commits after its rejoin", |_, state| {

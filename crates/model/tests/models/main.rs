@@ -3,6 +3,7 @@
 //! The ignored tests have larger bounds. `--nocapture` shows state counts and counterexamples.
 
 mod coded;
+mod early_receipts;
 mod lane;
 mod references;
 mod slot;

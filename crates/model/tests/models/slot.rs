@@ -11,6 +11,7 @@ pub const FIXED_FAULTS: SlotModel = SlotModel {
     repair_count: 0,
     has_fast_path: true,
     is_coded: false,
+    has_early_receipts: false,
     defect: None,
 };
 const MOVING_FAULTS: SlotModel = SlotModel { view_count: 2, repair_count: 2, ..FIXED_FAULTS };
