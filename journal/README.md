@@ -11,6 +11,7 @@ time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs) has
 - [When votes are verified](vote-verification.md)
 - [Removing the hop through the leader](leaderless.md)
 - [Distant lanes under `leaderless`](distant-lanes.md)
+- [Early receipts](early-receipts.md)
 - [Ending an epoch with a closing cut](epoch-handover.md)
 - [Liveness against Byzantine leaders](byzantine-liveness.md)
 - [One monitor for leaders](leader-monitor.md)

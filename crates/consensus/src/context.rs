@@ -122,6 +122,10 @@ impl Context {
         tally.set_statement(&self.generations, member.into(), statement);
     }
 
+    pub fn has_fast_path(&self) -> bool {
+        crate::has_fast_path(self.configuration.protocol)
+    }
+
     pub fn get_checkpoint_slot(&self) -> Slot {
         get_certified_slot(self.checkpoint.as_deref())
     }

@@ -27,6 +27,17 @@ pub use stable::{compute_plan, decode_voted_cut};
 use stable::StableLeader;
 use wulan_types::{DecodeError, ProtocolKind, decode};
 
+/// Returns whether the prepare votes of all members decide a slot under `protocol`.
+pub fn has_fast_path(protocol: ProtocolKind) -> bool {
+    match protocol {
+        ProtocolKind::Zyzzyva | ProtocolKind::Leaderless | ProtocolKind::Sbft => true,
+        ProtocolKind::Pbft
+        | ProtocolKind::CheapBft
+        | ProtocolKind::Prime
+        | ProtocolKind::HotStuff2 => false,
+    }
+}
+
 /// Fails if an instance of `protocol` cannot restore the record `bytes`.
 pub fn check_record(protocol: ProtocolKind, bytes: &[u8]) -> Result<(), DecodeError> {
     match protocol {

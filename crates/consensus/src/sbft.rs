@@ -27,10 +27,6 @@ fn get_collector(context: &Context, ballot: &Ballot) -> ReplicaId {
 }
 
 impl Rules for Sbft {
-    fn has_fast_path(&self) -> bool {
-        true
-    }
-
     fn is_collector(&self, context: &Context, ballot: &Ballot) -> bool {
         get_collector(context, ballot) == context.get_own_id()
     }

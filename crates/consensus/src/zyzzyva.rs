@@ -15,10 +15,6 @@ use crate::stable::Rules;
 pub struct Zyzzyva;
 
 impl Rules for Zyzzyva {
-    fn has_fast_path(&self) -> bool {
-        true
-    }
-
     fn is_speculative(&self) -> bool {
         true
     }

@@ -141,6 +141,12 @@ impl Certifier {
         (self.certified_height, self.certified_at) = (height, now);
     }
 
+    /// Returns the heights of the uncertified blocks that this replica has signed.
+    pub fn get_signed_heights(&self) -> std::ops::RangeInclusive<Height> {
+        let signed = self.blocks.iter().take_while(|block| block.own_signature.is_some());
+        self.certified_height + 1..=self.certified_height + signed.count() as u64
+    }
+
     pub fn get_uncertified_block(&self, height: Height) -> Option<&Block> {
         let index = height.checked_sub(self.certified_height + 1)? as usize;
         Some(&self.blocks.get(index)?.executed.block)

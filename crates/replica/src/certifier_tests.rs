@@ -77,6 +77,7 @@ fn count_uncertified_blocks(entry_count: usize) -> usize {
     let mut block_count = 0;
     while certifier.has_capacity() {
         let executed = ExecutedBlock {
+            logged_request_count: 0,
             block: block.clone(),
             batches: Vec::new(),
             header_digest: Digest::default(),

@@ -9,6 +9,7 @@ use wulan_types::{
     ServerMessage, Threshold,
 };
 
+use crate::early_receipts::EarlyReceipts;
 use crate::job::Task;
 use crate::peers::Peers;
 use crate::tick::{MAX_TICK_INTERVAL, TickController};
@@ -27,6 +28,7 @@ pub(crate) struct Context {
     pub config: ReplicaConfig,
     pub environment: Environment,
     pub peers: Peers,
+    pub early_receipts: EarlyReceipts,
     pub fetches: FetchScheduler,
     /// The absent blocks that no peer supplies.
     pub unavailable_heights: rangemap::RangeInclusiveSet<Height>,
@@ -56,6 +58,7 @@ impl Context {
         history.add_changes(&setup.key_changes).expect("the driver has verified key_changes");
         Self {
             now: 0,
+            early_receipts: EarlyReceipts::new(setup.keyring.own_id, replica_count, &setup.secret),
             genesis: setup.genesis,
             keyring: Keyring { committee: history.get_committee().clone(), ..setup.keyring },
             key_history: Arc::new(history),

@@ -220,6 +220,11 @@ impl Epochs {
                         "retired_key_resumes_voting",
                         voting_epochs.end < Epoch::MAX,
                     );
+                    if instance.configuration.uses_early_receipts() {
+                        let message =
+                            PeerMessage::EarlyReceipt(context.early_receipts.create_key_message());
+                        context.send_message(wulan_types::Recipients::AllPeers, message);
+                    }
                     instance.records = Vec::new();
                     instance.started_at = context.now;
                     instance.first_slot = instance.slots.get_executed_slot() + 1;
@@ -281,6 +286,10 @@ impl Epochs {
     pub fn find_voted_cut(&self, header: &BlockHeader) -> Option<Arc<Cut>> {
         let protocol = self.instances.get(&header.epoch)?.protocol.as_ref()?;
         protocol.find_cut(header.slot, &header.cut_digest)
+    }
+
+    pub fn get_configuration(&self, epoch: Epoch) -> Option<&Arc<EpochConfiguration>> {
+        Some(&self.instances.get(&epoch)?.configuration)
     }
 
     pub fn get_speculative_cut(&self, epoch: Epoch, slot: Slot) -> Option<Arc<Cut>> {
@@ -495,6 +504,17 @@ impl Epochs {
                     && instance.configuration.protocol.get_leadership() != Leadership::Rotating
                 {
                     instance.slots.add_own_vote(vote.value.slot, instance.record_count);
+                    let committee = context.keyring.committee.get_at_epoch(epoch);
+                    if vote.signer == context.keyring.own_id
+                        && let Some(tokens) = context.early_receipts.create_tokens(
+                            committee,
+                            &instance.configuration,
+                            &vote.value,
+                        )
+                    {
+                        let message = PeerMessage::EarlyReceipt(tokens);
+                        context.send_after_sync(instance.record_count, to.clone(), message);
+                    }
                 }
                 let message = PeerMessage::Consensus { epoch, message };
                 context.send_after_sync(instance.record_count, to, message)
@@ -565,6 +585,7 @@ mod tests {
         let cluster = TestCluster::new(4);
         let state = Executor::from_genesis(&cluster.genesis, cluster.committee.cluster_id).state;
         let mut context = Context::new(Setup {
+            secret: [1; 32],
             genesis: cluster.genesis.clone(),
             keyring: cluster.create_keyring(0),
             key_changes: Vec::new(),

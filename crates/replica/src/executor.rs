@@ -1,15 +1,15 @@
 //! Turns cuts into blocks.
 //!
-//! Execution has two steps. The first runs the requests and can be undone, so it may precede the
-//! commit. The second runs the control records and the learner, and is final.
+//! Execution has two steps. The first runs the requests. The second runs the control records and the
+//! learner, and yields the header. Both can be undone until the commit, but the second then needs a copy of the state.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use wulan_ledger::{BlockExecution, Ledger, PrefetchedBatch, ReferenceReads};
 use wulan_types::{
-    Batch, BatchId, Block, BlockHeader, BlockRows, Committee, Cut, DecisionRecord, Digest, Genesis,
-    MerkleTree, Parameters, Refusal, Signable, Slot, Tip, compute_summary_digest,
+    Batch, BatchId, Block, BlockHeader, BlockRows, Committee, Cut, DecisionRecord, Digest, Epoch,
+    Genesis, MerkleTree, Parameters, Refusal, Signable, Slot, Tip, compute_summary_digest,
 };
 
 use crate::chain::ChainState;
@@ -43,7 +43,7 @@ impl Frontier {
     }
 }
 
-/// A committed and executed block.
+/// A block that has passed both steps.
 pub(crate) struct ExecutedBlock {
     pub block: Arc<Block>,
     pub batches: Vec<Arc<Batch>>,
@@ -51,6 +51,8 @@ pub(crate) struct ExecutedBlock {
     pub tree: MerkleTree,
     pub refusals: Vec<(Digest, Refusal)>,
     pub is_snapshot_due: bool,
+    /// The entries since the previous snapshot.
+    pub logged_request_count: u64,
 }
 
 pub(crate) struct Executor {
@@ -59,6 +61,8 @@ pub(crate) struct Executor {
     pub prefetched_batches: BTreeMap<BatchId, PrefetchedBatch>,
     pub state: ChainState,
     pub rollback_count: u64,
+    /// Uncommitted blocks with a header, each with the state after it. They precede `tentative_blocks`.
+    completed_blocks: VecDeque<(ExecutedBlock, ChainState)>,
     tentative_blocks: VecDeque<TentativeBlock>,
 }
 
@@ -69,6 +73,7 @@ impl Executor {
             prefetched_batches: BTreeMap::new(),
             state,
             rollback_count: 0,
+            completed_blocks: VecDeque::new(),
             tentative_blocks: VecDeque::new(),
         }
     }
@@ -77,21 +82,34 @@ impl Executor {
         Self::new(Ledger::from_genesis(genesis), ChainState::new(genesis, cluster_id))
     }
 
-    /// Returns the slot of the next tentative block, in the current epoch.
+    /// Returns the state after the last block with a header.
+    fn get_completed_state(&self) -> &ChainState {
+        self.completed_blocks.back().map_or(&self.state, |(_, state)| state)
+    }
+
+    /// Returns the epoch of the next tentative block.
+    pub fn get_tentative_epoch(&self) -> Epoch {
+        self.get_completed_state().configuration.epoch
+    }
+
+    /// Returns its slot.
     pub fn get_tentative_slot(&self) -> Slot {
-        self.state.slot + self.tentative_blocks.len() as Slot + 1
+        self.get_completed_state().slot + self.tentative_blocks.len() as Slot + 1
     }
 
     /// Returns the executed tips after all tentative blocks.
     pub fn get_tentative_tips(&self) -> Vec<Tip> {
-        self.tentative_blocks
-            .back()
-            .map_or_else(|| self.state.get_executed_tips(), |block| block.frontier.tips.clone())
+        self.tentative_blocks.back().map_or_else(
+            || self.get_completed_state().get_executed_tips(),
+            |block| block.frontier.tips.clone(),
+        )
     }
 
-    /// Keeps the tentative blocks only if the first has `cut`, and returns whether it has.
+    /// Keeps the uncommitted blocks only if the first has `cut`, and returns whether it has.
     pub fn retain_speculation(&mut self, cut: &Cut) -> bool {
-        let is_match = self.tentative_blocks.front().is_some_and(|block| *block.cut == *cut);
+        let completed_cut = self.completed_blocks.front().map(|(executed, _)| &executed.block.cut);
+        let is_match =
+            completed_cut.or(self.tentative_blocks.front().map(|block| &*block.cut)) == Some(cut);
         if !is_match {
             self.roll_back();
         }
@@ -99,9 +117,10 @@ impl Executor {
     }
 
     fn roll_back(&mut self) {
-        if !self.tentative_blocks.is_empty() {
-            self.rollback_count += self.tentative_blocks.len() as u64;
-            self.tentative_blocks.clear();
+        let block_count =
+            self.completed_blocks.drain(..).len() + self.tentative_blocks.drain(..).len();
+        if block_count > 0 {
+            self.rollback_count += block_count as u64;
             self.ledger.roll_back();
         }
     }
@@ -114,21 +133,22 @@ impl Executor {
         cut: Arc<Cut>,
         batches: Vec<Arc<Batch>>,
     ) -> Result<(), ReferenceReads> {
+        let state = self.get_completed_state();
         let mut frontier = match self.tentative_blocks.back() {
             Some(block) => block.frontier.clone(),
             None => Frontier {
-                tips: self.state.get_executed_tips(),
-                clocks: self.state.clocks.clone(),
-                time: self.state.ledger_time.into(),
+                tips: state.get_executed_tips(),
+                clocks: state.clocks.clone(),
+                time: state.ledger_time.into(),
             },
         };
         frontier.add_batches(committee, &cut, &batches);
-        let height = self.state.height + self.tentative_blocks.len() as u64 + 1;
+        let height = state.height + self.tentative_blocks.len() as u64 + 1;
         // While the time is in doubt, requests get no entry. Their terminals send them again.
         let is_time_known = !frontier.time.is_stale
             && frontier.clocks.find_pending_jump(frontier.time.ledger_time).is_none();
         // The same holds for the requests of an owner that ignores the pin of full replication.
-        let permits_coding = !self.state.requires_full_batches
+        let permits_coding = !state.requires_full_batches
             || self.ledger.get_pinned_replication() != Some(wulan_types::Replication::Full);
         let requests =
             (batches.iter().filter(|batch| is_time_known && (permits_coding || !batch.is_coded())))
@@ -143,22 +163,68 @@ impl Executor {
         Ok(())
     }
 
-    /// Makes the oldest tentative block final.
+    /// Computes the header of the oldest tentative block, before its commit.
+    pub fn complete_block(
+        &mut self,
+        committee: &Committee,
+        parameters: &Parameters,
+    ) -> Option<&ExecutedBlock> {
+        let block = self.tentative_blocks.pop_front()?;
+        let mut state = self.get_completed_state().clone();
+        let (executed, voids_successors) = block.create_header(&mut state, committee, parameters);
+        self.completed_blocks.push_back((executed, state));
+        if voids_successors && !self.tentative_blocks.is_empty() {
+            self.roll_back();
+        }
+        self.completed_blocks.back().map(|(executed, _)| executed)
+    }
+
+    /// Makes the oldest uncommitted block final.
     pub fn commit_block(
         &mut self,
         committee: &Committee,
         parameters: &Parameters,
     ) -> Option<ExecutedBlock> {
-        let TentativeBlock { cut, batches, frontier, execution, tree, rows } =
-            self.tentative_blocks.pop_front()?;
+        let (executed, voids_successors) = match self.completed_blocks.pop_front() {
+            Some((executed, state)) => {
+                self.state = state;
+                (executed, false)
+            }
+            None => self.tentative_blocks.pop_front()?.create_header(
+                &mut self.state,
+                committee,
+                parameters,
+            ),
+        };
         self.ledger.commit_block();
-        let state = &mut self.state;
+        for batch in &executed.batches {
+            let first_id = BatchId { position: 0, ..batch.id };
+            self.prefetched_batches.extract_if(first_id..=batch.id, |_, _| true).for_each(drop);
+        }
+        if voids_successors || executed.is_snapshot_due {
+            self.roll_back();
+        }
+        if executed.is_snapshot_due {
+            self.ledger.add_balance_layer(executed.logged_request_count);
+        }
+        Some(executed)
+    }
+}
+
+impl TentativeBlock {
+    /// Applies this block to `state`. Also returns whether that voids the tentative blocks after it,
+    /// which assume that the epoch goes on and that no lane starts an incarnation.
+    fn create_header(
+        self,
+        state: &mut ChainState,
+        committee: &Committee,
+        parameters: &Parameters,
+    ) -> (ExecutedBlock, bool) {
+        let Self { cut, batches, frontier, execution, tree, rows } = self;
         state.clocks = frontier.clocks;
         let time_step = frontier.time.ledger_time - state.ledger_time;
         state.begin_block(&cut, &batches, frontier.time);
         for batch in &batches {
-            let first_id = BatchId { position: 0, ..batch.id };
-            self.prefetched_batches.extract_if(first_id..=batch.id, |_, _| true).for_each(drop);
             batch
                 .controls
                 .iter()
@@ -211,20 +277,22 @@ impl Executor {
         }
         state.logged_request_count += block.entries.len() as u64;
         let is_snapshot_due = ends_epoch && state.enter_next_epoch(parameters);
-        // Later speculation assumed that the epoch goes on and that no lane starts an incarnation.
-        if ends_epoch || state.get_executed_tips() != frontier.tips {
-            self.roll_back();
-        }
+        let logged_request_count = state.logged_request_count;
         if is_snapshot_due {
-            self.ledger.add_balance_layer(std::mem::take(&mut self.state.logged_request_count));
+            state.logged_request_count = 0;
         }
-        Some(ExecutedBlock {
-            block: Arc::new(block),
-            batches,
-            header_digest,
-            tree,
-            refusals: execution.refusals,
-            is_snapshot_due,
-        })
+        let (block, refusals) = (Arc::new(block), execution.refusals);
+        (
+            ExecutedBlock {
+                block,
+                batches,
+                header_digest,
+                tree,
+                refusals,
+                is_snapshot_due,
+                logged_request_count,
+            },
+            ends_epoch || state.get_executed_tips() != frontier.tips,
+        )
     }
 }

@@ -22,6 +22,8 @@ pub struct Setup {
     pub config: ReplicaConfig,
     /// Fresh randomness for this start.
     pub nonce: Digest,
+    /// More of it, which never leaves the process.
+    pub secret: [u8; 32],
 }
 
 /// An input.

@@ -63,6 +63,7 @@ pub enum PeerMessage {
     StartMarkerRequest {
         nonce: Digest,
     },
+    EarlyReceipt(crate::EarlyReceiptMessage),
 }
 
 impl PeerMessage {
@@ -87,7 +88,9 @@ impl PeerMessage {
             Self::Batch(_) => "own_batches",
             Self::Mempool(Acks { .. }) => "acks",
             Self::Mempool(Forward { .. }) => "forwards",
-            Self::Consensus { .. } | Self::HeaderSignature(_) => "consensus",
+            Self::Consensus { .. } | Self::HeaderSignature(_) | Self::EarlyReceipt(_) => {
+                "consensus"
+            }
             Self::TransferResponse { response: TransferResponse::Payloads(_), .. } => "payloads",
             Self::TransferResponse { .. } => "catch_up",
             _ => "other",

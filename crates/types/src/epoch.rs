@@ -51,7 +51,8 @@ pub struct EpochConfiguration {
     pub view_timeout_us: Micros,
     /// Lanes that made voters fetch, or withheld shards. Their tips wait one more fetch time.
     pub delayed_lanes: Vec<ReplicaId>,
-    /// Whether masked header signatures travel with the votes.
+    /// Whether masked header signatures travel with the votes, which saves one delay. No policy sets
+    /// it until an independent review and a sweep of faults have passed: `journal/early-receipts.md`.
     #[serde(default)]
     pub has_early_receipts: bool,
 }
@@ -91,6 +92,11 @@ implement_configuration_encoding!(
 );
 
 impl EpochConfiguration {
+    /// Returns whether `has_early_receipts` has an effect.
+    pub fn uses_early_receipts(&self) -> bool {
+        self.has_early_receipts && self.protocol.supports_early_receipts()
+    }
+
     /// Returns the digest that every vote of the epoch covers.
     pub fn compute_digest(&self) -> Digest {
         hash_value("configuration", self)

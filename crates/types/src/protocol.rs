@@ -58,6 +58,14 @@ impl ProtocolKind {
         Self::Leaderless,
     ];
 
+    /// Returns whether every replica gets the votes that commit a slot, and so can get their tokens.
+    pub fn supports_early_receipts(self) -> bool {
+        match self {
+            Self::Pbft | Self::Zyzzyva | Self::CheapBft | Self::Prime | Self::Leaderless => true,
+            Self::Sbft | Self::HotStuff2 => false,
+        }
+    }
+
     /// Returns who proposes the cuts.
     pub fn get_leadership(self) -> Leadership {
         match self {

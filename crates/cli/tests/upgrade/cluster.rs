@@ -287,6 +287,7 @@ impl Cluster {
                 key_changes: home.key_history.get_changes().into(),
                 config,
                 nonce,
+                secret: nonce.0,
             };
             let mut recovery = Recovery::new(setup, disk.get_snapshot(), &*storage);
             let summary =

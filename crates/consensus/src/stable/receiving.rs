@@ -177,7 +177,7 @@ impl StableLeader {
     ) {
         let (ballot, kind) = (certificate.ballot, certificate.kind);
         let is_fast = kind == VoteKind::Prepare
-            && self.rules.has_fast_path()
+            && self.context.has_fast_path()
             && certificate.signatures.len() == self.context.get_committee().get_size();
         let is_decisive = is_fast || kind == VoteKind::Commit;
         let is_known = self.slots.get(&ballot.slot).is_some_and(|state| match is_decisive {

@@ -8,13 +8,8 @@ use crate::{Ballot, Host, Turnaround};
 
 /// A protocol's message pattern. The defaults are PBFT's.
 ///
-/// Only [`Self::has_fast_path`] affects safety. Replicas may disagree on everything else.
+/// None of it affects safety, so replicas may disagree on it.
 pub trait Rules: Send {
-    /// Returns whether the prepare votes of all members decide a slot.
-    fn has_fast_path(&self) -> bool {
-        false
-    }
-
     /// Returns whether the replica executes a proposal before it commits.
     fn is_speculative(&self) -> bool {
         false

@@ -185,7 +185,7 @@ impl StableLeader {
     fn create_report(&self) -> ViewChange {
         let (mut votes, mut certificates, mut cuts) = (Vec::new(), Vec::new(), BTreeMap::new());
         for state in self.slots.values() {
-            if let Some(prepare) = state.prepare.as_ref().filter(|_| self.rules.has_fast_path()) {
+            if let Some(prepare) = state.prepare.as_ref().filter(|_| self.context.has_fast_path()) {
                 votes.push(prepare.get_ballot());
                 cuts.insert(prepare.get_ballot().digest, prepare.proposal.cut.clone());
             }

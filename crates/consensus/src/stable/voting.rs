@@ -102,7 +102,9 @@ impl SlotVoter<'_> {
             return false;
         }
         self.state.accepted_view = Some(self.view);
-        if is_open && self.rules.is_speculative() {
+        if is_open
+            && (self.rules.is_speculative() || self.context.configuration.uses_early_receipts())
+        {
             self.host.emit(Output::Speculate { slot: self.slot, cut: cut.clone() });
         }
         true
@@ -149,7 +151,7 @@ impl SlotVoter<'_> {
 
     /// Returns whether the commit round of a ballot with a prepare quorum starts now.
     fn is_commit_due(&mut self, ballot: &Ballot) -> bool {
-        if !self.rules.has_fast_path() {
+        if !self.context.has_fast_path() {
             return true;
         }
         let wait = match self.context.timeouts.has_unresponsive_peers() {
@@ -234,7 +236,7 @@ impl SlotVoter<'_> {
             })
         };
         self.state.decision = decide(&self.state.prepares, Threshold::FastCommit)
-            .filter(|_| self.rules.has_fast_path())
+            .filter(|_| self.context.has_fast_path())
             .or_else(|| decide(&self.state.commits, Threshold::Commit));
     }
 

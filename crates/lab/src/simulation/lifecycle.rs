@@ -85,12 +85,14 @@ impl World<'_> {
         });
         machine.known_change_count = history.get_changes().len();
         let signer = self.keys.create_signer("signing", machine.id, machine.key_index);
+        let nonce = Digest(self.rng.random());
         let setup = Setup {
             genesis: self.keys.genesis.clone(),
             keyring: Keyring { signer, ..self.keys.create_keyring(machine.id) },
             key_changes: history.get_changes().to_vec(),
             config,
-            nonce: Digest(self.rng.random()),
+            nonce,
+            secret: wulan_types::hash_value("secret", &nonce).0,
         };
         let mut recovery = Recovery::new(setup, state.snapshot, &*state.store);
         state.records.into_iter().for_each(|record| recovery.replay_record(record));

@@ -139,6 +139,7 @@ impl Node {
             key_changes: self.home.key_history.get_changes().to_vec(),
             config: self.home.config.replica.clone(),
             nonce: Digest(rand::random()),
+            secret: rand::random(),
         };
         let mut recovery = wulan_replica::Recovery::new(setup, disk.get_snapshot(), &*self.storage);
         let summary = disk

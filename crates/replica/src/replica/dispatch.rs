@@ -222,6 +222,9 @@ impl Replica {
             // prune serves its peers.
             _ if self.membership.is_starting()
                 && !(context.environment.awaits_space && is_transfer) => {}
+            PeerMessage::EarlyReceipt(message) => {
+                context.early_receipts.handle_message(now, author, message)
+            }
             PeerMessage::HeaderSignature(signature) => {
                 self.certifier.add_signature(author, signature)
             }

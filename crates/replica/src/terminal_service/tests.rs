@@ -46,6 +46,7 @@ impl Fixture {
         let mut mempool = Mempool::new(keyring.clone(), config.mempool.clone(), &[]);
         mempool.set_producing(0, true);
         let mut context = Context::new(Setup {
+            secret: [1; 32],
             genesis,
             keyring,
             key_changes: Vec::new(),

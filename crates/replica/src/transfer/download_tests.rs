@@ -9,6 +9,7 @@ pub(crate) fn create_context() -> Context {
     let cluster = TestCluster::new(10);
     let (keyring, config) = (cluster.create_keyring(0), ReplicaConfig::default());
     Context::new(Setup {
+        secret: [1; 32],
         genesis: cluster.genesis,
         keyring,
         key_changes: Vec::new(),

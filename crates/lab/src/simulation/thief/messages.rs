@@ -152,6 +152,24 @@ impl Forger<'_> {
                 certificate: None,
                 key_change_count,
             })),
+            Variant::EarlyReceipt => PeerMessage::EarlyReceipt(match rng.random_range(0..3) {
+                0 => wulan_replica::EarlyReceiptMessage::Key(rng.random()),
+                1 => wulan_replica::EarlyReceiptMessage::Tokens(wulan_replica::VoteTokens {
+                    epoch: self.subject.epoch,
+                    slot: self.subject.slot,
+                    is_commit: rng.random(),
+                    cut_tag: rng.random(),
+                    tokens: vec![rng.random(); self.keyring.committee.get_fault_bound() + 1],
+                }),
+                _ => {
+                    wulan_replica::EarlyReceiptMessage::Signature(wulan_replica::MaskedSignature {
+                        height: self.subject.height,
+                        chain_length: rng.random(),
+                        mask: Default::default(),
+                        ciphertext: [0; 80],
+                    })
+                }
+            }),
             Variant::StartMarkerRequest => PeerMessage::StartMarkerRequest { nonce },
             Variant::Resume => PeerMessage::Resume,
             Variant::Rejoin => {
