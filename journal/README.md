@@ -20,6 +20,7 @@ time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs) has
 - [Why a receipt's time has no bound (K11, B115)](receipt-time-bound.md)
 - [An idle cluster](idle.md)
 - [The sum of the waits](waits.md)
+- [The tick: one frame for each peer](tick.md)
 
 ## The learner
 

@@ -1,4 +1,4 @@
-# B269: the rounds of `leaderless` fill a narrow uplink (open)
+# B269: the rounds of `leaderless` fill a narrow uplink
 
 **Found by** a model that tested the network and had not written it.
 
@@ -16,7 +16,7 @@
 signatures, against 1.0 under `pbft`. Only 494 of 1,890 requests settled, and the cluster had not recovered 60 s after the load. Under `learned`, 1,059 settled, and it recovered.
 The failure at 200 ms, where rounds are 11 ms apart, was not traced.
 
-**Not fixed.** No fix was built. The learner could lengthen the interval, but its reports travel in the starved lanes. So the pacing of rounds needs a signal of congestion
-that f members cannot abuse. A quorum can bar `leaderless`.
+**Fix.** A replica lengthens its [tick](../tick.md) while control traffic takes over 40% of its own uplink. Rounds follow the median member's tick, which f members cannot set.
 
-**Tests.** `leaderless_settles_every_request_on_narrow_links` is expected to fail. `pbft_settles_every_request_on_narrow_links` is its control.
+**Tests.** `leaderless_settles_every_request_on_narrow_links` was the expected failure. `pbft_settles_every_request_on_narrow_links` is its control.
+The runs on real processes were not repeated, so the failure at 200 ms remains untraced.
