@@ -58,6 +58,16 @@ impl Child {
         Ok(Self { process, name: name.into(), log_file })
     }
 
+    /// Adds `niceness` to that of all the child's threads. A failure only affects the measurement.
+    pub fn lower_priority(&self, niceness: i32) {
+        use rustix::process::{getpriority_process, setpriority_pgrp};
+        if let Some(pid) = self.process.id().and_then(|id| Pid::from_raw(id as i32)) {
+            getpriority_process(None)
+                .and_then(|own| setpriority_pgrp(Some(pid), own + niceness))
+                .ok();
+        }
+    }
+
     /// Does nothing once the child has been reaped, when its id may belong to another process.
     pub fn send_signal(&self, signal: Signal) {
         if let Some(pid) = self.process.id().and_then(|id| Pid::from_raw(id as i32)) {

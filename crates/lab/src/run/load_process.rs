@@ -22,8 +22,8 @@ const GROUPED_FILE_COUNT: usize = 2;
 /// A request costs up to 150 µs on a virtual machine, and a backlog's receipts arrive at twice the
 /// mean rate. More threads would each wake up for fewer requests, which costs up to 40% more CPU.
 const MAX_RATE_PER_THREAD: f64 = 2_500.0;
-/// Beside replicas that saturate the machine, a thread gets only about a quarter of a core.
-const MAX_RATE_PER_THREAD_BESIDE_REPLICAS: f64 = 2_000.0;
+/// Beside replicas, a thread handles requests in groups, which halves their cost.
+const MAX_RATE_PER_PRIORITIZED_THREAD: f64 = 6_000.0;
 
 /// What the timeline tells the load processes.
 #[derive(Debug, Clone, Copy, Default)]
@@ -59,12 +59,12 @@ pub(super) fn plan_load(plan: &Plan) -> Vec<LoadPlan> {
     let connection_group_size = if is_grouped { replica_count * 5 / 4 } else { 1 };
     let process_count =
         count_processes(if is_grouped { GROUPED_FILE_COUNT } else { ungrouped_file_count });
-    let rates = plan.scenario.phases.iter().flat_map(|phase| phase.rate.get_bounds());
-    let rate_share = terminals.len() as f64 / f64::from(plan.scenario.terminals);
-    let peak_rate = rates.fold(0.0, f64::max) * rate_share;
-    let thread_rate =
-        if has_replicas { MAX_RATE_PER_THREAD_BESIDE_REPLICAS } else { MAX_RATE_PER_THREAD };
-    let thread_count = ((peak_rate / thread_rate).ceil() as usize).clamp(1, count_cores());
+    let (thread_rate, max_thread_count) = match has_replicas && plan.prioritizes_load() {
+        true => (MAX_RATE_PER_PRIORITIZED_THREAD, count_cores().div_ceil(2)),
+        false => (MAX_RATE_PER_THREAD, count_cores()),
+    };
+    let thread_count =
+        ((plan.compute_peak_rate() / thread_rate).ceil() as usize).clamp(1, max_thread_count);
     let threads_per_process = thread_count.div_ceil(process_count);
     // Every thread gets a share of each large bank, so one replica's failover saturates none.
     let mut threads = vec![Vec::new(); process_count * threads_per_process];

@@ -98,6 +98,21 @@ impl Plan {
         self.arguments.host_options.resume
     }
 
+    /// Returns the highest rate of this host's terminals.
+    pub fn compute_peak_rate(&self) -> f64 {
+        let rates = self.scenario.phases.iter().flat_map(|phase| phase.rate.get_bounds());
+        let terminal_count = self.placement.list_local_terminals(&self.workload).len();
+        rates.fold(0.0, f64::max) * terminal_count as f64 / f64::from(self.scenario.terminals)
+    }
+
+    /// Returns whether this host's terminals get CPU time before its replicas. Busy replicas would
+    /// otherwise slow down their own load, which real terminals do not allow.
+    pub fn prioritizes_load(&self) -> bool {
+        /// A lighter load leaves the replicas their share beside other programs.
+        const MIN_RATE: f64 = 10_000.0;
+        self.compute_peak_rate() >= MIN_RATE
+    }
+
     /// Returns `--start-at`. A run on one machine starts when it is ready.
     pub fn get_agreed_start(&self) -> Option<Micros> {
         self.arguments.host_options.start_at.map(|seconds| Micros::from(seconds) * SECOND)

@@ -27,6 +27,7 @@ use crate::scenario::{CpuShare, Fault, FaultKind};
 use crate::summary::convert_to_seconds;
 
 pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+const NICENESS_BESIDE_LOAD: i32 = 10;
 const DISK_BLOCK_BYTES: u64 = 512;
 
 /// What the timeline prescribes for one replica at one time.
@@ -229,7 +230,12 @@ impl Supervisor {
         };
         arguments.extend(["--home".as_ref(), home.as_os_str()]);
         let name = format!("replica-{}", self.replica_id);
-        Child::spawn_process(&name, &self.plan.get_host_directory(), &arguments, false)
+        let child =
+            Child::spawn_process(&name, &self.plan.get_host_directory(), &arguments, false)?;
+        if self.plan.prioritizes_load() {
+            child.lower_priority(NICENESS_BESIDE_LOAD);
+        }
+        Ok(child)
     }
 
     fn create_link_conditions(&self) -> LinkConditions {
