@@ -83,3 +83,18 @@ verify 28 signatures a second, and a key change has 11. A new one arrived every 
 The minimum is now the cost of 64 KiB at the lane's byte rate. With the default limits that is 60 payments of 1 KB (computed), about as before.
 A request that expires in the queue is dropped. One that arrives expired is still ordered: dropping it too would answer every retry with
 `busy`, and its terminal would never get the rejection.
+
+## The first three seconds
+
+The target of 90% is still missed. `payment-overload.toml --rate-scale 0.3` with 13 replicas on 10 cores saved 20,400/s in the first 3 s, and 28,800 to 31,800 later: 64%.
+The load generator took a third of the cores. Simulated hosts with 31 replicas saved 82% of their later rate, and lost nearly all of the rest in the first second.
+
+Receipts lag by the growth of the latency, so 90% allows it to grow by only about 0.3 s. In the real run, requests waited 16 ms in the entry queue and 2.5 s elsewhere,
+mostly in sockets, before their seal and in ordering. So the controller sees an overload of the cores late. Single simulated runs:
+
+| Tried | Result |
+|---|---|
+| A growth delay of 60 ms instead of 200, a third of the initial rate, a target of 150 ms, a prediction after 100 ms | Up to 9% more in the first 3 s with 7 replicas on full links, and nothing with 31. Not kept. |
+| At most one large block in each poll | Overloaded executors kept 94 to 101% at twice the capacity, against 92 to 97%, but only 87% at five times. Not kept. |
+
+Refusing at the port by its pending requests and its recent rate of receipts was not tried.
