@@ -72,6 +72,7 @@ time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs) has
 - [Proving that a statement is complete](statements.md)
 - [Statements that outlive their author](stale-statements.md)
 - [Feeds that prove their completeness](feed-proofs.md)
+- [Feeds as streams](feed-streams.md)
 
 ## Clients
 

@@ -75,3 +75,14 @@ pub fn write_json_file(path: &Path, value: &impl Serialize) -> Result<()> {
 fn strip_byte_order_mark(text: &str) -> &str {
     text.trim_start_matches('\u{feff}')
 }
+
+/// Replaces `path` by a rename, so that a crash leaves the old contents or the new.
+pub fn replace_json_file(path: &Path, value: &impl Serialize) -> Result<()> {
+    let replace_file = || {
+        let mut file = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(path))?;
+        std::io::Write::write_all(&mut file, &serde_json::to_vec(value)?)?;
+        file.as_file().sync_data()?;
+        anyhow::Ok(file.persist(path).map(drop)?)
+    };
+    replace_file().with_context(|| format!("cannot write {}", path.display()))
+}

@@ -101,7 +101,7 @@ enum Command {
     /// Show why an epoch ran its protocol
     Explain(audit::ExplainArguments),
     /// Verify a replica's history, and replay every protocol decision in it
-    Audit(stored_history::SourceArguments),
+    Audit(audit::AuditArguments),
     /// Search a replica's history and archive for the payments with a reference
     FindPayment(reference_search::FindPaymentArguments),
     /// Compute a statement offline, from a replica's history or an archive

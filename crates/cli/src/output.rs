@@ -89,6 +89,10 @@ impl Printer {
         self.print_note(&format!("error: {error:#}"));
     }
 
+    pub fn has_output_failed(self) -> bool {
+        HAS_OUTPUT_FAILED.load(Relaxed)
+    }
+
     pub fn print_note(self, text: &str) {
         let _ = writeln!(io::stderr(), "{text}");
     }

@@ -66,11 +66,20 @@ fn verify_reports<T: Signable>(
 
 /// The learner of any release. See the methods of [`Learner`].
 pub trait Decider: Send {
+    /// Returns `None` for the learner of an earlier rules version.
+    fn get_learner(&self) -> Option<&Learner> {
+        None
+    }
+
     fn get_configuration(&self) -> &EpochConfiguration;
     fn decide(&mut self, input: &DecisionInput) -> Decision;
 }
 
 impl Decider for Learner {
+    fn get_learner(&self) -> Option<&Learner> {
+        Some(self)
+    }
+
     fn get_configuration(&self) -> &EpochConfiguration {
         self.get_configuration()
     }
@@ -101,6 +110,18 @@ impl Auditor {
         let configuration = learner.get_configuration();
         let (epoch, protocol) = (configuration.epoch, configuration.protocol);
         Self { committee, learner, epoch, protocol, decision_count: 0 }
+    }
+
+    /// Returns the state between two blocks, unless the learner is of an earlier rules version.
+    pub fn encode_state(&self) -> Option<Vec<u8>> {
+        Some(wulan_types::encode(&(self.learner.get_learner()?, self.epoch, self.protocol)))
+    }
+
+    /// Reverses [`Self::encode_state`]. `latest_committee` knows every key change before that state.
+    pub fn decode_state(bytes: &[u8], latest_committee: &Arc<Committee>) -> Option<Self> {
+        let (learner, epoch, protocol): (Box<Learner>, _, _) = wulan_types::decode(bytes).ok()?;
+        let committee = latest_committee.get_at_epoch(epoch).clone();
+        Some(Self { committee, learner, epoch, protocol, decision_count: 0 })
     }
 
     /// Returns how many decisions have been replayed.

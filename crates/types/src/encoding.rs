@@ -30,13 +30,25 @@ pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
     Ok(borsh::from_slice(bytes)?)
 }
 
+/// Like `hex::serialize`, with vector instructions. Digits are most of a feed's JSON.
+pub(crate) fn serialize_hex<S: serde::Serializer>(
+    bytes: &[u8],
+    output: S,
+) -> Result<S::Ok, S::Error> {
+    output.serialize_str(&const_hex::encode(bytes))
+}
+
 /// Defines a fixed-length byte string that is hexadecimal in text.
 macro_rules! define_byte_string {
     ($(#[$attribute:meta])* $name:ident, $length:expr) => {
         $(#[$attribute])*
         #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
         #[derive(borsh::BorshSerialize, borsh::BorshDeserialize, serde::Serialize, serde::Deserialize)]
-        pub struct $name(#[serde(with = "hex")] pub [u8; $length]);
+        pub struct $name(
+            #[serde(serialize_with = "crate::encoding::serialize_hex")]
+            #[serde(deserialize_with = "hex::deserialize")]
+            pub [u8; $length],
+        );
 
         impl Default for $name {
             fn default() -> Self {
@@ -46,7 +58,7 @@ macro_rules! define_byte_string {
 
         impl std::fmt::Display for $name {
             fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-                formatter.write_str(&hex::encode(self.0))
+                formatter.write_str(&const_hex::encode(self.0))
             }
         }
 

@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::encoding::serialize_hex;
 use crate::request_record::RequestRecord;
 use crate::{
     BlockCertificate, Committee, Digest, Disclosure, ENVELOPE_MARKER, Entry, EntryPosition,
@@ -66,11 +67,11 @@ impl Remittance {
 enum RemittanceJson {
     Text(String),
     Binary {
-        #[serde(with = "hex")]
+        #[serde(serialize_with = "serialize_hex", deserialize_with = "hex::deserialize")]
         hex: Vec<u8>,
     },
     Encrypted {
-        #[serde(with = "hex")]
+        #[serde(serialize_with = "serialize_hex", deserialize_with = "hex::deserialize")]
         encrypted: Vec<u8>,
     },
 }

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use anyhow::{Result, anyhow, ensure};
-use serde::Serialize;
+use anyhow::{Context, Result, anyhow, ensure};
+use serde::{Deserialize, Serialize};
 use wulan_learner::{Auditor, verify_decision_inputs};
 use wulan_migration::{create_first_learner, decode_stored_learner};
 use wulan_types::{
@@ -13,7 +13,7 @@ use wulan_types::{
 
 use super::snapshots::ChainState;
 
-#[derive(Default, Clone, Copy, Serialize)]
+#[derive(Default, Clone, Copy, Serialize, Deserialize)]
 pub struct DecisionTotals {
     /// The replayed decisions.
     pub decision_count: u64,
@@ -21,6 +21,16 @@ pub struct DecisionTotals {
     pub version_2_decision_count: u64,
     /// Other decisions of which only the signed inputs are verified.
     pub unreplayed_decision_count: u64,
+}
+
+/// A [`DecisionAudit`] between two blocks.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ReplayState {
+    pub last_header: BlockHeader,
+    /// Empty while decisions are not replayed.
+    #[serde(with = "hex")]
+    auditor: Vec<u8>,
+    is_after_upgrade: bool,
 }
 
 pub struct DecisionAudit {
@@ -51,6 +61,26 @@ impl DecisionAudit {
             totals: DecisionTotals::default(),
             unsupported_version: None,
         }
+    }
+
+    /// Returns `None` where a later audit could not continue the replay.
+    pub fn export_state(&self) -> Option<ReplayState> {
+        let is_resumable = self.first_headers.is_none() && self.unsupported_version.is_none();
+        Some(ReplayState {
+            last_header: self.previous_header.clone().filter(|_| is_resumable)?,
+            auditor: self.auditor.as_ref().map_or(Some(Vec::new()), Auditor::encode_state)?,
+            is_after_upgrade: self.is_after_upgrade,
+        })
+    }
+
+    pub fn import_state(&mut self, state: ReplayState, committee: &Arc<Committee>) -> Result<()> {
+        if !state.auditor.is_empty() {
+            let auditor = Auditor::decode_state(&state.auditor, committee);
+            self.auditor = Some(auditor.context("--state has no learner of this release")?);
+        }
+        (self.previous_header, self.first_headers) = (Some(state.last_header), None);
+        self.is_after_upgrade = state.is_after_upgrade;
+        Ok(())
     }
 
     /// Receives each stored block once, by height. `read_state` returns the certified state after

@@ -1,166 +1,75 @@
 //! `audit` and `explain`. They read a member's data directory and archive, also while it runs, and
 //! trust only the genesis: later keys come with certified changes.
 
+mod checkpoint;
 mod decisions;
 mod explain;
 mod parts;
+mod pass;
 mod payloads;
 mod report;
+mod signatures;
 mod snapshots;
 
-use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
-use rangemap::RangeInclusiveSet;
-use rayon::prelude::*;
-use wulan_storage::history::{HistoryReader, SegmentFile};
-use wulan_types::{Digest, Height, KeyHistory, Signable};
+use anyhow::Result;
+use clap::Args;
 
-use self::decisions::DecisionAudit;
+use self::checkpoint::Checkpoint;
 pub use self::explain::{ExplainArguments, run_explain};
-use self::parts::{BlockSummary, Origin, Part, list_parts};
-use self::report::AuditTotals;
-use self::snapshots::ChainStates;
+use self::pass::Audit;
+use crate::files::replace_json_file;
 use crate::output::{Exit, Printer};
-use crate::stored_history::{SourceArguments, StoredHistory, verify_certificate};
+use crate::stored_history::SourceArguments;
 
-/// The parts that are verified before their summaries are consumed. It bounds the memory.
-const PARTS_PER_THREAD: usize = 4;
+/// Each pass reads the log and verifies the snapshots again.
+const FOLLOW_INTERVAL: Duration = Duration::from_secs(2);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 
-type HeightSet = RangeInclusiveSet<Height>;
-
-struct Audit<'a> {
-    history: &'a StoredHistory,
-    key_history: KeyHistory,
-    chain_states: ChainStates,
-    decisions: DecisionAudit,
-    /// The header digests that a later part may repeat or continue.
-    recent_digests: BTreeMap<Height, Digest>,
-    archived_heights: HeightSet,
-    retained_heights: HeightSet,
-    totals: AuditTotals,
+#[derive(Args)]
+pub struct AuditArguments {
+    /// Record the verified heights in this file, and skip those that it has
+    #[arg(long, value_name = "FILE")]
+    state: Option<PathBuf>,
+    /// Keep verifying new blocks, and print each new result, until a violation or Ctrl-C
+    #[arg(long)]
+    follow: bool,
+    #[command(flatten)]
+    source: SourceArguments,
 }
 
-fn list_gaps(found: &HeightSet, expected: RangeInclusive<Height>) -> HeightSet {
-    if expected.is_empty() { HeightSet::new() } else { found.gaps(&expected).collect() }
-}
-
-impl<'a> Audit<'a> {
-    fn new(history: &'a StoredHistory) -> Self {
-        Self {
-            history,
-            key_history: history.key_history.clone(),
-            chain_states: ChainStates::default(),
-            decisions: DecisionAudit::new(&history.genesis),
-            recent_digests: [(0, history.key_history.get_committee().cluster_id)].into(),
-            archived_heights: HeightSet::new(),
-            retained_heights: HeightSet::new(),
-            totals: AuditTotals::default(),
-        }
+pub fn run_audit(arguments: AuditArguments, printer: Printer) -> Result<Exit> {
+    let AuditArguments { state, follow, source } = arguments;
+    let mut checkpoint = state.as_deref().map(Checkpoint::read_file).transpose()?.flatten();
+    if let Some(Checkpoint { totals, .. }) = &checkpoint {
+        printer.print_note(&format!("Continuing after height {}.", totals.last_height));
     }
-
-    fn check_history(&mut self) -> Result<()> {
-        let directory = &self.history.directory;
-        let (watermark, last_height) = directory.get_heights().into_inner();
-        // A running replica soon deletes its snapshots, so they come first.
-        self.chain_states = ChainStates::read_snapshots(directory)?;
-        self.totals.snapshot_count = self.chain_states.count_snapshots();
-        let parts = list_parts(self.history)?;
-        (parts.chunks(PARTS_PER_THREAD * rayon::current_num_threads()))
-            .try_for_each(|parts| self.check_parts(parts))?;
-        // Only now are all key changes known, even if their file is lost.
-        self.chain_states.verify_all(directory, self.key_history.get_committee())?;
-        self.record_gaps(watermark, last_height.max(1));
-        directory.get_log_damage().map_or(Ok(()), |damage| Err(anyhow::anyhow!("{damage}")))
-    }
-
-    /// Only the key changes, the chain of headers and the decisions are checked on one thread.
-    fn check_parts(&mut self, parts: &[Part]) -> Result<()> {
-        let history = self.history;
-        let results: Vec<_> =
-            parts.par_iter().with_max_len(1).map(|part| part.verify_blocks(history)).collect();
-        let blocks = results.iter().flatten().flatten();
-        // An invalid change is not adopted, and fails again in the order of heights.
-        for change in blocks.filter_map(|block| block.key_change.as_ref()) {
-            _ = self.key_history.add_change(change);
-        }
-        let committee = self.key_history.get_committee();
-        let verify_certificates = |(part, blocks): (&Part, Result<Vec<BlockSummary>>)| {
-            let blocks = blocks?;
-            let find_error =
-                |own: &BlockSummary| verify_certificate(committee, &own.certificate).err();
-            (blocks.par_iter().find_map_first(find_error).map_or(Ok(blocks), Err))
-                .with_context(|| part.describe_file(history, SegmentFile::Share))
-        };
-        let results: Vec<_> = parts.par_iter().zip(results).map(verify_certificates).collect();
-        for (part, blocks) in parts.iter().zip(results) {
-            self.recent_digests = self.recent_digests.split_off(&(part.segment.first_height - 1));
-            blocks?.iter().try_for_each(|block| self.check_block(part.origin, block))?;
-        }
-        Ok(())
-    }
-
-    fn check_block(&mut self, origin: Origin, block: &BlockSummary) -> Result<()> {
-        block.key_change.iter().try_for_each(|change| self.key_history.add_change(change))?;
-        let (header, committee) = (&block.certificate.header, self.key_history.get_committee());
-        let (height, digest) = (header.height, header.compute_digest(&committee.cluster_id));
-        ensure!(
-            self.recent_digests.get(&(height - 1)).is_none_or(|&parent| parent == header.parent),
-            "block {height} does not follow its parent"
-        );
-        let known_digest = self.recent_digests.insert(height, digest);
-        ensure!(
-            known_digest.is_none_or(|known| known == digest),
-            "the archive holds another block at height {height}"
-        );
-        match origin {
-            Origin::Archive | Origin::LegacyArchive => {
-                self.archived_heights.insert(height..=height)
+    let mut printed_heights = None;
+    loop {
+        let history = source.open_history()?;
+        let (mut audit, mut reported_at) = (Audit::new(&history), Instant::now());
+        checkpoint.clone().map(|checkpoint| audit.resume_from(checkpoint)).transpose()?;
+        let result = audit.check_history(|latest| {
+            if let Some(Err(error)) = state.as_ref().map(|path| replace_json_file(path, &latest)) {
+                printer.report_write_failure(&error);
             }
-            Origin::Sealed | Origin::Unsealed => self.retained_heights.insert(height..=height),
+            if reported_at.elapsed() >= PROGRESS_INTERVAL {
+                let (height, last_height) =
+                    (latest.totals.last_height, history.get_stored_height());
+                printer.print_note(&format!("Verified up to height {height} of {last_height}."));
+                reported_at = Instant::now();
+            }
+            checkpoint = Some(latest);
+        });
+        if result.is_err() || printed_heights.as_ref() != Some(&audit.verified_heights) {
+            let exit = audit.totals.print_verdict(result, printer);
+            if !follow || exit == Exit::Invalid || printer.has_output_failed() {
+                return Ok(exit);
+            }
         }
-        let totals = &mut self.totals;
-        totals.payloads.add_block(&block.payloads, known_digest.is_some());
-        if known_digest.is_none() {
-            totals.block_count += 1;
-            totals.entry_count += u64::from(header.entry_count);
-            totals.batch_count += block.batch_count;
-        }
-        if height > totals.last_height {
-            let read_state =
-                || self.chain_states.read_state(&self.history.directory, committee, height);
-            self.decisions.check_block(committee, header, &block.decision, read_state)?;
-            totals.decisions = self.decisions.totals;
-            totals.unsupported_version = self.decisions.unsupported_version;
-            totals.key_change_count = self.key_history.get_change_count();
-            totals.last_height = height;
-        }
-        Ok(())
+        printed_heights = Some(audit.verified_heights);
+        std::thread::sleep(FOLLOW_INTERVAL);
     }
-
-    /// Each volume must have its heights, even where the other has them too.
-    fn record_gaps(&mut self, watermark: Height, last_height: Height) {
-        let mut expected = 1..=watermark - 1;
-        if self.history.is_archive_copy {
-            // An older copy passes, and an empty one does not.
-            let end_height = self.archived_heights.last().map_or(last_height, |run| *run.end());
-            let copied = self.history.config.archive.start_height..=end_height;
-            let uncopied = list_gaps(&self.archived_heights, expected).into_iter();
-            self.totals.first_uncopied_height =
-                uncopied.map(|gap| *gap.start()).find(|height| !copied.contains(height));
-            expected = copied;
-        }
-        let missing = &list_gaps(&self.archived_heights, expected)
-            | &list_gaps(&self.retained_heights, watermark..=last_height);
-        self.totals.first_missing_height = missing.first().map(|gap| *gap.start());
-        self.totals.missing_heights = missing.into_iter().collect();
-    }
-}
-
-pub fn run_audit(arguments: SourceArguments, printer: Printer) -> Result<Exit> {
-    let history = arguments.open_history()?;
-    let mut audit = Audit::new(&history);
-    let result = audit.check_history();
-    Ok(audit.totals.print_verdict(result, printer))
 }

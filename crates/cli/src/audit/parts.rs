@@ -11,7 +11,8 @@ use wulan_storage::history::{
 };
 use wulan_types::{BlockCertificate, BlockDecision, CertifiedChange, Height, ReplicaId};
 
-use super::payloads::{PayloadTotals, count_missing_remittances, verify_request_signatures};
+use super::payloads::{PayloadTotals, count_missing_remittances};
+use super::signatures::{SignatureQueue, verify_signatures};
 use crate::stored_history::StoredHistory;
 
 /// The most blocks in a part that is no segment.
@@ -24,6 +25,22 @@ pub enum Origin {
     Sealed,
     /// The log, fragments and files of earlier formats.
     Unsealed,
+}
+
+/// Heights in each of a member's two volumes.
+#[derive(Clone, Default, PartialEq, serde::Serialize, serde::Deserialize)]
+pub struct VolumeHeights {
+    pub archived: RangeInclusiveSet<Height>,
+    pub retained: RangeInclusiveSet<Height>,
+}
+
+impl VolumeHeights {
+    pub fn insert_height(&mut self, origin: Origin, height: Height) {
+        match origin {
+            Origin::Archive | Origin::LegacyArchive => self.archived.insert(height..=height),
+            Origin::Sealed | Origin::Unsealed => self.retained.insert(height..=height),
+        }
+    }
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -50,14 +67,17 @@ fn split_heights(heights: RangeInclusiveSet<Height>, origin: Origin) -> impl Ite
     })
 }
 
-/// Returns the parts by their first heights. Those of different origins may overlap.
-pub fn list_parts(history: &StoredHistory) -> Result<Vec<Part>> {
+/// Returns the parts that are not `verified`, by their first heights. Those of different origins may overlap.
+pub fn list_parts(history: &StoredHistory, verified: &VolumeHeights) -> Result<Vec<Part>> {
     let retained = history.directory.get_heights();
     let mut unsealed =
         RangeInclusiveSet::from_iter((!retained.is_empty()).then(|| retained.clone()));
+    verified.retained.iter().for_each(|run| unsealed.remove(run.clone()));
     let mut parts = Vec::new();
     for segment in history.directory.list_segments() {
-        if segment.last_height >= *retained.start() {
+        if segment.last_height >= *retained.start()
+            && !verified.retained.overlaps(&segment.get_heights())
+        {
             unsealed.remove(segment.get_heights());
             parts.push(Part { segment, origin: Origin::Sealed });
         }
@@ -65,12 +85,14 @@ pub fn list_parts(history: &StoredHistory) -> Result<Vec<Part>> {
     parts.extend(split_heights(unsealed, Origin::Unsealed));
     let legacy_archive = history.archives.legacy.as_ref();
     let mut unimported = legacy_archive.map(|archive| archive.heights.clone()).unwrap_or_default();
-    let mut next_height = 1;
+    verified.archived.iter().for_each(|run| unimported.remove(run.clone()));
+    let skip_verified = |height| verified.archived.get(&height).map_or(height, |run| run.end() + 1);
+    let mut next_height = skip_verified(1);
     while let Some(archive) = &history.archives.current
         && let Some(segment) = (archive.store.find_segment(next_height))
             .map_err(|error| ReadError::Unavailable { cause: error.to_string() })?
     {
-        next_height = segment.last_height + 1;
+        next_height = skip_verified(segment.last_height + 1);
         unimported.remove(segment.get_heights());
         parts.push(Part { segment, origin: Origin::Archive });
     }
@@ -100,8 +122,11 @@ impl Part {
             _ => &*history.directory,
         };
         let verify_unsealed = || {
-            verify_single_blocks(history, reader, self.segment.get_heights())
-                .with_context(|| self.describe_file(history, SegmentFile::Blocks))
+            verify_signatures(history.key_history.get_committee(), |queue| {
+                verify_single_blocks(history, reader, self.segment.get_heights(), queue)
+            })
+            .flatten()
+            .with_context(|| self.describe_file(history, SegmentFile::Blocks))
         };
         // A repair may replace an archived file between two reads.
         let verify_files = || self.verify_files(history).or_else(|_| self.verify_files(history));
@@ -135,23 +160,28 @@ impl Part {
             return Ok(None);
         }
         let summarize = |stored: &StoredBlock| {
-            let mut summary = summarize_block(history, stored, member)?;
+            let mut summary = summarize_block(stored, member);
             if let Some(archive) = archive {
                 summary.payloads.missing_own_request_count =
                     count_missing_remittances(stored, archive.bank, &reader);
             }
-            anyhow::Ok(summary)
+            summary
         };
         let (depth, mut summaries) = (VerificationDepth::Contents, Vec::new());
-        let mut visit = |stored: &StoredBlock| summaries.push(summarize(stored));
-        let report =
-            verify_segment_with(source, committee.cluster_id, self.segment, depth, &mut visit)?;
+        let share_path = self.describe_file(history, SegmentFile::Share);
+        let report = verify_signatures(committee, |queue| {
+            let mut visit = |stored: &StoredBlock| {
+                queue.add_block(stored.get_height(), &stored.batches, &stored.requests);
+                summaries.push(summarize(stored));
+            };
+            verify_segment_with(source, committee.cluster_id, self.segment, depth, &mut visit)
+        });
+        let report = report.context(share_path.clone())??;
         if let Some((&file, cause)) = report.damaged_files.first_key_value() {
             bail!("{} is damaged: {cause}", self.describe_file(history, file));
         }
-        let share_path = self.describe_file(history, SegmentFile::Share);
         ensure!(report.member == Some(member), "{share_path} is not the share of member {member}");
-        summaries.into_iter().collect::<Result<_>>().map(Some).context(share_path)
+        Ok(Some(summaries))
     }
 }
 
@@ -159,6 +189,7 @@ fn verify_single_blocks(
     history: &StoredHistory,
     reader: &dyn HistoryReader,
     heights: RangeInclusive<Height>,
+    queue: &mut SignatureQueue,
 ) -> Result<Vec<BlockSummary>> {
     let (directory, mut summaries) = (&history.directory, Vec::new());
     for height in heights {
@@ -168,22 +199,18 @@ fn verify_single_blocks(
         };
         ensure!(stored.get_height() == height, "another block is stored at height {height}");
         stored.verify_contents(VerificationDepth::Contents)?;
-        summaries.push(summarize_block(history, &stored, directory.get_member())?);
+        queue.add_block(height, &stored.batches, &stored.requests);
+        summaries.push(summarize_block(&stored, directory.get_member()));
     }
     Ok(summaries)
 }
 
-fn summarize_block(
-    history: &StoredHistory,
-    stored: &StoredBlock,
-    member: ReplicaId,
-) -> Result<BlockSummary> {
-    verify_request_signatures(history.key_history.get_committee(), stored)?;
-    Ok(BlockSummary {
+fn summarize_block(stored: &StoredBlock, member: ReplicaId) -> BlockSummary {
+    BlockSummary {
         certificate: stored.certificate.clone(),
         decision: stored.block.decision.clone(),
         key_change: CertifiedChange::from_block(&stored.block, &stored.certificate).map(Box::new),
         batch_count: stored.batches.len() as u64,
         payloads: PayloadTotals::from_block(stored, member),
-    })
+    }
 }

@@ -1,51 +1,11 @@
-//! Verifies the terminals' stored signatures, and counts the payloads that an audit cannot check,
-//! because the replica has only their compact form or one shard.
+//! Counts the payloads that an audit cannot check, because the replica has only their compact form
+//! or one shard.
 
-use std::collections::HashSet;
-use std::sync::Arc;
-
-use anyhow::{Result, bail};
-use rayon::prelude::*;
-use serde::Serialize;
+use foldhash::HashSet;
+use serde::{Deserialize, Serialize};
 use wulan_archive::RemittanceCollector;
 use wulan_storage::history::{SegmentReader, StoredBlock};
-use wulan_types::{
-    BankId, Batch, Committee, CompactRequest, ReplicaId, Request, RequestId, Signature,
-    SignatureCheck,
-};
-
-const SIGNATURES_PER_THREAD: usize = 128;
-
-/// Returns a request that its terminal has not signed. Compact forms have no signatures to verify.
-fn find_forged_request(
-    committee: &Committee,
-    batches: &[Arc<Batch>],
-    added: &[Request],
-) -> Option<RequestId> {
-    let mut signed =
-        Vec::from_iter(added.iter().map(|request| (&**request, request.get_signature())));
-    for batch in batches {
-        let indexes = Vec::from_iter(0..batch.requests.len() as u32);
-        signed.extend(batch.requests.iter().zip(batch.select_signatures(&indexes)));
-    }
-    let has_forgery = |chunk: &&[(&CompactRequest, Signature)]| {
-        let checks = chunk.iter().map(|&(request, signature)| SignatureCheck {
-            key: request.id.terminal,
-            digest: request.digest,
-            signature,
-        });
-        !committee.scheme.verify_all(&Vec::from_iter(checks))
-    };
-    let chunk = signed.par_chunks(SIGNATURES_PER_THREAD).find_first(has_forgery)?;
-    Some(chunk.chunks(1).find(has_forgery).unwrap_or(chunk)[0].0.id)
-}
-
-pub fn verify_request_signatures(committee: &Committee, stored: &StoredBlock) -> Result<()> {
-    if let Some(id) = find_forged_request(committee, &stored.batches, &stored.requests) {
-        bail!("request {id} of block {} lacks its terminal's signature", stored.get_height());
-    }
-    Ok(())
-}
+use wulan_types::{BankId, Batch, ReplicaId};
 
 /// Counts the debits and credits of `bank` of which its archived segment has no remittance.
 pub fn count_missing_remittances(
@@ -60,7 +20,7 @@ pub fn count_missing_remittances(
     collector.count_missing_requests() as u64
 }
 
-#[derive(Default, Serialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct PayloadTotals {
     compact_batch_count: u64,
     /// Requests of which only the digest and the fields that execution reads are stored.
@@ -101,6 +61,10 @@ impl PayloadTotals {
         }
     }
 
+    pub fn is_complete(&self) -> bool {
+        self.missing_batch_count + self.missing_own_request_count == 0
+    }
+
     /// A block's second copy adds only what it lacks.
     pub fn add_block(&mut self, block: &Self, is_second_copy: bool) {
         self.missing_batch_count += block.missing_batch_count;
@@ -134,36 +98,5 @@ impl PayloadTotals {
         ];
         let lines = lines.into_iter().filter(|&(_, count, _)| count > 0);
         lines.map(|(label, count, subject)| format!("\n  {label:<10}{count} {subject}")).collect()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use wulan_types::testing::TestCluster;
-    use wulan_types::{AccountId, Operation, Tip};
-
-    use super::*;
-
-    #[test]
-    fn forged_signature_is_found_in_a_full_form_a_shard_form_and_an_added_request() {
-        let cluster = TestCluster::new(4);
-        let (committee, signer) = (&cluster.committee, cluster.create_signer("terminal", 0, 0));
-        let [valid, original] = [1, 2].map(|nonce| {
-            let read = Operation::Balance { account: AccountId { bank: BankId(0), number: 0 } };
-            Request::sign_for_committee(&*signer, committee, 1 << 50, nonce, read, &[7; 900])
-                .unwrap()
-        });
-        let mut bytes = original.get_bytes().to_vec();
-        *bytes.last_mut().unwrap() ^= 1;
-        let forged = Request::decode(bytes.into()).unwrap();
-        for (expected, request) in [(Some(forged.id), forged), (None, original)] {
-            let requests = vec![valid.clone(), request];
-            assert_eq!(find_forged_request(committee, &[], &requests), expected);
-            let keyring = cluster.create_keyring(1);
-            let batch = Arc::new(Batch::sign_coded(&keyring, Tip::default(), 0, vec![], requests));
-            for form in [batch.create_share(2).unwrap(), batch] {
-                assert_eq!(find_forged_request(committee, &[form], &[]), expected);
-            }
-        }
     }
 }

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use anyhow::Result;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use wulan_storage::history::ReadError;
 use wulan_types::{Height, RulesVersion};
 
@@ -12,7 +12,7 @@ use super::payloads::PayloadTotals;
 use crate::archive::format_heights;
 use crate::output::{Exit, Printer};
 
-#[derive(Default, Serialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct AuditTotals {
     pub block_count: u64,
     pub entry_count: u64,

@@ -87,8 +87,15 @@ impl ChainStates {
     }
 
     /// Also verifies the states that the replay did not need, since a later audit may need them.
-    pub fn verify_all(&self, directory: &HistoryDirectory, committee: &Committee) -> Result<()> {
+    /// It skips those up to `resumed_height` that are no longer whole snapshots.
+    pub fn verify_states(
+        &self,
+        directory: &HistoryDirectory,
+        committee: &Committee,
+        resumed_height: Height,
+    ) -> Result<()> {
         (self.heights.par_iter())
+            .filter(|&height| *height > resumed_height || self.snapshots.contains_key(height))
             .try_for_each(|&height| self.read_state(directory, committee, height).map(drop))
     }
 }

@@ -67,7 +67,7 @@ fn format_optional(value: Option<impl ToString>) -> String {
 }
 
 fn format_hex(bytes: &[u8]) -> String {
-    format!("{HEX_PREFIX}{}", hex::encode(bytes))
+    format!("{HEX_PREFIX}{}", const_hex::encode(bytes))
 }
 
 fn parse_hex(cell: &str) -> Option<Vec<u8>> {
@@ -82,10 +82,11 @@ fn parse_opening_proof(cell: &str) -> Option<(StatementCertificate, Option<Certi
 
 /// Formats the row's return link, terms and disclosure, each if it has one.
 fn format_posting_proof(Posting { return_link, terms, disclosure, .. }: &Posting) -> String {
-    let terms =
-        (!terms.is_default()).then(|| format!("{TERMS_PREFIX}{}", hex::encode(encode(terms))));
-    let disclosure =
-        disclosure.as_ref().map(|own| format!("{DISCLOSURE_PREFIX}{}", hex::encode(encode(own))));
+    let terms = (!terms.is_default())
+        .then(|| format!("{TERMS_PREFIX}{}", const_hex::encode(encode(terms))));
+    let disclosure = disclosure
+        .as_ref()
+        .map(|own| format!("{DISCLOSURE_PREFIX}{}", const_hex::encode(encode(own))));
     return_link
         .iter()
         .map(|link| format_hex(&encode(link)))
@@ -106,7 +107,7 @@ fn format_remittance(remittance: &Remittance) -> String {
     match remittance.get_text() {
         Some(text) => encode_text_cell(text),
         None if remittance.is_encrypted() => {
-            format!("{UNREADABLE_PREFIX}{}", hex::encode(&remittance.0))
+            format!("{UNREADABLE_PREFIX}{}", const_hex::encode(&remittance.0))
         }
         None => format_hex(&remittance.0),
     }

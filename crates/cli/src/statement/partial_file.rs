@@ -11,7 +11,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tempfile::{NamedTempFile, TempPath};
+use tempfile::TempPath;
+
+use crate::files::replace_json_file;
 
 const READ_BUFFER_BYTES: usize = 1024 * 1024;
 
@@ -89,10 +91,7 @@ impl PartialFile {
     pub fn save_checkpoint(&mut self, state: impl Serialize) -> Result<()> {
         self.file.sync_data()?;
         let (length, checksum) = (self.file.stream_position()?, self.hasher.clone().finalize());
-        let mut file = NamedTempFile::new_in(self.path.parent().unwrap_or(&self.path))?;
-        file.write_all(&serde_json::to_vec(&Checkpoint { length, checksum, state })?)?;
-        file.as_file().sync_data()?;
-        file.persist(&self.checkpoint_path)?;
+        replace_json_file(&self.checkpoint_path, &Checkpoint { length, checksum, state })?;
         self.partial_path.disable_cleanup(true);
         Ok(())
     }

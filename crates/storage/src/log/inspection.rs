@@ -2,11 +2,15 @@
 
 use std::io;
 
+use bytes::Bytes;
+use wulan_types::{Batch, Record};
+
 use super::file_chain::LogFileChain;
 use super::file_scan::LogFileScan;
 use super::records::decode_record;
 use super::tracker::Tracker;
-use crate::error::PathContext;
+use crate::error::{PathContext, create_data_error};
+use crate::frame::FrameKind;
 use crate::history::CertifiedHeight;
 use crate::layout::{Layout, Location};
 use crate::manifest::Manifest;
@@ -33,7 +37,7 @@ pub(crate) fn scan_certified_heights(
             scan.damaged_ranges.iter().filter(|own| Location { file, offset: own.end } > start);
         losses.extend(damaged.map(|offsets| Location { file, offset: offsets.start }));
         for frame in &scan.frames {
-            let record = decode_record(frame.kind, scan.get_payload(frame));
+            let record = decode_for_tracker(frame.kind, scan.get_payload(frame));
             let record = match record.with_path(&layout.get_log_file_path(file)) {
                 Ok(record) => record,
                 Err(error) => {
@@ -59,6 +63,15 @@ pub(crate) fn scan_certified_heights(
         losses.push(Location { file, offset: 0 });
     }
     Ok((select_unflushed(heights, manifest), describe_loss(layout, &losses)))
+}
+
+/// The tracker needs only a batch's label, and decoding its requests would hash them all.
+fn decode_for_tracker(kind: FrameKind, payload: &[u8]) -> io::Result<Option<Record>> {
+    if kind != FrameKind::Batch {
+        return decode_record(kind, payload);
+    }
+    let batch = Batch::parse_preamble(Bytes::copy_from_slice(payload));
+    Ok(Some(Record::Batch(batch.map_err(|error| create_data_error(error.0))?.into())))
 }
 
 /// The replica has no record of the logged blocks below its snapshot, so they must not hide a loss.

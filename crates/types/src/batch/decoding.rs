@@ -43,7 +43,7 @@ fn check_length(name: &str, length: usize) -> Result<(), DecodeError> {
 
 impl Batch {
     /// Returns the batch with unverified records, and without `requests`.
-    pub(crate) fn parse_preamble(bytes: Bytes) -> Result<Self, DecodeError> {
+    pub fn parse_preamble(bytes: Bytes) -> Result<Self, DecodeError> {
         check_length("batch", bytes.len())?;
         let mut rest = &bytes[..];
         let header = Signed::<BatchHeader>::deserialize_reader(&mut rest)?;

@@ -1,0 +1,42 @@
+# Feeds as streams
+
+**Problem.** The largest bank needs up to 65,000 rows a second. [Proven pages](feed-proofs.md) gave 21,000 with remittances: one page was in flight, a follower polled every 250 ms,
+the replica hashed every request of a block to find the bank's, and the reader encoded each remittance into shards. The last commit of that design is e99b4fe.
+
+## Choices
+
+- **A stream is a sequence of waiting queries.** A push protocol was reasoned about, not built. It needs its own flow control, its own check for revoked keys, and a second path through the client port.
+  A query is already a credit, and any replica continues from its position. The price is a signature for each page, and a few microseconds of the core thread.
+- **A lagging reader asks for up to 12 ranges of heights at once.** A page's proof needs no earlier page. Each range is sized from the density of the last, to fit one answer.
+- **The replica matches remittances by request id, and hashes nothing.** The reader verifies them anyway. A replica that lacks some fetches them before it answers.
+- **A row carries its shard root.** The request digest covers the remittance through its salt, so the reader need not rebuild the tree. It then does not learn whether a faulty payer's shards are inconsistent.
+  Statements and receipts must verify offline, so they still rebuild it.
+- **Streams omit receipts by default.** They cost about four times the CPU time.
+- **The HTTP stream ends after 55 s.** Otherwise a captured query would be a credential without an end.
+- **An export's checkpoint has a checksum of the file's prefix**, so a resumed file is never published with damaged bytes.
+- **An audit's state has the verified heights of each volume**, not one height, so a later archive copy or a filled gap is still verified.
+- **The lab puts a request's due time in its remittance**, because the payee may be on another host. Feed and log are compared by samples of a hash chain.
+
+## Numbers
+
+Four replicas on 20 cores of a shared machine, `coded`, tmpfs, encrypted requests of 1 KiB with references. Each figure is one run of the command, which writes JSON or CSV.
+The bank has 73% of the transfers; a smaller one pays more for each row, since a stored block is decoded whole.
+
+| Rows a second; µs a row at the reader, and at the replica | Data directory, 242,000 rows | Archive, 680,000 rows |
+|---|---|---|
+| Feed without remittances | 679,000; 2.8, 0.9 | 464,000; 2.5, 1.5 |
+| Feed | 350,000; 7.6, 2.9 | 193,000; 7.0, 4.1 |
+| Feed with receipts | 80,000; 26, 12 | |
+| Statement | 195,000; 16, 4.6 | 85,000; 16, 6.9 |
+
+The archive's figures omit its own process. With the other banks 200 ms away, under `full`, a feed read 164,000 rows a second. With 31 replicas and 70,000 rows, it read 200,000 at 8.3 and 2.7 µs,
+Python 112,000, and a statement 100,000.
+
+The next two gains compare builds that also differ in unrelated changes. Hexadecimal digits were a third of the reader's profile, and `const-hex` took the feed from 12.3 to 7.6 µs.
+Verifying an audit's signatures in groups of 4,096 across blocks, instead of 128 within one, took it from 17.7 to 10.6 µs a transfer. It verified 931,000 archived transfers at 595,000 a second on 8 cores,
+but 331,000 retained ones at only 253,000, probably because one thread reads each segment.
+
+## What remains slow
+
+In one run the feed reached only 22,000 rows a second, with idle cores. The probable cause is that the replica's cache had skipped remittances under load, and fetched them at the background rate. That was not traced.
+A statement's signers each scan the period on one thread before the first row is exported.
