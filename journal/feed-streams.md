@@ -40,3 +40,9 @@ but 331,000 retained ones at only 253,000, probably because one thread reads eac
 
 In one run the feed reached only 22,000 rows a second, with idle cores. The probable cause is that the replica's cache had skipped remittances under load, and fetched them at the background rate. That was not traced.
 A statement's signers each scan the period on one thread before the first row is exported.
+
+At 60,000 transfers a second, with four replicas and 20 ms, the worst feed's p99 lag was **2.1 s**, where the payers' p99 was 78 ms, and 86 ms without feeds: one run of 8 s each.
+The probable cause is again the fetch of each credit's remittance after its block, which the feed and the cache both make.
+
+Small blocks are costly in an archive, whose socket is read several times for each. With seven replicas and 18 transfers a block, a row cost all replicas and archive processes 74 µs, against 8 from
+the data directory. In a history of 180,000 transfers, an empty account's statement took 26 ms, while the replicas read 20 bytes for each transfer. No history of tens of millions was measured.
