@@ -140,11 +140,10 @@ fn overloaded_interfaces_keep_their_throughput_and_recover() {
 fn overloaded_executors_keep_their_throughput_and_recover() {
     // One core executes 50 entries of 7 µs for each request.
     check_overload(create_hardware(), "rtt_ms = 30", 2_800, &[5]);
-    // At twice the capacity, single runs spread from 89% to 105% of it.
     let rates =
         [0, 1, 2].map(|offset| run_overload(create_hardware(), "rtt_ms = 30", 2_800, 2, offset));
     assert!(rates.iter().sum::<f64>() / 3.0 >= 0.93 * 2_800.0, "{rates:?}");
-    assert!(rates.iter().all(|&rate| rate >= 0.89 * 2_800.0), "{rates:?}");
+    assert!(rates.iter().all(|&rate| rate >= 0.9 * 2_800.0), "{rates:?}");
 }
 
 #[test]
