@@ -39,6 +39,9 @@ killed for 20 s. One run each, and unrelated changes landed in between.
 | All but the metadata | 6.6: replay 1.5, chunks 1.6, installation 0.4, blocks 2.8 | 0.36 |
 | With metadata from four peers at once | 6.1: blocks 2.2 | 0.40 |
 
+After 450,000 transfers among 10 million accounts, 79 more made a snapshot write 1% of its 2.6 MB. In `reference_benchmark`, a restore of 135 million records on one thread
+read 1.0 GB in 5.0 s, against 8.7 GB in 12 s in an earlier run.
+
 ## What failed, and what remains
 
 - Asking for later metadata before any had arrived slowed a member whose peers had no blocks: two simulator tests failed. It now waits for the first response.
