@@ -95,6 +95,7 @@ impl Outputs {
                     self.recorder.record_block(certified.block.clone(), get_unix_time());
                 }
                 Action::SetAdmission(state) => self.sessions.set_admission(state),
+                Action::SetKeyTable(table) => *self.peers.key_table.write() = table,
                 Action::SetCommittee(committee) => self.verifier.set_committee(committee),
                 Action::SetKeyHistory(history) => self.key_changes.apply_history(history),
                 Action::Run(job) => self.jobs.submit_job(job),

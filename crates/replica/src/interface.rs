@@ -95,6 +95,8 @@ pub enum Action {
     Certified(Arc<CertifiedBlock>),
     /// The driver verifies the batches of later actions with these keys.
     SetCommittee(Arc<wulan_types::Committee>),
+    /// Replaces the argument of [`PeerMessage::decode`], before any later message is sent.
+    SetKeyTable(wulan_types::KeyTable),
     /// The driver stores the changes durably before any later action, and moves the links to the
     /// new keys and addresses.
     SetKeyHistory(Arc<wulan_types::KeyHistory>),

@@ -91,7 +91,7 @@ pub use listing::*;
 pub use measurement::*;
 pub use merkle::*;
 pub use outcome::*;
-pub use packed_request::{append_varint, parse_varint};
+pub use packed_request::{append_varint, deserialize_requests, parse_varint, serialize_requests};
 pub use payload::*;
 pub use payment::*;
 pub use peer_progress::{PeerProgress, PeerTable};

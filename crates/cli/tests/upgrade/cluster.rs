@@ -514,7 +514,10 @@ impl Cluster {
                 let result = job.run(&*process.storage).unwrap();
                 self.pass_event(bank, Event::JobFinished(result));
             }
-            Action::CancelVerification(_) | Action::SetAdmission(_) | Action::SetCommittee(_) => {}
+            Action::CancelVerification(_)
+            | Action::SetAdmission(_)
+            | Action::SetKeyTable(_)
+            | Action::SetCommittee(_) => {}
             Action::SetKeyHistory(history) => {
                 Home::get_public_change_file(&self.get_home_path(bank))
                     .store_history(&history)
