@@ -80,12 +80,8 @@ impl Arm {
         let mut arms = Vec::new();
         for arm in Self::list_basic_arms(rules) {
             arms.push(arm);
-            if arm.tip_mode == TipMode::Optimistic && !arm.is_leaderless() {
-                arms.push(Self { tip_mode: TipMode::Certified, ..arm });
-            }
             if has_waiting_variant(arm.protocol) {
-                let waiting_arm = Self { waits_for_fast_path: true, ..arm };
-                arms.extend([waiting_arm, Self { tip_mode: TipMode::Certified, ..waiting_arm }]);
+                arms.push(Self { waits_for_fast_path: true, ..arm });
             }
         }
         arms
@@ -147,6 +143,21 @@ impl Arm {
     /// Returns whether one slow member other than the leader can slow every block.
     pub fn is_speculative(self) -> bool {
         self.is_leaderless() || self.needs_all_votes() || self.has_passive_members()
+    }
+
+    /// Returns the messages of the protocol that one block costs each link, in percent.
+    pub fn get_message_percent(self) -> u64 {
+        match self.protocol {
+            ProtocolKind::HotStuff2 | ProtocolKind::Sbft => 10,
+            ProtocolKind::Zyzzyva if self.waits_for_fast_path => 100,
+            ProtocolKind::CheapBft => 170,
+            ProtocolKind::Pbft | ProtocolKind::Zyzzyva => 200,
+            ProtocolKind::Prime | ProtocolKind::Leaderless => 300,
+        }
+    }
+
+    pub fn supports_early_receipts(self) -> bool {
+        false
     }
 
     pub fn create_score(

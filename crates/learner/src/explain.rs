@@ -150,6 +150,10 @@ fn describe_configuration(configuration: &EpochConfiguration) -> Vec<String> {
         ),
         format!("  block interval  {}", format_duration(configuration.block_interval_us)),
         format!("  batch interval  {}", format_duration(configuration.batch_interval_us)),
+        format!(
+            "  early receipts  {}",
+            if configuration.has_early_receipts { "on" } else { "off" }
+        ),
         format!("  fast path wait  {}", format_duration(configuration.fast_path_wait_us)),
         format!("  view timeout    {}", format_duration(configuration.view_timeout_us)),
         format!("  duration        {}", format_duration(configuration.max_duration_us)),
@@ -166,7 +170,7 @@ fn describe_scores(record: &DecisionRecord) -> Vec<String> {
     scores.sort_by_key(|score| score.score_us);
     let mut lines = vec![
         "\nCandidates (lower is better; * is the choice)".into(),
-        format!("  {:<40}{:>7}{:>12}{:>12}", "configuration", "leader", "model", "score"),
+        format!("  {:<40}{:>7}{:>12}{:>12}", "configuration", "leader", "replay", "score"),
     ];
     let format_estimate = |value| if value == 0 { "-".into() } else { format_duration(value) };
     lines.extend(scores.iter().map(|score| {

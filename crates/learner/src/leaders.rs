@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{Reason, ReplicaId};
 
 use crate::conditions::{Conditions, compute_field_median};
-use crate::dwell::Dwell;
+use crate::hysteresis::Hysteresis;
 use crate::links::DelayMatrix;
 use crate::policies::Situation;
 
@@ -13,7 +13,7 @@ const MIN_TYPICAL_OFFERED_PER_S: u32 = 40;
 
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct LeaderSelection {
-    dwell: Dwell<ReplicaId>,
+    hysteresis: Hysteresis<ReplicaId>,
 }
 
 impl LeaderSelection {
@@ -27,33 +27,29 @@ impl LeaderSelection {
     ) -> Option<ReplicaId> {
         let configured_leader = situation.configuration.leader_order[0];
         let is_new_leader = leader != configured_leader;
+        let (conditions, epoch) = (situation.replay?.conditions, situation.input.epoch);
+        let has_token = self.hysteresis.has_token(epoch, false);
         // A member can be the best candidate whenever it does not lead, and fail whenever it does.
         if is_new_leader {
-            self.dwell.record_abandonment(configured_leader);
-        }
-        let (conditions, epoch) = (situation.model?.conditions, situation.input.epoch);
-        if !situation.changes.network.is_steady() {
-            self.dwell.release_once(epoch);
+            self.hysteresis.record_switch(epoch);
         }
         let leader_us = estimate_latency(conditions, &conditions.links.lower, leader.into());
         let margin_us = conditions.compute_margin(leader_us);
         let leader_us = leader_us + estimate_host_cost(situation, leader.into(), margin_us);
         let (candidate_us, candidate) =
-            find_best_candidate(situation, conditions, self.dwell.get_winner(), margin_us)?;
+            find_best_candidate(situation, conditions, self.hysteresis.get_winner(), margin_us)?;
         let gain_us = leader_us - candidate_us;
         let is_better = gain_us > margin_us;
         // A slow host lengthens its links for an epoch or two, so only a new network counts in full.
-        let counted_us = match situation.changes.network.is_recent() && gain_us > 2 * margin_us {
+        let counted_us = match situation.network.is_recent() && gain_us > 2 * margin_us {
             true => 3 * margin_us,
             false => margin_us * i64::from(is_better),
         };
-        let is_confirmed = self.dwell.confirm_gain(candidate, counted_us, margin_us)?
-            && self.dwell.has_passed(epoch);
-        // Colluders can take turns, so that no move is a reversal or waits for the dwell time.
-        if !(is_new_leader || is_confirmed) || self.dwell.exceeds_switch_rate(epoch) {
+        let is_confirmed = self.hysteresis.confirm_gain(candidate, counted_us, margin_us)?;
+        if !(has_token && (is_new_leader || is_confirmed)) {
             return None;
         }
-        self.dwell.record_switch(epoch, leader, candidate);
+        self.hysteresis.record_switch(epoch);
         reasons.push(Reason::FasterLeader { leader: candidate, gain_us: gain_us as u64 });
         Some(candidate)
     }
@@ -67,14 +63,14 @@ fn estimate_latency(conditions: &Conditions, delays: &DelayMatrix, leader: usize
     i64::from(2 * farthest_delay.unwrap_or(0) + delays.compute_quorum_round_trip(leader))
 }
 
-/// Returns the learned offset, and up to two margins for a bank with far more requests than the
+/// Returns the learned residual, and up to two margins for a bank with far more requests than the
 /// median one. Its host is the first to saturate in a burst.
 fn estimate_host_cost(situation: &Situation, member: usize, margin_us: i64) -> i64 {
     let median_per_s = compute_field_median(situation.reports, |report| report.offered_per_s);
     let offered_per_s =
         situation.reports.get_report(member).map_or(0, |report| report.offered_per_s);
     let ratio = offered_per_s / median_per_s.max(MIN_TYPICAL_OFFERED_PER_S);
-    situation.leader_offsets_us[member] + margin_us * i64::from(ratio.clamp(2, 10) - 2) / 4
+    situation.leader_residuals_us[member] + margin_us * i64::from(ratio.clamp(2, 10) - 2) / 4
 }
 
 /// Returns the best other leader, with its estimated latency. The previous candidate stays unless

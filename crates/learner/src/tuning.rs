@@ -2,13 +2,13 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
-    BASE_RULES_VERSION, Epoch, EpochConfiguration, MILLISECOND, Micros, ProtocolKind, ReplicaId,
-    SECOND, get_quorum,
+    BASE_RULES_VERSION, DecisionInput, Epoch, EpochConfiguration, MILLISECOND, Micros,
+    ProtocolKind, ReplicaId, SECOND, get_quorum,
 };
 
 use crate::arm::Arm;
 use crate::conditions::Conditions;
-use crate::model::Model;
+use crate::replay::Replay;
 use crate::statistics::compute_median;
 
 /// Epoch 0 assumes this round trip, so that its timeouts hold on any usual network.
@@ -19,6 +19,16 @@ const MEMBER_INTERVAL_US: Micros = 300;
 /// Covers a commit after a jump to a 200 ms round trip, so that the pipeline does not drain.
 const MIN_OVERLAP_US: Micros = 600 * MILLISECOND;
 const MIN_VIEW_TIMEOUT_US: Micros = 200 * MILLISECOND;
+/// What one block costs each link: a batch's header, acks, the header signature and their packets;
+/// each message of the protocol; and the masked signatures of early receipts.
+const BLOCK_BYTES: u64 = 500;
+const MESSAGE_BYTES: u64 = 150;
+const EARLY_RECEIPT_BYTES: u64 = 500;
+/// The uplink's share for those bytes. Above a third, a replica lengthens its tick, which delays
+/// every step of a request instead of the first two.
+const CONTROL_PERMILLE: u64 = 280;
+const MAX_BUDGETED_INTERVAL_US: Micros = 90 * MILLISECOND;
+const MAX_UPLINK_BYTES_PER_S: u64 = 1 << 28;
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Tuning {
@@ -33,6 +43,8 @@ pub(crate) struct Tuning {
     last_vote_lag_us: Micros,
     delayed_lanes: Vec<ReplicaId>,
     has_measurements: bool,
+    /// The capacity of the median member's uplink.
+    uplink_bytes_per_s: u64,
 }
 
 impl Tuning {
@@ -47,6 +59,7 @@ impl Tuning {
             last_vote_lag_us: 0,
             delayed_lanes: Vec::new(),
             has_measurements: false,
+            uplink_bytes_per_s: MAX_UPLINK_BYTES_PER_S,
         }
     }
 
@@ -59,13 +72,51 @@ impl Tuning {
         self.has_measurements = true;
     }
 
+    /// Returns the bytes that a replica sends for one block, apart from its requests.
+    fn count_control_bytes(&self, arm: Arm, has_early_receipts: bool) -> u64 {
+        let link_bytes = BLOCK_BYTES
+            + MESSAGE_BYTES * arm.get_message_percent() / 100
+            + EARLY_RECEIPT_BYTES * u64::from(has_early_receipts);
+        link_bytes * (self.replica_count - 1)
+    }
+
+    /// Divides the traffic in the log by the reported utilisation.
+    pub fn update_uplink(
+        &mut self,
+        configuration: &EpochConfiguration,
+        input: &DecisionInput,
+        request_bytes_per_s: u64,
+        egress_permille: u32,
+    ) {
+        // Ticks can make blocks rarer than configured. Rounds have no proposer, but seal batches.
+        let proposal_count = input.proposal_counts.iter().copied().map(u64::from).sum();
+        let batch_counts = input.lane_batch_counts.iter().copied().map(u64::from);
+        let interval_us = (input.duration_us / batch_counts.fold(proposal_count, u64::max).max(1))
+            .clamp(configuration.block_interval_us, 4 * configuration.block_interval_us);
+        let arm = Arm::from_configuration(configuration);
+        let control_bytes = self.count_control_bytes(arm, configuration.has_early_receipts);
+        let sent_bytes_per_s = control_bytes * SECOND / interval_us + request_bytes_per_s;
+        // A stall leaves the links idle, so the estimate rises gradually.
+        self.uplink_bytes_per_s = (sent_bytes_per_s * 1_000 / u64::from(egress_permille.max(1)))
+            .min(2 * self.uplink_bytes_per_s)
+            .min(MAX_UPLINK_BYTES_PER_S);
+    }
+
+    /// Returns the shortest interval whose blocks fit the uplink.
+    pub fn choose_interval(&self, arm: Arm, has_early_receipts: bool) -> Micros {
+        let control_bytes = self.count_control_bytes(arm, has_early_receipts);
+        (control_bytes * SECOND * 1_000 / (CONTROL_PERMILLE * self.uplink_bytes_per_s))
+            .min(MAX_BUDGETED_INTERVAL_US)
+            .max(self.get_interval())
+    }
+
     /// Predicts the wait for the last vote at the typical member, under `leader_order`.
-    pub fn update_vote_lag(&mut self, model: &Model, leader_order: &[ReplicaId]) {
+    pub fn update_vote_lag(&mut self, replay: &Replay, leader_order: &[ReplicaId]) {
         let round =
-            model.predict_first_round(Arm::from_protocol(ProtocolKind::Zyzzyva), leader_order);
+            replay.predict_first_round(Arm::from_protocol(ProtocolKind::Zyzzyva), leader_order);
         let receivers = leader_order.iter().take(get_quorum(leader_order.len()));
         let lag = compute_median(receivers.map(|&receiver| {
-            let delays = model.delays.get_row(receiver.into());
+            let delays = replay.delays.get_row(receiver.into());
             let arrivals = round.voted_at.iter().zip(delays).map(|(sent, delay)| sent + delay);
             arrivals.max().unwrap_or(0) - round.prepared_at[usize::from(receiver)]
         }));
@@ -74,7 +125,7 @@ impl Tuning {
 
     /// Returns the block and batch interval. It adds latency, but each block costs CPU in
     /// proportion to the member count, so it is a small share of the round trip.
-    pub fn get_interval(&self) -> Micros {
+    fn get_interval(&self) -> Micros {
         let floor = MEMBER_INTERVAL_US * self.replica_count;
         floor + (self.least_round_trip_us / 20).min(10 * MILLISECOND)
     }
@@ -91,11 +142,11 @@ impl Tuning {
     pub fn create_configuration(
         &self,
         epoch: Epoch,
-        arm: Arm,
+        (arm, has_early_receipts): (Arm, bool),
         leader_order: Vec<ReplicaId>,
         trusted_count: u16,
     ) -> EpochConfiguration {
-        let interval = self.get_interval();
+        let interval = self.choose_interval(arm, has_early_receipts);
         let [least_latency, latency] = [self.least_round_trip_us, self.round_trip_us]
             .map(|round_trip| 3 * round_trip + 6 * self.sync_us + 2 * interval);
         // Queues can add much to that. The bound keeps a slow leader from buying a long timeout.
@@ -125,7 +176,7 @@ impl Tuning {
             replication: arm.replication,
             full_load_limit: None,
             partial_load_threshold: None,
-            has_early_receipts: false,
+            has_early_receipts,
             active_lanes: (0..self.replica_count as ReplicaId).collect(),
             round_leads_us: Vec::new(),
             fast_path_wait_us: if waits_for_fast_path { self.get_fast_path_wait() } else { 0 },

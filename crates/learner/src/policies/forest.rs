@@ -75,9 +75,9 @@ fn extract_features(situation: &Situation) -> Features {
 }
 
 impl ForestPolicy {
-    pub fn choose_action(&mut self, situation: &Situation) -> Choice {
+    pub fn choose_arm(&mut self, situation: &Situation) -> Choice {
         self.collect_rewards(situation);
-        if situation.model.is_none() {
+        if situation.replay.is_none() {
             return situation.keep_without_reports();
         }
         let (epoch, previous) = (situation.input.epoch, situation.configuration.protocol);
@@ -110,7 +110,7 @@ impl ForestPolicy {
             _ => Reason::ForestPredicts(create_score(next, latency_us)),
         };
         let scores = predictions.iter().map(|&(latency_us, _, arm)| create_score(arm, latency_us));
-        let choice = situation.create_choice(next, reason);
+        let choice = Choice::new(next, reason);
         Choice { scores: scores.collect(), ..choice }
     }
 

@@ -1,43 +1,84 @@
-//! The `learned` and `model` policies. They run the action with the best score, and `learned`
-//! also tries an action whose score may be wrong.
+//! The `learned` and `model` policies. They run the arm with the least sum of its replayed latency
+//! and its residual. `model` learns no residuals.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wulan_types::{Epoch, Reason, ReplicaId};
+use wulan_types::{CandidateScore, Reason, ReplicaId, Replication, get_fault_bound};
 
-use super::latency_table::{Factor, LatencyTable};
-use super::priors::estimate_round_cost;
-use super::reward_history::RewardHistory;
-use super::scores::{Candidate, Scores};
-use super::{Action, Choice, Situation};
+use super::predictions::Predictor;
+use super::residuals::{Residuals, Sample, Subject};
+use super::{Choice, Situation};
 use crate::arm::Arm;
-use crate::dwell::Dwell;
-use crate::features::Features;
-use crate::model::Model;
+use crate::conditions::{Conditions, compute_wait};
+use crate::hysteresis::Hysteresis;
+use crate::statistics::compute_median;
 
-/// The most epochs for which a trial waits for a quorum of reports.
-const MAX_TRIAL_EPOCHS: Epoch = 2;
-
-/// A trial returns to its baseline, which completes the comparison.
-#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
-struct Trial {
-    baseline: Action,
-    last_epoch: Epoch,
-}
+/// Added to the other arms with a leader. Racing `zyzzyva` gains at once when its fast path recovers.
+const PENALTY_PERCENT: i64 = 8;
+/// From this utilisation on, a resource can explain an error.
+const BUSY_PERMILLE: u32 = 650;
 
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct LearnedPolicy {
     pub ignores_rewards: bool,
-    table: LatencyTable,
-    rewards: RewardHistory,
-    selection: Selection,
+    residuals: Residuals,
+    hysteresis: Hysteresis<(wulan_types::ProtocolKind, bool)>,
 }
 
-#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
-struct Selection {
-    dwell: Dwell<Arm>,
-    trial: Option<Trial>,
-    /// The time between trials, and the rate of the switches that do not wait for `dwell`.
-    trial_dwell: Dwell<Arm>,
+/// Returns the median error of at least 2f + 1 new reports, which lies between two correct ones.
+fn measure_error(
+    situation: &Situation,
+    conditions: &Conditions,
+    replayed_us: &[u32],
+) -> Option<i64> {
+    let compute_error = |&member: &usize| {
+        let report = situation.reports.get_report(member)?;
+        let wait_us = compute_wait(report, conditions.requests_per_s);
+        (report.epoch >= situation.first_epoch_of_action && report.tail_latency_us > 0)
+            .then(|| i64::from(wait_us.saturating_sub(replayed_us[member])))
+    };
+    let errors_us = Vec::from_iter(situation.new_reporters.iter().filter_map(compute_error));
+    (errors_us.len() > 2 * get_fault_bound(replayed_us.len())).then(|| compute_median(errors_us))
+}
+
+/// Returns the leader if it reports a far busier host than the others do, and else the protocol.
+fn find_subject(situation: &Situation, conditions: &Conditions, arm: Arm) -> Subject {
+    let leader = situation.configuration.leader_order[0];
+    let report = situation.reports.get_report(leader.into());
+    let permille = report.map_or(0, |report| report.cpu_permille.max(report.egress_permille));
+    let typical_permille = conditions.cpu_permille.max(conditions.egress_permille);
+    let is_busy = u32::from(permille) >= BUSY_PERMILLE.max(typical_permille * 4 / 3);
+    match is_busy && arm.has_stable_leader() && !arm.is_leaderless() {
+        true => Subject::Leader(leader),
+        false => Subject::Protocol(arm.protocol),
+    }
+}
+
+fn create_sample(
+    situation: &Situation,
+    conditions: &Conditions,
+    predictor: &Predictor,
+) -> Option<Sample> {
+    let arm = Arm::from_configuration(situation.configuration);
+    // Another leader or coded replication may end such an error.
+    if situation.has_failures
+        || situation.network.is_new()
+        || situation.leader != situation.configuration.leader_order[0]
+        || (conditions.is_saturated() && arm.replication == Replication::Full)
+    {
+        return None;
+    }
+    let requests_per_s = conditions.requests_per_s;
+    Some(Sample {
+        subject: find_subject(situation, conditions, arm),
+        error_us: measure_error(situation, conditions, &predictor.replay_running_epoch())?,
+        wait_us: conditions.wait_us.into(),
+        requests_per_s,
+        // A return to a robust arm needs no token, so a pause of the load must not cause one.
+        min_requests_per_s: if arm.is_speculative() { requests_per_s / 2 } else { 0 },
+        is_conclusive: arm.needs_all_votes(),
+        // No protocol has fewer batches.
+        is_common: !arm.is_speculative() && conditions.get_link_permille() >= BUSY_PERMILLE,
+    })
 }
 
 impl LearnedPolicy {
@@ -45,207 +86,94 @@ impl LearnedPolicy {
         Self { ignores_rewards: true, ..Self::default() }
     }
 
-    pub fn get_leader_offset(&self, leader: ReplicaId) -> i64 {
-        self.table.estimate_offset(Factor::Leader(Some(leader)))
+    pub fn get_leader_residual(&self, leader: ReplicaId) -> i64 {
+        self.residuals.get_residual(Subject::Leader(leader), u32::MAX)
     }
 
-    /// Records a stall of `leaderless`, which costs a view timeout.
     pub fn record_stall(&mut self, situation: &Situation) -> Reason {
-        self.set_context(situation);
-        let stall_us = situation.configuration.view_timeout_us as i64;
-        Reason::RoundsStalled { suspension_us: self.table.record_stall(stall_us) }
+        self.residuals.select_context(situation.network, situation.input.ledger_time);
+        Reason::RoundsStalled { suspension_us: self.residuals.record_stall() }
     }
 
-    fn set_context(&mut self, situation: &Situation) {
-        let features: Features = situation.changes.features.unwrap_or_default();
-        self.table.set_context(
-            features,
-            situation.input.ledger_time,
-            estimate_round_cost(situation),
-        );
-        self.table.peak_requests_per_s = self.rewards.find_recurring_peak();
-    }
-
-    /// Returns whether the ending epoch is a sample.
-    fn learn_from_rewards(&mut self, situation: &Situation, model: &Model) -> bool {
-        if self.ignores_rewards {
-            return false;
+    fn estimate_residual(&self, running: Arm, arm: Arm, conditions: &Conditions) -> i64 {
+        let [running_us, own_us] = [running, arm].map(|arm| {
+            self.residuals.get_residual(Subject::Protocol(arm.protocol), conditions.requests_per_s)
+        });
+        if running.is_speculative() || conditions.cpu_permille < BUSY_PERMILLE {
+            return own_us;
         }
-        let is_sampled = self.rewards.record_epoch(situation, model);
-        let running = situation.get_running_action();
-        let is_significant = |rise_us: i64| 3 * rise_us > model.conditions.wait_us.into();
-        if let Some(comparison) = self.rewards.take_comparison(is_significant) {
-            self.table.record_comparison(&comparison);
-        } else if running.arm.needs_all_votes()
-            && let Some(rise_us) = self.rewards.take_rise()
-            && is_significant(rise_us)
-        {
-            self.table.record_rise(running, rise_us);
-        } else if running.arm.is_speculative()
-            && (self.table.has_measured(running) || self.selection.delays_trials(situation))
-            && let Some(error_us) = self.rewards.find_stationary_error()
-            && let rise_us = self.table.compute_unexplained_error(running, error_us)
-            && is_significant(rise_us)
-        {
-            // No trial will attribute this error, and a faulty member may have spoiled the last.
-            self.table.record_rise(running, rise_us);
-        }
-        is_sampled
+        // Only fewer messages relieve a busy CPU. Acks and header signatures remain.
+        let [running_count, own_count] = [running, arm].map(|arm| arm.get_message_percent() + 100);
+        own_us.max(running_us * own_count as i64 / running_count as i64)
     }
 
-    pub fn choose_action(&mut self, situation: &Situation) -> Choice {
-        let Some(model) = &situation.model else { return situation.keep_without_reports() };
-        // Faulty members can raise the upper bounds of their links at will, but not the lower ones.
-        let model = &model.use_lower_bounds();
-        self.set_context(situation);
-        let is_sampled = self.learn_from_rewards(situation, model);
-        let Self { table, rewards, selection, .. } = self;
-        if !situation.changes.demand.is_steady() || situation.have_rounds_stalled {
-            selection.dwell.release_once(situation.input.epoch);
-        }
-
-        let running = situation.get_running_action();
-        let error_us = rewards.active.find_latest_error();
-        let scores = Scores::new(situation, model, table, error_us);
-        let current = scores.score_arm(running.arm.apply_rules(situation.input));
-        let margin_us = scores.compute_margin(current);
-        let choice = (selection.continue_trial(situation, &scores, is_sampled, error_us))
-            .or_else(|| selection.choose_better_arm(situation, &scores, current, margin_us))
-            .or_else(|| {
-                let error_us = rewards.find_stationary_error()?;
-                let choice = selection.start_trial(situation, &scores, current, error_us)?;
-                rewards.start_trial(situation, Action { arm: choice.arm, leader: choice.leader });
-                Some(choice)
-            })
-            .unwrap_or(Choice::new(current.action, Reason::CurrentWins(current.export_score())));
-        Choice { scores: scores.candidates.iter().map(Candidate::export_score).collect(), ..choice }
-    }
-}
-
-impl Selection {
-    /// One member can raise the dwell time, so it must not keep a slow speculative arm. It still
-    /// bounds the switches, since each such departure needs a return, which waits.
-    fn permits_switch(&self, situation: &Situation, from: &Candidate, to: &Candidate) -> bool {
-        self.dwell.has_passed(situation.input.epoch)
-            || (from.action.arm.is_speculative() && !to.action.arm.is_speculative())
-    }
-
-    /// Returns whether the dwell times keep the running speculative arm from getting a trial.
-    fn delays_trials(&self, situation: &Situation) -> bool {
-        let (epoch, rules) = (situation.input.epoch, &situation.input.protocol_rules);
-        let is_switch_delayed = !self.dwell.has_passed(epoch)
-            && Arm::list_allowed(rules).into_iter().all(Arm::is_speculative);
-        self.trial.is_none() && (is_switch_delayed || !self.trial_dwell.has_passed(epoch))
-    }
-
-    /// Returns whether the rewards justify leaving a slow speculative arm for any other during the
-    /// dwell time. Faulty members can slow each in turn, so such switches have a rate limit.
-    fn permits_early_switch(
-        &self,
-        situation: &Situation,
-        from: &Candidate,
-        to: &Candidate,
-    ) -> bool {
-        from.action.arm.is_speculative()
-            && 3 * (from.error_us - to.error_us) > from.predicted_us + from.error_us
-            && !self.trial_dwell.exceeds_switch_rate(situation.input.epoch)
-    }
-
-    fn choose_better_arm(
+    pub fn choose_arm(
         &mut self,
         situation: &Situation,
-        scores: &Scores,
-        current: Candidate,
-        margin_us: i64,
-    ) -> Option<Choice> {
-        let is_forced = !scores.is_allowed(current.action);
-        let is_permitted = |other: &Candidate| {
-            is_forced
-                || self.permits_switch(situation, &current, other)
-                || self.permits_early_switch(situation, &current, other)
-        };
-        // If no switch is permitted, the best candidate's gains add up until one is.
-        let best =
-            scores.candidates.iter().min_by_key(|other| (!is_permitted(other), other.score_us))?;
-        let is_best_permitted = is_permitted(best);
-        let (epoch, gain_us) = (situation.input.epoch, current.score_us - best.score_us);
-        // The load chooses the replication mode, which must not disguise a reversal.
-        let [current_arm, best_arm] =
-            [current.action, best.action].map(|action| action.clear_mode().arm);
-        let mut reason = Reason::BestRemaining(best.export_score());
-        if !is_forced {
-            let is_confirmed =
-                self.dwell.confirm_gain(best_arm, gain_us, margin_us)? && is_best_permitted;
-            reason = Reason::CandidateWins {
-                winner: best.export_score(),
-                current: current.export_score(),
-                exceeds_margin: true,
-                is_confirmed,
+        conditions: &Conditions,
+        predictor: &Predictor,
+    ) -> Choice {
+        self.residuals.select_context(situation.network, situation.input.ledger_time);
+        if !self.ignores_rewards
+            && let Some(sample) = create_sample(situation, conditions, predictor)
+        {
+            self.residuals.record_sample(sample);
+        }
+        let running = situation.get_current_arm();
+        let score_arm = |arm: Arm| {
+            let predicted_us = predictor.predict_arm(arm).latency_us;
+            let penalty_us = if arm.is_leaderless() {
+                let stall_us = situation.configuration.view_timeout_us as i64;
+                stall_us * i64::from(self.residuals.has_recent_stall())
+            } else {
+                predicted_us * i64::from(!arm.has_concurrent_commit_paths()) * PENALTY_PERCENT / 100
             };
-            if !is_confirmed {
-                return Some(Choice::new(current.action, reason));
-            }
-            if !self.permits_switch(situation, &current, best) {
-                self.trial_dwell.charge_switch(epoch);
-            }
+            let score_us =
+                predicted_us + penalty_us + self.estimate_residual(running, arm, conditions);
+            arm.create_score(situation.leader, predicted_us as u64, score_us as u64)
+        };
+        let arms = Arm::list_allowed(&situation.input.protocol_rules).into_iter();
+        let scores = Vec::from_iter(arms.map(|arm| score_arm(situation.apply_mode(arm))));
+        let (arm, reason) = self.compare_scores(situation, conditions, &scores);
+        if arm != running {
+            self.hysteresis.record_switch(situation.input.epoch);
         }
-        self.dwell.record_switch(epoch, current_arm, best_arm);
-        Some(Choice::new(best.action, reason))
+        Choice { arm, reason, scores }
     }
 
-    fn start_trial(
+    fn compare_scores(
         &mut self,
         situation: &Situation,
-        scores: &Scores,
-        current: Candidate,
-        error_us: i64,
-    ) -> Option<Choice> {
-        let (epoch, baseline) = (situation.input.epoch, situation.get_compared_action());
-        if current.action != baseline || !self.trial_dwell.has_passed(epoch) {
-            return None;
-        }
-        let candidate = scores.find_trial(current, error_us, |other| {
-            self.permits_switch(situation, &current, other)
-        })?;
-        self.trial_dwell.extend_time(epoch);
-        self.trial = Some(Trial { baseline, last_epoch: epoch + MAX_TRIAL_EPOCHS });
-        let reason = Reason::TrialStarts {
-            candidate: candidate.export_score(),
-            current: current.export_measurement(error_us),
+        conditions: &Conditions,
+        scores: &[CandidateScore],
+    ) -> (Arm, Reason) {
+        let running = situation.get_current_arm();
+        let current = scores.iter().find(|score| Arm::from_score(score) == running);
+        // One member can empty the bucket, and must not keep a slow speculative arm that way. Every
+        // cycle of arms still has a switch that needs a token.
+        let is_permitted = |score: &CandidateScore| {
+            let arm = Arm::from_score(score);
+            current.is_none_or(|current| {
+                let is_urgent = 2 * current.score_us > 3 * score.score_us;
+                arm.has_concurrent_commit_paths()
+                    || (running.is_speculative() && !arm.is_speculative())
+                    || self.hysteresis.has_token(situation.input.epoch, is_urgent)
+            })
         };
-        Some(Choice::new(candidate.action, reason))
-    }
-
-    /// `error_us` is that of the running action, if it has been measured.
-    fn continue_trial(
-        &mut self,
-        situation: &Situation,
-        scores: &Scores,
-        is_sampled: bool,
-        error_us: Option<i64>,
-    ) -> Option<Choice> {
-        let (trial, running) = (self.trial.take()?, situation.get_running_action());
-        let continued = situation.get_compared_action();
-        let is_undisturbed = is_sampled && scores.is_allowed(continued);
-        // After a step, the load is not the one that called for the trial. The next epoch's may be.
-        let is_measured = error_us.is_some() && situation.changes.demand.is_steady();
-        if is_undisturbed && !is_measured && situation.input.epoch < trial.last_epoch {
-            self.trial = Some(trial);
-            return Some(Choice::new(continued, Reason::TrialAwaitsReports));
-        }
-        let mut baseline = scores.score_arm(trial.baseline.arm);
-        if !scores.is_allowed(baseline.action) || scores.table.has_compared(running, trial.baseline)
-        {
-            return None;
-        }
-        let leader = trial.baseline.leader;
-        if is_undisturbed && situation.ranking.is_eligible(leader) {
-            baseline = scores.score_action(Action { leader, ..baseline.action });
-        }
-        let reason = Reason::TrialMeasured {
-            candidate: scores.score_action(running).export_measurement(error_us.unwrap_or(0)),
-            baseline: baseline.export_score(),
+        let best = (scores.iter().min_by_key(|score| (!is_permitted(score), score.score_us)))
+            .expect("the consortium's rules allow at least one protocol");
+        let (best_arm, is_best_permitted) = (Arm::from_score(best), is_permitted(best));
+        let Some(current) = current.cloned() else {
+            return (best_arm, Reason::BestRemaining(best.clone()));
         };
-        Some(Choice::new(baseline.action, reason))
+        let gain_us = current.score_us as i64 - best.score_us as i64;
+        let margin_us = conditions.compute_margin(best.predicted_us as i64);
+        let candidate = (best.protocol, best.waits_for_fast_path);
+        let Some(has_gained) = self.hysteresis.confirm_gain(candidate, gain_us, margin_us) else {
+            return (running, Reason::CurrentWins(current));
+        };
+        let (winner, is_confirmed) = (best.clone(), has_gained && is_best_permitted);
+        let reason = Reason::CandidateWins { winner, current, exceeds_margin: true, is_confirmed };
+        (if is_confirmed { best_arm } else { running }, reason)
     }
 }

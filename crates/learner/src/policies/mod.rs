@@ -1,13 +1,9 @@
 //! The policies. Each picks an arm; everything else is shared.
 
 mod forest;
-mod latency_table;
 mod learned;
-mod priors;
-mod reward_history;
-mod rewards;
-mod scores;
-mod ungrouped_rewards;
+mod predictions;
+mod residuals;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
@@ -17,12 +13,14 @@ use wulan_types::{
 
 use crate::arm::Arm;
 use crate::capacity::Capacity;
-use crate::features::Changes;
-use crate::model::Model;
+use crate::network::Network;
 use crate::ranking::Ranking;
+use crate::replay::Replay;
 use crate::reports::ReportTable;
+use crate::tuning::Tuning;
 use forest::ForestPolicy;
 use learned::LearnedPolicy;
+pub(crate) use predictions::Predictor;
 
 /// A de Bruijn sequence of indexes into [`ProtocolKind::ALL`]: each ordered pair is adjacent once.
 const ROTATION: [usize; ProtocolKind::ALL.len().pow(2)] = [
@@ -31,20 +29,6 @@ const ROTATION: [usize; ProtocolKind::ALL.len().pow(2)] = [
 ];
 /// The same for [`Replication::ALL`].
 const MODE_ROTATION: [usize; Replication::ALL.len().pow(2)] = [0, 0, 1, 1];
-
-/// What a policy chooses.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Action {
-    pub arm: Arm,
-    pub leader: ReplicaId,
-}
-
-impl Action {
-    /// Returns the action in `full` replication, to compare it whatever mode the load has chosen.
-    fn clear_mode(self) -> Self {
-        Self { arm: Arm { replication: Replication::Full, ..self.arm }, ..self }
-    }
-}
 
 /// What a policy may use in one decision.
 pub(crate) struct Situation<'a> {
@@ -56,16 +40,17 @@ pub(crate) struct Situation<'a> {
     /// The members whose report no earlier decision has seen.
     pub new_reporters: &'a [usize],
     /// `None` without a quorum of reports.
-    pub model: Option<Model<'a>>,
+    pub replay: Option<Replay<'a>>,
     pub ranking: &'a Ranking<'a>,
     /// The current leader, or its successor if it failed.
     pub leader: ReplicaId,
     /// The latency that each member has added as the leader, beyond that of its links.
-    pub leader_offsets_us: Vec<i64>,
+    pub leader_residuals_us: Vec<i64>,
     pub capacity: &'a Capacity,
-    pub changes: Changes,
-    /// The load in the previous decision that had a quorum of reports.
-    pub previous_requests_per_s: u32,
+    pub tuning: &'a Tuning,
+    pub network: Network,
+    /// Reports from this epoch on have measured the running arm and leader.
+    pub first_epoch_of_action: Epoch,
     /// Whether an alarm, a view change or a slow leader disturbed the epoch.
     pub has_failures: bool,
     /// Whether a lane was late under `leaderless`, or a leader had to take over.
@@ -86,40 +71,20 @@ impl Situation<'_> {
         self.apply_mode(Arm::from_configuration(self.configuration))
     }
 
-    fn get_running_action(&self) -> Action {
-        let leader = self.configuration.leader_order[0];
-        Action { arm: Arm::from_configuration(self.configuration), leader }
-    }
-
-    /// Returns the running action as a trial sees it. A change of the replication mode disturbs a
-    /// trial, unless it follows a step of the load, since it then recurs with that step.
-    fn get_compared_action(&self) -> Action {
-        let running = self.get_running_action();
-        match self.changes.demand.is_steady() {
-            true => running,
-            false => Action { arm: self.get_current_arm(), ..running },
-        }
-    }
-
-    fn create_choice(&self, arm: Arm, reason: Reason) -> Choice {
-        Choice::new(Action { arm, leader: self.leader }, reason)
-    }
-
     fn keep_without_reports(&self) -> Choice {
-        self.create_choice(self.get_current_arm(), Reason::NoReportQuorum)
+        Choice::new(self.get_current_arm(), Reason::NoReportQuorum)
     }
 }
 
 pub(crate) struct Choice {
     pub arm: Arm,
-    pub leader: ReplicaId,
     pub reason: Reason,
     pub scores: Vec<CandidateScore>,
 }
 
 impl Choice {
-    fn new(Action { arm, leader }: Action, reason: Reason) -> Self {
-        Self { arm, leader, reason, scores: Vec::new() }
+    fn new(arm: Arm, reason: Reason) -> Self {
+        Self { arm, reason, scores: Vec::new() }
     }
 
     /// Returns the consortium's rule where it forces the protocol, and otherwise the policy's reason.
@@ -206,22 +171,25 @@ impl PolicyState {
         situation.have_rounds_stalled.then(|| policy.record_stall(situation))
     }
 
-    pub fn get_leader_offset(&self, leader: ReplicaId) -> i64 {
-        if let Self::Learned(policy) = self { policy.get_leader_offset(leader) } else { 0 }
+    pub fn get_leader_residual(&self, leader: ReplicaId) -> i64 {
+        if let Self::Learned(policy) = self { policy.get_leader_residual(leader) } else { 0 }
     }
 
-    pub fn choose_action(&mut self, situation: &Situation) -> Choice {
+    pub fn choose_arm(&mut self, situation: &Situation, predictor: Option<&Predictor>) -> Choice {
         match self {
-            Self::Fixed(arm) => situation.create_choice(*arm, Reason::FixedPolicy),
-            Self::FixedAuto(arm) => {
-                situation.create_choice(situation.apply_mode(*arm), Reason::FixedPolicy)
-            }
+            Self::Fixed(arm) => Choice::new(*arm, Reason::FixedPolicy),
+            Self::FixedAuto(arm) => Choice::new(situation.apply_mode(*arm), Reason::FixedPolicy),
             Self::Rotate => {
                 let arm = get_rotation_arm(situation.input.epoch.saturating_add(1));
-                situation.create_choice(arm, Reason::Rotation)
+                Choice::new(arm, Reason::Rotation)
             }
-            Self::Forest(policy) => policy.choose_action(situation),
-            Self::Learned(policy) => policy.choose_action(situation),
+            Self::Forest(policy) => policy.choose_arm(situation),
+            Self::Learned(policy) => match situation.replay.zip(predictor) {
+                Some((replay, predictor)) => {
+                    policy.choose_arm(situation, replay.conditions, predictor)
+                }
+                None => situation.keep_without_reports(),
+            },
         }
     }
 }

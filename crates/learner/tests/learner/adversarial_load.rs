@@ -95,11 +95,10 @@ fn inconclusive_trials_cannot_keep_a_slow_speculative_protocol() {
     }
 }
 
-/// Known issue: `journal/bugs/b245-load-during-trials.md`.
 #[test]
-#[should_panic(expected = "the slow protocol stays")]
 fn load_that_pauses_only_in_trials_cannot_keep_a_slow_robust_protocol() {
-    assert_slow_protocol_ends(&[Zyzzyva, Pbft], PAUSE_IN_TRIALS, 30);
+    assert_slow_protocol_ends(&[Zyzzyva, Pbft], PAUSE_IN_TRIALS, 12);
+    assert_slow_protocol_ends(&[Zyzzyva, Pbft], SATURATION_IN_TRIALS, 12);
 }
 
 /// The members change the load, and the delay of whichever protocol runs, every `period` epochs.

@@ -221,20 +221,21 @@ fn remote_lane_stays_active_and_at_most_f_lanes_are_dropped() {
 }
 
 #[test]
-fn slow_lane_ends_leaderless_in_one_decision_until_it_recovers_or_carries_nothing() {
+fn slow_lane_ends_leaderless_in_one_decision_until_it_recovers_or_its_member_votes_late() {
     let mut fixture = create_fixture(Policy::Learned, REGIONAL);
-    let delay_member = |_, report: &mut Report| {
+    let next = &fixture.run_altered_epochs(1, |_, report| report.round_lag_us[12] = u32::MAX)[0];
+    assert!(!is_leaderless(next));
+    // The member seems correct, and its bank would have to forward.
+    let epochs = fixture.run_epochs(10);
+    assert!(epochs.iter().all(|epoch| is_leaderless(epoch) == epoch.active_lanes.contains(&12)));
+    assert!(!is_leaderless(&epochs[3]) && is_leaderless(&epochs[9]));
+
+    let epochs = fixture.run_altered_epochs(30, |_, report| {
         (report.round_lag_us[12], report.vote_lag_us[12]) = (80_000, 80_000);
         report.tail_latency_us += 25_000;
-    };
-    assert!(!fixture.run_altered_epochs(30, delay_member).iter().any(is_leaderless));
-    for _ in 0..3 {
-        let mut input = fixture.create_input(delay_member);
-        input.lane_request_counts[12] = 0;
-        fixture.learner.decide(&input);
-    }
-    assert!(is_leaderless(fixture.get_configuration()));
-    assert_eq!(fixture.get_configuration().list_inactive_lanes(), [12]);
+    });
+    assert!(epochs.iter().all(|epoch| epoch.list_inactive_lanes() == [12]));
+    assert!(!is_leaderless(&epochs[0]) && is_leaderless(&epochs[29]));
     let next = &fixture.run_epochs(1)[0];
     assert!(is_leaderless(next) && next.list_inactive_lanes().is_empty());
 }

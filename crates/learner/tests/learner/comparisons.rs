@@ -62,20 +62,21 @@ fn overload_while_ten_members_catch_up_is_not_charged_to_the_running_arm() {
 }
 
 #[test]
-fn rewards_correct_the_prior_of_leaderless_and_model_ignores_them() {
+fn rewards_correct_the_replay_of_leaderless_and_model_ignores_them() {
     for (policy, overhead_us, expected) in [
         (Policy::Learned, 0, ProtocolKind::Leaderless),
         (Policy::Learned, 60_000, ProtocolKind::Zyzzyva),
-        (Policy::Model, 0, ProtocolKind::Zyzzyva),
+        (Policy::Model, 60_000, ProtocolKind::Leaderless),
     ] {
         let mut fixture = Fixture::new(policy, Network::Uniform { round_trip_ms: 56 });
         for epoch in 0..200 {
-            // What was learned under one load is the prior under the next.
+            // What was learned under one load holds under a higher one.
             fixture.requests_per_s = if epoch < 100 { 5_000 } else { 40_000 };
             let protocol = fixture.get_configuration().protocol;
             assert!(epoch < 10 || protocol == expected, "{policy}: {protocol} in epoch {epoch}");
             let delay_ms = overhead_us / 1_000 * u32::from(protocol == ProtocolKind::Leaderless);
-            run_shared_delays(&mut fixture, &[delay_ms], &[]);
+            // The reported jitter of 5 ms costs every protocol about ten times that.
+            run_shared_delays(&mut fixture, &[50 + delay_ms], &[]);
         }
     }
 }
@@ -135,16 +136,18 @@ fn colluders_cannot_lower_a_limit_or_hide_an_overload() {
 }
 
 #[test]
-fn busy_leader_is_replaced_only_if_the_terminals_wait_longer_under_it() {
-    let overheads: [fn(&EpochConfiguration) -> u32; 2] =
-        [|_| 25_000, |configuration| 25_000 * u32::from(configuration.leader_order[0] == 0)];
-    for (get_overhead_us, is_kept) in overheads.into_iter().zip([true, false]) {
+fn busy_leader_is_replaced_once_and_only_if_the_terminals_wait_longer_than_replayed() {
+    let overheads: [fn(&EpochConfiguration) -> u32; 3] =
+        [|_| 0, |_| 25_000, |configuration| 25_000 * u32::from(configuration.leader_order[0] == 0)];
+    for (get_overhead_us, is_kept) in overheads.into_iter().zip([true, false, false]) {
         let mut fixture = Fixture::create_with_leader(Policy::Learned, NEAR);
         fixture.get_overhead_us = get_overhead_us;
         let epochs = fixture.run_altered_epochs(100, |member, report| {
             report.cpu_permille = if member == 0 { 900 } else { 300 };
         });
-        assert!(epochs[12..].iter().all(|epoch| (epoch.leader_order[0] == 0) == is_kept));
+        let leader = epochs[12].leader_order[0];
+        assert_eq!(leader == 0, is_kept);
+        assert!(epochs[12..].iter().all(|epoch| epoch.leader_order[0] == leader));
     }
 }
 

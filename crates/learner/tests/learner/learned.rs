@@ -80,7 +80,10 @@ fn sabotaged_fast_path_is_left_at_once() {
     assert_eq!(fixture.run_epochs(20)[19].protocol, ProtocolKind::Sbft);
     fixture.get_overhead_us =
         |configuration| if configuration.protocol == ProtocolKind::Sbft { 300_000 } else { 60_000 };
-    assert!(fixture.run_epochs(20).iter().all(|epoch| epoch.protocol != ProtocolKind::Sbft));
+    for _ in 0..20 {
+        let decision = fixture.decide_with(|_| {}).decision;
+        assert_ne!(decision.configuration.protocol, ProtocolKind::Sbft, "{decision:?}");
+    }
 }
 
 #[test]
@@ -263,7 +266,13 @@ fn fewer_than_a_quorum_of_reports_change_nothing() {
     );
 }
 
-/// The colluders' lanes are inactive, so their requests count against `leaderless` only.
+/// Makes `lane` inactive. Its bank counts in the scores only while it `has_timely_votes`.
+fn delay_lane(report: &mut Report, lane: usize, has_timely_votes: bool) {
+    report.round_lag_us[lane] = 140_000;
+    report.vote_lag_us[lane] = if has_timely_votes { 0 } else { 140_000 };
+}
+
+/// The colluders' lanes are inactive, and their banks count against `leaderless` only.
 #[test]
 fn members_that_load_only_leaderless_epochs_cannot_make_the_protocol_thrash() {
     for colluders in [&COLLUDERS[..1], &COLLUDERS] {
@@ -271,12 +280,12 @@ fn members_that_load_only_leaderless_epochs_cannot_make_the_protocol_thrash() {
         fixture.requests_per_s = 2_000;
         let mut epochs = Vec::new();
         for _ in 0..1_000 {
+            let is_leaderless = fixture.get_configuration().protocol == ProtocolKind::Leaderless;
             let mut input = fixture.create_input(|_, report| {
                 for &lane in colluders {
-                    (report.round_lag_us[lane], report.vote_lag_us[lane]) = (140_000, 140_000);
+                    delay_lane(report, lane, is_leaderless);
                 }
             });
-            let is_leaderless = fixture.get_configuration().protocol == ProtocolKind::Leaderless;
             for &lane in colluders {
                 input.lane_request_counts[lane] = 3_000 * u32::from(is_leaderless);
                 input.request_count += 3_000 * u64::from(is_leaderless);
@@ -309,7 +318,7 @@ fn count_slow_leaderless_epochs(
             break;
         }
         let mut input = fixture.create_input(|_, report| {
-            (report.round_lag_us[lane], report.vote_lag_us[lane]) = (140_000, 140_000);
+            delay_lane(report, lane, is_leaderless && lane_request_count > 0 && epoch < 140);
         });
         input.lane_request_counts[lane] = lane_request_count * u32::from(is_leaderless);
         input.request_count += u64::from(input.lane_request_counts[lane]);
@@ -400,7 +409,7 @@ fn leaderless_that_slows_down_during_a_long_dwell_time_is_left_within_five_epoch
                 protocols.push(protocol);
             }
             let mut input = fixture.create_input(|_, report| {
-                (report.round_lag_us[lane], report.vote_lag_us[lane]) = (140_000, 140_000);
+                delay_lane(report, lane, is_leaderless && epoch < 140);
             });
             input.lane_request_counts[lane] = 3_000 * u32::from(is_leaderless && epoch < 140);
             input.request_count += u64::from(input.lane_request_counts[lane]);
@@ -438,8 +447,8 @@ fn slowdown_that_ends_during_its_trial_does_not_hide_the_next() {
     }
 }
 
-/// `leaderless` is the best protocol unless the colluders' inactive lanes carry requests. The load of
-/// those requests also calls for coded replication.
+/// `leaderless` is the best protocol unless the colluders' inactive lanes count. The load of
+/// their requests also calls for coded replication.
 #[test]
 fn members_whose_load_also_changes_the_replication_mode_cannot_make_the_protocol_thrash() {
     let mut fixture = Fixture::new(Policy::Learned, Network::Uniform { round_trip_ms: 60 });
@@ -450,7 +459,7 @@ fn members_whose_load_also_changes_the_replication_mode_cannot_make_the_protocol
         fixture.requests_per_s = if is_leaderless { 40_000 } else { 2_000 };
         let mut input = fixture.create_input(|_, report| {
             for lane in COLLUDERS {
-                (report.round_lag_us[lane], report.vote_lag_us[lane]) = (140_000, 140_000);
+                delay_lane(report, lane, is_leaderless);
             }
         });
         for lane in COLLUDERS {

@@ -1,0 +1,351 @@
+//! Replays blocks over the reported delays: for each step, when each member has the messages
+//! that it waits for.
+
+use wulan_types::{
+    DecisionInput, EpochConfiguration, Micros, ProtocolKind, ReplicaId, Report, TipMode,
+    get_fault_bound, get_quorum,
+};
+
+use crate::arm::Arm;
+use crate::conditions::Conditions;
+use crate::links::DelayMatrix;
+use crate::reports::{MAX_DELAY_US, ReportTable};
+use crate::statistics::{compute_median, select_rank};
+
+/// Decoding, verifying and signing in one protocol step.
+const STEP_PROCESSING_US: u32 = 300;
+
+/// The quantiles 1/64, 3/64 and so on of an exponential distribution whose mean is 64.
+const DELAY_QUANTILES: [u32; 32] = [
+    1, 3, 5, 7, 10, 12, 15, 17, 20, 23, 25, 28, 32, 35, 39, 42, 46, 51, 55, 60, 65, 71, 78, 85, 93,
+    102, 113, 126, 142, 163, 196, 266,
+];
+/// Every step uses all quantiles, so few blocks suffice.
+const BLOCK_COUNT: usize = 3;
+/// Keeps every sum of sampled delays within `u32`.
+const MAX_MEAN_DELAY_US: u32 = 1_000_000;
+
+/// A time for each member, in microseconds. No sum of clipped delays overflows it.
+pub(crate) type Times = Vec<u32>;
+
+/// The random delays of one block. The default has none.
+#[derive(Clone, Copy, Default)]
+struct Jitter {
+    /// The means for a vote and for a batch.
+    vote_us: u32,
+    batch_us: u32,
+    block_index: usize,
+}
+
+#[derive(Clone, Copy)]
+enum Step {
+    Batch,
+    Prepare,
+    Commit,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Replay<'a> {
+    pub conditions: &'a Conditions,
+    pub delays: &'a DelayMatrix,
+    /// How much later than its links explain each member votes.
+    pub voter_delays_us: &'a [u32],
+    active_lanes: &'a [ReplicaId],
+    fast_path_wait_us: u32,
+    jitter: Jitter,
+}
+
+/// Blocks that all arms share up to their first votes, so that no arm wins by its samples.
+pub(crate) struct SampledBlocks<'a> {
+    /// The first rounds are those with a leader and without one.
+    blocks: [(Replay<'a>, [FirstRound; 2]); BLOCK_COUNT],
+}
+
+impl SampledBlocks<'_> {
+    /// Returns each bank's mean of [`Replay::predict_latencies`].
+    pub fn predict_latencies(&self, arm: Arm) -> [Times; 2] {
+        let mut means = [(); 2].map(|()| vec![0; self.blocks[0].0.get_size()]);
+        for (replay, rounds) in &self.blocks {
+            let latencies =
+                replay.predict_latencies(arm, &rounds[usize::from(arm.is_leaderless())]);
+            for (mean, latency) in means.iter_mut().flatten().zip(latencies.iter().flatten()) {
+                *mean += latency / BLOCK_COUNT as u32;
+            }
+        }
+        means
+    }
+}
+
+/// Returns the tail of a request's wait for its batch, and under a leader also for a proposal.
+pub(crate) fn predict_timer_wait(arm: Arm, interval_us: Micros) -> u32 {
+    let interval_us = interval_us.min(MAX_DELAY_US.into()) as u32;
+    if arm.is_leaderless() { interval_us } else { interval_us * 3 / 2 }
+}
+
+/// The first round of votes. Times are since the proposal, or without a leader since the sealing.
+pub(crate) struct FirstRound {
+    leader_order: Vec<usize>,
+    /// When each member sends its vote.
+    pub voted_at: Times,
+    /// When each member has a quorum of votes.
+    pub prepared_at: Times,
+}
+
+impl<'a> Replay<'a> {
+    /// Creates a replay without jitter, over the links' upper bounds.
+    pub fn new(
+        conditions: &'a Conditions,
+        voter_delays_us: &'a [u32],
+        active_lanes: &'a [ReplicaId],
+        fast_path_wait_us: Micros,
+    ) -> Self {
+        Self {
+            conditions,
+            delays: &conditions.links.upper,
+            voter_delays_us,
+            active_lanes,
+            fast_path_wait_us: fast_path_wait_us.min(MAX_DELAY_US.into()) as u32,
+            jitter: Jitter::default(),
+        }
+    }
+
+    /// A batch passes two hosts' verifiers and disks, and the part of `link_queueing_us` that
+    /// differs between lanes.
+    pub fn sample_blocks(
+        &self,
+        leader_order: &[ReplicaId],
+        host_jitter_us: u32,
+        link_queueing_us: u64,
+    ) -> SampledBlocks<'a> {
+        let vote_us = host_jitter_us.min(MAX_MEAN_DELAY_US);
+        let batch_us = 2 * vote_us + (link_queueing_us / 6).min(MAX_MEAN_DELAY_US.into()) as u32;
+        let sample_block = |block_index| {
+            let replay = Self { jitter: Jitter { vote_us, batch_us, block_index }, ..*self };
+            let arms = [ProtocolKind::Zyzzyva, ProtocolKind::Leaderless].map(Arm::from_protocol);
+            (replay, arms.map(|arm| replay.predict_first_round(arm, leader_order)))
+        };
+        SampledBlocks { blocks: std::array::from_fn(sample_block) }
+    }
+
+    /// Deals evenly spaced quantiles to the members, in an order that depends on the step and the
+    /// block. It is the same in every epoch, so that only the reports change a score.
+    fn sample_delay(&self, step: Step, member: usize, mean_us: u32) -> u32 {
+        // Primes above `MAX_REPLICAS` permute any number of members.
+        let (stride, size) = ([131, 137, 149][step as usize], self.get_size());
+        let offset = self.jitter.block_index * (step as usize + 1) * size / (BLOCK_COUNT + 1);
+        let rank = (member * stride + offset) % size;
+        mean_us * DELAY_QUANTILES[(2 * rank + 1) * DELAY_QUANTILES.len() / (2 * size)] / 64
+    }
+
+    pub fn use_lower_bounds(&self) -> Self {
+        Self { delays: &self.conditions.links.lower, ..*self }
+    }
+
+    fn get_size(&self) -> usize {
+        self.delays.get_size()
+    }
+
+    fn get_step_time(&self) -> u32 {
+        self.conditions.sync_us + STEP_PROCESSING_US
+    }
+
+    /// Returns when `receiver` has `count` of the messages that members send at `sent_at`.
+    fn gather_at(&self, sent_at: &[u32], receiver: usize, count: usize) -> u32 {
+        let mut arrivals = [0; wulan_types::MAX_REPLICAS];
+        let arrivals = &mut arrivals[..sent_at.len()];
+        for ((arrival, sent), delay) in
+            arrivals.iter_mut().zip(sent_at).zip(self.delays.get_row(receiver))
+        {
+            *arrival = sent + delay;
+        }
+        if count == arrivals.len() {
+            return arrivals.iter().copied().max().unwrap_or(0);
+        }
+        select_rank(arrivals, count)
+    }
+
+    fn gather_everywhere(&self, sent_at: &[u32], count: usize) -> Times {
+        (0..self.get_size()).map(|receiver| self.gather_at(sent_at, receiver, count)).collect()
+    }
+
+    fn broadcast_from(&self, sender: usize, sent_at: u32) -> Times {
+        self.delays.get_row(sender).iter().map(|delay| sent_at + delay).collect()
+    }
+
+    fn add_voting_time(&self, step: Step, received_at: &[u32]) -> Times {
+        let compute_vote_time = |(voter, received): (usize, &u32)| {
+            received
+                + self.get_step_time()
+                + self.voter_delays_us[voter].saturating_sub(self.jitter.vote_us)
+                + self.sample_delay(step, voter, self.jitter.vote_us)
+        };
+        received_at.iter().enumerate().map(compute_vote_time).collect()
+    }
+
+    /// Returns the tail cost of loss for a step that needs all of `message_count` messages. Lossy
+    /// links send them twice. A failure rate of 1% puts a whole retransmission into p99.
+    fn compute_loss_penalty(&self, message_count: usize) -> u32 {
+        let loss_ppm = u64::from(self.conditions.loss_ppm);
+        let failure_ppm = (loss_ppm * loss_ppm / 1_000_000 * message_count as u64).min(10_000);
+        (u64::from(self.conditions.least_round_trip_us) * failure_ppm / 10_000) as u32
+    }
+
+    /// Returns the voter delay that a quorum does not exceed, so f members cannot raise it at will.
+    pub fn compute_host_jitter(&self) -> u32 {
+        select_rank(&mut self.voter_delays_us.to_vec(), get_quorum(self.get_size()))
+    }
+
+    /// Returns when each member holds a round of every active lane. A slow member seals its rounds
+    /// early, so its delay affects only its own requests, as under a leader.
+    fn predict_complete_rounds(&self) -> Times {
+        let lanes = self.active_lanes.iter().map(|&lane| usize::from(lane));
+        let batches = Vec::from_iter(
+            lanes.map(|lane| (lane, self.sample_delay(Step::Batch, lane, self.jitter.batch_us))),
+        );
+        let compute_last_arrival = |voter: usize| {
+            let delays = self.delays.get_row(voter);
+            batches.iter().map(|&(lane, sent_at)| sent_at + delays[lane]).max().unwrap_or(0)
+        };
+        (0..self.get_size()).map(compute_last_arrival).collect()
+    }
+
+    /// The result is the same for all arms with a leader.
+    pub fn predict_first_round(&self, arm: Arm, leader_order: &[ReplicaId]) -> FirstRound {
+        let leader_order: Vec<_> = leader_order.iter().map(|&id| usize::from(id)).collect();
+        let voted_at = match arm.is_leaderless() {
+            true => self.add_voting_time(Step::Prepare, &self.predict_complete_rounds()),
+            false => self.add_voting_time(Step::Prepare, self.delays.get_row(leader_order[0])),
+        };
+        let prepared_at = self.gather_everywhere(&voted_at, get_quorum(self.get_size()));
+        FirstRound { leader_order, voted_at, prepared_at }
+    }
+
+    /// Returns when each member commits, after the proposal.
+    fn predict_commits(&self, arm: Arm, round: &FirstRound) -> Times {
+        let quorum = get_quorum(self.get_size());
+        let predict_two_rounds = || {
+            self.gather_everywhere(&self.add_voting_time(Step::Commit, &round.prepared_at), quorum)
+        };
+        match arm.protocol {
+            ProtocolKind::Pbft | ProtocolKind::Prime => predict_two_rounds(),
+            ProtocolKind::Zyzzyva | ProtocolKind::Leaderless => {
+                let wait = if arm.waits_for_fast_path { self.fast_path_wait_us } else { 0 };
+                let sender_count = if arm.is_leaderless() { self.active_lanes.len() } else { 1 };
+                let penalty = self.compute_loss_penalty(sender_count * self.get_size());
+                let fast_commits = self.gather_everywhere(&round.voted_at, self.get_size());
+                (fast_commits.iter().zip(predict_two_rounds()))
+                    .map(|(fast, slow)| (fast + penalty).min(slow + wait))
+                    .collect()
+            }
+            ProtocolKind::Sbft => self.predict_collected_commits(round),
+            ProtocolKind::CheapBft => self.predict_active_commits(round),
+            ProtocolKind::HotStuff2 => {
+                // A batch waits up to one round for a proposal, and commits two rounds after it.
+                let leader = self.find_worst_rotating_member(round);
+                let voted_at = self.add_voting_time(Step::Prepare, self.delays.get_row(leader));
+                let round_time = self.gather_at(&voted_at, leader, quorum) + self.get_step_time();
+                self.broadcast_from(leader, 3 * round_time + self.compute_loss_penalty(3))
+            }
+        }
+    }
+
+    /// The tail of a rotating role comes from its least central member.
+    fn find_worst_rotating_member(&self, round: &FirstRound) -> usize {
+        let members = round.leader_order[..get_quorum(self.get_size())].iter().copied();
+        members
+            .max_by_key(|&member| (self.conditions.quorum_round_trips_us[member], member))
+            .unwrap_or(0)
+    }
+
+    fn predict_collected_commits(&self, round: &FirstRound) -> Times {
+        let (collector, size) = (self.find_worst_rotating_member(round), self.get_size());
+        let fast_at =
+            self.gather_at(&round.voted_at, collector, size) + self.compute_loss_penalty(2 * size);
+        let prepared_at = round.prepared_at[collector] + self.get_step_time();
+        let voted_at =
+            self.add_voting_time(Step::Commit, &self.broadcast_from(collector, prepared_at));
+        let slow_at = self.gather_at(&voted_at, collector, get_quorum(size));
+        let sent_at = fast_at.min(slow_at + self.fast_path_wait_us) + self.get_step_time();
+        self.broadcast_from(collector, sent_at)
+    }
+
+    fn predict_active_commits(&self, round: &FirstRound) -> Times {
+        let quorum = get_quorum(self.get_size());
+        let gather_active = |sent_at: &[u32]| -> Times {
+            let compute_last_arrival = |receiver: usize| {
+                let delays = self.delays.get_row(receiver);
+                let active = round.leader_order[..quorum].iter();
+                active.map(|&member| sent_at[member] + delays[member]).max().unwrap_or(0)
+            };
+            let penalty = self.compute_loss_penalty(quorum * quorum);
+            (0..self.get_size()).map(|receiver| compute_last_arrival(receiver) + penalty).collect()
+        };
+        gather_active(&self.add_voting_time(Step::Commit, &gather_active(&round.voted_at)))
+    }
+
+    /// Returns each bank's time from the sealing of a batch to its block's certificate, without
+    /// early receipts and with them.
+    pub fn predict_latencies(&self, arm: Arm, round: &FirstRound) -> [Times; 2] {
+        let committed_at = self.predict_commits(arm, round);
+        let signed_at = self.gather_everywhere(&committed_at, get_fault_bound(self.get_size()) + 1);
+        let latencies = (0..self.get_size()).map(|bank| {
+            // The owner, each voter twice and the signers each sync once.
+            let early_us = self.predict_inclusion(arm, bank, round.leader_order[0])
+                + committed_at[bank]
+                + 4 * self.get_step_time();
+            (early_us + signed_at[bank].saturating_sub(committed_at[bank]), early_us)
+        });
+        latencies.collect::<(Times, Times)>().into()
+    }
+
+    /// Returns how long a batch of `lane` takes to enter a proposal or a round.
+    fn predict_inclusion(&self, arm: Arm, lane: usize, leader: usize) -> u32 {
+        if arm.is_leaderless() {
+            let is_forwarded = !self.active_lanes.contains(&(lane as ReplicaId));
+            return if is_forwarded { self.delays.compute_quorum_round_trip(lane) } else { 0 };
+        }
+        let delays = self.delays.get_row(lane);
+        let available_at = match arm.tip_mode {
+            TipMode::Optimistic => delays[leader],
+            TipMode::Certified => self.gather_at(delays, leader, get_quorum(self.get_size())),
+        };
+        available_at + self.get_step_time() + self.jitter.batch_us + self.jitter.vote_us
+    }
+
+    /// Returns each bank's latency under `configuration`.
+    fn replay_configuration(&self, configuration: &EpochConfiguration) -> Times {
+        let arm = Arm::from_configuration(configuration);
+        let round = self.predict_first_round(arm, &configuration.leader_order);
+        let latencies =
+            &self.predict_latencies(arm, &round)[usize::from(configuration.has_early_receipts)];
+        let timer_us = predict_timer_wait(arm, configuration.block_interval_us);
+        latencies.iter().map(|latency_us| latency_us + timer_us).collect()
+    }
+
+    pub fn predict_median_latency(&self, configuration: &EpochConfiguration) -> u32 {
+        compute_median(self.replay_configuration(configuration))
+    }
+}
+
+/// Returns the replay's latency of the worst bank under `configuration`, without queueing, given one
+/// report for each member. Returns `None` without a quorum of reports, or if the sizes differ.
+pub fn predict_latency(reports: &[Report], configuration: &EpochConfiguration) -> Option<Micros> {
+    let replica_count = reports.len();
+    let EpochConfiguration { leader_order, active_lanes, .. } = configuration;
+    let is_valid = (wulan_types::MIN_REPLICAS..=wulan_types::MAX_REPLICAS).contains(&replica_count)
+        && leader_order.len() == replica_count
+        && leader_order
+            .iter()
+            .chain(active_lanes)
+            .all(|&member| usize::from(member) < replica_count);
+    if !is_valid {
+        return None;
+    }
+    let conditions =
+        Conditions::from_reports(&ReportTable::from_reports(reports), &DecisionInput::default())?;
+    let no_delays = vec![0; replica_count];
+    let replay =
+        Replay::new(&conditions, &no_delays, active_lanes, configuration.fast_path_wait_us);
+    let banks = replay.replay_configuration(configuration).into_iter().zip(&conditions.is_live);
+    banks.filter(|(_, is_live)| **is_live).map(|(latency_us, _)| latency_us.into()).max()
+}
