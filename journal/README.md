@@ -160,3 +160,5 @@ time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs) has
 - [Keeping the archive complete](archive-and-scrub.md)
 - [Payment references](payment-references.md)
 - [One rule for reruns of a payment file](payment-file-reruns.md)
+
+[Two prototypes that are not in the product](unfinished-prototypes.md) have their results and commits on one page.

@@ -21,3 +21,9 @@ against a large cost and shows nothing finer. The rate was a mistake too: it lie
 
 `instant-payments.toml` was started once beside builds and a sweep, at a load average of 140 to 170. Its tables grew by only about 27,000 records a second, so it was stopped after
 five minutes. It needs an idle machine.
+
+## Three lifetimes of instant payments
+
+At e99b4fe, four replicas ran `instant-payments.toml --retention-s 60` once, on tmpfs and before encryption. They saved 62,013 requests a second and refused none, and all 56.4 million
+receipts passed the check. p99 was 1,090, 108 and 82 ms in the three lifetimes; the first ran beside the test suite. In the last two, replica 0 held 18.14 to 18.15 million records,
+1,540 MB of memory and 4.6 to 5.2 GB of disk.
