@@ -20,9 +20,14 @@ fn start_short_lifetimes(path: &Path) -> Testnet {
 }
 
 fn wait_for_expiry(path: &Path, bank: usize, table: &str) {
+    // A status can be older than the records.
+    let receipt = &run_wulan(path, "balance 0-1", 0)["receipt"];
+    let height = receipt["certificate"]["header"]["height"].as_u64().unwrap();
     wait_until("the records have expired", || {
         run_wulan(path, "balance 0-1", 0);
-        run_wulan(path, "status --home bank-0", 0)["members"][bank][table]["held_count"] == 0
+        let status = run_wulan(path, "status --home bank-0", 0);
+        status["certified_height"].as_u64().unwrap() >= height
+            && status["members"][bank][table]["held_count"] == 0
     });
 }
 
