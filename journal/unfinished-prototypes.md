@@ -26,3 +26,8 @@ simulated at n = 31 before its last edits, with one seed and about 49 samples fo
 | Worst regret | 2.34 | 1.33 | 9.19 |
 
 The targets are 1.04 and 1.15. Neither the hub nor 200 ms is traced. Three tests fail, and its test of a busy leader is weaker than the present one.
+
+## A late start of an epoch for distant lanes
+
+Under `leaderless`, `max(0, 2 × extra_delay − (round − 1) × block_interval_us)` was subtracted from the reported lag, and added to the deadlines. With one simulated seed, five regions
+then took 352 ms, or 287 with early receipts. With both changes, 20 of 57 seeds failed, such as 56: a replica found that its intact disk lacked a statement that it had sent. That is not traced.
