@@ -12,6 +12,8 @@ from dashboard_browser import browser, fetch_json, open_page, pytestmark  # noqa
 from local_cluster import wait_until
 from playwright.sync_api import expect
 
+# The warning depends on the disk of the machine that runs the tests.
+END_PATTERN = "(; disk space is low[^;]*)?$"
 TIME_PATTERN = r"\d{4}-\d\d-\d\d \d\d:\d\d:\d\d UTC"
 
 
@@ -55,7 +57,9 @@ def testnet(request, tmp_path):
 def page(browser, testnet):  # noqa: F811
     with open_page(browser) as page:
         page.goto(testnet.url)
-        expect(page.get_by_role("status")).to_have_text("ready: it votes, and requests settle")
+        expect(page.get_by_role("status")).to_have_text(
+            re.compile(f"^ready: it votes, and requests settle{END_PATTERN}")
+        )
         yield page
 
 
@@ -66,7 +70,9 @@ def list_switches(timeline):
 def test_a_stall_names_its_duration_and_the_members_that_are_down(testnet, page):
     testnet.send_signal(signal.SIGKILL, 2, 3)
     expect(page.get_by_role("status")).to_have_text(
-        re.compile(r"cluster has stalled, with no block for \d+ s; silent: bank-2, bank-3$")
+        re.compile(
+            rf"cluster has stalled, with no block for \d+ s; silent: bank-2, bank-3{END_PATTERN}"
+        )
     )
     expect(page.locator("#members .bad")).to_have_text(["silent", "silent"])
 

@@ -28,7 +28,10 @@ fn readiness_follows_the_cluster_and_liveness_does_not() {
     ] {
         assert!(metrics.contains(&format!("\nwulan_{expected}")), "no {expected} in\n{metrics}");
     }
-    assert!(testnet.fetch_page("/ready").1.ends_with("; silent: bank-2, bank-3\n"));
+    let summary = testnet.fetch_page("/ready").1;
+    // The warning depends on the disk of the machine that runs the tests.
+    let summary = summary.split("; disk space is low").next().unwrap().trim_end();
+    assert!(summary.ends_with("; silent: bank-2, bank-3"), "{summary}");
     expect_error(directory.path(), "status --wait 0.1", "not ready (stalled)");
     [2, 3].into_iter().for_each(|bank| testnet.send_signal(bank, Signal::CONT));
     wait_until("readiness returns", || testnet.fetch_page("/ready").0 == 200);
