@@ -80,8 +80,15 @@ def test_cluster_whose_disks_are_all_full_resumes_by_pruning(tmp_path, remedy):
             time.sleep(0.2)
             return not members
 
-        cluster.wait_until("all disks are full", fill_disks)
-        cluster.wait_until("blocks have stopped", lambda: cluster.get_status(0)["stall_us"] > 5e6)
+        # A full replica deletes old logs and may regain space, and an idle one reports no stall.
+        def have_blocks_stopped():
+            height = cluster.get_status(0)["certified_height"]
+            return all(
+                fill_disks() and cluster.get_status(0)["certified_height"] == height
+                for _ in range(25)
+            )
+
+        cluster.wait_until("all disks are full, and no block came for 5 s", have_blocks_stopped)
         if remedy == "proposal":
             cluster.start_pruning("--waive-archives")
         else:
