@@ -8,7 +8,7 @@ use wulan_types::{
 };
 
 use crate::certifier::Certifier;
-use crate::early_messages::ReceivedMessage;
+use crate::epochs::ReceivedMessage;
 use crate::executor::Executor;
 use crate::handover::{handle_signature_request, serve_handover_blocks};
 use crate::health::is_unresponsive;

@@ -1,0 +1,150 @@
+//! Calls a protocol, and carries out its outputs.
+
+use wulan_consensus::{Host, Message, Output, Proposal, Protocol};
+use wulan_mempool::Mempool;
+use wulan_types::{Epoch, Leadership, Observation, Record};
+
+use super::Epochs;
+use super::host::InstanceHost;
+use super::instance::Instance;
+use crate::PeerMessage;
+use crate::context::Context;
+
+impl Epochs {
+    pub(super) fn call_protocol(
+        &mut self,
+        context: &mut Context,
+        mempool: &mut Mempool,
+        epoch: Epoch,
+        call: impl FnOnce(&mut dyn Protocol, &mut dyn Host),
+    ) {
+        let previous = epoch.checked_sub(1).and_then(|epoch| self.instances.get(&epoch));
+        let previous_leader = previous
+            .filter(|previous| previous.slots.is_open(previous.slots.get_last_slot()))
+            .map(Instance::get_leader);
+        let Some(Instance {
+            protocol: Some(protocol),
+            configuration,
+            pacer,
+            closing_since,
+            started_at,
+            first_slot,
+            slots,
+            ..
+        }) = self.instances.get_mut(&epoch)
+        else {
+            return;
+        };
+        let is_closing = epoch < self.latest_epoch;
+        let mut host = InstanceHost {
+            context,
+            mempool,
+            hooks: &mut *self.hooks,
+            configuration,
+            pacer,
+            is_closing,
+            previous_leader,
+            closing_since: *closing_since,
+            started_at: *started_at,
+            first_slot: *first_slot,
+            executed_slot: slots.get_executed_slot(),
+            requests_executed_at: self.requests_executed_at,
+            voided_at: self.voided_at,
+            replaced_leaders: epoch
+                .checked_sub(1)
+                .and_then(|epoch| self.replaced_leaders.get(&epoch)),
+            outputs: Vec::new(),
+        };
+        call(&mut **protocol, &mut host);
+        protocol.take_signed_votes().into_iter().for_each(|vote| self.own_votes.record_vote(vote));
+        for output in host.outputs {
+            self.handle_output(context, mempool, epoch, output);
+        }
+    }
+
+    fn handle_output(
+        &mut self,
+        context: &mut Context,
+        mempool: &mut Mempool,
+        epoch: Epoch,
+        output: Output,
+    ) {
+        let Some(instance) = self.instances.get_mut(&epoch) else { return };
+        match output {
+            Output::Persist(payload) => {
+                // A vote or a round header promises its batches, so their records go first.
+                mempool.take_unlogged_batches().for_each(|batch| context.append_batch(batch));
+                instance.record_count = context.append_record(Record::Consensus { epoch, payload })
+            }
+            Output::Send { to, message } => {
+                // In a chained protocol, the votes for later slots commit this one.
+                if let Message::Vote(vote) | Message::Proposal(Proposal { vote, .. }) = &message
+                    && instance.configuration.protocol.get_leadership() != Leadership::Rotating
+                {
+                    instance.slots.add_own_vote(vote.value.slot, instance.record_count);
+                    let committee = context.keyring.committee.get_at_epoch(epoch);
+                    if vote.signer == context.keyring.own_id
+                        && let Some(tokens) = context.early_receipts.create_tokens(
+                            committee,
+                            &instance.configuration,
+                            &vote.value,
+                        )
+                    {
+                        let message = PeerMessage::EarlyReceipt(tokens);
+                        context.send_after_sync(instance.record_count, to.clone(), message);
+                    }
+                }
+                let message = PeerMessage::Consensus { epoch, message };
+                context.send_after_sync(instance.record_count, to, message)
+            }
+            Output::SendAtOnce { to, message } => {
+                context.send_message(to, PeerMessage::Consensus { epoch, message })
+            }
+            Output::Proposed { slot, cut, proposed_at } if instance.slots.is_open(slot) => {
+                instance.pacer.record_proposal(
+                    context.now,
+                    instance.configuration.protocol,
+                    &cut,
+                    mempool.has_unproposed_payload(&cut.tips),
+                );
+                instance.slots.add_proposal(slot, cut);
+                wulan_types::mark_coverage(
+                    "proposal_precedes_its_epoch",
+                    proposed_at < instance.started_at,
+                );
+                self.record_proposals(proposed_at, mempool);
+            }
+            Output::Speculate { slot, cut } if instance.slots.is_open(slot) => {
+                instance.slots.add_speculation(slot, cut);
+            }
+            Output::Committed { slot, cut } if instance.slots.is_open(slot) => {
+                if cut.closes_epoch {
+                    instance.closing_since = None;
+                }
+                mempool.record_committed(&cut);
+                instance.slots.add_commit(slot, cut, instance.record_count);
+                self.record_proposals(context.now, mempool);
+            }
+            // The slot is executed or void.
+            Output::Proposed { .. } | Output::Speculate { .. } | Output::Committed { .. } => {}
+            Output::Behind { peer, height } => {
+                context.peers.record_checkpoint(peer, height);
+            }
+            Output::Evidence(evidence) => self.evidence.push(evidence),
+            Output::Observation(observation) => {
+                self.observations.push(observation);
+                if let Observation::ViewChange {
+                    replaced_leader, is_leader_at_fault: true, ..
+                } = observation
+                {
+                    self.replaced_leaders.entry(epoch).or_default().insert(replaced_leader);
+                }
+                if let Observation::ViewChange { .. } | Observation::Fallback { .. } = observation {
+                    instance.slots.drop_proposals();
+                    self.forget_void_cuts(context.now, mempool);
+                    self.record_proposals(context.now, mempool);
+                }
+            }
+        }
+    }
+}

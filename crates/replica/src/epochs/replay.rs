@@ -1,0 +1,41 @@
+//! Restores the instances' records from the log.
+
+use wulan_consensus::check_record;
+use wulan_types::Epoch;
+
+use super::Epochs;
+use super::own_votes::OwnVotes;
+use crate::context::Context;
+
+impl Epochs {
+    pub fn restore_record(&mut self, epoch: Epoch, payload: Vec<u8>) {
+        if let Some(instance) = self.instances.get_mut(&epoch) {
+            instance.records.push(payload);
+        }
+    }
+
+    /// Stops the replica if a replayed record is undecodable. A rejoin would be wrong: a faulty
+    /// program writes such a record at every member, and more than f rejoins halt the cluster.
+    pub fn check_records(&mut self, context: &mut Context) {
+        for (epoch, instance) in &mut self.instances {
+            let protocol = instance.configuration.protocol;
+            let mut records = instance.records.iter().enumerate();
+            if let Some((index, error)) = records
+                .find_map(|(index, bytes)| Some((index, check_record(protocol, bytes).err()?)))
+            {
+                context.stop_replica(format!(
+                    "cannot decode consensus record {index} of epoch {epoch} ({protocol}) in the log, although its checksum is valid: {error}"
+                ));
+                // The log keeps them, and a stopped replica writes and sends nothing.
+                instance.records.clear();
+            }
+        }
+    }
+
+    /// Keeps what the replayed log says of the own votes, for answers that arrive later.
+    pub fn finish_replay(&mut self, context: &Context) {
+        let setups = (self.instances.iter())
+            .map(|(&epoch, instance)| (epoch, instance.create_setup(context, 0)));
+        self.own_votes = OwnVotes::new(setups.collect());
+    }
+}
