@@ -2,6 +2,7 @@
 //!
 //! Everything that is hashed or signed is encoded with Borsh. `docs/wire-format.md` has the layouts.
 
+mod account;
 mod administration;
 mod approved_enrolment;
 mod bank;
@@ -30,6 +31,7 @@ mod key_history;
 mod listing;
 mod measurement;
 mod merkle;
+mod operation;
 mod outcome;
 mod packed_request;
 mod payload;
@@ -63,6 +65,7 @@ mod threshold;
 pub mod version_1;
 pub mod version_2;
 
+pub use account::AccountId;
 pub use administration::*;
 pub use approved_enrolment::*;
 pub use bank::BankId;
@@ -90,6 +93,7 @@ pub use key_history::*;
 pub use listing::*;
 pub use measurement::*;
 pub use merkle::*;
+pub use operation::Operation;
 pub use outcome::*;
 pub use packed_request::{append_varint, parse_varint};
 pub use payload::*;

@@ -7,7 +7,7 @@ use std::str::FromStr;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::request::{KEYED_TRANSFER_TAG, TRANSFER_WITH_TERMS_TAG};
+use crate::operation::{KEYED_TRANSFER_TAG, TRANSFER_WITH_TERMS_TAG};
 use crate::{
     Approval, BlockCertificate, BlockHeader, Committee, DecodeError, Digest, EntryPosition,
     EntryProof, Outcome, Receipt, Reference, ReferencedTransfer, RequestId, ReturnedCredit,
