@@ -176,11 +176,14 @@ pub enum ProposeCommand {
     Suspend(SuspensionArguments),
     /// End a bank's suspension
     Reinstate(SuspensionArguments),
-    /// Activate a rules version, as soon as a quorum of replicas supports it
+    /// Activate a rules version that every running replica supports
     Rules {
-        /// Replicas that lack this version stop. The active version withdraws a waiting proposal
+        /// The version. The active one withdraws a forced proposal that still waits
         #[arg(long, value_parser = clap::value_parser!(u16).range(i64::from(BASE_RULES_VERSION)..))]
         version: RulesVersion,
+        /// Activate it as soon as a quorum supports it. The other replicas stop, and count as faults
+        #[arg(long)]
+        force: bool,
         #[command(flatten)]
         proposal: ProposalArguments,
     },
@@ -377,7 +380,10 @@ pub fn run_propose(command: ProposeCommand, printer: Printer) -> Result<Exit> {
         ProposeCommand::Reinstate(SuspensionArguments { bank, proposal }) => {
             (ConsortiumAction::SetSuspended { bank, is_suspended: false }, Some(bank), proposal)
         }
-        ProposeCommand::Rules { version, proposal } => {
+        ProposeCommand::Rules { version, force: true, proposal } => {
+            (ConsortiumAction::ForceRules { version }, None, proposal)
+        }
+        ProposeCommand::Rules { version, force: false, proposal } => {
             (ConsortiumAction::ActivateRules { version }, None, proposal)
         }
         ProposeCommand::Replication { pin, proposal } => {

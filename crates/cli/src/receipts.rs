@@ -418,6 +418,9 @@ pub fn describe_consortium_action(action: &ConsortiumAction) -> String {
         }
         ConsortiumAction::SetSuspended { bank, .. } => format!("reinstate bank {bank}"),
         ConsortiumAction::ActivateRules { version } => format!("activate rules version {version}"),
+        ConsortiumAction::ForceRules { version } => {
+            format!("activate rules version {version}, and STOP the replicas that lack it")
+        }
         ConsortiumAction::PinReplication(Some(mode)) => format!("pin {mode} replication"),
         ConsortiumAction::SetRetention(policy) => policy.to_string(),
         ConsortiumAction::ExcludeHistory(ranges) => {

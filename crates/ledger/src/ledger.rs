@@ -115,6 +115,11 @@ impl Ledger {
         self.state.active_keys = keys;
     }
 
+    /// Names the latest rules version that every running member supports, for the next blocks.
+    pub fn set_common_rules_version(&mut self, version: RulesVersion) {
+        self.state.common_rules_version = version;
+    }
+
     /// Names the committee of the next blocks' epoch. It tells whose signatures prove a returned credit.
     pub fn set_committee(&mut self, committee: &wulan_types::Committee) {
         if committee.get_change_count() != self.state.committee.get_change_count() {

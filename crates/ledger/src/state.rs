@@ -127,6 +127,8 @@ pub(crate) struct State {
     pub may_have_unrecorded_writes: bool,
     /// An input of each block, and so in no snapshot. See [`crate::Ledger::set_active_keys`].
     pub active_keys: Vec<PublicKey>,
+    /// Likewise. See [`crate::Ledger::set_common_rules_version`].
+    pub common_rules_version: RulesVersion,
     /// Also an input. See [`crate::Ledger::set_committee`].
     pub committee: wulan_types::Committee,
     /// The last block of each closed business day.
@@ -175,6 +177,7 @@ impl State {
             applied_proposals: Registry::default(),
             setting_times: Registry::default(),
             may_have_unrecorded_writes: genesis.parameters.rules_version.is_none(),
+            common_rules_version: genesis.parameters.get_initial_rules_version(),
             active_keys: genesis.members.iter().map(|member| member.signing_key).collect(),
             committee: genesis.create_committee(Arc::new(wulan_types::Ed25519)),
             closed_days: Registry::default(),

@@ -165,7 +165,7 @@ fn send_traffic(arguments: &Arguments, network: &Network, start: u64, end: u64) 
                 let length = rand::random_range(lengths.clone());
                 let message = [&due_at.to_le_bytes(), &filler[8..length]].concat().into();
                 let recipients = (0..arguments.replicas).collect();
-                messages.push(Outgoing { recipients, priority: *priority, message });
+                messages.push(Outgoing::new(recipients, *priority, message));
                 *due_at += *interval;
             }
         }
@@ -219,6 +219,7 @@ fn start_replicas(
         let config = NetworkConfig {
             own_index,
             cluster_id: [0; 32],
+            link_versions: wulan_types::LINK_VERSIONS,
             transport_secret: create_secret(own_index),
             listen_address: addresses[usize::from(own_index)],
             resolver: create_system_resolver(),

@@ -30,6 +30,8 @@ pub struct Peer {
 pub struct NetworkConfig {
     pub own_index: u16,
     pub cluster_id: [u8; 32],
+    /// A link uses the highest of these that its peer supports too.
+    pub link_versions: RangeInclusive<wulan_types::LinkVersion>,
     /// The Ed25519 seed of `peers[own_index].transport_key`.
     pub transport_secret: [u8; 32],
     pub listen_address: SocketAddr,

@@ -1,10 +1,11 @@
 //! What the network's user sends and receives.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use wulan_types::{KeyGeneration, Micros, Priority};
+use wulan_types::{KeyGeneration, LinkVersion, Micros, Priority};
 
 /// Size of the largest message.
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
@@ -17,6 +18,16 @@ pub struct Outgoing {
     pub priority: Priority,
     /// At most [`MAX_MESSAGE_BYTES`].
     pub message: Bytes,
+    /// A link of another version drops the message. The link decides, since its peer may restart
+    /// with another release at any time.
+    pub link_versions: RangeInclusive<LinkVersion>,
+}
+
+impl Outgoing {
+    /// Creates a message for links of any version.
+    pub fn new(recipients: Vec<u16>, priority: Priority, message: Bytes) -> Self {
+        Self { recipients, priority, message, link_versions: 0..=LinkVersion::MAX }
+    }
 }
 
 /// Callbacks that run on the network's threads. While one runs, that thread's links wait.

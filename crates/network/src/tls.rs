@@ -17,6 +17,7 @@ use rustls::{
     CertificateError, ClientConfig, ConfigBuilder, DigitallySignedStruct, DistinguishedName, Error,
     PeerIncompatible, ServerConfig, SignatureScheme, WantsVerifier,
 };
+use wulan_types::LinkVersion;
 
 use crate::peer_keys::PeerKeys;
 use crate::{NetworkConfig, NetworkError};
@@ -28,8 +29,6 @@ pub const SERVER_NAME: &str = "wulan";
 const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 /// DER that precedes the key in an Ed25519 SubjectPublicKeyInfo (RFC 8410).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
-/// The link protocol's ALPN identifier is this prefix and the cluster id.
-const PROTOCOL_PREFIX: &[u8] = b"wulan/5/";
 
 /// Creates the configuration of the terminals' port, which asks for no client certificate.
 pub fn create_server_config(transport_secret: &[u8; 32]) -> Result<ServerConfig, NetworkError> {
@@ -83,9 +82,17 @@ pub(crate) fn parse_public_key(certificate: &CertificateDer<'_>) -> Result<[u8; 
     key.ok_or(Error::InvalidCertificate(CertificateError::BadEncoding))
 }
 
-/// Returns the ALPN identifiers.
+/// Returns the ALPN identifiers `wulan/VERSION/CLUSTER_ID`. A server selects the first that it is offered.
 fn list_protocols(config: &NetworkConfig) -> Vec<Vec<u8>> {
-    vec![[PROTOCOL_PREFIX, &config.cluster_id].concat()]
+    let versions = config.link_versions.clone().rev();
+    versions
+        .map(|version| [format!("wulan/{version}/").as_bytes(), &config.cluster_id].concat())
+        .collect()
+}
+
+/// Returns the version in one of those identifiers.
+pub(crate) fn parse_link_version(protocol: &[u8]) -> Option<LinkVersion> {
+    str::from_utf8(protocol.split(|&byte| byte == b'/').nth(1)?).ok()?.parse().ok()
 }
 
 fn create_identity(

@@ -92,7 +92,7 @@ impl Peers {
             let byte_count = (bytes.len() * recipients.len()) as u64;
             self.counters.sent_message_bytes.get_or_create(&label).inc_by(byte_count);
         }
-        Outgoing { recipients, priority, message: bytes.into() }
+        Outgoing::new(recipients, priority, bytes.into())
     }
 
     pub fn get_measurements(&self) -> Vec<LinkMeasurement> {
@@ -117,6 +117,7 @@ pub(crate) fn start_links(home: &Home, receiver: Arc<dyn Receiver>) -> Result<Ne
     let config = NetworkConfig {
         own_index: home.replica_id,
         cluster_id: home.key_history.get_committee().cluster_id.0,
+        link_versions: wulan_types::LINK_VERSIONS,
         transport_secret: home.secrets.transport_seed,
         listen_address: home.config.peer_listen_address,
         resolver: wulan_network::create_system_resolver(),

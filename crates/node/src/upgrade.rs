@@ -60,7 +60,7 @@ impl Receiver for UpgradeInbox {
 }
 
 pub(crate) fn send_frame(network: &Network, recipients: Vec<ReplicaId>, frame: Vec<u8>) {
-    network.send(vec![Outgoing { recipients, priority: Priority::Bulk, message: frame.into() }]);
+    network.send(vec![Outgoing::new(recipients, Priority::Bulk, frame.into())]);
 }
 
 /// Answers the peers that are still upgrading, for as long as the process runs.

@@ -33,18 +33,11 @@ pub struct ReplicaConfig {
     /// Members whose logs the upgrade from an earlier release does not wait for. It is empty because
     /// each one counts as a fault. Set it when the upgrade asks for it. See `journal/upgrade-boundary.md`.
     pub upgrade_absent_members: BTreeSet<ReplicaId>,
-    /// Also supports the version after the latest, which only doubles the length of epochs, so that
-    /// a test cluster can rehearse an activation. It is off because a later release gives that
-    /// number other rules. See `journal/upgrades.md`.
-    pub rehearses_next_rules: bool,
+    /// The latest rules version that the replica executes. It is no setting. The simulator raises
+    /// it to model a later release.
+    #[serde(skip)]
+    pub supported_rules_version: RulesVersion,
     pub mempool: MempoolConfig,
-}
-
-impl ReplicaConfig {
-    /// Returns the latest rules version that the replica executes.
-    pub fn get_supported_rules_version(&self) -> RulesVersion {
-        LATEST_RULES_VERSION + RulesVersion::from(self.rehearses_next_rules)
-    }
 }
 
 impl Default for ReplicaConfig {
@@ -60,7 +53,7 @@ impl Default for ReplicaConfig {
             idle_timeout_us: 20 * SECOND,
             tick_us: None,
             upgrade_absent_members: BTreeSet::new(),
-            rehearses_next_rules: false,
+            supported_rules_version: LATEST_RULES_VERSION,
             mempool: MempoolConfig::default(),
         }
     }

@@ -225,7 +225,7 @@ impl Context {
 
     /// Returns whether this program executes `version`. If it does not, the replica stops.
     pub fn require_rules_version(&mut self, version: RulesVersion) -> bool {
-        let supported_version = self.config.get_supported_rules_version();
+        let supported_version = self.config.supported_rules_version;
         if version > supported_version {
             self.stop_replica(format!(
                 "the cluster has activated rules version {version}, and this program supports versions up to {supported_version}; install a newer release and start it on the same data directory"

@@ -143,6 +143,7 @@ impl Executor {
             },
         };
         frontier.add_batches(committee, &cut, &batches);
+        let common_rules_version = state.common_rules_version;
         let height = state.height + self.tentative_blocks.len() as u64 + 1;
         // While the time is in doubt, requests get no entry. Their terminals send them again.
         let is_time_known = !frontier.time.is_stale
@@ -153,6 +154,7 @@ impl Executor {
         let requests =
             (batches.iter().filter(|batch| is_time_known && (permits_coding || !batch.is_coded())))
                 .map(|batch| (&batch.requests[..], self.prefetched_batches.get(&batch.id)));
+        self.ledger.set_common_rules_version(common_rules_version);
         self.ledger.set_committee(committee);
         self.ledger.set_active_keys(committee.list_active_keys(&frontier.tips));
         let execution = self.ledger.execute_batches(height, frontier.time.ledger_time, requests)?;
@@ -276,6 +278,9 @@ impl TentativeBlock {
                 .close_lane(state.ledger_time.saturating_add(parameters.lane_closure_us));
         }
         state.logged_request_count += block.entries.len() as u64;
+        if ends_epoch {
+            state.update_common_rules_version();
+        }
         let is_snapshot_due = ends_epoch && state.enter_next_epoch(parameters);
         let logged_request_count = state.logged_request_count;
         if is_snapshot_due {

@@ -23,7 +23,12 @@ pub enum StorageError {
     )]
     WrongMember { path: PathBuf, found: ReplicaId, expected: ReplicaId },
     #[error(
-        "{path} has format version {found}, expected {FORMAT_VERSION}; a start of the replica converts an earlier version"
+        "{path} has format version {found}, expected {FORMAT_VERSION}; {}",
+        if *found > FORMAT_VERSION {
+            "a newer release has activated its rules, so start that release on this directory"
+        } else {
+            "a start of the replica converts an earlier version"
+        }
     )]
     UnsupportedVersion { path: PathBuf, found: u32 },
     #[error(

@@ -143,8 +143,8 @@ pub enum ConsortiumAction {
         bank: BankId,
         limits: ReferenceLimits,
     },
-    /// Activates `version` at the first epoch boundary at which a quorum supports it. It replaces
-    /// an earlier proposal that still waits. The active version never decreases.
+    /// Activates `version` with the next epoch, unless a running member lacks it. It replaces an
+    /// earlier proposal that still waits. The active version never decreases.
     ActivateRules {
         version: crate::RulesVersion,
     },
@@ -190,6 +190,10 @@ pub enum ConsortiumAction {
     SetRegulator {
         key: Option<crate::ReadingKey>,
         revokes_previous: bool,
+    },
+    /// Like `ActivateRules`, but waits only until a quorum supports `version`. The others stop.
+    ForceRules {
+        version: crate::RulesVersion,
     },
 }
 

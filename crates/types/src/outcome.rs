@@ -117,6 +117,10 @@ pub enum Rejection {
     RecordNotRenewed,
     #[error("a bank that is not suspended has published no encryption keys")]
     MissingEncryptionKeys,
+    #[error(
+        "a running replica lacks this rules version and would stop; upgrade it, or propose the version with --force"
+    )]
+    RulesUnsupported,
 }
 
 impl Rejection {

@@ -92,6 +92,7 @@ impl Entry {
                 | ConsortiumAction::ExcludeHistory(_)
                 | ConsortiumAction::ReplaceKeys(_)
                 | ConsortiumAction::SetSuspended { .. }
+                | ConsortiumAction::ForceRules { .. }
                 | ConsortiumAction::ActivateRules { .. }
                 | ConsortiumAction::SetReferenceShare { .. }
                 | ConsortiumAction::SetInstantReferenceLimits { .. }

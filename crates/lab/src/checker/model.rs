@@ -206,6 +206,13 @@ impl<'a> LedgerModel<'a> {
         {
             rejections.push(Rejection::TooManyKeyChanges);
         }
+        // Entries do not show which versions the members have advertised.
+        if entry.outcome == Outcome::Rejected(Rejection::RulesUnsupported)
+            && let Operation::Consortium(request) = operation
+            && matches!(request.proposal.action, ConsortiumAction::ActivateRules { .. })
+        {
+            rejections.push(Rejection::RulesUnsupported);
+        }
         if rejections.is_empty() {
             self.authority.setting_times.extend(write);
             self.authority.apply_operation(ledger_time, signer, operation);
@@ -262,6 +269,7 @@ impl<'a> LedgerModel<'a> {
                 | ConsortiumAction::ExcludeHistory(_)
                 | ConsortiumAction::ReplaceKeys(_)
                 | ConsortiumAction::SetSuspended { .. }
+                | ConsortiumAction::ForceRules { .. }
                 | ConsortiumAction::ActivateRules { .. } => {}
             },
             Operation::Transfer { .. }

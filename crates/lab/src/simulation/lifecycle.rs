@@ -75,8 +75,9 @@ impl World<'_> {
         let is_startup = matches!(self.stage, Stage::Startup);
         let time = if is_startup { 0 } else { self.queue.now - self.started_at };
         let mut config = self.plan.config.clone();
-        config.rehearses_next_rules |= (self.plan.next_rules.iter())
+        let runs_next_release = (self.plan.next_rules.iter())
             .any(|(id, interval)| *id == machine.id && interval.contains(&time));
+        config.supported_rules_version += u16::from(runs_next_release);
         let mut history = machine.disk.key_history.clone();
         keep_longer_history(&mut history, self.distributed_change_file.clone());
         machine.disk.key_history.clone_from(&history);

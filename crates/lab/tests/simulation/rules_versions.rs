@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use wulan_lab::scenario::FaultKind;
+use wulan_lab::scenario::{FaultKind, Rate};
 use wulan_lab::simulation::{NEVER, Plan, RunOutcome, Transit};
 use wulan_replica::PeerMessage;
 use wulan_types::*;
@@ -52,12 +52,20 @@ pub fn inject_proposal(transit: &mut Transit, action: ConsortiumAction) {
     transit.injections.push((1, 0, PeerMessage::Mempool(forward)));
 }
 
-/// Runs `plan` with proposals, each of a time and a version.
+/// Runs `plan` with forced proposals, each of a time and a version.
 fn run_with_proposals(plan: &Plan, proposals: &[(Micros, RulesVersion)]) -> RunOutcome {
-    let mut proposals = proposals.iter().peekable();
+    let force = |&(time, version)| (time, ConsortiumAction::ForceRules { version });
+    run_with_actions(plan, proposals.iter().map(force))
+}
+
+fn run_with_actions(
+    plan: &Plan,
+    actions: impl Iterator<Item = (Micros, ConsortiumAction)>,
+) -> RunOutcome {
+    let mut actions = actions.peekable();
     run_scripted(plan, |transit| {
-        if let Some(&(_, version)) = proposals.next_if(|(time, _)| *time <= transit.time) {
-            inject_proposal(transit, ConsortiumAction::ActivateRules { version });
+        if let Some((_, action)) = actions.next_if(|(time, _)| *time <= transit.time) {
+            inject_proposal(transit, action);
         }
     })
 }
@@ -93,6 +101,34 @@ fn version_activates_at_the_next_decision_under_every_protocol() {
         assert!(find_activation_delay(&outcome).unwrap() < 400 * MILLISECOND, "{protocol}");
         assert_eq!((outcome.stops.len(), outcome.summary.phases[0].view_changes), (0, 0));
     }
+}
+
+/// Checks that an unforced proposal is rejected at the first of `times`, and applied at the second.
+fn check_rejection_and_activation(plan: &Plan, times: [Micros; 2]) {
+    let action = ConsortiumAction::ActivateRules { version: NEXT_VERSION };
+    let outcome = run_with_actions(plan, times.into_iter().map(|time| (time, action.clone())));
+    let entries = outcome.chain.iter().flat_map(|block| &block.entries);
+    let proposals = entries.filter(|entry| matches!(entry.operation, Operation::Consortium(_)));
+    let outcomes: Vec<_> = proposals.map(|entry| entry.outcome).collect();
+    assert_eq!(outcomes, [Outcome::Rejected(Rejection::RulesUnsupported), Outcome::Applied]);
+    assert!(find_activation_delay(&outcome).is_some() && outcome.stops.is_empty());
+}
+
+#[test]
+fn unforced_proposal_is_rejected_until_every_running_member_supports_the_version() {
+    let mut plan = create_mixed_plan(4, Policy::Learned, 3);
+    install_next_version(&mut plan, 3, 1_500 * MILLISECOND..NEVER);
+    check_rejection_and_activation(&plan, [SECOND, 3 * SECOND]);
+}
+
+#[test]
+fn member_that_is_down_prevents_an_activation_for_two_minutes() {
+    let mut plan = create_mixed_plan(4, Policy::Fixed(ProtocolKind::Pbft), 3);
+    let phase = &mut plan.scenario.phases[0];
+    (phase.duration_s, phase.rate) = (130.0, Rate::Constant(1.0));
+    add_disruption(&mut plan, SECOND..128 * SECOND, create_fault(FaultKind::Crash, &[3]));
+    plan.next_rules.push((3, 2 * SECOND..NEVER));
+    check_rejection_and_activation(&plan, [100 * SECOND, 125 * SECOND]);
 }
 
 #[test]

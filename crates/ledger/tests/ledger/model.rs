@@ -513,7 +513,11 @@ impl Model {
                 InvalidArgument,
             )])?,
             ConsortiumAction::PinReplication(mode) => self.pinned_replication = mode,
-            ConsortiumAction::ActivateRules { version } => {
+            ConsortiumAction::ActivateRules { version } if version > LATEST_RULES_VERSION => {
+                return Err(RulesUnsupported);
+            }
+            ConsortiumAction::ActivateRules { version }
+            | ConsortiumAction::ForceRules { version } => {
                 find_rejection(&[(version < BASE_RULES_VERSION, InvalidArgument)])?;
                 self.approved_rules_version = version;
             }

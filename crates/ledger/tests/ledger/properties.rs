@@ -214,6 +214,7 @@ impl Generator<'_> {
             ConsortiumAction::SetDebitCap { bank: account.bank, cap },
             ConsortiumAction::SetProtocolRules(rules),
             ConsortiumAction::ActivateRules { version },
+            ConsortiumAction::ForceRules { version },
             ConsortiumAction::PinReplication(
                 Replication::ALL.get(usize::from(version) % 3).copied(),
             ),

@@ -31,6 +31,7 @@ pub enum CloseReason {
 pub struct Connection {
     peer_index: u16,
     key_generation: KeyGeneration,
+    pub link_version: wulan_types::LinkVersion,
     session: Session,
     link: Link,
     polled_at: Option<Micros>,
@@ -62,6 +63,8 @@ impl Connection {
         Self {
             peer_index,
             key_generation,
+            // QUIC completes no handshake without ALPN.
+            link_version: session.get_link_version().unwrap_or_default(),
             session,
             link,
             polled_at: None,

@@ -69,6 +69,15 @@ impl RemotePeer {
         self.connection.as_mut().map(Connection::get_link)
     }
 
+    /// Drops the message unless there is a link of one of its versions.
+    pub fn push_message(&mut self, now: Micros, outgoing: &crate::Outgoing) {
+        if let Some(connection) = &mut self.connection
+            && outgoing.link_versions.contains(&connection.link_version)
+        {
+            connection.get_link().push_message(now, outgoing.priority, &outgoing.message);
+        }
+    }
+
     pub fn get_statistics(&self, now: Micros) -> LinkStatistics {
         let Some(connection) = &self.connection else { return self.history };
         let mut statistics = connection.get_statistics(now);

@@ -112,6 +112,13 @@ impl Session {
         tls::parse_public_key(identity.downcast_ref::<Vec<CertificateDer>>()?.first()?).ok()
     }
 
+    /// Returns the negotiated version once the handshake is complete.
+    pub fn get_link_version(&self) -> Option<wulan_types::LinkVersion> {
+        let data = self.connection.crypto_session().handshake_data()?;
+        let data = data.downcast::<quinn_proto::crypto::rustls::HandshakeData>().ok()?;
+        tls::parse_link_version(&data.protocol?)
+    }
+
     /// Returns whether the peer has finished the handshake too, given that it is complete here.
     pub fn is_finished_by_peer(&self) -> bool {
         self.connection.side().is_server() || self.connection.stats().frame_rx.handshake_done > 0

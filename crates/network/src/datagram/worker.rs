@@ -195,9 +195,8 @@ impl Worker {
         }
         for outgoing in inbox.messages.iter().flat_map(|messages| messages.iter()) {
             for recipient in &outgoing.recipients {
-                if let Some(link) = self.peers.find_peer(*recipient).and_then(RemotePeer::get_link)
-                {
-                    link.push_message(now, outgoing.priority, &outgoing.message);
+                if let Some(peer) = self.peers.find_peer(*recipient) {
+                    peer.push_message(now, outgoing);
                 }
             }
         }

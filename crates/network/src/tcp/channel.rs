@@ -39,6 +39,8 @@ struct State {
     /// Each frame with the time at which the emulator releases it.
     queue: VecDeque<(Micros, Frame)>,
     has_overflowed: bool,
+    /// Of the latest handshake.
+    link_version: wulan_types::LinkVersion,
     path: EmulatedPath,
     statistics: LinkStatistics,
 }
@@ -56,6 +58,7 @@ impl Channel {
         let state = Mutex::new(State {
             queue: VecDeque::new(),
             has_overflowed: false,
+            link_version: 0,
             path: EmulatedPath::new(peer_index, rand::random()),
             statistics: LinkStatistics::default(),
         });
@@ -66,12 +69,13 @@ impl Channel {
         self.state.lock().statistics
     }
 
-    pub fn push_message(&self, message: Bytes, conditions: &LinkConditions) {
+    pub fn push_message(&self, outgoing: &crate::Outgoing, conditions: &LinkConditions) {
         let mut state = self.state.lock();
         if state.statistics.queued_bytes >= self.context.config.options.queue_bytes as u64 {
             state.has_overflowed = true;
-        } else if state.statistics.connected {
-            self.push_frame(&mut state, Frame::Message(message), conditions);
+        } else if state.statistics.connected && outgoing.link_versions.contains(&state.link_version)
+        {
+            self.push_frame(&mut state, Frame::Message(outgoing.message.clone()), conditions);
         }
     }
 
@@ -145,6 +149,9 @@ impl Channel {
             stream.flush().await?;
             // The acceptor's first byte shows that it accepted this replica's certificate.
             stream.read_u8().await?;
+            let version = stream.get_ref().1.alpn_protocol().and_then(tls::parse_link_version);
+            self.state.lock().link_version =
+                version.ok_or_else(|| io::Error::other("the peer has selected no link version"))?;
             Ok(stream)
         };
         handshake.await.inspect_err(|_| self.state.lock().statistics.rejected_handshake_count += 1)

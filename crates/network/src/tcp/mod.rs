@@ -73,10 +73,11 @@ impl TcpTransport {
 
     pub fn send(&self, messages: Vec<Outgoing>) {
         let conditions = self.conditions.borrow();
-        for Outgoing { recipients, priority, message } in messages {
-            let peers = recipients.iter().filter_map(|peer| self.channels.get(usize::from(*peer)));
-            for channel in peers.flatten().filter(|channel| channel.priority == priority) {
-                channel.push_message(message.clone(), &conditions);
+        for outgoing in messages {
+            let peers =
+                outgoing.recipients.iter().filter_map(|peer| self.channels.get(usize::from(*peer)));
+            for channel in peers.flatten().filter(|channel| channel.priority == outgoing.priority) {
+                channel.push_message(&outgoing, &conditions);
             }
         }
     }

@@ -53,11 +53,8 @@ impl Replica {
     }
 
     pub fn send(&self, recipients: &[u16], priority: Priority, messages: &[Bytes]) {
-        let create_outgoing = |message: &Bytes| Outgoing {
-            recipients: recipients.to_vec(),
-            priority,
-            message: message.clone(),
-        };
+        let create_outgoing =
+            |message: &Bytes| Outgoing::new(recipients.to_vec(), priority, message.clone());
         self.network.send(messages.iter().map(create_outgoing).collect());
     }
 
@@ -150,6 +147,7 @@ pub fn create_configs(replica_count: u16, options: &NetworkOptions) -> Vec<Netwo
     let create_config = |own_index| NetworkConfig {
         own_index,
         cluster_id: [7; 32],
+        link_versions: wulan_types::LINK_VERSIONS,
         transport_secret: secrets[usize::from(own_index)],
         listen_address: peers[usize::from(own_index)].address.parse().unwrap(),
         resolver: Arc::new(|name| Err(std::io::Error::other(name))),

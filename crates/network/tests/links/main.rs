@@ -8,3 +8,4 @@ mod delivery;
 mod path_mtu;
 mod recovery;
 mod tcp;
+mod versions;

@@ -543,7 +543,8 @@ components:
              reference_conflict, reference_table_full, amount_limit_exceeded, wrong_day,
              close_too_early, bank_suspended, superseded, too_many_key_changes, invalid_original,
              return_window_ended, return_exceeds_original, deadline_passed, payment_expired,
-             payment_postdated, content_not_comparable, record_not_renewed, missing_encryption_keys]
+             payment_postdated, content_not_comparable, record_not_renewed, missing_encryption_keys,
+             rules_unsupported]
     Operation:
       type: object
       minProperties: 1

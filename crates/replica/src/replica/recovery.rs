@@ -22,7 +22,7 @@ pub struct Recovery<'a> {
 impl<'a> Recovery<'a> {
     /// Starts from `snapshot`, or from the genesis if there is none or its chunks are damaged.
     pub fn new(setup: Setup, snapshot: Option<SnapshotCertificate>, store: &'a dyn Store) -> Self {
-        let supported_version = setup.config.get_supported_rules_version();
+        let supported_version = setup.config.supported_rules_version;
         let change_count = setup.key_changes.len() as u32;
         let (loaded, error) = match (snapshot.as_ref())
             .map(|snapshot| {

@@ -166,7 +166,7 @@ impl SnapshotFetch {
             context.run_task(Task::InstallSnapshot(
                 fetch.certificate.clone(),
                 context.genesis.clone(),
-                context.config.get_supported_rules_version(),
+                context.config.supported_rules_version,
                 context.key_history.get_change_count(),
                 executor.ledger.share_stored_references(),
             ));
