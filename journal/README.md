@@ -113,6 +113,7 @@ time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs) has
 - [Upgrades](upgrades.md)
 - [The last block of an earlier release](upgrade-boundary.md)
 - [The upgrade to version 5](upgrade-from-votes.md)
+- [Upgrades without a stop](rolling-upgrades.md)
 - [Converting the history of disk formats 1 to 4](history-conversion.md)
 
 ## The process
