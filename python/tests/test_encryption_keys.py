@@ -135,6 +135,36 @@ def test_retries_settle_once_under_any_keys_and_leave_no_plaintext(tmp_path):
     )
 
 
+def test_a_list_id_protects_rows_that_were_paid_under_different_tag_keys(network, tmp_path):
+    path, rows = tmp_path / "list.csv", ["0-1,1-1,1,first\n", "0-1,1-1,2,second\n"]
+
+    def pay_rows(age_days, text, exit_code):
+        table = f"from,to,amount,remittance\n{text}"
+        write_list(path, "suppliers", table, TODAY - datetime.timedelta(age_days))
+        pay_file(network, path, exit_code)
+
+    pay_rows(2, rows[0], 0)
+    replace_keys(network, 0, ["tag"])
+    wait_for_directories(network)
+    pay_rows(1, rows[1], 0)
+    for _ in range(2):
+        pay_rows(0, "".join(rows) + "0-1,1-1,4,third\n", 5)
+        assert network.read_credit("1-1") == 7
+
+
+def test_a_message_keeps_its_result_under_another_tag_key_and_account_map(tmp_path):
+    create_cluster(tmp_path / "cluster", currency=CURRENCY)
+    path, map_path = tmp_path / "message.xml", tmp_path / "map.csv"
+    path.write_text(format_pacs_008((1, "1.00")))
+    with run_cluster(tmp_path / "cluster") as network:
+        for account in "1-1", "1-3":
+            map_path.write_text(ACCOUNT_MAP.replace("BBBBFRPP,1-1", f"BBBBFRPP,{account}"))
+            pay_file(network, path, 0, "--account-map", map_path)
+            replace_keys(network, 0, ["tag"])
+            wait_for_directories(network)
+        assert [network.read_credit(account) for account in ("1-1", "1-3")] == [100, 0]
+
+
 def require_encryption(network, directory):
     paths = network.create_approved_proposal(directory, "require-encryption")
     admin_path = network.directory / "bank-0/admin.key"

@@ -5,7 +5,7 @@
 
 use futures_util::{StreamExt, stream};
 use wulan_client::ClientError;
-use wulan_types::{Height, Outcome, PaymentStatus, Rejection};
+use wulan_types::{Height, Outcome, PaymentStatus, Rejection, StatusSubject};
 
 use super::{Ledger, RowResult};
 use crate::list::{PaymentList, Row, Source};
@@ -18,7 +18,19 @@ async fn resolve_conflict(
     row: &Row,
     status: PaymentStatus,
 ) -> Result<Option<RowResult>, ClientError> {
-    let PaymentStatus::Conflict { is_settled, position } = status else { return Ok(None) };
+    let (is_settled, position) = match status {
+        PaymentStatus::Conflict { is_settled, position } => (is_settled, position),
+        // Under another tag key the record shows neither a match nor a conflict, but its payment does.
+        PaymentStatus::NotComparable => {
+            let subject = StatusSubject::Reference(row.reference.clone());
+            match ledger.read_statuses([subject].into_iter(), 0).await?[..] {
+                [PaymentStatus::Settled(position)] => (true, position),
+                [PaymentStatus::Rejected { position: Some(position), .. }] => (false, position),
+                _ => return Ok(None),
+            }
+        }
+        _ => return Ok(None),
+    };
     Ok(match ledger.fetch_payment(position).await? {
         Some(first)
             if row
@@ -66,10 +78,11 @@ pub fn take_conflicts(
     row_indexes: impl IntoIterator<Item = usize>,
 ) -> Vec<usize> {
     let Source::Message(_) = list.source else { return Vec::new() };
-    let indexes =
-        Vec::from_iter(row_indexes.into_iter().filter(|&index| results[index].is_conflict()));
+    let unknown = RowResult::from_inconclusive(Rejection::ContentNotComparable);
+    let is_conflict = |&index: &usize| results[index].is_conflict() || results[index] == unknown;
+    let indexes = Vec::from_iter(row_indexes.into_iter().filter(is_conflict));
     for &index in &indexes {
-        results[index] = RowResult::from_inconclusive(Rejection::ContentNotComparable);
+        results[index] = unknown;
     }
     indexes
 }

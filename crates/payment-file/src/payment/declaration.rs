@@ -20,12 +20,12 @@ fn describe_mismatch(identity: &CsvIdentity) -> Error {
     describe_conflict(identity).context("unless tag.key lacks the key of its first run")
 }
 
-/// Returns whether the ledger knows any row under the references of `secret`.
-async fn has_earlier_rows(
+/// Returns for each row whether the ledger knows it under the references of `secret`.
+async fn find_known_rows(
     ledger: &impl Ledger,
     rows: &[Row],
     secret: Option<Secret>,
-) -> Result<bool, ClientError> {
+) -> Result<Vec<bool>, ClientError> {
     let statuses = match secret {
         Some(secret) => {
             let create_subject = |index: usize| {
@@ -40,14 +40,14 @@ async fn has_earlier_rows(
         None => ledger.read_statuses_before_encryption(rows).await?,
     };
     let absent = [PaymentStatus::Unused, PaymentStatus::Expired, PaymentStatus::Postdated];
-    Ok(statuses.iter().any(|status| !absent.contains(status)))
+    Ok(statuses.iter().map(|status| !absent.contains(status)).collect())
 }
 
 /// Gives a CSV's rows their final references, and returns its declaration if the ledger needs that.
 /// Fails if the list is declared with other rows.
 ///
-/// Derived references depend on the tag key, or on none before encryption was required. A list keeps
-/// those of its declaration, or else those under which the ledger knows one of its rows.
+/// Derived references depend on the tag key, or on none before encryption was required. A row keeps
+/// one that the ledger knows. Other rows use the key of the declaration, or else that of a known row.
 pub async fn prepare_declaration(
     ledger: &impl Ledger,
     list: &mut PaymentList,
@@ -73,21 +73,28 @@ pub async fn prepare_declaration(
     let statuses = ledger.read_statuses(subjects.into_iter(), 0).await?;
     let declared_index =
         statuses.iter().position(|status| matches!(status, PaymentStatus::Settled(_)));
-    let mut index = declared_index.unwrap_or(0);
+    let index = declared_index.unwrap_or(0);
     let needs_declaration = match statuses[index] {
         PaymentStatus::Settled(_) | PaymentStatus::Expired => false,
         PaymentStatus::Conflict { .. } => Err(describe_conflict(identity))?,
         PaymentStatus::NotComparable => Err(describe_mismatch(identity))?,
         _ => true,
     };
-    for other in (1..secrets.len()).filter(|_| declared_index.is_none()) {
-        if has_earlier_rows(ledger, &list.rows, secrets[other]).await? {
-            index = other;
-            break;
-        }
+    let mut known_rows = vec![Vec::new(); secrets.len()];
+    for other in (0..secrets.len()).filter(|&other| other != index) {
+        known_rows[other] = find_known_rows(ledger, &list.rows, secrets[other]).await?;
     }
-    if let Some(secret) = secrets[index] {
-        list.rows.iter_mut().for_each(|row| row.reference = hide_reference(&row.reference, secret));
+    let earlier_index = known_rows.iter().position(|rows| rows.contains(&true));
+    if earlier_index.is_some() {
+        known_rows[index] = find_known_rows(ledger, &list.rows, secrets[index]).await?;
+    }
+    let index = declared_index.or(earlier_index).unwrap_or(index);
+    for (row_index, row) in list.rows.iter_mut().enumerate() {
+        let is_known = |&own: &usize| known_rows[own].get(row_index) == Some(&true);
+        let own_index = [index].into_iter().chain(0..secrets.len()).find(is_known).unwrap_or(index);
+        if let Some(secret) = secrets[own_index] {
+            row.reference = hide_reference(&row.reference, secret);
+        }
     }
     Ok(needs_declaration.then(|| declarations.swap_remove(index)))
 }
