@@ -78,7 +78,9 @@ impl Export<'_> {
         // An unusable --output fails before the replicas do any work.
         let mut writer = StatementWriter::new(arguments, printer)?;
         let account_map = arguments.account_map.as_ref().map(std::fs::read).transpose()?;
-        let options = (with_remittances, arguments.date.map(|date| date.to_string()), account_map);
+        let reading_keys = terminal.client.get_remittance_keys().list_reading_keys();
+        let date = arguments.date.map(|date| date.to_string());
+        let options = (with_remittances, date, account_map, reading_keys);
         let digest = hash_value("export", &(terminal.cluster.get_id(), scope, period, options));
         let state = match &mut writer.output {
             Output::File(file) => {

@@ -130,6 +130,11 @@ impl RemittanceKeys {
         self.reading_keys.find_key(|_| true).is_some()
     }
 
+    /// Lists the public keys of the loaded reading keys.
+    pub fn list_reading_keys(&self) -> Vec<ReadingKey> {
+        self.reading_keys.keys.load().iter().map(|(_, key)| key.public_key).collect()
+    }
+
     /// Returns what a bank publishes of the latest key of each kind, if there is one of each.
     pub fn get_public_keys(&self) -> Option<EncryptionKeys> {
         Some(EncryptionKeys {
