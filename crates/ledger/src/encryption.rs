@@ -104,6 +104,14 @@ impl State {
         Ok(())
     }
 
+    /// A bank without keys could never read the remittances of its credits.
+    pub fn check_reinstatement(&self, bank: BankId) -> Result<(), Rejection> {
+        let directory = &self.totals.key_directory;
+        let slot = directory.banks.get(usize::from(bank));
+        let lacks_keys = slot.is_some_and(|slot| slot.current.is_none());
+        require_condition(!directory.is_required() || !lacks_keys, Rejection::MissingEncryptionKeys)
+    }
+
     pub fn restore_directory_item(&mut self, item: DirectoryItem) -> Result<(), DecodeError> {
         let directory = Arc::make_mut(&mut self.totals.key_directory);
         match item {
@@ -123,12 +131,20 @@ impl State {
 impl Ledger {
     /// Refuses plaintext and outdated keys. Only the entry replica can: once a request is ordered,
     /// every member has stored it, whatever its outcome.
-    pub fn check_encryption(&self, request: &Request) -> Result<(), Refusal> {
-        let directory = &self.state.totals.key_directory;
+    ///
+    /// A state that `is_stale` may lack the activation, which follows the publication of keys.
+    pub fn check_encryption(&self, request: &Request, is_stale: bool) -> Result<(), Refusal> {
+        let (directory, operation) = (&self.state.totals.key_directory, &request.operation);
         if !directory.is_required() {
-            return Ok(());
+            let has_details =
+                !request.get_remittance().is_empty() || operation.get_content_tag().is_some();
+            let has_keys = || directory.banks.iter().any(|slot| slot.current.is_some());
+            return if is_stale && has_details && has_keys() {
+                Err(Refusal::NotReady)
+            } else {
+                Ok(())
+            };
         }
-        let operation = &request.operation;
         let signer_bank =
             operation.get_payer().is_none().then(|| self.get_owner(&request.id.terminal)).flatten();
         directory.check_request(

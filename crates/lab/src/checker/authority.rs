@@ -237,6 +237,7 @@ impl AuthorityModel {
                     ConsortiumAction::ReplaceKeys(ref replacement) => {
                         self.replace_keys(replacement)
                     }
+                    ConsortiumAction::RequireEncryption => self.encryption.is_required = true,
                     ConsortiumAction::SetSuspended { bank, is_suspended } => {
                         let banks = &mut self.members.suspended_banks;
                         _ = if is_suspended { banks.insert(bank) } else { banks.remove(&bank) };

@@ -81,7 +81,8 @@ impl Fixture {
     }
 
     fn check_operation(&self, operation: Operation, remittance: &[u8]) -> Result<(), Refusal> {
-        self.ledger.check_encryption(&self.sign_with_remittance(TERMINAL, operation, remittance))
+        self.ledger
+            .check_encryption(&self.sign_with_remittance(TERMINAL, operation, remittance), false)
     }
 
     /// Checks a transfer from bank 0 to `payee`.
@@ -102,6 +103,20 @@ impl Fixture {
     fn check_generation(&self, generation: u16) -> Result<(), Refusal> {
         self.check_operation(create_payment(1, "A", create_keyed_terms(generation, 0)), &[])
     }
+}
+
+#[test]
+fn stale_state_admits_no_plaintext_once_a_bank_has_keys() {
+    let mut fixture = Fixture::new();
+    let check_remittance = |fixture: &Fixture, remittance: &[u8]| {
+        let transfer = create_transfer((0, 0), (1, 0), 1);
+        let request = fixture.sign_with_remittance(TERMINAL, transfer, remittance);
+        fixture.ledger.check_encryption(&request, true)
+    };
+    assert_eq!(check_remittance(&fixture, b"rent"), Ok(()));
+    fixture.publish_keys(2, create_keys(1, 1), false);
+    assert_eq!(check_remittance(&fixture, b"rent"), Err(Refusal::NotReady));
+    assert_eq!(check_remittance(&fixture, b""), Ok(()));
 }
 
 #[test]
@@ -136,7 +151,13 @@ fn encryption_needs_the_keys_of_every_active_bank_and_then_refuses_plaintext() {
         assert_eq!(fixture.check_readers(1, readers), Err(OutdatedKeys));
     }
     assert_eq!([3, 99].map(|payee| fixture.check_readers(payee, &[1, 1])), [Ok(()); 2]);
+    let reinstatement = ConsortiumAction::SetSuspended { bank: BankId(3), is_suspended: false };
+    assert_eq!(
+        fixture.run_proposal(reinstatement.clone()),
+        Rejected(Rejection::MissingEncryptionKeys)
+    );
     assert_eq!(fixture.publish_keys(3, create_keys(4, 1), false), Applied);
+    assert_eq!(fixture.run_proposal(reinstatement), Applied);
     assert_eq!(fixture.check_readers(3, &[1, 1]), Err(OutdatedKeys));
 }
 

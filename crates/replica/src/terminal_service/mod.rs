@@ -194,7 +194,9 @@ impl TerminalService {
         }
         let is_unexecuted = matches!(admission, Admission::New);
         if is_unexecuted {
-            inputs.ledger.check_encryption(&request)?;
+            inputs
+                .ledger
+                .check_encryption(&request, inputs.service_level != ServiceLevel::Current)?;
         }
         if let Some(pending) = self.pending.get_mut(&digest) {
             self.connection_quotas.charge_connection(context, connection)?;

@@ -8,6 +8,7 @@ use crate::{BankAction, BankId, ConsortiumAction, EncryptionKeys, Genesis, Rejec
 #[derive(Clone, Default)]
 pub struct EncryptionModel {
     bank_count: u16,
+    pub is_required: bool,
     /// Each bank's keys, and whether no earlier ones are left to revoke.
     keys: BTreeMap<BankId, (EncryptionKeys, bool)>,
 }
@@ -16,7 +17,8 @@ impl EncryptionModel {
     pub fn new(genesis: &Genesis) -> Self {
         let keys = BankId::enumerate_rows(&genesis.members)
             .filter_map(|(bank, member)| Some((bank, (member.encryption_keys?, true))));
-        Self { bank_count: genesis.members.len() as u16, keys: keys.collect() }
+        let is_required = genesis.members.iter().all(|member| member.encryption_keys.is_some());
+        Self { bank_count: genesis.members.len() as u16, is_required, keys: keys.collect() }
     }
 
     pub fn is_in_effect(&self, bank: BankId, action: &BankAction) -> bool {
@@ -43,6 +45,10 @@ impl EncryptionModel {
                     (0..self.bank_count).map(BankId).any(lacks_keys),
                     Rejection::MissingEncryptionKeys,
                 )]
+            }
+            ConsortiumAction::SetSuspended { bank, is_suspended: false } => {
+                let lacks_keys = bank.0 < self.bank_count && !self.keys.contains_key(bank);
+                vec![(self.is_required && lacks_keys, Rejection::MissingEncryptionKeys)]
             }
             ConsortiumAction::SetRegulator { key: Some(key), .. } => {
                 vec![(key.is_weak(), Rejection::InvalidArgument)]
