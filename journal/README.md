@@ -21,7 +21,7 @@ time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs) has
 - [An idle cluster](idle.md)
 - [The sum of the waits](waits.md)
 - [The tick: one frame for each peer](tick.md)
-- [Vector kernels for signatures, hashes and shards](simd.md)
+- [Rejected: our own vector kernels for signatures, hashes and shards](simd.md)
 
 ## The learner
 

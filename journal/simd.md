@@ -1,4 +1,7 @@
-# Vector kernels for signatures, hashes and shards
+# Rejected: our own vector kernels for signatures, hashes and shards
+
+**This code is not in the product, and no published figure includes its gain.** Commit 4d202321 has it. Cryptography comes from well-kept libraries:
+a bank could not run a verifier that nobody has audited, whatever it saves. The numbers show what a better library would gain.
 
 ## Problem
 
@@ -10,7 +13,7 @@ The libraries are built for large groups, but a tick has 40 to 300 signatures, a
 - A strict check, which receipts need, has no batch form. It cost 46 to 65 µs, eleven times for each block.
 - The SHA-256 library hashed only messages of equal length in parallel, and Reed-Solomon took 198 calls for a remittance.
 
-No other library offered more, so the crate `simd` has our own code. It sees only public data.
+No other library offered more, so a crate `simd` tried our own code.
 
 ## Design
 

@@ -37,25 +37,17 @@ impl SignatureCollector {
         }
     }
 
-    /// Returns f + 1 strictly valid signatures on `digest`, which is the same in every call. They
-    /// are verified together, once enough have arrived, which costs under half as much.
+    /// Returns f + 1 strictly valid signatures on `digest`, which is the same in every call. Each
+    /// call verifies what has arrived, so only the last signature delays the certificate.
     pub fn create_set(&mut self, committee: &Committee, digest: Digest) -> Option<SignatureSet> {
-        let threshold = committee.get_threshold(Threshold::ExecutionResult);
-        while let missing_count @ 1.. = threshold.saturating_sub(self.valid.len()) {
-            if self.unverified.len() < missing_count {
-                return None;
+        while self.valid.len() < committee.get_threshold(Threshold::ExecutionResult) {
+            let (signer, signed) = self.unverified.pop_front()?;
+            let check = committee.create_check(signer, digest, signed.signature);
+            if signed.digest == digest
+                && check.is_some_and(|check| committee.scheme.verify_strictly(&check))
+            {
+                self.valid.insert(signer, signed.signature);
             }
-            let (signers, checks): (Vec<_>, Vec<_>) = (self.unverified.drain(..missing_count))
-                .filter(|(_, signed)| signed.digest == digest)
-                .filter_map(|(signer, signed)| {
-                    Some((signer, committee.create_check(signer, digest, signed.signature)?))
-                })
-                .unzip();
-            let results = committee.scheme.verify_each_strictly(&checks);
-            let signatures = signers.into_iter().zip(checks.iter().map(|check| check.signature));
-            self.valid.extend(
-                signatures.zip(results).filter_map(|(pair, is_valid)| is_valid.then_some(pair)),
-            );
         }
         Some(self.valid.clone().into_iter().collect())
     }

@@ -2,8 +2,12 @@
 
 use std::time::Instant;
 
-use wulan_simd::ed25519::Verifier;
-use wulan_types::{Ed25519, SignatureCheck, SignatureScheme, hash_value, verify_batch_with};
+use wulan_types::{
+    Ed25519, SignatureCheck, SignatureScheme, hash_value, verify_batch_with_avx2,
+    verify_batch_with_ifma,
+};
+
+type Verifier = fn(&[SignatureCheck]) -> bool;
 
 fn create_check(index: u32) -> SignatureCheck {
     let signer = Ed25519.create_signer(&hash_value("seed", &index).0);
@@ -11,35 +15,32 @@ fn create_check(index: u32) -> SignatureCheck {
     SignatureCheck { key: signer.get_public_key(), digest, signature: signer.sign_digest(&digest) }
 }
 
-fn print_costs(
-    name: &str,
-    checks: &[SignatureCheck],
-    group_sizes: &[usize],
-    verify: impl Fn(&[SignatureCheck]) -> bool,
-) {
-    print!("{name}:");
-    for &group_size in group_sizes {
-        let checks = &checks[..checks.len().min(64 * group_size) / group_size * group_size];
-        let measure_pass = |_| {
-            let started_at = Instant::now();
-            assert!(checks.chunks(group_size).all(&verify));
-            started_at.elapsed().as_secs_f64() * 1e6 / checks.len() as f64
-        };
-        print!(" {group_size}={:.1}", (0..9).map(measure_pass).fold(f64::MAX, f64::min));
+fn verify_with_zebra(checks: &[SignatureCheck]) -> bool {
+    let mut verifier = ed25519_zebra::batch::Verifier::new();
+    for SignatureCheck { key, digest, signature } in checks {
+        let message = [b"\x05wulan", &digest.0[..]].concat();
+        verifier.queue((key.0.into(), signature.0.into(), &message));
     }
-    println!();
+    verifier.verify(rand::rng()).is_ok()
 }
 
 fn main() {
-    let checks: Vec<_> = (0..2_048).map(create_check).collect();
-    for verifier in Verifier::list_supported().map(Some).chain([None]) {
-        let name = verifier.map_or("library".into(), |verifier| format!("{verifier:?}"));
-        let group_sizes = [1, 2, 4, 16, 64, 256, 1_024];
-        print_costs(&name, &checks, &group_sizes, |group| verify_batch_with(verifier, group));
+    let checks: Vec<_> = (0..8_192).map(create_check).collect();
+    let verifiers: [(&str, Verifier); 3] = [
+        ("ifma", verify_batch_with_ifma),
+        ("avx2", verify_batch_with_avx2),
+        ("zebra", verify_with_zebra),
+    ];
+    for (name, verify) in verifiers {
+        print!("{name}:");
+        for group_size in [16, 64, 256, 512, 1_024, 2_048] {
+            let measure_pass = |_| {
+                let started_at = Instant::now();
+                assert!(checks.chunks(group_size).all(verify));
+                started_at.elapsed().as_secs_f64() * 1e6 / checks.len() as f64
+            };
+            print!(" {group_size}={:.1}", (0..3).map(measure_pass).fold(f64::MAX, f64::min));
+        }
+        println!();
     }
-    let checks = checks[..31].repeat(32);
-    let verify_strictly = |group: &[_]| !Ed25519.verify_each_strictly(group).contains(&false);
-    print_costs("strict", &checks, &[1], verify_strictly);
-    Ed25519.register_member_keys(&Vec::from_iter(checks[..31].iter().map(|check| check.key)));
-    print_costs("strict, with tables", &checks, &[31, 11, 4, 1], verify_strictly);
 }

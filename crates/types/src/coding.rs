@@ -8,7 +8,6 @@ use std::sync::{Arc, OnceLock};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use rustfs_erasure_codec::galois_8;
-use wulan_simd::galois::multiply_rows;
 
 use crate::hash::HashQueue;
 use crate::{DecodeError, Digest, RequestId, hash_remittance, hash_value};
@@ -82,7 +81,6 @@ pub(crate) struct ShardRoot {
     pub node: Node,
 }
 
-#[inline(always)]
 fn add_node(queue: &mut HashQueue, salt: &Salt, node_index: usize, data: &[u8]) {
     queue.add_message("code", |bytes| {
         bytes.extend_from_slice(salt);
@@ -103,12 +101,8 @@ fn compute_lagrange_weights(inputs: &[u8], outputs: impl Iterator<Item = u8>) ->
         .collect()
 }
 
-/// Writes `weights` times `inputs` to `outputs`, which are zeros. Both have a shard every `stride` bytes.
+/// Adds `weights` times `inputs` to `outputs`. Both have a shard every `stride` bytes.
 fn multiply_shards(weights: &[u8], inputs: &[u8], outputs: &mut [u8], stride: usize) {
-    let (input_chunks, output_chunks) = (inputs.as_chunks().0, outputs.as_chunks_mut().0);
-    if multiply_rows(weights, input_chunks, output_chunks, stride / VECTOR_BYTES) {
-        return;
-    }
     for (row, output) in weights.chunks(inputs.len() / stride).zip(outputs.chunks_mut(stride)) {
         for (&weight, input) in row.iter().zip(inputs.chunks(stride)) {
             galois_8::mul_slice_xor(weight, input, output);

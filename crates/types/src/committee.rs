@@ -79,7 +79,6 @@ impl Committee {
                 *generation += 1;
             }
         }
-        self.scheme.register_member_keys(&successor.keys);
         let (last_header, change) = (last_header.clone(), change.clone());
         successor.handover =
             Some(Handover { predecessor: self.clone(), last_header, change }.into());
@@ -293,7 +292,7 @@ impl Committee {
         threshold: usize,
     ) -> bool {
         self.create_set_checks(digest, signatures, threshold)
-            .is_some_and(|checks| !self.scheme.verify_each_strictly(&checks).contains(&false))
+            .is_some_and(|checks| checks.iter().all(|check| self.scheme.verify_strictly(check)))
     }
 }
 

@@ -382,11 +382,9 @@ impl Genesis {
 
     /// Returns the verifier for the members' signatures.
     pub fn create_committee(&self, scheme: Arc<dyn SignatureScheme>) -> Committee {
-        let keys: Vec<_> = self.members.iter().map(|member| member.signing_key).collect();
-        scheme.register_member_keys(&keys);
         Committee {
             cluster_id: self.compute_cluster_id(),
-            keys,
+            keys: self.members.iter().map(|member| member.signing_key).collect(),
             transport_keys: self.members.iter().map(|member| (member.transport_key, 0)).collect(),
             scheme,
             validity_before_us: self.parameters.validity_before_us,

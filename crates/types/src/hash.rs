@@ -1,8 +1,8 @@
 //! SHA-256 digests with domain separation.
 
 use borsh::BorshSerialize;
+use commonware_cryptography::Hasher as _;
 use sha2::{Digest as _, Sha256};
-use wulan_simd::sha256::{Block, hash_messages, pad_message};
 
 use crate::encoding::{define_byte_string, encode_into};
 
@@ -61,7 +61,6 @@ pub fn hash_bytes(domain: &str, bytes: &[u8]) -> Digest {
 }
 
 /// Returns [`hash_value`] of each of `values`, and hashes them in parallel where possible.
-#[inline]
 pub fn hash_values(
     domain: &str,
     values: impl IntoIterator<Item = impl BorshSerialize>,
@@ -69,7 +68,7 @@ pub fn hash_values(
     /// That of a settled payment's entry, rounded up.
     const TYPICAL_LENGTH: usize = 192;
     /// Few enough messages that they stay in the first-level cache.
-    const GROUP_LENGTH: usize = 64;
+    const GROUP_LENGTH: usize = 128;
     let values = values.into_iter();
     let (min_count, max_count) = values.size_hint();
     let value_count = max_count.unwrap_or(min_count);
@@ -77,7 +76,7 @@ pub fn hash_values(
     let mut digests = Vec::with_capacity(value_count + 1);
     for value in values {
         queue.add_message(domain, |bytes| encode_into(bytes, &value));
-        if queue.ends.len() == GROUP_LENGTH {
+        if queue.ranges.len() == GROUP_LENGTH {
             digests.extend(queue.take_digests());
         }
     }
@@ -85,39 +84,51 @@ pub fn hash_values(
     digests
 }
 
-/// Independent messages, which are hashed in parallel.
+/// Independent messages to hash. With AVX-512, 16 messages of one length are hashed in parallel.
 pub(crate) struct HashQueue {
-    /// The padded messages.
     bytes: Vec<u8>,
-    /// The index of the block after each message.
-    ends: Vec<usize>,
+    ranges: Vec<std::ops::Range<usize>>,
 }
 
 impl HashQueue {
     /// Reserves memory for `message_count` messages of about `message_length` bytes.
     pub fn new(message_count: usize, message_length: usize) -> Self {
-        let bytes = Vec::with_capacity((message_count + 1) * (96 + message_length));
-        Self { bytes, ends: Vec::with_capacity(message_count) }
+        let bytes = Vec::with_capacity(message_count * (16 + message_length));
+        Self { bytes, ranges: Vec::with_capacity(message_count) }
     }
 
     /// Adds the message that `append_message` appends to its argument.
-    #[inline(always)]
+    #[inline]
     pub fn add_message(&mut self, domain: &str, append_message: impl FnOnce(&mut Vec<u8>)) {
         let start = self.bytes.len();
         self.bytes.push(domain.len() as u8);
         self.bytes.extend_from_slice(domain.as_bytes());
         append_message(&mut self.bytes);
-        pad_message(&mut self.bytes, start);
-        self.ends.push(self.bytes.len() / size_of::<Block>());
+        self.ranges.push(start..self.bytes.len());
     }
 
     /// Empties the queue, and returns [`hash_bytes`] of each message.
     pub fn take_digests(&mut self) -> Vec<Digest> {
-        let (blocks, mut start) = (self.bytes.as_chunks().0, 0);
-        let messages =
-            self.ends.drain(..).map(|end| &blocks[std::mem::replace(&mut start, end)..end]);
-        let digests = hash_messages(&Vec::from_iter(messages)).into_iter().map(Digest).collect();
+        let get_input = |index: usize| &self.bytes[self.ranges[index].clone()];
+        let hash_inputs = |inputs: Vec<&[u8]>| {
+            commonware_cryptography::Sha256::hash_many(&inputs, &commonware_parallel::Sequential)
+                .into_iter()
+                .map(|digest| Digest(digest.0))
+        };
+        let indexes = 0..self.ranges.len();
+        let digests = if self.ranges.is_sorted_by(|left, right| left.len() >= right.len()) {
+            hash_inputs(indexes.map(get_input).collect()).collect()
+        } else {
+            // Only adjacent messages are hashed in parallel.
+            let mut indexes = Vec::from_iter(indexes);
+            indexes.sort_unstable_by_key(|&index| self.ranges[index].len());
+            let mut digests = vec![Digest::default(); indexes.len()];
+            let outputs = hash_inputs(indexes.iter().copied().map(get_input).collect());
+            indexes.iter().zip(outputs).for_each(|(&index, output)| digests[index] = output);
+            digests
+        };
         self.bytes.clear();
+        self.ranges.clear();
         digests
     }
 }

@@ -71,7 +71,7 @@ pub use approved_enrolment::*;
 pub use bank::BankId;
 pub use batch::*;
 pub use batch_header::*;
-pub use batch_verification::verify_batch_with;
+pub use batch_verification::{verify_batch_with_avx2, verify_batch_with_ifma};
 pub use block::*;
 pub use business_day::*;
 pub use client_message::*;

@@ -5,10 +5,10 @@
 
 use std::sync::Arc;
 
-use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 
 use crate::Digest;
-use crate::batch_verification::{register_member_keys, verify_batch, verify_without_cofactor};
+use crate::batch_verification::verify_batch;
 use crate::encoding::define_byte_string;
 
 const MESSAGE_PREFIX: &[u8] = b"\x05wulan";
@@ -113,14 +113,6 @@ pub trait SignatureScheme: Send + Sync {
         self.verify_all(&[*check])
     }
 
-    /// Returns [`Self::verify_strictly`] of each check, and shares work between them.
-    fn verify_each_strictly(&self, checks: &[SignatureCheck]) -> Vec<bool> {
-        checks.iter().map(|check| self.verify_strictly(check)).collect()
-    }
-
-    /// Announces keys that sign often. No result depends on it.
-    fn register_member_keys(&self, _keys: &[PublicKey]) {}
-
     /// Returns the result on each check. Valid input costs one batch verification.
     fn verify_each(&self, checks: &[SignatureCheck]) -> Vec<bool> {
         if self.verify_all(checks) {
@@ -154,19 +146,11 @@ impl SignatureScheme for Ed25519 {
         Arc::new(Ed25519Signer(key))
     }
 
-    fn verify_strictly(&self, check: &SignatureCheck) -> bool {
-        self.verify_each_strictly(&[*check])[0]
-    }
-
-    fn verify_each_strictly(&self, checks: &[SignatureCheck]) -> Vec<bool> {
-        let is_valid = |(check, holds): (&SignatureCheck, bool)| {
-            holds && !check.key.is_weak() && !has_small_order(&check.signature.0)
-        };
-        checks.iter().zip(verify_without_cofactor(checks)).map(is_valid).collect()
-    }
-
-    fn register_member_keys(&self, keys: &[PublicKey]) {
-        register_member_keys(keys);
+    fn verify_strictly(&self, SignatureCheck { key, digest, signature }: &SignatureCheck) -> bool {
+        let message = create_signed_message(digest);
+        !key.is_weak()
+            && !has_small_order(&signature.0)
+            && UnparsedPublicKey::new(&ED25519, key.0).verify(&message, &signature.0).is_ok()
     }
 
     fn verify_all(&self, checks: &[SignatureCheck]) -> bool {

@@ -3,11 +3,9 @@
 
 use std::sync::Arc;
 
-use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
 use curve25519_dalek::constants::{ED25519_BASEPOINT_POINT, EIGHT_TORSION};
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use sha2::{Digest as _, Sha512};
-use wulan_simd::ed25519::Verifier;
 use wulan_types::testing::{TestCluster, create_member};
 use wulan_types::*;
 
@@ -27,23 +25,11 @@ fn create_valid_check(index: u8) -> SignatureCheck {
     SignatureCheck { key: signer.get_public_key(), digest, signature: signer.sign_digest(&digest) }
 }
 
-/// Returns the result of `verify_all`, of the library, and of each backend that the processor has.
-fn list_results(checks: &[SignatureCheck]) -> Vec<bool> {
-    let verifiers = Verifier::list_supported().map(Some).chain([None]);
-    let results = verifiers.map(|verifier| verify_batch_with(verifier, checks));
-    results.chain([Ed25519.verify_all(checks)]).collect()
-}
+/// Both libraries run on every processor, whichever `verify_all` selects there.
+const VERIFIERS: [Verifier; 3] =
+    [|checks| Ed25519.verify_all(checks), verify_batch_with_ifma, verify_batch_with_avx2];
 
-/// Checks that the key's table, which repeated use creates, changes no result.
-fn assert_equal_results_for_member(check: SignatureCheck) {
-    let verify = || (Ed25519.verify_strictly(&check), Ed25519.verify_all(&[check]));
-    let message = create_message(&check.digest);
-    let library_key = UnparsedPublicKey::new(&ED25519, check.key.0);
-    let expected = verify();
-    assert!(!expected.0 || library_key.verify(&message, &check.signature.0).is_ok());
-    Ed25519.register_member_keys(&[check.key]);
-    assert!((0..10).all(|_| verify() == expected), "{check:?}");
-}
+type Verifier = fn(&[SignatureCheck]) -> bool;
 
 /// Checks that every verifier gives the `expected` result, alone and in groups.
 fn assert_result(check: SignatureCheck, expected: bool) {
@@ -52,10 +38,9 @@ fn assert_result(check: SignatureCheck, expected: bool) {
     let mut batch: Vec<_> = (0..20).map(create_valid_check).collect();
     batch[7] = check;
     for group in [&batch[7..8], &batch[6..8], &batch[4..8], &batch] {
-        let results = list_results(group);
-        assert!(!results.contains(&!expected), "{results:?} for {check:?} among {}", group.len());
+        let results = VERIFIERS.map(|verify| verify(group));
+        assert_eq!(results, [expected; 3], "{check:?} in a group of {}", group.len());
     }
-    assert_equal_results_for_member(check);
     let results = Ed25519.verify_each(&batch);
     assert!(
         results.iter().enumerate().all(|(index, &is_valid)| is_valid == (index != 7 || expected))
@@ -227,13 +212,13 @@ fn rejects_altered_signatures() {
 #[test]
 fn rejects_errors_that_cancel_in_a_large_group() {
     let mut checks: Vec<_> = (0..=255).map(create_valid_check).collect();
-    assert!(!list_results(&checks).contains(&false) && !list_results(&[]).contains(&false));
+    assert!(VERIFIERS.iter().all(|verify| verify(&checks) && verify(&[])));
     for (check, error) in checks.iter_mut().zip([Scalar::ONE, -Scalar::ONE]) {
         let &[point, scalar] = check.signature.0.as_chunks().0 else { unreachable!() };
         let scalar = Scalar::from_bytes_mod_order(scalar) + error;
         check.signature = join_signature(point, scalar.to_bytes());
     }
-    assert!(!list_results(&checks).contains(&true));
+    assert!(!VERIFIERS.iter().any(|verify| verify(&checks)));
 }
 
 #[test]
