@@ -13,6 +13,7 @@ time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs) has
 - [Distant lanes under `leaderless`](distant-lanes.md)
 - [Early receipts](early-receipts.md)
 - [Ending an epoch with a closing cut](epoch-handover.md)
+- [Banks, nodes and committees](membership.md)
 - [Liveness against Byzantine leaders](byzantine-liveness.md)
 - [One monitor for leaders](leader-monitor.md)
 - [Correct leaders that were barred](false-accusations.md)

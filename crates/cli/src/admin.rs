@@ -209,11 +209,10 @@ pub async fn run_admin(command: AdminCommand, printer: Printer) -> Result<Exit> 
 }
 
 fn request_enrolment(arguments: RequestEnrolmentArguments, printer: Printer) -> Result<Exit> {
-    let genesis = arguments.genesis.read_genesis()?;
-    check_bank(&genesis, arguments.bank)?;
+    let cluster = arguments.genesis.open_cluster()?;
+    check_bank(&cluster, arguments.bank)?;
     let signer = read_key_file(&arguments.key)?;
-    let text =
-        Enrolment::sign(&*signer, &genesis.compute_cluster_id(), arguments.bank)?.to_string();
+    let text = Enrolment::sign(&*signer, cluster.get_id(), arguments.bank)?.to_string();
     printer.print_result(&json!({"enrolment": text}), &text);
     Ok(Exit::Success)
 }
@@ -282,14 +281,22 @@ pub async fn submit_admin_operation(
 /// Like [`find_admin_bank`], but first asks the cluster about a key that is not known.
 pub async fn resolve_admin_key(terminal: &Terminal, key: PublicKey) -> Result<BankId> {
     if terminal.cluster.find_bank(&key).is_none() {
-        _ = terminal.client.refresh_key_history().await;
+        _ = tokio::join!(
+            terminal.client.refresh_key_history(),
+            terminal.client.read_participants()
+        );
     }
     find_admin_bank(&terminal.cluster, key)
 }
 
 pub fn find_admin_bank(cluster: &Cluster, key: PublicKey) -> Result<BankId> {
     let member = cluster.get_key_history().find_member(KeyRole::Admin, &key);
-    member.map(|id| cluster.get_committee().get_bank(id)).with_context(|| {
+    let committee = cluster.get_committee();
+    let other_bank = cluster
+        .get_participants()
+        .find_admin(&key)
+        .filter(|&bank| committee.find_replica(bank).is_none());
+    member.map(|id| committee.get_bank(id)).or(other_bank).with_context(|| {
         format!(
             "key {key} is not the admin key of any bank in cluster {:?}; `wulan members` fetches and lists the current keys",
             cluster.get_genesis().name

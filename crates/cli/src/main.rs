@@ -9,6 +9,7 @@ mod feed;
 mod files;
 mod members;
 mod output;
+mod participants;
 mod payment_file;
 mod positions;
 mod proposals;
@@ -66,6 +67,9 @@ enum Command {
     Genesis(setup::GenesisArguments),
     /// Create a replica's home directory; never overwrites
     Init(setup::InitArguments),
+    /// Apply to join a running ledger, as a bank or as an observer
+    #[command(subcommand)]
+    Register(participants::RegisterCommand),
     /// Run a replica until SIGTERM or SIGINT
     Start(HomeArguments),
     /// Run a member's archive until SIGTERM or SIGINT, or create, restore or describe it
@@ -94,7 +98,7 @@ enum Command {
     VerifyStatement(statement::VerifyArguments),
     /// Check a business day's positions offline, with the genesis alone
     VerifyPositions(positions::VerifyPositionsArguments),
-    /// Fetch the certified changes of keys and addresses, store them beside the genesis, and list the members
+    /// Fetch the certified changes of keys and addresses, store them beside the genesis, and list the banks and nodes
     Members(terminal::TerminalArguments),
     /// Show the state of a running replica and of its peers
     Status(status::StatusArguments),
@@ -141,6 +145,7 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitCode> {
         Command::Keygen(arguments) => setup::run_keygen(arguments, printer),
         Command::Genesis(arguments) => setup::run_genesis(arguments, printer),
         Command::Init(arguments) => setup::run_init(arguments, printer),
+        Command::Register(command) => participants::run_register(command, printer),
         Command::Start(arguments) => {
             wulan_node::run_node(&arguments.home_directory, |replica| Box::new(replica))
                 .map(|()| Exit::Success)

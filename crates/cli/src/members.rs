@@ -4,13 +4,15 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{ArgGroup, Args};
 use serde_json::json;
+use wulan_client::Cluster;
 use wulan_node::ReplicaSecrets;
 use wulan_types::{
-    Addresses, BankAction, BankId, ClientSigner, Ed25519, Identity, KeyHistory, KeyReplacement,
-    KeyRole, Micros, NewAdminKey, NewKey, NewReplicaKeys, Operation, SignatureScheme,
+    Addresses, BankAction, BankId, ClientSigner, ConsortiumAction, Ed25519, Identity, KeyHistory,
+    KeyReplacement, KeyRole, Micros, NewAdminKey, NewKey, NewReplicaKeys, NodeRecord, Operation,
+    PublicKey, SignatureScheme,
 };
 
 use crate::files::{create_key_file, read_key_file};
@@ -20,6 +22,7 @@ use crate::terminal::{Terminal, TerminalArguments};
 
 /// How long a command waits for its change without --timeout, and how often it asks.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(30);
+const PARTICIPANTS_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const FETCH_ADVICE: &str = "`wulan members` fetches the proof of the change";
 const CONFIRMATION_ADVICE: &str =
@@ -63,7 +66,7 @@ impl ReplacementArguments {
     }
 
     /// Creates the missing key files, and signs the proofs of possession. `bank` must exist.
-    pub fn create_replacement(&self, history: &KeyHistory) -> Result<KeyReplacement> {
+    pub fn create_replacement(&self, cluster: &Cluster) -> Result<KeyReplacement> {
         ensure!(
             self.new_admin_key != self.new_replica_key,
             "--new-admin-key and --new-replica-key name the same file"
@@ -72,10 +75,15 @@ impl ReplacementArguments {
             self.keep_terminals_before.is_none_or(|time| time <= wulan_node::get_unix_time()),
             "--keep-terminals-before is in the future, so it would keep terminals that the old key has yet to enrol"
         );
-        let (bank, cluster_id) = (self.bank, &history.get_committee().cluster_id);
-        let identity = &history.get_identities()[usize::from(bank)];
+        let (bank, cluster_id) = (self.bank, cluster.get_id());
         let create_key = |role, signer: &dyn ClientSigner| {
-            NewKey::sign(signer, cluster_id, bank, role, identity.get_key(role))
+            anyhow::Ok(NewKey::sign(
+                signer,
+                cluster_id,
+                bank,
+                role,
+                find_current_key(cluster, bank, role)?,
+            )?)
         };
         let mut replacement = KeyReplacement { bank, admin: None, replica: None };
         if let Some(path) = &self.new_admin_key {
@@ -104,16 +112,25 @@ impl ReplacementArguments {
                 transport_key: create_key(KeyRole::Transport, &*transport)?,
             });
         }
-        check_replacement(&replacement, history)?;
+        check_replacement(&replacement, cluster)?;
         Ok(replacement)
     }
 }
 
+fn find_current_key(cluster: &Cluster, bank: BankId, role: KeyRole) -> Result<PublicKey> {
+    let (history, participants) = (cluster.get_key_history(), cluster.get_participants());
+    let record =
+        participants.find_bank(bank).with_context(|| format!("bank {bank} does not exist"))?;
+    match history.get_committee().find_replica(bank) {
+        Some(member) => Ok(history.get_identities()[usize::from(member)].get_key(role)),
+        None if role == KeyRole::Admin => Ok(record.admin_key),
+        None => bail!("bank {bank} has no replica"),
+    }
+}
+
 /// Names the defects that the cluster would report only as a code, after all approvals are collected.
-pub fn check_replacement(replacement: &KeyReplacement, history: &KeyHistory) -> Result<()> {
-    let bank = replacement.bank;
-    let identity = history.get_identities().get(usize::from(bank));
-    let identity = identity.with_context(|| format!("bank {bank} does not exist"))?;
+pub fn check_replacement(replacement: &KeyReplacement, cluster: &Cluster) -> Result<()> {
+    let (bank, history) = (replacement.bank, cluster.get_key_history());
     let checks = replacement.list_checks(&history.get_committee().cluster_id);
     for ((role, NewKey { old_key, key, .. }), check) in replacement.list_keys().zip(checks) {
         ensure!(
@@ -124,7 +141,7 @@ pub fn check_replacement(replacement: &KeyReplacement, history: &KeyHistory) -> 
             !history.get_identities().iter().any(|identity| identity.has_key(&key)),
             "the new {role} key {key} is already in use"
         );
-        let known_key = identity.get_key(role);
+        let known_key = find_current_key(cluster, bank, role)?;
         ensure!(
             old_key == known_key,
             "the proposal replaces {role} key {old_key}, but bank {bank} is known to have {known_key}; run `wulan members`, here and where the proposal was written"
@@ -206,6 +223,18 @@ pub async fn wait_for_change(
             };
             store_change(terminal, arguments, change, FETCH_ADVICE, printer).await;
         }
+        Operation::Consortium(request)
+            if concerns_participants(&request.proposal.action, terminal) =>
+        {
+            // Later commands check their arguments against the stored list.
+            let previous = terminal.cluster.get_participants();
+            let change = async {
+                while terminal.client.read_participants().await.is_ok_and(|own| own == previous) {
+                    tokio::time::sleep(POLL_INTERVAL).await;
+                }
+            };
+            _ = tokio::time::timeout(PARTICIPANTS_TIMEOUT, change).await;
+        }
         Operation::Consortium(request) if let Some(replacement) = request.get_key_replacement() => {
             let is_confirmed = confirm_replacement(terminal, arguments, replacement, printer).await;
             // The operation is final, but a script must not install a replica's keys yet.
@@ -216,6 +245,21 @@ pub async fn wait_for_change(
         _ => {}
     }
     Exit::Success
+}
+
+/// Returns whether `action` changes a bank or a node without a change of the committee.
+fn concerns_participants(action: &ConsortiumAction, terminal: &Terminal) -> bool {
+    match action {
+        ConsortiumAction::ReplaceKeys(replacement) => {
+            terminal.cluster.get_committee().find_replica(replacement.bank).is_none()
+        }
+        action => matches!(
+            action,
+            ConsortiumAction::AddBank { .. }
+                | ConsortiumAction::AddNode(_)
+                | ConsortiumAction::RemoveNode { .. }
+        ),
+    }
 }
 
 /// Returns whether `replacement` is confirmed within the timeout.
@@ -253,21 +297,50 @@ async fn store_change(
     true
 }
 
+fn describe_node(record: &NodeRecord) -> String {
+    let NodeRecord {
+        signing_key,
+        transport_key,
+        addresses: Addresses { peer_address, client_address },
+        ..
+    } = record;
+    format!(
+        "  peer address    {peer_address}\n  client address  {client_address}\n  \
+         signing key     {signing_key}\n  transport key   {transport_key}\n"
+    )
+}
+
 pub async fn run_members(arguments: TerminalArguments, printer: Printer) -> Result<Exit> {
     let (terminal, file) = (arguments.create_terminal(None)?, arguments.genesis.get_change_file());
     let history = terminal.client.refresh_key_history().await?;
     file.store_history(&history)?;
+    let (participants, committee) =
+        (terminal.client.read_participants().await?, history.get_committee());
     let (mut text, mut members) = (String::new(), Vec::new());
-    for (bank, (member, identity)) in
-        terminal.genesis.members.iter().zip(history.get_identities()).enumerate()
+    for (bank, record) in BankId::enumerate_rows(&participants.banks) {
+        let (name, member) = (&record.name, committee.find_replica(bank));
+        let labels = [
+            (member.is_none(), ", no replica"),
+            (record.is_closed, ", closed"),
+            (record.is_suspended, ", suspended"),
+        ];
+        let labels: String = labels.iter().filter(|label| label.0).map(|label| label.1).collect();
+        text += &format!("bank {bank}: {name}{labels}\n  admin key       {}\n", record.admin_key);
+        if let Some(member) = member {
+            let (node, identity) =
+                (committee.get_node(member), &history.get_identities()[usize::from(member)]);
+            text += &format!(
+                "  node            {node}\n{}",
+                describe_node(&NodeRecord::from_identity(bank, identity.clone()))
+            );
+            members.push(json!({"bank": bank, "name": name, "node": node, "identity": identity}));
+        }
+    }
+    for (node, record) in
+        participants.list_nodes().filter(|&(node, _)| committee.find_node(node).is_none())
     {
-        let Identity { signing_key, transport_key, admin_key, addresses } = identity;
-        let (name, Addresses { peer_address, client_address }) = (&member.name, addresses);
-        text += &format!(
-            "bank {bank}: {name}\n  peer address    {peer_address}\n  client address  {client_address}\n  \
-             admin key       {admin_key}\n  signing key     {signing_key}\n  transport key   {transport_key}\n"
-        );
-        members.push(json!({"bank": bank, "name": name, "identity": identity}));
+        let owner = record.bank.map(|bank| format!(" of bank {bank}")).unwrap_or_default();
+        text += &format!("node {node}: an observer{owner}\n{}", describe_node(record));
     }
     text += &match history.get_changes().last() {
         None => "No key or address has changed since the genesis.".into(),
@@ -280,7 +353,7 @@ pub async fn run_members(arguments: TerminalArguments, printer: Printer) -> Resu
         ),
     };
     printer.print_result(
-        &json!({"change_count": history.get_change_count(), "members": members}),
+        &json!({"change_count": history.get_change_count(), "members": members, "banks": participants.banks, "nodes": participants.nodes}),
         &text,
     );
     Ok(Exit::Success)

@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use anyhow::{Result, bail};
 use clap::Args;
 use serde::Serialize;
-use wulan_client::ClientError;
-use wulan_types::{ClosedDay, Day, Genesis, Height, QueryAnswer, QueryKind, Refusal};
+use wulan_client::{ClientError, Cluster};
+use wulan_types::{ClosedDay, Day, Height, QueryAnswer, QueryKind, Refusal};
 
 use crate::files::{GenesisFile, write_json_file};
 use crate::output::{Exit, Printer, format_table, format_time};
@@ -47,12 +47,16 @@ struct PositionsResult {
 }
 
 impl PositionsResult {
-    fn print_table(&self, genesis: &Genesis, title: &str, printer: Printer) -> Exit {
-        let banks = genesis.members.iter().zip(&self.positions).enumerate();
-        let rows = banks.map(|(bank, (member, position))| {
-            let position =
-                position.map_or("needs an admin key".into(), |position| position.to_string());
-            [bank.to_string(), member.name.clone(), position]
+    fn print_table(&self, cluster: &Cluster, title: &str, printer: Printer) -> Exit {
+        let participants = cluster.get_participants();
+        let rows = self.positions.iter().enumerate().map(|(bank, position)| {
+            let position = position
+                .map_or("needs a member's admin key".into(), |position| position.to_string());
+            [
+                bank.to_string(),
+                participants.banks.get(bank).map(|own| own.name.clone()).unwrap_or_default(),
+                position,
+            ]
         });
         let table = format_table(["Bank", "Name", "Credits minus debits"], rows);
         printer.print_result(self, &format!("{title}\n{table}"));
@@ -61,7 +65,7 @@ impl PositionsResult {
 }
 
 /// `closed` is verified.
-fn print_closed_day(closed: &ClosedDay, genesis: &Genesis, printer: Printer) -> Exit {
+fn print_closed_day(closed: &ClosedDay, cluster: &Cluster, printer: Printer) -> Exit {
     let certificate = &closed.receipt.certificate;
     let title = format!(
         "verified: business day {} ended with block {} at {}; {} replicas signed its positions, which sum to zero",
@@ -72,7 +76,7 @@ fn print_closed_day(closed: &ClosedDay, genesis: &Genesis, printer: Printer) -> 
     );
     let positions = closed.positions.iter().copied().map(Some).collect();
     PositionsResult { day: Some(closed.day), height: certificate.header.height, positions }
-        .print_table(genesis, &title, printer)
+        .print_table(cluster, &title, printer)
 }
 
 pub async fn run_net_positions(arguments: NetPositionsArguments, printer: Printer) -> Result<Exit> {
@@ -86,11 +90,11 @@ pub async fn run_net_positions(arguments: NetPositionsArguments, printer: Printe
         Ok(QueryAnswer::NetPositions { height, positions }) => {
             let title = format!("Net positions after height {height}");
             let result = PositionsResult { day: None, height, positions };
-            Ok(result.print_table(&terminal.genesis, &title, printer))
+            Ok(result.print_table(&terminal.cluster, &title, printer))
         }
         Ok(QueryAnswer::ClosedDay(closed)) => {
             output.map(|path| write_json_file(&path, &closed)).transpose()?;
-            Ok(print_closed_day(&closed, &terminal.genesis, printer))
+            Ok(print_closed_day(&closed, &terminal.cluster, printer))
         }
         Ok(_) => bail!("the replica's answer holds no net positions"),
         Err(error) => {
@@ -116,7 +120,7 @@ pub fn run_verify_positions(arguments: VerifyPositionsArguments, printer: Printe
     } else if !closed.verify_positions() {
         "the day or the positions are not those of the receipt"
     } else {
-        return Ok(print_closed_day(&closed, cluster.get_genesis(), printer));
+        return Ok(print_closed_day(&closed, &cluster, printer));
     };
     Ok(RequestResult::new(Status::Invalid, None, message).print_with_advice("", printer))
 }

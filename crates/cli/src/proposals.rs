@@ -20,6 +20,7 @@ use crate::admin::{
 use crate::files::{GenesisFile, read_json_file, read_key_file, write_json_file};
 use crate::members::{ReplacementArguments, check_replacement, confirm_replacement};
 use crate::output::{Exit, Printer, format_time};
+use crate::participants::{check_action, read_bank_file, read_node_file};
 use crate::receipts::{RequestResult, Status, describe_consortium_action};
 use crate::references::parse_time_zone;
 use crate::retention::ProposedRetentionArguments;
@@ -184,6 +185,34 @@ pub enum ProposeCommand {
         /// Activate it as soon as a quorum supports it. The other replicas stop, and count as faults
         #[arg(long)]
         force: bool,
+        #[command(flatten)]
+        proposal: ProposalArguments,
+    },
+    /// Admit a bank without a replica
+    AddBank {
+        /// What `wulan register bank` wrote
+        #[arg(value_name = "BANK_FILE")]
+        path: PathBuf,
+        /// The most payment references that it holds at a time
+        #[arg(long, value_name = "COUNT", default_value_t = 1_000_000)]
+        reference_capacity: u32,
+        #[command(flatten)]
+        proposal: ProposalArguments,
+    },
+    /// Reject all payments to a bank except returns; it cannot be reversed
+    CloseBank(SuspensionArguments),
+    /// Let an observer follow the ledger, and so read the entries of every bank
+    AddNode {
+        /// What `wulan register node` wrote
+        #[arg(value_name = "NODE_FILE")]
+        path: PathBuf,
+        #[command(flatten)]
+        proposal: ProposalArguments,
+    },
+    /// Close the links of an observer
+    RemoveNode {
+        #[arg(long, value_name = "NUMBER")]
+        node: wulan_types::NodeId,
         #[command(flatten)]
         proposal: ProposalArguments,
     },
@@ -370,8 +399,8 @@ pub fn run_propose(command: ProposeCommand, printer: Printer) -> Result<Exit> {
         }
         ProposeCommand::ReplaceKeys { keys, proposal } => {
             let cluster = proposal.genesis.open_cluster()?;
-            check_bank(cluster.get_genesis(), keys.bank)?;
-            let replacement = keys.create_replacement(&cluster.get_key_history())?;
+            check_bank(&cluster, keys.bank)?;
+            let replacement = keys.create_replacement(&cluster)?;
             (ConsortiumAction::ReplaceKeys(Box::new(replacement)), None, proposal)
         }
         ProposeCommand::Suspend(SuspensionArguments { bank, proposal }) => {
@@ -379,6 +408,30 @@ pub fn run_propose(command: ProposeCommand, printer: Printer) -> Result<Exit> {
         }
         ProposeCommand::Reinstate(SuspensionArguments { bank, proposal }) => {
             (ConsortiumAction::SetSuspended { bank, is_suspended: false }, Some(bank), proposal)
+        }
+        ProposeCommand::AddBank { path, reference_capacity, proposal } => {
+            let first_limits = proposal
+                .genesis
+                .read_genesis()?
+                .get_reference_limits(BankId(0), Lifetime::Standard);
+            let reference_limits = ReferenceLimits { capacity: reference_capacity, ..first_limits };
+            (
+                ConsortiumAction::AddBank {
+                    registration: read_bank_file(&path)?.into(),
+                    reference_limits,
+                },
+                None,
+                proposal,
+            )
+        }
+        ProposeCommand::CloseBank(SuspensionArguments { bank, proposal }) => {
+            (ConsortiumAction::CloseBank { bank }, Some(bank), proposal)
+        }
+        ProposeCommand::AddNode { path, proposal } => {
+            (ConsortiumAction::AddNode(read_node_file(&path)?.into()), None, proposal)
+        }
+        ProposeCommand::RemoveNode { node, proposal } => {
+            (ConsortiumAction::RemoveNode { node }, None, proposal)
         }
         ProposeCommand::Rules { version, force: true, proposal } => {
             (ConsortiumAction::ForceRules { version }, None, proposal)
@@ -400,8 +453,9 @@ pub fn run_propose(command: ProposeCommand, printer: Printer) -> Result<Exit> {
             (ConsortiumAction::SetProtocolRules(rules), None, proposal)
         }
     };
-    let genesis = arguments.genesis.read_genesis()?;
-    bank.map(|bank| check_bank(&genesis, bank)).transpose()?;
+    let cluster = arguments.genesis.open_cluster()?;
+    bank.map(|bank| check_bank(&cluster, bank)).transpose()?;
+    check_action(&cluster, &action)?;
     let proposal = ConsortiumProposal {
         created_at: Some(get_unix_time()),
         action,
@@ -409,14 +463,13 @@ pub fn run_propose(command: ProposeCommand, printer: Printer) -> Result<Exit> {
         nonce: rand::random::<u32>().into(),
         expires_at: get_unix_time() + Micros::from(arguments.valid_hours) * HOUR,
     };
-    let file =
-        ProposalFile { cluster_id: genesis.compute_cluster_id(), proposal, has_created_at: true };
+    let file = ProposalFile { cluster_id: *cluster.get_id(), proposal, has_created_at: true };
     write_json_file(&arguments.output, &file)?;
     let text = format!(
         "{}\nWrote {}. It needs `wulan admin approve` from {} banks.",
         file.describe_proposal(),
         arguments.output.display(),
-        Threshold::Consent.get_size(genesis.members.len())
+        cluster.get_committee().get_threshold(Threshold::Consent)
     );
     printer.print_result(&file, &text);
     Ok(Exit::Success)
@@ -428,9 +481,14 @@ pub fn run_approve(arguments: ApproveArguments, printer: Printer) -> Result<Exit
     let signer = read_key_file(&arguments.key)?;
     let key = signer.get_verifying_key();
     let bank = find_admin_bank(&cluster, key)?;
+    ensure!(
+        cluster.get_committee().find_replica(bank).is_some(),
+        "bank {bank} is not a member, so its approval would not count"
+    );
+    check_action(&cluster, &file.proposal.action)?;
     let mut description = file.describe_proposal();
     if let ConsortiumAction::ReplaceKeys(replacement) = &file.proposal.action {
-        check_replacement(replacement, &cluster.get_key_history())?;
+        check_replacement(replacement, &cluster)?;
         description += "\nAnyone can write such a proposal. Confirm its digest with that bank by another channel.";
     }
     let Some(path) = &arguments.output else {
@@ -477,7 +535,7 @@ pub async fn run_submit(arguments: SubmitArguments, printer: Printer) -> Result<
         approvals.insert(key, approval);
         banks.insert(bank);
     }
-    let quorum = Threshold::Consent.get_size(genesis.members.len());
+    let quorum = terminal.cluster.get_committee().get_threshold(Threshold::Consent);
     ensure!(
         banks.len() >= quorum,
         "the approvals come from {} distinct banks, expected at least {quorum}",

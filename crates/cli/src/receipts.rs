@@ -366,6 +366,27 @@ fn describe_limits(limits: PermissionUpdate) -> String {
 
 pub fn describe_consortium_action(action: &ConsortiumAction) -> String {
     match action {
+        ConsortiumAction::AddBank { registration, reference_limits } => {
+            let wulan_types::NewBank { bank, name, admin_key, .. } = &registration.value;
+            format!(
+                "add {name:?} as bank {bank} without a replica, with admin key {admin_key} and up to {} references",
+                reference_limits.capacity
+            )
+        }
+        ConsortiumAction::CloseBank { bank } => {
+            format!("close bank {bank} for ever to all payments except returns")
+        }
+        ConsortiumAction::AddNode(registration) => {
+            let wulan_types::NewNode { node, bank, transport_key, addresses, .. } =
+                &registration.value;
+            let owner = bank.map_or("no bank".into(), |bank| format!("bank {bank}"));
+            format!(
+                "let node {node} of {owner} read the entries of every bank, at {:?} with transport key {transport_key}",
+                addresses.peer_address
+            )
+        }
+        ConsortiumAction::RemoveNode { node } => format!("close the links of node {node}"),
+
         ConsortiumAction::Issue { account, amount } => format!("issue {amount} to {account}"),
         ConsortiumAction::Withdraw { account, amount } => {
             format!("withdraw {amount} from {account}")

@@ -281,13 +281,23 @@ pub fn run_init(arguments: InitArguments, printer: Printer) -> Result<Exit> {
     }
     let key_path = arguments.replica_key.unwrap_or_else(|| home_directory.join(REPLICA_KEY_FILE));
     let secrets = ReplicaSecrets::read_file(&key_path)?;
-    let bank = secrets.find_member(genesis)?;
-    let member = &genesis.members[usize::from(bank)];
-    let config_text = render_config(
-        cluster_id,
-        &history.get_identities()[usize::from(bank)].addresses,
-        arguments.operator_address,
-    )?;
+    let ((node, bank), participants) = (secrets.find_node(genesis)?, cluster.get_participants());
+    let addresses = match history.get_committee().find_node(node) {
+        Some(member) => history.get_identities()[usize::from(member)].addresses.clone(),
+        None => participants
+            .nodes
+            .get(&node)
+            .with_context(|| {
+                format!("node {node} is not known; `wulan members` fetches the nodes")
+            })?
+            .addresses
+            .clone(),
+    };
+    let name = bank.and_then(|bank| Some(&participants.find_bank(bank)?.name));
+    let owner = bank
+        .zip(name)
+        .map_or(format!("node {node}"), |(bank, name)| format!("bank {bank} ({name})"));
+    let config_text = render_config(cluster_id, &addresses, arguments.operator_address)?;
     create_home_with_config_text(home_directory, genesis, &secrets, &config_text)?;
     Home::get_public_change_file(home_directory).store_history(&history)?;
     if home_directory.join(SecretKind::Reading.get_file_name()).exists() {
@@ -296,12 +306,13 @@ pub fn run_init(arguments: InitArguments, printer: Printer) -> Result<Exit> {
         );
     }
     let text = format!(
-        "{0} is the home of bank {bank} ({1}) in cluster {cluster_id}.\nRun: wulan start --home {0}",
-        home_directory.display(),
-        member.name
+        "{0} is the home of {owner} in cluster {cluster_id}.\nRun: wulan start --home {0}",
+        home_directory.display()
     );
-    printer
-        .print_result(&json!({"bank": bank, "name": member.name, "cluster_id": cluster_id}), &text);
+    printer.print_result(
+        &json!({"bank": bank, "node": node, "name": name, "cluster_id": cluster_id}),
+        &text,
+    );
     Ok(Exit::Success)
 }
 

@@ -50,13 +50,13 @@ pub async fn run_status(arguments: StatusArguments, printer: Printer) -> Result<
 fn check_identity(status: &NodeStatus, address: SocketAddr, home_directory: &Path) -> Result<()> {
     let (_, genesis) = Home::read_public_files(home_directory)?;
     // Only the key file names the bank, and the caller may not be allowed to read it.
-    let replica_id = Home::open(home_directory).ok().map(|home| home.replica_id);
+    let node_id = Home::open(home_directory).ok().map(|home| home.node_id);
     ensure!(
         status.cluster_id == genesis.compute_cluster_id()
-            && replica_id.is_none_or(|id| id == status.replica.replica_id),
-        "the replica of {} is not running: bank {} of cluster {} ({}) answers on its operator address {address}",
+            && node_id.is_none_or(|id| id == status.replica.node_id),
+        "the replica of {} is not running: {} of cluster {} ({}) answers on its operator address {address}",
         home_directory.display(),
-        status.replica.replica_id,
+        describe_owner(status),
         status.cluster_name,
         status.cluster_id
     );
@@ -94,14 +94,22 @@ fn describe_socket_buffers(status: &NodeStatus) -> String {
     }
 }
 
+fn describe_owner(status: &NodeStatus) -> String {
+    let replica = &status.replica;
+    replica
+        .replica_id
+        .and(replica.bank)
+        .map_or(format!("node {}", replica.node_id), |bank| format!("bank {bank}"))
+}
+
 fn format_status(status: &NodeStatus, address: SocketAddr) -> String {
     let replica = &status.replica;
-    let own_member = &replica.members[usize::from(replica.replica_id)];
+    let own_index = replica.replica_id.map(usize::from);
     let get_name = |index: usize| status.member_names.get(index).cloned().unwrap_or_default();
     let members = replica.members.iter().zip(&status.member_notes).enumerate();
     let rows = members.map(|(index, (member, notes))| {
         [
-            index.to_string(),
+            member.bank.to_string(),
             get_name(index),
             notes.label.clone(),
             member.supported_rules_version.to_string(),
@@ -113,12 +121,13 @@ fn format_status(status: &NodeStatus, address: SocketAddr) -> String {
                 .map_or(String::new(), |offset| format!("{:+.1} s", offset as f64 / 1e6)),
         ]
     });
-    let is_outdated = status.member_notes[usize::from(replica.replica_id)].lag_blocks != Some(0);
+    let is_outdated =
+        own_index.is_none_or(|index| status.member_notes[index].lag_blocks != Some(0));
     let lines = [
         format!(
-            "{} (bank {}) is {}",
-            get_name(replica.replica_id.into()),
-            replica.replica_id,
+            "{} ({}) is {}",
+            own_index.map_or("The observer".into(), get_name),
+            describe_owner(status),
             status.summary
         ),
         format!(
@@ -163,8 +172,13 @@ fn format_status(status: &NodeStatus, address: SocketAddr) -> String {
             format_milliseconds(status.sync_us),
             if status.is_disk_full { ", FULL" } else { "" }
         ),
-        format!("  references {}", describe_usage(own_member.references)),
-        format!("  instant    {}", describe_usage(own_member.instant_references)),
+        own_index.map(|index| &replica.members[index]).map_or(String::new(), |own| {
+            format!(
+                "  references {}\n  instant    {}",
+                describe_usage(own.references),
+                describe_usage(own.instant_references)
+            )
+        }),
         format!("  buffers    {}", describe_socket_buffers(status)),
         format!("  dashboard  http://{address}/\n"),
         format_table(
@@ -176,7 +190,7 @@ fn format_status(status: &NodeStatus, address: SocketAddr) -> String {
         let mark = notes.mark.as_ref()?;
         Some(format!("{} was marked at {}: {}", get_name(index), format_time(mark.time), mark.text))
     });
-    Vec::from_iter(lines.into_iter().chain(marks)).join("\n")
+    Vec::from_iter(lines.into_iter().filter(|line| !line.is_empty()).chain(marks)).join("\n")
 }
 
 fn describe_history(history: &wulan_replica::HistoryStatus) -> String {

@@ -12,6 +12,7 @@ use wulan_types::{BankId, Genesis, Operation, PublicKey, ReplicaId};
 use crate::encryption::KeyFileArguments;
 use crate::files::{GenesisFile, read_key_file, write_json_file};
 use crate::output::{Exit, Printer};
+use crate::participants::read_node_file;
 use crate::receipts::{RequestResult, Status};
 
 const CURRENCY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -29,6 +30,9 @@ pub struct TerminalArguments {
     /// The index of the replica to try first [default: the key's or the account's bank]
     #[arg(long, env = "WULAN_REPLICA", value_name = "INDEX")]
     pub replica: Option<ReplicaId>,
+    /// Read from the observer of this node.json instead, as far as its answers have a proof
+    #[arg(long, env = "WULAN_OBSERVER", value_name = "FILE")]
+    pub observer: Option<PathBuf>,
     /// Report "unknown" after this long [default: when the request has expired; 10 for a query]
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     pub timeout: Option<Duration>,
@@ -63,15 +67,31 @@ impl TerminalArguments {
         let signer = read_key_file(&self.key)?;
         let public_key = signer.get_verifying_key();
         let committee = cluster.get_committee();
-        for bank in self.replica.map(|id| committee.get_bank(id)).into_iter().chain(likely_bank) {
-            check_bank(&genesis, bank)?;
+        likely_bank.map(|bank| check_bank(&cluster, bank)).transpose()?;
+        if let Some(replica) = self.replica {
+            let member_count = committee.get_size();
+            ensure!(
+                usize::from(replica) < member_count,
+                "replica {replica} does not exist, expected an index below {member_count}"
+            );
         }
+        let observer =
+            self.observer.as_deref().map(read_node_file).transpose()?.map(|own| own.value);
         let bank = cluster.find_bank(&public_key).or(likely_bank);
         let replica = self.replica.or(bank.and_then(|bank| committee.find_replica(bank)));
         let remittance_keys = self.key_files.read_keys(&self.key)?.into();
-        let options =
-            ClientOptions { timeout: self.timeout, remittance_keys, ..ClientOptions::default() };
-        let client = Client::new(cluster.clone(), signer, replica.unwrap_or(0), options);
+        let options = ClientOptions {
+            timeout: self.timeout,
+            remittance_keys,
+            observer,
+            ..ClientOptions::default()
+        };
+        let client = Client::new(
+            cluster.clone(),
+            signer,
+            replica.unwrap_or_else(|| committee.select_replica(&public_key)),
+            options,
+        );
         Ok(Terminal { client, cluster, genesis, public_key })
     }
 }
@@ -87,11 +107,14 @@ impl Terminal {
     }
 }
 
-pub fn check_bank(genesis: &Genesis, bank: BankId) -> Result<()> {
-    let bank_count = genesis.members.len();
+pub fn check_bank(cluster: &Cluster, bank: BankId) -> Result<()> {
+    check_bank_number(bank, cluster.count_banks())
+}
+
+pub fn check_bank_number(bank: BankId, bank_count: usize) -> Result<()> {
     ensure!(
         usize::from(bank) < bank_count,
-        "bank {bank} does not exist, expected an index below {bank_count}"
+        "bank {bank} does not exist, expected an index below {bank_count}; `wulan members` fetches new banks"
     );
     Ok(())
 }

@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use wulan_types::{CertifiedChange, CertifiedCurrency, KeyHistory};
+use wulan_types::{CertifiedChange, CertifiedCurrency, Digest, KeyHistory, Participants};
 
 /// A file of key changes that cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -60,6 +60,28 @@ impl ChangeFile {
     /// The file is a cache, so one that cannot be read counts as missing.
     pub(crate) fn load_currency(&self) -> Option<CertifiedCurrency> {
         serde_json::from_slice(&fs::read(self.get_currency_path()).ok()?).ok()
+    }
+
+    fn get_participants_path(&self) -> PathBuf {
+        self.0.with_extension("").with_extension("participants.json")
+    }
+
+    /// The file is a cache too, and has no proof.
+    pub(crate) fn load_participants(&self, cluster_id: &Digest) -> Option<Participants> {
+        let (owner, participants): (Digest, _) =
+            serde_json::from_slice(&fs::read(self.get_participants_path()).ok()?).ok()?;
+        (owner == *cluster_id).then_some(participants)
+    }
+
+    pub(crate) fn store_participants(
+        &self,
+        cluster_id: &Digest,
+        participants: &Participants,
+    ) -> io::Result<()> {
+        replace_file(
+            &self.get_participants_path(),
+            &serde_json::to_vec_pretty(&(cluster_id, participants))?,
+        )
     }
 
     pub(crate) fn store_currency(&self, certified: &CertifiedCurrency) -> io::Result<()> {

@@ -5,12 +5,13 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
+use arc_swap::ArcSwap;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
 use wulan_types::{
     BankId, CertifiedChange, CertifiedCurrency, Committee, Currency, Digest, Ed25519, Genesis,
-    Identity, KeyDirectory, KeyHistory, KeyRole, Micros, PublicKey, Receipt, ReplicaId,
-    SignatureScheme,
+    Identity, KeyDirectory, KeyHistory, KeyRole, Micros, Participants, PublicKey, Receipt,
+    ReplicaId, SignatureScheme,
 };
 
 use crate::connection::ConnectionPool;
@@ -32,6 +33,7 @@ pub struct Cluster {
     /// One that a quorum has set.
     currency: Arc<OnceLock<CertifiedCurrency>>,
     pub(crate) key_directory: Arc<DirectoryCache>,
+    participants: Arc<ArcSwap<Participants>>,
     /// By transport key.
     pub(crate) tls_configs: Arc<Mutex<HashMap<PublicKey, Arc<rustls::ClientConfig>>>>,
     pub(crate) connection_pool: Arc<ConnectionPool>,
@@ -62,6 +64,7 @@ impl Cluster {
             key_refresh_at: Arc::new(KEY_REFRESH_INTERVAL.into()),
             currency: Arc::default(),
             key_directory: DirectoryCache::new(KeyDirectory::from_genesis(&genesis).into()),
+            participants: Arc::new(ArcSwap::from_pointee(Participants::from_genesis(&genesis))),
             tls_configs: Arc::default(),
             connection_pool: Arc::default(),
             started_at: Instant::now(),
@@ -77,6 +80,7 @@ impl Cluster {
             key_refresh_at: Arc::default(),
             currency: Arc::new(OnceLock::clone(&self.currency)),
             key_directory: DirectoryCache::new(self.get_key_directory()),
+            participants: Arc::new(self.get_participants().into()),
             ..Self::with_history(self.genesis.clone(), KeyHistory::clone(&self.get_key_history()))
         })
     }
@@ -92,6 +96,7 @@ impl Cluster {
             key_refresh_at: self.key_refresh_at.clone(),
             currency: self.currency.clone(),
             key_directory: self.key_directory.clone(),
+            participants: self.participants.clone(),
             tls_configs: self.tls_configs.clone(),
             connection_pool: self.connection_pool.clone(),
             started_at: self.started_at,
@@ -126,6 +131,28 @@ impl Cluster {
         self.key_directory.directory.load_full()
     }
 
+    /// Returns the genesis's banks and nodes, or else those of the latest
+    /// [`crate::Client::read_participants`], also in an earlier process.
+    pub fn get_participants(&self) -> Arc<Participants> {
+        self.participants.load_full()
+    }
+
+    /// Returns the number of banks that are known to exist.
+    pub fn count_banks(&self) -> usize {
+        self.get_participants().banks.len().max(self.get_key_directory().banks.len())
+    }
+
+    /// f + 1 replicas have given `participants`.
+    pub(crate) fn set_participants(&self, participants: Arc<Participants>) {
+        if self.participants.swap(participants.clone()) != participants {
+            // Without the file, the next process knows only the banks of the genesis.
+            _ = self
+                .change_file
+                .get()
+                .map(|file| file.store_participants(self.get_id(), &participants));
+        }
+    }
+
     pub(crate) fn get_change_count(&self) -> u32 {
         self.verifier.read_history(|history| history.get_change_count())
     }
@@ -141,12 +168,15 @@ impl Cluster {
     /// Returns the bank of an admin key, or of a terminal that the genesis lists.
     pub fn find_bank(&self, key: &PublicKey) -> Option<BankId> {
         let member = self.get_key_history().find_member(KeyRole::Admin, key);
-        member.map(|id| self.get_committee().get_bank(id)).or(self.genesis.find_bank(key))
+        member
+            .map(|id| self.get_committee().get_bank(id))
+            .or(self.get_participants().find_admin(key))
+            .or(self.genesis.find_bank(key))
     }
 
     /// Loads the changes in `file`, asks for later ones with the next request, and stores those
     /// there too, so that no later process trusts keys that this one knew to be retired.
-    /// The proof of a currency that a quorum has set is cached beside `file`.
+    /// The proof of a currency that a quorum has set, and the participants, are cached beside `file`.
     pub fn attach_change_file(&self, file: ChangeFile) -> Result<(), ChangeFileError> {
         let mut history = KeyHistory::clone(&self.get_key_history());
         file.extend_history(&mut history)?;
@@ -154,6 +184,9 @@ impl Cluster {
         if let Some(certified) = file.load_currency().filter(|stored| self.verify_currency(stored))
         {
             self.currency.get_or_init(|| certified);
+        }
+        if let Some(participants) = file.load_participants(self.get_id()) {
+            self.participants.store(participants.into());
         }
         self.change_file.get_or_init(|| file);
         self.key_refresh_at.store(0, Relaxed);

@@ -68,9 +68,14 @@ impl Connection {
     pub(crate) fn open(shared: &Arc<Shared>, replica: ReplicaId) -> Self {
         let link = Link { replica, delay_to_replica: shared.options.delay_to_replica.clone() };
         let (commands, receiver) = mpsc::unbounded_channel();
+        let observer = shared.options.observer.as_ref().filter(|_| replica == shared.home_replica);
         let task = Arc::new(Task {
             link,
-            transport_key: shared.cluster.read_identity(replica, |identity| identity.transport_key),
+            transport_key: observer.map_or_else(
+                || shared.cluster.read_identity(replica, |identity| identity.transport_key),
+                |observer| observer.transport_key,
+            ),
+            observer_address: observer.map(|observer| observer.addresses.client_address.clone()),
             is_home: replica == shared.home_replica,
             cluster: shared.cluster.clone(),
             routes: Mutex::default(),
@@ -114,6 +119,7 @@ impl Connection {
 struct Task {
     link: Link,
     transport_key: PublicKey,
+    observer_address: Option<String>,
     is_home: bool,
     cluster: Arc<Cluster>,
     routes: Mutex<RouteTable>,
@@ -199,7 +205,10 @@ impl Task {
     }
 
     fn has_current_key(&self) -> bool {
-        self.cluster.read_identity(self.link.replica, |own| own.transport_key == self.transport_key)
+        self.observer_address.is_some()
+            || self
+                .cluster
+                .read_identity(self.link.replica, |own| own.transport_key == self.transport_key)
     }
 
     fn get_tls_config(&self) -> io::Result<Arc<rustls::ClientConfig>> {
@@ -219,8 +228,10 @@ impl Task {
     async fn connect_stream(&self) -> io::Result<Box<TlsStream<TcpStream>>> {
         self.link.emulate_delays(2).await;
         let connector = TlsConnector::from(self.get_tls_config()?);
-        let address = (self.cluster)
-            .read_identity(self.link.replica, |identity| identity.addresses.client_address.clone());
+        let address = self.observer_address.clone().unwrap_or_else(|| {
+            self.cluster
+                .read_identity(self.link.replica, |own| own.addresses.client_address.clone())
+        });
         let stream = dialing::connect_name(&address).await?;
         stream.set_nodelay(true)?;
         enable_keepalive(&stream)?;

@@ -11,6 +11,7 @@ mod connection;
 mod currency;
 mod encryption;
 mod pages;
+mod participants;
 mod payments;
 mod positions;
 mod proof_json;

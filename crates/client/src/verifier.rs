@@ -152,6 +152,7 @@ impl Verifier {
                 QueryAnswer::PaymentStatuses { statuses, .. },
             ) => (1..=subjects.len()).contains(&statuses.len()),
             (QueryKind::ReferenceRules, QueryAnswer::ReferenceRules(_))
+            | (QueryKind::Participants, QueryAnswer::Participants(_))
             | (QueryKind::KeyDirectory, QueryAnswer::KeyDirectory(_)) => true,
             (QueryKind::Currency, QueryAnswer::Currency(signed)) => signed
                 .as_ref()

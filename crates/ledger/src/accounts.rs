@@ -132,7 +132,7 @@ impl Accounts {
     }
 
     /// Returns the sum of each bank's balances. Its time depends only on the touched accounts.
-    pub fn sum_balances(&self) -> Vec<u64> {
+    pub fn sum_balances(&self, bank_count: usize) -> Vec<u64> {
         let (mut sums, mut end_indexes) = (Vec::new(), Vec::new());
         for ranges in &self.genesis_ranges {
             let (mut sum, mut end_index) = (0u64, end_indexes.last().copied().unwrap_or(0));
@@ -143,6 +143,7 @@ impl Accounts {
             sums.push(sum);
             end_indexes.push(end_index);
         }
+        sums.resize(bank_count, 0);
         for (first_index, page) in self.balance_offsets.iterate_pages() {
             for (index, &offset) in (first_index..).zip(page).filter(|(_, offset)| **offset != 0) {
                 let bank = match index.checked_sub(self.genesis_count) {

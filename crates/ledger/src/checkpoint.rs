@@ -1,13 +1,13 @@
 //! The balances at the end of a business day, as one sparse array: the banks' sums in the first
 //! page, and then each account's balance minus its genesis balance.
 
-use wulan_types::{CheckpointPage, Height, MAX_REPLICAS, PageScope};
+use wulan_types::{CheckpointPage, Height, MAX_BANK_COUNT, PageScope};
 
 use crate::Ledger;
 use crate::paged_array::{PAGE_LENGTH, PagedArray};
 use crate::state::State;
 
-const _: () = assert!(MAX_REPLICAS <= PAGE_LENGTH);
+const _: () = assert!(MAX_BANK_COUNT <= PAGE_LENGTH);
 
 /// It shares unchanged pages with the live ledger.
 pub struct BalanceCheckpoint {

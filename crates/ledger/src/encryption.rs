@@ -96,7 +96,7 @@ impl State {
 
     /// A quorum overrules a bank that publishes no keys by suspending it.
     pub fn require_encryption(&mut self) -> Result<(), Rejection> {
-        let mut banks = self.totals.key_directory.banks.iter().zip(self.totals.members.iter());
+        let mut banks = self.totals.key_directory.banks.iter().zip(&self.totals.participants.banks);
         let is_ready = banks.all(|(slot, member)| slot.current.is_some() || member.is_suspended);
         require_condition(is_ready, Rejection::MissingEncryptionKeys)?;
         let ledger_time = self.totals.ledger_time;

@@ -15,8 +15,9 @@ impl State {
     }
 
     pub fn set_approver(&mut self, bank: BankId, approver: PublicKey) -> Result<(), Rejection> {
-        let member = self.totals.members.get(usize::from(bank));
-        let is_second_key = member.is_some_and(|member| !member.identity.has_key(&approver));
+        let record = self.totals.participants.find_bank(bank);
+        let is_second_key = record.is_some_and(|record| record.admin_key != approver)
+            && self.find_member_identity(bank).is_none_or(|identity| !identity.has_key(&approver));
         require_condition(is_second_key && !approver.is_weak(), Rejection::InvalidArgument)?;
         self.undo_log.push(Undo::Approver(self.approvers.set_value(bank, approver).into()));
         Ok(())

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use prefetch_index::prefetch_index;
 use wulan_types::{
     Access, AccountId, BankId, CompactRequest, Day, Digest, Entry, EntryPosition, Genesis, Height,
-    Lifetime, Micros, Outcome, Parameters, ProtocolRules, PublicKey, Refusal, Rejection, RequestId,
-    RulesVersion,
+    Lifetime, Micros, Outcome, Parameters, Participants, ProtocolRules, PublicKey, Refusal,
+    Rejection, RequestId, RulesVersion,
 };
 
 use crate::append::PREFETCH_DISTANCE;
@@ -37,7 +37,7 @@ pub struct BlockExecution {
     /// The rules version that the latest proposal names, or zero.
     pub approved_rules_version: RulesVersion,
     pub pinned_replication: Option<wulan_types::Replication>,
-    pub members: Arc<[crate::MemberRecord]>,
+    pub participants: Arc<Participants>,
     pub closed_day_count: Day,
 }
 
@@ -223,7 +223,7 @@ impl Ledger {
             protocol_rules: totals.protocol_rules.clone(),
             approved_rules_version: totals.approved_rules_version,
             pinned_replication: totals.pinned_replication,
-            members: totals.members.clone(),
+            participants: totals.participants.clone(),
             closed_day_count: self.count_closed_days(),
         })
     }
@@ -340,6 +340,7 @@ impl Ledger {
     fn revert_block(&mut self, height: Height, undo_log: Vec<Undo>, previous_totals: Totals) {
         self.duplicates.remove_executions_from(height);
         self.state.revert_changes(undo_log);
+        self.state.references.truncate_tables(previous_totals.banks.len());
         self.state.totals = previous_totals;
     }
 
@@ -378,6 +379,12 @@ impl Ledger {
     /// Returns whether the consortium has suspended `bank`.
     pub fn is_suspended(&self, bank: BankId) -> bool {
         self.state.require_active_bank(bank).is_err()
+    }
+
+    /// Returns the banks and the nodes of the committed state.
+    pub fn get_participants(&self) -> &Arc<Participants> {
+        let oldest = self.uncommitted_blocks.front();
+        &oldest.map_or(&self.state.totals, |block| &block.previous_totals).participants
     }
 
     /// Returns whether `account` exists.

@@ -18,6 +18,7 @@ mod ledger;
 mod members;
 mod operations;
 mod paged_array;
+mod participants;
 mod references;
 mod registry;
 mod repeats;
@@ -28,8 +29,9 @@ mod state;
 pub use checkpoint::{BalanceCheckpoint, CheckpointKey};
 pub use committed::CommittedView;
 pub use ledger::{Admission, BlockExecution, Ledger, MAX_BACKDATING};
-pub use members::{MAX_ADDRESS_CHANGES, MemberRecord};
+pub use members::MAX_ADDRESS_CHANGES;
 pub use operations::{MAX_ENROLLED_KEYS, MAX_OPENED_ACCOUNTS};
+pub use participants::MAX_LINKED_NODES;
 pub use references::{
     BankPolicy, EarlierRecords, KeyUsage, LifetimePolicy, PrefetchedBatch, REFERENCE_PAGE_BYTES,
     REFERENCE_PAGE_LENGTH, RecordStatus, ReferenceEviction, ReferenceExtents, ReferenceItem,

@@ -1,11 +1,10 @@
-//! The members' keys, addresses and suspensions. A rejected operation changes nothing.
+//! The members' keys and addresses. A rejected operation changes nothing.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
-    Addresses, BankId, Genesis, Identity, KeyReplacement, KeyRole, Micros, NewKey, PublicKey,
-    Rejection, get_fault_bound, parse_address,
+    Addresses, BankId, BankRecord, Identity, KeyReplacement, KeyRole, Micros, NewKey, NodeId,
+    PublicKey, Rejection, parse_address,
 };
 
 use crate::operations::{increment_count, require_condition};
@@ -14,53 +13,35 @@ use crate::state::{Authority, Role, State, Undo};
 /// The most address changes of one admin key. Every client keeps all of them.
 pub const MAX_ADDRESS_CHANGES: u32 = 32;
 
-/// What the ledger holds of one member.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct MemberRecord {
-    pub identity: Identity,
-    pub is_suspended: bool,
-    address_change_count: u32,
-}
-
-impl MemberRecord {
-    /// Lists the members before block 1.
-    pub fn list_initial(genesis: &Genesis) -> Arc<[Self]> {
-        let create_record =
-            |identity| Self { identity, is_suspended: false, address_change_count: 0 };
-        genesis.list_identities().into_iter().map(create_record).collect()
-    }
-}
-
 impl State {
-    pub fn get_member_mut(&mut self, bank: BankId) -> Result<&mut MemberRecord, Rejection> {
-        let members = Arc::make_mut(&mut self.totals.members);
-        members.get_mut(usize::from(bank)).ok_or(Rejection::InvalidArgument)
-    }
-
-    #[inline]
-    pub fn require_active_bank(&self, bank: BankId) -> Result<(), Rejection> {
-        let member = self.totals.members.get(usize::from(bank));
-        require_condition(
-            member.is_none_or(|member| !member.is_suspended),
-            Rejection::BankSuspended,
-        )
-    }
-
     pub fn set_addresses(&mut self, bank: BankId, addresses: &Addresses) -> Result<(), Rejection> {
         let Addresses { peer_address, client_address } = addresses;
         (parse_address(peer_address).and(parse_address(client_address)))
             .ok_or(Rejection::InvalidArgument)?;
-        let member = self.get_member_mut(bank)?;
-        if member.identity.addresses != *addresses {
-            increment_count(&mut member.address_change_count, MAX_ADDRESS_CHANGES)?;
-            member.identity.addresses = addresses.clone();
+        let node = self.find_member_node(bank).ok_or(Rejection::InvalidArgument)?;
+        if self.get_node_mut(node)?.addresses != *addresses {
+            increment_count(
+                &mut self.get_bank_mut(bank)?.address_change_count,
+                MAX_ADDRESS_CHANGES,
+            )?;
+            self.get_node_mut(node)?.addresses = addresses.clone();
         }
         Ok(())
     }
 
+    /// Returns the node of `bank` in the committee.
+    fn find_member_node(&self, bank: BankId) -> Option<NodeId> {
+        self.committee.find_replica(bank).map(|member| self.committee.get_node(member))
+    }
+
+    /// Returns the latest keys and addresses of that node.
+    pub fn find_member_identity(&self, bank: BankId) -> Option<Identity> {
+        self.totals.participants.find_identity(self.find_member_node(bank)?)
+    }
+
     /// Returns the current admin key of `bank`, and its rights.
     pub fn get_admin(&self, bank: BankId) -> (PublicKey, Authority) {
-        let key = self.totals.members[usize::from(bank)].identity.admin_key;
+        let key = self.totals.participants.banks[usize::from(bank)].admin_key;
         (key, self.find_authority(&key).unwrap_or_default())
     }
 
@@ -73,22 +54,30 @@ impl State {
     /// The proofs of possession were verified with the request's signature.
     pub fn replace_keys(&mut self, replacement: &KeyReplacement) -> Result<(), Rejection> {
         let bank = replacement.bank;
-        let mut identity = self.get_member_mut(bank)?.identity.clone();
+        let admin_key = self.get_bank_mut(bank)?.admin_key;
+        let identity = self.find_member_identity(bank);
         replacement.list_keys().next().ok_or(Rejection::InvalidArgument)?;
+        let mut new_keys = BTreeSet::new();
         for (role, NewKey { old_key, key, .. }) in replacement.list_keys() {
-            let is_valid = identity.get_key(role) == old_key && !key.is_weak();
+            let current_key = match role {
+                KeyRole::Admin => Some(admin_key),
+                role => identity.as_ref().map(|identity| identity.get_key(role)),
+            };
+            let is_valid = current_key == Some(old_key) && !key.is_weak();
             require_condition(is_valid, Rejection::InvalidArgument)?;
-            let is_unused = !self.is_known_key(&key) && !identity.has_key(&key);
+            let is_unused = !self.is_known_key(&key) && new_keys.insert(key);
             require_condition(is_unused, Rejection::AlreadyExists)?;
-            identity.set_key(role, key);
         }
-        if replacement.replica.is_some() {
-            let fault_bound = get_fault_bound(self.totals.members.len());
+        if let Some((keys, node)) = replacement.replica.zip(self.find_member_node(bank)) {
+            let fault_bound = self.committee.get_fault_bound();
             let keeps_quorum = self.count_inactive_replicas(bank) < fault_bound;
             require_condition(keeps_quorum, Rejection::TooManyKeyChanges)?;
+            let record = self.get_node_mut(node)?;
+            (record.signing_key, record.transport_key) =
+                (keys.signing_key.key, keys.transport_key.key);
         }
         let (_, admin_authority) = self.get_admin(bank);
-        self.get_member_mut(bank)?.identity = identity;
+
         for (role, NewKey { old_key, key, .. }) in replacement.list_keys() {
             // A thief may have enrolled a replica's key as a terminal of any bank.
             let owner = self.find_authority(&old_key).map_or(bank, |authority| authority.bank);
@@ -99,8 +88,10 @@ impl State {
         }
         if let Some(admin) = replacement.admin {
             self.revoke_terminals(bank, admin.revoke_terminals_from);
+            let record = self.get_bank_mut(bank)?;
+            record.admin_key = admin.admin_key.key;
             // The old key may have used up these limits.
-            self.get_member_mut(bank)?.address_change_count = 0;
+            record.address_change_count = 0;
             let totals = &mut self.totals.banks[usize::from(bank)];
             (totals.enrolled_key_count, totals.opened_account_count) = (0, 0);
         }
@@ -110,24 +101,24 @@ impl State {
     /// Counts the members besides `bank` whose replicas have yet to start with their new keys.
     /// A quorum excludes one that never starts by suspending it.
     fn count_inactive_replicas(&self, bank: BankId) -> usize {
-        let others = (0..).zip(self.totals.members.iter()).filter(|&(id, _)| bank != BankId(id));
-        others
-            .filter(|(_, member)| {
+        let others = BankId::enumerate_rows(&self.totals.participants.banks)
+            .filter(|&(other, _)| other != bank);
+        let is_inactive = |(other, record): &(BankId, &BankRecord)| {
+            self.find_member_identity(*other).is_some_and(|Identity { signing_key, .. }| {
                 // A block that retires more than f keys at once may never be certified.
-                let is_adopted = self.committee.keys.contains(&member.identity.signing_key);
-                !(member.is_suspended && is_adopted)
+                let is_adopted = self.committee.keys.contains(&signing_key);
+                !(record.is_suspended && is_adopted || self.active_keys.contains(&signing_key))
             })
-            .filter(|(_, member)| !self.active_keys.contains(&member.identity.signing_key))
-            .count()
+        };
+        others.filter(is_inactive).count()
     }
 
     /// Returns whether `key` is or was any member's or terminal's.
-    fn is_known_key(&self, key: &PublicKey) -> bool {
-        self.find_authority(key).is_some()
-            || self.totals.members.iter().any(|member| member.identity.has_key(key))
+    pub fn is_known_key(&self, key: &PublicKey) -> bool {
+        self.find_authority(key).is_some() || self.totals.participants.has_key(key)
     }
 
-    fn set_authority(&mut self, key: PublicKey, authority: Authority) {
+    pub fn set_authority(&mut self, key: PublicKey, authority: Authority) {
         self.undo_log.push(Undo::Key(self.keys.set_value(key, authority)));
     }
 

@@ -45,9 +45,9 @@ impl State {
                 let row = self.accounts.frozen.find_row(&pack_account(account));
                 account.bank == bank && row.is_some_and(|(_, current)| current == is_frozen)
             }
-            BankAction::SetAddresses(ref addresses) => {
-                self.totals.members[usize::from(bank)].identity.addresses == *addresses
-            }
+            BankAction::SetAddresses(ref addresses) => self
+                .find_member_identity(bank)
+                .is_some_and(|identity| identity.addresses == *addresses),
             BankAction::PublishKeys { keys, revokes_previous } => {
                 self.has_published_keys(bank, keys, revokes_previous)
             }

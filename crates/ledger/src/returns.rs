@@ -117,7 +117,7 @@ impl State {
             stored.is_some() || table.has_capacity(key_row, share_percent),
             Rejection::LimitReached,
         )?;
-        self.apply_transfer(transfer.from, transfer.to, transfer.amount, max_amount)?;
+        self.move_funds(transfer.from, transfer.to, transfer.amount, max_amount, true)?;
         self.get_return_table_mut(bank).set_amount(key, returned);
         Ok(())
     }

@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use itertools::Itertools;
 use wulan_types::{
-    BankId, Chunk, Day, DecodeError, Digest, Genesis, Height, Micros, Permissions, PublicKey,
-    RulesVersion, WriteTime, encode_into,
+    BankId, BankRecord, Chunk, Day, DecodeError, Digest, Genesis, Height, Micros, NodeId,
+    NodeRecord, Permissions, PublicKey, RulesVersion, WriteTime, encode_into,
 };
 
 use crate::Ledger;
@@ -50,13 +50,14 @@ pub enum Item {
     RestrictedKey(PublicKey, Authority, Permissions),
     ClosedDay(Day, Height),
     EnrolmentTime(PublicKey, Micros),
-    Member(BankId, crate::MemberRecord),
+    Bank(BankId, BankRecord),
     SettingTime(Digest, WriteTime),
     Currency(wulan_types::Currency),
     Return(ReturnItem),
     Approver(BankId, PublicKey),
     KeyDirectory(DirectoryItem),
     LayerCounts(LayerCounts),
+    Node(NodeId, NodeRecord),
 }
 
 /// Packs `items` into chunks.
@@ -154,38 +155,34 @@ impl LedgerSnapshot {
             Permissions::UNRESTRICTED => Item::Key(key, authority),
             permissions => Item::RestrictedKey(key, authority, permissions),
         });
-        keys.chain(self.opened.iterate_rows().map(|(key, ())| Item::OpenedAccount(key)))
-            .chain(self.frozen.iterate_rows().map(|(key, is_frozen)| Item::Frozen(key, is_frozen)))
-            .chain(self.applied_proposals.iterate_rows().map(|row| Item::AppliedProposal(row.0)))
-            .chain(
-                self.closed_days.iterate_rows().map(|(day, height)| Item::ClosedDay(day, height)),
-            )
-            .chain(self.enrolment_times.iterate_rows().map(|row| Item::EnrolmentTime(row.0, row.1)))
-            .chain(
-                (0..)
-                    .zip(self.totals.members.iter().cloned())
-                    .map(|row| Item::Member(BankId(row.0), row.1)),
-            )
-            .chain(self.setting_times.iterate_rows().map(|row| Item::SettingTime(row.0, row.1)))
-            .chain(self.approvers.iterate_rows().map(|(bank, key)| Item::Approver(bank, key)))
-            .chain(balances)
-            .chain(layer_counts.map(Item::LayerCounts))
-            .chain(
-                self.pages.references.iterate_items(&self.totals, &self.keys).map(Item::Reference),
-            )
-            .chain([Item::ApprovedRulesVersion(self.totals.approved_rules_version)])
-            .chain(self.totals.pinned_replication.map(Item::PinnedReplication))
-            .chain(self.totals.currency.map(Item::Currency))
-            .chain(iterate_return_items(&self.totals.returns).map(Item::Return))
-            .chain(iterate_directory_items(&self.totals.key_directory).map(Item::KeyDirectory))
-            .chain([Item::End(self.totals.clone())])
+        let participants = &self.totals.participants;
+        (BankId::enumerate_rows(&participants.banks)
+            .map(|(bank, record)| Item::Bank(bank, record.clone())))
+        .chain(participants.nodes.iter().map(|(&node, record)| Item::Node(node, record.clone())))
+        .chain(keys)
+        .chain(self.opened.iterate_rows().map(|(key, ())| Item::OpenedAccount(key)))
+        .chain(self.frozen.iterate_rows().map(|(key, is_frozen)| Item::Frozen(key, is_frozen)))
+        .chain(self.applied_proposals.iterate_rows().map(|row| Item::AppliedProposal(row.0)))
+        .chain(self.closed_days.iterate_rows().map(|(day, height)| Item::ClosedDay(day, height)))
+        .chain(self.enrolment_times.iterate_rows().map(|row| Item::EnrolmentTime(row.0, row.1)))
+        .chain(self.setting_times.iterate_rows().map(|row| Item::SettingTime(row.0, row.1)))
+        .chain(self.approvers.iterate_rows().map(|(bank, key)| Item::Approver(bank, key)))
+        .chain(balances)
+        .chain(layer_counts.map(Item::LayerCounts))
+        .chain(self.pages.references.iterate_items(&self.totals, &self.keys).map(Item::Reference))
+        .chain([Item::ApprovedRulesVersion(self.totals.approved_rules_version)])
+        .chain(self.totals.pinned_replication.map(Item::PinnedReplication))
+        .chain(self.totals.currency.map(Item::Currency))
+        .chain(iterate_return_items(&self.totals.returns).map(Item::Return))
+        .chain(iterate_directory_items(&self.totals.key_directory).map(Item::KeyDirectory))
+        .chain([Item::End(self.totals.clone())])
     }
 }
 
 impl Ledger {
     /// Returns the sum of each bank's balances. It reads every account.
     pub fn sum_bank_balances(&self) -> Vec<u64> {
-        self.state.accounts.sum_balances()
+        self.state.accounts.sum_balances(self.state.totals.banks.len())
     }
 
     /// Captures the state. The caller has committed or rolled back every block.
@@ -261,10 +258,10 @@ impl Ledger {
         chunks: impl Iterator<Item = Chunk>,
         is_stored: bool,
     ) -> Result<Self, DecodeError> {
-        let mut balance_pages = Vec::new();
+        let (mut balance_pages, mut max_bank) = (Vec::new(), BankId(0));
         for chunk in chunks {
             if chunk.bytes.starts_with(&[REFERENCE_PAGE_TAG]) {
-                ledger.state.references.restore_page(&chunk, is_stored)?;
+                max_bank = max_bank.max(ledger.state.references.restore_page(&chunk, is_stored)?);
                 continue;
             }
             if chunk.bytes.starts_with(&[EXECUTION_PAGE_TAG]) {
@@ -286,6 +283,11 @@ impl Ledger {
                 }
                 ledger.restore_item(item)?;
                 if is_last {
+                    let bank_count = ledger.state.totals.banks.len();
+                    if usize::from(max_bank) >= bank_count {
+                        return Err(DecodeError(format!("bank {max_bank} does not exist")));
+                    }
+                    ledger.state.references.truncate_tables(bank_count);
                     ledger.state.references.finish_restore();
                     ledger.state.derive_base_balances();
                     return Ok(ledger);
@@ -306,10 +308,8 @@ impl Ledger {
             Item::EnrolmentTime(key, time) => _ = state.enrolment_times.set_value(key, time),
             Item::Approver(bank, key) => _ = state.approvers.set_value(bank, key),
             Item::SettingTime(digest, time) => _ = state.setting_times.set_value(digest, time),
-            Item::Member(bank, record) => {
-                let describe_error = |_| DecodeError(format!("member {bank} does not exist"));
-                *state.get_member_mut(bank).map_err(describe_error)? = record;
-            }
+            Item::Bank(bank, record) => state.restore_bank(bank, record)?,
+            Item::Node(node, record) => state.restore_node(node, record),
             Item::OpenedAccount(key) => _ = state.accounts.opened.set_value(key, ()),
             Item::Frozen(key, is_frozen) => _ = state.accounts.frozen.set_value(key, is_frozen),
             Item::AppliedProposal(digest) => _ = state.applied_proposals.set_value(digest, ()),

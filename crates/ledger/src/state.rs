@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
-    Access, BankId, Day, Digest, Genesis, Height, Micros, Permissions, ProtocolRules, PublicKey,
-    RulesVersion, WriteTime,
+    Access, BankId, Day, Digest, Genesis, Height, Micros, Participants, Permissions, ProtocolRules,
+    PublicKey, RulesVersion, WriteTime,
 };
 
 use crate::accounts::{Account, Accounts};
 use crate::append::push_with_prefetch;
-use crate::members::MemberRecord;
+
 use crate::paged_array::PagedArray;
 use crate::references::{
     KeyUsage, ReferenceExtents, ReferencePolicy, ReferenceReads, ReferenceTables, TableId,
@@ -77,9 +77,9 @@ pub struct Totals {
     /// Also a snapshot item of its own.
     #[borsh(skip)]
     pub(crate) pinned_replication: Option<wulan_types::Replication>,
-    /// One snapshot item for each member.
+    /// One snapshot item for each bank and each node.
     #[borsh(skip)]
-    pub(crate) members: Arc<[MemberRecord]>,
+    pub(crate) participants: Arc<Participants>,
     #[borsh(skip)]
     pub(crate) currency: Option<wulan_types::Currency>,
     /// One table for each bank.
@@ -164,7 +164,7 @@ impl State {
                 protocol_rules: ProtocolRules::default(),
                 approved_rules_version: 0,
                 pinned_replication: None,
-                members: MemberRecord::list_initial(genesis),
+                participants: Participants::from_genesis(genesis).into(),
                 currency: genesis.parameters.currency,
                 returns: vec![ReturnTable::default(); genesis.members.len()].into(),
                 reference_policy: ReferencePolicy::from_genesis(genesis).into(),
@@ -193,7 +193,8 @@ impl State {
 
     /// Sets each `base_balance`, which snapshots omit, from the accounts.
     pub fn derive_base_balances(&mut self) {
-        for (bank, sum) in self.totals.banks.iter_mut().zip(self.accounts.sum_balances()) {
+        let sums = self.accounts.sum_balances(self.totals.banks.len());
+        for (bank, sum) in self.totals.banks.iter_mut().zip(sums) {
             bank.base_balance = i128::from(sum).wrapping_sub(bank.net_position);
         }
     }

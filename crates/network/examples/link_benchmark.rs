@@ -209,7 +209,13 @@ fn start_replicas(
         let address = arguments.get_address(index)?;
         if !addresses.contains(&address) {
             let transport_key = tls::derive_transport_key(&create_secret(index))?;
-            peers.push(Peer { address: address.to_string(), transport_key, key_generation: 0 });
+            peers.push(Peer {
+                index,
+                is_observer: false,
+                address: address.to_string(),
+                transport_key,
+                key_generation: 0,
+            });
             addresses.push(address);
         }
     }

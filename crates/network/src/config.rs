@@ -14,9 +14,12 @@ use crate::Resolver;
 pub(crate) const MIN_PACKET_BYTES: u16 = 1_200;
 pub(crate) const MAX_PACKET_BYTES: u16 = 65_000;
 
-/// A member of the cluster.
+/// A node of the cluster.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Peer {
+    pub index: u16,
+    /// An observer's link has no influence on the rate of the others.
+    pub is_observer: bool,
     /// `HOST:PORT`, where the host is a name or an IP address.
     pub address: String,
     /// The pinned Ed25519 public key.
@@ -32,10 +35,10 @@ pub struct NetworkConfig {
     pub cluster_id: [u8; 32],
     /// A link uses the highest of these that its peer supports too.
     pub link_versions: RangeInclusive<wulan_types::LinkVersion>,
-    /// The Ed25519 seed of `peers[own_index].transport_key`.
+    /// The Ed25519 seed of the own transport key.
     pub transport_secret: [u8; 32],
     pub listen_address: SocketAddr,
-    /// All replicas by index, including this one.
+    /// Those of the start. This node may be among them.
     pub peers: Vec<Peer>,
     pub resolver: Resolver,
     pub options: NetworkOptions,
@@ -126,20 +129,14 @@ impl NetworkOptions {
 impl NetworkConfig {
     pub(crate) fn validate(&self) -> Result<(), NetworkError> {
         self.options.validate()?;
-        check_range("the number of peers", self.peers.len(), 1..=usize::from(u16::MAX))?;
-        check_range("own_index", usize::from(self.own_index), 0..=self.peers.len() - 1)?;
+
         let mut keys = HashSet::new();
-        match self.peers.iter().position(|peer| !keys.insert(peer.transport_key)) {
-            Some(index) => Err(NetworkError::InvalidConfig(format!(
+        match self.peers.iter().find(|peer| !keys.insert(peer.transport_key)) {
+            Some(Peer { index, .. }) => Err(NetworkError::InvalidConfig(format!(
                 "the transport_key of peer {index} is also the key of another peer"
             ))),
             None => Ok(()),
         }
-    }
-
-    /// Returns the other replicas with their indexes.
-    pub(crate) fn list_remote_peers(&self) -> impl Iterator<Item = (u16, &Peer)> {
-        (0..=u16::MAX).zip(&self.peers).filter(|(index, _)| *index != self.own_index)
     }
 }
 

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use crate::address::PeerAddress;
 use crate::context::Context;
 use crate::datagram::DatagramTransport;
 use crate::egress::InterfaceCounter;
@@ -32,8 +31,12 @@ impl Network {
     /// Binds `config.listen_address`, starts the threads and begins to connect.
     pub fn start(config: NetworkConfig, receiver: Arc<dyn Receiver>) -> Result<Self, NetworkError> {
         config.validate()?;
-        let own_key = config.peers[usize::from(config.own_index)].transport_key;
-        if tls::derive_transport_key(&config.transport_secret)? != own_key {
+        let own_key = tls::derive_transport_key(&config.transport_secret)?;
+        if config
+            .peers
+            .iter()
+            .any(|peer| peer.index == config.own_index && peer.transport_key != own_key)
+        {
             return Err(NetworkError::InvalidConfig(format!(
                 "transport_secret does not match the transport_key of peer {}",
                 config.own_index
@@ -41,18 +44,18 @@ impl Network {
         }
         let started_at = Instant::now();
         let bottleneck = Bottleneck::default();
-        let create_address =
-            |peer: &Peer| PeerAddress::new(&peer.address, &config.resolver, config.listen_address);
-        let addresses = config.peers.iter().map(create_address).collect();
+
         let context = Arc::new(Context {
-            keys: PeerKeys::from_config(&config),
+            keys: PeerKeys::default(),
             config,
             receiver,
             bottleneck,
             interface_counter: InterfaceCounter::default(),
             started_at,
-            addresses,
+            addresses: Default::default(),
+            untrusted_count: Default::default(),
         });
+        context.set_peers(&context.config.peers);
         let backend = match context.config.options.transport {
             Transport::Quic => Backend::Datagram(DatagramTransport::start(&context)?),
             Transport::Tcp => Backend::Tcp(TcpTransport::start(&context)?),
@@ -90,14 +93,15 @@ impl Network {
 
     /// Returns the statistics of every link by replica index. The own entry is the default.
     pub fn get_link_statistics(&self) -> Vec<LinkStatistics> {
-        let mut links = match &*self.backend {
-            Backend::Datagram(datagram) => datagram.get_link_statistics(),
-            Backend::Tcp(tcp) => tcp.get_link_statistics(),
-        };
-        for (index, _) in self.context.config.list_remote_peers() {
-            let link = &mut links[usize::from(index)];
-            link.is_address_unresolved =
-                !link.connected && self.context.get_address(index).is_unresolved();
+        let mut links = vec![LinkStatistics::default(); self.context.count_indexes()];
+        match &*self.backend {
+            Backend::Datagram(datagram) => datagram.copy_link_statistics(&mut links),
+            Backend::Tcp(tcp) => tcp.copy_link_statistics(&mut links),
+        }
+        for (&index, address) in self.context.addresses.lock().iter() {
+            if let Some(link) = links.get_mut(usize::from(index)) {
+                link.is_address_unresolved = !link.connected && address.is_unresolved();
+            }
         }
         links
     }
@@ -118,13 +122,12 @@ impl Network {
         }
     }
 
-    /// Replaces the keys and addresses of the other replicas, by index. The link to a retired key
-    /// closes at once. A new address applies when its link is next dialed.
+    /// Replaces the peers. The link to a key that is no longer listed closes at once. A new address
+    /// applies when its link is next dialed.
     pub fn set_peers(&self, peers: &[Peer]) {
-        for (index, _) in self.context.config.list_remote_peers() {
-            let Some(peer) = peers.get(usize::from(index)) else { return };
-            self.context.keys.set_key(index, (peer.transport_key, peer.key_generation));
-            self.context.get_address(index).set_name(&peer.address);
+        self.context.set_peers(peers);
+        if let Backend::Tcp(tcp) = &*self.backend {
+            tcp.update_peers(&self.context);
         }
     }
 

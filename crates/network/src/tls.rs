@@ -121,7 +121,7 @@ fn create_server_builder() -> Result<ConfigBuilder<ServerConfig, WantsVerifier>,
 fn create_client_builder(
     server_key: &[u8; 32],
 ) -> Result<ConfigBuilder<ClientConfig, rustls::client::WantsClientCert>, Error> {
-    let verifier = Arc::new(PinnedKeyVerifier::new(PeerKeys::new(vec![(*server_key, 0)])));
+    let verifier = Arc::new(PinnedKeyVerifier::new(PeerKeys::new([(0, (*server_key, 0))].into())));
     // The server's default groups include this one. A client offers no weaker alternative.
     let provider = CryptoProvider { kx_groups: vec![X25519MLKEM768], ..create_provider() };
     let builder =

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::Sender;
 use wulan_network::Outgoing;
-use wulan_replica::{Action, Core, Event, PeerMessage, Priority, Tick};
+use wulan_replica::{Action, Core, Event, PeerMessage, Priority, Roster, Tick};
 use wulan_storage::Log;
 use wulan_storage::Storage;
 use wulan_types::{Block, Micros, Recipients, Record};
@@ -34,8 +34,9 @@ const LOG_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// The receivers of the core's actions.
 pub(crate) struct Outputs {
     pub peers: Peers,
+    pub roster: Arc<Roster>,
     pub key_changes: KeyChangeHandler,
-    pub encoder: Sender<(Recipients, PeerMessage)>,
+    pub encoder: Sender<(Arc<Roster>, Recipients, PeerMessage)>,
     pub log: Log,
     pub verifier: Arc<Verifier>,
     pub sessions: Arc<SessionRegistry>,
@@ -65,10 +66,12 @@ impl Outputs {
                 Action::Send { to, message }
                     if matches!(message.get_priority(), Priority::Bulk) =>
                 {
-                    self.count_drop(self.encoder.try_send((to, message)).is_err());
+                    self.count_drop(
+                        self.encoder.try_send((self.roster.clone(), to, message)).is_err(),
+                    );
                 }
                 Action::Send { to, message } => {
-                    messages.push(self.peers.encode_message(&to, &message))
+                    messages.push(self.peers.encode_message(&self.roster, &to, &message))
                 }
                 Action::Append(record) => {
                     if let Record::Batch(batch) = &record {
@@ -96,7 +99,11 @@ impl Outputs {
                 }
                 Action::SetAdmission(state) => self.sessions.set_admission(state),
                 Action::SetCommittee(committee) => self.verifier.set_committee(committee),
-                Action::SetKeyHistory(history) => self.key_changes.apply_history(history),
+                Action::SetKeyHistory(history) => self.key_changes.store_history(&history),
+                Action::SetRoster(roster) => {
+                    self.peers.set_roster(roster.clone());
+                    self.roster = roster;
+                }
                 Action::Run(job) => self.jobs.submit_job(job),
                 Action::Stop(reason) => {
                     crate::process::stop_process("the replica cannot continue", reason)

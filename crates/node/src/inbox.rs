@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use wulan_replica::Event;
-use wulan_types::ReplicaId;
+use wulan_types::NodeId;
 
 /// The core holds at most as much again, which it has taken but not yet handled.
 const PEER_QUEUE_BYTES: usize = 32 * 1024 * 1024;
@@ -43,13 +43,30 @@ enum Scope {
 struct State {
     /// The core requested each of these, or they are periodic, so they need no limit.
     completions: VecDeque<Event>,
-    /// One for each member, then the one for terminals.
+    /// One for each node, then the one for terminals.
     queues: Vec<Queue>,
     /// The latest tick whose input the links have delivered.
     input_completed_for: Option<Instant>,
     /// `None` while the core runs.
     awaited_scope: Option<Scope>,
     is_closed: bool,
+}
+
+impl State {
+    /// Returns the queue of `peer`, which it adds if necessary, or else that of the terminals.
+    fn get_queue(&mut self, peer: Option<NodeId>) -> &mut Queue {
+        let Some(index) = peer.map(usize::from) else {
+            return self.queues.last_mut().expect("the terminals have a queue");
+        };
+        while self.queues.len() <= index + 1 {
+            self.queues.insert(self.queues.len() - 1, Queue::default());
+        }
+        &mut self.queues[index]
+    }
+
+    fn get_first_index(&self, scope: Scope) -> usize {
+        if scope == Scope::All { 0 } else { self.queues.len() - 1 }
+    }
 }
 
 /// Events that the core has taken from the inbox, by source.
@@ -70,17 +87,12 @@ impl Backlog {
 pub(crate) struct Inbox {
     state: Mutex<State>,
     wakeup: Condvar,
-    terminal_index: usize,
 }
 
 impl Inbox {
     pub fn new(replica_count: usize) -> Self {
         let queues = (0..=replica_count).map(|_| Queue::default()).collect();
-        Self {
-            state: Mutex::new(State { queues, ..State::default() }),
-            wakeup: Condvar::new(),
-            terminal_index: replica_count,
-        }
+        Self { state: Mutex::new(State { queues, ..State::default() }), wakeup: Condvar::new() }
     }
 
     pub fn push_completions(&self, events: impl IntoIterator<Item = Event>) {
@@ -97,9 +109,9 @@ impl Inbox {
     }
 
     /// Queues an event of `byte_count` encoded bytes. Returns false if the peer's queue is full.
-    pub fn push_peer_event(&self, peer: ReplicaId, event: Event, byte_count: usize) -> bool {
+    pub fn push_peer_event(&self, peer: NodeId, event: Event, byte_count: usize) -> bool {
         let byte_count = byte_count + MESSAGE_OVERHEAD_BYTES;
-        self.push_events(usize::from(peer), [event], byte_count, PEER_QUEUE_BYTES).is_ok()
+        self.push_events(Some(peer), [event], byte_count, PEER_QUEUE_BYTES).is_ok()
     }
 
     /// Queues verified requests and queries, or returns them if the queue is full.
@@ -108,27 +120,24 @@ impl Inbox {
         events: Vec<Event>,
         byte_count: usize,
     ) -> Result<(), Vec<Event>> {
-        self.push_events(self.terminal_index, events, byte_count, TERMINAL_QUEUE_BYTES)
+        self.push_events(None, events, byte_count, TERMINAL_QUEUE_BYTES)
     }
 
     fn push_events<Events: IntoIterator<Item = Event>>(
         &self,
-        queue_index: usize,
+        peer: Option<NodeId>,
         events: Events,
         byte_count: usize,
         byte_limit: usize,
     ) -> Result<(), Events> {
         let mut state = self.state.lock();
-        let queue = state.queues.get_mut(queue_index);
-        let Some(queue) = queue.filter(|queue| queue.byte_count < byte_limit) else {
+        let queue = state.get_queue(peer);
+        if queue.byte_count >= byte_limit {
             return Err(events);
-        };
+        }
         queue.byte_count += byte_count;
         queue.events.extend(events);
-        self.wake_core(
-            state,
-            if queue_index == self.terminal_index { Scope::Local } else { Scope::All },
-        );
+        self.wake_core(state, if peer.is_none() { Scope::Local } else { Scope::All });
         Ok(())
     }
 
@@ -162,18 +171,14 @@ impl Inbox {
         };
         backlog.completions.append(&mut state.completions);
         backlog.sources.resize_with(state.queues.len(), VecDeque::new);
-        let queues = backlog.sources.iter_mut().zip(&mut state.queues);
-        for (events, queue) in queues.skip(self.get_first_index(scope)) {
+        let first_index = state.get_first_index(scope);
+        for (events, queue) in backlog.sources.iter_mut().zip(&mut state.queues).skip(first_index) {
             if events.is_empty() {
                 std::mem::swap(events, &mut queue.events);
                 queue.byte_count = 0;
             }
         }
         !state.is_closed
-    }
-
-    fn get_first_index(&self, scope: Scope) -> usize {
-        if scope == Scope::All { 0 } else { self.terminal_index }
     }
 
     fn wait_for_events(
@@ -199,7 +204,7 @@ impl Inbox {
                     }
                 }
             };
-            let queues = &state.queues[self.get_first_index(scope)..];
+            let queues = &state.queues[state.get_first_index(scope)..];
             let has_events = !state.completions.is_empty()
                 || queues.iter().any(|queue| !queue.events.is_empty());
             if state.is_closed || now >= wake_at || (has_events && scope > Scope::Nothing) {

@@ -5,10 +5,11 @@ use std::time::Instant;
 
 use anyhow::Result;
 use bytes::Bytes;
-use wulan_network::{Network, NetworkConfig, Outgoing, Priority, Receiver};
-use wulan_replica::{Event, PeerMessage};
+use parking_lot::RwLock;
+use wulan_network::{Network, NetworkConfig, Outgoing, Peer, Priority, Receiver};
+use wulan_replica::{Event, PeerMessage, Roster};
 use wulan_types::{
-    KeyGeneration, Keyring, LinkMeasurement, Recipients, ReplicaId, encode, encode_into,
+    KeyGeneration, LinkMeasurement, NO_REPLICA, NodeId, Recipients, encode, encode_into,
 };
 
 use crate::Home;
@@ -28,7 +29,7 @@ pub(crate) struct Decoder {
 }
 
 impl Decoder {
-    fn push_event(&self, peer: ReplicaId, event: Event, byte_count: usize) {
+    fn push_event(&self, peer: NodeId, event: Event, byte_count: usize) {
         if !self.inbox.push_peer_event(peer, event, byte_count) {
             self.counters.dropped_peer_messages.inc();
         }
@@ -36,7 +37,7 @@ impl Decoder {
 }
 
 impl Receiver for Decoder {
-    fn handle_message(&self, from: ReplicaId, key_generation: KeyGeneration, frame: Bytes) {
+    fn handle_message(&self, from: NodeId, key_generation: KeyGeneration, frame: Bytes) {
         if wulan_migration::is_upgrade_message(&frame) {
             return self.upgrade_inbox.handle_message(from, key_generation, frame);
         }
@@ -52,7 +53,7 @@ impl Receiver for Decoder {
         }
     }
 
-    fn handle_connected(&self, peer: ReplicaId) {
+    fn handle_connected(&self, peer: NodeId) {
         self.push_event(peer, Event::Connected(peer), 0);
     }
 
@@ -60,7 +61,7 @@ impl Receiver for Decoder {
         self.inbox.complete_input(next_tick_at);
     }
 
-    fn is_suspended(&self, peer: ReplicaId) -> bool {
+    fn is_suspended(&self, peer: NodeId) -> bool {
         self.violators.is_suspended(self.clock.get_time(), peer)
     }
 }
@@ -69,26 +70,44 @@ impl Receiver for Decoder {
 #[derive(Clone)]
 pub(crate) struct Peers {
     pub network: Network,
-    keyring: Keyring,
+    roster: Arc<RwLock<Arc<Roster>>>,
     counters: Arc<Counters>,
 }
 
 impl Peers {
-    pub fn start_network(home: &Home, keyring: Keyring, decoder: Decoder) -> Result<Self> {
+    pub fn start_network(home: &Home, decoder: Decoder) -> Result<Self> {
         let counters = decoder.counters.clone();
-        Ok(Self { network: start_links(home, Arc::new(decoder))?, counters, keyring })
+        let roster =
+            Arc::new(RwLock::new(Roster::new(home.node_id, &home.key_history, None).into()));
+        Ok(Self { network: start_links(home, Arc::new(decoder))?, counters, roster })
+    }
+
+    pub fn get_roster(&self) -> Arc<Roster> {
+        self.roster.read().clone()
+    }
+
+    pub fn set_roster(&self, roster: Arc<Roster>) {
+        self.network.set_peers(&list_peers(&roster));
+        *self.roster.write() = roster;
     }
 
     /// Encodes `message` once for all its recipients.
-    pub fn encode_message(&self, recipients: &Recipients, message: &PeerMessage) -> Outgoing {
+    pub fn encode_message(
+        &self,
+        roster: &Roster,
+        recipients: &Recipients,
+        message: &PeerMessage,
+    ) -> Outgoing {
         let priority = message.get_priority();
         let bytes = match priority {
             Priority::Control => encode(message),
             Priority::Batch | Priority::Bulk => encode_exactly(message),
         };
-        let recipients = recipients.list_ids(&self.keyring);
+        let recipients = roster.list_nodes(recipients);
         if let Some(&recipient) = recipients.first() {
-            let label = [("class", message.get_traffic_class(self.keyring.own_id, recipient))];
+            let [own_id, recipient] = [roster.own_node, recipient]
+                .map(|node| roster.find_member(node).unwrap_or(NO_REPLICA));
+            let label = [("class", message.get_traffic_class(own_id, recipient))];
             let byte_count = (bytes.len() * recipients.len()) as u64;
             self.counters.sent_message_bytes.get_or_create(&label).inc_by(byte_count);
         }
@@ -96,10 +115,14 @@ impl Peers {
     }
 
     pub fn get_measurements(&self) -> Vec<LinkMeasurement> {
-        let links = self.keyring.committee.get_ids().zip(self.network.get_link_statistics());
+        let (roster, statistics) = (self.get_roster(), self.network.get_link_statistics());
+        let links = roster
+            .member_nodes
+            .iter()
+            .map(|&node| (node, statistics.get(usize::from(node)).copied().unwrap_or_default()));
         links
             .map(|(peer, link)| LinkMeasurement {
-                is_connected: link.connected || peer == self.keyring.own_id,
+                is_connected: link.connected || peer == roster.own_node,
                 round_trip_us: link.round_trip_us,
                 loss_ppm: link.loss_ppm,
             })
@@ -107,15 +130,25 @@ impl Peers {
     }
 }
 
+pub(crate) fn list_peers(roster: &Roster) -> Vec<Peer> {
+    let others = roster.entries.iter().filter(|&(&node, _)| node != roster.own_node);
+    let peers = others.map(|(&node, entry)| Peer {
+        index: node,
+        is_observer: roster.find_member(node).is_none(),
+        address: entry.peer_address.clone(),
+        transport_key: entry.transport_key.0,
+        key_generation: entry.key_generation,
+    });
+    peers.collect()
+}
+
 /// Binds the peer port, and begins to connect.
 pub(crate) fn start_links(home: &Home, receiver: Arc<dyn Receiver>) -> Result<Network> {
-    let mut peers = crate::key_changes::list_peers(&home.key_history);
-    // A replica may start with its new keys before it knows of their change.
-    peers[usize::from(home.replica_id)].transport_key = home.secrets.derive_public_keys().1.0;
+    let peers = list_peers(&Roster::new(home.node_id, &home.key_history, None));
     let mut options = home.config.network.clone();
     options.select_thread_count(home.config.get_thread_count(), home.genesis.members.len());
     let config = NetworkConfig {
-        own_index: home.replica_id,
+        own_index: home.node_id,
         cluster_id: home.key_history.get_committee().cluster_id.0,
         link_versions: wulan_types::LINK_VERSIONS,
         transport_secret: home.secrets.transport_seed,

@@ -45,7 +45,9 @@ impl UpgradeInbox {
 
 impl Receiver for UpgradeInbox {
     fn handle_message(&self, from: ReplicaId, key_generation: KeyGeneration, frame: Bytes) {
-        let queue = &mut self.queues.lock()[usize::from(from)];
+        let mut queues = self.queues.lock();
+        // Only the nodes of the genesis have run an earlier release.
+        let Some(queue) = queues.get_mut(usize::from(from)) else { return };
         let queued_bytes: usize = queue.iter().map(|(_, frame)| frame.len()).sum();
         if is_upgrade_message(&frame)
             && queue.len() < MAX_QUEUED_COUNT

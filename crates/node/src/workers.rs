@@ -7,7 +7,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender, bounded, unbounded};
-use wulan_replica::{Event, Job, PeerMessage};
+use wulan_replica::{Event, Job, PeerMessage, Roster};
 use wulan_storage::Storage;
 use wulan_types::{Block, Micros, Recipients, encode_into};
 
@@ -89,11 +89,13 @@ fn run_jobs(jobs: &Receiver<Job>, storage: &Storage, inbox: &Inbox) {
 }
 
 /// Starts the thread that encodes and sends bulk messages.
-pub(crate) fn start_encoder(peers: Peers) -> io::Result<Sender<(Recipients, PeerMessage)>> {
-    let (sender, receiver) = bounded(ENCODER_QUEUE_LENGTH);
+pub(crate) fn start_encoder(
+    peers: Peers,
+) -> io::Result<Sender<(Arc<Roster>, Recipients, PeerMessage)>> {
+    let (sender, receiver) = bounded::<(Arc<Roster>, _, _)>(ENCODER_QUEUE_LENGTH);
     spawn_thread("encode", move || {
-        for (recipients, message) in receiver {
-            peers.network.send(vec![peers.encode_message(&recipients, &message)]);
+        for (roster, recipients, message) in receiver {
+            peers.network.send(vec![peers.encode_message(&roster, &recipients, &message)]);
         }
     })?;
     Ok(sender)

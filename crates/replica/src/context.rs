@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use wulan_types::{
-    Batch, BatchId, Committee, Digest, Environment, Epoch, Generations, Genesis, Height,
-    KeyHistory, Keyring, Micros, Recipients, Record, Refusal, ReplicaId, RulesVersion, SECOND,
-    ServerMessage, Threshold,
+    BankId, Batch, BatchId, Committee, Digest, Environment, Epoch, Generations, Genesis, Height,
+    KeyHistory, Keyring, Micros, NO_REPLICA, Recipients, Record, Refusal, ReplicaId, RulesVersion,
+    SECOND, ServerMessage, Threshold,
 };
 
 use crate::early_receipts::EarlyReceipts;
@@ -15,7 +15,7 @@ use crate::peers::Peers;
 use crate::tick::{MAX_TICK_INTERVAL, TickController};
 use crate::transfer::FetchScheduler;
 use crate::transfer::spare_capacity::{LoadMeter, compute_spare_rate, is_busy};
-use crate::{Action, ConnectionId, Job, PeerMessage, ReplicaConfig, Setup};
+use crate::{Action, ConnectionId, Job, PeerMessage, ReplicaConfig, Roster, Setup};
 
 pub(crate) struct Context {
     pub now: Micros,
@@ -23,6 +23,8 @@ pub(crate) struct Context {
     /// Its committee has every change that is certified or executed here.
     pub keyring: Keyring,
     pub key_history: Arc<KeyHistory>,
+    pub own_bank: Option<BankId>,
+    pub roster: Arc<Roster>,
     /// The peers' keys in `keyring`, and their incarnations in the executed state.
     pub generations: Generations,
     pub config: ReplicaConfig,
@@ -56,11 +58,15 @@ impl Context {
         let replica_count = setup.keyring.committee.get_size();
         let mut history = KeyHistory::new(&setup.genesis, setup.keyring.committee.scheme.clone());
         history.add_changes(&setup.key_changes).expect("the driver has verified key_changes");
+        let committee = history.get_committee().clone();
+        let own_id = committee.find_node(setup.node_id).unwrap_or(NO_REPLICA);
         Self {
             now: 0,
-            early_receipts: EarlyReceipts::new(setup.keyring.own_id, replica_count, &setup.secret),
+            own_bank: setup.bank,
+            roster: Roster::new(setup.node_id, &history, None).into(),
+            early_receipts: EarlyReceipts::new(own_id, replica_count, &setup.secret),
             genesis: setup.genesis,
-            keyring: Keyring { committee: history.get_committee().clone(), ..setup.keyring },
+            keyring: Keyring { committee, own_id, ..setup.keyring },
             key_history: Arc::new(history),
             generations: Generations::new(replica_count),
             config: setup.config,
@@ -83,6 +89,11 @@ impl Context {
             deferred_messages: Vec::new(),
             unsynced_batches: VecDeque::new(),
         }
+    }
+
+    /// Returns whether this node has no lane and no vote.
+    pub fn is_observer(&self) -> bool {
+        self.keyring.own_id == NO_REPLICA
     }
 
     pub fn get_committee(&self) -> &Committee {

@@ -312,6 +312,9 @@ pub(crate) fn compute_clock_offsets(context: &Context, now: Micros) -> Vec<Optio
     };
     let offsets: Vec<_> = context.get_committee().get_ids().map(get_offset).collect();
     let mut known: Vec<_> = offsets.iter().flatten().copied().collect();
+    if known.is_empty() {
+        return offsets;
+    }
     let middle = (known.len() - 1) / 2;
     let median = *known.select_nth_unstable(middle).1;
     offsets.iter().map(|offset| offset.map(|offset| offset.saturating_sub(median))).collect()

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use wulan_learner::Learner;
 use wulan_types::{
-    Batch, BatchId, CertifiedBlock, Cut, Digest, Environment, Genesis, KeyGeneration, Keyring,
-    Micros, Query, Recipients, Record, ReplicaId, Report, Request, ServerMessage,
+    BankId, Batch, BatchId, CertifiedBlock, Cut, Digest, Environment, Genesis, KeyGeneration,
+    Keyring, Micros, NodeId, Query, Recipients, Record, ReplicaId, Report, Request, ServerMessage,
 };
 
 use crate::{
@@ -15,7 +15,10 @@ use crate::{
 /// What a replica needs besides its disk.
 pub struct Setup {
     pub genesis: Arc<Genesis>,
-    /// Its signer may hold a key that `key_changes` do not name yet.
+    pub node_id: NodeId,
+    /// The bank that runs the node, if any.
+    pub bank: Option<BankId>,
+    /// Its signer may hold a key that `key_changes` do not name yet. The replica derives its index.
     pub keyring: Keyring,
     /// Those of the latest [`Action::SetKeyHistory`], or more.
     pub key_changes: Vec<wulan_types::CertifiedChange>,
@@ -29,13 +32,13 @@ pub struct Setup {
 /// An input.
 pub enum Event {
     Peer {
-        from: ReplicaId,
+        from: NodeId,
         /// Of the key that authenticated `message`, which may have been retired since.
         key_generation: KeyGeneration,
         message: PeerMessage,
     },
     /// The link to this peer is new, or has dropped messages.
-    Connected(ReplicaId),
+    Connected(NodeId),
     /// Due before the first poll, and then about every 50 ms.
     Environment(Environment),
     /// The driver has verified the request's signatures.
@@ -95,9 +98,10 @@ pub enum Action {
     Certified(Arc<CertifiedBlock>),
     /// The driver verifies the batches of later actions with these keys.
     SetCommittee(Arc<wulan_types::Committee>),
-    /// The driver stores the changes durably before any later action, and moves the links to the
-    /// new keys and addresses.
+    /// The driver stores the changes durably before any later action.
     SetKeyHistory(Arc<wulan_types::KeyHistory>),
+    /// The driver moves the links, and resolves the recipients of later messages with it.
+    SetRoster(Arc<crate::Roster>),
     /// Work for a background thread.
     Run(Job),
     /// The replica cannot continue, for this reason. The driver ends the process.

@@ -11,8 +11,8 @@ use wulan_ledger::{
 use wulan_mempool::{CodingResult, CodingTask};
 use wulan_storage::Store;
 use wulan_types::{
-    Chunk, Digest, Genesis, Height, Keyring, ReplicaId, RulesVersion, ServerMessage,
-    SnapshotCertificate, SnapshotManifest,
+    Chunk, Digest, Genesis, Height, Keyring, NO_REPLICA, NodeId, ReplicaId, RulesVersion,
+    ServerMessage, SnapshotCertificate, SnapshotManifest,
 };
 
 use crate::executor::Executor;
@@ -35,7 +35,9 @@ pub struct JobResult(pub(crate) TaskResult);
 pub(crate) enum Task {
     Read(Box<Read>, Keyring),
     Serve {
-        peer: ReplicaId,
+        peer: NodeId,
+        /// The index of `peer`, or [`NO_REPLICA`].
+        member: ReplicaId,
         id: u64,
         request: TransferRequest,
         recent_blocks: RecentBlocks,
@@ -66,7 +68,7 @@ pub(crate) enum Task {
 
 pub(crate) enum TaskResult {
     Read { connection: ConnectionId, message: ServerMessage },
-    Served { peer: ReplicaId, id: u64, response: TransferResponse, byte_count: usize },
+    Served { peer: NodeId, id: u64, response: TransferResponse, byte_count: usize },
     CheckpointWritten,
     ReferencesPrefetched(Vec<(wulan_types::BatchId, PrefetchedBatch)>, ReferenceExtents),
     ReferencesRead(Height, Option<ReferenceExtents>),
@@ -97,9 +99,10 @@ impl Job {
         )
     }
 
-    /// Returns whether a terminal caused the job, so that many must not delay a peer's catch-up.
+    /// Returns whether a terminal or an observer caused the job, so that many must not delay a
+    /// member's catch-up.
     pub fn is_for_terminal(&self) -> bool {
-        matches!(self.0, Task::Read(..))
+        matches!(self.0, Task::Read(..) | Task::Serve { member: NO_REPLICA, .. })
     }
 
     /// Returns how many requests the job encodes or decodes, if it is such a job. A vote waits for
@@ -124,8 +127,9 @@ impl Job {
             Task::SignHeaders(peer, request) => {
                 TaskResult::HeadersSigned(peer, request.sign_headers(store).unwrap_or_default())
             }
-            Task::Serve { peer, id, request, recent_blocks } => {
-                let (response, byte_count) = read_response(store, &recent_blocks, peer, request);
+            Task::Serve { peer, member, id, request, recent_blocks } => {
+                let (response, byte_count) =
+                    read_response(store, &recent_blocks, (peer, member), request);
                 TaskResult::Served { peer, id, response, byte_count }
             }
             Task::WriteCheckpoint(checkpoint) => {

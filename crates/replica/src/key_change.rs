@@ -1,6 +1,6 @@
 //! The replicated rule that carries the ledger's keys and addresses into the next epoch.
 
-use wulan_ledger::{BlockExecution, MemberRecord};
+use wulan_ledger::BlockExecution;
 use wulan_types::{BankId, KeyChange, MemberChange, ReplicaId};
 
 use crate::chain::{ChainState, MemberState};
@@ -13,7 +13,10 @@ impl ChainState {
             return;
         }
         let mut members = Vec::new();
-        for (index, MemberRecord { identity, .. }) in execution.members.iter().enumerate() {
+        for index in 0..self.identities.len() {
+            let Some(identity) = &execution.participants.find_identity(index as u16) else {
+                continue;
+            };
             if self.identities[index] != *identity {
                 let (bank, identity) = (index as ReplicaId, identity.clone());
                 let previous = std::mem::replace(&mut self.identities[index], identity.clone());

@@ -1,7 +1,10 @@
 //! When each peer was last heard, and what it claims to hold.
 
+use std::collections::BTreeMap;
+
 use wulan_types::{
-    Epoch, Height, IntervalLimit, MILLISECOND, Micros, ReplicaId, ReplicaSet, Tally, Threshold,
+    Epoch, Height, IntervalLimit, MILLISECOND, Micros, NodeId, ReplicaId, ReplicaSet, Tally,
+    Threshold,
 };
 
 use crate::Progress;
@@ -36,18 +39,17 @@ pub(crate) struct Peer {
     pub evidence_limit: IntervalLimit,
     pub handover_limit: IntervalLimit,
     pub signature_request_limit: IntervalLimit,
-    pub sent_changes_limit: IntervalLimit,
+
     pub received_changes_limit: IntervalLimit,
     /// The claim that becomes overdue next, with its arrival time.
     aging_claim: (Height, Micros),
 }
 
-impl Peer {}
-
 pub(crate) struct Peers {
     peers: Vec<Peer>,
     /// The `certified_height` of each latest claim.
     pub claimed_heights: Tally<Height>,
+    pub sent_changes_limits: BTreeMap<NodeId, IntervalLimit>,
     /// The lowest height that is not certified here, and since when a peer has claimed it.
     first_missing: Option<(Height, Micros)>,
 }
@@ -57,6 +59,7 @@ impl Peers {
         Self {
             peers: vec![Peer::default(); replica_count],
             claimed_heights: Tally::default(),
+            sent_changes_limits: BTreeMap::new(),
             first_missing: None,
         }
     }

@@ -231,6 +231,9 @@ impl Read {
                 RequestSearch::Executed(position) => {
                     QueryAnswer::Receipt(read_receipt(store, position.height, &id)?)
                 }
+                RequestSearch::Absent if keyring.own_id == wulan_types::NO_REPLICA => {
+                    return Err(Refusal::NotReady.into());
+                }
                 RequestSearch::Absent => QueryAnswer::Absence(keyring.sign_value(Absence { id })),
                 RequestSearch::NotIndexed => return Err(Refusal::Undecided.into()),
             },

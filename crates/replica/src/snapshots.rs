@@ -156,6 +156,10 @@ impl Snapshots {
             return;
         }
         pending.signed_at = Some(context.now);
+        // An observer takes the certificate from a member, once that is overdue.
+        if context.is_observer() {
+            return;
+        }
         let signature = context.keyring.signer.sign_digest(&digest);
         let signature = HeightSignature { height: pending.height, digest, signature };
         context.send_message(Recipients::AllPeers, PeerMessage::SnapshotSignature(signature));

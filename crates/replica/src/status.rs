@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use wulan_types::{
-    BankId, Epoch, Height, HeightRange, LinkMeasurement, Micros, ProtocolKind, ReferenceUsage,
-    ReplicaId, RetentionPolicy, RulesVersion, TipMode, View,
+    BankId, Epoch, Height, HeightRange, LinkMeasurement, Micros, NodeId, ProtocolKind,
+    ReferenceUsage, ReplicaId, RetentionPolicy, RulesVersion, TipMode, View,
 };
 
 use crate::PendingJump;
@@ -32,11 +32,16 @@ pub enum ReplicaState {
     /// Its disk is old, empty or damaged, so it may not vote yet.
     Rejoining,
     Voting,
+    /// It follows the ledger without a lane or a vote.
+    Observing,
 }
 
 /// A replica's view of one member.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MemberStatus {
+    pub bank: BankId,
+    pub name: String,
+    pub node_id: NodeId,
     /// The member's own claim.
     pub certified_height: Height,
     /// Time since its last message.
@@ -97,7 +102,10 @@ pub struct HistoryStatus {
 /// A replica's state.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
-    pub replica_id: ReplicaId,
+    pub node_id: NodeId,
+    pub bank: Option<BankId>,
+    /// The index in `members`. An observer has none.
+    pub replica_id: Option<ReplicaId>,
     pub standing: ReplicaState,
     /// Whether requests settle here. `problem` says why not.
     pub is_ready: bool,
@@ -187,4 +195,6 @@ pub enum Problem {
     ClockSkewed,
     /// The driver has received SIGTERM or SIGINT.
     Stopping,
+    /// This observer hears fewer than f + 1 members.
+    Unconnected,
 }

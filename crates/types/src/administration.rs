@@ -195,6 +195,21 @@ pub enum ConsortiumAction {
     ForceRules {
         version: crate::RulesVersion,
     },
+    /// The bank has no replica and no vote. It starts without accounts.
+    AddBank {
+        registration: Box<crate::BankRegistration>,
+        reference_limits: ReferenceLimits,
+    },
+    /// From then on other banks can only return the bank's payments. Nothing reverses it.
+    CloseBank {
+        bank: BankId,
+    },
+    /// Lets the node follow the ledger as an observer, and so read every bank's entries.
+    AddNode(Box<crate::NodeRegistration>),
+    /// Closes the links of an observer.
+    RemoveNode {
+        node: crate::NodeId,
+    },
 }
 
 /// The consortium's limits on the learner's choice.
@@ -262,6 +277,18 @@ pub struct Approval {
 pub struct ConsortiumRequest {
     pub proposal: ConsortiumProposal,
     pub approvals: Vec<Approval>,
+}
+
+impl ConsortiumAction {
+    /// Lists the checks of the new keys' proofs of possession.
+    pub fn list_proof_checks(&self, cluster_id: &Digest) -> Vec<SignatureCheck> {
+        match self {
+            Self::ReplaceKeys(replacement) => replacement.list_checks(cluster_id).collect(),
+            Self::AddBank { registration, .. } => vec![registration.create_check(cluster_id)],
+            Self::AddNode(registration) => registration.create_checks(cluster_id).into(),
+            _ => Vec::new(),
+        }
+    }
 }
 
 impl ConsortiumRequest {

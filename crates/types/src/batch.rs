@@ -334,7 +334,12 @@ impl Batch {
     /// Returns the form that the header assigns to `member`.
     pub fn get_assigned_form(&self, member: ReplicaId) -> BatchForm {
         match self.header.value.partial {
-            Some(_) if self.is_coded() => BatchForm::Shard(member as u8),
+            Some(PartialReplication { code: Some(code), .. }) => {
+                match usize::from(member) < code.get_shard_count() {
+                    true => BatchForm::Shard(member as u8),
+                    false => BatchForm::Full,
+                }
+            }
             Some(partial) if !partial.holders.contains(member) => BatchForm::Compact,
             _ => BatchForm::Full,
         }

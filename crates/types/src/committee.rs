@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BankId, BlockHeader, Digest, Entry, Epoch, Hasher, Height, KeyChange, KeyGeneration,
-    MemberChange, Micros, Period, PublicKey, ReplicaId, Signature, SignatureCheck, SignatureScheme,
-    Signer, Threshold,
+    MemberChange, Micros, NodeId, Period, PublicKey, ReplicaId, Signature, SignatureCheck,
+    SignatureScheme, Signer, Threshold,
 };
 
 /// A value that is signed under its own domain tag.
@@ -88,6 +88,21 @@ impl Committee {
     /// Returns the bank that runs replica `member`.
     pub fn get_bank(&self, member: ReplicaId) -> BankId {
         BankId(member)
+    }
+
+    /// Returns the node that is replica `member`.
+    pub fn get_node(&self, member: ReplicaId) -> NodeId {
+        member
+    }
+
+    /// Returns the index of `node`, if it is a member.
+    pub fn find_node(&self, node: NodeId) -> Option<ReplicaId> {
+        self.get_ids().find(|&member| self.get_node(member) == node)
+    }
+
+    /// Returns the home replica of a terminal `key` whose bank has none. Such keys spread evenly.
+    pub fn select_replica(&self, key: &PublicKey) -> ReplicaId {
+        u16::from_le_bytes([key.0[0], key.0[1]]) % self.get_size() as ReplicaId
     }
 
     /// Returns the replica that `bank` runs, if it has one.
@@ -361,15 +376,20 @@ pub enum Recipients {
     AllPeers,
     One(ReplicaId),
     Many(Vec<ReplicaId>),
+    /// Any nodes, whether or not they are members.
+    Nodes(Vec<NodeId>),
 }
 
 impl Recipients {
-    /// Lists the destinations of a message that `keyring`'s member sends.
+    /// Lists the members among the destinations of a message that `keyring`'s member sends.
     pub fn list_ids(&self, keyring: &Keyring) -> Vec<ReplicaId> {
         match self {
             Self::AllPeers => keyring.get_peers().collect(),
             Self::One(id) => keyring.get_peers().filter(|peer| peer == id).collect(),
             Self::Many(ids) => keyring.get_peers().filter(|peer| ids.contains(peer)).collect(),
+            Self::Nodes(nodes) => (keyring.get_peers())
+                .filter(|&peer| nodes.contains(&keyring.committee.get_node(peer)))
+                .collect(),
         }
     }
 }

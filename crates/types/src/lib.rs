@@ -34,6 +34,7 @@ mod merkle;
 mod operation;
 mod outcome;
 mod packed_request;
+mod participants;
 mod payload;
 mod payment;
 mod peer_progress;
@@ -44,6 +45,7 @@ mod query;
 mod rate_limit;
 mod reason;
 mod reference;
+mod registration;
 mod remittance;
 mod replica_set;
 mod request;
@@ -96,6 +98,7 @@ pub use merkle::*;
 pub use operation::Operation;
 pub use outcome::*;
 pub use packed_request::{append_varint, parse_varint};
+pub use participants::*;
 pub use payload::*;
 pub use payment::*;
 pub use peer_progress::{PeerProgress, PeerTable};
@@ -106,6 +109,7 @@ pub use query::*;
 pub use rate_limit::*;
 pub use reason::*;
 pub use reference::*;
+pub use registration::*;
 pub use remittance::*;
 pub use replica_set::*;
 pub use request::*;
@@ -125,6 +129,8 @@ pub use threshold::*;
 
 /// Index of a member in its committee. It also names the member's lane and shard.
 pub type ReplicaId = u16;
+/// The index of a node outside the committee.
+pub const NO_REPLICA: ReplicaId = ReplicaId::MAX;
 /// A duration or a point in time, in microseconds.
 pub type Micros = u64;
 /// Position of a block in the ledger. The first block has height 1.

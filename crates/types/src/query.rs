@@ -98,6 +98,8 @@ pub enum QueryKind {
     BlockProof { height: Height },
     /// The public keys to which remittances are encrypted. Any key may ask.
     KeyDirectory = 40,
+    /// The banks and the nodes. Any key may ask.
+    Participants = 50,
 }
 
 /// The signed part of a query.
@@ -216,4 +218,5 @@ pub enum QueryAnswer {
     Summary(Box<crate::CertifiedSummary>),
     BlockProof(Box<crate::BlockProof>),
     KeyDirectory(std::sync::Arc<crate::KeyDirectory>) = 40,
+    Participants(std::sync::Arc<crate::Participants>) = 50,
 }

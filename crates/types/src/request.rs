@@ -44,8 +44,8 @@ impl CompactRequest {
     pub fn count_signatures(&self) -> usize {
         match &self.operation {
             Operation::Consortium(request) => {
-                let replacement = request.get_key_replacement();
-                1 + request.approvals.len() + replacement.map_or(0, |keys| keys.list_keys().count())
+                let proofs = request.proposal.action.list_proof_checks(&Digest::default());
+                1 + request.approvals.len() + proofs.len()
             }
             Operation::Return(credit_return) => 1 + credit_return.signatures.len(),
             operation
@@ -72,9 +72,7 @@ impl CompactRequest {
                 digest,
                 signature: approval.signature,
             }));
-            if let Some(replacement) = request.get_key_replacement() {
-                checks.extend(replacement.list_checks(cluster_id));
-            }
+            checks.extend(request.proposal.action.list_proof_checks(cluster_id));
         }
         if let Operation::Return(credit_return) = &self.operation {
             checks.extend(credit_return.list_checks(cluster_id));

@@ -90,6 +90,10 @@ impl Entry {
                 | ConsortiumAction::PinReplication(_)
                 | ConsortiumAction::SetRetention(_)
                 | ConsortiumAction::ExcludeHistory(_)
+                | ConsortiumAction::AddBank { .. }
+                | ConsortiumAction::CloseBank { .. }
+                | ConsortiumAction::AddNode(_)
+                | ConsortiumAction::RemoveNode { .. }
                 | ConsortiumAction::ReplaceKeys(_)
                 | ConsortiumAction::SetSuspended { .. }
                 | ConsortiumAction::ForceRules { .. }

@@ -63,7 +63,7 @@ impl FileArguments {
         terminal: &TerminalArguments,
     ) -> Result<PaymentList, RunError> {
         let Some(map_path) = &self.account_map else {
-            return Ok(self.read_csv_file(path, terminal.genesis.read_genesis()?.members.len())?);
+            return Ok(self.read_csv_file(path, terminal.genesis.open_cluster()?.count_banks())?);
         };
         if !self.dry_run {
             archive_stale_report(path)?;

@@ -12,7 +12,7 @@ use clap::Args;
 use jiff::civil::{Date, Time};
 use jiff::tz::TimeZone;
 use serde::Serialize;
-use wulan_types::{BankId, Height, Micros, Receipt, Reference};
+use wulan_types::{BankId, Height, MAX_BANK_COUNT, Micros, Receipt, Reference};
 
 use self::period::{fetch_latest_height, find_verified_heights, open_current_history};
 use self::search::{Findings, Search};
@@ -20,7 +20,7 @@ use crate::files::write_json_file;
 use crate::output::{Exit, Printer};
 use crate::receipts::{RequestResult, Status};
 use crate::stored_history::SourceArguments;
-use crate::terminal::check_bank;
+use crate::terminal::check_bank_number;
 
 #[derive(Args)]
 pub struct FindPaymentArguments {
@@ -69,8 +69,11 @@ pub fn run_find_payment(arguments: FindPaymentArguments, printer: Printer) -> Re
     let own_home = source.open_own_home();
     let latest_height = own_home.as_ref().map(fetch_latest_height).transpose()?.flatten();
     let history = open_current_history(&source, latest_height.unwrap_or(0))?;
-    check_bank(&history.genesis, bank)?;
     let stored_height = history.get_stored_height();
+    let bank_count = history
+        .read_verified_block(stored_height)
+        .map_or(MAX_BANK_COUNT, |(block, _)| block.net_positions.len());
+    check_bank_number(bank, bank_count)?;
     let (first_height, day_end) = find_verified_heights(&history, start..=end)?;
     let ledger_end = latest_height.map(|height| height.max(stored_height));
     let end_height = [day_end, until_height, ledger_end].into_iter().flatten().min();

@@ -112,7 +112,7 @@ pub fn run_rebuild(arguments: RebuildArguments, printer: Printer) -> Result<Exit
     let RebuildArguments { scope, genesis, history, export } = arguments;
     let period = export.get_period()?.context("--day or --from is required")?;
     let cluster = genesis.open_cluster()?;
-    check_bank(cluster.get_genesis(), scope.get_bank())?;
+    check_bank(&cluster, scope.get_bank())?;
     let writer = StatementWriter::new(&export, printer)?;
     let mut replay = history.open_replay(&cluster)?.context("--home is required")?;
     let rebuild = || {

@@ -13,6 +13,7 @@ mod lifetimes;
 mod lying_replica;
 mod members;
 mod operator;
+mod participants;
 mod payments;
 mod ports;
 mod process;

@@ -282,6 +282,8 @@ impl Cluster {
                 UpgradeResponder::new(&home.data_directory, key_history, storage.clone());
             let nonce = Digest(rand::random());
             let setup = Setup {
+                node_id: keyring.own_id,
+                bank: Some(keyring.get_own_bank()),
                 genesis: home.genesis,
                 keyring: keyring.clone(),
                 key_changes: home.key_history.get_changes().into(),
@@ -514,7 +516,10 @@ impl Cluster {
                 let result = job.run(&*process.storage).unwrap();
                 self.pass_event(bank, Event::JobFinished(result));
             }
-            Action::CancelVerification(_) | Action::SetAdmission(_) | Action::SetCommittee(_) => {}
+            Action::CancelVerification(_)
+            | Action::SetAdmission(_)
+            | Action::SetCommittee(_)
+            | Action::SetRoster(_) => {}
             Action::SetKeyHistory(history) => {
                 Home::get_public_change_file(&self.get_home_path(bank))
                     .store_history(&history)

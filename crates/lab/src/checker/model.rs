@@ -269,6 +269,10 @@ impl<'a> LedgerModel<'a> {
                 | ConsortiumAction::ExcludeHistory(_)
                 | ConsortiumAction::ReplaceKeys(_)
                 | ConsortiumAction::SetSuspended { .. }
+                | ConsortiumAction::AddBank { .. }
+                | ConsortiumAction::CloseBank { .. }
+                | ConsortiumAction::AddNode(_)
+                | ConsortiumAction::RemoveNode { .. }
                 | ConsortiumAction::ForceRules { .. }
                 | ConsortiumAction::ActivateRules { .. } => {}
             },

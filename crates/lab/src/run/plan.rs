@@ -255,6 +255,7 @@ impl Plan {
 /// Returns the keys of a replica after `replacement_count` replacements.
 pub(super) fn derive_secrets(replica_id: ReplicaId, replacement_count: u32) -> ReplicaSecrets {
     ReplicaSecrets {
+        node: None,
         bank: (replacement_count > 0).then_some(BankId(replica_id)),
         signing_seed: derive_seed("signing", replica_id, replacement_count),
         transport_seed: derive_seed("transport", replica_id, replacement_count),

@@ -105,8 +105,7 @@ pub(super) async fn print_progress(
             if status.protocol.get_leadership() != Leadership::Fallback || status.view > 0 {
                 line += &format!(", leader {}", status.leader);
             }
-            for event in event_reader.list_new_events(&plan, status.replica_id).unwrap_or_default()
-            {
+            for event in event_reader.list_new_events(&plan, status.node_id).unwrap_or_default() {
                 println!("       epoch {} {}", event.epoch, event.describe_change());
             }
         }

@@ -199,7 +199,7 @@ impl Timeline {
     async fn find_leader(&self, time: Micros) -> Option<ReplicaId> {
         let statuses = self.statuses.keys().filter_map(|&id| self.get_status(id));
         let cached = statuses.max_by_key(|status| (status.epoch, status.certified_height))?;
-        let address = self.plan.placement.get_listen_address(cached.replica_id, Port::Operator);
+        let address = self.plan.placement.get_listen_address(cached.node_id, Port::Operator);
         let status = match tokio::time::timeout(STATUS_INTERVAL, fetch_status(address)).await {
             Ok(Ok(fresh)) => fresh.replica,
             _ => cached,

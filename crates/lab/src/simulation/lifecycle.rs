@@ -88,6 +88,8 @@ impl World<'_> {
         let signer = self.keys.create_signer("signing", machine.id, machine.key_index);
         let nonce = Digest(self.rng.random());
         let setup = Setup {
+            node_id: machine.id,
+            bank: Some(wulan_types::BankId(machine.id)),
             genesis: self.keys.genesis.clone(),
             keyring: Keyring { signer, ..self.keys.create_keyring(machine.id) },
             key_changes: history.get_changes().to_vec(),

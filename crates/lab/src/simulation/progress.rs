@@ -19,7 +19,9 @@ pub const PROGRESS_TIMEOUT: Micros = 60 * SECOND;
 const MAX_LOOKUP_COUNT: usize = 6;
 
 fn describe_status(status: &ReplicaStatus) -> String {
-    let ReplicaStatus { replica_id, standing, problem, epoch, protocol, view, leader, .. } = status;
+    let ReplicaStatus {
+        node_id: replica_id, standing, problem, epoch, protocol, view, leader, ..
+    } = status;
     let (executed, certified) = (status.executed_height, status.certified_height);
     format!(
         "\n  replica {replica_id}: {standing:?}, problem {problem:?}, epoch {epoch} ({protocol}), view {view}, leader {leader}, executed {executed}, certified {certified}"
@@ -79,7 +81,7 @@ impl Progress {
                 let probes = &terminals.records[*first_record_index..];
                 let has_advanced = |status: &ReplicaStatus| {
                     let has_lane_advanced = |owner: &ReplicaStatus| {
-                        let lane = usize::from(owner.replica_id);
+                        let lane = usize::from(owner.node_id);
                         status.members[lane].lane_position > lane_positions[lane]
                     };
                     status.epoch >= epoch + 2 && statuses.iter().all(has_lane_advanced)
@@ -99,8 +101,7 @@ impl Progress {
                         ))
                 {
                     // A further probe would add a block that the slowest replica lacks again.
-                    if statuses.iter().all(|status| has_exported(world, status.replica_id, probes))
-                    {
+                    if statuses.iter().all(|status| has_exported(world, status.node_id, probes)) {
                         self.finish_recovery(world);
                         return check_absences(world, terminals);
                     }
@@ -109,7 +110,7 @@ impl Progress {
                     // Epochs pass only under load.
                     statuses
                         .iter()
-                        .try_for_each(|status| terminals.submit_probe(world, status.replica_id))?;
+                        .try_for_each(|status| terminals.submit_probe(world, status.node_id))?;
                 }
             }
             _ => {}
@@ -201,7 +202,7 @@ fn list_correct_statuses(world: &World) -> Vec<ReplicaStatus> {
 
 /// Returns whether two correct members have no link, because one was faulty before its repair.
 fn has_suspended_link(world: &World, statuses: &[ReplicaStatus]) -> bool {
-    let indexes = || statuses.iter().map(|status| usize::from(status.replica_id));
+    let indexes = || statuses.iter().map(|status| usize::from(status.node_id));
     indexes().any(|first| indexes().any(|second| world.is_link_suspended(first, second)))
 }
 
@@ -243,7 +244,7 @@ fn start_probing(
         .take(MAX_LOOKUP_COUNT)
         .collect();
     lookups.into_iter().try_for_each(|index| terminals.submit_lookup(world, index))?;
-    statuses.iter().try_for_each(|status| terminals.submit_probe(world, status.replica_id))
+    statuses.iter().try_for_each(|status| terminals.submit_probe(world, status.node_id))
 }
 
 fn check_absences(world: &World, terminals: &Terminals) -> CheckResult {

@@ -100,7 +100,9 @@ impl<'a> Router<'a> {
         match to {
             Recipients::AllPeers => ids.clone().for_each(&mut send_copy),
             Recipients::One(peer) => send_copy(*peer),
-            Recipients::Many(peers) => peers.iter().copied().for_each(send_copy),
+            Recipients::Many(peers) | Recipients::Nodes(peers) => {
+                peers.iter().copied().for_each(send_copy)
+            }
         }
         Ok(())
     }

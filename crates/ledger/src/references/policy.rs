@@ -88,6 +88,23 @@ pub struct BankPolicy {
     pub unrecorded_until: Option<Micros>,
 }
 
+impl BankPolicy {
+    /// `limits` are by [`Lifetime`].
+    pub(crate) fn new(limits: [ReferenceLimits; 2]) -> Self {
+        Self {
+            lifetimes: limits.map(|limits| LifetimePolicy {
+                limits,
+                min_horizon: 0,
+                earlier_records: None,
+            }),
+            share_percent: DEFAULT_REFERENCE_SHARE_PERCENT,
+            min_date: Date::MIN,
+            converted_rejection_time: None,
+            unrecorded_until: None,
+        }
+    }
+}
+
 #[derive(Clone, Default)]
 pub(crate) struct ReferencePolicy {
     pub banks: Vec<BankPolicy>,
@@ -97,16 +114,10 @@ pub(crate) struct ReferencePolicy {
 
 impl ReferencePolicy {
     pub fn from_genesis(genesis: &Genesis) -> Self {
-        let create_policy = |bank| BankPolicy {
-            lifetimes: Lifetime::ALL.map(|lifetime| LifetimePolicy {
-                limits: genesis.get_reference_limits(bank, lifetime),
-                min_horizon: 0,
-                earlier_records: None,
-            }),
-            share_percent: DEFAULT_REFERENCE_SHARE_PERCENT,
-            min_date: Date::MIN,
-            converted_rejection_time: None,
-            unrecorded_until: None,
+        let create_policy = |bank| {
+            BankPolicy::new(
+                Lifetime::ALL.map(|lifetime| genesis.get_reference_limits(bank, lifetime)),
+            )
         };
         Self {
             banks: BankId::list_first(genesis.members.len()).map(create_policy).collect(),

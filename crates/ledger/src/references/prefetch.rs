@@ -38,7 +38,9 @@ impl PrefetchedBatch {
         index: usize,
         tables: &ReferenceTables,
     ) -> Option<ClaimDigests> {
-        let mut digests = self.digests[index]?;
+        // A rollback may have removed the bank.
+        let mut digests =
+            self.digests[index].filter(|own| usize::from(own.bank) < tables.count_banks())?;
         for (lifetime, may_be_stored) in Lifetime::ALL.into_iter().zip(&mut digests.may_be_stored) {
             let id = TableId { bank: digests.bank, lifetime };
             // An eviction or an installation since the job began may have stored the key.

@@ -9,6 +9,7 @@ mod fixture;
 mod lifetimes;
 mod members;
 mod model;
+mod participants;
 mod properties;
 mod reference_store;
 mod references;

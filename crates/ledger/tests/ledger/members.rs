@@ -84,7 +84,7 @@ fn replacement_cannot_be_undone_or_use_a_known_key() {
         let admin = Some(NewAdminKey { admin_key, revoke_terminals_from: 0 });
         KeyReplacement { bank: BankId(VICTIM), admin, replica: None }
     };
-    let members = fixture.commit_requests(&[]).members;
+    let members = fixture.commit_requests(&[]).participants;
     for (replacement, expected) in [
         (create_replacement(0, ("admin", VICTIM, 7)), InvalidArgument),
         (create_replacement(1, ("admin", VICTIM, 0)), AlreadyExists),
@@ -95,7 +95,7 @@ fn replacement_cannot_be_undone_or_use_a_known_key() {
         (cluster.create_key_replacement(BANK_COUNT, 1), InvalidArgument),
     ] {
         assert_eq!(replace_keys(&mut fixture, replacement), Rejected(expected));
-        assert_eq!(fixture.commit_requests(&[]).members, members);
+        assert_eq!(fixture.commit_requests(&[]).participants, members);
     }
     assert_eq!(fixture.run_transfer((VICTIM, 0), (0, 0), 1), Settled);
 }
@@ -124,7 +124,7 @@ fn rollback_undoes_every_change_of_a_member() {
     assert!(execution.entries.iter().map(|entry| entry.outcome).eq([Applied; 4]));
     fixture.ledger =
         restore_ledger(&fixture.cluster.genesis, encode_ledger(&fixture.ledger)).unwrap();
-    assert_eq!(fixture.commit_requests(&[]).members, execution.members);
+    assert_eq!(fixture.commit_requests(&[]).participants, execution.participants);
 }
 
 #[test]
@@ -195,8 +195,8 @@ fn replacement_that_would_cost_the_quorum_waits_until_the_earlier_new_key_is_act
     assert_eq!(replace_keys(&mut fixture, admin_replacement), Applied);
     assert_eq!(replace_replica_keys(&mut fixture, VICTIM, 1), Rejected(TooManyKeyChanges));
 
-    let members = fixture.commit_requests(&[]).members;
-    let signing_keys = members.iter().map(|member| member.identity.signing_key);
+    let members = fixture.commit_requests(&[]).participants;
+    let signing_keys = members.nodes.values().map(|node| node.signing_key);
     fixture.ledger.set_active_keys(signing_keys.collect());
     assert_eq!(replace_replica_keys(&mut fixture, 1, 1), Applied);
 }
@@ -214,7 +214,7 @@ fn suspended_member_that_never_starts_blocks_no_other_replacement() {
     assert_eq!(fixture.run_consortium_action(suspension), Applied);
     // One epoch still retires at most f keys.
     assert_eq!(replace_replica_keys(&mut fixture, 1), Rejected(TooManyKeyChanges));
-    let identity = fixture.commit_requests(&[]).members[2].identity.clone();
+    let identity = fixture.commit_requests(&[]).participants.find_identity(2).unwrap();
     let members = vec![MemberChange::Update { bank: BankId(2), identity, lane_position: 1 }];
     let change = KeyChange { number: 1, closed_day_count: 0, members };
     let header = borsh::BorshDeserialize::deserialize_reader(&mut std::io::repeat(0)).unwrap();

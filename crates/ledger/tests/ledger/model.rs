@@ -1,8 +1,9 @@
 //! The specification in plain maps. It never forgets an id, and a rollback replaces it with a clone.
 
 use std::collections::{BTreeMap, BTreeSet};
+use wulan_types::Participants;
 
-use wulan_ledger::{BlockExecution, MemberRecord};
+use wulan_ledger::BlockExecution;
 use wulan_types::Rejection::*;
 use wulan_types::testing::{EncryptionModel, ModelRequest, ReferenceModel};
 use wulan_types::*;
@@ -22,7 +23,7 @@ pub struct Model {
     pub net_positions: Vec<i128>,
     pub caps: BTreeMap<BankId, Option<u64>>,
     proposals: Vec<ConsortiumProposal>,
-    members: std::sync::Arc<[MemberRecord]>,
+    participants: std::sync::Arc<Participants>,
     approvers: std::collections::BTreeMap<BankId, PublicKey>,
     used_approvals: Vec<(Enrolment, Permissions, Micros)>,
     rules: ProtocolRules,
@@ -52,7 +53,7 @@ impl Model {
         model.currency = genesis.parameters.currency;
         model.references = ReferenceModel::new(genesis);
         model.encryption = EncryptionModel::new(genesis);
-        model.members = MemberRecord::list_initial(genesis);
+        model.participants = Participants::from_genesis(genesis).into();
         for (bank, member) in (0..).zip(&genesis.members) {
             model.net_positions.push(0);
             model.admins.insert(member.admin_key, BankId(bank));
@@ -108,7 +109,7 @@ impl Model {
             protocol_rules,
             approved_rules_version,
             pinned_replication: self.pinned_replication,
-            members: self.members.clone(),
+            participants: self.participants.clone(),
             closed_day_count: self.day_ends.len() as Day,
         }
     }
@@ -312,7 +313,7 @@ impl Model {
     }
 
     fn is_barred(&self, bank: BankId) -> bool {
-        self.get_permissions(&self.members[usize::from(bank)].identity.admin_key).max_amount == 0
+        self.get_permissions(&self.participants.banks[usize::from(bank)].admin_key).max_amount == 0
     }
 
     fn needs_approval(&self, bank: BankId, action: &BankAction) -> bool {
@@ -336,8 +337,8 @@ impl Model {
     }
 
     fn set_approver(&mut self, bank: BankId, approver: PublicKey) -> Result<(), Rejection> {
-        let member = self.members.get(usize::from(bank)).ok_or(InvalidArgument)?;
-        find_rejection(&[(member.identity.has_key(&approver), InvalidArgument)])?;
+        let identity = self.participants.find_identity(bank.0).ok_or(InvalidArgument)?;
+        find_rejection(&[(identity.has_key(&approver), InvalidArgument)])?;
         self.approvers.insert(bank, approver);
         Ok(())
     }
@@ -363,7 +364,7 @@ impl Model {
                 self.frozen.extend(is_frozen.then_some(account));
             }
             BankAction::BarAdminPayments => {
-                let key = self.members[usize::from(bank)].identity.admin_key;
+                let key = self.participants.banks[usize::from(bank)].admin_key;
                 self.permissions
                     .insert(key, Permissions { max_amount: 0, ..Permissions::UNRESTRICTED });
             }
@@ -452,8 +453,13 @@ impl Model {
             (self.is_superseded, Superseded),
         ])?;
         match request.proposal.action.clone() {
-            action @ (ConsortiumAction::ReplaceKeys(_) | ConsortiumAction::SetSuspended { .. }) => {
-                unreachable!("only members.rs creates {action:?}")
+            action @ (ConsortiumAction::ReplaceKeys(_)
+            | ConsortiumAction::SetSuspended { .. }
+            | ConsortiumAction::AddBank { .. }
+            | ConsortiumAction::CloseBank { .. }
+            | ConsortiumAction::AddNode(_)
+            | ConsortiumAction::RemoveNode { .. }) => {
+                unreachable!("only members.rs and participants.rs create {action:?}")
             }
             ConsortiumAction::Issue { account, amount } => {
                 let supply = self.balances.values().sum::<u64>();

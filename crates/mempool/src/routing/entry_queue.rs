@@ -134,7 +134,9 @@ impl EntryQueue {
         bank: BankId,
         request: Request,
     ) -> Result<(), Refusal> {
-        if self.banks.get(usize::from(bank)).is_none_or(|queue| self.is_full(context, queue)) {
+        // Banks without a replica follow those of the committee.
+        self.banks.resize_with(self.banks.len().max(usize::from(bank) + 1), BankQueue::default);
+        if self.is_full(context, &self.banks[usize::from(bank)]) {
             return Err(Refusal::Busy);
         }
         let queue = &mut self.banks[usize::from(bank)];

@@ -10,7 +10,8 @@ use wulan_ledger::{Ledger, ReferenceItem, SnapshotItem, encode_snapshot_items};
 use wulan_replica::{MemberPenalties, MigratedChain};
 use wulan_storage::Store;
 use wulan_types::{
-    Chunk, Micros, Permissions, Replication, SnapshotManifest, UPGRADE_LANE_POSITION, encode,
+    BankRecord, Chunk, Genesis, Identity, Micros, NodeRecord, Permissions, Replication,
+    SnapshotManifest, UPGRADE_LANE_POSITION, encode,
 };
 
 use crate::disk::files::create_data_error;
@@ -23,7 +24,7 @@ fn transcode<T: BorshDeserialize>(value: impl BorshSerialize) -> io::Result<T> {
     borsh::from_slice(&encode(&value))
 }
 
-/// Returns `None` for the items of references, returns and executed ids, which are converted apart.
+/// Returns `None` for the items of members, references, returns and executed ids, which are converted apart.
 fn convert_item(item: Item) -> io::Result<Option<SnapshotItem>> {
     Ok(Some(match item {
         Item::Key(key, authority)
@@ -43,17 +44,37 @@ fn convert_item(item: Item) -> io::Result<Option<SnapshotItem>> {
         }
         Item::ClosedDay(day, height) => SnapshotItem::ClosedDay(day, height),
         Item::EnrolmentTime(key, time) => SnapshotItem::EnrolmentTime(key, time),
-        Item::Member(bank, record) => SnapshotItem::Member(bank, transcode(record)?),
+
         Item::SettingTime(digest, time) => SnapshotItem::SettingTime(digest, transcode(time)?),
         Item::Currency(currency) => SnapshotItem::Currency(currency),
         Item::End(totals) => SnapshotItem::End(transcode(totals)?),
-        Item::Execution(_)
+        Item::Member(..)
+        | Item::Execution(_)
         | Item::ExecutionWithNonce(..)
         | Item::ReferenceLimits(..)
         | Item::ReferenceShare(..)
         | Item::KeyUsage(..)
         | Item::Return(_) => return Ok(None),
     }))
+}
+
+/// Splits each member into its bank and its node.
+fn convert_members(genesis: &Genesis, snapshot: &LedgerSnapshot) -> io::Result<Vec<SnapshotItem>> {
+    let (mut bank_items, mut node_items) = (Vec::new(), Vec::new());
+    for item in snapshot.iterate_items() {
+        let Item::Member(bank, record) = item else { continue };
+        let (identity, is_suspended, address_change_count): (Identity, _, _) = transcode(record)?;
+        let name = genesis.members[usize::from(bank)].name.clone();
+        let record = BankRecord {
+            member_node: Some(bank.0),
+            is_suspended,
+            address_change_count,
+            ..BankRecord::new(name, identity.admin_key)
+        };
+        bank_items.push(SnapshotItem::Bank(bank, record));
+        node_items.push(SnapshotItem::Node(bank.0, NodeRecord::from_identity(bank, identity)));
+    }
+    Ok(bank_items.into_iter().chain(node_items).collect())
 }
 
 /// Rules version 1 recorded no time, so any of its enrolments may follow the theft of an admin key.
@@ -133,6 +154,7 @@ pub(super) fn convert_state(
     }
     snapshot.executions.encode_chunks().try_for_each(&mut write_chunk)?;
     let mut last_items = list_unrecorded_enrolments(executor, &snapshot);
+    last_items.extend(convert_members(genesis, &snapshot)?);
     last_items.extend(reference_items.into_iter().map(SnapshotItem::Reference));
     last_items.extend(return_items.into_iter().map(SnapshotItem::Return));
     itertools::process_results(snapshot.iterate_items().map(convert_item), |items| {

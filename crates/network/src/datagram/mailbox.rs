@@ -81,7 +81,9 @@ impl Mailbox {
     /// Writes the statistics of this worker's peers into `statistics`, by replica index.
     pub fn copy_statistics(&self, statistics: &mut [LinkStatistics]) {
         for (peer_index, link) in self.statistics.lock().iter() {
-            statistics[usize::from(*peer_index)] = *link;
+            if let Some(entry) = statistics.get_mut(usize::from(*peer_index)) {
+                *entry = *link;
+            }
         }
     }
 

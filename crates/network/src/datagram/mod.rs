@@ -26,7 +26,7 @@ use crate::{EgressStatistics, LinkConditions, LinkStatistics, NetworkError, Outg
 
 pub struct DatagramTransport {
     mailboxes: Vec<Arc<Mailbox>>,
-    peer_count: usize,
+
     socket_buffer_bytes: usize,
 }
 
@@ -46,11 +46,7 @@ impl DatagramTransport {
                  retransmissions: raise net.core.rmem_max and net.core.wmem_max"
             );
         }
-        let mut transport = Self {
-            mailboxes: Vec::new(),
-            peer_count: config.peers.len(),
-            socket_buffer_bytes: granted_bytes,
-        };
+        let mut transport = Self { mailboxes: Vec::new(), socket_buffer_bytes: granted_bytes };
         for (thread_index, socket) in sockets.into_iter().enumerate() {
             let mailbox = Arc::new(Mailbox::new().map_err(NetworkError::Thread)?);
             let worker = Worker::new(context.clone(), thread_index, socket, mailbox.clone())?;
@@ -76,12 +72,8 @@ impl DatagramTransport {
         }
     }
 
-    pub fn get_link_statistics(&self) -> Vec<LinkStatistics> {
-        let mut statistics = vec![LinkStatistics::default(); self.peer_count];
-        for mailbox in &self.mailboxes {
-            mailbox.copy_statistics(&mut statistics);
-        }
-        statistics
+    pub fn copy_link_statistics(&self, statistics: &mut [LinkStatistics]) {
+        self.mailboxes.iter().for_each(|mailbox| mailbox.copy_statistics(statistics));
     }
 
     pub fn get_egress_statistics(&self) -> EgressStatistics {

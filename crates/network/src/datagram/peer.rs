@@ -22,7 +22,7 @@ use crate::address::PeerAddress;
 use crate::context::Context;
 use crate::dial_schedule::DialSchedule;
 use crate::link::Link;
-use crate::{LinkStatistics, MILLISECOND, Micros, NetworkError, SECOND, tls};
+use crate::{LinkStatistics, MILLISECOND, Micros, SECOND, tls};
 
 /// The selector looks for a new connection when its link has been unresponsive for this long.
 const REDIAL_SILENCE: Micros = 250 * MILLISECOND;
@@ -32,7 +32,8 @@ const MAX_HANDSHAKES: usize = 16;
 
 pub struct RemotePeer {
     index: u16,
-    transport_key: [u8; 32],
+    /// `None` once the peer is no longer listed.
+    transport_key: Option<[u8; 32]>,
     key_generation: KeyGeneration,
     address: Arc<PeerAddress>,
     is_selector: bool,
@@ -47,22 +48,30 @@ pub struct RemotePeer {
 }
 
 impl RemotePeer {
-    pub fn new(context: &Context, index: u16) -> Result<Self, NetworkError> {
+    /// Returns `None` if the peer is no longer listed.
+    pub fn new(context: &Context, index: u16) -> Option<Self> {
         let address = context.get_address(index);
-        let (transport_key, key_generation) = context.keys.get_key(index);
-        Ok(Self {
+        let (transport_key, key_generation) = context.keys.find_key(index)?;
+        let client_config = create_client_config(&context.config, &transport_key)
+            .inspect_err(|error| tracing::error!(peer = index, %error, "cannot configure the link"))
+            .ok()?;
+        Some(Self {
             index,
-            transport_key,
+            transport_key: Some(transport_key),
             key_generation,
             address: address.clone(),
             is_selector: context.config.own_index < index,
-            client_config: create_client_config(&context.config, &transport_key)?,
+            client_config,
             schedule: DialSchedule::new(address.clone()),
             handshakes: Vec::new(),
             has_reported_failure: false,
             connection: None,
             history: LinkStatistics::default(),
         })
+    }
+
+    pub fn has_key(&self) -> bool {
+        self.transport_key.is_some()
     }
 
     pub fn get_link(&mut self) -> Option<&mut Link> {
@@ -166,15 +175,16 @@ impl RemotePeer {
 
     /// Closes the link and its handshakes if their key is retired. It sets no deadline.
     pub fn update_key(&mut self, polling: &mut PollContext, output: &mut PacketOutput) -> Micros {
-        let (key, key_generation) = polling.context.keys.get_key(self.index);
-        self.key_generation = key_generation;
+        let (key, key_generation) = polling.context.keys.find_key(self.index).unzip();
+        self.key_generation = key_generation.unwrap_or_default();
         if std::mem::replace(&mut self.transport_key, key) != key {
             self.close_connection(polling, output);
             self.remove_handshakes(polling.router);
             self.schedule.reset_backoff();
-            match create_client_config(&polling.context.config, &key) {
-                Ok(config) => self.client_config = config,
-                Err(error) => self.report_failure(&error),
+            match key.map(|key| create_client_config(&polling.context.config, &key)) {
+                Some(Ok(config)) => self.client_config = config,
+                Some(Err(error)) => self.report_failure(&error),
+                None => {}
             }
         }
         Micros::MAX
@@ -263,7 +273,7 @@ impl RemotePeer {
                 (Err(ConnectionError::Reset), _) => {}
                 (Err(error), _) => self.report_failure(&error),
                 // TLS accepts the key of any member.
-                (Ok(()), Some(key)) if key != self.transport_key => {
+                (Ok(()), Some(key)) if Some(key) != self.transport_key => {
                     self.report_failure(&"the dialer holds the key of another member");
                 }
                 (Ok(()), Some(_)) if is_selected => {

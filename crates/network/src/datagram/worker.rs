@@ -21,7 +21,7 @@ use super::socket::{ReceiveBatch, Sockets};
 use super::wake_schedule::WakeSchedule;
 use crate::context::Context;
 use crate::egress::{Egress, UPDATE_INTERVAL};
-use crate::{Micros, NetworkError, Priority, SECOND};
+use crate::{LinkConditions, Micros, NetworkError, Priority, SECOND};
 
 /// Receive calls in one iteration, so that a flood of packets cannot keep the thread from sending.
 const MAX_RECEIVE_CALLS: usize = 4;
@@ -48,10 +48,11 @@ pub struct Worker {
     sockets: Sockets,
     router: Router,
     peers: PeerTable,
-    key_changes: tokio::sync::watch::Receiver<Vec<crate::peer_keys::PeerKey>>,
+    thread_index: usize,
+    key_changes: tokio::sync::watch::Receiver<crate::peer_keys::KeyTable>,
     egress: Egress,
     schedule: WakeSchedule,
-    is_isolated: bool,
+    conditions: LinkConditions,
     log_due_at: Micros,
     packet_buffer: BytesMut,
     receive_buffer: BytesMut,
@@ -66,32 +67,23 @@ impl Worker {
         sockets: Sockets,
         mailbox: Arc<Mailbox>,
     ) -> Result<Self, NetworkError> {
-        let key_changes = context.keys.subscribe_to_changes();
-        let mut slots = Vec::new();
-        for (index, _) in context.config.list_remote_peers() {
-            if get_thread_index(index, context.config.options.get_thread_count()) == thread_index {
-                let peer = RemotePeer::new(&context, index)?;
-                slots.push(PeerSlot { index, peer, line: DelayLine::new(index) });
-            }
-        }
+        let mut key_changes = context.keys.subscribe_to_changes();
+        key_changes.mark_changed();
         let config = &context.config;
         let endpoint =
             endpoint::create_endpoint(&context, thread_index, sockets.supports_mtu_discovery())?;
         let buffer_bytes = sockets.get_buffer_bytes();
         Ok(Self {
             router: Router::new(endpoint, config.options.packet_bytes),
-            egress: Egress::new(
-                &config.options,
-                config.peers.len() - 1,
-                context.interface_counter.clone(),
-            ),
+            egress: Egress::new(&config.options, context.interface_counter.clone()),
             schedule: WakeSchedule::new(buffer_bytes),
             context,
             mailbox,
             sockets,
-            peers: PeerTable(slots),
+            peers: PeerTable(Vec::new()),
+            thread_index,
             key_changes,
-            is_isolated: false,
+            conditions: LinkConditions::default(),
             log_due_at: 0,
             packet_buffer: BytesMut::new(),
             receive_buffer: BytesMut::new(),
@@ -109,7 +101,7 @@ impl Worker {
         loop {
             if self.key_changes.has_changed().unwrap_or(false) {
                 self.key_changes.mark_unchanged();
-                self.visit_peers(self.context.get_time(), RemotePeer::update_key);
+                self.update_peers();
             }
             let mut inbox = self.mailbox.take_inbox();
             if let Some(request) = inbox.request.take() {
@@ -142,6 +134,26 @@ impl Worker {
         let mailbox = Arc::clone(&self.mailbox);
         drop(self);
         mailbox.mark_stopped();
+    }
+
+    /// Closes the links to retired keys, and makes the table match the context's peers.
+    fn update_peers(&mut self) {
+        self.visit_peers(self.context.get_time(), RemotePeer::update_key);
+        let (context, slots) = (&self.context, &mut self.peers.0);
+        slots.retain(|slot| slot.peer.has_key());
+        for index in context.keys.list_indexes() {
+            if get_thread_index(index, context.config.options.get_thread_count())
+                == self.thread_index
+                && let Err(position) = slots.binary_search_by_key(&index, |slot| slot.index)
+                && let Some(peer) = RemotePeer::new(context, index)
+            {
+                let mut line = DelayLine::new(index);
+                line.set_conditions(&self.conditions);
+                slots.insert(position, PeerSlot { index, peer, line });
+            }
+        }
+        self.egress
+            .set_fault_count(context.untrusted_count.load(std::sync::atomic::Ordering::Relaxed));
     }
 
     fn update_rates(&mut self, now: Micros) {
@@ -190,7 +202,7 @@ impl Worker {
 
     fn apply_inbox(&mut self, now: Micros, inbox: &Inbox) {
         if let Some(conditions) = &inbox.conditions {
-            self.is_isolated = conditions.isolated;
+            self.conditions.clone_from(conditions);
             self.peers.0.iter_mut().for_each(|slot| slot.line.set_conditions(conditions));
         }
         for outgoing in inbox.messages.iter().flat_map(|messages| messages.iter()) {
@@ -253,7 +265,7 @@ impl Worker {
         for socket_index in 0..self.sockets.list_descriptors().count() {
             is_drained &= (0..MAX_RECEIVE_CALLS).any(|_| {
                 self.sockets.receive_packets(socket_index, batch);
-                if !self.is_isolated && !batch.is_empty() {
+                if !self.conditions.isolated && !batch.is_empty() {
                     has_packets = true;
                     self.handle_packets(batch);
                 }

@@ -22,7 +22,7 @@ impl FairQueue {
             self.rotation = (self.rotation + GOLDEN_RATIO).fract();
         }
         let resume_index = self.resume_index.take_if(|_| has_tokens);
-        resume_index.unwrap_or((self.rotation * link_count as f64) as usize)
+        resume_index.unwrap_or((self.rotation * link_count as f64) as usize).min(link_count)
     }
 
     /// Makes the other methods refer to the link `link_index`.

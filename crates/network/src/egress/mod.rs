@@ -72,7 +72,7 @@ pub struct Egress {
 }
 
 impl Egress {
-    pub fn new(options: &NetworkOptions, peer_count: usize, counter: InterfaceCounter) -> Self {
+    pub fn new(options: &NetworkOptions, counter: InterfaceCounter) -> Self {
         let share = 1.0 / options.get_thread_count() as f64;
         Self {
             controller: RateController::new(QUEUE_THRESHOLD),
@@ -80,7 +80,7 @@ impl Egress {
             bulk_pacer: Pacer::new(INITIAL_BULK_RATE),
             fair_queue: FairQueue::default(),
             share,
-            fault_count: peer_count / 3,
+            fault_count: 0,
             tick_interval: 0,
             meters: Meters::default(),
             queue_delay: 0,
@@ -92,6 +92,11 @@ impl Egress {
 
     pub fn set_tick_interval(&mut self, interval: Micros) {
         self.tick_interval = interval;
+    }
+
+    /// Sets how many links may misreport their paths.
+    pub fn set_fault_count(&mut self, fault_count: usize) {
+        self.fault_count = fault_count;
     }
 
     /// Returns the order in which `link_count` links may each send one burst.

@@ -32,13 +32,16 @@ pub struct Dialer {
 impl Dialer {
     /// Keeps the connections open until the runtime stops.
     pub async fn run(self) {
-        let mut schedule = DialSchedule::new(self.context.get_address(self.peer_index).clone());
+        let mut schedule = DialSchedule::new(self.context.get_address(self.peer_index));
         loop {
-            let Some(address) = schedule.poll_attempt(self.context.get_time()) else {
+            let key = self.context.keys.find_key(self.peer_index);
+            let Some(((key, _), address)) =
+                key.and_then(|key| Some((key, schedule.poll_attempt(self.context.get_time())?)))
+            else {
                 sleep(DIAL_POLL_INTERVAL).await;
                 continue;
             };
-            let (key, _) = self.context.keys.get_key(self.peer_index);
+
             let connections = self.run_connections(address, key);
             let connections = self.context.keys.run_until_retired(key, connections);
             let Err(error) = run_unless_isolated(&self.conditions, connections).await;

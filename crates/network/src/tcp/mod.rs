@@ -12,11 +12,13 @@ mod channel;
 mod dialer;
 mod pending_handshakes;
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 
@@ -32,8 +34,8 @@ const TIMEOUT: Duration = Duration::from_secs(3);
 const STREAM_BUFFER_BYTES: usize = 64 << 10;
 
 pub struct TcpTransport {
-    /// By replica index. The own entry is empty.
-    channels: Vec<Vec<Arc<Channel>>>,
+    /// By peer index.
+    channels: RwLock<BTreeMap<u16, Vec<Arc<Channel>>>>,
     conditions: watch::Sender<LinkConditions>,
     runtime: Mutex<Option<Runtime>>,
 }
@@ -49,45 +51,53 @@ impl TcpTransport {
             .map_err(NetworkError::Thread)?;
         let handle = runtime.handle().clone();
         let _guard = handle.enter();
-        let mut transport = Self {
-            channels: vec![Vec::new(); config.peers.len()],
+        let transport = Self {
+            channels: RwLock::default(),
             conditions: watch::Sender::default(),
             runtime: Mutex::new(Some(runtime)),
         };
         handle.spawn(acceptor::Acceptor::bind(context, transport.conditions.subscribe())?.run());
-        for (index, _) in config.list_remote_peers() {
+        transport.update_peers(context);
+        Ok(transport)
+    }
+
+    /// Starts a dialer for each new peer.
+    pub fn update_peers(&self, context: &Arc<Context>) {
+        let Some(runtime) = &*self.runtime.lock() else { return };
+        let mut table = self.channels.write();
+        for index in context.keys.list_indexes() {
+            let Entry::Vacant(entry) = table.entry(index) else { continue };
             let channels: Vec<_> = (Priority::ALL.iter())
                 .map(|priority| Arc::new(Channel::new(context.clone(), index, *priority)))
                 .collect();
-            transport.channels[usize::from(index)] = channels.clone();
+            entry.insert(channels.clone());
             let dialer = Dialer {
                 context: context.clone(),
                 peer_index: index,
                 channels,
-                conditions: transport.conditions.subscribe(),
+                conditions: self.conditions.subscribe(),
             };
-            handle.spawn(dialer.run());
+            runtime.spawn(dialer.run());
         }
-        Ok(transport)
     }
 
     pub fn send(&self, messages: Vec<Outgoing>) {
-        let conditions = self.conditions.borrow();
+        let (conditions, table) = (self.conditions.borrow(), self.channels.read());
         for outgoing in messages {
-            let peers =
-                outgoing.recipients.iter().filter_map(|peer| self.channels.get(usize::from(*peer)));
+            let peers = outgoing.recipients.iter().filter_map(|peer| table.get(peer));
             for channel in peers.flatten().filter(|channel| channel.priority == outgoing.priority) {
                 channel.push_message(&outgoing, &conditions);
             }
         }
     }
 
-    pub fn get_link_statistics(&self) -> Vec<LinkStatistics> {
-        let get_statistics = |channels: &Vec<Arc<Channel>>| {
-            let statistics = channels.iter().map(|channel| channel.get_statistics());
-            statistics.reduce(LinkStatistics::merge_with).unwrap_or_default()
-        };
-        self.channels.iter().map(get_statistics).collect()
+    pub fn copy_link_statistics(&self, links: &mut [LinkStatistics]) {
+        let table = self.channels.read();
+        for (index, link) in (0..).zip(links) {
+            let statistics =
+                table.get(&index).into_iter().flatten().map(|own| own.get_statistics());
+            *link = statistics.reduce(LinkStatistics::merge_with).unwrap_or_default();
+        }
     }
 
     pub fn set_link_conditions(&self, conditions: &LinkConditions) {

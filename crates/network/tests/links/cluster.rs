@@ -138,12 +138,14 @@ pub fn allocate_address() -> SocketAddr {
 
 pub fn create_configs(replica_count: u16, options: &NetworkOptions) -> Vec<NetworkConfig> {
     let secrets: Vec<[u8; 32]> = (0..replica_count).map(|_| rand::random()).collect();
-    let create_peer = |secret| Peer {
+    let create_peer = |(index, secret)| Peer {
+        index,
+        is_observer: false,
         address: allocate_address().to_string(),
         transport_key: tls::derive_transport_key(secret).unwrap(),
         key_generation: 0,
     };
-    let peers: Vec<_> = secrets.iter().map(create_peer).collect();
+    let peers: Vec<_> = (0..).zip(&secrets).map(create_peer).collect();
     let create_config = |own_index| NetworkConfig {
         own_index,
         cluster_id: [7; 32],

@@ -135,7 +135,7 @@ fn refuses_invalid_configurations() {
         Network::start(config, Arc::new(Recorder::default())).err().unwrap().to_string()
     };
     assert!(get_error(|c| c.options.packet_bytes = 500).contains("packet_bytes is 500"));
-    assert!(get_error(|c| c.own_index = 2).contains("own_index is 2"));
+
     assert!(get_error(|c| c.transport_secret = [0; 32]).contains("does not match"));
     assert!(get_error(|c| c.peers[1] = c.peers[0].clone()).contains("key of another peer"));
     let mut running = valid.clone();

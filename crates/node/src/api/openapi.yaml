@@ -181,6 +181,7 @@ components:
         - $ref: "#/components/schemas/PaymentStatuses"
         - $ref: "#/components/schemas/ReferenceRules"
         - $ref: "#/components/schemas/KeyDirectory"
+        - $ref: "#/components/schemas/Participants"
         - $ref: "#/components/schemas/NetPositions"
         - $ref: "#/components/schemas/InvalidRemittance"
         - $ref: "#/components/schemas/FeedPage"
@@ -312,6 +313,14 @@ components:
         required_since: {type: [integer, "null"]}
         regulator: {$ref: "#/components/schemas/KeySlot"}
         banks: {type: array, items: {$ref: "#/components/schemas/KeySlot"}}
+    Participants:
+      description: This replica's unverified list of banks and nodes. Rely on it only if f + 1 replicas agree.
+      type: object
+      required: [status, banks, nodes]
+      properties:
+        status: {const: participants}
+        banks: {type: array, items: {type: object}}
+        nodes: {type: object}
     KeySlot:
       description: >-
         A regulator's `current` and `previous` are reading keys. A bank's have `tag_generation`, and `keys` with

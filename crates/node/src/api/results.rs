@@ -48,6 +48,7 @@ pub(super) enum ApiResult {
     },
     ReferenceRules(wulan_types::ReferenceRules),
     KeyDirectory(std::sync::Arc<wulan_types::KeyDirectory>),
+    Participants(std::sync::Arc<wulan_types::Participants>),
     Receipts {
         receipts: Vec<Receipt>,
     },
@@ -124,6 +125,7 @@ impl ApiResult {
                 Self::PaymentStatuses { height, statuses }
             }
             QueryAnswer::KeyDirectory(directory) => Self::KeyDirectory(directory),
+            QueryAnswer::Participants(participants) => Self::Participants(participants),
             QueryAnswer::ReferenceRules(rules) => Self::ReferenceRules(rules),
             QueryAnswer::Receipts(blocks) => Self::Receipts {
                 receipts: blocks.into_iter().flat_map(BlockReceipts::into_receipts).collect(),

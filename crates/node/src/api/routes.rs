@@ -66,7 +66,7 @@ pub(crate) fn create_router(home: &Home, sessions: Arc<SessionRegistry>) -> Rout
     let cluster = Arc::new(json!({
         "cluster_id": home.genesis.compute_cluster_id(),
         "member_count": home.genesis.members.len(),
-        "replica": home.replica_id,
+        "replica": home.node_id,
         "validity_before_us": parameters.validity_before_us,
         "validity_after_us": parameters.validity_after_us,
     }));

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use wulan_client::ChangeFile;
 use wulan_types::{
-    BankId, Ed25519, Genesis, KeyHistory, Keyring, PublicKey, ReplicaId, SignatureScheme,
+    BankId, Ed25519, Genesis, KeyHistory, Keyring, NO_REPLICA, NodeId, PublicKey, SignatureScheme,
 };
 
 use super::config::NodeConfig;
@@ -28,15 +28,18 @@ pub struct ReplicaSecrets {
     pub signing_seed: [u8; 32],
     #[serde(with = "hex")]
     pub transport_seed: [u8; 32],
-    /// The owner of keys that replace those of the genesis.
+    /// The owner of keys that the genesis lacks.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub bank: Option<BankId>,
+    /// The number of a node that the genesis lacks.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub node: Option<NodeId>,
 }
 
 impl ReplicaSecrets {
     /// Creates random keys.
     pub fn generate_keys(bank: Option<BankId>) -> Self {
-        Self { signing_seed: rand::random(), transport_seed: rand::random(), bank }
+        Self { signing_seed: rand::random(), transport_seed: rand::random(), bank, node: None }
     }
 
     /// Reads a key file that only its owner can access.
@@ -61,8 +64,11 @@ impl ReplicaSecrets {
         (derive_key(&self.signing_seed), derive_key(&self.transport_seed))
     }
 
-    /// Returns the index of the member that these keys belong to.
-    pub fn find_member(&self, genesis: &Genesis) -> Result<ReplicaId> {
+    /// Returns the node that these keys belong to, and its bank.
+    pub fn find_node(&self, genesis: &Genesis) -> Result<(NodeId, Option<BankId>)> {
+        if let Some(node) = self.node {
+            return Ok((node, self.bank));
+        }
         let keys = self.derive_public_keys();
         let index = genesis
             .members
@@ -75,7 +81,7 @@ impl ReplicaSecrets {
                     genesis.name, keys.0, keys.1
                 )
             })?;
-        Ok(index as ReplicaId)
+        Ok((index as NodeId, Some(BankId(index as u16))))
     }
 }
 
@@ -88,7 +94,8 @@ pub struct Home {
     /// The copy of the key changes that outlasts a loss of the data directory.
     pub public_change_file: ChangeFile,
     pub secrets: ReplicaSecrets,
-    pub replica_id: ReplicaId,
+    pub node_id: NodeId,
+    pub bank: Option<BankId>,
     pub data_directory: PathBuf,
 }
 
@@ -97,10 +104,11 @@ impl Home {
     pub fn open(home_directory: &Path) -> Result<Self> {
         let (config, genesis) = Self::read_public_files(home_directory)?;
         let secrets = ReplicaSecrets::read_file(&home_directory.join(KEY_FILE))?;
-        let replica_id = secrets.find_member(&genesis)?;
+        let (node_id, bank) = secrets.find_node(&genesis)?;
         let key_history = Self::read_key_history(home_directory, &config, &genesis)?;
         Ok(Self {
-            replica_id,
+            node_id,
+            bank,
             key_history,
             public_change_file: Self::get_public_change_file(home_directory),
             data_directory: config.data_directory.clone().unwrap_or_default(),
@@ -174,11 +182,12 @@ impl Home {
         Ok(config)
     }
 
-    /// Returns the replica's signer, with the committee of its genesis.
+    /// Returns the replica's signer, with the latest known committee.
     pub fn create_keyring(&self) -> Keyring {
+        let committee = self.key_history.get_committee().clone();
         Keyring {
-            committee: Arc::new(self.genesis.create_committee(Arc::new(Ed25519))),
-            own_id: self.replica_id,
+            own_id: committee.find_node(self.node_id).unwrap_or(NO_REPLICA),
+            committee,
             signer: Ed25519.create_signer(&self.secrets.signing_seed),
         }
     }
@@ -202,7 +211,7 @@ pub fn create_home_with_config_text(
     secrets: &ReplicaSecrets,
     config_text: &str,
 ) -> Result<()> {
-    secrets.find_member(genesis)?;
+    secrets.find_node(genesis)?;
     let [genesis_path, key_path, config_path] =
         [GENESIS_FILE, KEY_FILE, CONFIG_FILE].map(|name| home_directory.join(name));
     ensure!(

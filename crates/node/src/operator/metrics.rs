@@ -125,7 +125,8 @@ fn register_status(registry: &mut Registry, status: &NodeStatus) {
         status.socket_buffer_bytes.map_or(1.0, |bytes| bytes as f64 / requested_bytes as f64);
     let history = &replica.history;
     let incomplete_count = history.missing_block_count + history.missing_share_count;
-    let own_archived_height = replica.members[usize::from(replica.replica_id)].archived_height;
+    let own_archived_height =
+        replica.replica_id.map_or(0, |id| replica.members[usize::from(id)].archived_height);
     let jump_us = replica.pending_jump.map_or(0, |jump| jump.size_us);
     for (name, help, value) in [
         ("voting", "Whether the replica votes", f64::from(is_voting)),

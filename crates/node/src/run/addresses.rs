@@ -8,8 +8,10 @@ use crate::process::spawn_thread;
 
 /// Checks on its own thread, since the resolver may block.
 pub(super) fn start_address_check(home: &Home) -> io::Result<()> {
-    let addresses =
-        home.key_history.get_identities()[usize::from(home.replica_id)].addresses.clone();
+    let Some(member) = home.key_history.get_committee().find_node(home.node_id) else {
+        return Ok(());
+    };
+    let addresses = home.key_history.get_identities()[usize::from(member)].addresses.clone();
     let listeners = [
         ("peer_listen_address", home.config.peer_listen_address, addresses.peer_address),
         ("client_listen_address", home.config.client_listen_address, addresses.client_address),

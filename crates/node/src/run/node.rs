@@ -70,7 +70,7 @@ impl Node {
         let committee = home.key_history.get_committee().clone();
         let cluster_id = committee.cluster_id;
         let inbox = Arc::new(Inbox::new(committee.get_size()));
-        let activity = Activity::new(home.replica_id);
+        let activity = Activity::new(home.node_id);
         let verifier = Verifier::new(committee, inbox.clone(), activity.clone(), clock);
         let pacing = verifier.pacing.clone();
         let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -90,7 +90,7 @@ impl Node {
         storage.attach_archive(archive.create_reader(cluster_id));
         let status = Arc::new(StatusSource {
             violators: verifier.violators.clone(),
-            explained_rejections: vec![0; home.genesis.members.len()].into(),
+            explained_rejections: Default::default(),
             activity: activity.clone(),
             archive: archive.clone(),
             publication: None.into(),
@@ -103,7 +103,7 @@ impl Node {
             clock,
         });
         tracing::info!(
-            replica = home.replica_id,
+            replica = home.node_id,
             %cluster_id,
             peer_address = %home.config.peer_listen_address,
             client_address = %home.config.client_listen_address,
@@ -134,6 +134,8 @@ impl Node {
 
     pub fn recover_replica(&self, mut disk: wulan_storage::Recovery) -> Result<(Replica, Log)> {
         let setup = Setup {
+            node_id: self.home.node_id,
+            bank: self.home.bank,
             genesis: self.home.genesis.clone(),
             keyring: self.keyring.clone(),
             key_changes: self.home.key_history.get_changes().to_vec(),
@@ -162,7 +164,7 @@ impl Node {
         let status = self.status.clone();
         spawn_thread("observer", move || observe_status(&status))?;
         let counters = self.activity.counters.clone();
-        let upgrade_inbox = UpgradeInbox::new(self.keyring.committee.get_size());
+        let upgrade_inbox = UpgradeInbox::new(self.home.genesis.members.len());
         let decoder = Decoder {
             upgrade_inbox: upgrade_inbox.clone(),
             inbox: self.inbox.clone(),
@@ -170,7 +172,7 @@ impl Node {
             violators: self.verifier.violators.clone(),
             clock: self.clock,
         };
-        let peers = Peers::start_network(&self.home, self.keyring.clone(), decoder)?;
+        let peers = Peers::start_network(&self.home, decoder)?;
         self.status.network.get_or_init(|| peers.network.clone());
         let key_history = KeyHistory::clone(&self.home.key_history);
         let responder =
@@ -212,11 +214,8 @@ impl Node {
             core,
             inbox: self.inbox.clone(),
             outputs: Outputs {
-                key_changes: KeyChangeHandler::new(
-                    &self.home,
-                    peers.network.clone(),
-                    self.storage.clone(),
-                ),
+                roster: peers.get_roster(),
+                key_changes: KeyChangeHandler::new(&self.home, self.storage.clone()),
                 encoder: start_encoder(peers.clone())?,
                 peers,
                 log,

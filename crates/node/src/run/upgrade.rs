@@ -12,8 +12,7 @@ use wulan_types::{IntervalLimit, KeyHistory, SECOND};
 
 use crate::clock::{Clock, get_unix_time};
 use crate::home::Home;
-use crate::key_changes::list_peers;
-use crate::peers::start_links;
+use crate::peers::{list_peers, start_links};
 use crate::process::report_readiness;
 use crate::upgrade::{UpgradeInbox, send_frame};
 
@@ -30,7 +29,10 @@ pub(crate) fn run_upgrade(
     let setup = UpgradeSetup {
         data_directory: home.data_directory.clone(),
         genesis: home.genesis.clone(),
-        keyring: home.create_keyring(),
+        keyring: wulan_types::Keyring {
+            committee: home.genesis.create_committee(Arc::new(wulan_types::Ed25519)).into(),
+            ..home.create_keyring()
+        },
         key_history: KeyHistory::clone(&home.key_history),
         storage: home.config.storage.clone(),
         absent_members: home.config.replica.upgrade_absent_members.clone(),
@@ -87,7 +89,11 @@ fn drive_upgrade(
             != Some(history.get_change_count())
         {
             Home::get_stored_change_file(&home.config).store_history(history)?;
-            network.set_peers(&list_peers(history));
+            network.set_peers(&list_peers(&wulan_replica::Roster::new(
+                home.node_id,
+                history,
+                None,
+            )));
         }
         for (recipients, frame) in upgrade.run_step(clock.get_time(), get_unix_time())? {
             send_frame(network, recipients.list_ids(&setup.keyring), frame);

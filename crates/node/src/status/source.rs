@@ -1,12 +1,13 @@
 //! Builds the status from what the core thread publishes, and from the other threads' measurements.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use wulan_network::{LinkStatistics, Network};
 use wulan_replica::{MemberHealth, Problem, ReplicaStatus};
 use wulan_storage::Storage;
-use wulan_types::{Digest, Genesis, Height, Micros, ReplicaId, SECOND, get_quorum};
+use wulan_types::{Digest, Genesis, Height, Micros, NodeId, ReplicaId, SECOND, get_quorum};
 
 use super::node_status::{LinkFault, Mark, MemberNotes, NodeStatus};
 use super::summary::describe_health;
@@ -36,7 +37,7 @@ pub(crate) struct StatusSource {
     pub activity: Arc<Activity>,
     pub violators: Arc<Violators>,
     /// Each link's count of rejected handshakes when it was last connected or suspended.
-    pub explained_rejections: Mutex<Vec<u64>>,
+    pub explained_rejections: Mutex<BTreeMap<NodeId, u64>>,
     pub publication: Mutex<Option<Publication>>,
     /// Set before the first publication.
     pub network: OnceLock<Network>,
@@ -93,13 +94,16 @@ impl StatusSource {
         }
         let statistics = self.storage.get_statistics();
         let network = self.network.get()?;
-        let (links, egress) = (network.get_link_statistics(), network.get_egress_statistics());
+        let (node_links, egress) = (network.get_link_statistics(), network.get_egress_statistics());
+        let links = Vec::from_iter(replica.members.iter().map(|member| {
+            node_links.get(usize::from(member.node_id)).copied().unwrap_or_default()
+        }));
         let mut status = NodeStatus {
             version: env!("CARGO_PKG_VERSION").into(),
             cluster_name: self.genesis.name.clone(),
             cluster_id: self.cluster_id,
             policy: self.genesis.parameters.policy,
-            member_names: self.genesis.members.iter().map(|member| member.name.clone()).collect(),
+            member_names: replica.members.iter().map(|member| member.name.clone()).collect(),
             summary: String::new(),
             warnings: list_warnings(
                 &self.activity.list_samples(WARNING_SAMPLE_COUNT),
@@ -141,7 +145,7 @@ impl StatusSource {
         latest_height: Height,
     ) -> MemberNotes {
         let (member, replica) = (index as ReplicaId, &status.replica);
-        let link_fault = self.find_link_fault(member, &status.links[index]);
+        let link_fault = self.find_link_fault(replica.members[index].node_id, &status.links[index]);
         let is_late = replica.is_ready && !replica.is_idle && self.activity.is_member_late(member);
         let label = match replica.member_health[index] {
             health @ MemberHealth::Equivocated => get_code(health),
@@ -163,9 +167,10 @@ impl StatusSource {
         MemberNotes { label, lag_blocks, link_fault, is_late, mark }
     }
 
-    fn find_link_fault(&self, member: ReplicaId, link: &LinkStatistics) -> Option<LinkFault> {
-        let has_forged = self.violators.is_suspected(self.clock.get_time(), member);
-        let explained_count = &mut self.explained_rejections.lock()[usize::from(member)];
+    fn find_link_fault(&self, node: NodeId, link: &LinkStatistics) -> Option<LinkFault> {
+        let has_forged = self.violators.is_suspected(self.clock.get_time(), node);
+        let mut explained_counts = self.explained_rejections.lock();
+        let explained_count = explained_counts.entry(node).or_default();
         if has_forged || link.connected {
             *explained_count = link.rejected_handshake_count;
         }

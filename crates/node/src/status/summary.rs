@@ -15,6 +15,9 @@ pub(crate) fn describe_health(status: &NodeStatus) -> String {
         (Some(problem), _) => {
             format!("not ready ({}): {}", get_code(problem), describe_problem(problem, status))
         }
+        (None, _) if replica.replica_id.is_none() => {
+            "ready: it observes, and serves proved reads".into()
+        }
         (None, Some(_)) if replica.ledger_time == 0 => {
             "ready: it votes; ledger time starts once a terminal's clock or all members' agree"
                 .into()
@@ -113,6 +116,10 @@ fn describe_problem(problem: Problem, status: &NodeStatus) -> String {
     match problem {
         Problem::RetiredKey => {
             "the consortium has replaced its keys, so it needs the new replica.key".into()
+        }
+        Problem::Unconnected => {
+            "it hears too few members; check that a quorum has added this node, and its links"
+                .into()
         }
         Problem::Stopping => "it answers the submitted requests, and then exits".into(),
         Problem::UnknownKey => "it waits for the consortium to activate its new keys".into(),

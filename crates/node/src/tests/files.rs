@@ -16,6 +16,7 @@ fn create_genesis(name: &str) -> Genesis {
 
 fn create_secrets(bank: ReplicaId) -> ReplicaSecrets {
     ReplicaSecrets {
+        node: None,
         bank: None,
         signing_seed: derive_seed("signing", bank, 0),
         transport_seed: derive_seed("transport", bank, 0),
@@ -45,7 +46,7 @@ fn a_home_is_never_overwritten() {
     let other_config = NodeConfig { thread_count: Some(3), ..config };
     create_home(path, &genesis, &create_secrets(2), &other_config).unwrap();
     let home = Home::open(path).unwrap();
-    assert_eq!((home.replica_id, home.config.thread_count), (2, None));
+    assert_eq!((home.node_id, home.config.thread_count), (2, None));
     assert!(home.data_directory.is_dir());
 }
 

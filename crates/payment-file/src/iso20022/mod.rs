@@ -61,7 +61,7 @@ impl MessageRules {
             currency: require_currency(currency)?,
             time_zone: rules.time_zone,
             unrecorded_until: rules.unrecorded_until,
-            bank_count: cluster.get_genesis().members.len(),
+            bank_count: cluster.count_banks(),
         })
     }
 

@@ -255,6 +255,8 @@ mod tests {
         let cluster = TestCluster::new(4);
         let state = Executor::from_genesis(&cluster.genesis, cluster.committee.cluster_id).state;
         let mut context = Context::new(Setup {
+            node_id: 0,
+            bank: Some(wulan_types::BankId(0)),
             secret: [1; 32],
             genesis: cluster.genesis.clone(),
             keyring: cluster.create_keyring(0),

@@ -67,7 +67,10 @@ impl History {
     }
 
     pub fn add_block(&mut self, context: &Context, block: &Arc<Block>, batches: Vec<Arc<Batch>>) {
-        let requests = self.submitted_requests.take_requests(block, context.keyring.get_own_bank());
+        let requests = context
+            .own_bank
+            .map(|bank| self.submitted_requests.take_requests(block, bank))
+            .unwrap_or_default();
         if batches.iter().any(|batch| batch.is_coded()) {
             self.recent_blocks.add_block(context.now, block.clone(), batches, requests);
         }
@@ -135,6 +138,7 @@ impl History {
         }
         // The cache leaves the background rate to an overdue repair.
         if !self.repair.lacks_retained_history()
+            && !context.is_observer()
             && let Some(scan) =
                 self.cache.start_round(context, &self.recent_blocks, certified_height)
         {
@@ -151,7 +155,7 @@ impl History {
         let (now, policy) = (context.now, FetchPolicy::Background);
         match result {
             HistoryResult::Surveyed(gaps) => {
-                self.repair.handle_survey(state, gaps);
+                self.repair.handle_survey(context, state, gaps);
                 // A gap that the watermark has passed becomes one of the archive at the same time.
                 self.repair.update_archive_gaps(context, state)
             }

@@ -103,10 +103,18 @@ impl Repair {
         Some(Survey { segments, certified_height, watermark })
     }
 
-    pub(super) fn handle_survey(&mut self, state: &HistoryState, gaps: Option<Gaps>) {
+    pub(super) fn handle_survey(
+        &mut self,
+        context: &Context,
+        state: &HistoryState,
+        gaps: Option<Gaps>,
+    ) {
         let filled_heights = self.filled_heights.take().unwrap_or_default();
         self.are_gaps_known = gaps.is_some() && !self.is_survey_stale;
         self.gaps = gaps.unwrap_or_default();
+        if context.is_observer() {
+            self.gaps.shares.clear();
+        }
         filled_heights.into_iter().for_each(|run| self.gaps.blocks.remove(run));
         for run in state.list_optional_heights() {
             self.gaps.blocks.remove(run.clone());

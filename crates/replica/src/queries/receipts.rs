@@ -231,8 +231,16 @@ mod tests {
         let (keyring, nonce) = (cluster.create_keyring(0), Digest::default());
         let mut history = History::default();
         let (genesis, key_changes, config) = (cluster.genesis, Vec::new(), Default::default());
-        let mut context =
-            Context::new(Setup { secret: [1; 32], genesis, keyring, key_changes, config, nonce });
+        let mut context = Context::new(Setup {
+            node_id: 0,
+            bank: Some(wulan_types::BankId(0)),
+            secret: [1; 32],
+            genesis,
+            keyring,
+            key_changes,
+            config,
+            nonce,
+        });
         let waiting_counts = [1, 2].map(|bank| {
             for _ in 0..100 {
                 let answer = IncompleteAnswer {

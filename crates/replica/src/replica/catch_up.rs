@@ -27,8 +27,10 @@ impl Replica {
         self.downloader.header_chain.add_own_headers(context, first_height, |height| {
             self.certifier.get_uncertified_block(height).map(|block| &block.header)
         });
-        self.handover_fetch.send_request(context, self.executor.state.height);
-        self.handover_fetch.request_signatures(context, &self.certifier);
+        if !context.is_observer() {
+            self.handover_fetch.send_request(context, self.executor.state.height);
+            self.handover_fetch.request_signatures(context, &self.certifier);
+        }
         self.snapshot_fetch.set_progress(context.now, &self.executor, &self.certifier);
         self.snapshot_fetch.advance_fetch(
             context,
@@ -77,8 +79,11 @@ impl Replica {
             && is_certified
             && !has_next_cut;
         let is_epoch_retired = context.key_history.find_change_header(first_height).is_some();
-        let needs_latest =
-            self.is_behind || is_excluded || is_epoch_retired || !self.epochs.is_voting();
+        let needs_latest = self.is_behind
+            || context.is_observer()
+            || is_excluded
+            || is_epoch_retired
+            || !self.epochs.is_voting();
         self.downloader.send_requests(context, first_height..=Height::MAX, |peer| {
             if needs_latest { peer.progress.certified_height } else { peer.overdue_height }
         });
@@ -100,7 +105,8 @@ impl Replica {
                 self.history.repair.fill.handle_response(context, author, (tag, is_late), response)
             }
             FetchTag::Blocks(Purpose::Execution, tag) => {
-                let is_in_mempool = |id: &_| self.mempool.holds_batch(id);
+                let is_observer = context.is_observer();
+                let is_in_mempool = |id: &_| !is_observer && self.mempool.holds_batch(id);
                 self.downloader.handle_response(
                     context,
                     from,

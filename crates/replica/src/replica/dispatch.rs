@@ -3,8 +3,8 @@
 use wulan_ledger::Admission;
 use wulan_mempool::Message as MempoolMessage;
 use wulan_types::{
-    Author, Control, Digest, MAX_STATUS_SUBJECTS, MILLISECOND, Micros, Observation, Period, Query,
-    QueryKind, Recipients, Rejoin, ReplicaId, Replication, Request,
+    Author, Control, Digest, MAX_STATUS_SUBJECTS, MILLISECOND, Micros, NodeId, Observation, Period,
+    Query, QueryKind, Recipients, Refusal, Rejoin, ReplicaId, Replication, Request,
 };
 
 use crate::certifier::Certifier;
@@ -19,7 +19,7 @@ use crate::replica::PEER_DEMAND_INTERVAL;
 use crate::snapshot_chunks::LoadError;
 use crate::terminal_service::{ServiceInputs, ServiceLevel};
 use crate::transfer::MemorySources;
-use crate::{Action, ConnectionId, Event, PeerMessage, Replica};
+use crate::{Action, ConnectionId, Event, PeerMessage, Replica, TransferRequest};
 
 /// How often a request of one peer's declined forwards is verified.
 const SAMPLE_INTERVAL: Micros = 10 * MILLISECOND;
@@ -53,21 +53,27 @@ impl Replica {
             &self.certifier,
             self.get_service_level(self.context.now),
         );
-        let is_peer = |id| {
-            id != self.context.keyring.own_id
-                && self.context.get_committee().get_ids().contains(&id)
-        };
+        let roster = &self.context.roster;
+        let find_peer = |node| roster.find_member(node).filter(|_| node != roster.own_node);
         match event {
-            Event::Peer { from, key_generation, message } if is_peer(from) => {
-                let author = Author { key_generation, ..self.context.generations.get_author(from) };
-                self.handle_peer_message(author, message)
-            }
-            Event::Connected(peer) if is_peer(peer) => {
+            Event::Peer { from, key_generation, message } => match find_peer(from) {
+                Some(peer) => {
+                    let author =
+                        Author { key_generation, ..self.context.generations.get_author(peer) };
+                    self.handle_peer_message(author, message)
+                }
+                None if from != roster.own_node => self.handle_observer_message(from, message),
+                None => {}
+            },
+            Event::Connected(node) => {
+                let Some(peer) = find_peer(node) else { return };
                 self.context.peers.get_peer_mut(peer).is_progress_current = false;
                 self.retain_statements(peer);
                 self.handle_connected(peer)
             }
-            Event::Peer { .. } | Event::Connected(_) => {}
+            Event::Request { connection, request } if self.context.is_observer() => {
+                self.context.send_refusal(connection, request.digest, Refusal::NotReady)
+            }
             Event::Environment(environment) => {
                 // A frozen virtual machine learns of the pause only by a step of its wall clock.
                 let step_us = environment
@@ -198,7 +204,10 @@ impl Replica {
             message,
             PeerMessage::TransferRequest { .. } | PeerMessage::TransferResponse { .. }
         );
+        let is_claim = matches!(message, PeerMessage::Progress(_) | PeerMessage::KeyChanges(_));
+        let (node, is_observer) = (context.get_committee().get_node(from), context.is_observer());
         match message {
+            _ if is_observer && !is_transfer && !is_claim => {}
             PeerMessage::HandshakeRequest { nonce } => self.answer_handshake(author, nonce),
             // The changes follow, and catch-up must not begin before them.
             PeerMessage::HandshakeAnswer(answer)
@@ -213,7 +222,7 @@ impl Replica {
                 let height = progress.certified_height;
                 context.peers.claimed_heights.set_statement(&context.generations, author, height);
                 self.mempool.set_peer_paused(from, progress.declines_batches);
-                self.offer_changes(from, progress.key_change_count);
+                self.offer_changes(node, progress.key_change_count);
             }
             PeerMessage::Probe(_) => context.peers.get_peer_mut(from).probed_at = now,
             // The handshake may need peers whose keys are new.
@@ -221,6 +230,7 @@ impl Replica {
             // Nothing may reach the disk before the handshake has judged it. A replica that waits to
             // prune serves its peers.
             _ if self.membership.is_starting()
+                && !is_observer
                 && !(context.environment.awaits_space && is_transfer) => {}
             PeerMessage::EarlyReceipt(message) => {
                 context.early_receipts.handle_message(now, author, message)
@@ -285,17 +295,19 @@ impl Replica {
                     self.mempool.submit_control(now, Control::Rejoin(rejoin));
                 }
             }
-            PeerMessage::TransferRequest { id, request } => {
-                let sources = MemorySources {
-                    snapshot: self.snapshots.committed.as_deref(),
-                    recent_blocks: self.history.get_recent_blocks(),
-                };
-                self.transfer_server.handle_request(context, sources, from, id, request);
-            }
+            PeerMessage::TransferRequest { id, request } => self.serve_transfer(node, id, request),
             PeerMessage::TransferResponse { id, response } => {
                 self.handle_transfer_response(author, id, response)
             }
         }
+    }
+
+    pub(super) fn serve_transfer(&mut self, node: NodeId, id: u64, request: TransferRequest) {
+        let sources = MemorySources {
+            snapshot: self.snapshots.committed.as_deref(),
+            recent_blocks: self.history.get_recent_blocks(),
+        };
+        self.transfer_server.handle_request(&mut self.context, sources, node, id, request);
     }
 
     fn accepts_forwarded_request(&self, request: &Request) -> bool {

@@ -18,7 +18,7 @@ impl Replica {
         if !self.history.is_poll_due(self.context.now) {
             return;
         }
-        if self.get_replica_state() != ReplicaState::Voting {
+        if !matches!(self.get_replica_state(), ReplicaState::Voting | ReplicaState::Observing) {
             self.history.repair.require_survey(self.executor.state.height);
         }
         let watermark = self.find_pruning_height();

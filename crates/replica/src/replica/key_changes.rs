@@ -8,7 +8,7 @@
 
 use std::sync::Arc;
 
-use wulan_types::{Block, CertifiedChange, Committee, Epoch, ReplicaId};
+use wulan_types::{Block, CertifiedChange, Committee, Epoch, NodeId, Recipients, ReplicaId};
 
 use super::PEER_DEMAND_INTERVAL;
 use crate::{Action, PeerMessage, Replica};
@@ -61,15 +61,19 @@ impl Replica {
         self.raise_committee(history.get_committee().clone());
     }
 
-    /// Sends `peer`, which claims to know `change_count` changes, the next ones.
-    pub(super) fn offer_changes(&mut self, peer: ReplicaId, change_count: u32) {
+    /// Sends `node`, which claims to know `change_count` changes, the next ones.
+    pub(super) fn offer_changes(&mut self, node: NodeId, change_count: u32) {
         let context = &mut self.context;
-        let limit = &mut context.peers.get_peer_mut(peer).sent_changes_limit;
         if change_count < context.key_history.get_change_count()
-            && limit.try_pass(context.now, PEER_DEMAND_INTERVAL)
+            && context
+                .peers
+                .sent_changes_limits
+                .entry(node)
+                .or_default()
+                .try_pass(context.now, PEER_DEMAND_INTERVAL)
         {
             let changes = context.key_history.list_changes_after(change_count);
-            context.send_to_peer(peer, PeerMessage::KeyChanges(changes));
+            context.send_message(Recipients::Nodes(vec![node]), PeerMessage::KeyChanges(changes));
         }
     }
 

@@ -1,10 +1,11 @@
 //! Rebuilds a replica from its snapshot and its log.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use wulan_ledger::StoredReferences;
 use wulan_storage::Store;
-use wulan_types::{Block, Micros, Record, SnapshotCertificate};
+use wulan_types::{Batch, BatchId, Block, Micros, Record, SnapshotCertificate};
 
 use crate::executor::Executor;
 use crate::snapshot_chunks::{LoadError, load_snapshot};
@@ -15,6 +16,8 @@ pub struct Recovery<'a> {
     store: &'a dyn Store,
     replica: Replica,
     is_snapshot_damaged: bool,
+    /// An observer's batches whose block has not followed yet.
+    logged_batches: BTreeMap<BatchId, Arc<Batch>>,
     /// Whether a logged block cannot be executed again.
     is_damaged: bool,
 }
@@ -56,7 +59,13 @@ impl<'a> Recovery<'a> {
             Some(LoadError::Damaged) | None => {}
         }
         replica.snapshots.committed = snapshot.filter(|_| !is_damaged).map(Arc::new);
-        Self { store, replica, is_snapshot_damaged: is_damaged, is_damaged: false }
+        Self {
+            store,
+            replica,
+            logged_batches: BTreeMap::new(),
+            is_snapshot_damaged: is_damaged,
+            is_damaged: false,
+        }
     }
 
     /// Applies the next record of the log. Records that the state already covers are ignored.
@@ -74,7 +83,10 @@ impl<'a> Recovery<'a> {
                 let state = &replica.executor.state;
                 let member = state.members.get(usize::from(batch.id.lane));
                 if member.is_some_and(|member| batch.id.position > member.executed.position) {
-                    replica.mempool.restore_batch(batch);
+                    match replica.context.is_observer() {
+                        true => _ = self.logged_batches.insert(batch.id, batch),
+                        false => replica.mempool.restore_batch(batch),
+                    }
                 }
             }
             Record::Block(block)
@@ -103,7 +115,11 @@ impl<'a> Recovery<'a> {
         }
         let cut = Arc::new(block.cut.clone());
         let executed = loop {
-            if let Some(executed) = replica.execute_cut(cut.clone()) {
+            let executed = match replica.context.is_observer() {
+                true => replica.execute_logged_block(block, &self.logged_batches),
+                false => replica.execute_cut(cut.clone()),
+            };
+            if let Some(executed) = executed {
                 break executed;
             }
             // No driver runs jobs yet.
@@ -116,6 +132,7 @@ impl<'a> Recovery<'a> {
             executed.block.header, block.header,
             "the replayed header differs from the logged header"
         );
+        block.batches.iter().for_each(|id| _ = self.logged_batches.remove(id));
         replica.advance_lanes();
         // This snapshot is damaged or was never committed, and an idle cluster takes no other.
         if executed.is_snapshot_due {
@@ -136,6 +153,7 @@ impl<'a> Recovery<'a> {
         replica.membership.signed_position = replica.mempool.get_own_tip().position;
         if (is_damaged || self.is_damaged || self.is_snapshot_damaged)
             && replica.context.stop_reason.is_none()
+            && !replica.context.is_observer()
         {
             replica
                 .membership

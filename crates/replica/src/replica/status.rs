@@ -9,6 +9,9 @@ use crate::{MemberHealth, MemberStatus, Progress, Replica, ReplicaState, Replica
 
 impl Replica {
     pub(super) fn get_replica_state(&self) -> ReplicaState {
+        if self.context.is_observer() {
+            return if self.is_behind { ReplicaState::CatchingUp } else { ReplicaState::Observing };
+        }
         let state = &self.executor.state;
         let voting_epochs = self.membership.get_voting_epochs(&self.context, state);
         if self.membership.is_starting() {
@@ -49,7 +52,7 @@ impl Replica {
             state: self.get_replica_state(),
             repair_epoch: self.executor.state.configuration.epoch,
             is_disk_full: self.context.environment.is_disk_full,
-            is_idle: self.idle.is_idle(),
+            is_idle: self.idle.is_idle() || self.context.is_observer(),
             unix_time: self.context.get_unix_time(),
         }
     }
@@ -67,8 +70,10 @@ impl Replica {
     }
 
     pub(super) fn observe_members(&mut self) {
-        let certified_tips =
-            self.mempool.get_proposal_tips(self.context.now, TipMode::Certified, true);
+        let certified_tips = match self.context.is_observer() {
+            true => self.executor.state.get_executed_tips(),
+            false => self.mempool.get_proposal_tips(self.context.now, TipMode::Certified, true),
+        };
         let mut health = std::mem::take(&mut self.health);
         health.observe_members(&self.create_health_inputs(), &certified_tips);
         self.health = health;
@@ -77,16 +82,23 @@ impl Replica {
     pub(super) fn create_status(&self, now: Micros) -> ReplicaStatus {
         let (state, context) = (&self.executor.state, &self.context);
         let configuration = state.learner.get_configuration();
-        let (view, ..) = self.epochs.get_latest_progress();
-        let leader = self.epochs.get_designated_leader();
+        let (view, leader) = match context.is_observer() {
+            true => (0, configuration.leader_order[0]),
+            false => (self.epochs.get_latest_progress().0, self.epochs.get_designated_leader()),
+        };
         let own_id = context.keyring.own_id;
         let clock_offsets = compute_clock_offsets(context, now);
         let inputs = self.create_health_inputs();
         let member_health = self.health.assess_members(&inputs, now, &clock_offsets);
-        let problem = self.health.find_problem(&inputs, now);
+        let problem = match context.is_observer() {
+            true => self.find_observer_problem(),
+            false => self.health.find_problem(&inputs, now),
+        };
         let mut fault_margin = self.health.compute_fault_margin(&inputs, &member_health);
         // A problem that is not this replica's own fault is the cluster's.
-        if problem.is_some() && member_health[usize::from(own_id)] == MemberHealth::Healthy {
+        if problem.is_some()
+            && member_health.get(usize::from(own_id)) == Some(&MemberHealth::Healthy)
+        {
             fault_margin = fault_margin.min(-1);
         }
         let healthy_ids =
@@ -94,8 +106,16 @@ impl Replica {
         let scrub_age_s =
             healthy_ids.map(|(id, _)| inputs.get_claim(id).scrub_age_s).max().unwrap_or(0);
         let members = (0..).zip(&state.members).map(|(id, member)| {
-            let peer = context.peers.get_peer(id);
+            let (peer, committee) = (context.peers.get_peer(id), context.get_committee());
+            let (ledger, bank) = (&self.executor.ledger, committee.get_bank(id));
             MemberStatus {
+                bank,
+                node_id: committee.get_node(id),
+                name: ledger
+                    .get_participants()
+                    .find_bank(bank)
+                    .map(|own| own.name.clone())
+                    .unwrap_or_default(),
                 certified_height: inputs.get_claim(id).certified_height,
                 clock_offset_us: clock_offsets[usize::from(id)],
                 silence_us: if id == own_id { 0 } else { now.saturating_sub(peer.heard_at) },
@@ -103,28 +123,21 @@ impl Replica {
                 archived_height: state.history.get_archived_height(id),
                 lane_position: member.executed.position,
                 is_lane_closed: member.closed_until > state.ledger_time,
-                is_suspended: self
-                    .executor
-                    .ledger
-                    .is_suspended(self.context.keyring.committee.get_bank(id)),
+                is_suspended: ledger.is_suspended(bank),
                 offence_count: member.violation_count,
                 supported_rules_version: member.advertised_rules_version,
-                references: self.executor.ledger.get_reference_usage(
-                    self.context.keyring.committee.get_bank(id),
-                    Lifetime::Standard,
-                ),
-                instant_references: self.executor.ledger.get_reference_usage(
-                    self.context.keyring.committee.get_bank(id),
-                    Lifetime::Instant,
-                ),
+                references: ledger.get_reference_usage(bank, Lifetime::Standard),
+                instant_references: ledger.get_reference_usage(bank, Lifetime::Instant),
             }
         });
         ReplicaStatus {
-            replica_id: own_id,
+            node_id: context.roster.own_node,
+            bank: context.own_bank,
+            replica_id: (!context.is_observer()).then_some(own_id),
             standing: self.get_replica_state(),
             is_ready: problem.is_none(),
             is_current: self.get_service_level(now) == ServiceLevel::Current,
-            is_idle: self.idle.is_idle(),
+            is_idle: self.idle.is_idle() || (context.is_observer() && self.is_committee_idle()),
             problem,
             fault_margin,
             scrub_age_s,

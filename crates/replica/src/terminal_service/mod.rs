@@ -483,7 +483,10 @@ impl TerminalService {
             let index = arrival_times.len() * IGNORED_WAIT_PERCENT / 100;
             Observation::RequestLatency {
                 latency_us: context.now - *arrival_times.select_nth_unstable(index).1,
-                is_refusing: self.admission.refused_banks.contains(context.keyring.own_id),
+                is_refusing: self
+                    .admission
+                    .refused_banks
+                    .contains(context.keyring.get_own_bank().0),
             }
         })
     }

@@ -156,6 +156,14 @@ impl TerminalService {
                 result => result.map(filter_lookup),
             },
             QueryKind::KeyChanges { known_count } => return Ok(plan_changes(context, known_count)),
+            QueryKind::Participants => {
+                let participants = inputs.ledger.get_participants().clone();
+                return Ok(Plan::Answer(QueryAnswer::Participants(participants)));
+            }
+            // Only a member's signature proves these answers.
+            QueryKind::Currency | QueryKind::StatementSummary { .. } if context.is_observer() => {
+                Err(Refusal::NotReady)
+            }
             QueryKind::Currency => {
                 let currency = inputs.ledger.view_committed().get_currency();
                 let signed = currency.map(|currency| context.keyring.sign_value(currency));
@@ -225,8 +233,10 @@ impl TerminalService {
                     height if height > inputs.certified_height => Err(Refusal::TooEarly),
                     height => Ok(ReadKind::NetPositions(PositionsRead {
                         height,
-                        // An admin key belongs to a member, whose replica holds every block anyway.
-                        only_bank: (!access.is_admin).then_some(bank),
+                        // A member's replica holds every block anyway.
+                        only_bank: (!access.is_admin
+                            || context.get_committee().find_replica(bank).is_none())
+                        .then_some(bank),
                         is_legacy: matches!(query.kind, QueryKind::LegacyNetPositions { .. }),
                     })),
                 }
@@ -279,7 +289,7 @@ impl TerminalService {
         let changes = context.key_history.get_changes().iter();
         let mut admin_keys = (changes.flat_map(|certified| &certified.change.members))
             .map(|MemberChange::Update { identity, .. }| identity.admin_key)
-            .chain([context.genesis.members[usize::from(bank)].admin_key]);
+            .chain(context.genesis.members.get(usize::from(bank)).map(|member| member.admin_key));
         if !admin_keys.any(|key| key == query.terminal) {
             return Err(Refusal::UnknownTerminal);
         }

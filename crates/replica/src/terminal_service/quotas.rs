@@ -63,7 +63,7 @@ impl SignerQuotas {
     ) -> Result<(), Refusal> {
         let (now, config) = (context.now, &context.config);
         let terminal = self.terminals.entry(signer.terminal).or_default();
-        let bank = (signer.bank != context.keyring.get_own_bank())
+        let bank = (Some(signer.bank) != context.own_bank)
             .then(|| self.banks.entry(signer.bank).or_default());
         if !terminal.is_ready(now)
             || bank.as_ref().is_some_and(|bank| !bank.is_ready(now, signer.is_overdue))

@@ -46,6 +46,8 @@ impl Fixture {
         let mut mempool = Mempool::new(keyring.clone(), config.mempool.clone(), &[]);
         mempool.set_producing(0, true);
         let mut context = Context::new(Setup {
+            node_id: 0,
+            bank: Some(wulan_types::BankId(0)),
             secret: [1; 32],
             genesis,
             keyring,

@@ -9,6 +9,8 @@ pub(crate) fn create_context() -> Context {
     let cluster = TestCluster::new(10);
     let (keyring, config) = (cluster.create_keyring(0), ReplicaConfig::default());
     Context::new(Setup {
+        node_id: 0,
+        bank: Some(wulan_types::BankId(0)),
         secret: [1; 32],
         genesis: cluster.genesis,
         keyring,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use wulan_storage::Store;
 use wulan_storage::history::ReadError;
-use wulan_types::{Batch, Block, BlockCertificate, Payload, ReplicaId};
+use wulan_types::{Batch, Block, BlockCertificate, NO_REPLICA, NodeId, Payload, ReplicaId};
 
 use crate::history::recent::RecentBlocks;
 use crate::transfer::{MAX_HEADER_COUNT, MAX_ITEM_COUNT, MAX_PAYLOAD_COUNT, get_digest_prefix};
@@ -101,7 +101,7 @@ fn read_payload(
 pub(crate) fn read_response(
     store: &dyn Store,
     recent_blocks: &RecentBlocks,
-    peer: ReplicaId,
+    (node, peer): (NodeId, ReplicaId),
     request: TransferRequest,
 ) -> (TransferResponse, usize) {
     match request {
@@ -131,7 +131,8 @@ pub(crate) fn read_response(
                 read_prefix(ids.into_iter().take(MAX_ITEM_COUNT), |(height, id)| {
                     let batch = store.read_batch(height, &id).ok()?;
                     let size = batch.get_bytes().len();
-                    let is_compact = !batch.get_assigned_form(peer).contains_form(batch.get_form());
+                    let is_compact = !batch.get_assigned_form(peer).contains_form(batch.get_form())
+                        || (peer == NO_REPLICA && batch.is_coded());
                     let form = if is_compact { batch.create_compact_form()?.into() } else { batch };
                     let byte_count = form.get_bytes().len().max(size / READ_COST_DIVISOR);
                     Some((form, byte_count))
@@ -145,7 +146,7 @@ pub(crate) fn read_response(
             (TransferResponse::Payloads(payloads), byte_count)
         }
         TransferRequest::Chunk { height, index, offset, max_bytes } => {
-            store.lease_snapshot(peer, height);
+            store.lease_snapshot(node, height);
             store.read_chunk(height, index).map_or((TransferResponse::Unavailable, 0), |chunk| {
                 let rest = chunk.get(offset as usize..).unwrap_or_default();
                 let piece = &rest[..rest.len().min(max_bytes as usize)];
@@ -155,7 +156,7 @@ pub(crate) fn read_response(
                 )
             })
         }
-        TransferRequest::SnapshotLease { height } if store.lease_snapshot(peer, height) => {
+        TransferRequest::SnapshotLease { height } if store.lease_snapshot(node, height) => {
             (TransferResponse::SnapshotLease, 0)
         }
         TransferRequest::SnapshotLease { .. } | TransferRequest::SnapshotCertificate => {
@@ -197,7 +198,7 @@ mod tests {
             let key = PayloadKey { height, batch: batch.id, request_indexes: vec![] };
             let request = TransferRequest::Payloads(vec![key]);
             let (TransferResponse::Payloads(payloads), _) =
-                read_response(&*store, &RecentBlocks::default(), 0, request)
+                read_response(&*store, &RecentBlocks::default(), (0, 0), request)
             else {
                 panic!("the response has another kind")
             };

@@ -1,11 +1,13 @@
 //! Serves stored blocks and snapshots to peers, which share one byte rate evenly.
+//! Observers share another, so that they take nothing from a member that catches up.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use wulan_types::{
-    Batch, BlockCertificate, CertifiedBlock, Height, IntervalLimit, MILLISECOND, Micros, ReplicaId,
-    SECOND, SnapshotCertificate, compute_cost, estimate_shard_record_bytes,
+    Batch, BlockCertificate, CertifiedBlock, Height, IntervalLimit, MILLISECOND, Micros,
+    NO_REPLICA, NodeId, Recipients, SECOND, SnapshotCertificate, compute_cost,
+    estimate_shard_record_bytes,
 };
 
 use super::responses::create_metadata;
@@ -69,13 +71,27 @@ struct Quota {
 }
 
 #[derive(Default)]
+struct Limits {
+    read_bytes: SharedLimiter<NodeId>,
+    sent_bytes: SharedLimiter<NodeId>,
+}
+
+#[derive(Default)]
 pub(crate) struct TransferServer {
-    quotas: BTreeMap<ReplicaId, Quota>,
-    read_bytes: SharedLimiter<ReplicaId>,
-    sent_bytes: SharedLimiter<ReplicaId>,
+    quotas: BTreeMap<NodeId, Quota>,
+    member_limits: Limits,
+    observer_limits: Limits,
     recent_metadata: RecentMetadata,
     /// What the own lane has sent each peer for each block of the last second, with its time.
     lane_bytes: VecDeque<(Micros, u64)>,
+}
+
+fn send_response(context: &mut Context, peer: NodeId, message: PeerMessage) {
+    let member = context.roster.find_member(peer);
+    context.send_message(
+        member.map_or_else(|| Recipients::Nodes(vec![peer]), Recipients::One),
+        message,
+    );
 }
 
 impl TransferServer {
@@ -113,12 +129,16 @@ impl TransferServer {
     fn create_rate_function(
         &self,
         context: &Context,
-        peer: ReplicaId,
+        peer: NodeId,
         factor: u64,
     ) -> impl Fn(u64) -> u64 + use<> {
         let spare_rate =
             compute_spare_rate(context.config.min_served_bytes_per_s, context.load_permille);
-        let lane_rate = match context.peers.get_peer(peer).progress.declines_batches {
+        let lane_rate = match context
+            .roster
+            .find_member(peer)
+            .is_some_and(|id| context.peers.get_peer(id).progress.declines_batches)
+        {
             true => self.lane_bytes.iter().map(|(_, byte_count)| byte_count).sum::<u64>() * 5 / 4,
             false => 0,
         };
@@ -128,9 +148,16 @@ impl TransferServer {
         }
     }
 
-    fn charge_request(&mut self, context: &Context, peer: ReplicaId, byte_count: usize) {
+    fn get_limits(&mut self, context: &Context, peer: NodeId) -> &mut Limits {
+        match context.roster.find_member(peer) {
+            Some(_) => &mut self.member_limits,
+            None => &mut self.observer_limits,
+        }
+    }
+
+    fn charge_request(&mut self, context: &Context, peer: NodeId, byte_count: usize) {
         let get_rate = self.create_rate_function(context, peer, READ_RATE_FACTOR);
-        self.read_bytes.charge_user(context.now, peer, |peer_count| {
+        self.get_limits(context, peer).read_bytes.charge_user(context.now, peer, |peer_count| {
             peer_count * compute_cost(1, REQUESTS_PER_S)
                 + compute_cost(byte_count, get_rate(peer_count))
         });
@@ -140,10 +167,13 @@ impl TransferServer {
         &mut self,
         context: &mut Context,
         sources: MemorySources,
-        peer: ReplicaId,
+        peer: NodeId,
         id: u64,
         request: TransferRequest,
     ) {
+        let Limits { read_bytes, sent_bytes } = self.get_limits(context, peer);
+        let [read_backlog, sent_backlog] =
+            [read_bytes, sent_bytes].map(|limit| limit.get_backlog(context.now, peer));
         let quota = self.quotas.entry(peer).or_default();
         let refusal = matches!(
             request,
@@ -158,8 +188,7 @@ impl TransferServer {
             && quota.lease_limit.try_pass(context.now, MIN_LEASE_INTERVAL / 2);
         let response = match request {
             _ if quota.job_count >= MAX_JOB_COUNT
-                || (self.read_bytes.get_backlog(context.now, peer) >= MAX_BACKLOG
-                    && !is_lease_due) =>
+                || (read_backlog >= MAX_BACKLOG && !is_lease_due) =>
             {
                 refusal
             }
@@ -185,23 +214,27 @@ impl TransferServer {
                 let headers = blocks.map(|block| block.certificate.header.clone());
                 Some(TransferResponse::Headers(headers.collect()))
             }
-            _ if self.sent_bytes.get_backlog(context.now, peer) >= MAX_BACKLOG && !is_lease_due => {
-                refusal
-            }
+            _ if sent_backlog >= MAX_BACKLOG && !is_lease_due => refusal,
             request => {
                 quota.job_count += 1;
                 let recent_blocks = sources.recent_blocks.clone();
-                return context.run_task(Task::Serve { peer, id, request, recent_blocks });
+                return context.run_task(Task::Serve {
+                    peer,
+                    member: context.roster.find_member(peer).unwrap_or(NO_REPLICA),
+                    id,
+                    request,
+                    recent_blocks,
+                });
             }
         };
         let response = response.unwrap_or(TransferResponse::Unavailable);
-        context.send_to_peer(peer, PeerMessage::TransferResponse { id, response });
+        send_response(context, peer, PeerMessage::TransferResponse { id, response });
     }
 
     pub fn handle_served(
         &mut self,
         context: &mut Context,
-        peer: ReplicaId,
+        peer: NodeId,
         id: u64,
         response: TransferResponse,
         byte_count: usize,
@@ -212,13 +245,13 @@ impl TransferServer {
         // A delay that grew with the bytes read would make the peer ask for ever smaller pieces.
         let length = borsh::object_length(&message).unwrap_or(0);
         let get_rate = self.create_rate_function(context, peer, 1);
-        (self.sent_bytes)
-            .charge_user(context.now, peer, |count| compute_cost(length, get_rate(count)));
-        let drained_at = context.now + self.sent_bytes.get_backlog(context.now, peer);
+        let sent_bytes = &mut self.get_limits(context, peer).sent_bytes;
+        sent_bytes.charge_user(context.now, peer, |count| compute_cost(length, get_rate(count)));
+        let drained_at = context.now + sent_bytes.get_backlog(context.now, peer);
         let quota = self.quotas.entry(peer).or_default();
         quota.job_count = quota.job_count.saturating_sub(1);
         if message.get_priority() == Priority::Control {
-            context.send_to_peer(peer, message);
+            send_response(context, peer, message);
         } else {
             let index = quota.paced_responses.partition_point(|(other, _)| *other <= id);
             quota.paced_responses.insert(index, (id, message));
@@ -233,7 +266,7 @@ impl TransferServer {
             while quota.send_times.pop_front_if(|send_at| *send_at <= now).is_some()
                 && let Some((_, message)) = quota.paced_responses.pop_front()
             {
-                context.send_to_peer(peer, message);
+                send_response(context, peer, message);
             }
             quota.send_times.front().copied()
         });

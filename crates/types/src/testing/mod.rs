@@ -12,11 +12,12 @@ pub use self::references::{ModelRequest, ReferenceModel};
 use crate::coding::{Branch, ShardTree};
 use crate::request_record::{Content, RequestRecord};
 use crate::{
-    AccountRange, Approval, BankId, Batch, BatchForm, BlockHeader, Committee, ConsortiumAction,
-    ConsortiumProposal, ConsortiumRequest, Digest, Entry, Genesis, Hasher, Height, KeyReplacement,
-    KeyRole, Keyring, Member, MerkleTree, Micros, NewAdminKey, NewKey, NewReplicaKeys, Operation,
-    Parameters, ProtocolKind, PublicKey, ReplicaId, Request, Signable, Signature, SignatureCheck,
-    SignatureScheme, Signer, Tip, hash_bytes, hash_value,
+    AccountRange, Addresses, Approval, BankId, BankRegistration, Batch, BatchForm, BlockHeader,
+    Committee, ConsortiumAction, ConsortiumProposal, ConsortiumRequest, Digest, EncryptionKeys,
+    Entry, Genesis, Hasher, Height, KeyReplacement, KeyRole, Keyring, Member, MerkleTree, Micros,
+    NewAdminKey, NewBank, NewKey, NewNode, NewReplicaKeys, NodeId, NodeRegistration, Operation,
+    Parameters, ProtocolKind, PublicKey, ReadingKey, ReplicaId, Request, Signable, Signature,
+    SignatureCheck, SignatureScheme, Signer, Tip, hash_bytes, hash_value,
 };
 
 /// A forgeable scheme that costs one hash. It still rejects a signature on another digest or by another key.
@@ -132,6 +133,34 @@ impl TestCluster {
             admin: Some(NewAdminKey { admin_key, revoke_terminals_from: 1 }),
             replica: Some(NewReplicaKeys { signing_key, transport_key }),
         }
+    }
+
+    /// Returns the application of `bank`, with its first admin key.
+    pub fn create_bank_registration(&self, bank: u16) -> BankRegistration {
+        let admin = self.create_signer("admin", bank, 0);
+        let encryption_keys = EncryptionKeys {
+            reading_key: ReadingKey(derive_seed("reading", bank, 0)),
+            tag_key_digest: Digest(derive_seed("tag", bank, 0)),
+        };
+        let (name, admin_key) = (format!("bank-{bank}"), admin.get_public_key());
+        let value = NewBank { bank: BankId(bank), name, admin_key, encryption_keys };
+        BankRegistration::sign(value, &*admin, &self.committee.cluster_id)
+            .expect("a key in memory always signs")
+    }
+
+    /// Returns the application of `node`, with the first keys of its number.
+    pub fn create_node_registration(&self, node: NodeId, bank: Option<BankId>) -> NodeRegistration {
+        let [signing, transport] =
+            ["signing", "transport"].map(|role| self.create_signer(role, node, 0));
+        let [peer_address, client_address] = [1, 2].map(|port| format!("node-{node}:{port}"));
+        let value = NewNode {
+            node,
+            bank,
+            signing_key: signing.get_public_key(),
+            transport_key: transport.get_public_key(),
+            addresses: Addresses { peer_address, client_address },
+        };
+        NodeRegistration::sign(value, [&*signing, &*transport], &self.committee.cluster_id)
     }
 
     /// Returns `action` with the approvals of `admins`. It never expires.

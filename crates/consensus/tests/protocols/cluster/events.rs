@@ -183,7 +183,7 @@ impl Cluster {
             let is_recipient = match to {
                 Recipients::AllPeers => true,
                 Recipients::One(id) => *id == peer,
-                Recipients::Many(ids) => ids.contains(&peer),
+                Recipients::Many(ids) | Recipients::Nodes(ids) => ids.contains(&peer),
             };
             if !is_recipient || peer == from {
                 continue;

@@ -193,7 +193,7 @@ impl HistoryCheck {
             }
         }
         for status in statuses {
-            let (observer, margin) = (status.replica_id, status.fault_margin);
+            let (observer, margin) = (status.node_id, status.fault_margin);
             // Until the healing, a peer's claims may be delayed without a bound.
             let is_known = |&&index: &&usize| {
                 index == usize::from(observer) || healed_duration > STATUS_TIMEOUT
@@ -220,7 +220,7 @@ impl HistoryCheck {
         for (index, machine) in machines.iter().enumerate().take(self.members.len()) {
             let member = &mut self.members[index];
             let Some(since) = member.rebuilding_since else { continue };
-            let status = statuses.iter().find(|own| own.replica_id == machine.id && own.is_ready);
+            let status = statuses.iter().find(|own| own.node_id == machine.id && own.is_ready);
             // Damage is unknown until the scrub reads it, and `check_margins` covers a known one.
             let is_damage_known = !machine.disk.is_damaged()
                 || (machine.disk.pending_pass_count == 0 && member.incomplete_since.is_none());

@@ -190,7 +190,9 @@ impl Thief {
                 && match to {
                     Recipients::AllPeers => key.member != machine.id,
                     Recipients::One(peer) => key.member == *peer,
-                    Recipients::Many(peers) => peers.contains(&key.member),
+                    Recipients::Many(peers) | Recipients::Nodes(peers) => {
+                        peers.contains(&key.member)
+                    }
                 }
         });
         if !keys.is_empty()

@@ -36,8 +36,24 @@ pub(crate) struct ReferenceTables(Vec<ReferenceTable>);
 
 impl ReferenceTables {
     pub fn new(bank_count: usize) -> Self {
-        let ids = BankId::list_first(bank_count).cartesian_product(Lifetime::ALL);
-        Self(ids.map(|(bank, lifetime)| ReferenceTable::new(TableId { bank, lifetime })).collect())
+        let mut tables = Self(Vec::new());
+        tables.extend_tables(bank_count);
+        tables
+    }
+
+    /// Adds the missing tables of the first `bank_count` banks.
+    pub fn extend_tables(&mut self, bank_count: usize) {
+        let ids =
+            BankId::list_first(bank_count).cartesian_product(Lifetime::ALL).skip(self.0.len());
+        self.0.extend(ids.map(|(bank, lifetime)| ReferenceTable::new(TableId { bank, lifetime })));
+    }
+
+    pub fn truncate_tables(&mut self, bank_count: usize) {
+        self.0.truncate(bank_count * Lifetime::ALL.len());
+    }
+
+    pub fn count_banks(&self) -> usize {
+        self.0.len() / Lifetime::ALL.len()
     }
 
     pub fn iterate_tables(&self) -> impl Iterator<Item = &ReferenceTable> {

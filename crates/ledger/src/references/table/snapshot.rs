@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use wulan_types::{Chunk, DecodeError, Micros};
+use wulan_types::{BankId, Chunk, DecodeError, Lifetime, MAX_BANK_COUNT, Micros};
 
 use super::log::RecordLog;
 use super::page::{Page, REFERENCE_PAGE_LENGTH, TableId};
@@ -80,7 +80,7 @@ impl ReferenceTable {
 impl ReferenceTables {
     /// Ignores an eviction whose snapshot is of another ledger, or precedes another eviction.
     pub fn apply_eviction(&mut self, eviction: ReferenceEviction) {
-        let table = &mut self[eviction.id];
+        let Some(table) = self.0.get_mut(eviction.id.get_index()) else { return };
         if Arc::ptr_eq(&table.stored, &eviction.previous) {
             (table.stored, table.synthetic_page_count) = (eviction.next, 0);
             table.log.full_pages.drain(..eviction.log_page_count);
@@ -93,13 +93,16 @@ impl ReferenceTables {
     }
 
     pub fn restore_stored_pages(&mut self, known: StoredReferences) {
+        self.extend_tables(known.0.len() / Lifetime::ALL.len());
         self.0.iter_mut().zip(known.0).for_each(|(table, pages)| table.stored = pages);
     }
 
     /// Appends a page of a snapshot. With `is_stored`, a full page stays on disk.
-    /// [`Self::finish_restore`] follows the last.
-    pub fn restore_page(&mut self, chunk: &Chunk, is_stored: bool) -> Result<(), DecodeError> {
+    /// [`Self::finish_restore`] follows the last. Returns the page's bank.
+    pub fn restore_page(&mut self, chunk: &Chunk, is_stored: bool) -> Result<BankId, DecodeError> {
         let page = Page::decode_chunk(chunk)?;
+        // Pages precede the items that add banks.
+        self.extend_tables((usize::from(page.id.bank) + 1).min(MAX_BANK_COUNT));
         let table = (self.0.get_mut(page.id.get_index()))
             .ok_or_else(|| DecodeError(format!("bank {} does not exist", page.id.bank)))?;
         let stored = Arc::make_mut(&mut table.stored);
@@ -114,7 +117,7 @@ impl ReferenceTables {
             stored.flush_pages();
             page.iterate_records().for_each(|record| table.log.push_record(record));
         }
-        Ok(())
+        Ok(page.id.bank)
     }
 
     pub fn finish_restore(&mut self) {

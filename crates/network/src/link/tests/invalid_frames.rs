@@ -178,7 +178,7 @@ proptest! {
             1..200,
         ),
     ) {
-        let (mut link, mut egress) = (Link::new(0, CONFIG, 1_000), Egress::new(&Default::default(), 1, Default::default()));
+        let (mut link, mut egress) = (Link::new(0, CONFIG, 1_000), Egress::new(&Default::default(), Default::default()));
         for (now, (number, packet)) in (0..).step_by(7_000).zip(packets) {
             link.push_message(now, Priority::Batch, &vec![0; packet.len() * 3].into());
             link.set_packet_capacity(packet.len().min(PACKET_CAPACITY));

@@ -26,7 +26,9 @@ const VOTE_BYTES: usize = 200;
 const BATCH_INTERVAL: Micros = 10 * MILLISECOND;
 
 fn create_egress(link_count: usize) -> Egress {
-    Egress::new(&NetworkOptions::default(), link_count, Default::default())
+    let mut egress = Egress::new(&NetworkOptions::default(), Default::default());
+    egress.set_fault_count(link_count / 3);
+    egress
 }
 
 /// Returns the packets of one burst of `link`, behind an egress of its own.

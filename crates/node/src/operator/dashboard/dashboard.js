@@ -27,7 +27,7 @@ function renderTiles(status, samples) {
     ["Latency, p99", formatDuration(sample?.p99_us), `p50 ${formatDuration(sample?.p50_us)}`],
     ["Refused", `${formatNumber(sample?.refused_per_s ?? 0)}/s`, `of ${formatNumber(sample?.received_per_s ?? 0)}/s received here`,
       status.warnings.overloaded && "bad"],
-    status.is_isolated || status.member_notes[status.replica_id].lag_blocks > 0
+    status.is_isolated || status.member_notes[status.replica_id]?.lag_blocks > 0
       ? ["Protocol", "unknown", `this replica is still in epoch ${status.epoch}`]
       : ["Protocol", status.protocol, `epoch ${status.epoch}, led by ${status.member_names[status.leader]}`],
     ["Certified height", formatNumber(status.certified_height), `${status.view_change_count} view changes`],
@@ -103,8 +103,9 @@ function renderState(text, name) {
 }
 
 function renderPage(status, timeline) {
-  document.title = `${status.member_names[status.replica_id]} · Wulan`;
-  replaceContent("title", `Wulan · ${status.member_names[status.replica_id]}`);
+  const ownName = status.member_names[status.replica_id] ?? `Observer ${status.node_id}`;
+  document.title = `${ownName} · Wulan`;
+  replaceContent("title", `Wulan · ${ownName}`);
   replaceContent("identity", `cluster ${status.cluster_name} (${status.cluster_id.slice(0, 12)}), policy ${status.policy}`);
   const isHealthy = status.member_notes.every(({ label }) => label === "healthy")
     && Object.keys(status.warnings).length === 0 && !status.pending_jump && !status.is_space_low && !status.archive?.error;

@@ -15,9 +15,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use rangemap::RangeInclusiveSet;
 use wulan_types::{
-    BankId, Batch, Block, Chunk, ConsortiumAction, Digest, Height, HeightRange, Micros, Operation,
-    Outcome, ReplicaId, ReplicaSet, RetentionPolicy, SECOND, Threshold, decode, encode,
-    estimate_shard_record_bytes,
+    BankId, Batch, Block, Chunk, ConsortiumAction, Digest, Height, HeightRange, MAX_BANK_COUNT,
+    Micros, Operation, Outcome, ReplicaId, ReplicaSet, RetentionPolicy, SECOND, Threshold, decode,
+    encode, estimate_shard_record_bytes,
 };
 
 use self::segments::{SegmentPages, SegmentSummary};
@@ -145,7 +145,7 @@ impl HistoryState {
 
     /// Returns the pruned heights that the archive of `member` has to store.
     pub fn list_archive_only_heights(&self, member: ReplicaId) -> RangeInclusiveSet<Height> {
-        let has_archive = self.members[usize::from(member)].has_archive;
+        let has_archive = self.members.get(usize::from(member)).is_some_and(|own| own.has_archive);
         let ranges = self.archived_ranges.iter().filter(|_| has_archive);
         let mut heights: RangeInclusiveSet<_> = ranges.map(HeightRange::get_heights).collect();
         self.excluded_ranges.iter().for_each(|range| heights.remove(range.get_heights()));
@@ -212,9 +212,8 @@ impl HistoryState {
 
     /// Adds what the owner of `lane` reports to have sealed for each bank.
     pub fn add_usage_report(&mut self, lane: ReplicaId, report: &[(BankId, u64)]) {
-        let bank_count = self.members.len();
-        for &(bank, byte_count) in report.iter().take(bank_count) {
-            if usize::from(bank.0) < bank_count && self.policy.quota_bytes.is_some() {
+        for &(bank, byte_count) in report.iter().take(MAX_BANK_COUNT) {
+            if usize::from(bank) < MAX_BANK_COUNT && self.policy.quota_bytes.is_some() {
                 self.usage.add_bank_bytes(lane, bank, byte_count);
             }
         }
