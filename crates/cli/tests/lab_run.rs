@@ -170,6 +170,20 @@ fn each_feed_matches_the_log_although_its_replica_crashes_or_pauses() {
 }
 
 #[test]
+fn back_office_closes_exports_and_audits_each_day_and_deletes_old_segments() {
+    let lab = Lab::new(25, r#"{ kind = "wipe", replicas = [1], at_s = 6, for_s = 1 }"#);
+    let path = lab.0.path().join("scenario.toml");
+    let scenario = std::fs::read_to_string(&path).unwrap().replace("= 300", "= 1024");
+    let back_office = "back_office = { retention_s = 1, day_s = 4 }\nworkload =";
+    std::fs::write(path, scenario.replace("workload =", back_office)).unwrap();
+    lab.spawn_run("out", "--set parameters.snapshot_interval_us=1000000").assert_success();
+    let summary = lab.read_summary("out");
+    let days = summary["days"].as_array().unwrap();
+    assert!(days.iter().all(|day| day["statement_row_count"].as_u64() > Some(0)), "{days:?}");
+    assert!(days.iter().any(|day| day["deleted_file_count"].as_u64() > Some(0)), "{days:?}");
+}
+
+#[test]
 fn hosts_merge_into_one_report_after_one_is_killed_and_resumed() {
     let lab = Lab::new(6, "");
     let (options, _reservation) = create_host_options(3, 10);

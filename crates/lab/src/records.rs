@@ -186,8 +186,27 @@ pub struct FaultRecord {
 pub struct Observations {
     pub usage: Vec<ProcessUsage>,
     pub faults: Vec<FaultRecord>,
+    #[serde(default)]
+    pub days: Vec<DayRecord>,
     /// Each fails the check, such as a replica that exited by itself.
     pub failures: Vec<String>,
+}
+
+/// The end of one business day of a scenario with a back office.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct DayRecord {
+    pub day: wulan_types::Day,
+    pub closed_at_s: f64,
+    pub closing_height: wulan_types::Height,
+    pub statement_bank: ReplicaId,
+    pub statement_row_count: u64,
+    /// From the close until that bank's statement was verified.
+    pub statement_delay_s: f64,
+    /// From the close until then, and until the audit had passed it.
+    pub audit_delay_s: f64,
+    /// The archives have then deleted their segments below this height.
+    pub archive_start_height: wulan_types::Height,
+    pub deleted_file_count: u64,
 }
 
 impl Observations {
@@ -195,6 +214,7 @@ impl Observations {
     pub fn merge_observations(&mut self, other: Self) {
         self.usage.extend(other.usage);
         self.faults.extend(other.faults);
+        self.days.extend(other.days);
         self.failures.extend(other.failures);
     }
 }

@@ -85,6 +85,10 @@ impl Child {
         Ok(())
     }
 
+    pub async fn wait_for_exit(&mut self) -> anyhow::Error {
+        self.process.wait().await.map_or_else(Into::into, |status| self.describe_exit(status))
+    }
+
     /// Describes an unexpected exit, with the end of the log.
     pub fn describe_exit(&self, status: ExitStatus) -> anyhow::Error {
         let tail =

@@ -4,6 +4,7 @@
 //! There is no coordinator.
 
 mod arguments;
+mod back_office;
 mod child;
 mod files;
 mod load_process;
@@ -129,6 +130,10 @@ async fn run_processes(
             progress.clone(),
         ));
     }
+    let (idle_sender, back_office_idle) = tokio::sync::watch::channel(());
+    tasks.extend(plan.scenario.back_office.map(move |_| idle_sender).map(|idle_sender| {
+        back_office::supervise_back_office(plan.clone(), schedule.clone(), idle_sender)
+    }));
     let printer = shows_progress.then(|| {
         let statuses = timeline.statuses.clone();
         tokio::spawn(progress::print_progress(plan.clone(), statuses, schedule.clone(), progress))
@@ -142,8 +147,9 @@ async fn run_processes(
         Some(())
     };
     let result = tokio::select! {
-        result = timeline.run_timeline(load_process_count) => result,
+        biased;
         Some(()) = wait_for_failure => Ok(()),
+        result = timeline.run_timeline(load_process_count, back_office_idle) => result,
         () = signals.wait_for_signal() => Err(anyhow::anyhow!("interrupted")),
     };
     printer.inspect(|printer| printer.abort());

@@ -17,6 +17,8 @@ use crate::report::write_output;
 use crate::scenario::{FaultTargets, Scenario, ScheduledFault};
 use crate::workload::Workload;
 
+const NICENESS_BESIDE_LOAD: i32 = 10;
+const SEGMENTS_PER_RETENTION: u64 = 6;
 const DEFAULT_DRAIN_S: u16 = 8;
 const PARAMETER_PREFIX: &str = "parameters.";
 const GENESIS_FILE: &str = "genesis.json";
@@ -55,7 +57,16 @@ impl Plan {
             member.peer_address = placement.get_public_address(id, Port::Peer);
             member.client_address = placement.get_public_address(id, Port::Client);
         }
-        if options.retention_s.is_some() {
+        if let Some(back_office) = scenario.back_office {
+            ensure!(
+                arguments.host_options.hosts.is_empty() && options.retention_s.is_none(),
+                "[back_office] needs one machine, and replaces --retention-s"
+            );
+            let policy = genesis.parameters.retention.get_or_insert_default();
+            policy.duration_s = Some(back_office.retention_s);
+            policy.max_segment_duration_s =
+                back_office.retention_s.div_ceil(SEGMENTS_PER_RETENTION);
+        } else if options.retention_s.is_some() {
             let policy = genesis.parameters.retention.get_or_insert_default();
             (policy.duration_s, policy.waives_archives) = (options.retention_s, true);
         }
@@ -111,6 +122,12 @@ impl Plan {
         /// A lighter load leaves the replicas their share beside other programs.
         const MIN_RATE: f64 = 10_000.0;
         self.compute_peak_rate() >= MIN_RATE
+    }
+
+    pub fn yield_to_load(&self, child: &super::child::Child) {
+        if self.prioritizes_load() {
+            child.lower_priority(NICENESS_BESIDE_LOAD);
+        }
     }
 
     /// Returns `--start-at`. A run on one machine starts when it is ready.
@@ -181,13 +198,18 @@ impl Plan {
         let has_leader_fault = faults().any(|fault| fault.replicas == FaultTargets::Leader);
         let exporter_count =
             2 + usize::from(has_leader_fault) + 2 * usize::from(self.placement.hosts.len() > 1);
+        self.rank_by_fewest_faults().iter().take(exporter_count).any(|&id| id == replica_id)
+    }
+
+    pub fn rank_by_fewest_faults(&self) -> Vec<ReplicaId> {
+        let faults = || self.faults.iter().map(|scheduled| &scheduled.fault);
         let mut ids: Vec<_> = (0..self.scenario.replicas as ReplicaId).collect();
         // The smallest banks come first, because their replicas have the least other work.
         ids.sort_by_key(|&id| {
             let fault_count = faults().filter(|fault| fault.replicas.may_include(id)).count();
             (self.may_be_byzantine(id), fault_count, std::cmp::Reverse(id))
         });
-        ids.iter().take(exporter_count).any(|&id| id == replica_id)
+        ids
     }
 
     pub fn create_config(&self, replica_id: ReplicaId) -> Result<NodeConfig> {

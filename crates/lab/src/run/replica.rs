@@ -27,7 +27,6 @@ use crate::scenario::{CpuShare, Fault, FaultKind};
 use crate::summary::convert_to_seconds;
 
 pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
-const NICENESS_BESIDE_LOAD: i32 = 10;
 const DISK_BLOCK_BYTES: u64 = 512;
 
 /// What the timeline prescribes for one replica at one time.
@@ -92,6 +91,7 @@ impl Supervisor {
             usage: self.meter.list_usage(),
             faults: self.fault_records.into_values().collect(),
             failures: result.err().map(|error| format!("{error:#}")).into_iter().collect(),
+            ..Observations::default()
         }
     }
 
@@ -232,9 +232,7 @@ impl Supervisor {
         let name = format!("replica-{}", self.replica_id);
         let child =
             Child::spawn_process(&name, &self.plan.get_host_directory(), &arguments, false)?;
-        if self.plan.prioritizes_load() {
-            child.lower_priority(NICENESS_BESIDE_LOAD);
-        }
+        self.plan.yield_to_load(&child);
         Ok(child)
     }
 
@@ -347,6 +345,5 @@ impl Supervisor {
 }
 
 async fn wait_for_exit(child: &mut Option<Child>) -> Option<anyhow::Error> {
-    let child = child.as_mut()?;
-    Some(child.process.wait().await.map_or_else(Into::into, |status| child.describe_exit(status)))
+    Some(child.as_mut()?.wait_for_exit().await)
 }

@@ -93,7 +93,11 @@ impl Timeline {
     }
 
     /// Returns when the run is over and the replicas have caught up.
-    pub async fn run_timeline(&mut self, load_process_count: usize) -> Result<()> {
+    pub async fn run_timeline(
+        &mut self,
+        load_process_count: usize,
+        mut back_office_idle: watch::Receiver<()>,
+    ) -> Result<()> {
         let plan = self.plan.clone();
         if !plan.is_resumed() {
             self.start_cluster(load_process_count).await?;
@@ -126,6 +130,7 @@ impl Timeline {
         }
         let mut progress = self.load_progress.subscribe();
         progress.wait_for(|progress| progress.finished_count == load_process_count).await?;
+        back_office_idle.changed().await.ok();
         self.wait_for_catch_up().await;
         Ok(())
     }

@@ -31,8 +31,19 @@ pub struct Scenario {
     pub workload: WorkloadMix,
     #[serde(default)]
     pub sites: BTreeMap<String, Vec<ReplicaId>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub back_office: Option<BackOffice>,
     #[serde(rename = "phase")]
     pub phases: Vec<Phase>,
+}
+
+/// Archives, closes, statements and an audit beside the load. The simulator ignores it.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BackOffice {
+    pub retention_s: u64,
+    /// The length of a business day.
+    pub day_s: u64,
 }
 
 /// The skews and the shares of special requests.

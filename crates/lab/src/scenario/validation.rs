@@ -59,6 +59,10 @@ impl Scenario {
             let max_lifetime_s = (wulan_types::MAX_REFERENCE_WINDOW / wulan_types::SECOND) as f64;
             check_range("reference_lifetime_s", lifetime_s, 1.0..=max_lifetime_s)?;
         }
+        if let Some(back_office) = self.back_office {
+            check_range("retention_s", back_office.retention_s, 1..=86_400)?;
+            check_range("day_s", back_office.day_s, 1..=86_400)?;
+        }
         let special_fraction = mix.read_fraction + mix.overdraft_fraction;
         check_range("read_fraction + overdraft_fraction", special_fraction, 0.0..=1.0)?;
         self.check_replica_ids(self.sites.values().flatten()).context("in [sites]")?;

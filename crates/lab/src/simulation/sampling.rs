@@ -230,6 +230,7 @@ impl PlanSampler {
             (0..self.rng.random_range(1..=3)).map(|index| self.sample_phase(index)).collect();
         Scenario {
             name: "sampled".into(),
+            back_office: None,
             seed,
             replicas: self.replica_count,
             terminals: 3 * self.replica_count as u32,

@@ -35,6 +35,8 @@ pub struct Summary {
     pub warnings: Vec<String>,
     pub phases: Vec<PhaseSummary>,
     pub faults: Vec<FaultRecord>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub days: Vec<crate::records::DayRecord>,
     pub epochs: Vec<EpochSummary>,
     pub seconds: Vec<SecondSummary>,
     #[serde(default)]
@@ -125,7 +127,9 @@ impl Summary {
             .collect();
         let mut statistics = LoadStatistics::default();
         let (mut witnesses, mut usage, mut faults) = (Vec::new(), Vec::new(), Vec::new());
+        let mut days = Vec::new();
         for host in hosts {
+            days.extend(host.observations.days);
             statistics.merge_statistics(&host.statistics);
             witnesses.push(host.witness);
             usage.extend(host.observations.usage);
@@ -159,6 +163,7 @@ impl Summary {
             warnings: list_missed_leader_faults(&run, &faults),
             phases: phase::summarize_phases(&run.scenario, &statistics, &usage, &faults, &epochs),
             faults,
+            days,
             epochs,
             seconds: list_seconds(&statistics),
         };
