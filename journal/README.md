@@ -29,6 +29,7 @@ time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs) has
 - [A latency model with a bandit over its error](learner-model.md)
 - [Choosing the replication mode and `leaderless`](learner-arms.md)
 - [Choosing `coded`, and one estimator instead of the rules](learner-estimator.md)
+- [Replay and one residual](learner-replay.md)
 - [Reports that ten liars cannot use](learner-poisoning.md)
 
 ## Lanes and replication

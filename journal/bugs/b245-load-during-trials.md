@@ -38,3 +38,6 @@ A trial at an equal load that happens to be slow still clears any arm for 256 s.
 
 **Tests.** `member_that_loads_only_trials_cannot_hide_a_slow_protocol` and four tests in `adversarial_load.rs` failed before the fix.
 `load_that_pauses_only_in_trials_cannot_keep_a_slow_robust_protocol` is expected to fail.
+
+**Under [the replay learner](../learner-replay.md)**, a lower load explains at most 2 ms of a difference for each 1,000 requests a second. So a pause neither frames a protocol nor hides a slow one, and that test passes.
+A load that makes the next protocol as slow remains: `load_that_slows_only_trials_cannot_keep_a_slow_robust_protocol` is expected to fail.

@@ -71,24 +71,8 @@ impl Arm {
     }
 
     /// Lists each protocol that the consortium allows, the preferred first.
-    pub fn list_basic_arms(rules: &ProtocolRules) -> Vec<Self> {
-        list_allowed_protocols(rules).into_iter().map(Self::from_protocol).collect()
-    }
-
-    /// Lists the basic arms with all their variants.
     pub fn list_allowed(rules: &ProtocolRules) -> Vec<Self> {
-        let mut arms = Vec::new();
-        for arm in Self::list_basic_arms(rules) {
-            arms.push(arm);
-            if arm.tip_mode == TipMode::Optimistic && !arm.is_leaderless() {
-                arms.push(Self { tip_mode: TipMode::Certified, ..arm });
-            }
-            if has_waiting_variant(arm.protocol) {
-                let waiting_arm = Self { waits_for_fast_path: true, ..arm };
-                arms.extend([waiting_arm, Self { tip_mode: TipMode::Certified, ..waiting_arm }]);
-            }
-        }
-        arms
+        list_allowed_protocols(rules).into_iter().map(Self::from_protocol).collect()
     }
 
     /// Returns this arm, or the preferred replacement if the consortium excludes it.
@@ -147,6 +131,17 @@ impl Arm {
     /// Returns whether one slow member other than the leader can slow every block.
     pub fn is_speculative(self) -> bool {
         self.is_leaderless() || self.needs_all_votes() || self.has_passive_members()
+    }
+
+    /// Returns the votes, proposals and round headers that one block costs each link, in percent.
+    pub fn get_message_percent(self) -> u64 {
+        match self.protocol {
+            ProtocolKind::HotStuff2 | ProtocolKind::Sbft => 10,
+            ProtocolKind::Zyzzyva if self.waits_for_fast_path => 100,
+            ProtocolKind::CheapBft => 170,
+            ProtocolKind::Pbft | ProtocolKind::Zyzzyva => 200,
+            ProtocolKind::Prime | ProtocolKind::Leaderless => 300,
+        }
     }
 
     pub fn create_score(

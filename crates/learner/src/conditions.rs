@@ -4,7 +4,6 @@ use wulan_types::{
     AgreedConditions, DecisionInput, ReplicaId, Report, SECOND, get_fault_bound, get_quorum,
 };
 
-use crate::features::CPU_PRESSURE_PERMILLE;
 use crate::links::Links;
 use crate::reports::{MAX_DELAY_US, ReportTable};
 use crate::statistics::{compute_median, select_rank};
@@ -46,7 +45,6 @@ pub(crate) struct Conditions {
     pub wait_us: u32,
     /// From the log, not from reports.
     pub requests_per_s: u32,
-    pub lane_request_counts: Vec<u64>,
     /// Whether each member has executed batches and reaches a quorum.
     pub is_live: Vec<bool>,
     /// Lanes that f + 1 members had to fetch regularly.
@@ -128,9 +126,6 @@ impl Conditions {
             tail_latency_us: compute_field_median(table, |report| report.tail_latency_us),
             wait_us: compute_field_median(table, |report| compute_wait(report, requests_per_s)),
             requests_per_s,
-            lane_request_counts: (0..replica_count)
-                .map(|lane| input.lane_request_counts.get(lane).copied().unwrap_or(0).into())
-                .collect(),
             is_live,
             fetched_lanes: (0..replica_count)
                 .filter(|&lane| has_witnesses(&|report| is_fetched(report, lane)))
@@ -149,11 +144,6 @@ impl Conditions {
         self.get_link_permille() >= SATURATED_PERMILLE
             || (self.cpu_permille >= SATURATED_PERMILLE
                 && self.requests_per_s >= MIN_SATURATING_REQUESTS_PER_S)
-    }
-
-    /// Returns whether a change of the ordered load may be a stall, whose backlog lasts for epochs.
-    pub fn is_near_overload(&self) -> bool {
-        self.is_saturated() || self.cpu_permille >= CPU_PRESSURE_PERMILLE
     }
 
     /// Returns the gain that justifies leaving a choice with an estimated latency of `estimate_us`.

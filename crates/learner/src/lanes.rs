@@ -7,7 +7,7 @@ use wulan_types::{
 
 use crate::arm::Arm;
 use crate::conditions::Conditions;
-use crate::dwell::Backoff;
+use crate::hysteresis::Backoff;
 use crate::reports::{MAX_DELAY_US, ReportTable};
 use crate::statistics::compute_median;
 

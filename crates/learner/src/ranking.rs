@@ -11,7 +11,7 @@ use wulan_types::{
 
 use crate::arm::Arm;
 use crate::conditions::Conditions;
-use crate::model::Model;
+use crate::replay::Replay;
 use crate::reports::{MAX_DELAY_US, MAX_EXPLAINED_EXCESS_US, ReportTable};
 use crate::statistics::{Random, compute_median};
 
@@ -212,10 +212,10 @@ impl MemberRecords {
         })
     }
 
-    /// Takes from each reported vote lag the part that the links explain. `model` has no voter delays.
+    /// Takes from each reported vote lag the part that the links explain. `replay` has no voter delays.
     pub fn update_voter_delays(
         &mut self,
-        model: &Model,
+        replay: &Replay,
         table: &ReportTable,
         configuration: &EpochConfiguration,
     ) {
@@ -234,14 +234,14 @@ impl MemberRecords {
             return;
         }
         let arm = Arm::from_configuration(configuration);
-        let round = model.predict_first_round(arm, &configuration.leader_order);
+        let round = replay.predict_first_round(arm, &configuration.leader_order);
         // The latest arrival and the earliest quorum, so that disputed links frame no voter.
         let earliest_round =
-            model.use_lower_bounds().predict_first_round(arm, &configuration.leader_order);
+            replay.use_lower_bounds().predict_first_round(arm, &configuration.leader_order);
         for (index, &voter) in configuration.leader_order.iter().enumerate() {
             let voter = usize::from(voter);
             let delay = compute_median(reports.iter().map(|&(reporter, report)| {
-                let arrival = round.voted_at[voter] + model.delays.get_row(voter)[reporter];
+                let arrival = round.voted_at[voter] + replay.delays.get_row(voter)[reporter];
                 let explained_lag = arrival.saturating_sub(earliest_round.prepared_at[reporter]);
                 match report.vote_lag_us[voter] {
                     MAX_DELAY_US => MAX_DELAY_US,
@@ -311,6 +311,14 @@ impl Ranking<'_> {
             && self.conditions.is_some_and(|conditions| !conditions.links.is_contradicted[index])
     }
 
+    /// Lists the banks whose replica shows no fault. A late or silent member would otherwise be the
+    /// worst bank, and so choose the protocol for all others.
+    pub fn list_timely_banks(&self) -> Vec<usize> {
+        use LeaderRank::*;
+        let is_timely = |&bank: &usize| matches!(self.ranks[bank], Good | Remote | Excluded { .. });
+        (0..self.ranks.len()).filter(is_timely).collect()
+    }
+
     /// Keeps `current_leader` until it fails in this term. After an outage every member has an earlier
     /// failure, and terms of one epoch would be too short to detect a slow leader.
     pub fn choose_leader(&self, current_leader: ReplicaId, random: &mut Random) -> ReplicaId {
@@ -360,7 +368,6 @@ impl Ranking<'_> {
     /// first quorum is shuffled, so that neither colluders nor one site follow each other as leaders.
     pub fn sample_leader_order(
         &self,
-
         leader: ReplicaId,
         random: &mut Random,
     ) -> (Vec<ReplicaId>, u16) {

@@ -8,9 +8,13 @@ use wulan_types::{
 
 use crate::arm::Arm;
 use crate::conditions::Conditions;
-use crate::model::Model;
+use crate::replay::Replay;
 use crate::statistics::compute_median;
+use crate::uplink::Uplink;
 
+/// Early receipts save one delay. They are off until an independent review and a sweep of faults have
+/// passed: `journal/early-receipts.md`.
+pub(crate) const PERMITS_EARLY_RECEIPTS: bool = false;
 /// Epoch 0 assumes this round trip, so that its timeouts hold on any usual network.
 const INITIAL_ROUND_TRIP_US: Micros = 200 * MILLISECOND;
 /// What each member adds to the shortest interval, since a block costs packets to all of them.
@@ -33,6 +37,7 @@ pub(crate) struct Tuning {
     last_vote_lag_us: Micros,
     delayed_lanes: Vec<ReplicaId>,
     has_measurements: bool,
+    pub uplink: Uplink,
 }
 
 impl Tuning {
@@ -47,6 +52,7 @@ impl Tuning {
             last_vote_lag_us: 0,
             delayed_lanes: Vec::new(),
             has_measurements: false,
+            uplink: Uplink::new(replica_count),
         }
     }
 
@@ -60,23 +66,27 @@ impl Tuning {
     }
 
     /// Predicts the wait for the last vote at the typical member, under `leader_order`.
-    pub fn update_vote_lag(&mut self, model: &Model, leader_order: &[ReplicaId]) {
+    pub fn update_vote_lag(&mut self, replay: &Replay, leader_order: &[ReplicaId]) {
         let round =
-            model.predict_first_round(Arm::from_protocol(ProtocolKind::Zyzzyva), leader_order);
+            replay.predict_first_round(Arm::from_protocol(ProtocolKind::Zyzzyva), leader_order);
         let receivers = leader_order.iter().take(get_quorum(leader_order.len()));
         let lag = compute_median(receivers.map(|&receiver| {
-            let delays = model.delays.get_row(receiver.into());
+            let delays = replay.delays.get_row(receiver.into());
             let arrivals = round.voted_at.iter().zip(delays).map(|(sent, delay)| sent + delay);
             arrivals.max().unwrap_or(0) - round.prepared_at[usize::from(receiver)]
         }));
         self.last_vote_lag_us = lag.into();
     }
 
-    /// Returns the block and batch interval. It adds latency, but each block costs CPU in
+    /// Returns the least block and batch interval. It adds latency, but each block costs CPU in
     /// proportion to the member count, so it is a small share of the round trip.
-    pub fn get_interval(&self) -> Micros {
+    fn get_min_interval(&self) -> Micros {
         let floor = MEMBER_INTERVAL_US * self.replica_count;
         floor + (self.least_round_trip_us / 20).min(10 * MILLISECOND)
+    }
+
+    pub fn choose_interval(&self, arm: Arm, has_early_receipts: bool) -> Micros {
+        self.uplink.fit_interval(arm, has_early_receipts, self.get_min_interval())
     }
 
     /// Returns the wait that covers the last vote, up to the cost of the second round.
@@ -85,17 +95,17 @@ impl Tuning {
     }
 
     fn get_fast_path_limit(&self) -> Micros {
-        self.round_trip_us / 2 + self.sync_us + self.get_interval()
+        self.round_trip_us / 2 + self.sync_us + self.get_min_interval()
     }
 
     pub fn create_configuration(
         &self,
         epoch: Epoch,
-        arm: Arm,
+        (arm, has_early_receipts): (Arm, bool),
         leader_order: Vec<ReplicaId>,
         trusted_count: u16,
     ) -> EpochConfiguration {
-        let interval = self.get_interval();
+        let interval = self.choose_interval(arm, has_early_receipts);
         let [least_latency, latency] = [self.least_round_trip_us, self.round_trip_us]
             .map(|round_trip| 3 * round_trip + 6 * self.sync_us + 2 * interval);
         // Queues can add much to that. The bound keeps a slow leader from buying a long timeout.
@@ -125,7 +135,7 @@ impl Tuning {
             replication: arm.replication,
             full_load_limit: None,
             partial_load_threshold: None,
-            has_early_receipts: false,
+            has_early_receipts,
             active_lanes: (0..self.replica_count as ReplicaId).collect(),
             round_leads_us: Vec::new(),
             fast_path_wait_us: if waits_for_fast_path { self.get_fast_path_wait() } else { 0 },

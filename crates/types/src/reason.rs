@@ -72,6 +72,7 @@ pub enum Reason {
     CurrentWins(CandidateScore),
     /// The running arm may not continue.
     BestRemaining(CandidateScore),
+    /// Only decisions of earlier releases have this reason and the next two.
     TrialStarts {
         candidate: CandidateScore,
         current: CandidateScore,

@@ -27,6 +27,8 @@ const SMALL_MESSAGE_PACKETS: f64 = 0.5;
 /// The packets and bytes of one request at the client port: itself and its receipt.
 const TERMINAL_TRAFFIC: (f64, f64) = (2.0, 2_500.0);
 
+/// That of the real links' meters. A shorter window would hold either a whole tick's frame or none.
+const METER_TIME_CONSTANT_US: f64 = 200_000.0;
 const JITTER_INTERVAL: Micros = 20 * MILLISECOND;
 /// Scheduling delays stop growing at this utilisation. The interface's queue then dominates.
 const MAX_JITTER_PERMILLE: u16 = 900;
@@ -59,10 +61,11 @@ struct Bottleneck {
     busy_us: f64,
     /// The part of it for small messages.
     control_us: f64,
-    control_permille: u16,
     measured_at: Micros,
     /// The utilisation before `measured_at`.
     permille: u16,
+    /// The moving averages of the utilisation, and of its part for small messages.
+    mean_permille: [f64; 2],
 }
 
 impl Bottleneck {
@@ -78,13 +81,16 @@ impl Bottleneck {
         (self.free_at - now as f64) as Micros
     }
 
-    /// Returns the utilisation since the previous call, in permille.
+    /// Returns the recent utilisation, in permille.
     fn measure_utilisation(&mut self, now: Micros) -> u16 {
-        let elapsed = now - std::mem::replace(&mut self.measured_at, now);
-        self.permille = (std::mem::take(&mut self.busy_us) * 1e3 / elapsed.max(1) as f64) as u16;
-        self.control_permille =
-            (std::mem::take(&mut self.control_us) * 1e3 / elapsed.max(1) as f64) as u16;
-        self.permille
+        let elapsed = (now - std::mem::replace(&mut self.measured_at, now)).max(1) as f64;
+        let times_us = [&mut self.busy_us, &mut self.control_us].map(std::mem::take);
+        self.permille = (times_us[0] * 1e3 / elapsed) as u16;
+        for (mean, time_us) in self.mean_permille.iter_mut().zip(times_us) {
+            *mean = (*mean * METER_TIME_CONSTANT_US + time_us * 1e3)
+                / (METER_TIME_CONSTANT_US + elapsed);
+        }
+        self.mean_permille[0] as u16
     }
 }
 
@@ -222,7 +228,7 @@ impl Links {
             || self.filters[index].values().any(|&traffic| traffic == Traffic::All)
     }
 
-    /// Returns the utilisation of the tighter limit since the previous call, and the queueing delay.
+    /// Returns the recent utilisation of the tighter limit, and the queueing delay.
     pub fn measure_egress(&mut self, now: Micros, replica: ReplicaId) -> (u16, Micros) {
         let index = usize::from(replica);
         let (egress, interface) = (&mut self.egresses[index], &mut self.interfaces[index]);
@@ -234,7 +240,7 @@ impl Links {
 
     /// Returns the share of small messages in the uplink's capacity, at its latest measurement.
     pub fn get_control_permille(&self, replica: ReplicaId) -> u16 {
-        self.egresses[usize::from(replica)].control_permille
+        self.egresses[usize::from(replica)].mean_permille[1] as u16
     }
 
     /// Charges one request of a terminal and its receipt, and returns the delay that it adds.

@@ -1,4 +1,4 @@
-//! The queueing term of a score: the delay that a load adds under each replication mode.
+//! Chooses the replication mode, by the delay that the load adds under each.
 
 mod resources;
 mod work;
@@ -6,8 +6,7 @@ mod work;
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{DecisionInput, Epoch, EpochConfiguration, Micros, Reason, Replication, SECOND};
 
-use crate::arm::Arm;
-use crate::model::Model;
+use crate::replay::Replay;
 use crate::statistics::compute_median;
 use resources::{CpuCost, Limit, LinkCost, Sample};
 use work::Work;
@@ -44,15 +43,14 @@ pub(crate) enum Queueing {
 
 impl Queueing {
     /// False claims about links can neither feign an overload nor hide queueing.
-    pub fn from_reward(model: &Model, configuration: &EpochConfiguration) -> Self {
-        let (arm, wait_us) = (Arm::from_configuration(configuration), model.conditions.wait_us);
-        let [least_us, highest_us] = [model.use_lower_bounds(), *model].map(|model| {
-            let round = model.predict_first_round(arm, &configuration.leader_order);
-            compute_median(model.predict_latencies(arm, &round))
-        });
+    pub fn from_reward(replay: &Replay, configuration: &EpochConfiguration) -> Self {
+        let wait_us = replay.conditions.wait_us;
+        let [least_us, highest_us] = [replay.use_lower_bounds(), *replay]
+            .map(|replay| compute_median(replay.replay_configuration(configuration)));
         if wait_us > highest_us * 3 / 2 + 2 * QUEUEING_US {
             Self::Overload { wait_us }
-        } else if model.conditions.tail_latency_us > 0 && wait_us < least_us * 5 / 4 + QUEUEING_US {
+        } else if replay.conditions.tail_latency_us > 0 && wait_us < least_us * 5 / 4 + QUEUEING_US
+        {
             Self::None
         } else {
             Self::Unknown
@@ -64,7 +62,6 @@ impl Queueing {
 pub(crate) struct Capacity {
     replica_count: u16,
     load: u64,
-    previous_load: u64,
     request_bytes: u64,
     work: Work,
     is_work_steady: bool,
@@ -86,7 +83,6 @@ impl Capacity {
         Self {
             replica_count: replica_count as u16,
             load: 0,
-            previous_load: 0,
             request_bytes: 1_024,
             work: Work::default(),
             is_work_steady: false,
@@ -131,16 +127,15 @@ impl Capacity {
             is_close(previous.links, self.work.links) && is_close(previous.cpu, self.work.cpu);
         // An overloaded cluster orders less than it is offered.
         let is_overloaded = matches!(self.queueing, Queueing::Overload { .. });
-        self.previous_load = self.load;
         self.load = if is_overloaded { load.max(self.load * 7 / 8) } else { load };
     }
 
     /// Learns the costs from new reports, and the limits from `queueing`.
-    pub fn record_reports(&mut self, model: &Model, queueing: Queueing, epoch: Epoch) {
-        let conditions = model.conditions;
+    pub fn record_reports(&mut self, replay: &Replay, queueing: Queueing, epoch: Epoch) {
+        let conditions = replay.conditions;
         self.mode_penalty_us =
             MIN_MODE_PENALTY_US.max(conditions.least_round_trip_us * MODE_PENALTY_PERCENT / 100);
-        let jitter_us = model.compute_host_jitter();
+        let jitter_us = replay.compute_host_jitter();
         self.host_jitter_us = match self.host_jitter_us {
             0 => jitter_us,
             mean_us if jitter_us < mean_us => (7 * mean_us + jitter_us) / 8,
@@ -212,12 +207,12 @@ impl Capacity {
             + u64::from(self.mode_penalty_us) * u64::from(mode != Replication::Full)
     }
 
-    /// Returns the queueing delay of `mode` at the present load.
-    pub fn predict_queueing(&self, mode: Replication) -> u64 {
-        self.predict_delay(mode, self.load)
+    /// Returns the bytes of requests that a replica has sent in a second, on average.
+    pub fn get_link_work(&self) -> u64 {
+        self.work.links
     }
 
-    /// Returns the part of that delay in the links' queues.
+    /// Returns the delay in the links' queues under `mode`, at the present load.
     pub fn predict_link_queueing(&self, mode: Replication) -> u64 {
         self.predict_link_delay(self.compute_work(mode, self.load))
     }

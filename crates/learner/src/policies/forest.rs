@@ -75,16 +75,16 @@ fn extract_features(situation: &Situation) -> Features {
 }
 
 impl ForestPolicy {
-    pub fn choose_action(&mut self, situation: &Situation) -> Choice {
+    pub fn choose_arm(&mut self, situation: &Situation) -> Choice {
         self.collect_rewards(situation);
-        if situation.model.is_none() {
+        if situation.conditions.is_none() {
             return situation.keep_without_reports();
         }
         let (epoch, previous) = (situation.input.epoch, situation.configuration.protocol);
         let features = extract_features(situation);
         let mut random = Random::new(situation.cluster_id, Stream::Ties, epoch);
         // An empty bucket predicts zero, so it is tried first. Ties are random.
-        let arms = Arm::list_basic_arms(&situation.input.protocol_rules);
+        let arms = Arm::list_allowed(&situation.input.protocol_rules);
         let predictions: Vec<_> = (arms.into_iter().map(|arm| situation.apply_mode(arm)))
             .map(|next| {
                 let bucket = self.buckets.get(&(previous, next.protocol));
@@ -110,8 +110,7 @@ impl ForestPolicy {
             _ => Reason::ForestPredicts(create_score(next, latency_us)),
         };
         let scores = predictions.iter().map(|&(latency_us, _, arm)| create_score(arm, latency_us));
-        let choice = situation.create_choice(next, reason);
-        Choice { scores: scores.collect(), ..choice }
+        Choice { arm: next, reason, scores: scores.collect() }
     }
 
     fn collect_rewards(&mut self, situation: &Situation) {

@@ -1,13 +1,9 @@
 //! The policies. Each picks an arm; everything else is shared.
 
 mod forest;
-mod latency_table;
 mod learned;
-mod priors;
-mod reward_history;
-mod rewards;
-mod scores;
-mod ungrouped_rewards;
+mod residuals;
+mod samples;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
@@ -17,9 +13,9 @@ use wulan_types::{
 
 use crate::arm::Arm;
 use crate::capacity::Capacity;
-use crate::features::Changes;
-use crate::model::Model;
-use crate::ranking::Ranking;
+use crate::conditions::Conditions;
+use crate::network::Network;
+use crate::replay::Predictor;
 use crate::reports::ReportTable;
 use forest::ForestPolicy;
 use learned::LearnedPolicy;
@@ -31,20 +27,8 @@ const ROTATION: [usize; ProtocolKind::ALL.len().pow(2)] = [
 ];
 /// The same for [`Replication::ALL`].
 const MODE_ROTATION: [usize; Replication::ALL.len().pow(2)] = [0, 0, 1, 1];
-
-/// What a policy chooses.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Action {
-    pub arm: Arm,
-    pub leader: ReplicaId,
-}
-
-impl Action {
-    /// Returns the action in `full` replication, to compare it whatever mode the load has chosen.
-    fn clear_mode(self) -> Self {
-        Self { arm: Arm { replication: Replication::Full, ..self.arm }, ..self }
-    }
-}
+/// The part of the links' predicted queueing that differs between lanes. A measured queue does wholly.
+const QUEUE_SPREAD_PERCENT: u64 = 16;
 
 /// What a policy may use in one decision.
 pub(crate) struct Situation<'a> {
@@ -53,23 +37,18 @@ pub(crate) struct Situation<'a> {
     /// The configuration of the epoch that is ending.
     pub configuration: &'a EpochConfiguration,
     pub reports: &'a ReportTable,
-    /// The members whose report no earlier decision has seen.
-    pub new_reporters: &'a [usize],
+    /// Whether no earlier decision has seen more than f of the reports.
+    pub has_new_reports: bool,
     /// `None` without a quorum of reports.
-    pub model: Option<Model<'a>>,
-    pub ranking: &'a Ranking<'a>,
-    /// The current leader, or its successor if it failed.
+    pub conditions: Option<&'a Conditions>,
+    /// The leader of the next epoch.
     pub leader: ReplicaId,
-    /// The latency that each member has added as the leader, beyond that of its links.
-    pub leader_offsets_us: Vec<i64>,
     pub capacity: &'a Capacity,
-    pub changes: Changes,
-    /// The load in the previous decision that had a quorum of reports.
-    pub previous_requests_per_s: u32,
+    pub network: Network,
+    /// The epoch since which the arm and the leader have run.
+    pub first_epoch_of_action: Epoch,
     /// Whether an alarm, a view change or a slow leader disturbed the epoch.
     pub has_failures: bool,
-    /// Whether a lane was late under `leaderless`, or a leader had to take over.
-    pub have_rounds_stalled: bool,
 }
 
 impl Situation<'_> {
@@ -86,40 +65,28 @@ impl Situation<'_> {
         self.apply_mode(Arm::from_configuration(self.configuration))
     }
 
-    fn get_running_action(&self) -> Action {
-        let leader = self.configuration.leader_order[0];
-        Action { arm: Arm::from_configuration(self.configuration), leader }
-    }
-
-    /// Returns the running action as a trial sees it. A change of the replication mode disturbs a
-    /// trial, unless it follows a step of the load, since it then recurs with that step.
-    fn get_compared_action(&self) -> Action {
-        let running = self.get_running_action();
-        match self.changes.demand.is_steady() {
-            true => running,
-            false => Action { arm: self.get_current_arm(), ..running },
-        }
-    }
-
-    fn create_choice(&self, arm: Arm, reason: Reason) -> Choice {
-        Choice::new(Action { arm, leader: self.leader }, reason)
+    /// Returns by how much the queues of the lanes' links will differ in the next epoch.
+    pub fn estimate_queue_spread(&self) -> u64 {
+        let mode = self.get_current_arm().replication;
+        let conditions = self.conditions.filter(|_| mode == self.configuration.replication);
+        (self.capacity.predict_link_queueing(mode) * QUEUE_SPREAD_PERCENT / 100)
+            .max(conditions.map_or(0, |conditions| conditions.egress_queue_us.into()))
     }
 
     fn keep_without_reports(&self) -> Choice {
-        self.create_choice(self.get_current_arm(), Reason::NoReportQuorum)
+        Choice::new(self.get_current_arm(), Reason::NoReportQuorum)
     }
 }
 
 pub(crate) struct Choice {
     pub arm: Arm,
-    pub leader: ReplicaId,
     pub reason: Reason,
     pub scores: Vec<CandidateScore>,
 }
 
 impl Choice {
-    fn new(Action { arm, leader }: Action, reason: Reason) -> Self {
-        Self { arm, leader, reason, scores: Vec::new() }
+    fn new(arm: Arm, reason: Reason) -> Self {
+        Self { arm, reason, scores: Vec::new() }
     }
 
     /// Returns the consortium's rule where it forces the protocol, and otherwise the policy's reason.
@@ -130,9 +97,7 @@ impl Choice {
         match (excluded, input.protocol_rules.pinned) {
             (None, None) => vec![self.reason.clone()],
             (Some(arm), None) => vec![Reason::ProtocolExcluded(arm.protocol), self.reason.clone()],
-            (Some(_), Some(pinned)) => vec![Reason::ProtocolPinned(pinned)],
-            // The policy still chooses among the variants of a pinned protocol.
-            (None, Some(pinned)) => vec![Reason::ProtocolPinned(pinned), self.reason.clone()],
+            (_, Some(pinned)) => vec![Reason::ProtocolPinned(pinned)],
         }
     }
 }
@@ -200,28 +165,33 @@ impl PolicyState {
         !matches!(self, Self::Learned(policy) if policy.ignores_rewards)
     }
 
-    /// Charges a stall to `leaderless` if there was one, and if the policy scores protocols.
-    pub fn record_stall(&mut self, situation: &Situation) -> Option<Reason> {
+    /// Charges a stall to `leaderless`, if the policy scores protocols.
+    pub fn record_stall(&mut self, situation: &Situation, is_lane_dropped: bool) -> Option<Reason> {
         let Self::Learned(policy) = self else { return None };
-        situation.have_rounds_stalled.then(|| policy.record_stall(situation))
+        policy.record_stall(situation, is_lane_dropped)
     }
 
-    pub fn get_leader_offset(&self, leader: ReplicaId) -> i64 {
-        if let Self::Learned(policy) = self { policy.get_leader_offset(leader) } else { 0 }
+    /// Returns the latency that `leader` has added, beyond that of its links.
+    pub fn get_leader_residual(&self, leader: ReplicaId) -> i64 {
+        if let Self::Learned(policy) = self { policy.get_leader_residual(leader) } else { 0 }
     }
 
-    pub fn choose_action(&mut self, situation: &Situation) -> Choice {
+    /// `predictor` is `None` without a quorum of reports.
+    pub fn choose_arm(&mut self, situation: &Situation, predictor: Option<&Predictor>) -> Choice {
         match self {
-            Self::Fixed(arm) => situation.create_choice(*arm, Reason::FixedPolicy),
-            Self::FixedAuto(arm) => {
-                situation.create_choice(situation.apply_mode(*arm), Reason::FixedPolicy)
-            }
+            Self::Fixed(arm) => Choice::new(*arm, Reason::FixedPolicy),
+            Self::FixedAuto(arm) => Choice::new(situation.apply_mode(*arm), Reason::FixedPolicy),
             Self::Rotate => {
                 let arm = get_rotation_arm(situation.input.epoch.saturating_add(1));
-                situation.create_choice(arm, Reason::Rotation)
+                Choice::new(arm, Reason::Rotation)
             }
-            Self::Forest(policy) => policy.choose_action(situation),
-            Self::Learned(policy) => policy.choose_action(situation),
+            Self::Forest(policy) => policy.choose_arm(situation),
+            Self::Learned(policy) => match situation.conditions.zip(predictor) {
+                Some((conditions, predictor)) => {
+                    policy.choose_arm(situation, conditions, predictor)
+                }
+                None => situation.keep_without_reports(),
+            },
         }
     }
 }

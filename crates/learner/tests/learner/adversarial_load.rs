@@ -1,4 +1,5 @@
 //! Members that see each decision, and choose their load to hide a slow protocol or to cause switches.
+//! A *trial* is the epochs in which another protocol runs, to be compared with the slow one.
 
 use wulan_types::ProtocolKind::{CheapBft, HotStuff2, Leaderless, Pbft, Sbft, Zyzzyva};
 use wulan_types::*;
@@ -32,6 +33,10 @@ const DE_BRUIJN_LOAD: LoadStrategy = |epoch, _| {
 const PAUSE_IN_TRIALS: LoadStrategy = |_, run_length| if run_length == 0 { 2_000 } else { 8_000 };
 const SATURATION_IN_TRIALS: LoadStrategy =
     |_, run_length| if run_length == 0 { 44_000 } else { 2_000 };
+/// This load makes every protocol as slow as the slow one.
+const SLOWING_RATE: u64 = 7_000;
+const DELAY_IN_TRIALS: LoadStrategy =
+    |_, run_length| if run_length == 0 { SLOWING_RATE } else { 2_000 };
 
 fn create_fixture(allowed_protocols: &[ProtocolKind]) -> Fixture {
     let mut fixture = Fixture::new(Policy::Learned, Network::Uniform { round_trip_ms: 60 });
@@ -55,7 +60,8 @@ fn assert_slow_protocol_ends(
         run_length = if is_slow { run_length + 1 } else { 0 };
         slow_epoch_count += usize::from(is_slow);
         fixture.requests_per_s = get_load(epoch, run_length);
-        fixture.get_overhead_us = if is_slow { |_| 300_000 } else { |_| 0 };
+        let is_delayed = is_slow || fixture.requests_per_s == SLOWING_RATE;
+        fixture.get_overhead_us = if is_delayed { |_| 300_000 } else { |_| 0 };
         fixture.run_epochs(1);
         fixture.learner = decode(&encode(&fixture.learner)).unwrap();
     }
@@ -93,13 +99,20 @@ fn inconclusive_trials_cannot_keep_a_slow_speculative_protocol() {
         assert_slow_protocol_ends(allowed_protocols, PAUSE_IN_TRIALS, 12);
         assert_slow_protocol_ends(allowed_protocols, SATURATION_IN_TRIALS, 12);
     }
+    assert_slow_protocol_ends(SPECULATIVE_PORTFOLIOS[0], DELAY_IN_TRIALS, 12);
+}
+
+#[test]
+fn load_that_pauses_only_in_trials_cannot_keep_a_slow_robust_protocol() {
+    assert_slow_protocol_ends(&[Zyzzyva, Pbft], PAUSE_IN_TRIALS, 12);
+    assert_slow_protocol_ends(&[Zyzzyva, Pbft], SATURATION_IN_TRIALS, 12);
 }
 
 /// Known issue: `journal/bugs/b245-load-during-trials.md`.
 #[test]
 #[should_panic(expected = "the slow protocol stays")]
-fn load_that_pauses_only_in_trials_cannot_keep_a_slow_robust_protocol() {
-    assert_slow_protocol_ends(&[Zyzzyva, Pbft], PAUSE_IN_TRIALS, 30);
+fn load_that_slows_only_trials_cannot_keep_a_slow_robust_protocol() {
+    assert_slow_protocol_ends(&[Zyzzyva, Pbft], DELAY_IN_TRIALS, 30);
 }
 
 /// The members change the load, and the delay of whichever protocol runs, every `period` epochs.

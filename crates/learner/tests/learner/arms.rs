@@ -221,22 +221,54 @@ fn remote_lane_stays_active_and_at_most_f_lanes_are_dropped() {
 }
 
 #[test]
-fn slow_lane_ends_leaderless_in_one_decision_until_it_recovers_or_carries_nothing() {
+fn slow_lane_is_dropped_in_one_decision_and_a_second_one_ends_leaderless_in_one() {
     let mut fixture = create_fixture(Policy::Learned, REGIONAL);
-    let delay_member = |_, report: &mut Report| {
-        (report.round_lag_us[12], report.vote_lag_us[12]) = (80_000, 80_000);
-        report.tail_latency_us += 25_000;
+    let mut run_with_slow_members = |members: &[usize]| {
+        fixture.run_altered_epochs(30, |_, report| {
+            for &member in members {
+                (report.round_lag_us[member], report.vote_lag_us[member]) = (80_000, 80_000);
+                report.tail_latency_us += 10_000;
+            }
+        })
     };
-    assert!(!fixture.run_altered_epochs(30, delay_member).iter().any(is_leaderless));
-    for _ in 0..3 {
-        let mut input = fixture.create_input(delay_member);
-        input.lane_request_counts[12] = 0;
-        fixture.learner.decide(&input);
-    }
-    assert!(is_leaderless(fixture.get_configuration()));
-    assert_eq!(fixture.get_configuration().list_inactive_lanes(), [12]);
-    let next = &fixture.run_epochs(1)[0];
+    let epochs = run_with_slow_members(&[12]);
+    assert!(epochs.iter().all(|epoch| is_leaderless(epoch) && epoch.list_inactive_lanes() == [12]));
+    let epochs = run_with_slow_members(&[12, 13]);
+    assert!(!epochs[..8].iter().any(is_leaderless) && is_leaderless(&epochs[29]));
+    assert!(epochs.iter().all(|epoch| epoch.list_inactive_lanes() == [12, 13]));
+    let next = &run_with_slow_members(&[])[0];
     assert!(is_leaderless(next) && next.list_inactive_lanes().is_empty());
+}
+
+#[test]
+fn colluders_whose_lanes_stall_in_turn_affect_under_one_percent_of_epochs() {
+    let mut fixture = create_fixture(Policy::Learned, FAR);
+    let mut stall_count = 0;
+    for _ in 0..1_400 {
+        let configuration = fixture.get_configuration();
+        let is_awaited = |&lane: &usize| {
+            is_leaderless(configuration)
+                && configuration.active_lanes.contains(&(lane as ReplicaId))
+        };
+        let lane = COLLUDERS.into_iter().find(is_awaited);
+        stall_count += usize::from(lane.is_some());
+        fixture.run_altered_epochs(1, |_, report| {
+            lane.into_iter().for_each(|lane| report.round_lag_us[lane] = u32::MAX);
+        });
+    }
+    assert!((2..=7).contains(&stall_count), "stall_count is {stall_count}");
+}
+
+#[test]
+fn leader_is_chosen_where_a_round_would_make_all_banks_wait_for_a_few_remote_ones() {
+    let mut fixture = Fixture::new(Policy::Learned, Network::Uniform { round_trip_ms: 10 });
+    fixture.requests_per_s = 5_000;
+    let epochs = fixture.run_altered_epochs(20, |member, report| {
+        for (peer, round_trip_us) in report.round_trip_us.iter_mut().enumerate() {
+            *round_trip_us += 180_000 * u32::from((member >= 27) != (peer >= 27));
+        }
+    });
+    assert!(epochs.iter().all(|epoch| epoch.protocol == ProtocolKind::Zyzzyva));
 }
 
 #[test]

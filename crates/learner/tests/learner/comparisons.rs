@@ -62,20 +62,21 @@ fn overload_while_ten_members_catch_up_is_not_charged_to_the_running_arm() {
 }
 
 #[test]
-fn rewards_correct_the_prior_of_leaderless_and_model_ignores_them() {
+fn rewards_correct_the_replay_of_leaderless_and_model_ignores_them() {
     for (policy, overhead_us, expected) in [
         (Policy::Learned, 0, ProtocolKind::Leaderless),
         (Policy::Learned, 60_000, ProtocolKind::Zyzzyva),
-        (Policy::Model, 0, ProtocolKind::Zyzzyva),
+        (Policy::Model, 60_000, ProtocolKind::Leaderless),
     ] {
         let mut fixture = Fixture::new(policy, Network::Uniform { round_trip_ms: 56 });
         for epoch in 0..200 {
-            // What was learned under one load is the prior under the next.
+            // What was learned under one load holds under a higher one.
             fixture.requests_per_s = if epoch < 100 { 5_000 } else { 40_000 };
             let protocol = fixture.get_configuration().protocol;
             assert!(epoch < 10 || protocol == expected, "{policy}: {protocol} in epoch {epoch}");
             let delay_ms = overhead_us / 1_000 * u32::from(protocol == ProtocolKind::Leaderless);
-            run_shared_delays(&mut fixture, &[delay_ms], &[]);
+            // The reported jitter of 5 ms delays every protocol.
+            run_shared_delays(&mut fixture, &[30 + delay_ms], &[]);
         }
     }
 }

@@ -11,7 +11,7 @@ use crate::fixture::*;
 
 /// Runs through networks, overheads and alarms, and returns a digest of all decisions and the state.
 fn run_golden_history(policy: Policy, is_restored: bool) -> String {
-    let mut fixture = Fixture::create_with_version_3(policy, Network::Sites);
+    let mut fixture = Fixture::new(policy, Network::Sites);
     fixture.link_capacity_per_s = 100_000;
     fixture.get_overhead_us =
         |configuration| [9, 40, 3, 0, 7, 1, 5][configuration.protocol as usize] * 2_000;
@@ -36,7 +36,7 @@ fn golden_vectors_hold_with_and_without_restores() {
     let policies = [Policy::Learned, Policy::Forest, Policy::Fixed(ProtocolKind::Sbft)];
     for is_restored in [false, true] {
         let digests = policies.map(|policy| run_golden_history(policy, is_restored));
-        assert_eq!(digests, ["d613fbad502e9c16", "0e2c8088914ce358", "b5c865797fcf051c"]);
+        assert_eq!(digests, ["0f0fed837f162d8c", "970580c94b70eaeb", "282655aa7d3bd4d3"]);
     }
 }
 

@@ -71,11 +71,6 @@ impl Fixture {
         Self::from_cluster(create_cluster(policy, REPLICA_COUNT), network)
     }
 
-    pub fn create_with_version_3(policy: Policy, network: Network) -> Self {
-        let parameters = Parameters { policy, ..Parameters::default() };
-        Self::from_cluster(create_cluster_with(parameters, REPLICA_COUNT), network)
-    }
-
     fn from_cluster(cluster: TestCluster, network: Network) -> Self {
         let learner = Learner::new(&cluster.genesis);
         Self {

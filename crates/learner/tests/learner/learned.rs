@@ -229,7 +229,7 @@ fn colluders_that_pause_their_lanes_in_turn_cannot_hide_a_slow_protocol() {
 }
 
 #[test]
-fn dwell_time_bounds_switches_when_members_sabotage_only_the_fast_path() {
+fn token_bucket_bounds_switches_when_members_sabotage_only_the_fast_path() {
     for mut fixture in create_fixtures(NEAR) {
         fixture.cpu_permille = 800;
         fixture.get_overhead_us =
@@ -263,25 +263,39 @@ fn fewer_than_a_quorum_of_reports_change_nothing() {
     );
 }
 
-/// The colluders' lanes are inactive, so their requests count against `leaderless` only.
+/// Creates a cluster at 2,000 requests a second, whose links 6,000 more saturate.
+fn create_narrow_fixture() -> Fixture {
+    let mut fixture = Fixture::new(Policy::Learned, Network::Uniform { round_trip_ms: 60 });
+    (fixture.requests_per_s, fixture.link_capacity_per_s) = (2_000, 2_500);
+    fixture
+}
+
+/// Runs an epoch in which `colluders` have late lanes. If it is a `leaderless` one, each of them adds
+/// `request_count` requests, whose queues count against that protocol.
+fn run_loaded_epoch(
+    fixture: &mut Fixture,
+    colluders: &[usize],
+    request_count: u32,
+) -> EpochConfiguration {
+    let is_leaderless = fixture.get_configuration().protocol == ProtocolKind::Leaderless;
+    let request_count = request_count * u32::from(is_leaderless);
+    fixture.requests_per_s = 2_000 + 2 * u64::from(request_count) * colluders.len() as u64;
+    let mut input = fixture.create_input(|_, report| {
+        for &lane in colluders {
+            (report.round_lag_us[lane], report.vote_lag_us[lane]) = (140_000, 140_000);
+        }
+    });
+    colluders.iter().for_each(|&lane| input.lane_request_counts[lane] = request_count);
+    fixture.learner.decide(&input).configuration
+}
+
 #[test]
 fn members_that_load_only_leaderless_epochs_cannot_make_the_protocol_thrash() {
     for colluders in [&COLLUDERS[..1], &COLLUDERS] {
-        let mut fixture = Fixture::new(Policy::Learned, Network::Uniform { round_trip_ms: 60 });
-        fixture.requests_per_s = 2_000;
+        let mut fixture = create_narrow_fixture();
         let mut epochs = Vec::new();
         for _ in 0..1_000 {
-            let mut input = fixture.create_input(|_, report| {
-                for &lane in colluders {
-                    (report.round_lag_us[lane], report.vote_lag_us[lane]) = (140_000, 140_000);
-                }
-            });
-            let is_leaderless = fixture.get_configuration().protocol == ProtocolKind::Leaderless;
-            for &lane in colluders {
-                input.lane_request_counts[lane] = 3_000 * u32::from(is_leaderless);
-                input.request_count += 3_000 * u64::from(is_leaderless);
-            }
-            epochs.push(fixture.learner.decide(&input).configuration);
+            epochs.push(run_loaded_epoch(&mut fixture, colluders, 3_000));
             fixture.learner = decode(&encode(&fixture.learner)).unwrap();
         }
         let counts = [count_switches(&epochs[..100]), count_switches(&epochs)];
@@ -296,10 +310,9 @@ fn count_slow_leaderless_epochs(
     lane_request_count: u32,
     barred_protocols: &[ProtocolKind],
 ) -> usize {
-    let mut fixture = Fixture::new(Policy::Learned, Network::Uniform { round_trip_ms: 60 });
+    let mut fixture = create_narrow_fixture();
     fixture.barred_protocols = barred_protocols.to_vec();
-    fixture.requests_per_s = 2_000;
-    let (lane, mut slow_epoch_count) = (COLLUDERS[0], 0);
+    let mut slow_epoch_count = 0;
     for epoch in 0..1_000 {
         let is_leaderless = fixture.get_configuration().protocol == ProtocolKind::Leaderless;
         if is_leaderless && epoch >= 140 {
@@ -308,12 +321,7 @@ fn count_slow_leaderless_epochs(
         } else if slow_epoch_count > 0 {
             break;
         }
-        let mut input = fixture.create_input(|_, report| {
-            (report.round_lag_us[lane], report.vote_lag_us[lane]) = (140_000, 140_000);
-        });
-        input.lane_request_counts[lane] = lane_request_count * u32::from(is_leaderless);
-        input.request_count += u64::from(input.lane_request_counts[lane]);
-        fixture.learner.decide(&input);
+        run_loaded_epoch(&mut fixture, &COLLUDERS[..1], lane_request_count);
     }
     slow_epoch_count
 }
@@ -327,7 +335,7 @@ fn slow_leaderless_is_left_within_five_epochs() {
 #[test]
 fn slow_leaderless_is_left_within_five_epochs_after_one_member_has_caused_reversals() {
     let epoch_count = count_slow_leaderless_epochs(3_000, &[]);
-    assert!(epoch_count <= 5, "the dwell time keeps a slow protocol for {epoch_count} epochs");
+    assert!(epoch_count <= 5, "the token bucket keeps a slow protocol for {epoch_count} epochs");
 }
 
 /// Returns the protocols that have an arm that is not speculative.
@@ -345,7 +353,7 @@ fn slow_leaderless_is_left_within_five_epochs_for_a_speculative_protocol() {
 #[test]
 fn slow_leaderless_is_left_within_five_epochs_for_a_speculative_protocol_after_reversals() {
     let epoch_count = count_slow_leaderless_epochs(3_000, &list_non_speculative_protocols());
-    assert!(epoch_count <= 5, "the dwell time keeps a slow protocol for {epoch_count} epochs");
+    assert!(epoch_count <= 5, "the token bucket keeps a slow protocol for {epoch_count} epochs");
 }
 
 /// From epoch 50 on, `leaderless` adds 300 ms for all banks, and one member adds `request_count`
@@ -383,11 +391,10 @@ fn member_that_loads_only_trials_cannot_hide_a_slow_protocol() {
 
 /// The member stops its load in epoch 140, so the slowdown can begin at any time of the next stay.
 #[test]
-fn leaderless_that_slows_down_during_a_long_dwell_time_is_left_within_five_epochs() {
+fn leaderless_that_slows_down_while_the_token_bucket_is_empty_is_left_within_five_epochs() {
     for fast_epoch_count in [1, 5, 20, 60] {
-        let mut fixture = Fixture::new(Policy::Learned, Network::Uniform { round_trip_ms: 60 });
-        fixture.requests_per_s = 2_000;
-        let (lane, mut stay_epoch_count) = (COLLUDERS[0], 0);
+        let mut fixture = create_narrow_fixture();
+        let mut stay_epoch_count = 0;
         let mut protocols = Vec::new();
         for epoch in 0..600 {
             let protocol = fixture.get_configuration().protocol;
@@ -399,12 +406,7 @@ fn leaderless_that_slows_down_during_a_long_dwell_time_is_left_within_five_epoch
                 };
                 protocols.push(protocol);
             }
-            let mut input = fixture.create_input(|_, report| {
-                (report.round_lag_us[lane], report.vote_lag_us[lane]) = (140_000, 140_000);
-            });
-            input.lane_request_counts[lane] = 3_000 * u32::from(is_leaderless && epoch < 140);
-            input.request_count += u64::from(input.lane_request_counts[lane]);
-            fixture.learner.decide(&input);
+            run_loaded_epoch(&mut fixture, &COLLUDERS[..1], 3_000 * u32::from(epoch < 140));
         }
         let slow_epoch_count = protocols[..100]
             .iter()
@@ -438,8 +440,8 @@ fn slowdown_that_ends_during_its_trial_does_not_hide_the_next() {
     }
 }
 
-/// `leaderless` is the best protocol unless the colluders' inactive lanes carry requests. The load of
-/// those requests also calls for coded replication.
+/// `leaderless` is the best protocol unless the colluders saturate the links. Their load also calls
+/// for coded replication.
 #[test]
 fn members_whose_load_also_changes_the_replication_mode_cannot_make_the_protocol_thrash() {
     let mut fixture = Fixture::new(Policy::Learned, Network::Uniform { round_trip_ms: 60 });
@@ -447,7 +449,7 @@ fn members_whose_load_also_changes_the_replication_mode_cannot_make_the_protocol
     let mut epochs = Vec::new();
     for _ in 0..1_000 {
         let is_leaderless = fixture.get_configuration().protocol == ProtocolKind::Leaderless;
-        fixture.requests_per_s = if is_leaderless { 40_000 } else { 2_000 };
+        fixture.requests_per_s = if is_leaderless { 150_000 } else { 2_000 };
         let mut input = fixture.create_input(|_, report| {
             for lane in COLLUDERS {
                 (report.round_lag_us[lane], report.vote_lag_us[lane]) = (140_000, 140_000);

@@ -329,3 +329,23 @@ fn liars_that_join_another_slow_link_in_each_epoch_cannot_churn_leaders() {
     let replacement_count = replacements.count();
     assert!(replacement_count <= 14, "replacement_count is {replacement_count}");
 }
+
+#[test]
+fn interval_fits_the_uplink_whatever_colluders_report() {
+    for (policy, claim) in [(PBFT, 0), (PBFT, u16::MAX), (Policy::Learned, 0)] {
+        let mut fixture = Fixture::new(policy, NEAR);
+        fixture.requests_per_s = 0;
+        // The time for which one block occupies the uplink.
+        for (block_us, expected_us) in [(9_000, 27_000..90_000), (500, 9_000..10_000)] {
+            for epoch in 0..30 {
+                let interval_us = fixture.get_configuration().block_interval_us;
+                assert!(epoch < 4 || expected_us.contains(&interval_us), "{policy}: {interval_us}");
+                let permille = (1_000 * block_us / interval_us) as u16;
+                fixture.run_altered_epochs(1, |member, report| {
+                    report.egress_permille =
+                        if COLLUDERS.contains(&member) { claim } else { permille };
+                });
+            }
+        }
+    }
+}

@@ -15,7 +15,7 @@ use wulan_types::{
 use self::falsification::{Distortion, Falsification, Field, LinkClaim};
 use crate::scenario::FalsificationStrategy;
 
-/// The decisions that the search runs for each falsification. They cover a trial and its result.
+/// The decisions that the search runs for each falsification. They cover a residual and its comparison.
 const SEARCH_DEPTH: Epoch = 6;
 /// A new search starts in every epoch that is a multiple of this.
 const SEARCH_INTERVAL_EPOCHS: Epoch = 4;

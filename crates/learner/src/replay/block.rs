@@ -1,16 +1,14 @@
-//! Predicts each bank's latency from the link delays, by order statistics over quorums.
-//!
-//! It knows nothing of queues. Rewards supply the rest.
+//! Replays one block: for each step, when each member has the messages that it waits for.
 
 use wulan_types::{
-    DecisionInput, EpochConfiguration, Micros, ProtocolKind, ReplicaId, Report, TipMode,
-    get_fault_bound, get_quorum,
+    EpochConfiguration, Micros, ProtocolKind, ReplicaId, TipMode, get_fault_bound, get_quorum,
 };
 
+use super::jitter::{Jitter, Step};
 use crate::arm::Arm;
 use crate::conditions::Conditions;
 use crate::links::DelayMatrix;
-use crate::reports::{MAX_DELAY_US, ReportTable};
+use crate::reports::MAX_DELAY_US;
 use crate::statistics::select_rank;
 
 /// Decoding, verifying and signing in one protocol step.
@@ -20,14 +18,20 @@ const STEP_PROCESSING_US: u32 = 300;
 pub(crate) type Times = Vec<u32>;
 
 #[derive(Clone, Copy)]
-pub(crate) struct Model<'a> {
+pub(crate) struct Replay<'a> {
     pub conditions: &'a Conditions,
     pub delays: &'a DelayMatrix,
     /// How much later than its links explain each member votes.
     pub voter_delays_us: &'a [u32],
-    pub active_lanes: &'a [ReplicaId],
-    pub block_interval_us: u32,
-    pub fast_path_wait_us: u32,
+    active_lanes: &'a [ReplicaId],
+    fast_path_wait_us: u32,
+    jitter: Jitter,
+}
+
+/// Returns the tail of a request's wait for its batch, and under a leader also for a proposal.
+pub(super) fn predict_timer_wait(arm: Arm, interval_us: Micros) -> u32 {
+    let interval_us = interval_us.min(MAX_DELAY_US.into()) as u32;
+    if arm.is_leaderless() { interval_us } else { interval_us * 3 / 2 }
 }
 
 /// The first round of votes. Times are since the proposal, or without a leader since the sealing.
@@ -39,7 +43,28 @@ pub(crate) struct FirstRound {
     pub prepared_at: Times,
 }
 
-impl Model<'_> {
+impl<'a> Replay<'a> {
+    /// Creates a replay without jitter, over the links' upper bounds.
+    pub fn new(
+        conditions: &'a Conditions,
+        voter_delays_us: &'a [u32],
+        active_lanes: &'a [ReplicaId],
+        fast_path_wait_us: Micros,
+    ) -> Self {
+        Self {
+            conditions,
+            delays: &conditions.links.upper,
+            voter_delays_us,
+            active_lanes,
+            fast_path_wait_us: fast_path_wait_us.min(MAX_DELAY_US.into()) as u32,
+            jitter: Jitter::default(),
+        }
+    }
+
+    pub(super) fn add_jitter(self, jitter: Jitter) -> Self {
+        Self { jitter, ..self }
+    }
+
     pub fn use_lower_bounds(&self) -> Self {
         Self { delays: &self.conditions.links.lower, ..*self }
     }
@@ -75,10 +100,14 @@ impl Model<'_> {
         self.delays.get_row(sender).iter().map(|delay| sent_at + delay).collect()
     }
 
-    fn add_voting_time(&self, received_at: &[u32]) -> Times {
-        (received_at.iter().zip(self.voter_delays_us))
-            .map(|(received, delay)| received + self.get_step_time() + delay)
-            .collect()
+    fn add_voting_time(&self, step: Step, received_at: &[u32]) -> Times {
+        let compute_vote_time = |(voter, received): (usize, &u32)| {
+            received
+                + self.get_step_time()
+                + self.voter_delays_us[voter].saturating_sub(self.jitter.host_jitter_us)
+                + self.jitter.sample_delay(step, voter, self.get_size())
+        };
+        received_at.iter().enumerate().map(compute_vote_time).collect()
     }
 
     /// Returns the tail cost of loss for a step that needs all of `message_count` messages. Lossy
@@ -97,9 +126,13 @@ impl Model<'_> {
     /// Returns when each member holds a round of every active lane. A slow member seals its rounds
     /// early, so its delay affects only its own requests, as under a leader.
     fn predict_complete_rounds(&self) -> Times {
+        let lanes = self.active_lanes.iter().map(|&lane| usize::from(lane));
+        let batches = Vec::from_iter(
+            lanes.map(|lane| (lane, self.jitter.sample_delay(Step::Batch, lane, self.get_size()))),
+        );
         let compute_last_arrival = |voter: usize| {
-            let (lanes, delays) = (self.active_lanes.iter(), self.delays.get_row(voter));
-            lanes.map(|&lane| delays[usize::from(lane)]).max().unwrap_or(0)
+            let delays = self.delays.get_row(voter);
+            batches.iter().map(|&(lane, sent_at)| sent_at + delays[lane]).max().unwrap_or(0)
         };
         (0..self.get_size()).map(compute_last_arrival).collect()
     }
@@ -108,8 +141,8 @@ impl Model<'_> {
     pub fn predict_first_round(&self, arm: Arm, leader_order: &[ReplicaId]) -> FirstRound {
         let leader_order: Vec<_> = leader_order.iter().map(|&id| usize::from(id)).collect();
         let voted_at = match arm.is_leaderless() {
-            true => self.add_voting_time(&self.predict_complete_rounds()),
-            false => self.add_voting_time(self.delays.get_row(leader_order[0])),
+            true => self.add_voting_time(Step::Prepare, &self.predict_complete_rounds()),
+            false => self.add_voting_time(Step::Prepare, self.delays.get_row(leader_order[0])),
         };
         let prepared_at = self.gather_everywhere(&voted_at, get_quorum(self.get_size()));
         FirstRound { leader_order, voted_at, prepared_at }
@@ -118,13 +151,15 @@ impl Model<'_> {
     /// Returns when each member commits, after the proposal.
     fn predict_commits(&self, arm: Arm, round: &FirstRound) -> Times {
         let quorum = get_quorum(self.get_size());
-        let predict_two_rounds =
-            || self.gather_everywhere(&self.add_voting_time(&round.prepared_at), quorum);
+        let predict_two_rounds = || {
+            self.gather_everywhere(&self.add_voting_time(Step::Commit, &round.prepared_at), quorum)
+        };
         match arm.protocol {
             ProtocolKind::Pbft | ProtocolKind::Prime => predict_two_rounds(),
             ProtocolKind::Zyzzyva | ProtocolKind::Leaderless => {
                 let wait = if arm.waits_for_fast_path { self.fast_path_wait_us } else { 0 };
-                let penalty = self.compute_loss_penalty(self.get_size());
+                let sender_count = if arm.is_leaderless() { self.active_lanes.len() } else { 1 };
+                let penalty = self.compute_loss_penalty(sender_count * self.get_size());
                 let fast_commits = self.gather_everywhere(&round.voted_at, self.get_size());
                 (fast_commits.iter().zip(predict_two_rounds()))
                     .map(|(fast, slow)| (fast + penalty).min(slow + wait))
@@ -135,7 +170,7 @@ impl Model<'_> {
             ProtocolKind::HotStuff2 => {
                 // A batch waits up to one round for a proposal, and commits two rounds after it.
                 let leader = self.find_worst_rotating_member(round);
-                let voted_at = self.add_voting_time(self.delays.get_row(leader));
+                let voted_at = self.add_voting_time(Step::Prepare, self.delays.get_row(leader));
                 let round_time = self.gather_at(&voted_at, leader, quorum) + self.get_step_time();
                 self.broadcast_from(leader, 3 * round_time + self.compute_loss_penalty(3))
             }
@@ -155,7 +190,8 @@ impl Model<'_> {
         let fast_at =
             self.gather_at(&round.voted_at, collector, size) + self.compute_loss_penalty(2 * size);
         let prepared_at = round.prepared_at[collector] + self.get_step_time();
-        let voted_at = self.add_voting_time(&self.broadcast_from(collector, prepared_at));
+        let voted_at =
+            self.add_voting_time(Step::Commit, &self.broadcast_from(collector, prepared_at));
         let slow_at = self.gather_at(&voted_at, collector, get_quorum(size));
         let sent_at = fast_at.min(slow_at + self.fast_path_wait_us) + self.get_step_time();
         self.broadcast_from(collector, sent_at)
@@ -172,90 +208,46 @@ impl Model<'_> {
             let penalty = self.compute_loss_penalty(quorum * quorum);
             (0..self.get_size()).map(|receiver| compute_last_arrival(receiver) + penalty).collect()
         };
-        gather_active(&self.add_voting_time(&gather_active(&round.voted_at)))
+        gather_active(&self.add_voting_time(Step::Commit, &gather_active(&round.voted_at)))
     }
 
-    /// Returns how long after its sealing `receiver` has a quorum of acks for a batch of `lane`.
-    pub fn predict_certification(&self, lane: usize, receiver: usize) -> u32 {
-        self.gather_at(self.delays.get_row(lane), receiver, get_quorum(self.get_size()))
-    }
-
-    /// Returns how long after its sealing `leader` may propose a batch of `lane`.
-    pub fn predict_availability(&self, tip_mode: TipMode, lane: usize, leader: usize) -> u32 {
-        match tip_mode {
-            TipMode::Optimistic => self.delays.get_row(lane)[leader],
-            TipMode::Certified => self.predict_certification(lane, leader) + STEP_PROCESSING_US,
-        }
-    }
-
-    /// Returns each bank's tail latency from the sealing of a batch to its block's certificate.
-    pub fn predict_latencies(&self, arm: Arm, round: &FirstRound) -> Times {
-        let committed_at = self.predict_commits(arm, round);
+    /// Returns each bank's time from the sealing of a batch to its block's certificate, without
+    /// early receipts and with them.
+    pub(super) fn predict_latencies(&self, arm: Arm, leader_order: &[ReplicaId]) -> [Times; 2] {
+        let round = self.predict_first_round(arm, leader_order);
+        let committed_at = self.predict_commits(arm, &round);
         let signed_at = self.gather_everywhere(&committed_at, get_fault_bound(self.get_size()) + 1);
-        // The owner, each voter twice and the signers each sync once.
-        let shared_us = 4 * self.get_step_time();
-        (0..self.get_size())
-            .map(|bank| {
-                let ordered_at = self.predict_inclusion(arm, bank, round.leader_order[0]);
-                ordered_at + committed_at[bank].max(signed_at[bank]) + shared_us
-            })
-            .collect()
+        let latencies = (0..self.get_size()).map(|bank| {
+            // The owner, each voter twice and the signers each sync once.
+            let early_us = self.predict_inclusion(arm, bank, round.leader_order[0])
+                + committed_at[bank]
+                + 4 * self.get_step_time();
+            (early_us + signed_at[bank].saturating_sub(committed_at[bank]), early_us)
+        });
+        latencies.collect::<(Times, Times)>().into()
     }
 
-    /// Returns how long a request in `lane` waits for a proposal or a round.
+    /// Returns how long a batch of `lane` takes to enter a proposal or a round.
     fn predict_inclusion(&self, arm: Arm, lane: usize, leader: usize) -> u32 {
-        if !arm.is_leaderless() {
-            self.predict_availability(arm.tip_mode, lane, leader)
-                + self.get_step_time()
-                + self.block_interval_us
-        } else if self.active_lanes.contains(&(lane as ReplicaId)) {
-            self.block_interval_us
-        } else {
-            self.delays.compute_quorum_round_trip(lane) + 2 * self.block_interval_us
+        if arm.is_leaderless() {
+            let is_forwarded = !self.active_lanes.contains(&(lane as ReplicaId));
+            let forward_us = self.delays.compute_quorum_round_trip(lane) / 2 + self.jitter.batch_us;
+            return if is_forwarded { forward_us + self.get_step_time() } else { 0 };
         }
-    }
-
-    /// Returns the latency of the worst live bank. Inactive lanes count only if they show in p99.
-    pub fn predict_worst_latency(&self, arm: Arm, round: &FirstRound) -> u32 {
-        let request_counts = &self.conditions.lane_request_counts;
-        let active_counts = self.active_lanes.iter().map(|&lane| request_counts[usize::from(lane)]);
-        let counts_all_lanes = !arm.is_leaderless()
-            || 100 * active_counts.sum::<u64>() < 99 * request_counts.iter().sum::<u64>() + 100;
-        let is_counted = |&(lane, _): &(ReplicaId, u32)| {
-            self.conditions.is_live[usize::from(lane)]
-                && (counts_all_lanes || self.active_lanes.contains(&lane))
+        let delays = self.delays.get_row(lane);
+        let available_at = match arm.tip_mode {
+            TipMode::Optimistic => delays[leader],
+            TipMode::Certified => self.gather_at(delays, leader, get_quorum(self.get_size())),
         };
-        let latencies = (0..).zip(self.predict_latencies(arm, round)).filter(is_counted);
-        latencies.map(|(_, latency)| latency).max().unwrap_or(MAX_DELAY_US)
+        available_at + self.get_step_time() + self.jitter.batch_us
     }
-}
 
-/// Returns the model's latency of the worst bank under `configuration`, without queueing, given one
-/// report for each member. Returns `None` without a quorum of reports, or if the sizes differ.
-pub fn predict_latency(reports: &[Report], configuration: &EpochConfiguration) -> Option<Micros> {
-    let replica_count = reports.len();
-    let EpochConfiguration { leader_order, active_lanes, .. } = configuration;
-    let is_valid = (wulan_types::MIN_REPLICAS..=wulan_types::MAX_REPLICAS).contains(&replica_count)
-        && leader_order.len() == replica_count
-        && leader_order
-            .iter()
-            .chain(active_lanes)
-            .all(|&member| usize::from(member) < replica_count);
-    if !is_valid {
-        return None;
+    /// Returns each bank's latency under `configuration`, from a request's arrival to its receipt.
+    pub fn replay_configuration(&self, configuration: &EpochConfiguration) -> Times {
+        let arm = Arm::from_configuration(configuration);
+        let timer_us = predict_timer_wait(arm, configuration.block_interval_us);
+        let latencies = self.predict_latencies(arm, &configuration.leader_order);
+        let latencies = &latencies[usize::from(configuration.uses_early_receipts())];
+        latencies.iter().map(|latency_us| latency_us + timer_us).collect()
     }
-    let conditions =
-        Conditions::from_reports(&ReportTable::from_reports(reports), &DecisionInput::default())?;
-    let clip_duration = |duration: Micros| duration.min(MAX_DELAY_US.into()) as u32;
-    let no_delays = vec![0; replica_count];
-    let model = Model {
-        conditions: &conditions,
-        delays: &conditions.links.upper,
-        voter_delays_us: &no_delays,
-        active_lanes,
-        block_interval_us: clip_duration(configuration.block_interval_us),
-        fast_path_wait_us: clip_duration(configuration.fast_path_wait_us),
-    };
-    let arm = Arm::from_configuration(configuration);
-    Some(model.predict_worst_latency(arm, &model.predict_first_round(arm, leader_order)).into())
 }
