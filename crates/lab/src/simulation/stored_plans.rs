@@ -39,11 +39,21 @@ fn refresh_plan(path: &Path) -> Result<()> {
         .find_map(|chunk| chunk.par_iter().find_map_first(run_candidate))
         .with_context(|| format!("no seed reaches {:?}", stored.required_marks))?;
     if offset > 0 {
+        keep_replaced_plan(path, stored.seed)?;
         plan.write_file(path)?;
         println!("replaced {} with seed {}", path.display(), plan.seed);
     }
     ensure!(check.passed, "seed {} fails: {}", plan.seed, check.violations.join("; "));
     Ok(())
+}
+
+/// Copies the plan to `replaced_plans` beside its directory, so that its faults are still run.
+fn keep_replaced_plan(path: &Path, seed: u64) -> Result<()> {
+    let directory = path.with_file_name("../replaced_plans");
+    let name = format!("{}-{seed}.json", path.file_stem().unwrap_or_default().display());
+    let result = std::fs::create_dir_all(&directory)
+        .and_then(|()| std::fs::copy(path, directory.join(name)));
+    result.map(drop).with_context(|| format!("cannot write to {}", directory.display()))
 }
 
 fn create_candidate(stored: &Plan, offset: u64) -> Plan {
