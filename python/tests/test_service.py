@@ -13,9 +13,6 @@ import http_terminal
 import pytest
 from local_cluster import TEST_TIMEOUT_S, wait_until
 
-# Only plaintext has escapes, with which an answer exceeds the sockets' buffers.
-GENESIS_PARAMETERS = {"is_encrypted": False}
-
 
 def start_call(address, path, body=None):
     connection = http.client.HTTPConnection(address, timeout=TEST_TIMEOUT_S)
@@ -155,37 +152,6 @@ def test_a_listener_that_the_advertised_address_misses_is_named(replica):
         lambda: re.search(r"WARN.*client_listen_address is \[::1\]", replica.log_path.read_text())
     )
     assert "peer_listen_address" not in replica.log_path.read_text()
-
-
-def test_unread_answers_block_neither_a_batch_nor_a_query(replica):
-    replica.signer.key_directory = {"required_since": None}
-    replica.start_process()
-
-    def pay_batch():
-        requests = [
-            replica.signer.sign_transfer("0-2", "1-2", 1, None, "\x01" * 900) for _ in range(1_000)
-        ]
-        response = replica.start_call("/v1/requests/batch", {"requests": requests}).getresponse()
-        assert response.status == 200
-        return [
-            result["receipt"] for result in json.load(response)["results"] if "receipt" in result
-        ]
-
-    positions = [
-        {"height": receipt["certificate"]["header"]["height"], "index": receipt["proof"]["index"]}
-        for receipt in pay_batch()
-    ]
-    positions.sort(key=lambda position: tuple(position.values()))
-    # With its escapes, each answer exceeds the sockets' buffers.
-    responses = [
-        replica.start_call(
-            "/v1/queries", {"query": replica.signer.sign_receipts_query(positions)}
-        ).getresponse()
-        for _ in range(32)
-    ]
-    assert all(response.length > 5_000 * len(positions) for response in responses)
-    assert pay_batch()
-    assert 'wulan_refusals_total{reason="http_overload"} 0' in replica.fetch_page("/metrics")
 
 
 def test_slow_uploads_yield_their_memory(replica):

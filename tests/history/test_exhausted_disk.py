@@ -83,12 +83,19 @@ def test_cluster_whose_disks_are_all_full_resumes_by_pruning(tmp_path, remedy):
         # A full replica deletes old logs and may regain space, and an idle one reports no stall.
         def have_blocks_stopped():
             height = cluster.get_status(0)["certified_height"]
-            return all(
-                fill_disks() and cluster.get_status(0)["certified_height"] == height
-                for _ in range(25)
+            transfer = ("transfer", "--from", "0-1", "--to", "1-1", "--amount", 1, "--timeout", 1)
+            return (
+                fill_disks()
+                and cluster.run_command(0, *transfer).returncode in (4, 5)
+                and all(
+                    fill_disks() and cluster.get_status(0)["certified_height"] == height
+                    for _ in range(25)
+                )
             )
 
-        cluster.wait_until("all disks are full, and no block came for 5 s", have_blocks_stopped)
+        cluster.wait_until(
+            "full disks have ordered no block for 5 s after a request", have_blocks_stopped
+        )
         if remedy == "proposal":
             cluster.start_pruning("--waive-archives")
         else:
