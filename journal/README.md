@@ -166,3 +166,4 @@ time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs) has
 - [One rule for reruns of a payment file](payment-file-reruns.md)
 
 [Two prototypes that are not in the product](unfinished-prototypes.md) have their results and commits on one page.
+- [Release 0.5.0 on separate hosts](hosts-0.5.0.md)
