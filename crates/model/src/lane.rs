@@ -1,6 +1,7 @@
 //! One batch under `full` replication at n = 4: its copies, its acks and their retraction.
 //!
-//! Any replica may receive the batch at any time, which covers every owner.
+//! Any replica may receive the batch at any time, which covers every owner. A tag that waits for its
+//! digest is a delayed ack, since its author is checked when it is counted.
 
 use std::sync::Arc;
 
@@ -34,6 +35,11 @@ pub enum Action {
     },
     DeliverForgedAck {
         author: Author,
+        to: ReplicaId,
+    },
+    /// The tag of a valid fork, which a correct replica has acked, matches the batch.
+    DeliverCollidingTag {
+        from: ReplicaId,
         to: ReplicaId,
     },
     Restart {
@@ -153,13 +159,32 @@ impl LaneModel {
         authors.flatten()
     }
 
+    /// Returns whether the attacker can predict the keys of the tags for the correct replica `to`.
+    fn knows_tag_keys(&self, state: &State, to: ReplicaId) -> bool {
+        match self.defect {
+            Some(Defect::UnkeyedTags) => true,
+            Some(Defect::StaticTagKeys) => {
+                state.membership.get_compromised_authors().iter().any(|author| author.member == to)
+            }
+            _ => false,
+        }
+    }
+
+    /// Returns whether `id` learns the digest that resolves tags: from the batch, or by asking f + 1 ackers.
+    fn learns_digest(&self, state: &State, id: ReplicaId) -> bool {
+        let acker_count = state.membership.list_correct().filter(|&id| state.is_acked(id)).count();
+        state.get_replica(id).has_batch
+            || (self.defect != Some(Defect::NoDigestRequest)
+                && acker_count >= Threshold::BatchValidity.get_size(REPLICA_COUNT))
+    }
+
     /// Returns the state in which repeated acks and fetches end, if the faulty member stays unresponsive.
     fn run_stable_network(&self, mut state: State) -> State {
         let pairs = state.membership.list_correct().permutations(2).collect_vec();
         loop {
             let previous_replicas = state.replicas.clone();
             for (from, to) in pairs.iter().map(|pair| (pair[0], pair[1])) {
-                if state.is_acked(from) {
+                if state.is_acked(from) && self.learns_digest(&state, to) {
                     state.deliver_ack(from, to);
                 }
                 if state.get_replica(from).has_batch
@@ -213,6 +238,10 @@ impl Model for LaneModel {
                 .extend(ackers.filter(|&id| id != to).map(|from| Action::DeliverAck { from, to }));
             let authors = self.list_forged_authors(state, to);
             actions.extend(authors.map(|author| Action::DeliverForgedAck { author, to }));
+            if self.knows_tag_keys(state, to) {
+                let peers = membership.list_correct().filter(|&id| id != to);
+                actions.extend(peers.map(|from| Action::DeliverCollidingTag { from, to }));
+            }
             actions.push(Action::Restart { replica: to });
         }
         let voters = membership.list_correct().filter(|&id| state.is_acked(id));
@@ -226,7 +255,9 @@ impl Model for LaneModel {
         let mut state = previous.clone();
         match action {
             Action::StoreBatch { replica } => state.store_batch(replica),
-            Action::DeliverAck { from, to } => state.deliver_ack(from, to),
+            Action::DeliverAck { from, to } | Action::DeliverCollidingTag { from, to } => {
+                state.deliver_ack(from, to)
+            }
             Action::DeliverForgedAck { author, to } => state.record_ack(author, to),
             Action::Restart { replica: id } => {
                 let replica = &mut state.replicas[usize::from(id)];

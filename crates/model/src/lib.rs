@@ -17,6 +17,12 @@ pub enum Defect {
     BufferedDecisionClaims,
     /// Version 2: until its link closes, any key's ack counts if it claims a high enough incarnation.
     UntaggedAcks,
+    /// An ack's tag has no key, so an owner can give two forks the same tag.
+    UnkeyedTags,
+    /// A link keeps its tag key, which the attacker has learned while the receiver was faulty.
+    StaticTagKeys,
+    /// A replica never asks for the digest behind tags that it cannot resolve.
+    NoDigestRequest,
 
     /// A rejoin also repairs a member that has sent acks for its next incarnation.
     PredictableIncarnation,

@@ -1,5 +1,5 @@
 use wulan_model::Defect;
-use wulan_model::lane::{LaneModel, VALIDITY};
+use wulan_model::lane::{LaneModel, PROGRESS, VALIDITY};
 
 use crate::{CheckedModel, LARGE_THREAD_COUNT};
 
@@ -33,4 +33,15 @@ fn delayed_ack_for_a_predictable_incarnation_commits_a_forged_batch() {
 #[test]
 fn repair_must_wait_for_every_correct_replica() {
     create_model(Defect::RepairEndsBeforeExecution).assert_violation(VALIDITY);
+}
+
+#[test]
+fn tags_need_keys_that_are_secret_and_fresh() {
+    create_model(Defect::UnkeyedTags).assert_violation(VALIDITY);
+    create_model(Defect::StaticTagKeys).assert_violation(VALIDITY);
+}
+
+#[test]
+fn tags_of_a_withheld_batch_halt_the_ledger_without_digest_requests() {
+    create_model(Defect::NoDigestRequest).assert_violation(PROGRESS);
 }
