@@ -37,6 +37,7 @@ time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs) has
 - [One admission controller](admission.md)
 - [Forwarding by lag](forwarding.md)
 - [Max-min fair grants for forwards](forward-grants.md)
+- [Fewer bytes in batches and acks](batch-bytes.md)
 - [Lane credit, and why a burst and an outage were slow](lane-credit.md)
 - [Flow control, forwarding and fetching](lane-flow-control.md)
 - [Who verifies a batch, and how acks travel](lane-verification.md)

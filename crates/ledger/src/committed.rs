@@ -80,6 +80,24 @@ impl<'a> CommittedView<'a> {
         }
     }
 
+    /// Returns the row of `key` in the table of [`Self::share_keys`], or an uncommitted row beyond it.
+    pub fn find_key_row(&self, key: &wulan_types::PublicKey) -> Option<u32> {
+        Some(self.state.keys.find_row(key)?.0)
+    }
+
+    /// Returns the number of committed keys and their table, unless that number is `known_count`.
+    pub fn share_keys(&self, known_count: u32) -> Option<(u32, wulan_types::KeyTable)> {
+        let row_count =
+            Some(self.state.keys.get_row_count()).filter(|&count| count != known_count)?;
+        let is_addition =
+            |undo: &&Undo| matches!(undo, Undo::Key(change) if change.previous_value.is_none());
+        let key_count = row_count - self.iterate_changes().filter(is_addition).count() as u32;
+        let rows = self.state.keys.share_rows();
+        let find_key = move |row| (row < key_count).then(|| rows.get_key(row));
+        (key_count != known_count)
+            .then(|| (key_count, wulan_types::KeyTable(std::sync::Arc::new(find_key))))
+    }
+
     pub fn get_currency(&self) -> Option<wulan_types::Currency> {
         self.totals.currency
     }

@@ -13,6 +13,10 @@ pub(crate) struct Rows<K, V> {
 }
 
 impl<K: Copy + Default, V: Copy + Default> Rows<K, V> {
+    pub fn get_key(&self, row: u32) -> K {
+        self.array.get_element(row as usize).0
+    }
+
     pub fn iterate_rows(&self) -> impl Iterator<Item = (K, V)> {
         (0..self.row_count as usize).map(|row| self.array.get_element(row))
     }

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use wulan_types::{Batch, BatchId, ReplicaId};
+use wulan_types::{Batch, BatchId, ReplicaId, ReplicaSet};
 
 /// Work that the driver runs on another thread.
 #[derive(Debug, Clone)]
 pub enum CodingTask {
     /// Creates each member's shard form from the full form of an own batch.
-    Encode { batch: Arc<Batch>, replica_count: usize },
+    Encode { batch: Arc<Batch>, verifiers: ReplicaSet },
     /// Decodes the share of `member` from other members' shard forms of the batch `id`.
     Recover { id: BatchId, forms: Vec<Arc<Batch>>, member: ReplicaId },
 }
@@ -32,10 +32,8 @@ impl CodingTask {
 
     pub fn run_task(self) -> CodingResult {
         match self {
-            Self::Encode { batch, replica_count } => {
-                let members = 0..replica_count as ReplicaId;
-                let forms: Vec<_> = members.map(|member| batch.get_assigned_form(member)).collect();
-                let forms = batch.create_forms(&forms).into_iter().flatten().map(Arc::new);
+            Self::Encode { batch, verifiers } => {
+                let forms = batch.create_shares(verifiers).into_iter().flatten().map(Arc::new);
                 CodingResult::Encoded { id: batch.id, forms: forms.collect() }
             }
             Self::Recover { id, forms, member } => {

@@ -47,6 +47,9 @@ pub struct MempoolConfig {
     pub egress_share_percent: u64,
     /// The initial egress below which a replica forwards nothing. Each replica then learns its own.
     pub min_egress_bytes_per_s: u64,
+    /// The links' utilisation from which only a coded batch's verifiers get its signatures whole, as they
+    /// also do while CPU time is scarce. That delays its certification. 0 applies it to every batch.
+    pub thin_form_permille: u16,
     /// What this replica serves to each fetching peer. All peers together get three times as much.
     pub fetch_bytes_per_s: u64,
     /// How long executed batches stay available to fetches.
@@ -69,6 +72,7 @@ impl Default for MempoolConfig {
             is_forwarding_enabled: true,
             egress_share_percent: 110,
             min_egress_bytes_per_s: 50_000_000,
+            thin_form_permille: 600,
             fetch_bytes_per_s: 12_000_000,
             retention_us: 3 * SECOND,
             retention_bytes: 256 * MEBIBYTE,

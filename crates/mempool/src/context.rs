@@ -7,7 +7,7 @@ use wulan_types::{
     Threshold, Tip,
 };
 
-use crate::ack_queue::AckQueue;
+use crate::acks::AckQueue;
 use crate::config::Limits;
 use crate::rate::{ProgressClock, update_average};
 use crate::replication::ReplicationSelector;
@@ -17,6 +17,10 @@ use crate::{MempoolConfig, Message, Output};
 /// Bounds the effect of one pause of the host.
 const MAX_EGRESS_DELAY_SAMPLE: Micros = 100 * MILLISECOND;
 const EXHAUSTED_CPU_PERMILLE: u16 = 970;
+/// Thin forms lower the load that starts them, so they outlast it.
+const THIN_FORM_DURATION: Micros = 2_000 * MILLISECOND;
+/// In a smaller batch, the path of the signatures' shard takes most of the saving.
+const MIN_THIN_REQUEST_COUNT: usize = 6;
 
 pub struct Context {
     /// The latest time that the driver has passed in.
@@ -41,6 +45,8 @@ pub struct Context {
     pub progress: ProgressClock,
     /// The mean of [`Environment::egress_permille`] over about 0.4 s.
     mean_egress_permille: u64,
+    /// Until then the own shard forms are thin.
+    thin_until: Micros,
     /// The mean of [`Environment::egress_queue_us`] over about 1.6 s.
     mean_egress_delay: Micros,
     /// Held batches that have become weakly certified since the previous poll.
@@ -67,6 +73,7 @@ impl Context {
             replication: ReplicationSelector::default(),
             leader: None,
             mean_egress_permille: 0,
+            thin_until: 0,
             mean_egress_delay: 0,
             has_optimistic_leader: false,
             weakly_certified_batches: Vec::new(),
@@ -88,6 +95,21 @@ impl Context {
         update_average(&mut self.mean_egress_permille, environment.egress_permille.into());
         let delay = environment.egress_queue_us.min(MAX_EGRESS_DELAY_SAMPLE);
         self.mean_egress_delay = (31 * self.mean_egress_delay + delay) / 32;
+        if self.timing.is_cpu_scarce()
+            || self.mean_egress_permille >= self.config.thin_form_permille.into()
+        {
+            self.thin_until = self.now + THIN_FORM_DURATION;
+        }
+    }
+
+    /// Returns whether an own coded batch of `request_count` requests should have thin forms.
+    pub fn should_code_signatures(&self, request_count: usize) -> bool {
+        // The owner, f + 2 verifiers and a leader get the signatures anyway.
+        let has_thin_members =
+            self.get_replica_count() > self.keyring.committee.get_fault_bound() + 4;
+        has_thin_members
+            && (self.config.thin_form_permille == 0
+                || (self.now < self.thin_until && request_count >= MIN_THIN_REQUEST_COUNT))
     }
 
     pub fn get_egress_delay_ms(&self) -> u8 {

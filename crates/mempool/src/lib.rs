@@ -4,7 +4,7 @@
 //! [`Mempool`] does no I/O. Its driver feeds it events, calls [`Mempool::poll`] at the end of each
 //! iteration, and carries out the [`Output`]s.
 
-mod ack_queue;
+mod acks;
 mod coding;
 mod config;
 mod context;
@@ -25,6 +25,7 @@ use std::sync::Arc;
 
 use wulan_types::{Batch, Evidence, Observation, Recipients, ReplicaId, Request, Tip};
 
+pub use acks::TaggedAcks;
 pub use coding::{CodingResult, CodingTask};
 pub use config::MempoolConfig;
 pub use mempool::Mempool;

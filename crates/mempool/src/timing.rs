@@ -3,7 +3,7 @@
 use wulan_types::{Environment, LinkLoad, MILLISECOND, Micros, ReplicaId, SECOND};
 
 use crate::MempoolConfig;
-use crate::ack_queue::DEFERRED_ACK_DELAY;
+use crate::acks::DEFERRED_ACK_DELAY;
 use crate::propagation::PropagationEstimate;
 use crate::rate::update_average;
 

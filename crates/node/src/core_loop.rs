@@ -98,6 +98,7 @@ impl Outputs {
                     self.recorder.record_block(certified.block.clone(), get_unix_time());
                 }
                 Action::SetAdmission(state) => self.sessions.set_admission(state),
+                Action::SetKeyTable(table) => *self.peers.key_table.write() = table,
                 Action::SetCommittee(committee) => self.verifier.set_committee(committee),
                 Action::SetKeyHistory(history) => self.key_changes.store_history(&history),
                 Action::SetRoster(roster) => {

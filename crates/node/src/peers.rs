@@ -19,12 +19,15 @@ use crate::inbox::Inbox;
 use crate::upgrade::UpgradeInbox;
 use crate::violators::Violators;
 
+type SharedKeyTable = Arc<parking_lot::RwLock<wulan_types::KeyTable>>;
+
 /// Runs on the network's threads, which thereby do all decoding and hashing of payloads.
 pub(crate) struct Decoder {
     pub inbox: Arc<Inbox>,
     pub counters: Arc<Counters>,
     pub violators: Arc<Violators>,
     pub upgrade_inbox: Arc<UpgradeInbox>,
+    pub key_table: SharedKeyTable,
     pub clock: Clock,
 }
 
@@ -42,7 +45,8 @@ impl Receiver for Decoder {
             return self.upgrade_inbox.handle_message(from, key_generation, frame);
         }
         let byte_count = frame.len();
-        match PeerMessage::decode(frame) {
+        let key_table = self.key_table.read().clone();
+        match PeerMessage::decode(frame, &key_table) {
             Ok(message) => {
                 self.push_event(from, Event::Peer { from, key_generation, message }, byte_count)
             }
@@ -70,16 +74,17 @@ impl Receiver for Decoder {
 #[derive(Clone)]
 pub(crate) struct Peers {
     pub network: Network,
+    pub key_table: SharedKeyTable,
     roster: Arc<RwLock<Arc<Roster>>>,
     counters: Arc<Counters>,
 }
 
 impl Peers {
     pub fn start_network(home: &Home, decoder: Decoder) -> Result<Self> {
-        let counters = decoder.counters.clone();
+        let (counters, key_table) = (decoder.counters.clone(), decoder.key_table.clone());
         let roster =
             Arc::new(RwLock::new(Roster::new(home.node_id, &home.key_history, None).into()));
-        Ok(Self { network: start_links(home, Arc::new(decoder))?, counters, roster })
+        Ok(Self { network: start_links(home, Arc::new(decoder))?, key_table, counters, roster })
     }
 
     pub fn get_roster(&self) -> Arc<Roster> {

@@ -98,6 +98,8 @@ pub enum Action {
     Certified(Arc<CertifiedBlock>),
     /// The driver verifies the batches of later actions with these keys.
     SetCommittee(Arc<wulan_types::Committee>),
+    /// Replaces the argument of [`PeerMessage::decode`], before any later message is sent.
+    SetKeyTable(wulan_types::KeyTable),
     /// The driver stores the changes durably before any later action.
     SetKeyHistory(Arc<wulan_types::KeyHistory>),
     /// The driver moves the links, and resolves the recipients of later messages with it.

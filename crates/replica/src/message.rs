@@ -19,7 +19,7 @@ use crate::ReplicaState;
 #[strum_discriminants(name(PeerMessageKind), derive(strum::EnumIter))]
 pub enum PeerMessage {
     /// Stays the first variant, which [`PeerMessage::decode`] parses without a copy.
-    Batch(Arc<Batch>),
+    Batch(#[borsh(serialize_with = "Batch::serialize_indexed")] Arc<Batch>),
     Mempool(wulan_mempool::Message),
     Consensus {
         epoch: Epoch,
@@ -68,16 +68,16 @@ pub enum PeerMessage {
 
 impl PeerMessage {
     /// Decodes a message. This hashes payloads, so it belongs off the core thread.
-    pub fn decode(frame: Bytes) -> Result<Self, DecodeError> {
+    pub fn decode(frame: Bytes, keys: &wulan_types::KeyTable) -> Result<Self, DecodeError> {
         match get_leading_variant(&frame) {
-            Some(batch) => Ok(Self::Batch(Arc::new(Batch::decode(batch)?))),
+            Some(batch) => Ok(Self::Batch(Arc::new(Batch::decode_indexed(batch, keys)?))),
             None => decode(&frame),
         }
     }
 
     /// Returns the label under which metrics count this message of `sender` to `recipient`.
     pub fn get_traffic_class(&self, sender: ReplicaId, recipient: ReplicaId) -> &'static str {
-        use wulan_mempool::Message::{Acks, Forward};
+        use wulan_mempool::Message::{Acks, Forward, PartyCopies};
         match self {
             Self::Batch(batch)
                 if !batch.get_assigned_form(recipient).contains_form(batch.get_form()) =>
@@ -88,6 +88,7 @@ impl PeerMessage {
             Self::Batch(_) => "own_batches",
             Self::Mempool(Acks { .. }) => "acks",
             Self::Mempool(Forward { .. }) => "forwards",
+            Self::Mempool(PartyCopies { .. }) => "payloads",
             Self::Consensus { .. } | Self::HeaderSignature(_) | Self::EarlyReceipt(_) => {
                 "consensus"
             }
@@ -128,6 +129,8 @@ pub struct Progress {
     pub snapshot_height: Height,
     pub watermark: Height,
     pub key_change_count: u32,
+    /// The rows of the ledger's keys that the sender can decode in a batch.
+    pub key_count: u32,
     /// The recent utilisation of the sender's cores or links.
     pub load_permille: u16,
     /// The interval of its tick.

@@ -1,15 +1,9 @@
 //! Batches: the links of a lane's hash chain.
-//!
-//! ```text
-//! packed = signed header | 0x80 | form | controls | records
-//! plain  = signed header | form, if the header is partial | controls | requests
-//! ```
-//!
-//! A batch with requests is written packed. Releases 0.1.0 and 0.2.0 stored plain ones, where a
-//! request is its length and its bytes, or a [`CompactRequest`]. No digest depends on the layout.
 
 mod decoding;
 mod forms;
+mod layout;
+mod signatures;
 
 use std::sync::Arc;
 
@@ -17,14 +11,18 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use self::layout::KeyTable;
+use self::layout::{Sections, SignatureColumn};
+use self::signatures::SignatureTree;
 use crate::coding::TreeCache;
 use crate::encoding::implement_borsh_as_bytes;
-use crate::packed_request::RecordWriter;
+use crate::request::SIGNATURE_BYTES;
+
 use crate::request_record::RequestRecord;
 use crate::{
-    BatchHeader, Committee, CompactRequest, Control, Digest, Hasher, Keyring, Micros,
-    PartialReplication, ReplicaId, ReplicaSet, Request, ShardCode, SignatureCheck, Signed, Tip,
-    encode, encode_into, hash_bytes, hash_value,
+    BatchHeader, Committee, CompactRequest, Control, Digest, Keyring, Micros, PartialReplication,
+    ReplicaId, ReplicaSet, Request, ShardCode, SignatureCheck, Signed, Tip, encode, encode_into,
+    hash_bytes, hash_value,
 };
 
 /// The largest encoded batch.
@@ -33,9 +31,6 @@ pub const MAX_BATCH_BYTES: usize = 1024 * 1024;
 pub const MAX_BATCH_CONTROLS: usize = 4;
 /// The [`CompactRequest`] of a transfer with a nonce and without a reference.
 pub const COMPACT_TRANSFER_BYTES: usize = 101;
-
-/// Follows the header of a packed batch. In a plain one, that byte is a form or a control count.
-const PACKED_MARKER: u8 = 0x80;
 
 /// Names one batch. The digest covers the header and its signature.
 #[derive(
@@ -93,9 +88,14 @@ pub struct Batch {
     /// Shared by all forms that are created from this one.
     pub requests: Arc<[CompactRequest]>,
     form: BatchForm,
-    is_packed: bool,
     bytes: Bytes,
-    requests_offset: usize,
+    sections: Sections,
+    /// The terminals' signatures, or nothing in a compact or thin form.
+    signatures: Bytes,
+    /// The cluster and the code that the requests name, unless they differ or this is unknown.
+    request_domain: Option<(Digest, Option<ShardCode>)>,
+    /// See [`Self::with_terminal_rows`].
+    terminal_rows: Option<Bytes>,
     full_length: usize,
     /// Of the requests, if this replica has sealed the batch and it is coded.
     trees: Arc<[TreeCache]>,
@@ -125,18 +125,37 @@ impl std::fmt::Debug for Batch {
     }
 }
 
-// Request digests stand in for their bytes, so that a payload is hashed once.
+/// With a `signature_code`, the digest covers only the signatures, and `compact_digest` the rest.
 fn hash_payload(
+    signature_code: Option<ShardCode>,
     controls: &[Control],
     requests: &[CompactRequest],
-    records: &[RequestRecord],
+    signatures: &[u8],
 ) -> Digest {
-    let mut hasher = Hasher::new("payload");
-    hasher.add_value(controls);
-    for (request, record) in requests.iter().zip(records) {
-        hasher.add_bytes(&request.digest.0).add_bytes(&record.signature.0);
+    if let Some(code) = signature_code {
+        return SignatureTree::new(code, signatures).get_root();
     }
-    hasher.finish()
+    // Request digests stand in for their bytes, so that a payload is hashed once.
+    let mut body = encode(controls);
+    body.reserve_exact(requests.len() * (size_of::<Digest>() + SIGNATURE_BYTES));
+    for (request, signature) in requests.iter().zip(signatures.chunks(SIGNATURE_BYTES)) {
+        body.extend_from_slice(&request.digest.0);
+        body.extend_from_slice(signature);
+    }
+    hash_bytes("payload", &body)
+}
+
+fn collect_signatures(records: &[RequestRecord]) -> Vec<u8> {
+    Vec::from_iter(records.iter().map(|record| record.signature.0)).into_flattened()
+}
+
+fn find_request_domain(records: &[RequestRecord]) -> Option<(Digest, Option<ShardCode>)> {
+    let (cluster_id, code) =
+        (records.first()?.fields.cluster_id, records.iter().find_map(RequestRecord::get_code));
+    let is_equal = |record: &RequestRecord| {
+        record.fields.cluster_id == cluster_id && record.get_code().or(code) == code
+    };
+    records.iter().all(is_equal).then_some((cluster_id, code))
 }
 
 /// Returns whether the compact form of `requests` decodes to the same requests. Otherwise members
@@ -149,7 +168,7 @@ fn has_compact_form(requests: &[CompactRequest]) -> bool {
 
 fn hash_compact_payload(controls: &[Control], requests: &[CompactRequest]) -> Digest {
     let mut body = encode(controls);
-    body.reserve_exact(requests.len() * COMPACT_TRANSFER_BYTES);
+    body.reserve_exact(requests.len() * 2 * COMPACT_TRANSFER_BYTES);
     requests.iter().for_each(|request| encode_into(&mut body, request));
     hash_bytes("compact-payload", &body)
 }
@@ -168,18 +187,6 @@ fn compute_full_length(
     borsh::object_length(&(header, controls)).expect("a length fits usize")
         + form_bytes
         + request_bytes
-}
-
-/// Encodes what precedes the requests. Without a `form` the layout is plain.
-fn encode_preamble(
-    header: &Signed<BatchHeader>,
-    form: Option<BatchForm>,
-    controls: &[Control],
-) -> Vec<u8> {
-    match form {
-        Some(form) => encode(&(header, PACKED_MARKER, form, controls)),
-        None => encode(&(header, controls)),
-    }
 }
 
 fn compute_batch_id(header: &Signed<BatchHeader>) -> BatchId {
@@ -213,7 +220,7 @@ impl Batch {
         requests: Vec<Request>,
         holders: Option<ReplicaSet>,
     ) -> Self {
-        let assignment = holders.map(|holders| (holders, None));
+        let assignment = holders.map(|holders| (holders, None, false));
         Self::sign_with_assignment(keyring, parent, timestamp, controls, &requests, assignment)
     }
 
@@ -226,64 +233,87 @@ impl Batch {
         controls: Vec<Control>,
         requests: Vec<Request>,
     ) -> Self {
-        let assignment = Some((ReplicaSet::default(), Some(keyring.committee.get_shard_code())));
+        let assignment =
+            Some((ReplicaSet::default(), Some(keyring.committee.get_shard_code()), false));
         Self::sign_with_assignment(keyring, parent, timestamp, controls, &requests, assignment)
     }
 
+    /// Like [`Self::sign_coded`], but its shard forms may be thin. See [`Self::create_shares`].
+    pub fn sign_with_coded_signatures(
+        keyring: &Keyring,
+        parent: Tip,
+        timestamp: Micros,
+        controls: Vec<Control>,
+        requests: Vec<Request>,
+    ) -> Self {
+        let assignment =
+            Some((ReplicaSet::default(), Some(keyring.committee.get_shard_code()), true));
+        Self::sign_with_assignment(keyring, parent, timestamp, controls, &requests, assignment)
+    }
+
+    /// `assignment` has the first three fields of [`PartialReplication`].
     fn sign_with_assignment(
         keyring: &Keyring,
         parent: Tip,
         timestamp: Micros,
         controls: Vec<Control>,
         full_requests: &[Request],
-        assignment: Option<(ReplicaSet, Option<ShardCode>)>,
+        assignment: Option<(ReplicaSet, Option<ShardCode>, bool)>,
     ) -> Self {
         let records: Vec<_> = full_requests.iter().map(Request::get_record).collect();
         let request_bytes = count_request_bytes(&records);
         let requests: Arc<[_]> =
             full_requests.iter().map(|request| CompactRequest::clone(request)).collect();
-        let partial = assignment.filter(|_| has_compact_form(&requests)).map(|(holders, code)| {
-            let compact_digest = hash_compact_payload(&controls, &requests);
-            PartialReplication {
-                holders,
-                code,
-                compact_digest,
-                request_bytes: request_bytes as u32,
-            }
-        });
+        let partial = assignment.filter(|_| has_compact_form(&requests)).map(
+            |(holders, code, has_coded_signatures)| {
+                let compact_digest = hash_compact_payload(&controls, &requests);
+                PartialReplication {
+                    holders,
+                    code,
+                    has_coded_signatures,
+                    compact_digest,
+                    request_bytes: request_bytes as u32,
+                }
+            },
+        );
+        let signature_code =
+            partial.filter(|partial| partial.has_coded_signatures).and_then(|partial| partial.code);
         let header = keyring.sign_value(BatchHeader {
             position: parent.position + 1,
             parent: parent.digest,
             timestamp,
-            payload_digest: hash_payload(&controls, &requests, &records),
+            payload_digest: hash_payload(
+                signature_code,
+                &controls,
+                &requests,
+                &collect_signatures(&records),
+            ),
             partial,
         });
-        let (form, is_packed) = (BatchForm::Full, !requests.is_empty());
-        let mut bytes = encode_preamble(&header, is_packed.then_some(form), &controls);
-        let requests_offset = bytes.len();
-        bytes.reserve_exact(request_bytes);
-        let mut writer = RecordWriter::new(timestamp);
-        records.iter().for_each(|record| writer.append_record(&mut bytes, record));
         let mut trees: Vec<_> = full_requests.iter().map(|request| request.tree.clone()).collect();
         if header.value.get_code().is_none() {
             // Other clones of a request live until its receipt.
             trees.drain(..).for_each(|cache| drop(cache.take_tree()));
         }
-        let trees = trees.into();
-        let (id, bytes) = (compute_batch_id(&header), bytes.into());
-        let full_length = compute_full_length(&header, &controls, request_bytes);
-        Self {
-            id,
+        let bytes = Bytes::from(encode(&(&header, &controls)));
+        let empty = Self {
+            id: compute_batch_id(&header),
+            full_length: compute_full_length(&header, &controls, request_bytes),
             header,
             controls,
             requests,
-            form,
-            is_packed,
+            form: BatchForm::Full,
+            sections: Sections { signatures: bytes.len()..bytes.len(), ..Sections::default() },
             bytes,
-            requests_offset,
-            full_length,
-            trees,
+            signatures: Bytes::new(),
+            request_domain: find_request_domain(&records),
+            terminal_rows: None,
+            trees: Arc::default(),
+        };
+        if records.is_empty() {
+            return empty;
         }
+        Self { trees: trees.into(), ..empty.encode_forms(&[BatchForm::Full], &records).remove(0) }
     }
 
     /// Returns the encoding of this form.
@@ -367,24 +397,26 @@ impl Batch {
         records.filter_map(|(record, digest)| record.create_request(digest)).collect()
     }
 
-    /// Returns the terminals' signatures of the ascending `indexes`. The compact form has none.
-    pub fn select_signatures(&self, indexes: &[u32]) -> Vec<crate::Signature> {
-        self.select_records(indexes).map(|(record, _)| record.signature).collect()
-    }
-
     /// Appends the owner's and the requests' signatures. Returns false if the batch is invalid
-    /// whatever they yield, or if this is its compact form, which cannot be verified.
+    /// whatever they yield, or unless [`Self::has_signatures`].
     #[must_use]
     pub fn add_checks(&self, committee: &Committee, checks: &mut Vec<SignatureCheck>) -> bool {
         let Some(check) = committee.create_signed_check(&self.header) else { return false };
         checks.push(check);
-        self.form != BatchForm::Compact
+        for (request, signature) in self.requests.iter().zip(self.signatures.as_chunks().0) {
+            request.add_signature_checks(
+                crate::Signature(*signature),
+                &committee.cluster_id,
+                checks,
+            );
+        }
+        let is_own_domain = |(cluster_id, code): (Digest, Option<ShardCode>)| {
+            cluster_id == committee.cluster_id
+                && code.is_none_or(|code| code == committee.get_shard_code())
+        };
+        self.has_signatures()
             && self.has_valid_assignment(committee)
-            && self.list_records().zip(self.requests.iter()).all(|(record, request)| {
-                request.add_signature_checks(record.signature, &committee.cluster_id, checks);
-                record.fields.cluster_id == committee.cluster_id
-                    && record.get_code().is_none_or(|code| code == committee.get_shard_code())
-            })
+            && (self.requests.is_empty() || self.request_domain.is_some_and(is_own_domain))
     }
 
     fn has_valid_assignment(&self, committee: &Committee) -> bool {
@@ -398,7 +430,7 @@ impl Batch {
         })
     }
 
-    /// Verifies the owner's and the requests' signatures. The compact form never passes.
+    /// Verifies the owner's and the requests' signatures. A compact or thin form never passes.
     pub fn verify_signatures(&self, committee: &Committee) -> bool {
         let mut checks = Vec::with_capacity(self.requests.len() + 1);
         self.add_checks(committee, &mut checks) && committee.scheme.verify_all(&checks)

@@ -13,6 +13,7 @@ const EXTENSION_MARKER: u64 = 0;
 const FULL_TAG: u8 = 0;
 const PARTIAL_TAG: u8 = 1;
 const CODED_TAG: u8 = 2;
+const CODED_SIGNATURES_TAG: u8 = 3;
 
 /// Without `partial` it has the encoding of [`crate::version_1::BatchHeader`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +37,9 @@ pub struct PartialReplication {
     /// The code of a coded batch.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub code: Option<ShardCode>,
+    /// Whether `payload_digest` is the root of the signatures' shards, so that a shard form may be thin.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_coded_signatures: bool,
     /// Commits to the compact form.
     pub compact_digest: Digest,
     /// The length of the requests as their terminals sent them, plus 4 for each.
@@ -54,6 +58,11 @@ impl BatchHeader {
     /// Returns the code of a coded batch.
     pub fn get_code(&self) -> Option<ShardCode> {
         self.partial?.code
+    }
+
+    /// Returns the code of the signatures, if they are coded.
+    pub fn get_signature_code(&self) -> Option<ShardCode> {
+        self.partial.filter(|partial| partial.has_coded_signatures)?.code
     }
 
     /// Returns whether a batch with this header can be encoded in `form`.
@@ -80,12 +89,19 @@ impl BorshSerialize for BatchHeader {
             return BorshSerialize::serialize(&fields, writer);
         }
         BorshSerialize::serialize(&(EXTENSION_MARKER, fields), writer)?;
-        let Some(PartialReplication { holders, code, compact_digest, request_bytes }) = partial
+        let Some(PartialReplication {
+            holders,
+            code,
+            has_coded_signatures,
+            compact_digest,
+            request_bytes,
+        }) = partial
         else {
             return BorshSerialize::serialize(&FULL_TAG, writer);
         };
+        let coded_tag = if *has_coded_signatures { CODED_SIGNATURES_TAG } else { CODED_TAG };
         match code {
-            Some(code) => BorshSerialize::serialize(&(CODED_TAG, code), writer)?,
+            Some(code) => BorshSerialize::serialize(&(coded_tag, code), writer)?,
             None => BorshSerialize::serialize(&(PARTIAL_TAG, holders), writer)?,
         }
         BorshSerialize::serialize(&(compact_digest, request_bytes), writer)
@@ -93,14 +109,24 @@ impl BorshSerialize for BatchHeader {
 }
 
 fn parse_replication(reader: &mut impl io::Read) -> io::Result<Option<PartialReplication>> {
-    let (holders, code) = match u8::deserialize_reader(reader)? {
+    let tag = u8::deserialize_reader(reader)?;
+    let has_coded_signatures = tag == CODED_SIGNATURES_TAG;
+    let (holders, code) = match tag {
         FULL_TAG => return Ok(None),
         PARTIAL_TAG => (ReplicaSet::deserialize_reader(reader)?, None),
-        CODED_TAG => (ReplicaSet::default(), Some(ShardCode::deserialize_reader(reader)?)),
-        tag => return Err(io::Error::other(format!("replication tag is {tag}, expected 0 to 2"))),
+        CODED_TAG | CODED_SIGNATURES_TAG => {
+            (ReplicaSet::default(), Some(ShardCode::deserialize_reader(reader)?))
+        }
+        tag => return Err(io::Error::other(format!("replication tag is {tag}, expected 0 to 3"))),
     };
     let (compact_digest, request_bytes) = BorshDeserialize::deserialize_reader(reader)?;
-    Ok(Some(PartialReplication { holders, code, compact_digest, request_bytes }))
+    Ok(Some(PartialReplication {
+        holders,
+        code,
+        has_coded_signatures,
+        compact_digest,
+        request_bytes,
+    }))
 }
 
 impl BorshDeserialize for BatchHeader {

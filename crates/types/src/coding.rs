@@ -151,20 +151,54 @@ pub(crate) fn compute_roots(branches: &[Branch]) -> Vec<ShardRoot> {
 
 /// Requires as many `branches` as there are data shards, with distinct indexes.
 pub(crate) fn decode_branches(branches: &[Branch], remittance_length: usize) -> Vec<u8> {
-    let shard_length = remittance_length.div_ceil(branches.len());
+    decode_shards(
+        &Vec::from_iter(branches.iter().map(|branch| (branch.index, branch.bytes))),
+        remittance_length,
+    )
+}
+
+/// Decodes `length` bytes from `sources`, each an index and bytes that start with that shard.
+pub(crate) fn decode_shards(sources: &[(u8, &[u8])], length: usize) -> Vec<u8> {
+    let shard_length = length.div_ceil(sources.len());
     let stride = get_stride(shard_length);
-    let mut shards = vec![0; 2 * branches.len() * stride];
-    let (inputs, outputs) = shards.split_at_mut(branches.len() * stride);
-    for (input, branch) in inputs.chunks_mut(stride).zip(branches) {
-        input[..shard_length].copy_from_slice(&branch.bytes[..shard_length]);
+    let mut shards = vec![0; 2 * sources.len() * stride];
+    let (inputs, outputs) = shards.split_at_mut(sources.len() * stride);
+    for (input, (_, bytes)) in inputs.chunks_mut(stride).zip(sources) {
+        input[..shard_length].copy_from_slice(&bytes[..shard_length]);
     }
-    let indexes: Vec<_> = branches.iter().map(|branch| branch.index).collect();
-    let weights = compute_lagrange_weights(&indexes, 0..branches.len() as u8);
+    let indexes: Vec<_> = sources.iter().map(|&(index, _)| index).collect();
+    let weights = compute_lagrange_weights(&indexes, 0..sources.len() as u8);
     multiply_shards(&weights, inputs, outputs, stride);
-    let mut remittance =
+    let mut data =
         Vec::from_iter(outputs.chunks(stride).map(|shard| &shard[..shard_length])).concat();
-    remittance.truncate(remittance_length);
-    remittance
+    data.truncate(length);
+    data
+}
+
+/// Every member's shard of some bytes.
+pub(crate) struct Shards {
+    shard_length: usize,
+    bytes: Vec<u8>,
+}
+
+impl Shards {
+    pub fn new(code: ShardCode, input: &[u8]) -> Self {
+        let shard_length = code.get_shard_length(input.len());
+        let stride = get_stride(shard_length);
+        let mut bytes = vec![0; code.get_shard_count() * stride];
+        let (data, parity) = bytes.split_at_mut(code.get_data_shard_count() * stride);
+        for (shard, chunk) in data.chunks_mut(stride).zip(input.chunks(shard_length.max(1))) {
+            shard[..chunk.len()].copy_from_slice(chunk);
+        }
+        multiply_shards(code.get_parity_weights(), data, parity, stride);
+        Self { shard_length, bytes }
+    }
+
+    /// An `index` beyond the last shard yields no bytes.
+    pub fn get_shard(&self, index: usize) -> &[u8] {
+        let start = index * get_stride(self.shard_length);
+        self.bytes.get(start..start + self.shard_length).unwrap_or_default()
+    }
 }
 
 /// Returns the usual length of the record in a shard form for a transfer of `request_bytes`.
@@ -189,7 +223,7 @@ impl ShardCode {
         self.get_shard_count().next_power_of_two()
     }
 
-    fn get_shard_length(self, remittance_length: usize) -> usize {
+    pub(crate) fn get_shard_length(self, remittance_length: usize) -> usize {
         remittance_length.div_ceil(self.get_data_shard_count())
     }
 
@@ -235,7 +269,7 @@ pub(crate) struct TreeCache(Arc<Mutex<Option<(ShardTree, Reservation)>>>);
 impl TreeCache {
     /// Beyond [`MAX_CACHED_TREE_BYTES`] it drops `tree`, which the encoder then computes again.
     pub fn store_tree(&self, tree: ShardTree) {
-        let reservation = Reservation(tree.shards.len() + size_of_val(&tree.nodes[..]));
+        let reservation = Reservation(tree.shards.bytes.len() + size_of_val(&tree.nodes[..]));
         if CACHED_TREE_BYTES.fetch_add(reservation.0, Ordering::Relaxed) < MAX_CACHED_TREE_BYTES {
             *self.0.lock() = Some((tree, reservation));
         }
@@ -250,8 +284,7 @@ impl TreeCache {
 pub(crate) struct ShardTree {
     pub salt: Salt,
     code: ShardCode,
-    shard_length: usize,
-    shards: Vec<u8>,
+    shards: Shards,
     /// Node 1 is the root, and the children of node x are 2x and 2x + 1.
     nodes: Vec<Node>,
 }
@@ -259,25 +292,17 @@ pub(crate) struct ShardTree {
 impl ShardTree {
     pub fn new(code: ShardCode, id: &RequestId, remittance: &[u8]) -> Self {
         let salt = compute_salt(id, &hash_remittance(remittance));
-        let shard_length = code.get_shard_length(remittance.len());
-        let stride = get_stride(shard_length);
-        let mut shards = vec![0; code.get_shard_count() * stride];
-        let (data, parity) = shards.split_at_mut(code.get_data_shard_count() * stride);
-        for (shard, chunk) in data.chunks_mut(stride).zip(remittance.chunks(shard_length.max(1))) {
-            shard[..chunk.len()].copy_from_slice(chunk);
-        }
-        multiply_shards(code.get_parity_weights(), data, parity, stride);
-        Self { salt, code, shard_length, shards, nodes: Vec::new() }.hash_shards()
+        Self { salt, code, shards: Shards::new(code, remittance), nodes: Vec::new() }.hash_shards()
     }
 
     fn hash_shards(mut self) -> Self {
         let leaf_count = self.code.get_leaf_count();
         self.nodes.resize(2 * leaf_count, Node::default());
-        let mut queue = HashQueue::new(leaf_count, size_of::<Salt>() + self.shard_length);
+        let mut queue = HashQueue::new(leaf_count, size_of::<Salt>() + self.shards.shard_length);
         for first_index in (0..=self.code.get_depth()).rev().map(|depth| 1usize << depth) {
             for node_index in first_index..2 * first_index {
                 let data = match node_index.checked_sub(leaf_count) {
-                    Some(index) => self.get_shard(index),
+                    Some(index) => self.shards.get_shard(index),
                     None => self.nodes[2 * node_index..][..2].as_flattened(),
                 };
                 add_node(&mut queue, &self.salt, node_index, data);
@@ -291,14 +316,8 @@ impl ShardTree {
 
     /// Returns the tree of an inconsistent encoding, for tests. Requires a remittance.
     pub fn corrupt_shard(mut self, index: usize) -> Self {
-        self.shards[index * get_stride(self.shard_length)] ^= 1;
+        self.shards.bytes[index * get_stride(self.shards.shard_length)] ^= 1;
         self.hash_shards()
-    }
-
-    /// A leaf beyond the last shard is empty.
-    fn get_shard(&self, index: usize) -> &[u8] {
-        let start = index * get_stride(self.shard_length);
-        self.shards.get(start..start + self.shard_length).unwrap_or_default()
     }
 
     pub fn get_root(&self) -> ShardRoot {
@@ -306,7 +325,7 @@ impl ShardTree {
     }
 
     pub fn append_branch(&self, index: u8, bytes: &mut Vec<u8>) {
-        bytes.extend_from_slice(self.get_shard(index.into()));
+        bytes.extend_from_slice(self.shards.get_shard(index.into()));
         let mut node_index = self.code.get_leaf_count() + usize::from(index);
         while node_index > 1 {
             bytes.extend_from_slice(&self.nodes[node_index ^ 1]);

@@ -97,7 +97,7 @@ pub use measurement::*;
 pub use merkle::*;
 pub use operation::Operation;
 pub use outcome::*;
-pub use packed_request::{append_varint, parse_varint};
+pub use packed_request::{append_varint, deserialize_requests, parse_varint, serialize_requests};
 pub use participants::*;
 pub use payload::*;
 pub use payment::*;

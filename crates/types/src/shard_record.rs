@@ -9,10 +9,10 @@ use crate::coding::compute_roots;
 use crate::encoding::implement_borsh_as_bytes;
 use crate::packed_request::{RecordReader, RecordWriter};
 use crate::request_record::{Content, RequestRecord};
-use crate::{CompactRequest, DecodeError, Digest, Request, ShardCode, encode};
+use crate::{CompactRequest, DecodeError, Digest, Request, ShardCode, Signature, encode};
 
 /// A request's record from a shard form, which stands alone. Decoding computes its `digest`, so
-/// a record with the expected digest is authentic but for its signature.
+/// a record with the expected digest is authentic but for its signature. That of a thin form is zero.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct ShardRecord {
     compact: CompactRequest,
@@ -136,7 +136,10 @@ pub(crate) fn combine_records<'a>(
     records: &[RequestRecord<'a>],
     buffer: &'a mut Vec<u8>,
 ) -> Option<RequestRecord<'a>> {
-    let first = records.first()?.clone();
+    let mut signatures = records.iter().map(|record| record.signature);
+    let signature =
+        signatures.find(|&signature| signature != Signature::default()).unwrap_or_default();
+    let first = RequestRecord { signature, ..records.first()?.clone() };
     if let Some(complete) = records.iter().find(|record| record.get_branch().is_none()) {
         return Some(RequestRecord { content: complete.content, ..first });
     }
@@ -158,7 +161,7 @@ pub(crate) fn combine_records<'a>(
     Some(RequestRecord { content, ..first })
 }
 
-/// Decodes the request of the first record, with that record's signature. Ignores records of other
+/// Decodes the request of the first record, with the first signature. Ignores records of other
 /// requests. Returns `None` if there are too few distinct shards.
 pub fn decode_request(records: &[ShardRecord]) -> Option<Result<Request, InconsistencyProof>> {
     let digest = records.first()?.digest;

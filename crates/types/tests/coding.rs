@@ -293,3 +293,124 @@ fn recovered_form_of_the_largest_batch_decodes_if_packing_lengthens_every_record
     let recovered = Batch::recover_share(&forms, 3).unwrap();
     assert_eq!(decode_form(&recovered).get_form(), BatchForm::Shard(3));
 }
+
+/// Returns the full form of a batch with coded signatures, and its shard forms. A last one has the signatures.
+fn create_thin_forms(cluster: &TestCluster) -> (Batch, Vec<Arc<Batch>>) {
+    let requests = (800..805).map(|length| sign_transfer(cluster, length, None)).collect();
+    let full = Batch::sign_with_coded_signatures(
+        &cluster.create_keyring(1),
+        Tip::default(),
+        11,
+        vec![],
+        requests,
+    );
+    let mut forms = full.create_shares(ReplicaSet::default()).expect("the batch is full");
+    forms.extend(full.create_shares(ReplicaSet::from_iter([0])).into_iter().flatten().take(1));
+    (full, forms.iter().map(decode_form).collect())
+}
+
+#[test]
+fn any_k_thin_forms_yield_the_signatures_and_the_remittances() {
+    for replica_count in [7, 31] {
+        let cluster = TestCluster::new(replica_count);
+        let (full, mut forms) = create_thin_forms(&cluster);
+        assert!(forms.pop().unwrap().verify_signatures(&cluster.committee));
+        assert!(!forms[1].verify_signatures(&cluster.committee));
+        for mut subset in sample_subsets(&forms) {
+            assert_eq!(Batch::recover_share(&subset, 0).unwrap().get_bytes(), full.get_bytes());
+            let signed = subset[0].add_signatures(&subset).unwrap();
+            assert!(decode_form(&signed).verify_signatures(&cluster.committee));
+            subset.pop();
+            assert_eq!(subset[0].add_signatures(&subset), None);
+        }
+    }
+}
+
+#[test]
+fn no_altered_byte_of_a_thin_or_signed_form_keeps_its_id() {
+    let (_, forms) = create_thin_forms(&TestCluster::new(31));
+    for form in &forms[30..] {
+        for offset in 0..form.get_bytes().len() {
+            let mut bytes = form.get_bytes().to_vec();
+            bytes[offset] ^= 1;
+            assert!(
+                !Batch::decode(bytes.into()).is_ok_and(|batch| batch.id == form.id),
+                "{offset}"
+            );
+        }
+    }
+}
+
+#[test]
+fn indexed_form_decodes_only_with_the_keys_of_its_rows() {
+    let form = create_thin_forms(&TestCluster::new(7)).1.swap_remove(1);
+    let keys = Vec::from_iter(form.list_terminals());
+    let decode_rows = |rows: [u8; 2]| {
+        let (mut bytes, keys) = (Vec::new(), keys.clone());
+        form.clone()
+            .with_terminal_rows(Some(rows.to_vec().into()))
+            .serialize_indexed(&mut bytes)
+            .unwrap();
+        let bytes: Vec<u8> = decode(&bytes).unwrap();
+        assert_eq!(bytes.len(), form.get_bytes().len() - 2 * 31);
+        Batch::decode_indexed(
+            bytes.into(),
+            &KeyTable(Arc::new(move |row| keys.get(row as usize).copied())),
+        )
+    };
+    assert_eq!(decode_rows([0, 1]).unwrap().get_bytes(), form.get_bytes());
+    assert!(decode_rows([1, 0]).is_err() && decode_rows([0, 2]).is_err());
+}
+
+#[test]
+fn references_and_terms_survive_their_compression() {
+    let cluster = TestCluster::new(31);
+    let (signer, digits) = (cluster.create_signer("terminal", 0, 0), "0123456789abcdef".repeat(2));
+    let uuid = "eb6305c9-1f7f-49de-aed0-16487c27b42d";
+    let texts = [
+        (digits.clone(), 16),
+        (digits.to_uppercase(), 16),
+        (uuid.into(), 16),
+        (uuid.to_uppercase(), 37),
+        (digits.replacen('a', "A", 1), 33),
+        (format!("----{digits}"), 37),
+        ("Zürich 1".into(), 10),
+    ];
+    let all_terms = PaymentTerms {
+        date: Some(PaymentDate::Day(TimeZone::default().get_date(0))),
+        deadline: Some(u64::MAX),
+        is_rejection_final: true,
+        content_tag: Some(ContentTag {
+            rule: ContentRule::ISO_TRANSACTION,
+            digest: Digest([3; 32]),
+        }),
+    };
+    for terms in [
+        PaymentTerms::default(),
+        PaymentTerms::from_date(PaymentDate::AcceptedAt(1 << 63)),
+        all_terms,
+    ] {
+        let other_lengths = texts.clone().map(|(text, reference_length)| {
+            let template = sign_transfer(&cluster, 764, text.parse().ok());
+            let operation = template.operation.clone().with_terms(terms);
+            let requests = Vec::from_iter(Request::sign_for_committee(
+                &*signer,
+                &cluster.committee,
+                7,
+                1,
+                operation,
+                template.get_remittance(),
+            ));
+            let mut list = Vec::new();
+            serialize_requests(&requests, &mut list).unwrap();
+            assert_eq!(deserialize_requests(&mut &list[..]).unwrap(), requests);
+            let batch = decode_form(&sign_batch(&cluster, &requests));
+            assert_eq!(batch.select_requests(&[0]), requests);
+            batch.get_bytes().len() - reference_length
+        });
+        assert!(
+            other_lengths.iter().all(|&length| length == other_lengths[0]),
+            "{other_lengths:?}"
+        );
+    }
+}

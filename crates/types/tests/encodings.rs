@@ -184,6 +184,7 @@ fn partial_batch_with_an_ambiguous_request_id_does_not_decode() {
     ] {
         let compact_body = encode(&(Vec::<Control>::new(), &*request));
         let partial = Some(PartialReplication {
+            has_coded_signatures: false,
             code: None,
             holders: (0..5).collect(),
             compact_digest: hash_bytes("compact-payload", &compact_body),

@@ -69,7 +69,13 @@ impl RemittanceCollector {
         if let Some(full_form) = forms.iter().find(|form| form.is_full()) {
             return self.add_requests(full_form.select_requests(&indexes));
         }
-        let shards = forms.iter().map(|form| form.select_shards(&indexes).into_iter());
+        // The first form supplies the signatures.
+        let Some(signed_form) = forms.iter().find_map(|form| form.add_signatures(forms)) else {
+            return;
+        };
+        let shards = std::iter::once(&signed_form)
+            .chain(forms)
+            .map(|form| form.select_shards(&indexes).into_iter());
         let mut shards = Vec::from_iter(shards);
         let mut decoded = BlockRemittances::default();
         for _ in indexes {

@@ -518,6 +518,7 @@ impl Cluster {
             }
             Action::CancelVerification(_)
             | Action::SetAdmission(_)
+            | Action::SetKeyTable(_)
             | Action::SetCommittee(_)
             | Action::SetRoster(_) => {}
             Action::SetKeyHistory(history) => {

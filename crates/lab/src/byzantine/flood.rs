@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use wulan_consensus::{Message, Status};
-use wulan_mempool::{FetchRange, LaneStatus, Message as MempoolMessage};
+use wulan_mempool::{FetchRange, Message as MempoolMessage};
 use wulan_replica::{Action, HeightSignature, PeerMessage, TransferRequest};
 use wulan_types::{
     Batch, BatchId, Height, MILLISECOND, Micros, Recipients, Record, Request, Tip, Vote,
@@ -127,12 +127,7 @@ impl Flooder {
             4 => {
                 let known = self.foreign_batch?;
                 let acks = vec![BatchId { position: known.position + distance, digest, ..known }];
-                PeerMessage::Mempool(MempoolMessage::Acks {
-                    acks,
-                    incarnation: attacker.incarnation,
-                    deliveries: Vec::new(),
-                    lane_status: LaneStatus::AVAILABLE,
-                })
+                super::withholding::create_false_acks(acks, attacker.incarnation)
             }
             selector @ (5 | 6) => {
                 let mut vote = self.latest_vote?;

@@ -35,12 +35,7 @@ pub(super) fn ack_blindly(attacker: &Attacker, message: &PeerMessage, output: &m
 
 /// Returns acks that count wherever `incarnation` is that of their sender's lane.
 pub fn create_false_acks(acks: Vec<BatchId>, incarnation: u64) -> PeerMessage {
-    PeerMessage::Mempool(Message::Acks {
-        acks,
-        incarnation,
-        deliveries: Vec::new(),
-        lane_status: LaneStatus::AVAILABLE,
-    })
+    PeerMessage::Mempool(Message::from_acks(acks, incarnation, LaneStatus::AVAILABLE))
 }
 
 /// Keeps batches from f correct replicas, which differ between Byzantine replicas. Returns whether

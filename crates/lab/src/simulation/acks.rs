@@ -84,6 +84,34 @@ impl AckCheck {
             || possible_supporters.get_count() > get_fault_bound(self.lanes.len())
     }
 
+    /// Checks an ack message of the correct member `sender`. Each tag must name a logged batch.
+    pub fn check_message(
+        &mut self,
+        sender: ReplicaId,
+        disk: &DiskModel,
+        acks: &[BatchId],
+        tags: &wulan_mempool::TaggedAcks,
+    ) -> CheckResult {
+        let mut acks = acks.to_vec();
+        for tag in tags.list_tags() {
+            let mut tips = self.lanes[usize::from(tag.lane)].keys().rev();
+            let tip = tips.find(|tip| {
+                tag.find_position(tip.position) == tip.position && tag.matches_digest(&tip.digest)
+            });
+            require!(
+                tip.is_some(),
+                "acked a batch of lane {} that no replica has logged",
+                tag.lane
+            );
+            acks.extend(tip.map(|&Tip { position, digest }| BatchId {
+                lane: tag.lane,
+                position,
+                digest,
+            }));
+        }
+        self.check_acks(sender, disk, &acks)
+    }
+
     /// Checks the `acks` of the correct member `sender`. A synced compact form suffices only for a
     /// weakly certified batch.
     pub fn check_acks(

@@ -183,6 +183,7 @@ fn perform_action(
             world.kill_process(index, false);
         }
         Action::Stop(reason) => world.machines[index].disk.record_stop(reason)?,
+        Action::SetKeyTable(table) => world.machines[index].key_table = table,
         Action::SetCommittee(committee) => world.machines[index]
             .process
             .iter_mut()

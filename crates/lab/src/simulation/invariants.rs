@@ -368,8 +368,8 @@ impl Invariants {
                 );
                 Ok(())
             }
-            PeerMessage::Mempool(wulan_mempool::Message::Acks { acks, .. }) => {
-                self.acks.check_acks(sender, disk, acks)
+            PeerMessage::Mempool(wulan_mempool::Message::Acks { acks, tags, .. }) => {
+                self.acks.check_message(sender, disk, acks, tags)
             }
             PeerMessage::SnapshotSignature(signature) => {
                 let height = signature.height;

@@ -87,6 +87,7 @@ pub(super) struct Machine {
     pub stop_count: u32,
     pub pause_count: u32,
     pub isolation_count: u32,
+    pub key_table: wulan_types::KeyTable,
     pub space_limit_count: u32,
     pub pending_crash: Option<PendingCrash>,
     pub clock_skew_us: i64,

@@ -87,6 +87,9 @@ impl<'a> Router<'a> {
         if machine.isolation_count > 0 {
             return Ok(());
         }
+        if matches!(message, PeerMessage::Batch(_)) {
+            self.transcoder.key_table = machine.key_table.clone();
+        }
         let Some(message) = self.transcoder.transcode_message(message, !machine.is_byzantine)?
         else {
             return Ok(());

@@ -315,6 +315,9 @@ impl PlanSampler {
         let mut config = ReplicaConfig::default();
         let mempool = &mut config.mempool;
         mempool.min_egress_bytes_per_s = self.choose_item(&[2_000, mempool.min_egress_bytes_per_s]);
+        if !is_stable && mempool.min_egress_bytes_per_s == 2_000 {
+            mempool.thin_form_permille = 0;
+        }
         if !is_stable && self.rng.random_bool(0.3) {
             mempool.batch_bytes = self.choose_item(&[300, mempool.batch_bytes]);
             mempool.cluster_requests_per_s =

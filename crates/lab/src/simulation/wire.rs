@@ -31,6 +31,8 @@ fn is_routine(message: &PeerMessage) -> bool {
 #[derive(Default)]
 pub(super) struct Transcoder {
     message_count: u64,
+    /// That of the latest sender of a batch. A receiver's table is a prefix of it, or extends it.
+    pub key_table: wulan_types::KeyTable,
 }
 
 impl Transcoder {
@@ -47,7 +49,7 @@ impl Transcoder {
         }
         let mut bytes = Vec::with_capacity(BUFFER_BYTES);
         encode_into(&mut bytes, &message);
-        let decoded = PeerMessage::decode(bytes.into());
+        let decoded = PeerMessage::decode(bytes.into(), &self.key_table);
         let is_unchanged = match (&message, &decoded) {
             // A batch carries parsed fields beside its bytes.
             (PeerMessage::Batch(sent), Ok(PeerMessage::Batch(received))) => sent == received,

@@ -158,7 +158,7 @@ proptest! {
 
     #[test]
     fn peer_message_decodes_canonically_within_the_bound(input in generate_input(&SAMPLES.peer_messages)) {
-        if let Some(message) = decode_bounded(&input, PeerMessage::decode) {
+        if let Some(message) = decode_bounded(&input, decode_message) {
             prop_assert_eq!(encode(&message), input);
         }
     }
@@ -192,9 +192,7 @@ fn densest_lists_decode_within_the_bound() {
     let keyring = SAMPLES.keys.create_keyring(0);
     let complaints = vec![Control::Complaint { epoch: 0, leader: 0 }; 90_000];
     let batch = Batch::sign(&keyring, Tip::default(), 0, complaints, Vec::new());
-    assert!(
-        decode_bounded(&encode(&PeerMessage::Batch(batch.into())), PeerMessage::decode).is_none()
-    );
+    assert!(decode_bounded(&encode(&PeerMessage::Batch(batch.into())), decode_message).is_none());
 
     let (configuration_digest, votes, locks) = Default::default();
     let report = keyring.sign_value(ViewReport {
@@ -208,7 +206,7 @@ fn densest_lists_decode_within_the_bound() {
     let message =
         Message::ViewChange(Arc::new(ViewChange { report, checkpoint: None, certificates, cuts }));
     let input = encode(&PeerMessage::Consensus { epoch: 0, message });
-    assert!(decode_bounded(&input, PeerMessage::decode).is_some());
+    assert!(decode_bounded(&input, decode_message).is_some());
 }
 
 /// The receivers are whole replicas, so this also covers what follows the decoder.
@@ -230,7 +228,7 @@ fn mutated_messages_of_a_byzantine_replica_cause_no_panic() {
                 .skip(start)
                 .take(rng.random_range(1..=9))
                 .for_each(|byte| *byte = value);
-            if let Ok(mutant) = PeerMessage::decode(bytes.into()) {
+            if let Ok(mutant) = decode_message(bytes.into()) {
                 mutant_count += 1;
                 transit.injections.push((0, transit.to, mutant));
             }
@@ -286,4 +284,8 @@ fn write_fuzz_corpus() {
             std::fs::write(format!("{directory}/sample-{index}"), sample).unwrap();
         }
     }
+}
+
+fn decode_message(frame: bytes::Bytes) -> Result<PeerMessage, wulan_types::DecodeError> {
+    PeerMessage::decode(frame, &Default::default())
 }

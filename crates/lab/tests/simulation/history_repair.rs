@@ -133,9 +133,39 @@ fn returning_members_vote_first_and_then_get_only_their_own_shards_from_busy_own
     assert_eq!(statuses[19].fault_margin, 2);
 }
 
-/// Runs `plan`, and checks that every correct member ends with all requests of its bank.
-fn run_and_check_caches(plan: &Plan, script: impl FnMut(&mut Transit)) {
-    assert_eq!(run_scripted(plan, script).coverage.marks.get("own_request_is_not_cached"), None);
+/// Runs `plan` without the owners' copies, and checks that every correct member fetches all requests of its bank.
+fn run_and_check_caches(plan: &Plan, mut script: impl FnMut(&mut Transit)) {
+    let outcome = run_scripted(plan, |transit| {
+        transit.drop_if(matches!(
+            transit.message,
+            PeerMessage::Mempool(wulan_mempool::Message::PartyCopies { .. })
+        ));
+        script(transit);
+    });
+    assert_eq!(outcome.coverage.marks.get("own_request_is_not_cached"), None);
+}
+
+#[test]
+fn payees_fetch_only_the_requests_whose_copies_have_a_forged_signature() {
+    let (mut plan, mut fetched_lanes) =
+        (create_repair_plan(2 * SECOND), std::collections::BTreeSet::new());
+    mark_byzantine(&mut plan, &[6]);
+    add_idle_phase(&mut plan, 5.0);
+    let outcome = run_scripted(&plan, |transit| match &mut transit.message {
+        PeerMessage::Mempool(wulan_mempool::Message::PartyCopies { requests })
+            if transit.from == 6 =>
+        {
+            let mut bytes = requests[0].get_bytes().to_vec();
+            *bytes.iter_mut().nth_back(63).unwrap() ^= 1;
+            requests[0] = Request::decode(bytes.into()).unwrap();
+        }
+        PeerMessage::TransferRequest { request: TransferRequest::Payloads(keys), .. } => {
+            fetched_lanes.extend(keys.iter().map(|key| key.batch.lane))
+        }
+        _ => {}
+    });
+    assert_eq!(outcome.coverage.marks.get("own_request_is_not_cached"), None);
+    assert_eq!(fetched_lanes, [6].into());
 }
 
 /// Only members 0 to 2 answer, so each of them needs its own shard too.

@@ -2,7 +2,7 @@
 
 use wulan_lab::scenario::FaultKind;
 use wulan_lab::simulation::{DisruptionKind, NEVER, Plan, Traffic, Transit, run_scripted_plan};
-use wulan_mempool::Message;
+
 use wulan_replica::PeerMessage;
 use wulan_types::*;
 
@@ -62,9 +62,9 @@ fn run_restart_of_ackers(protocol: ProtocolKind, sends_shards: bool) {
             {
                 tip = batch.id.get_tip();
             }
-            if let PeerMessage::Mempool(Message::Acks { acks, .. }) = &transit.message
+            if let PeerMessage::Mempool(message) = &transit.message
                 && transit.time < restart_at
-                && batch_id.is_some_and(|id| acks.contains(&id))
+                && batch_id.is_some_and(|id| message.contains_ack(&id))
             {
                 ackers.insert(transit.from);
             }

@@ -46,13 +46,7 @@ pub fn create_partition(
 }
 
 pub fn create_ack(id: BatchId) -> PeerMessage {
-    let (acks, incarnation) = (vec![id], 0);
-    PeerMessage::Mempool(wulan_mempool::Message::Acks {
-        acks,
-        incarnation,
-        deliveries: Vec::new(),
-        lane_status: wulan_mempool::LaneStatus::default(),
-    })
+    PeerMessage::Mempool(wulan_mempool::Message::from_acks(vec![id], 0, Default::default()))
 }
 
 pub fn add_disruption(plan: &mut Plan, interval: std::ops::Range<Micros>, kind: DisruptionKind) {

@@ -39,7 +39,8 @@ impl AckQueue {
         self.schedule_message(now + DEFERRED_ACK_DELAY);
     }
 
-    fn schedule_message(&mut self, time: Micros) {
+    /// Makes the next message due by `time`.
+    pub fn schedule_message(&mut self, time: Micros) {
         self.send_at = Some(self.send_at.map_or(time, |send_at| send_at.min(time)));
     }
 

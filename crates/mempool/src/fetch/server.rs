@@ -103,7 +103,10 @@ impl BatchSources<'_> {
         let batch = &pending.batch;
         let response = match needs_full_form {
             _ if batch.is_coded() && id.lane == context.keyring.own_id => {
-                self.sender.find_share(batch, peer)?
+                // A peer that has to ask may also have to verify.
+                self.sender.find_share(batch, peer).map(|share| {
+                    share.add_signatures(std::slice::from_ref(batch)).unwrap_or(share)
+                })?
             }
             true => batch.clone(),
             false => convert_to_compact(batch),

@@ -12,7 +12,7 @@ use wulan_types::{
 
 use super::{Fetcher, create_payload_range};
 use crate::context::Context;
-use crate::lane::{Lane, PendingBatch, lacks_shard};
+use crate::lane::{Lane, PendingBatch};
 use crate::{CodingTask, Output};
 
 /// After how many fetch timeouts the rate limit no longer delays a recovery. A faulty owner can
@@ -34,7 +34,7 @@ impl Fetcher {
         let timeout = context.timing.get_fetch_timeout(0);
         for pending in lane.batches.values_mut() {
             let is_needed = pending.is_admitted && (pending.is_awaited || !self.is_catching_up);
-            if !is_needed || !lacks_shard(&pending.batch) {
+            if !is_needed || !pending.needs_payload() {
                 continue;
             }
             let range = create_payload_range(pending.batch.id);
@@ -126,11 +126,13 @@ impl Fetcher {
         }
         let id = form.id;
         self.credit_source(context, peer, &form);
-        if pending.has_enough_shards || !lacks_shard(&pending.batch) {
+        if pending.has_enough_shards || !pending.needs_payload() {
             return;
         }
         self.sources[usize::from(peer)].shards.insert_batch(context.now, form);
-        let forms: Vec<_> = self.list_shards(&id).map(|(_, form)| form.clone()).collect();
+        let own_form = pending.needs_signatures().then_some(&pending.batch);
+        let forms: Vec<_> =
+            self.list_shards(&id).map(|(_, form)| form).chain(own_form).cloned().collect();
         if forms.len() >= get_data_shard_count(context.get_replica_count()) {
             pending.has_enough_shards = true;
             let task = CodingTask::Recover { id, forms, member: context.keyring.own_id };
@@ -150,10 +152,11 @@ fn get_retry_time(pending: &PendingBatch) -> Micros {
 }
 
 /// Returns whether k members besides the owner may have shards. Votes that weakly certify a batch
-/// are not among its acks.
+/// are not among its acks, and members with thin forms cannot ack alone.
 fn may_be_decodable(context: &Context, pending: &PendingBatch) -> bool {
     let mut ackers = pending.get_ackers(context);
     ackers.remove(pending.batch.id.lane);
     pending.is_weakly_certified
+        || pending.needs_signatures()
         || ackers.get_count() >= get_data_shard_count(context.get_replica_count())
 }

@@ -2,7 +2,7 @@
 
 use wulan_types::{Author, Batch, Micros, ReplicaId, Tally, Threshold, Tip};
 
-use super::{Lane, get_parent_tip, get_tip_range, lacks_shard};
+use super::{Lane, get_parent_tip, get_tip_range};
 use crate::config::{MAX_RESPONSE_MEMORY, compute_batch_memory};
 use crate::context::Context;
 
@@ -61,6 +61,9 @@ impl Lane {
     }
 
     fn track_missing(&mut self, tip: Tip) -> &mut MissingBatch {
+        if !self.missing.contains_key(&tip) {
+            self.record_new_tip(tip);
+        }
         self.missing.entry(tip).or_insert_with(|| MissingBatch {
             acks: Tally::default(),
             need: None,
@@ -109,7 +112,7 @@ impl Lane {
             missing.fetch.due_at = missing.fetch.due_at.min(context.now + timeout);
             self.fetch_at = self.fetch_at.min(missing.fetch.due_at);
         }
-        for pending in self.batches.values_mut().filter(|pending| lacks_shard(&pending.batch)) {
+        for pending in self.batches.values_mut().filter(|pending| pending.needs_payload()) {
             for fetch in [&mut pending.payload_fetch, &mut pending.shard_fetch] {
                 let timeout = context.timing.get_fetch_timeout(fetch.attempt_count);
                 fetch.due_at = fetch.due_at.min(context.now + timeout);

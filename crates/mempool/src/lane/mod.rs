@@ -6,6 +6,7 @@
 mod missing;
 mod ordering;
 mod pipeline;
+mod tags;
 mod verifiers;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -21,6 +22,8 @@ pub use self::missing::FetchAttempts;
 pub use self::missing::{MissingBatch, Need, Response};
 pub use self::ordering::OrderingState;
 pub use self::pipeline::{Durability, Validity};
+use self::tags::TagState;
+pub use self::verifiers::{get_verifier_count, list_verifier_candidates};
 use crate::config::compute_batch_memory;
 use crate::context::Context;
 use crate::{LaneProgress, Output};
@@ -52,7 +55,9 @@ pub struct PendingBatch {
     /// Whether a vote waits for it.
     pub is_awaited: bool,
     has_oversized_operation: bool,
-    /// Asks the owner for the own shard, while that is missing.
+    /// Whether a thin form has waited in vain for the verifiers' acks.
+    is_verification_overdue: bool,
+    /// Asks the owner for the own shard or the signatures, while they are needed.
     pub payload_fetch: FetchAttempts,
     /// Asks for other members' shards, until k have arrived.
     pub shard_fetch: FetchAttempts,
@@ -80,6 +85,7 @@ pub struct Lane {
     pub batches: BTreeMap<Tip, PendingBatch>,
     pub missing: BTreeMap<Tip, MissingBatch>,
     pub ordering: OrderingState,
+    pub tags: TagState,
     pub pending_memory: usize,
     pub pending_request_count: usize,
     pub latest_header: Option<Signed<BatchHeader>>,
@@ -157,6 +163,7 @@ impl Lane {
             batches: BTreeMap::new(),
             missing: BTreeMap::new(),
             ordering: OrderingState::new(progress.executed.position),
+            tags: TagState::new(replica_count),
             pending_memory: 0,
             pending_request_count: 0,
             latest_header: None,
@@ -261,6 +268,7 @@ impl Lane {
             is_acked: false,
             is_admitted: false,
             is_awaited: false,
+            is_verification_overdue: false,
             payload_fetch: FetchAttempts::default(),
             shard_fetch: FetchAttempts { due_at: now, ..FetchAttempts::default() },
             has_enough_shards: false,
@@ -269,6 +277,7 @@ impl Lane {
         };
         self.batches.insert(tip, pending);
         self.unacked.insert(tip);
+        self.record_new_tip(tip);
         self.process_at = 0;
     }
 
@@ -488,6 +497,7 @@ impl Lane {
         self.executed = progress.executed;
         self.is_closed = progress.is_closed;
         self.ordering.advance_prefix(position);
+        self.tags.advance_prefix(position);
         self.process_at = 0;
         let range = get_tip_range(0, position);
         self.missing.extract_if(range.clone(), |_, _| true).for_each(drop);

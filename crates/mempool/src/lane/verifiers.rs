@@ -11,40 +11,68 @@ use crate::context::Context;
 
 /// A member's ack may arrive this many batches after a quorum's votes have executed its batch.
 const MAX_ACK_LAG: u64 = 2;
+/// How many spare verifiers start before the others.
+const EARLY_SPARE_COUNT: usize = 2;
 
 /// Returns whether some members may wait for acks of `batch` instead of verifying it.
 pub(super) fn has_waiting_members(context: &Context, batch: &Batch) -> bool {
-    !batch.requests.is_empty() && context.timing.is_interval_stretched()
+    batch.header.value.get_signature_code().is_some()
+        || (!batch.requests.is_empty() && context.timing.is_interval_stretched())
+}
+
+/// Returns how many members verify a batch at once, with its owner. Two of them may be late.
+pub fn get_verifier_count(context: &Context) -> usize {
+    context.keyring.committee.get_fault_bound() + 3
+}
+
+/// Lists the other members in the order in which they verify the lane of `owner`. That order is fixed,
+/// because an ack waits for its parent's.
+pub fn list_verifier_candidates(
+    context: &Context,
+    owner: ReplicaId,
+) -> impl Iterator<Item = ReplicaId> {
+    let replica_count = context.get_replica_count();
+    let indexes = (usize::from(owner) * get_verifier_count(context)..).take(replica_count);
+    indexes
+        .map(move |index| (index % replica_count) as ReplicaId)
+        .filter(move |&member| member != owner)
 }
 
 impl Lane {
     /// Returns how long after its arrival `batch` waits for acks before it is verified here.
     pub(super) fn get_verification_delay(&self, context: &Context, batch: &Batch) -> Micros {
-        let is_spare = !batch.requests.is_empty() && self.is_spare_verifier(context);
-        if is_spare { context.timing.get_spare_verifier_delay() } else { 0 }
+        // A leader that verifies proposes one message delay sooner.
+        let is_leader =
+            context.leader == Some(context.keyring.own_id) && context.has_optimistic_leader;
+        let is_chosen = match is_leader {
+            true => context.timing.get_cpu_load() < LinkLoad::Full,
+            false => batch.header.value.get_signature_code().is_some(),
+        };
+        if batch.has_signatures()
+            && (is_chosen || batch.requests.is_empty() || !context.timing.is_cpu_scarce())
+        {
+            return 0;
+        }
+        let delay = context.timing.get_spare_verifier_delay();
+        match self.count_preceding_verifiers(context).checked_sub(get_verifier_count(context)) {
+            None if batch.has_signatures() => 0,
+            // On saturated hosts the acks are often a little late, and every fetch would add load.
+            Some(EARLY_SPARE_COUNT..) if !batch.has_signatures() => delay * 3 / 2,
+            _ => delay,
+        }
     }
 
-    /// Returns whether f + 3 members that ack this lane precede this replica in the lane's order.
-    /// That order is fixed, because an ack waits for its parent's.
-    fn is_spare_verifier(&self, context: &Context) -> bool {
-        let (own_id, committee) = (context.keyring.own_id, &context.keyring.committee);
-        // A leader that verifies proposes one message delay sooner.
-        let is_verifying_leader = context.leader == Some(own_id)
-            && context.has_optimistic_leader
-            && context.timing.get_cpu_load() < LinkLoad::Full;
-        if !context.timing.is_cpu_scarce() || is_verifying_leader {
-            return false;
-        }
-        let verifier_count = committee.get_fault_bound() + 3;
+    /// Counts the owner, and the members that ack this lane and precede this replica in its order.
+    fn count_preceding_verifiers(&self, context: &Context) -> usize {
         let is_acking = |&member: &ReplicaId| {
             self.acked_positions[usize::from(member)]
                 >= self.executed.position.saturating_sub(MAX_ACK_LAG)
                 && context.now < context.get_silence_time(member)
         };
-        let predecessors = (usize::from(self.owner) * verifier_count..)
-            .map(|index| (index % committee.get_size()) as ReplicaId)
-            .take_while(|&member| member != own_id)
-            .filter(|&member| member != self.owner);
-        1 + predecessors.filter(is_acking).count() >= verifier_count
+        let candidates = list_verifier_candidates(context, self.owner);
+        1 + candidates
+            .take_while(|&member| member != context.keyring.own_id)
+            .filter(is_acking)
+            .count()
     }
 }

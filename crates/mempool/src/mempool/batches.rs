@@ -74,7 +74,9 @@ impl Mempool {
                 == batch.get_form()
                 || (lacks_shard(&pending.batch)
                     && (from == id.lane || pending.payload_fetch.attempt_count > 0));
-            if is_expected && pending.is_upgrade(&self.context, &batch) {
+            if (is_expected && pending.is_upgrade(&self.context, &batch))
+                || (pending.needs_signatures() && batch.has_signatures())
+            {
                 if from != id.lane {
                     self.fetcher.record_delivery(&mut self.context, from, &batch);
                 }

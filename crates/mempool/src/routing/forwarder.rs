@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use wulan_types::{Batch, MILLISECOND, Micros, ReplicaId, ReplicaSet, Request, Threshold};
 
 use super::forward_target::ForwardTarget;
-use crate::ack_queue::REFRESH_INTERVAL;
+use crate::acks::REFRESH_INTERVAL;
 use crate::config::compute_request_weight;
 use crate::context::Context;
 use crate::rate::compute_median;

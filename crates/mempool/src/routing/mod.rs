@@ -232,7 +232,7 @@ impl Router {
     ) {
         let request_count = producer.get_pushed_count() + requests.len() as u64;
         self.grants.record_verification(sender, &requests, request_count);
-        requests.into_iter().for_each(|request| producer.push_request(request));
+        requests.into_iter().for_each(|request| producer.push_request(sender, request));
     }
 
     /// Forwards get what the own terminals leave of the window, and at most half of the queue.
@@ -373,7 +373,7 @@ impl Router {
 
     fn push_to_lane(&mut self, context: &Context, producer: &mut Producer, request: Request) {
         self.window.charge_pacer(context.now, compute_request_memory(&request));
-        producer.push_request(request);
+        producer.push_request(context.keyring.own_id, request);
     }
 
     /// Records the progress of the own batches, of which `sealed` is the highest.

@@ -1,18 +1,21 @@
 //! Sends batches through the peers' windows.
 
+mod verifiers;
 mod window;
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
-use wulan_types::{Batch, Micros, Recipients, ReplicaId, ReplicaSet, Tip};
+use wulan_types::{Batch, LinkLoad, Micros, Recipients, ReplicaId, ReplicaSet, Tip};
 
+use self::verifiers::VerifierSelector;
 use self::window::SendWindow;
 use crate::context::Context;
 use crate::lane::{Lane, PendingBatch, get_tip_range};
 use crate::message::DeliveryTag;
-use crate::{CodingTask, Output};
+use crate::producer::PartyCopies;
+use crate::{CodingTask, Message, Output};
 
 /// A pending own batch that is synced.
 struct OwnBatch {
@@ -71,10 +74,31 @@ fn send_batch(context: &mut Context, recipients: ReplicaSet, batch: Arc<Batch>) 
     context.outputs.push(Output::SendBatch { to, batch });
 }
 
+/// Payments come first, so a peer behind a full link gets no copies, and fetches them later.
+fn send_party_copies(
+    context: &mut Context,
+    windows: &[SendWindow],
+    excluded_peers: ReplicaSet,
+    copies: PartyCopies,
+) {
+    let is_uplink_full = context.environment.get_link_load() >= LinkLoad::Full;
+    for (peer, requests) in copies {
+        if !is_uplink_full
+            && !excluded_peers.contains(peer)
+            && !windows[usize::from(peer)].is_late(context)
+        {
+            context.send_message(peer, Message::PartyCopies { requests });
+        }
+    }
+}
+
 pub struct Sender {
     windows: Vec<SendWindow>,
     own_batches: BTreeMap<Tip, OwnBatch>,
     shard_forms: ShardForms,
+    /// Of the pending own batches that have not been sent yet.
+    party_copies: BTreeMap<Tip, PartyCopies>,
+    verifiers: VerifierSelector,
     /// Includes every peer for which an own batch is unsent, unless that is being encoded.
     waiting_peers: ReplicaSet,
     /// The peers that are too far behind to store a shard form.
@@ -87,20 +111,35 @@ impl Sender {
             windows: context.keyring.committee.get_ids().map(SendWindow::new).collect(),
             own_batches: BTreeMap::new(),
             shard_forms: ShardForms::default(),
+            party_copies: BTreeMap::new(),
+            verifiers: VerifierSelector::new(context.get_replica_count()),
             waiting_peers: ReplicaSet::default(),
             paused_peers: ReplicaSet::default(),
         }
     }
 
     /// Starts to encode an own batch, unless it needs no shard forms or has them.
-    pub fn start_encoding(&mut self, context: &mut Context, batch: &Arc<Batch>) {
+    pub fn start_encoding(
+        &mut self,
+        context: &mut Context,
+        batch: &Arc<Batch>,
+        copies: PartyCopies,
+    ) {
         if batch.is_coded()
             && batch.is_full()
             && let Entry::Vacant(entry) = self.shard_forms.0.entry(batch.id.get_tip())
         {
             entry.insert(None);
-            let (batch, replica_count) = (batch.clone(), context.get_replica_count());
-            context.outputs.push(Output::Code(CodingTask::Encode { batch, replica_count }));
+            self.party_copies.insert(batch.id.get_tip(), copies);
+            let verifiers = match batch.header.value.get_signature_code() {
+                Some(_) => {
+                    self.verifiers.assign_verifiers(context, batch.id.get_tip(), self.paused_peers)
+                }
+                None => ReplicaSet::default(),
+            };
+            context
+                .outputs
+                .push(Output::Code(CodingTask::Encode { batch: batch.clone(), verifiers }));
         }
     }
 
@@ -119,7 +158,7 @@ impl Sender {
     /// Queues a synced own batch for the peers that have not acked it.
     pub fn add_own_batch(&mut self, context: &mut Context, pending: &PendingBatch) {
         let batch = pending.batch.clone();
-        self.start_encoding(context, &batch);
+        self.start_encoding(context, &batch, PartyCopies::new());
         let peers: ReplicaSet = context.keyring.get_peers().collect();
         let unsent = peers.subtract(self.paused_peers).subtract(pending.get_ackers(context));
         self.waiting_peers = self.waiting_peers.unite(unsent);
@@ -195,7 +234,9 @@ impl Sender {
     pub fn send_own_batches(&mut self, context: &mut Context, own_lane: &Lane) {
         let executed = get_tip_range(0, own_lane.executed.position);
         self.own_batches.extract_if(executed.clone(), |_, _| true).for_each(drop);
+        self.party_copies.extract_if(executed.clone(), |_, _| true).for_each(drop);
         self.shard_forms.0.extract_if(executed, |_, _| true).for_each(drop);
+        self.verifiers.review_assignments(context, own_lane);
         let ready_peers: ReplicaSet = (self.waiting_peers.list_members())
             .filter(|&peer| self.windows[usize::from(peer)].get_ready_at(context) <= context.now)
             .collect();
@@ -214,6 +255,13 @@ impl Sender {
                     continue;
                 }
                 own.send_copies(context, &mut self.windows, &self.shard_forms, ready_peers);
+                let copies = self.party_copies.remove(tip).unwrap_or_default();
+                send_party_copies(
+                    context,
+                    &self.windows,
+                    own.unsent.unite(self.paused_peers),
+                    copies,
+                );
                 self.waiting_peers = self.waiting_peers.unite(own.unsent);
             }
         }

@@ -60,7 +60,7 @@ impl SendWindow {
     }
 
     /// Returns whether batches take so much longer than acks that the peer fetches queued ones.
-    fn is_late(&self, context: &Context) -> bool {
+    pub fn is_late(&self, context: &Context) -> bool {
         let round_trip = context.environment.get_round_trip(self.peer);
         // A queue that all paths share is part of the measured round trip.
         context.is_egress_queueing()

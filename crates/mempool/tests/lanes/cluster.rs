@@ -14,7 +14,7 @@ use wulan_types::testing::TestCluster;
 use wulan_types::{
     AccountId, BankId, Batch, BatchForm, BatchId, Cut, Digest, Environment, EpochConfiguration,
     Evidence, LinkMeasurement, MILLISECOND, Micros, Observation, Operation, ProtocolKind,
-    ReplicaId, Replication, Request, SECOND, Signer, Tip, TipMode,
+    Recipients, ReplicaId, Replication, Request, SECOND, Signer, Tip, TipMode,
 };
 
 const TICK: Micros = MILLISECOND;
@@ -58,6 +58,7 @@ pub struct Counters {
     pub received_copies: BTreeMap<BatchId, usize>,
     pub ack_messages: usize,
     pub ack_entries: usize,
+    pub ack_bytes: usize,
     pub iterations: usize,
     pub busy_time: Duration,
     pub peak_memory_bytes: usize,
@@ -460,7 +461,7 @@ impl Cluster {
         }
     }
 
-    fn verify_batch(&mut self, batch: &Batch) -> bool {
+    pub fn verify_batch(&mut self, batch: &Batch) -> bool {
         *self
             .verification_results
             .entry(batch.id)
@@ -472,14 +473,18 @@ impl Cluster {
         let (to, packet) = match output {
             Output::Send { to, message } => {
                 match &message {
-                    Message::Acks { acks, .. } => {
+                    // Each peer gets its own message, and those to one of them are counted.
+                    Message::Acks { acks, tags, .. }
+                        if to == Recipients::One(1 + ReplicaId::from(id == 1)) =>
+                    {
                         replica.counters.ack_messages += 1;
-                        replica.counters.ack_entries += acks.len();
+                        replica.counters.ack_entries += acks.len() + tags.list_tags().len();
+                        replica.counters.ack_bytes += wulan_types::encode(&message).len();
                     }
                     Message::Forward { requests, .. } => {
                         replica.counters.forwarded_requests += requests.len()
                     }
-                    Message::Fetch(_) | Message::Decline { .. } => {}
+                    _ => {}
                 }
                 (to, Packet::Message(message))
             }
@@ -493,6 +498,7 @@ impl Cluster {
                 return self.schedule_event(id, SYNC_DURATION, Event::Synced(batch));
             }
             Output::Verify(batch) => {
+                assert!(batch.has_signatures(), "{batch:?} cannot be verified");
                 replica.counters.verified_requests += batch.requests.len();
                 let event = Event::Verified(batch.id, self.verify_batch(&batch));
                 return self.schedule_event(id, TICK, event);

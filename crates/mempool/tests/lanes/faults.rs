@@ -50,12 +50,7 @@ fn send_batches(cluster: &mut Cluster, batches: &[Arc<Batch>], receivers: &[Repl
 }
 
 fn send_byzantine_acks(cluster: &mut Cluster, acks: Vec<BatchId>) {
-    let packet = Packet::Message(Message::Acks {
-        acks,
-        incarnation: 0,
-        deliveries: Vec::new(),
-        lane_status: LaneStatus::AVAILABLE,
-    });
+    let packet = Packet::Message(Message::from_acks(acks, 0, LaneStatus::AVAILABLE));
     for byzantine_id in BYZANTINE_IDS {
         CORRECT.for_each(|to| cluster.send_packet(byzantine_id, to, &packet));
     }

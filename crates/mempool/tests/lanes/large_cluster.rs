@@ -22,12 +22,7 @@ pub fn create_cluster(replication: Replication, tip_mode: TipMode) -> Cluster {
 }
 
 fn create_ack(id: BatchId) -> Packet {
-    Packet::Message(Message::Acks {
-        acks: vec![id],
-        incarnation: 0,
-        deliveries: Vec::new(),
-        lane_status: LaneStatus::default(),
-    })
+    Packet::Message(Message::from_acks(vec![id], 0, LaneStatus::default()))
 }
 
 /// Resets the counters, and runs the load until all of it has executed.

@@ -7,5 +7,6 @@ mod faults;
 mod large_cluster;
 mod load;
 mod single;
+mod thin_forms;
 mod verifiers;
 mod windows;

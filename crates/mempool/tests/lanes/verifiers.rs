@@ -57,8 +57,8 @@ fn members_that_send_batches_but_no_acks_are_replaced_as_verifiers() {
     let mut cluster = create_scarce_cluster();
     let (_, base_latency) = measure_load(&mut cluster);
     cluster.drop_rule = Box::new(|from, _, packet| {
-        let Packet::Message(Message::Acks { acks, .. }) = packet else { return false };
-        from > 20 && !acks.is_empty()
+        let Packet::Message(Message::Acks { acks, tags, .. }) = packet else { return false };
+        from > 20 && acks.len() + tags.list_tags().len() > 0
     });
     cluster.run_for(SECOND / 2);
     assert!(measure_load(&mut cluster).1 < base_latency + cluster.round_trip / 4);
@@ -78,9 +78,7 @@ fn spare_verifiers_take_over_from_members_that_ack_only_invented_batches() {
 
 /// Sends `acks` from replicas 21 to 30 to all others.
 fn send_faulty_acks(cluster: &mut Cluster, acks: Vec<wulan_types::BatchId>) {
-    let lane_status = LaneStatus::AVAILABLE;
-    let message = Message::Acks { acks, incarnation: 0, deliveries: Vec::new(), lane_status };
-    let packet = Packet::Message(message);
+    let packet = Packet::Message(Message::from_acks(acks, 0, LaneStatus::AVAILABLE));
     for from in 21..31 {
         (0..21).for_each(|to| cluster.send_packet(from, to, &packet));
     }
@@ -101,8 +99,11 @@ fn ten_acks_of_a_forged_request_spare_no_verification() {
     }
     send_faulty_acks(&mut cluster, vec![batch.id]);
     cluster.drop_rule = Box::new(move |from, _, packet| {
-        if let Packet::Message(Message::Acks { acks, .. }) = packet {
-            assert!(!acks.contains(&batch.id), "replica {from} has acked the forged request");
+        if let Packet::Message(message) = packet {
+            assert!(
+                !message.contains_ack(&batch.id),
+                "replica {from} has acked the forged request"
+            );
         }
         false
     });

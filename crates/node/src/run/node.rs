@@ -166,6 +166,7 @@ impl Node {
         let counters = self.activity.counters.clone();
         let upgrade_inbox = UpgradeInbox::new(self.home.genesis.members.len());
         let decoder = Decoder {
+            key_table: Default::default(),
             upgrade_inbox: upgrade_inbox.clone(),
             inbox: self.inbox.clone(),
             counters: counters.clone(),

@@ -47,10 +47,10 @@ impl HistoryTask {
                 HistoryResult::SharesStored
             }
             Self::ScanRemittances(scan) => {
-                HistoryResult::MissingRemittances(scan.scan_blocks(store, keyring.get_own_bank()))
+                HistoryResult::MissingRemittances(scan.scan_blocks(store, keyring))
             }
             Self::CacheRemittances(fetched) => {
-                cache_payloads(store, &fetched);
+                cache_payloads(store, &keyring.committee, &fetched);
                 HistoryResult::RemittancesCached
             }
             Self::Answer { answer, fetched, is_busy } => {

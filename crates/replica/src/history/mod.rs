@@ -2,6 +2,7 @@
 //! See `docs/history.md`.
 
 mod jobs;
+mod party_requests;
 pub(crate) mod recent;
 mod remittances;
 mod repair;
@@ -19,7 +20,8 @@ use wulan_types::{
 };
 
 pub(crate) use self::jobs::{HistoryResult, HistoryTask};
-use self::recent::{RecentBlocks, SubmittedRequests};
+use self::party_requests::PartyRequests;
+use self::recent::RecentBlocks;
 use self::remittances::RemittanceCache;
 use self::repair::Repair;
 use self::reports::Reporter;
@@ -43,7 +45,7 @@ pub(crate) enum FetchPurpose {
 #[derive(Default)]
 pub(crate) struct History {
     recent_blocks: RecentBlocks,
-    submitted_requests: SubmittedRequests,
+    party_requests: PartyRequests,
     cache: RemittanceCache,
     pub repair: Repair,
     pub reporter: Reporter,
@@ -63,13 +65,18 @@ impl History {
 
     /// Keeps a terminal's request until it executes.
     pub fn add_submitted_request(&mut self, request: &Request) {
-        self.submitted_requests.add_request(request);
+        self.party_requests.add_submitted_request(request.clone());
+    }
+
+    /// Does the same for the requests that `owner` has sent beside a batch.
+    pub fn add_party_copies(&mut self, owner: wulan_types::ReplicaId, requests: Vec<Request>) {
+        self.party_requests.add_copies(owner, requests);
     }
 
     pub fn add_block(&mut self, context: &Context, block: &Arc<Block>, batches: Vec<Arc<Batch>>) {
         let requests = context
             .own_bank
-            .map(|bank| self.submitted_requests.take_requests(block, bank))
+            .map(|bank| self.party_requests.take_requests(&batches, bank))
             .unwrap_or_default();
         if batches.iter().any(|batch| batch.is_coded()) {
             self.recent_blocks.add_block(context.now, block.clone(), batches, requests);
@@ -123,7 +130,7 @@ impl History {
     ) {
         let now = context.now;
         self.poll_at = now + POLL_INTERVAL;
-        self.submitted_requests.expire_requests(now);
+        self.party_requests.expire_requests(now);
         self.recent_blocks.expire_blocks(now);
         for fetch in self.fetcher.advance_fetches(context) {
             let task = create_fetch_task(context, state, fetch);

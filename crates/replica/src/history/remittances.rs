@@ -8,7 +8,9 @@ use std::sync::Arc;
 
 use foldhash::HashSet;
 use wulan_storage::history::HistoryStore;
-use wulan_types::{BankId, Height, IntervalLimit, MILLISECOND, Micros};
+use wulan_types::{
+    Committee, Height, IntervalLimit, Keyring, MILLISECOND, Micros, Request, SignatureCheck,
+};
 
 use super::recent::{RecentBlock, RecentBlocks};
 use crate::context::Context;
@@ -57,9 +59,19 @@ pub(crate) struct RemittanceScan {
 }
 
 impl RemittanceScan {
-    /// Caches the requests that were submitted here, and returns the other ones of `bank`.
-    pub(super) fn scan_blocks(self, store: &dyn HistoryStore, bank: BankId) -> Vec<MissingPayload> {
+    /// Caches the requests of the own bank that are here, and returns the other ones.
+    pub(super) fn scan_blocks(
+        self,
+        store: &dyn HistoryStore,
+        keyring: &Keyring,
+    ) -> Vec<MissingPayload> {
+        let bank = keyring.get_own_bank();
         let (mut missing, mut missing_bytes) = (Vec::new(), 0);
+        let copies = self.blocks.iter().flat_map(|recent| recent.party_requests.values());
+        let forged = find_forged_signatures(
+            &keyring.committee,
+            copies.filter(|own| !own.is_signature_verified).map(|own| &own.request),
+        );
         for recent in &self.blocks {
             let height = recent.block.header.height;
             let entries = recent.block.entries.iter().filter(|entry| entry.has_party(bank));
@@ -68,9 +80,13 @@ impl RemittanceScan {
                 .flat_map(|batch| batch.requests.iter().map(|request| request.digest))
                 .filter(|digest| own_digests.contains(digest))
                 .collect();
-            let submitted = recent.submitted_requests.iter();
-            let requests: Vec<_> =
-                submitted.filter(|request| digests.remove(&request.digest)).cloned().collect();
+            let present = recent.party_requests.values().map(|own| &own.request);
+            let requests: Vec<_> = present
+                .filter(|request| {
+                    !forged.contains(&create_check(request)) && digests.remove(&request.digest)
+                })
+                .cloned()
+                .collect();
             store.cache_requests(height, &requests);
             for batch in recent.list_shard_forms() {
                 if missing_bytes < self.max_bytes
@@ -86,8 +102,34 @@ impl RemittanceScan {
     }
 }
 
-/// Decodes and caches `fetched`, whose signatures equal those of the own shard forms.
-pub(super) fn cache_payloads(store: &dyn HistoryStore, fetched: &[FetchedPayload]) {
+fn create_check(request: &Request) -> SignatureCheck {
+    SignatureCheck {
+        key: request.id.terminal,
+        digest: request.digest,
+        signature: request.get_signature(),
+    }
+}
+
+/// An audit would take a cached request with a wrong signature for a forgery.
+fn find_forged_signatures<'a>(
+    committee: &Committee,
+    requests: impl Iterator<Item = &'a Request>,
+) -> HashSet<SignatureCheck> {
+    let checks = Vec::from_iter(requests.map(create_check));
+    let results = committee.scheme.verify_each(&checks);
+    checks
+        .into_iter()
+        .zip(results)
+        .filter_map(|(check, is_valid)| (!is_valid).then_some(check))
+        .collect()
+}
+
+/// Decodes `fetched`, and caches the requests that have their terminals' signatures.
+pub(super) fn cache_payloads(
+    store: &dyn HistoryStore,
+    committee: &Committee,
+    fetched: &[FetchedPayload],
+) {
     let mut blocks = BTreeMap::<_, Vec<_>>::new();
     for payload in fetched {
         blocks
@@ -95,5 +137,9 @@ pub(super) fn cache_payloads(store: &dyn HistoryStore, fetched: &[FetchedPayload
             .or_default()
             .extend(payload.decode_requests().into_iter().flatten());
     }
-    blocks.into_iter().for_each(|(height, requests)| store.cache_requests(height, &requests));
+    let forged = find_forged_signatures(committee, blocks.values().flatten());
+    for (height, mut requests) in blocks {
+        requests.retain(|request| !forged.contains(&create_check(request)));
+        store.cache_requests(height, &requests);
+    }
 }

@@ -35,6 +35,7 @@ impl Replica {
             certified_height: self.certifier.certified_height,
             snapshot_height: self.snapshots.get_height(),
             key_change_count: self.context.key_history.get_change_count(),
+            key_count: self.key_index.get_key_count(),
             load_permille: self.context.load_permille,
             commit_duration_us: wulan_consensus::estimate_commit_duration(
                 &self.context.environment,

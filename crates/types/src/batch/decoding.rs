@@ -5,24 +5,14 @@ use std::sync::Arc;
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 
+use super::layout::{Layout, Preamble, parse_preamble};
 use super::{
-    Batch, BatchForm, MAX_BATCH_BYTES, MAX_BATCH_CONTROLS, PACKED_MARKER, compute_batch_id,
-    compute_full_length, count_request_bytes, has_compact_form, hash_compact_payload, hash_payload,
+    Batch, BatchForm, MAX_BATCH_BYTES, collect_signatures, compute_batch_id, compute_full_length,
+    count_request_bytes, find_request_domain, has_compact_form, hash_compact_payload, hash_payload,
 };
 use crate::packed_request::RecordReader;
 use crate::request_record::{RequestRecord, compute_digests, split_field};
-use crate::{BatchHeader, CompactRequest, Control, DecodeError, Signed};
-
-fn parse_controls(rest: &mut &[u8]) -> Result<Vec<Control>, DecodeError> {
-    // The count is checked first, because a control is far larger in memory than encoded.
-    let control_count = u32::deserialize_reader(rest)?;
-    if control_count as usize > MAX_BATCH_CONTROLS {
-        return Err(DecodeError(format!(
-            "batch has {control_count} controls, the limit is {MAX_BATCH_CONTROLS}"
-        )));
-    }
-    (0..control_count).map(|_| Ok(Control::deserialize_reader(rest)?)).collect()
-}
+use crate::{CompactRequest, DecodeError};
 
 /// Applies `parse_item` until `rest` is empty.
 fn parse_items<'a, T>(
@@ -45,31 +35,21 @@ impl Batch {
     /// Returns the batch with unverified records, and without `requests`.
     pub fn parse_preamble(bytes: Bytes) -> Result<Self, DecodeError> {
         check_length("batch", bytes.len())?;
-        let mut rest = &bytes[..];
-        let header = Signed::<BatchHeader>::deserialize_reader(&mut rest)?;
-        let is_packed = rest.first() == Some(&PACKED_MARKER);
-        rest = &rest[usize::from(is_packed)..];
-        let names_form = is_packed || header.value.partial.is_some();
-        let form = if names_form { BatchForm::deserialize(&mut rest)? } else { BatchForm::Full };
-        if !header.value.has_form(form) || (!is_packed && header.value.get_code().is_some()) {
-            return Err(DecodeError(format!(
-                "the batch header does not permit form {form:?} in this layout"
-            )));
-        }
-        let controls = parse_controls(&mut rest)?;
-        if names_form && rest.is_empty() {
-            return Err(DecodeError(
-                "a packed or partially replicated batch has no requests".into(),
-            ));
-        }
+        let Preamble { header, form, controls, sections } = parse_preamble(&bytes)?;
         Ok(Self {
             id: compute_batch_id(&header),
             header,
             controls,
             requests: Arc::default(),
             form,
-            is_packed,
-            requests_offset: bytes.len() - rest.len(),
+            signatures: if sections.is_thin {
+                Bytes::new()
+            } else {
+                bytes.slice(sections.signatures.clone())
+            },
+            sections,
+            request_domain: None,
+            terminal_rows: None,
             bytes,
             full_length: 0,
             trees: Arc::default(),
@@ -87,22 +67,37 @@ impl Batch {
             }
             _ => batch.parse_signed_requests()?,
         };
+        if let Some(count) =
+            batch.sections.request_count.filter(|&count| count != batch.requests.len())
+        {
+            return Err(DecodeError(format!(
+                "request_count is {count}, expected {}",
+                batch.requests.len()
+            )));
+        }
         batch.check_compact_payload(request_bytes)?;
         batch.full_length = compute_full_length(&batch.header, &batch.controls, request_bytes);
         Ok(batch)
     }
 
-    fn create_reader(&self) -> RecordReader {
+    fn create_reader(&self) -> RecordReader<'_> {
         let index = if let BatchForm::Shard(index) = self.form { Some(index) } else { None };
-        RecordReader::new(self.header.value.timestamp, self.header.value.get_code().zip(index))
+        let reader =
+            RecordReader::new(self.header.value.timestamp, self.header.value.get_code().zip(index));
+        match self.sections.layout {
+            Layout::Columnar => {
+                reader.with_columns(&self.bytes[self.sections.terminals.clone()], &self.signatures)
+            }
+            Layout::Plain | Layout::Packed => reader,
+        }
     }
 
     fn parse_records(&self) -> impl Iterator<Item = Result<RequestRecord<'_>, DecodeError>> {
         let mut reader = self.create_reader();
         let has_records = self.form != BatchForm::Compact;
-        let records = if has_records { &self.bytes[self.requests_offset..] } else { &[] };
+        let records = if has_records { self.get_record_bytes() } else { &[] };
         parse_items(records, move |rest| {
-            if self.is_packed {
+            if self.sections.layout != Layout::Plain {
                 return reader.parse_record(rest);
             }
             let length = u32::deserialize(rest)? as usize;
@@ -116,7 +111,7 @@ impl Batch {
     }
 
     /// Returns the requests of a full or shard form, and their `request_bytes`.
-    fn parse_signed_requests(&self) -> Result<(Arc<[CompactRequest]>, usize), DecodeError> {
+    fn parse_signed_requests(&mut self) -> Result<(Arc<[CompactRequest]>, usize), DecodeError> {
         let records: Vec<_> = self.parse_records().collect::<Result<_, _>>()?;
         let request_bytes = count_request_bytes(&records);
         // Every member must be able to store its form, even if each record becomes a proof.
@@ -129,7 +124,22 @@ impl Batch {
         let requests: Arc<[_]> = (records.iter().zip(compute_digests(&records)?))
             .map(|(record, digest)| record.create_compact_request(digest))
             .collect();
-        if hash_payload(&self.controls, &requests, &records) != self.header.value.payload_digest {
+        let signatures =
+            (self.sections.layout != Layout::Columnar).then(|| collect_signatures(&records));
+        self.request_domain = find_request_domain(&records);
+        if let Some(signatures) = signatures {
+            self.signatures = signatures.into();
+        }
+        let payload_digest = match self.sections.is_thin {
+            true => self.compute_signature_root(requests.len()),
+            false => Some(hash_payload(
+                self.header.value.get_signature_code(),
+                &self.controls,
+                &requests,
+                &self.signatures,
+            )),
+        };
+        if payload_digest != Some(self.header.value.payload_digest) {
             return Err(DecodeError("batch payload does not match payload_digest".into()));
         }
         Ok((requests, request_bytes))
@@ -139,16 +149,16 @@ impl Batch {
         &self,
         request_bytes: usize,
     ) -> Result<Arc<[CompactRequest]>, DecodeError> {
-        let records = &self.bytes[self.requests_offset..];
+        let records = self.get_record_bytes();
         // Rate limits and windows charge the full length, so it must cover the compact one.
-        let expected = records.len()..=MAX_BATCH_BYTES;
+        let expected = self.sections.terminals.len() + records.len()..=MAX_BATCH_BYTES;
         if !expected.contains(&request_bytes) {
             return Err(DecodeError(format!(
                 "request_bytes is {request_bytes}, expected {expected:?}"
             )));
         }
         let mut reader = self.create_reader();
-        parse_items(records, |rest| match self.is_packed {
+        parse_items(records, |rest| match self.sections.layout != Layout::Plain {
             true => reader.parse_compact_request(rest),
             false => Ok(CompactRequest::deserialize(rest)?),
         })

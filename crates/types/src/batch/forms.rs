@@ -2,12 +2,19 @@
 
 use std::sync::Arc;
 
-use super::{Batch, BatchForm, encode_preamble, hash_payload};
+use super::layout::FormEncoder;
+use super::{
+    Batch, BatchForm, SignatureColumn, SignatureTree, collect_signatures, find_request_domain,
+    hash_payload,
+};
 use crate::coding::{Branch, TreeCache};
 use crate::packed_request::RecordWriter;
 use crate::request_record::{Content, RequestRecord};
 use crate::shard_record::combine_records;
-use crate::{COMPACT_TRANSFER_BYTES, Digest, ReplicaId, Request, ShardCode, ShardRecord};
+use crate::{
+    COMPACT_TRANSFER_BYTES, Digest, ReplicaId, ReplicaSet, Request, ShardCode, ShardRecord,
+    Signature,
+};
 
 /// Appends `records` to the shard forms in `outputs`, and encodes each remittance once.
 fn append_shard_records(
@@ -63,22 +70,63 @@ impl Batch {
     /// All shard forms of one call share the work of encoding.
     pub fn create_forms(&self, forms: &[BatchForm]) -> Option<Vec<Self>> {
         forms.iter().all(|&form| self.can_create_form(form)).then(|| {
-            let needs_records = forms.iter().any(|&form| form != BatchForm::Compact);
-            let records = if needs_records { self.list_records().collect() } else { Vec::new() };
-            self.encode_forms(forms, &records)
+            let needs_records =
+                self.is_full() && forms.iter().any(|&form| form != BatchForm::Compact);
+            if needs_records {
+                return self.encode_forms(forms, &Vec::from_iter(self.list_records()));
+            }
+            let create_form = |&form| {
+                if form == self.form {
+                    self.clone()
+                } else {
+                    self.encode_forms(&[form], &[]).remove(0)
+                }
+            };
+            forms.iter().map(create_form).collect()
         })
     }
 
+    /// Returns each member's shard form of the full form of a coded batch. If its signatures are
+    /// coded, only `verifiers` get them whole.
+    pub fn create_shares(&self, verifiers: ReplicaSet) -> Option<Vec<Self>> {
+        let code = self.header.value.get_code().filter(|_| self.is_full())?;
+        let tree = self
+            .header
+            .value
+            .get_signature_code()
+            .map(|code| SignatureTree::new(code, &self.signatures));
+        let terminals = self.encode_terminals();
+        let start_form = |index: u8| {
+            let branch = tree
+                .as_ref()
+                .filter(|_| !verifiers.contains(index.into()))
+                .map(|tree| tree.create_branch(index));
+            let signatures = branch
+                .as_deref()
+                .map_or(SignatureColumn::Whole(&self.signatures), SignatureColumn::Branch);
+            self.start_form(BatchForm::Shard(index), &terminals, signatures)
+        };
+        let encoders = (0..code.get_shard_count() as u8).map(start_form).collect();
+        Some(self.append_records(encoders, &Vec::from_iter(self.list_records())))
+    }
+
     pub(crate) fn encode_forms(&self, forms: &[BatchForm], records: &[RequestRecord]) -> Vec<Self> {
-        let create_writer = || RecordWriter::new(self.header.value.timestamp);
-        let mut encodings: Vec<_> = (forms.iter())
-            .map(|&form| encode_preamble(&self.header, Some(form), &self.controls))
-            .map(|bytes| (bytes.len(), bytes))
-            .collect();
+        let (terminals, signatures) = (self.encode_terminals(), collect_signatures(records));
+        let start_form =
+            |&form| self.start_form(form, &terminals, SignatureColumn::Whole(&signatures));
+        self.append_records(forms.iter().map(start_form).collect(), records)
+    }
+
+    fn append_records(
+        &self,
+        mut encoders: Vec<FormEncoder>,
+        records: &[RequestRecord],
+    ) -> Vec<Self> {
+        let create_writer = || RecordWriter::for_columns(self.header.value.timestamp);
         let mut shard_outputs = Vec::new();
-        for (&form, (_, bytes)) in forms.iter().zip(&mut encodings) {
+        for FormEncoder { form, bytes, .. } in &mut encoders {
             let mut writer = create_writer();
-            match form {
+            match *form {
                 BatchForm::Compact => {
                     bytes.reserve_exact(self.requests.len() * COMPACT_TRANSFER_BYTES);
                     for request in self.requests.iter() {
@@ -95,15 +143,11 @@ impl Batch {
         if let Some(code) = self.header.value.get_code().filter(|_| !shard_outputs.is_empty()) {
             append_shard_records(create_writer(), code, records, &self.trees, &mut shard_outputs);
         }
-        let create_batch = |(&form, (requests_offset, bytes)): (_, (_, Vec<u8>))| Self {
-            form,
-            is_packed: true,
-            bytes: bytes.into(),
-            requests_offset,
-            trees: Arc::default(),
-            ..self.clone()
-        };
-        forms.iter().zip(encodings).map(create_batch).collect()
+        let request_domain = find_request_domain(records);
+        encoders
+            .into_iter()
+            .map(|encoder| Self { request_domain, ..self.finish_form(encoder) })
+            .collect()
     }
 
     /// Returns the full form, if `find_request` has each request with the signature that the batch has.
@@ -116,7 +160,10 @@ impl Batch {
             .iter()
             .map(|request| find_request(&request.digest).map(Request::get_record));
         let records: Vec<_> = records.collect::<Option<_>>()?;
-        (hash_payload(&self.controls, &self.requests, &records) == self.header.value.payload_digest)
+        let (code, signatures) =
+            (self.header.value.get_signature_code(), collect_signatures(&records));
+        (hash_payload(code, &self.controls, &self.requests, &signatures)
+            == self.header.value.payload_digest)
             .then(|| self.encode_forms(&[BatchForm::Full], &records))?
             .pop()
     }
@@ -140,7 +187,12 @@ impl Batch {
             let records: Vec<_> = sources.iter_mut().filter_map(Iterator::next).collect();
             combine_records(&records, buffer)
         });
-        let records: Vec<_> = records.collect::<Option<_>>()?;
+        let mut records: Vec<_> = records.collect::<Option<_>>()?;
+        for (record, signature) in
+            records.iter_mut().zip(first.recover_signatures(forms)?.as_chunks().0)
+        {
+            record.signature = Signature(*signature);
+        }
         let is_whole = records.iter().all(|record| matches!(record.content, Content::Whole { .. }));
         let form = if is_whole { BatchForm::Full } else { first.get_assigned_form(member) };
         first.header.value.has_form(form).then(|| first.encode_forms(&[form], &records))?.pop()

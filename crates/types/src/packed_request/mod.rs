@@ -5,12 +5,20 @@
 //! compact = prefix | request digest
 //! signed  = prefix | cluster_id | remittance length | signature | content
 //! ```
+//!
+//! In the *columnar* layout, the terminals' keys and the signatures precede all records, so that a
+//! sender can abbreviate either.
 
-use std::collections::BTreeMap;
+mod details;
+mod list;
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::BorshDeserialize;
 use integer_encoding::VarInt;
 
+use self::details::{append_details, parse_details};
+pub use self::list::{deserialize_requests, serialize_requests};
 use crate::coding::{Branch, Salt, ShardRoot, compute_salt};
 use crate::request::check_size;
 use crate::request_record::{Content, RequestFields, RequestRecord, split_field};
@@ -52,6 +60,39 @@ pub fn parse_varint<T: VarInt>(rest: &mut &[u8]) -> Result<T, DecodeError> {
     Ok(value)
 }
 
+fn append_time(bytes: &mut Vec<u8>, base: Micros, time: Micros) {
+    append_varint(bytes, base.wrapping_sub(time).cast_signed());
+}
+
+fn parse_time(rest: &mut &[u8], base: Micros) -> Result<Micros, DecodeError> {
+    Ok(base.wrapping_sub(parse_varint::<i64>(rest)?.cast_unsigned()))
+}
+
+/// Appends the number of `terminals`, and each distinct one. Returns the offset of the first key.
+pub(crate) fn append_terminals(
+    bytes: &mut Vec<u8>,
+    terminals: impl ExactSizeIterator<Item = PublicKey>,
+) -> usize {
+    append_varint(bytes, terminals.len());
+    let mut known = BTreeSet::new();
+    let keys = Vec::from_iter(terminals.filter(|&key| known.insert(key)).map(|key| key.0));
+    append_varint(bytes, keys.len());
+    bytes.extend_from_slice(keys.as_flattened());
+    bytes.len() - size_of_val(&keys[..])
+}
+
+/// Removes the output of [`append_terminals`] from `rest`, and returns the request count and the keys.
+pub(crate) fn parse_terminals<'a>(rest: &mut &'a [u8]) -> Result<(usize, &'a [u8]), DecodeError> {
+    let (request_count, terminal_count): (u32, u32) = (parse_varint(rest)?, parse_varint(rest)?);
+    if terminal_count > request_count {
+        return Err(DecodeError(format!(
+            "terminal_count is {terminal_count}, expected at most request_count {request_count}"
+        )));
+    }
+    let keys = split_field(rest, "terminals", terminal_count as usize * size_of::<PublicKey>())?;
+    Ok((request_count as usize, keys))
+}
+
 fn parse_account(rest: &mut &[u8]) -> Result<AccountId, DecodeError> {
     Ok(AccountId { bank: BankId(parse_varint(rest)?), number: parse_varint(rest)? })
 }
@@ -65,6 +106,7 @@ fn derive_salt(id: &RequestId, operation: &Operation) -> Option<Salt> {
 #[derive(Default)]
 pub(crate) struct RecordWriter {
     timestamp: Micros,
+    is_columnar: bool,
     terminal_indexes: BTreeMap<PublicKey, usize>,
     cluster_id: Digest,
     remittance_length: u32,
@@ -74,6 +116,11 @@ impl RecordWriter {
     /// Creation times are encoded relative to `timestamp`.
     pub fn new(timestamp: Micros) -> Self {
         Self { timestamp, ..Self::default() }
+    }
+
+    /// The caller writes the columns.
+    pub fn for_columns(timestamp: Micros) -> Self {
+        Self { is_columnar: true, ..Self::new(timestamp) }
     }
 
     fn append_prefix(
@@ -90,10 +137,10 @@ impl RecordWriter {
         if terminal_index < terminal_count {
             flags |= REPEATS_TERMINAL;
             append_varint(bytes, terminal_index);
-        } else {
+        } else if !self.is_columnar {
             encode_into(bytes, &id.terminal);
         }
-        append_varint(bytes, self.timestamp.wrapping_sub(id.created_at).cast_signed());
+        append_time(bytes, self.timestamp, id.created_at);
         if id.nonce != 0 {
             flags |= HAS_NONCE;
             encode_into(bytes, &id.nonce);
@@ -112,12 +159,15 @@ impl RecordWriter {
             }
             Operation::ReferencedTransfer(transfer) => {
                 append_transfer(transfer.from, transfer.to, transfer.amount);
-                encode_into(bytes, &transfer.reference);
-                if transfer.terms.is_default() {
+                if self.is_columnar {
                     flags |= REFERENCED_TRANSFER;
+                    append_details(bytes, id.created_at, &transfer.reference, &transfer.terms);
+                } else if transfer.terms.is_default() {
+                    flags |= REFERENCED_TRANSFER;
+                    encode_into(bytes, &transfer.reference);
                 } else {
                     flags |= TRANSFER_WITH_TERMS;
-                    encode_into(bytes, &transfer.terms);
+                    encode_into(bytes, &(&transfer.reference, transfer.terms));
                 }
                 operation
                     .get_remittance_digest()
@@ -157,7 +207,9 @@ impl RecordWriter {
         if flags & REPEATS_LENGTH == 0 {
             append_varint(bytes, *remittance_length);
         }
-        encode_into(bytes, &record.signature);
+        if !self.is_columnar {
+            encode_into(bytes, &record.signature);
+        }
         match record.content {
             Content::Whole { remittance, root } => {
                 root.iter().for_each(|root| encode_into(bytes, root));
@@ -176,7 +228,9 @@ impl RecordWriter {
 
 /// Parses what a [`RecordWriter`] has encoded. It hashes nothing.
 #[derive(Default)]
-pub(crate) struct RecordReader {
+pub(crate) struct RecordReader<'c> {
+    /// The keys and the signatures that no record has used yet.
+    columns: Option<(&'c [u8], &'c [u8])>,
     timestamp: Micros,
     /// The code and the shard index of a shard form. Other forms have only whole records.
     shard: Option<(ShardCode, u8)>,
@@ -185,9 +239,19 @@ pub(crate) struct RecordReader {
     remittance_length: u32,
 }
 
-impl RecordReader {
+impl<'c> RecordReader<'c> {
     pub fn new(timestamp: Micros, shard: Option<(ShardCode, u8)>) -> Self {
         Self { timestamp, shard, ..Self::default() }
+    }
+
+    /// Selects the columnar layout. If `signatures` is empty, each record gets the default one.
+    pub fn with_columns(self, terminals: &'c [u8], signatures: &'c [u8]) -> Self {
+        let capacity = terminals.len() / size_of::<PublicKey>();
+        Self {
+            columns: Some((terminals, signatures)),
+            terminals: Vec::with_capacity(capacity),
+            ..self
+        }
     }
 
     fn parse_prefix(
@@ -196,7 +260,10 @@ impl RecordReader {
     ) -> Result<(u8, RequestId, Operation), DecodeError> {
         let flags = u8::deserialize(rest)?;
         let terminal_index = if flags & REPEATS_TERMINAL == 0 {
-            self.terminals.push(PublicKey::deserialize(rest)?);
+            self.terminals.push(match &mut self.columns {
+                Some((terminals, _)) => PublicKey::deserialize(terminals)?,
+                None => PublicKey::deserialize(rest)?,
+            });
             self.terminals.len() - 1
         } else {
             parse_varint(rest)?
@@ -204,7 +271,7 @@ impl RecordReader {
         let terminal = *self.terminals.get(terminal_index).ok_or_else(|| {
             DecodeError(format!("terminal index {terminal_index} names no earlier terminal"))
         })?;
-        let created_at = self.timestamp.wrapping_sub(parse_varint::<i64>(rest)?.cast_unsigned());
+        let created_at = parse_time(rest, self.timestamp)?;
         let nonce = match flags & HAS_NONCE {
             0 => 0,
             _ => std::num::NonZeroU64::deserialize(rest)?.get(),
@@ -218,8 +285,13 @@ impl RecordReader {
                 if kind == PLAIN_TRANSFER {
                     Operation::Transfer { from, to, amount }
                 } else {
-                    let reference = BorshDeserialize::deserialize(rest)?;
-                    let terms = PaymentTerms::read_optional(rest, kind == TRANSFER_WITH_TERMS)?;
+                    let (reference, terms) = match self.columns {
+                        Some(_) => parse_details(rest, created_at)?,
+                        None => (
+                            BorshDeserialize::deserialize(rest)?,
+                            PaymentTerms::read_optional(rest, kind == TRANSFER_WITH_TERMS)?,
+                        ),
+                    };
                     let remittance_digest = if terms.has_keyed_tag() {
                         Digest::default()
                     } else {
@@ -262,7 +334,11 @@ impl RecordReader {
         if flags & REPEATS_LENGTH == 0 {
             self.remittance_length = parse_varint(rest)?;
         }
-        let signature = Signature::deserialize(rest)?;
+        let signature = match &mut self.columns {
+            Some((_, [])) => Signature::default(),
+            Some((_, signatures)) => Signature::deserialize(signatures)?,
+            None => Signature::deserialize(rest)?,
+        };
         let content = self.parse_content(rest, flags & CONTENT_MASK, &id, &operation)?;
         let Self { cluster_id, remittance_length, .. } = *self;
         let fields = RequestFields { cluster_id, id, operation, remittance_length };

@@ -32,6 +32,16 @@ impl AckLog {
         }
     }
 
+    /// Records the `tags` of the batches that another ack has named.
+    pub fn record_tags(&mut self, acker: ReplicaId, tags: &wulan_mempool::TaggedAcks) {
+        for tag in tags.list_tags() {
+            let mut tips = self.lanes[usize::from(tag.lane)].iter_mut().rev();
+            if let Some((_, acked)) = tips.find(|(tip, _)| tag.matches_digest(&tip.digest)) {
+                acked.ackers |= 1 << acker;
+            }
+        }
+    }
+
     /// Returns the highest tip of each lane that `choice` allows.
     pub fn choose_tips(&self, now: Micros, choice: &TipChoice, controlled: ReplicaSet) -> Vec<Tip> {
         let choose_tip = |(lane, tips): (ReplicaId, &BTreeMap<Tip, AckedTip>)| {

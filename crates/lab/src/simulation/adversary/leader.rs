@@ -66,11 +66,15 @@ impl<'a> Leader<'a> {
                 return Some(PeerMessage::Consensus { epoch, message });
             }
             PeerMessage::Mempool(wulan_mempool::Message::Acks {
-                ref acks, incarnation, ..
+                ref acks,
+                ref tags,
+                incarnation,
+                ..
             }) => {
                 self.incarnations[usize::from(from)] = incarnation;
                 if !context.controls_member(from) {
                     acks.iter().for_each(|id| self.ack_log.record_ack(context.now, from, id));
+                    self.ack_log.record_tags(from, tags);
                 }
             }
             _ => {}

@@ -196,8 +196,7 @@ impl Forger<'_> {
     }
 
     pub fn create_acks(&self, acks: Vec<BatchId>) -> MempoolMessage {
-        let (incarnation, deliveries) = (self.get_claimed_incarnation(), Vec::new());
-        MempoolMessage::Acks { acks, incarnation, deliveries, lane_status: LaneStatus::AVAILABLE }
+        MempoolMessage::from_acks(acks, self.get_claimed_incarnation(), LaneStatus::AVAILABLE)
     }
 
     fn forge_mempool_message(
@@ -219,6 +218,9 @@ impl Forger<'_> {
             }
             MempoolKind::Forward => {
                 MempoolMessage::Forward { sequence_number, requests: vec![self.forge_request()] }
+            }
+            MempoolKind::PartyCopies => {
+                MempoolMessage::PartyCopies { requests: vec![self.forge_request()] }
             }
             MempoolKind::Decline => MempoolMessage::Decline { sequence_number },
         }

@@ -251,3 +251,37 @@ fn batch_with_an_oversized_operation_gets_no_record_ack_or_vote() {
         assert!(fixture.can_vote(&cut));
     }
 }
+
+/// Returns the acks that `member` sends to replica 0 once it has stored `batch`.
+fn create_tagged_ack(member: ReplicaId, batch: &Arc<Batch>) -> Message {
+    let mut acker = Fixture::new(MempoolConfig::default());
+    acker.mempool = Mempool::new(acker.keys.create_keyring(member), MempoolConfig::default(), &[]);
+    let message = acker.store_batch(batch).acks_to_first.remove(0);
+    assert!(
+        message.contains_ack(&batch.id)
+            && matches!(&message, Message::Acks { acks, .. } if acks.is_empty())
+    );
+    message
+}
+
+#[test]
+fn tags_wait_for_their_digest_and_count_for_no_other_fork() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    let [acked, fork] = [(); 2].map(|()| fixture.create_batch(1, Tip::default()));
+    fixture.store_batch(&fork);
+    for (member, expected) in [(2, vec![]), (3, vec![1])] {
+        fixture.mempool.handle_message(
+            fixture.now,
+            member.into(),
+            create_tagged_ack(member, &acked),
+        );
+        assert_eq!(fixture.run_iteration(10 * MILLISECOND).unresolved_lanes, expected);
+    }
+    let get_certified_tip = |fixture: &mut Fixture| {
+        fixture.mempool.get_proposal_tips(fixture.now, TipMode::Certified, false)[1]
+    };
+    assert_eq!(get_certified_tip(&mut fixture), Tip::default());
+    fixture.receive_ack(1, acked.id);
+    assert!(fixture.run_iteration(SECOND).unresolved_lanes.is_empty());
+    assert_eq!(get_certified_tip(&mut fixture), acked.id.get_tip());
+}

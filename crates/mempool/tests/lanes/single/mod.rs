@@ -29,6 +29,8 @@ struct Fixture {
     peer_table: wulan_types::PeerTable,
     now: Micros,
     request_count: u64,
+    /// They resolve the tags of acks.
+    logged_ids: Vec<BatchId>,
 }
 
 /// The outputs of one iteration, by kind.
@@ -36,7 +38,12 @@ struct Fixture {
 struct IterationOutputs {
     persisted: Vec<BatchId>,
     verified: Vec<BatchId>,
+    /// As the first recipient is told.
     acked: Vec<BatchId>,
+    unresolved_lanes: Vec<ReplicaId>,
+    /// For replica 0, if the mempool is another member's.
+    acks_to_first: Vec<Message>,
+    party_copies: Vec<(Recipients, Vec<Request>)>,
     sealed: Vec<Arc<Batch>>,
     sent: Vec<BatchId>,
     fetched: Vec<FetchRange>,
@@ -53,6 +60,7 @@ impl Fixture {
             keys,
             now: SECOND,
             request_count: 0,
+            logged_ids: Vec::new(),
         }
     }
 
@@ -80,9 +88,7 @@ impl Fixture {
     }
 
     fn receive_ack_of_author(&mut self, author: Author, id: BatchId) {
-        let (acks, incarnation, deliveries) = (vec![id], author.incarnation, Vec::new());
-        let message =
-            Message::Acks { acks, incarnation, deliveries, lane_status: LaneStatus::default() };
+        let message = Message::from_acks(vec![id], author.incarnation, LaneStatus::default());
         self.mempool.handle_message(self.now, author, message);
     }
 
@@ -102,9 +108,10 @@ impl Fixture {
     }
 
     fn report_delivery(&mut self, from: ReplicaId, batch: &Batch) {
-        let (acks, deliveries) = (Vec::new(), vec![(0, DeliveryTag::new(batch))]);
-        let message =
-            Message::Acks { acks, incarnation: 0, deliveries, lane_status: LaneStatus::default() };
+        let mut message = Message::from_acks(Vec::new(), 0, LaneStatus::default());
+        if let Message::Acks { deliveries, .. } = &mut message {
+            deliveries.push(DeliveryTag::new(batch));
+        }
         self.mempool.handle_message(self.now, from.into(), message);
     }
 
@@ -121,16 +128,31 @@ impl Fixture {
     fn run_iteration(&mut self, delay: Micros) -> IterationOutputs {
         self.now += delay;
         self.mempool.poll(self.now, &mut self.peer_table);
+        let mut ack_recipient = None;
         let mut outputs = IterationOutputs::default();
         for output in self.mempool.take_outputs() {
             match output {
-                Output::Persist(batch) => outputs.persisted.push(batch.id),
+                Output::Persist(batch) => {
+                    outputs.persisted.push(batch.id);
+                    self.logged_ids.push(batch.id);
+                }
                 Output::CancelVerification(_) => {}
                 Output::Verify(batch) => outputs.verified.push(batch.id),
                 Output::Sealed(batch) => outputs.sealed.push(batch),
                 Output::SendBatch { batch, .. } => outputs.sent.push(batch.id),
-                Output::Send { message: Message::Acks { acks, .. }, .. } => {
-                    outputs.acked.extend(acks)
+                Output::Send {
+                    to: Recipients::One(peer @ 1..),
+                    message: Message::Acks { acks, tags, unresolved_lanes, .. },
+                } if *ack_recipient.get_or_insert(peer) == peer => {
+                    outputs.acked.extend(acks);
+                    outputs.acked.extend(tags.list_tags().map(|tag| {
+                        *self
+                            .logged_ids
+                            .iter()
+                            .find(|id| tag.matches_digest(&id.digest))
+                            .expect("an acked batch is logged")
+                    }));
+                    outputs.unresolved_lanes.extend(unresolved_lanes);
                 }
                 Output::Send { message: Message::Fetch(ranges), .. } => {
                     outputs.fetched.extend(ranges)
@@ -140,6 +162,13 @@ impl Fixture {
                 }
                 Output::Send { message: Message::Decline { .. }, .. } => {
                     outputs.declined_count += 1
+                }
+                Output::Send {
+                    to: Recipients::One(0),
+                    message: message @ Message::Acks { .. },
+                } => outputs.acks_to_first.push(message),
+                Output::Send { to, message: Message::PartyCopies { requests } } => {
+                    outputs.party_copies.push((to, requests))
                 }
                 Output::Code(task) => self.mempool.handle_coding_result(self.now, task.run_task()),
                 _ => {}

@@ -124,9 +124,7 @@ fn forwarded_request_returns_unless_its_batch_executes() {
         fixture.mempool.set_producing(fixture.now, true);
         let parent = fixture.create_batch(1, Tip::default());
         fixture.store_batch(&parent);
-        let (acks, deliveries) = (Vec::new(), Vec::new());
-        let offer =
-            Message::Acks { acks, incarnation: 0, deliveries, lane_status: LaneStatus::AVAILABLE };
+        let offer = Message::from_acks(Vec::new(), 0, LaneStatus::AVAILABLE);
         fixture.mempool.handle_message(fixture.now, 1.into(), offer);
         fixture.run_iteration(0);
         for _ in 0..2 {

@@ -105,6 +105,7 @@ fn restored_shard_is_acked_without_other_acks_and_served_until_its_block_is_cert
     let mut fixture = Fixture::new(MempoolConfig::default());
     let forms = create_forms(&fixture, Tip::default());
     let id = forms[0].id;
+    fixture.logged_ids.push(id);
     [4, 0].into_iter().for_each(|index| fixture.mempool.restore_batch(forms[index].clone()));
     assert_eq!(fixture.run_iteration(0).verified, [id]);
     fixture.mempool.handle_batch_verified(fixture.now, id, true);
@@ -182,4 +183,42 @@ fn recoveries_in_one_lane_delay_none_in_another() {
         })
     };
     assert_eq!(measure_recovery_delay(20).unwrap(), measure_recovery_delay(0).unwrap());
+}
+
+#[test]
+fn parties_get_copies_unless_they_have_the_request_or_the_uplink_is_full() {
+    for (egress_permille, from, to, expected) in [
+        (0, 1, 2, vec![2]),
+        (0, 3, 2, vec![2, 3]),
+        (0, 3, 3, vec![3]),
+        (0, 1, 0, vec![]),
+        (900, 1, 2, vec![]),
+    ] {
+        let mut fixture = Fixture::new(MempoolConfig::default());
+        fixture.mempool.set_producing(fixture.now, true);
+        let replication = wulan_types::Replication::Coded;
+        fixture
+            .mempool
+            .set_configuration(&EpochConfiguration { replication, ..create_configuration(4) });
+        fixture.mempool.set_environment(&Environment { egress_permille, ..Environment::default() });
+        let mut persisted = fixture.run_iteration(0).persisted;
+        let [from, to] = [from, to].map(|bank| AccountId { bank: BankId(bank), number: 0 });
+        let (signer, operation) = (
+            fixture.keys.create_signer("terminal", 0, 0),
+            Operation::Transfer { from, to, amount: 1 },
+        );
+        let requests = Vec::from_iter(Request::sign_for_committee(
+            &*signer,
+            &fixture.keys.committee,
+            1,
+            1,
+            operation,
+            &[7; 900],
+        ));
+        fixture.mempool.handle_forward_verified(fixture.now, 1, requests.clone());
+        persisted.extend(fixture.run_iteration(10 * MILLISECOND).persisted);
+        persisted.into_iter().for_each(|id| fixture.mempool.handle_batch_synced(fixture.now, id));
+        let expected = expected.into_iter().map(|peer| (Recipients::One(peer), requests.clone()));
+        assert_eq!(fixture.run_iteration(0).party_copies, Vec::from_iter(expected));
+    }
 }

@@ -1,0 +1,149 @@
+//! Sending and receiving acks.
+
+use wulan_types::{Author, BatchId, ReplicaId, compute_cost};
+
+use super::Mempool;
+use crate::Message;
+use crate::acks::MAX_DELIVERIES;
+use crate::context::Context;
+use crate::lane::Lane;
+
+/// The most acks in one message, for each lane of the cluster.
+const MAX_ACKS_PER_LANE: usize = 64;
+
+impl Mempool {
+    pub(super) fn handle_acks(&mut self, author: Author, message: Message) {
+        let Message::Acks { acks, tags, unresolved_lanes, incarnation, deliveries, lane_status } =
+            message
+        else {
+            return;
+        };
+        let (context, lanes, from) = (&mut self.context, &mut self.lanes, author.member);
+        // Twice what a peer sends while every lane runs at its batch rate.
+        let acks_per_s = context.config.lane_batches_per_s.saturating_mul(2 * lanes.len() as u64);
+        let item_count = acks.len() + tags.list_tags().len() + unresolved_lanes.len();
+        if !self.quotas[usize::from(from)]
+            .acks
+            .admit_cost(context.now, compute_cost(item_count.max(1), acks_per_s))
+        {
+            return;
+        }
+        self.sender.record_deliveries(
+            context.now,
+            from,
+            deliveries.into_iter().take(MAX_DELIVERIES),
+        );
+        self.router.record_status(context.now, from, lane_status);
+        let (acker, max_count) =
+            (Author { incarnation, ..author }, MAX_ACKS_PER_LANE * lanes.len());
+        for id in acks.iter().take(max_count) {
+            let Some(lane) = lanes.get_mut(usize::from(id.lane)) else { continue };
+            lane.record_ack(context, acker, id.get_tip());
+        }
+        for tag in tags.list_tags().take(max_count) {
+            let Some(lane) = lanes.get_mut(usize::from(tag.lane)) else { continue };
+            lane.record_tag(context, acker, tag);
+        }
+        let mut repeated = Vec::new();
+        for owner in unresolved_lanes.into_iter().take(lanes.len()) {
+            let Some(lane) = lanes.get_mut(usize::from(owner)) else { continue };
+            if lane.tags.record_digest_request(context.now, from) {
+                lane.list_outer_acks(&mut repeated);
+            }
+        }
+        self.send_digests(from, &repeated);
+    }
+
+    pub(super) fn repeat_all_acks(&mut self, peer: ReplicaId) {
+        let mut acks = Vec::new();
+        self.lanes.iter_mut().for_each(|lane| lane.repeat_acks(&mut acks));
+        self.send_digests(peer, &acks);
+    }
+
+    fn send_digests(&mut self, peer: ReplicaId, acks: &[BatchId]) {
+        if !acks.is_empty() {
+            let message = Message::from_acks(
+                acks.to_vec(),
+                self.get_ack_incarnation(),
+                self.get_lane_status(),
+            );
+            self.context.send_message(peer, message);
+        }
+    }
+
+    fn get_ack_incarnation(&self) -> u64 {
+        // Peers that have yet to execute a key's retirement may need its acks to get there.
+        let is_retired = self.context.keyring.has_retired_key();
+        self.get_own_lane().get_incarnation().saturating_sub(is_retired.into())
+    }
+
+    /// Sends the acks that are due, or all queued ones if they can share the packets of a broadcast.
+    pub fn flush_acks(&mut self, has_broadcast: bool) {
+        let Context { now, ack_queue, timing, .. } = &self.context;
+        if now + timing.tick.interval / 2 >= ack_queue.get_deadline()
+            || (has_broadcast && !ack_queue.is_empty())
+        {
+            self.broadcast_acks();
+        }
+    }
+
+    fn broadcast_acks(&mut self) {
+        let (mut acks, is_refresh) = self.context.ack_queue.take_acks(self.context.now);
+        let mut stalled_acks = Vec::new();
+        for lane in self.lanes.iter_mut().take_while(|_| is_refresh) {
+            match lane.update_stall() {
+                true => lane.repeat_acks(&mut stalled_acks),
+                false => acks.extend(lane.list_acked().next_back()),
+            }
+        }
+        let mut deliveries = self.context.ack_queue.take_deliveries();
+        let unresolved = self.lanes.iter().filter(|lane| lane.tags.needs_digests(&self.context));
+        let unresolved_lanes = Vec::from_iter(unresolved.map(|lane| lane.owner));
+        if acks.is_empty()
+            && stalled_acks.is_empty()
+            && deliveries.is_empty()
+            && unresolved_lanes.is_empty()
+        {
+            return;
+        }
+        // The stalled lanes' acks take less than the other half of a message.
+        let chunk_length = MAX_ACKS_PER_LANE / 2 * self.lanes.len();
+        let (excess, acks) = acks.split_at(acks.len().saturating_sub(chunk_length));
+        let (incarnation, lane_status) = (self.get_ack_incarnation(), self.get_lane_status());
+        let unix_time = self.context.environment.get_unix_time(self.context.now);
+        for peer in self.context.keyring.get_peers() {
+            excess.chunks(chunk_length).for_each(|chunk| self.send_digests(peer, chunk));
+            let (mut digests, mut tags) =
+                (stalled_acks.clone(), self.tag_keys.create_list(unix_time, peer, acks.len()));
+            for id in acks {
+                match self.needs_digest(peer, &self.lanes[usize::from(id.lane)]) {
+                    true => digests.push(*id),
+                    false => tags.push_ack(id),
+                }
+            }
+            let deliveries = deliveries
+                .extract_if(.., |(sender, _)| *sender == peer)
+                .map(|(_, tag)| tag)
+                .collect();
+            let unresolved_lanes = unresolved_lanes.clone();
+            self.context.send_message(
+                peer,
+                Message::Acks {
+                    acks: digests,
+                    tags,
+                    unresolved_lanes,
+                    incarnation,
+                    deliveries,
+                    lane_status,
+                },
+            );
+        }
+    }
+
+    /// An owner announces its digests, and a leader is timed on tips that an owner may withhold from it.
+    fn needs_digest(&self, peer: ReplicaId, lane: &Lane) -> bool {
+        lane.owner == self.context.keyring.own_id
+            || self.context.leader == Some(peer)
+            || lane.tags.has_digest_request(self.context.now, peer)
+    }
+}

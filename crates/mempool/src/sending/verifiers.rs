@@ -1,0 +1,62 @@
+//! Chooses the peers that get the signatures of an own batch whose other shard forms are thin.
+
+use std::collections::VecDeque;
+
+use wulan_types::{Micros, ReplicaSet, Tip};
+
+use crate::context::Context;
+use crate::lane::{Lane, get_verifier_count, list_verifier_candidates};
+
+struct Assignment {
+    tip: Tip,
+    verifiers: ReplicaSet,
+    /// By then the other members start to fetch the signatures.
+    due_at: Micros,
+}
+
+pub struct VerifierSelector {
+    assignments: VecDeque<Assignment>,
+    /// When each peer's missing ack last delayed a batch.
+    late_times: Vec<Micros>,
+}
+
+impl VerifierSelector {
+    pub fn new(replica_count: usize) -> Self {
+        Self { assignments: VecDeque::new(), late_times: vec![0; replica_count] }
+    }
+
+    /// Returns an optimistic leader, and the f + 2 responsive peers that were late least recently.
+    pub fn assign_verifiers(
+        &mut self,
+        context: &Context,
+        tip: Tip,
+        paused_peers: ReplicaSet,
+    ) -> ReplicaSet {
+        let mut peers = Vec::from_iter(list_verifier_candidates(context, context.keyring.own_id));
+        peers.sort_by_cached_key(|&peer| {
+            let is_absent =
+                paused_peers.contains(peer) || context.now >= context.get_silence_time(peer);
+            (is_absent, self.late_times[usize::from(peer)])
+        });
+        let leader = context.leader.filter(|_| context.has_optimistic_leader);
+        let verifiers =
+            peers.into_iter().take(get_verifier_count(context) - 1).chain(leader).collect();
+        let due_at =
+            context.now + context.environment.sync_us + context.timing.get_spare_verifier_delay();
+        self.assignments.push_back(Assignment { tip, verifiers, due_at });
+        verifiers
+    }
+
+    pub fn review_assignments(&mut self, context: &Context, own_lane: &Lane) {
+        while let Some(due) = self.assignments.pop_front_if(|oldest| oldest.due_at <= context.now) {
+            let Some(pending) =
+                own_lane.batches.get(&due.tip).filter(|pending| !pending.is_weakly_certified)
+            else {
+                continue;
+            };
+            for peer in due.verifiers.subtract(pending.get_ackers(context)).list_members() {
+                self.late_times[usize::from(peer)] = context.now;
+            }
+        }
+    }
+}
