@@ -88,7 +88,7 @@ impl PeerMessage {
             Self::Batch(_) => "own_batches",
             Self::Mempool(Acks { .. }) => "acks",
             Self::Mempool(Forward { .. }) => "forwards",
-            Self::Mempool(PartyCopies { .. }) => "payloads",
+            Self::Mempool(PartyCopies { .. }) => "party_copies",
             Self::Consensus { .. } | Self::HeaderSignature(_) | Self::EarlyReceipt(_) => {
                 "consensus"
             }

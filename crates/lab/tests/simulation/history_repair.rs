@@ -152,7 +152,7 @@ fn payees_fetch_only_the_requests_whose_copies_have_a_forged_signature() {
     mark_byzantine(&mut plan, &[6]);
     add_idle_phase(&mut plan, 5.0);
     let outcome = run_scripted(&plan, |transit| match &mut transit.message {
-        PeerMessage::Mempool(wulan_mempool::Message::PartyCopies { requests })
+        PeerMessage::Mempool(wulan_mempool::Message::PartyCopies { requests, .. })
             if transit.from == 6 =>
         {
             let mut bytes = requests[0].get_bytes().to_vec();

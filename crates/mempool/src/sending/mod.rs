@@ -79,6 +79,7 @@ fn send_party_copies(
     context: &mut Context,
     windows: &[SendWindow],
     excluded_peers: ReplicaSet,
+    position: u64,
     copies: PartyCopies,
 ) {
     let is_uplink_full = context.environment.get_link_load() >= LinkLoad::Full;
@@ -87,7 +88,7 @@ fn send_party_copies(
             && !excluded_peers.contains(peer)
             && !windows[usize::from(peer)].is_late(context)
         {
-            context.send_message(peer, Message::PartyCopies { requests });
+            context.send_message(peer, Message::PartyCopies { position, requests });
         }
     }
 }
@@ -260,6 +261,7 @@ impl Sender {
                     context,
                     &self.windows,
                     own.unsent.unite(self.paused_peers),
+                    tip.position,
                     copies,
                 );
                 self.waiting_peers = self.waiting_peers.unite(own.unsent);

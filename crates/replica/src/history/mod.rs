@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use wulan_types::{
-    BankId, Batch, Block, Height, IntervalLimit, MILLISECOND, Micros, ReplicaSet, Request,
+    BankId, Batch, Block, Height, IntervalLimit, MILLISECOND, Micros, ReplicaId, ReplicaSet, Request,
     Threshold,
 };
 
@@ -38,7 +38,7 @@ const WAITING_QUERY_CAPACITY: usize = 64;
 
 pub(crate) enum FetchPurpose {
     Repair,
-    Cache,
+    Cache { byte_count: usize },
     Query(Box<IncompleteAnswer>),
 }
 
@@ -68,9 +68,17 @@ impl History {
         self.party_requests.add_submitted_request(request.clone());
     }
 
-    /// Does the same for the requests that `owner` has sent beside a batch.
-    pub fn add_party_copies(&mut self, owner: wulan_types::ReplicaId, requests: Vec<Request>) {
-        self.party_requests.add_copies(owner, requests);
+    /// Does the same for the requests that `owner` has sent beside its batch at `position`.
+    pub fn add_party_copies(
+        &mut self,
+        context: &Context,
+        owner: ReplicaId,
+        position: u64,
+        requests: Vec<Request>,
+    ) {
+        // A lane's window holds the whole requests of its pending batches.
+        let max_bytes = context.config.mempool.cluster_window_bytes / context.get_committee().get_size();
+        self.party_requests.add_copies(owner, position, requests, max_bytes);
     }
 
     pub fn add_block(&mut self, context: &Context, block: &Arc<Block>, batches: Vec<Arc<Batch>>) {
@@ -133,6 +141,9 @@ impl History {
         self.party_requests.expire_requests(now);
         self.recent_blocks.expire_blocks(now);
         for fetch in self.fetcher.advance_fetches(context) {
+            if let FetchPurpose::Cache { byte_count } = fetch.tag {
+                self.cache.finish_fetch(byte_count);
+            }
             let task = create_fetch_task(context, state, fetch);
             run_task(context, task);
         }
@@ -144,10 +155,9 @@ impl History {
             run_task(context, HistoryTask::ScanShares(scan));
         }
         // The cache leaves the background rate to an overdue repair.
-        if !self.repair.lacks_retained_history()
-            && !context.is_observer()
-            && let Some(scan) =
-                self.cache.start_round(context, &self.recent_blocks, certified_height)
+        let may_fetch = !self.repair.lacks_retained_history();
+        if !context.is_observer() && let Some(scan) =
+                self.cache.start_round(context, &self.recent_blocks, certified_height, may_fetch)
         {
             run_task(context, HistoryTask::ScanRemittances(scan));
         }
@@ -171,12 +181,13 @@ impl History {
                 self.fetcher.start_fetch(now, FetchPurpose::Repair, policy, missing)
             }
             HistoryResult::SharesStored => self.repair.shares.finish_round(),
-            HistoryResult::MissingRemittances(missing) if !missing.is_empty() => {
-                self.fetcher.start_fetch(now, FetchPurpose::Cache, policy, missing)
+            HistoryResult::MissingRemittances(missing) => {
+                let purpose = FetchPurpose::Cache { byte_count: self.cache.finish_scan(&missing) };
+                if !missing.is_empty() {
+                    self.fetcher.start_fetch(now, purpose, policy, missing)
+                }
             }
-            HistoryResult::MissingRemittances(_) | HistoryResult::RemittancesCached => {
-                self.cache.finish_round()
-            }
+            HistoryResult::RemittancesCached => {}
             HistoryResult::Answered(connection, reply) => context.send_reply(connection, reply),
         }
     }
@@ -190,7 +201,7 @@ fn create_fetch_task(
 ) -> HistoryTask {
     match fetch.tag {
         FetchPurpose::Repair => HistoryTask::StoreShares(fetch.payloads),
-        FetchPurpose::Cache => HistoryTask::CacheRemittances(fetch.payloads),
+        FetchPurpose::Cache { .. } => HistoryTask::CacheRemittances(fetch.payloads),
         FetchPurpose::Query(answer) => {
             // Of this many peers that have not denied having a payload, a correct one may have it.
             let threshold = context.get_committee().get_threshold(Threshold::CorrectRecipient);

@@ -5,8 +5,7 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use foldhash::HashMap;
-use wulan_types::{Batch, BatchId, Block, Digest, Height, Micros, RemittanceSearch, SECOND};
+use wulan_types::{Batch, BatchId, Block, Height, Micros, RemittanceSearch, SECOND};
 
 use super::party_requests::PartyRequest;
 
@@ -17,8 +16,8 @@ const MAX_BLOCK_BYTES: usize = 256 << 20;
 pub(crate) struct RecentBlock {
     pub block: Arc<Block>,
     batches: Vec<Arc<Batch>>,
-    /// By digest, the own bank's debits and credits in shard forms, as far as they are here.
-    pub party_requests: HashMap<Digest, PartyRequest>,
+    /// The own bank's debits and credits in shard forms, as far as they are here.
+    pub party_requests: Vec<PartyRequest>,
     executed_at: Micros,
     byte_count: usize,
 }
@@ -42,10 +41,10 @@ impl RecentBlocks {
         now: Micros,
         block: Arc<Block>,
         batches: Vec<Arc<Batch>>,
-        party_requests: HashMap<Digest, PartyRequest>,
+        party_requests: Vec<PartyRequest>,
     ) {
         let encodings = batches.iter().map(|batch| batch.get_bytes());
-        let encodings = encodings.chain(party_requests.values().map(|own| own.request.get_bytes()));
+        let encodings = encodings.chain(party_requests.iter().map(|own| own.request.get_bytes()));
         let byte_count = encodings.map(|bytes| bytes.len()).sum();
         self.byte_count += byte_count;
         let block = RecentBlock { block, batches, party_requests, executed_at: now, byte_count };
@@ -75,7 +74,7 @@ impl RecentBlocks {
     /// Passes the requests of block `height` to `search`. Returns false if the block is not here.
     pub fn find_remittances(&self, height: Height, search: &mut RemittanceSearch) -> bool {
         let Some(recent) = self.find_block(height) else { return false };
-        recent.party_requests.values().for_each(|own| search.add_request(&own.request));
+        recent.party_requests.iter().for_each(|own| search.add_request(&own.request));
         let mut batches = Vec::from_iter(&recent.batches);
         batches.sort_by_key(|batch| batch.is_full());
         while let Some(batch) = batches.pop().filter(|_| !search.is_complete()) {

@@ -23,33 +23,46 @@ const MAX_ROUND_BYTES: usize = 64 << 20;
 #[derive(Default)]
 pub(super) struct RemittanceCache {
     scanned_height: Height,
-    is_round_running: bool,
+    is_scan_running: bool,
+    /// Of the requests that are being fetched.
+    fetched_bytes: usize,
     round_limit: IntervalLimit,
 }
 
 impl RemittanceCache {
-    /// Returns the scan of the new certified blocks, if one is due.
+    /// Returns the scan of the new certified blocks, if one is due. It waits for no fetch, because
+    /// the requests that are here would leave memory meanwhile.
     pub fn start_round(
         &mut self,
         context: &Context,
         recent_blocks: &RecentBlocks,
         certified_height: Height,
+        may_fetch: bool,
     ) -> Option<RemittanceScan> {
-        if self.is_round_running || context.environment.is_disk_full {
+        if self.is_scan_running || context.environment.is_disk_full {
             return None;
         }
         let blocks = recent_blocks.list_blocks(self.scanned_height + 1..=certified_height);
         if blocks.is_empty() || !self.round_limit.try_pass(context.now, ROUND_INTERVAL) {
             return None;
         }
-        (self.scanned_height, self.is_round_running) = (certified_height, true);
-        // The round must end while the owners still have the batches in memory.
+        (self.scanned_height, self.is_scan_running) = (certified_height, true);
+        // A fetch must end while the owners still have the batches in memory.
         let max_bytes = MAX_ROUND_BYTES.min(context.get_background_rate() as usize);
+        let max_bytes = if may_fetch { max_bytes.saturating_sub(self.fetched_bytes) } else { 0 };
         Some(RemittanceScan { blocks, max_bytes })
     }
 
-    pub fn finish_round(&mut self) {
-        self.is_round_running = false;
+    /// Returns the bytes of `missing`, which count as being fetched until [`Self::finish_fetch`].
+    pub fn finish_scan(&mut self, missing: &[MissingPayload]) -> usize {
+        let byte_count = missing.iter().map(MissingPayload::estimate_bytes).sum();
+        self.is_scan_running = false;
+        self.fetched_bytes += byte_count;
+        byte_count
+    }
+
+    pub fn finish_fetch(&mut self, byte_count: usize) {
+        self.fetched_bytes -= byte_count;
     }
 }
 
@@ -67,7 +80,7 @@ impl RemittanceScan {
     ) -> Vec<MissingPayload> {
         let bank = keyring.get_own_bank();
         let (mut missing, mut missing_bytes) = (Vec::new(), 0);
-        let copies = self.blocks.iter().flat_map(|recent| recent.party_requests.values());
+        let copies = self.blocks.iter().flat_map(|recent| recent.party_requests.iter());
         let forged = find_forged_signatures(
             &keyring.committee,
             copies.filter(|own| !own.is_signature_verified).map(|own| &own.request),
@@ -80,7 +93,7 @@ impl RemittanceScan {
                 .flat_map(|batch| batch.requests.iter().map(|request| request.digest))
                 .filter(|digest| own_digests.contains(digest))
                 .collect();
-            let present = recent.party_requests.values().map(|own| &own.request);
+            let present = recent.party_requests.iter().map(|own| &own.request);
             let requests: Vec<_> = present
                 .filter(|request| {
                     !forged.contains(&create_check(request)) && digests.remove(&request.digest)

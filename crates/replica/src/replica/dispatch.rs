@@ -242,8 +242,8 @@ impl Replica {
             PeerMessage::Mempool(MempoolMessage::Forward { sequence_number, requests }) => {
                 self.handle_forward(author, sequence_number, requests)
             }
-            PeerMessage::Mempool(MempoolMessage::PartyCopies { requests }) => {
-                self.history.add_party_copies(from, requests)
+            PeerMessage::Mempool(MempoolMessage::PartyCopies { position, requests }) => {
+                self.history.add_party_copies(context, from, position, requests)
             }
             PeerMessage::Mempool(message) => self.mempool.handle_message(now, author, message),
             // Retired keys can sign any vote and any certificate of their epochs.

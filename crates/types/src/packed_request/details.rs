@@ -4,6 +4,7 @@
 //! details = flags | reference | date | deadline | content tag
 //! ```
 
+use arrayvec::ArrayVec;
 use borsh::BorshDeserialize;
 
 use super::{append_time, append_varint, parse_time, parse_varint};
@@ -46,7 +47,8 @@ fn format_reference(kind: u8, bytes: [u8; 16], text: &mut [u8; UUID_LENGTH]) -> 
 
 /// Returns the kind and the bytes from which [`format_reference`] restores `text`, if there are any.
 fn compress_reference(text: &str) -> Option<(u8, [u8; 16])> {
-    let bytes = hex::FromHex::from_hex(text.replace('-', "")).ok()?;
+    let digits = text.bytes().filter(|&byte| byte != b'-').take(DIGIT_COUNT);
+    let bytes = const_hex::decode_to_array(ArrayVec::<_, DIGIT_COUNT>::from_iter(digits)).ok()?;
     let mut kinds = [LOWERCASE_REFERENCE, UUID_REFERENCE, UPPERCASE_REFERENCE].into_iter();
     Some((
         kinds.find(|&kind| {

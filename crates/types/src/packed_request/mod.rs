@@ -12,9 +12,8 @@
 mod details;
 mod list;
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use borsh::BorshDeserialize;
+use foldhash::{HashMap, HashSet, HashSetExt};
 use integer_encoding::VarInt;
 
 use self::details::{append_details, parse_details};
@@ -74,7 +73,7 @@ pub(crate) fn append_terminals(
     terminals: impl ExactSizeIterator<Item = PublicKey>,
 ) -> usize {
     append_varint(bytes, terminals.len());
-    let mut known = BTreeSet::new();
+    let mut known = HashSet::with_capacity(terminals.len());
     let keys = Vec::from_iter(terminals.filter(|&key| known.insert(key)).map(|key| key.0));
     append_varint(bytes, keys.len());
     bytes.extend_from_slice(keys.as_flattened());
@@ -107,7 +106,7 @@ fn derive_salt(id: &RequestId, operation: &Operation) -> Option<Salt> {
 pub(crate) struct RecordWriter {
     timestamp: Micros,
     is_columnar: bool,
-    terminal_indexes: BTreeMap<PublicKey, usize>,
+    terminal_indexes: HashMap<PublicKey, usize>,
     cluster_id: Digest,
     remittance_length: u32,
 }

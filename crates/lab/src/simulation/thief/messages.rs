@@ -220,7 +220,7 @@ impl Forger<'_> {
                 MempoolMessage::Forward { sequence_number, requests: vec![self.forge_request()] }
             }
             MempoolKind::PartyCopies => {
-                MempoolMessage::PartyCopies { requests: vec![self.forge_request()] }
+                MempoolMessage::PartyCopies { position: u64::MAX, requests: vec![self.forge_request()] }
             }
             MempoolKind::Decline => MempoolMessage::Decline { sequence_number },
         }

@@ -167,7 +167,7 @@ impl Fixture {
                     to: Recipients::One(0),
                     message: message @ Message::Acks { .. },
                 } => outputs.acks_to_first.push(message),
-                Output::Send { to, message: Message::PartyCopies { requests } } => {
+                Output::Send { to, message: Message::PartyCopies { requests, .. } } => {
                     outputs.party_copies.push((to, requests))
                 }
                 Output::Code(task) => self.mempool.handle_coding_result(self.now, task.run_task()),
