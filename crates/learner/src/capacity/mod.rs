@@ -148,7 +148,10 @@ impl Capacity {
             // Lanes on full links fall back to coding, which itself changes the work. It was at
             // most that of full replication, so this is a lower bound of the cost.
             let work = self.compute_work(Replication::Full, self.load).links;
-            if link_permille >= 1_000 && self.link_cost.predict_permille(work) < link_permille && work > 0 {
+            if link_permille >= 1_000
+                && self.link_cost.predict_permille(work) < link_permille
+                && work > 0
+            {
                 self.link_cost.record_sample(Sample { work, permille: link_permille }, self.load);
             }
             return;

@@ -104,7 +104,8 @@ impl PartyRequests {
         lane.memory_bytes += compute_batch_memory(&requests);
         lane.batches.insert(position, requests);
         while lane.memory_bytes > max_bytes
-            && let Some((&lowest, &highest)) = lane.batches.keys().next().zip(lane.batches.keys().next_back())
+            && let Some((&lowest, &highest)) =
+                lane.batches.keys().next().zip(lane.batches.keys().next_back())
         {
             let is_lowest = lowest.abs_diff(position) > highest.abs_diff(position);
             lane.remove_batch(if is_lowest { lowest } else { highest });

@@ -219,9 +219,10 @@ impl Forger<'_> {
             MempoolKind::Forward => {
                 MempoolMessage::Forward { sequence_number, requests: vec![self.forge_request()] }
             }
-            MempoolKind::PartyCopies => {
-                MempoolMessage::PartyCopies { position: u64::MAX, requests: vec![self.forge_request()] }
-            }
+            MempoolKind::PartyCopies => MempoolMessage::PartyCopies {
+                position: u64::MAX,
+                requests: vec![self.forge_request()],
+            },
             MempoolKind::Decline => MempoolMessage::Decline { sequence_number },
         }
     }
