@@ -19,5 +19,18 @@ An ack and its delivery tag took 48 bytes for each peer, and a tagged ack takes 
 | One digest for all acks of a message | One late or forked lane would hold back the acks of every lane. |
 | Spare verifiers that have the signatures start in two stages | With ten false verifiers, p99 was 323 ms against a limit of 280, in the mempool's test cluster. Only thin forms wait so. |
 
-Simulated with `standard-frames.toml` at 150,000/s and one seed, p50 fell from 322 to 299 ms, but p99 rose from 518 to 807. That run also had a view change when ten members
-were killed just afterwards, which was not traced. With ten down, p99 fell from 709 to 655 ms. Other changes lay between the two commits.
+## A regression that was none
+
+The first simulation had a peak p99 of 807 ms instead of 518, with a view change. Its peak ended with the crash of ten members, and a request counts for the phase in which it is due.
+So the peak's p99 was that of the requests in flight at the crash, and depended on whether the leader was among the ten. With `standard-frames.toml`, 150,000/s for 5 s,
+one seed, and the leader among the ten in both runs:
+
+| ms | Before (f853731) | After |
+|---|---|---|
+| p99 in the peak's first four seconds | 578, 483, 438, 451 | 492, 440, 412, 444 |
+| In its last second, before the crash | 889 | 971 |
+| p50 of the peak | 338 | 319 |
+| p50; p99 with ten down | 598; 795 | 586; 791 |
+
+The crash probably costs thin forms one fetch of the signatures, since it takes about four of a lane's verifiers. Without these changes, ten failures raised `proposal` from 25 to 134 ms and `commit` from 90 to 176.
+Withdrawn optimism affected about a tenth of the samples, so it is not the main cause.

@@ -1,15 +1,5 @@
 # Two prototypes that are not in the product
 
-## Shorter batches and acks, and the payee push (6da7e969)
-
-By calculation, a shard record shrinks from 356 to 266 bytes, and an ack from 48 to 11. Under load, 13 verifiers get the signatures, and the others a shard of them.
-The design is in that commit's `journal/batch-bytes.md`.
-
-Simulated at 150,000 a second, with one seed and other changes in between, p50 fell from 322 to 299 ms, but p99 rose from 518 to 807 ms, with a view change.
-With ten members down, p99 fell from 709 to 655 ms. The regression is not traced, and the combination with the tick was never built.
-
-Without the prototype, ten failures raise `proposal` from 25 to 134 ms and `commit` from 90 to 176. Withdrawn optimism affects about a tenth of the samples, so it is not the main cause.
-
 ## A learner that replays measured delays (de31de75)
 
 It replays three blocks for each of eight arms, learns a residual for each protocol, and limits switches with a token bucket. These are the worst correct bank's p99 in ms,

@@ -27,6 +27,8 @@ pub struct PayloadTotals {
     unchecked_request_count: u64,
     /// Requests that are stored only as a shard. Each shard matches the digest that its terminal signed.
     sharded_request_count: u64,
+    /// Those of them whose signatures are stored only as a shard too, and so are not verified.
+    sharded_signature_count: u64,
     /// The batches of which the data directory or the archive lacks the member's share.
     pub missing_batch_count: u64,
     /// The remittances of its own bank that the archive lacks.
@@ -45,17 +47,21 @@ impl PayloadTotals {
         let mut unchecked: HashSet<_> = list_digests(Batch::is_compact).collect();
         let mut sharded: HashSet<_> =
             list_digests(|batch| !batch.is_compact() && !batch.is_full()).collect();
+        let mut unsigned: HashSet<_> =
+            list_digests(|batch| !batch.is_compact() && !batch.has_signatures()).collect();
         // A retried request may be in a full batch of the block too.
         let single_digests = stored.requests.iter().map(|request| request.digest);
         for digest in single_digests.chain(list_digests(Batch::is_full)) {
             unchecked.remove(&digest);
             sharded.remove(&digest);
+            unsigned.remove(&digest);
         }
         let missing_batches = stored.batches.iter().filter(|batch| !batch.contains_share(member));
         Self {
             compact_batch_count: list_batches(Batch::is_compact).count() as u64,
             unchecked_request_count: unchecked.len() as u64,
             sharded_request_count: sharded.len() as u64,
+            sharded_signature_count: unsigned.len() as u64,
             missing_batch_count: missing_batches.count() as u64,
             missing_own_request_count: 0,
         }
@@ -73,6 +79,7 @@ impl PayloadTotals {
             self.compact_batch_count += block.compact_batch_count;
             self.unchecked_request_count += block.unchecked_request_count;
             self.sharded_request_count += block.sharded_request_count;
+            self.sharded_signature_count += block.sharded_signature_count;
         }
     }
 
@@ -88,6 +95,11 @@ impl PayloadTotals {
                 "sharded",
                 self.sharded_request_count,
                 "requests, whose remittances need other members' shards",
+            ),
+            (
+                "unchecked",
+                self.sharded_signature_count,
+                "signatures of those, which their batches' verifiers store whole",
             ),
             ("to fetch", self.missing_batch_count, "shares of batches"),
             (
