@@ -118,7 +118,11 @@ fn list_tables(
     let definition = definition.unwrap_or_else(|| panic!("SOURCE_FILES lacks {type_name}"));
     let description = read_description(&definition.attrs);
     let mut tables = vec![Table { path: path.into(), description, keys: Vec::new() }];
-    for field in &definition.fields {
+    let is_skipped = |attribute: &Attribute| {
+        attribute.path().is_ident("serde")
+            && attribute.parse_args::<syn::Ident>().is_ok_and(|argument| argument == "skip")
+    };
+    for field in definition.fields.iter().filter(|field| !field.attrs.iter().any(is_skipped)) {
         let name = field.ident.as_ref().unwrap().to_string();
         let path = if path.is_empty() { name.clone() } else { format!("{path}.{name}") };
         match (defaults.get(&name), &field.ty) {

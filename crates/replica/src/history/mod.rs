@@ -15,8 +15,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use wulan_types::{
-    BankId, Batch, Block, Height, IntervalLimit, MILLISECOND, Micros, ReplicaId, ReplicaSet, Request,
-    Threshold,
+    BankId, Batch, Block, Height, IntervalLimit, MILLISECOND, Micros, ReplicaId, ReplicaSet,
+    Request, Threshold,
 };
 
 pub(crate) use self::jobs::{HistoryResult, HistoryTask};
@@ -77,7 +77,8 @@ impl History {
         requests: Vec<Request>,
     ) {
         // A lane's window holds the whole requests of its pending batches.
-        let max_bytes = context.config.mempool.cluster_window_bytes / context.get_committee().get_size();
+        let max_bytes =
+            context.config.mempool.cluster_window_bytes / context.get_committee().get_size();
         self.party_requests.add_copies(owner, position, requests, max_bytes);
     }
 
@@ -156,7 +157,8 @@ impl History {
         }
         // The cache leaves the background rate to an overdue repair.
         let may_fetch = !self.repair.lacks_retained_history();
-        if !context.is_observer() && let Some(scan) =
+        if !context.is_observer()
+            && let Some(scan) =
                 self.cache.start_round(context, &self.recent_blocks, certified_height, may_fetch)
         {
             run_task(context, HistoryTask::ScanRemittances(scan));
