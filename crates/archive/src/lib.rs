@@ -3,6 +3,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `store` | The objects: identity, segment files and the record of what is verified |
+//! | `read_ahead` | Few large reads for a scan of many small blocks |
 //! | `reader` | Blocks and index searches over all segments |
 //! | `remote` | Byte ranges of segment files, for the own replica and for other members' archives |
 //! | `assembly` | Builds a member's segment from sources that may be damaged or may lie |
@@ -12,6 +13,7 @@ mod archiver;
 mod assembly;
 mod config;
 mod legacy;
+mod read_ahead;
 mod reader;
 mod remote;
 mod status;

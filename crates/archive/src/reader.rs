@@ -14,6 +14,7 @@ use wulan_storage::history::{
 use wulan_types::{Batch, BatchId, Block, BlockCertificate, Digest, Height, Micros, Request};
 
 use crate::Heights;
+use crate::read_ahead::ReadAheadCache;
 
 const MAX_OPEN_SEGMENTS: usize = 64;
 /// A repair may add remittances to a segment, which its cached footers would hide.
@@ -31,13 +32,14 @@ pub trait SegmentCatalog: Send + Sync {
 pub struct ArchiveReader {
     catalog: Arc<dyn SegmentCatalog>,
     cluster_id: Digest,
+    read_ahead: Arc<ReadAheadCache>,
     /// With the times of their opening, oldest first.
     open_segments: Mutex<VecDeque<(Instant, Arc<SegmentReader>)>>,
 }
 
 impl ArchiveReader {
     pub fn new(catalog: Arc<dyn SegmentCatalog>, cluster_id: Digest) -> Self {
-        Self { catalog, cluster_id, open_segments: Mutex::default() }
+        Self { catalog, cluster_id, read_ahead: Arc::default(), open_segments: Mutex::default() }
     }
 
     fn find_open_segment(&self, height: Height) -> Option<Arc<SegmentReader>> {
@@ -61,7 +63,7 @@ impl ArchiveReader {
         let segment = (self.catalog.find_segment(height))
             .map_err(|error| ReadError::Unavailable { cause: error.to_string() })?;
         let Some(segment) = segment else { return Ok(None) };
-        let source = self.catalog.open_source(segment);
+        let source = self.read_ahead.wrap_source(self.catalog.open_source(segment));
         let reader = Arc::new(SegmentReader::new(source, self.cluster_id, segment));
         let value = read(&reader)?;
         let mut open_segments = self.open_segments.lock();
@@ -94,6 +96,14 @@ impl HistoryReader for ArchiveReader {
 
     fn read_block(&self, height: Height) -> Result<(Arc<Block>, BlockCertificate), ReadError> {
         self.read_segment(height, |reader| reader.read_block(height))
+    }
+
+    fn read_block_only(&self, height: Height) -> Result<Arc<Block>, ReadError> {
+        self.read_segment(height, |reader| reader.read_block_only(height))
+    }
+
+    fn read_archived_requests(&self, height: Height) -> Result<Vec<Bytes>, ReadError> {
+        self.read_segment(height, |reader| reader.read_archived_requests(height))
     }
 
     fn read_batch(&self, height: Height, id: &BatchId) -> Result<Arc<Batch>, ReadError> {

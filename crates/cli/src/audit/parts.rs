@@ -4,10 +4,10 @@ use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result, bail, ensure};
 use rangemap::RangeInclusiveSet;
+use rayon::prelude::*;
 use wulan_archive::SegmentCatalog;
 use wulan_storage::history::{
-    HistoryReader, ReadError, Segment, SegmentFile, SegmentReader, StoredBlock, VerificationDepth,
-    verify_segment_with,
+    HistoryReader, ReadError, Segment, SegmentFile, SegmentReader, SegmentVerifier, StoredBlock, VerificationDepth,
 };
 use wulan_types::{BlockCertificate, BlockDecision, CertifiedChange, Height, ReplicaId};
 
@@ -116,7 +116,8 @@ impl Part {
     }
 
     /// Returns the blocks that exist, and fails at any damage. It verifies no certificate.
-    pub fn verify_blocks(&self, history: &StoredHistory) -> Result<Vec<BlockSummary>> {
+    /// A segment is split into up to `task_count` tasks.
+    pub fn verify_blocks(&self, history: &StoredHistory, task_count: u64) -> Result<Vec<BlockSummary>> {
         let reader: &dyn HistoryReader = match (self.origin, &history.archives.legacy) {
             (Origin::LegacyArchive, Some(archive)) => &**archive,
             _ => &*history.directory,
@@ -129,7 +130,7 @@ impl Part {
             .with_context(|| self.describe_file(history, SegmentFile::Blocks))
         };
         // A repair may replace an archived file between two reads.
-        let verify_files = || self.verify_files(history).or_else(|_| self.verify_files(history));
+        let verify_files = || self.verify_files(history, task_count).or_else(|_| self.verify_files(history, task_count));
         match self.origin {
             Origin::Archive => verify_files().map(Option::unwrap_or_default),
             Origin::Unsealed | Origin::LegacyArchive => verify_unsealed(),
@@ -141,7 +142,7 @@ impl Part {
     }
 
     /// Returns `None` if a required file is absent.
-    fn verify_files(&self, history: &StoredHistory) -> Result<Option<Vec<BlockSummary>>> {
+    fn verify_files(&self, history: &StoredHistory, task_count: u64) -> Result<Option<Vec<BlockSummary>>> {
         let committee = history.key_history.get_committee();
         let archive = history.archives.current.as_ref().filter(|_| self.origin == Origin::Archive);
         let (source, member) = match archive {
@@ -169,14 +170,26 @@ impl Part {
         };
         let (depth, mut summaries) = (VerificationDepth::Contents, Vec::new());
         let share_path = self.describe_file(history, SegmentFile::Share);
-        let report = verify_signatures(committee, |queue| {
-            let mut visit = |stored: &StoredBlock| {
-                queue.add_block(stored.get_height(), &stored.batches, &stored.requests);
-                summaries.push(summarize(stored));
-            };
-            verify_segment_with(source, committee.cluster_id, self.segment, depth, &mut visit)
-        });
-        let report = report.context(share_path.clone())??;
+        let verify_part = |mut part: SegmentVerifier| {
+            let mut summaries = Vec::new();
+            let result = verify_signatures(committee, |queue| {
+                let mut visit = |stored: &StoredBlock| {
+                    queue.add_block(stored.get_height(), &stored.batches, &stored.requests);
+                    summaries.push(summarize(stored));
+                };
+                while part.verify_next_height(depth, &mut visit)?.is_some() {}
+                anyhow::Ok(())
+            });
+            result.context(share_path.clone())?.map(|()| (part, summaries))
+        };
+        let mut verifier = SegmentVerifier::check_footers(source, committee.cluster_id, self.segment)?;
+        let parts = verifier.split_heights(task_count).into_par_iter().with_max_len(1);
+        for result in parts.map(verify_part).collect::<Vec<_>>() {
+            let (part, part_summaries) = result?;
+            verifier.append_part(part);
+            summaries.extend(part_summaries);
+        }
+        let report = verifier.finish_report(depth)?;
         if let Some((&file, cause)) = report.damaged_files.first_key_value() {
             bail!("{} is damaged: {cause}", self.describe_file(history, file));
         }

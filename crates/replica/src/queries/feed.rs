@@ -110,7 +110,7 @@ impl PageDraft<'_> {
             self.cost += INDEX_SEARCH_COST;
             for height in matches.heights {
                 self.next_height = height;
-                if !self.append_block(&self.history.read_block(height)?.0) {
+                if !self.append_block(&*self.history.read_block_only(height)?) {
                     return Ok(());
                 }
             }

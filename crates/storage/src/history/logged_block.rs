@@ -36,7 +36,7 @@ pub(crate) struct LoggedBlock {
     pub block: Location,
     pub certificate: Location,
     pub batches: Vec<LoggedBatch>,
-    /// The first search fills it, so blocks that nobody queries cost nothing.
+    /// Filled when the block is added to the open segment's index, or else by the first search.
     pub key_hashes: OnceLock<Box<[KeyHash]>>,
 }
 

@@ -41,7 +41,7 @@ pub(crate) use scrub::Scrubber;
 pub(crate) use sealer::Sealer;
 pub use segment::{
     BlockRemittances, IndexKey, MemorySource, Segment, SegmentDescription, SegmentFile,
-    SegmentReader, SegmentReport, SegmentSource, SegmentWriter, verify_segment,
+    SegmentReader, SegmentReport, SegmentSource, SegmentVerifier, SegmentWriter, verify_segment,
     verify_segment_with, write_remittances,
 };
 pub use store::HistoryStore;

@@ -72,6 +72,17 @@ pub trait HistoryReader: Send + Sync {
         heights: RangeInclusive<Height>,
     ) -> Result<BlockMatches, ReadError>;
 
+    /// Like [`Self::read_block`], but need not read the certificate, which lies in another file.
+    fn read_block_only(&self, height: Height) -> Result<Arc<Block>, ReadError> {
+        Ok(self.read_block(height)?.0)
+    }
+
+    /// Reads those of [`Self::read_encoded_requests`] that an archive keeps for its own bank. They
+    /// serve that bank's feed without any other file.
+    fn read_archived_requests(&self, _height: Height) -> Result<Vec<Bytes>, ReadError> {
+        Ok(Vec::new())
+    }
+
     /// Like [`Self::read_batch`], but need not decode the batch, which hashes all its requests.
     fn read_encoded_batch(&self, height: Height, id: &BatchId) -> Result<Bytes, ReadError> {
         Ok(self.read_batch(height, id)?.get_bytes().clone())
@@ -92,6 +103,12 @@ pub trait HistoryReader: Send + Sync {
     ) -> Result<(), ReadError> {
         let height = block.header.height;
         let convert_error = |DecodeError(cause)| ReadError::Damaged { height, cause };
+        // The next read repeats this one, and reports its errors.
+        let archived = self.read_archived_requests(height).unwrap_or_default();
+        archived.iter().for_each(|request| _ = search.add_encoded_request(request));
+        if search.is_complete() {
+            return Ok(());
+        }
         let mut result = self.read_encoded_requests(height).and_then(|requests| {
             requests
                 .iter()
@@ -239,7 +256,7 @@ fn search_execution(
     let matches = reader.find_blocks(&IndexKey::Request(*id), *height..=last_height)?;
     for candidate in matches.heights {
         *height = candidate;
-        let (block, _) = reader.read_block(candidate)?;
+        let block = reader.read_block_only(candidate)?;
         let index = block.entries.iter().position(|entry| entry.id == *id && entry.is_execution());
         if let Some(index) = index {
             return Ok(Some(EntryPosition { height: candidate, index: index as u32 }));
@@ -265,7 +282,7 @@ fn fill_page(
             if cost > MAX_PAGE_COST {
                 return Ok(());
             }
-            let (block, _) = reader.read_block(height)?;
+            let block = reader.read_block_only(height)?;
             cost += BLOCK_READ_COST + block.entries.len();
             if !page.append_rows(&block, scope, row_limit) {
                 return Ok(());

@@ -93,8 +93,8 @@ impl SegmentStream {
             self.files = Some(OpenFiles { writer, first_height: self.height, opened_at });
         }
         let Some(files) = &mut self.files else { return Ok(()) };
-        files
-            .writer
-            .append_encoded_block(logged.read_encoded_block(&history.layout, &mut self.frames)?)
+        let block = logged.read_encoded_block(&history.layout, &mut self.frames)?;
+        _ = logged.key_hashes.set(files.writer.append_encoded_block(block)?.into());
+        Ok(())
     }
 }

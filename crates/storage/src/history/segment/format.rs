@@ -30,8 +30,8 @@ use crate::history::stored_block::BatchLabel;
 const MAGIC: [u8; 8] = *b"WULANSEG";
 const VERSION: u32 = 5;
 const TRAILER_BYTES: usize = 32;
-/// The first read of a file. It covers the footer of a segment of 256 MiB.
-const SUFFIX_BYTES: u64 = 32 * 1024;
+/// The first read of a file. It covers the footer of a full segment of 1 KiB requests.
+const SUFFIX_BYTES: u64 = 8 * 1024;
 const READ_AHEAD_BYTES: u64 = 4 * 1024 * 1024;
 const WRITE_BUFFER_BYTES: usize = 512 * 1024;
 

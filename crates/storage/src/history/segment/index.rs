@@ -101,11 +101,23 @@ pub(super) struct IndexBuilder {
 }
 
 impl IndexBuilder {
-    pub fn add_block(&mut self, block: &Block) {
-        let offset = u64::from(self.block_count);
-        let hashes = list_key_hashes(block).into_iter();
-        self.postings.extend(hashes.map(|hash| u64::from(hash) << u32::BITS | offset));
+    /// Creates a builder for the blocks from `offset` in the segment on.
+    pub fn with_offset(offset: u32) -> Self {
+        Self { postings: Vec::new(), block_count: offset }
+    }
+
+    /// Returns the block's [`list_key_hashes`].
+    pub fn add_block(&mut self, block: &Block) -> Vec<KeyHash> {
+        let (offset, hashes) = (u64::from(self.block_count), list_key_hashes(block));
+        self.postings.extend(hashes.iter().map(|&hash| u64::from(hash) << u32::BITS | offset));
         self.block_count += 1;
+        hashes
+    }
+
+    /// Appends the postings of the blocks that follow.
+    pub fn append_builder(&mut self, next: Self) {
+        self.postings.extend(next.postings);
+        self.block_count = next.block_count;
     }
 
     /// Returns the pages, each with its highest hash.

@@ -17,6 +17,5 @@ pub use name::{Segment, SegmentFile};
 pub use reader::SegmentReader;
 pub(crate) use source::DiskSource;
 pub use source::{MemorySource, SegmentSource};
-pub(crate) use verifier::SegmentVerifier;
-pub use verifier::{SegmentReport, verify_segment, verify_segment_with};
+pub use verifier::{SegmentReport, SegmentVerifier, verify_segment, verify_segment_with};
 pub use writer::{SegmentWriter, write_remittances};

@@ -45,13 +45,13 @@ impl SegmentReader {
         Self { reads_ahead: true, tables: Default::default(), ..self }
     }
 
-    pub fn read_description(&self, file: SegmentFile) -> Result<SegmentDescription, ReadError> {
-        Ok(self.open_table(file).with_height(self.segment.first_height)?.footer.description)
+    /// Returns a reader that shares no cache with this one.
+    pub(super) fn reopen_files(&self) -> Self {
+        Self::new(self.source.clone(), self.cluster_id, self.segment)
     }
 
-    /// Needs only the `.blocks` file.
-    pub fn read_block_only(&self, height: Height) -> Result<Arc<Block>, ReadError> {
-        self.load_block(height).with_height(height)
+    pub fn read_description(&self, file: SegmentFile) -> Result<SegmentDescription, ReadError> {
+        Ok(self.open_table(file).with_height(self.segment.first_height)?.footer.description)
     }
 
     /// Needs only the `.remittances` file.
@@ -176,6 +176,17 @@ impl HistoryReader for SegmentReader {
         Ok((self.read_block_only(height)?, self.load_certificate(height).with_height(height)?))
     }
 
+    fn read_block_only(&self, height: Height) -> Result<Arc<Block>, ReadError> {
+        self.load_block(height).with_height(height)
+    }
+
+    fn read_archived_requests(&self, height: Height) -> Result<Vec<Bytes>, ReadError> {
+        let requests = self.open_table(SegmentFile::Remittances).and_then(|table| {
+            split_requests(table.items.read_bytes(table.read_row(height)?.extent)?)
+        });
+        Ok(allow_missing(requests).with_height(height)?.unwrap_or_default())
+    }
+
     fn read_batch(&self, height: Height, id: &BatchId) -> Result<Arc<Batch>, ReadError> {
         let batch = self.load_batch(height, id).with_height(height)?;
         batch.ok_or(ReadError::Missing { height })?.decode_bytes().with_height(height)
@@ -196,10 +207,7 @@ impl HistoryReader for SegmentReader {
     }
 
     fn read_encoded_requests(&self, height: Height) -> Result<Vec<Bytes>, ReadError> {
-        let remittances = self.open_table(SegmentFile::Remittances).and_then(|table| {
-            split_requests(table.items.read_bytes(table.read_row(height)?.extent)?)
-        });
-        let mut requests = allow_missing(remittances).with_height(height)?.unwrap_or_default();
+        let mut requests = self.read_archived_requests(height)?;
         let others = self.load_requests(height).with_height(height)?;
         requests.extend(others.iter().map(|request| request.get_bytes().clone()));
         Ok(requests)

@@ -16,6 +16,7 @@ use super::source::SegmentSource;
 use crate::error::create_data_error;
 use crate::file_system::allow_missing;
 use crate::history::error::{ReadError, is_transient_error};
+use crate::history::reader::HistoryReader;
 use crate::history::stored_block::{BatchLabel, StoredBlock, VerificationDepth, has_requests};
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -88,7 +89,7 @@ fn require_match(is_equal: bool, subject: &str, height: Height) -> io::Result<()
 }
 
 /// A verification in steps of one height.
-pub(crate) struct SegmentVerifier {
+pub struct SegmentVerifier {
     reader: SegmentReader,
     pub report: SegmentReport,
     /// The files with a valid footer.
@@ -124,6 +125,34 @@ impl SegmentVerifier {
         Ok(Self { reader, report, files, remaining_heights, index })
     }
 
+    /// Divides the heights among up to `count` verifiers, by the size of their blocks, for the caller's
+    /// threads. Once they are done, [`Self::append_part`] must take them in their order.
+    pub fn split_heights(&mut self, count: u64) -> Vec<Self> {
+        let (first_height, last_height) = self.reader.get_heights().into_inner();
+        let get_offset = |height| {
+            let row = self.reader.open_table(SegmentFile::Blocks).and_then(|own| own.read_row(height));
+            row.map_or(0, |row| row.extent.offset)
+        };
+        let part_bytes = get_offset(last_height) / count + 1;
+        let heights = Vec::from_iter(self.remaining_heights.by_ref().map(|height| (height, get_offset(height) / part_bytes)));
+        let create_part = |run: &[(Height, u64)]| Self {
+            reader: self.reader.reopen_files().with_read_ahead(),
+            report: self.report.clone(),
+            files: self.files.clone(),
+            remaining_heights: run[0].0..=run[run.len() - 1].0,
+            index: IndexBuilder::with_offset((run[0].0 - first_height) as u32),
+        };
+        heights.chunk_by(|left, right| left.1 == right.1).map(create_part).collect()
+    }
+
+    pub fn append_part(&mut self, Self { report, index, .. }: Self) {
+        self.index.append_builder(index);
+        self.report.damaged.extend(report.damaged);
+        for (file, cause) in report.damaged_files {
+            self.report.damaged_files.entry(file).or_insert(cause);
+        }
+    }
+
     /// Returns the count of bytes whose checksums it verified, or `None` after the last height.
     pub fn verify_next_height(
         &mut self,
@@ -155,7 +184,7 @@ impl SegmentVerifier {
             });
             self.report.check_result(file, Some(height..=height), result)?;
         }
-        block.iter().for_each(|block| self.index.add_block(block));
+        block.iter().for_each(|block| _ = self.index.add_block(block));
         stored.iter().for_each(visit);
         Ok(Some(byte_count))
     }

@@ -6,7 +6,7 @@ use rangemap::RangeInclusiveSet;
 use wulan_types::{Digest, Height, ReplicaId, Signable, encode};
 
 use super::format::{BlockRemittances, Extent, FileDetails, Row, SegmentDescription, ShareRecord};
-use super::index::IndexBuilder;
+use super::index::{IndexBuilder, KeyHash};
 use super::name::SegmentFile;
 use super::reader::SegmentReader;
 use super::table::TableWriter;
@@ -40,10 +40,11 @@ impl<W: Write> SegmentWriter<W> {
     /// Appends the child of the previous block.
     pub fn append_block(&mut self, stored: &StoredBlock) -> io::Result<()> {
         stored.verify_contents(VerificationDepth::Checksums)?;
-        self.append_encoded_block(EncodedBlock::new(stored.clone(), self.member))
+        self.append_encoded_block(EncodedBlock::new(stored.clone(), self.member)).map(drop)
     }
 
-    pub(crate) fn append_encoded_block(&mut self, encoded: EncodedBlock) -> io::Result<()> {
+    /// Returns the hashes of the block's keys.
+    pub(crate) fn append_encoded_block(&mut self, encoded: EncodedBlock) -> io::Result<Vec<KeyHash>> {
         let header = &encoded.block.header;
         let (height, time) = (header.height, header.ledger_time);
         if let Some(SegmentDescription { last_height, id, .. }) = self.description
@@ -64,13 +65,13 @@ impl<W: Write> SegmentWriter<W> {
             last_time: time,
         });
         (description.last_height, description.id, description.last_time) = (height, id, time);
-        self.index.add_block(&encoded.block);
+        let key_hashes = self.index.add_block(&encoded.block);
         let extent = match &encoded.block_bytes {
             Some(bytes) => self.blocks.items.append_bytes(bytes)?,
             None => self.blocks.items.append_value(&*encoded.block)?,
         };
         self.blocks.rows.push(Row { ledger_time: time, header_digest: id, extent });
-        self.append_share(encoded, id)
+        self.append_share(encoded, id).map(|()| key_hashes)
     }
 
     fn append_share(&mut self, encoded: EncodedBlock, header_digest: Digest) -> io::Result<()> {
