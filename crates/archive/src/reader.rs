@@ -102,10 +102,6 @@ impl HistoryReader for ArchiveReader {
         self.read_segment(height, |reader| reader.read_block_only(height))
     }
 
-    fn read_archived_requests(&self, height: Height) -> Result<Vec<Bytes>, ReadError> {
-        self.read_segment(height, |reader| reader.read_archived_requests(height))
-    }
-
     fn read_batch(&self, height: Height, id: &BatchId) -> Result<Arc<Batch>, ReadError> {
         self.read_segment(height, |reader| reader.read_batch(height, id))
     }

@@ -128,7 +128,10 @@ impl<C: Connector> SegmentSource for RemoteSource<C> {
             let length = MAX_READ_BYTES.min(range.end - start);
             let (heights, range) = (self.heights.clone(), start..start + length);
             match self.client.send_request(&Request::ReadRange { heights, file, range })? {
-                Response::Range(bytes) if bytes.len() as u64 == length => result.extend(bytes),
+                Response::Range(bytes) if bytes.len() as u64 == length => match result.is_empty() {
+                    true => result = bytes,
+                    false => result.extend(bytes),
+                },
                 _ => return Err(create_protocol_error()),
             }
         }

@@ -1,6 +1,6 @@
 //! Requests and responses. A little-endian `u32` length precedes the Borsh encoding of each.
 
-use std::io::{self, Read, Write};
+use std::io::{self, BufReader, BufWriter, Read, Write};
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -11,6 +11,8 @@ use crate::{ArchiveStatus, CheckDepth, Heights};
 
 /// The most bytes that one request reads.
 pub(super) const MAX_READ_BYTES: u64 = 4 << 20;
+/// The bytes of a range bypass this buffer, which saves a copy of them.
+const BUFFER_BYTES: usize = 4 << 10;
 pub(super) const MAX_REQUEST_BYTES: u64 = 256;
 pub(super) const MAX_RESPONSE_BYTES: u64 = 2 * MAX_READ_BYTES;
 
@@ -79,8 +81,9 @@ pub(super) fn write_message(
     stream: &mut (impl Write + ?Sized),
     message: &impl BorshSerialize,
 ) -> io::Result<()> {
-    stream.write_all(&encode_frame(message)?)?;
-    stream.flush()
+    let mut writer = BufWriter::with_capacity(BUFFER_BYTES, stream);
+    (borsh::object_length(message)? as u32, message).serialize(&mut writer)?;
+    writer.flush()
 }
 
 pub(super) fn read_message<T: BorshDeserialize>(
@@ -92,7 +95,5 @@ pub(super) fn read_message<T: BorshDeserialize>(
         let message = format!("a message has {length} bytes, the limit is {max_length}");
         return Err(io::Error::other(message));
     }
-    let mut bytes = vec![0; length as usize];
-    stream.read_exact(&mut bytes)?;
-    borsh::from_slice(&bytes)
+    borsh::from_reader(&mut BufReader::with_capacity(BUFFER_BYTES, stream.take(length.into())))
 }

@@ -34,10 +34,6 @@ impl<A: HistoryAccess> HistoryReader for A {
         self.access_history(height, |history| history.read_block_only(height))
     }
 
-    fn read_archived_requests(&self, height: Height) -> Result<Vec<Bytes>, ReadError> {
-        self.access_history(height, |history| history.read_archived_requests(height))
-    }
-
     fn read_batch(&self, height: Height, id: &BatchId) -> Result<Arc<Batch>, ReadError> {
         self.access_history(height, |history| history.read_batch(height, id))
     }

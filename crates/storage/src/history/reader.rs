@@ -77,12 +77,6 @@ pub trait HistoryReader: Send + Sync {
         Ok(self.read_block(height)?.0)
     }
 
-    /// Reads those of [`Self::read_encoded_requests`] that an archive keeps for its own bank. They
-    /// serve that bank's feed without any other file.
-    fn read_archived_requests(&self, _height: Height) -> Result<Vec<Bytes>, ReadError> {
-        Ok(Vec::new())
-    }
-
     /// Like [`Self::read_batch`], but need not decode the batch, which hashes all its requests.
     fn read_encoded_batch(&self, height: Height, id: &BatchId) -> Result<Bytes, ReadError> {
         Ok(self.read_batch(height, id)?.get_bytes().clone())
@@ -103,12 +97,6 @@ pub trait HistoryReader: Send + Sync {
     ) -> Result<(), ReadError> {
         let height = block.header.height;
         let convert_error = |DecodeError(cause)| ReadError::Damaged { height, cause };
-        // The next read repeats this one, and reports its errors.
-        let archived = self.read_archived_requests(height).unwrap_or_default();
-        archived.iter().for_each(|request| _ = search.add_encoded_request(request));
-        if search.is_complete() {
-            return Ok(());
-        }
         let mut result = self.read_encoded_requests(height).and_then(|requests| {
             requests
                 .iter()

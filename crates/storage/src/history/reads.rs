@@ -126,14 +126,6 @@ impl HistoryReader for History {
         self.read_height(height, read_local, |archive| archive.read_block_only(height))
     }
 
-    fn read_archived_requests(&self, height: Height) -> Result<Vec<Bytes>, ReadError> {
-        let watermark = self.catalog.lock().watermark;
-        match self.archive.get().filter(|_| height < watermark) {
-            Some(archive) => archive.read_archived_requests(height),
-            None => Ok(Vec::new()),
-        }
-    }
-
     fn read_batch(&self, height: Height, id: &BatchId) -> Result<Arc<Batch>, ReadError> {
         self.read_height(
             height,

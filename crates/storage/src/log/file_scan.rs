@@ -54,12 +54,12 @@ impl LogFileScan {
         self.bytes
     }
 
-    /// Like [`Self::read_file`], beside a running log. A read that the log overtakes sees a gap
+    /// Like [`Self::read_into`], beside a running log. A read that the log overtakes sees a gap
     /// before synced frames. The gap is filled by the next read, which real damage is not.
-    pub fn read_settled_file(layout: &Layout, file_id: LogFileId) -> io::Result<Option<Self>> {
+    pub fn read_settled_file(layout: &Layout, file_id: LogFileId, mut buffer: Vec<u8>) -> io::Result<Option<Self>> {
         let mut previous_offset = None;
         loop {
-            let scan = Self::read_file(layout, file_id)?;
+            let scan = Self::read_into(layout, file_id, std::mem::take(&mut buffer))?;
             let damage_offset =
                 scan.as_ref().and_then(|scan| Some(scan.damaged_ranges.first()?.start));
             if damage_offset.is_none() || damage_offset == previous_offset {

@@ -24,8 +24,9 @@ pub(crate) fn scan_certified_heights(
     let start = Location { file: manifest.get_replay_file(), offset: manifest.replay_offset };
     let (mut tracker, mut chain) = (Tracker::new(manifest.owner), LogFileChain::default());
     let (mut heights, mut losses, mut file) = (Vec::new(), Vec::new(), start.file);
+    let mut buffer = Vec::new();
     while layout.find_last_log_file(file)?.is_some() {
-        let scan = LogFileScan::read_settled_file(layout, file)?;
+        let scan = LogFileScan::read_settled_file(layout, file, std::mem::take(&mut buffer))?;
         // A file has `MIN_FILE_BYTES` before its predecessor is sealed.
         let is_truncated = |scan: &LogFileScan| scan.is_file_empty() && chain.lacks_last_file();
         let Some(scan) = scan.filter(|scan| !is_truncated(scan)) else {
@@ -57,7 +58,7 @@ pub(crate) fn scan_certified_heights(
             }
             losses.push(Location { file, offset });
         }
-        file += 1;
+        (file, buffer) = (file + 1, scan.into_buffer());
     }
     if chain.lacks_last_file() && (file > start.file || !manifest.snapshots.is_empty()) {
         losses.push(Location { file, offset: 0 });

@@ -180,13 +180,6 @@ impl HistoryReader for SegmentReader {
         self.load_block(height).with_height(height)
     }
 
-    fn read_archived_requests(&self, height: Height) -> Result<Vec<Bytes>, ReadError> {
-        let requests = self.open_table(SegmentFile::Remittances).and_then(|table| {
-            split_requests(table.items.read_bytes(table.read_row(height)?.extent)?)
-        });
-        Ok(allow_missing(requests).with_height(height)?.unwrap_or_default())
-    }
-
     fn read_batch(&self, height: Height, id: &BatchId) -> Result<Arc<Batch>, ReadError> {
         let batch = self.load_batch(height, id).with_height(height)?;
         batch.ok_or(ReadError::Missing { height })?.decode_bytes().with_height(height)
@@ -207,7 +200,10 @@ impl HistoryReader for SegmentReader {
     }
 
     fn read_encoded_requests(&self, height: Height) -> Result<Vec<Bytes>, ReadError> {
-        let mut requests = self.read_archived_requests(height)?;
+        let remittances = self.open_table(SegmentFile::Remittances).and_then(|table| {
+            split_requests(table.items.read_bytes(table.read_row(height)?.extent)?)
+        });
+        let mut requests = allow_missing(remittances).with_height(height)?.unwrap_or_default();
         let others = self.load_requests(height).with_height(height)?;
         requests.extend(others.iter().map(|request| request.get_bytes().clone()));
         Ok(requests)
