@@ -44,5 +44,20 @@ A statement's signers each scan the period on one thread before the first row is
 At 60,000 transfers a second, with four replicas and 20 ms, the worst feed's p99 lag was **2.1 s**, where the payers' p99 was 78 ms, and 86 ms without feeds: one run of 8 s each.
 The probable cause is again the fetch of each credit's remittance after its block, which the feed and the cache both make.
 
-Small blocks are costly in an archive, whose socket is read several times for each. With seven replicas and 18 transfers a block, a row cost all replicas and archive processes 74 µs, against 8 from
-the data directory. In a history of 180,000 transfers, an empty account's statement took 26 ms, while the replicas read 20 bytes for each transfer. No history of tens of millions was measured.
+## Archives, lookups and short audits
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| A scan of an archive reads ahead, by a window that doubles, and omits certificates | A bank's statement, rows a second | 85,000 | 98,000 |
+| A range is no longer copied five times between the two processes | The same | 98,000 | 128,000 |
+| Both | CPU time for a row of small blocks: 7 replicas and their archives, µs | 74 | 21 |
+| A file's first read has 8 KiB instead of 32 | Bytes that an empty account's statement reads for each transfer | 13 to 20 | 2 |
+| The sealer passes each block's key hashes to the log's searches | p99 of a lookup at 150,000 a second, ms | 20 to 33 | 1.1 |
+| An audit splits a segment among threads | Transfers a second on 8 cores, in about 350,000 retained ones | 253,000 | 396,000 |
+
+Each figure is one run on a shared machine, and the builds also differ in other changes. The lookup's is from `examples/benchmark.rs` of `storage`, on tmpfs.
+
+**Wrong guess.** Reading only an archive's `.remittances` file should have spared the share. But a bank's debits are whole in its own lane's batches, so that file has only its credits.
+
+A row of small blocks still costs three times as much from an archive as from the data directory, where 1.5 was the aim: 6 KB of blocks and shares cross the socket for it.
+Passing file descriptors would avoid that, but a hung volume would then block the replica's threads.
