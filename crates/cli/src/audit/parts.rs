@@ -7,7 +7,8 @@ use rangemap::RangeInclusiveSet;
 use rayon::prelude::*;
 use wulan_archive::SegmentCatalog;
 use wulan_storage::history::{
-    HistoryReader, ReadError, Segment, SegmentFile, SegmentReader, SegmentVerifier, StoredBlock, VerificationDepth,
+    HistoryReader, ReadError, Segment, SegmentFile, SegmentReader, SegmentVerifier, StoredBlock,
+    VerificationDepth,
 };
 use wulan_types::{BlockCertificate, BlockDecision, CertifiedChange, Height, ReplicaId};
 
@@ -117,7 +118,11 @@ impl Part {
 
     /// Returns the blocks that exist, and fails at any damage. It verifies no certificate.
     /// A segment is split into up to `task_count` tasks.
-    pub fn verify_blocks(&self, history: &StoredHistory, task_count: u64) -> Result<Vec<BlockSummary>> {
+    pub fn verify_blocks(
+        &self,
+        history: &StoredHistory,
+        task_count: u64,
+    ) -> Result<Vec<BlockSummary>> {
         let reader: &dyn HistoryReader = match (self.origin, &history.archives.legacy) {
             (Origin::LegacyArchive, Some(archive)) => &**archive,
             _ => &*history.directory,
@@ -130,7 +135,10 @@ impl Part {
             .with_context(|| self.describe_file(history, SegmentFile::Blocks))
         };
         // A repair may replace an archived file between two reads.
-        let verify_files = || self.verify_files(history, task_count).or_else(|_| self.verify_files(history, task_count));
+        let verify_files = || {
+            self.verify_files(history, task_count)
+                .or_else(|_| self.verify_files(history, task_count))
+        };
         match self.origin {
             Origin::Archive => verify_files().map(Option::unwrap_or_default),
             Origin::Unsealed | Origin::LegacyArchive => verify_unsealed(),
@@ -142,7 +150,11 @@ impl Part {
     }
 
     /// Returns `None` if a required file is absent.
-    fn verify_files(&self, history: &StoredHistory, task_count: u64) -> Result<Option<Vec<BlockSummary>>> {
+    fn verify_files(
+        &self,
+        history: &StoredHistory,
+        task_count: u64,
+    ) -> Result<Option<Vec<BlockSummary>>> {
         let committee = history.key_history.get_committee();
         let archive = history.archives.current.as_ref().filter(|_| self.origin == Origin::Archive);
         let (source, member) = match archive {
@@ -182,7 +194,8 @@ impl Part {
             });
             result.context(share_path.clone())?.map(|()| (part, summaries))
         };
-        let mut verifier = SegmentVerifier::check_footers(source, committee.cluster_id, self.segment)?;
+        let mut verifier =
+            SegmentVerifier::check_footers(source, committee.cluster_id, self.segment)?;
         let parts = verifier.split_heights(task_count).into_par_iter().with_max_len(1);
         for result in parts.map(verify_part).collect::<Vec<_>>() {
             let (part, part_summaries) = result?;

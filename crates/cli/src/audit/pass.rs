@@ -108,10 +108,16 @@ impl<'a> Audit<'a> {
     fn check_parts(&mut self, parts: &[Part]) -> Result<()> {
         let history = self.history;
         // A short history has fewer segments than there are threads.
-        let segment_count = parts.iter().filter(|part| matches!(part.origin, Origin::Archive | Origin::Sealed)).count();
+        let segment_count = parts
+            .iter()
+            .filter(|part| matches!(part.origin, Origin::Archive | Origin::Sealed))
+            .count();
         let task_count = (2 * rayon::current_num_threads()).div_ceil(segment_count.max(1)) as u64;
-        let results: Vec<_> =
-            parts.par_iter().with_max_len(1).map(|part| part.verify_blocks(history, task_count)).collect();
+        let results: Vec<_> = parts
+            .par_iter()
+            .with_max_len(1)
+            .map(|part| part.verify_blocks(history, task_count))
+            .collect();
         let blocks = results.iter().flatten().flatten();
         // An invalid change is not adopted, and fails again in the order of heights.
         for change in blocks.filter_map(|block| block.key_change.as_ref()) {

@@ -56,7 +56,11 @@ impl LogFileScan {
 
     /// Like [`Self::read_into`], beside a running log. A read that the log overtakes sees a gap
     /// before synced frames. The gap is filled by the next read, which real damage is not.
-    pub fn read_settled_file(layout: &Layout, file_id: LogFileId, mut buffer: Vec<u8>) -> io::Result<Option<Self>> {
+    pub fn read_settled_file(
+        layout: &Layout,
+        file_id: LogFileId,
+        mut buffer: Vec<u8>,
+    ) -> io::Result<Option<Self>> {
         let mut previous_offset = None;
         loop {
             let scan = Self::read_into(layout, file_id, std::mem::take(&mut buffer))?;

@@ -130,11 +130,14 @@ impl SegmentVerifier {
     pub fn split_heights(&mut self, count: u64) -> Vec<Self> {
         let (first_height, last_height) = self.reader.get_heights().into_inner();
         let get_offset = |height| {
-            let row = self.reader.open_table(SegmentFile::Blocks).and_then(|own| own.read_row(height));
+            let row =
+                self.reader.open_table(SegmentFile::Blocks).and_then(|own| own.read_row(height));
             row.map_or(0, |row| row.extent.offset)
         };
         let part_bytes = get_offset(last_height) / count + 1;
-        let heights = Vec::from_iter(self.remaining_heights.by_ref().map(|height| (height, get_offset(height) / part_bytes)));
+        let heights = Vec::from_iter(
+            self.remaining_heights.by_ref().map(|height| (height, get_offset(height) / part_bytes)),
+        );
         let create_part = |run: &[(Height, u64)]| Self {
             reader: self.reader.reopen_files().with_read_ahead(),
             report: self.report.clone(),

@@ -44,7 +44,10 @@ impl<W: Write> SegmentWriter<W> {
     }
 
     /// Returns the hashes of the block's keys.
-    pub(crate) fn append_encoded_block(&mut self, encoded: EncodedBlock) -> io::Result<Vec<KeyHash>> {
+    pub(crate) fn append_encoded_block(
+        &mut self,
+        encoded: EncodedBlock,
+    ) -> io::Result<Vec<KeyHash>> {
         let header = &encoded.block.header;
         let (height, time) = (header.height, header.ledger_time);
         if let Some(SegmentDescription { last_height, id, .. }) = self.description
