@@ -62,7 +62,7 @@ pub struct Context {
     /// All slots up to this one are delivered or certified.
     pub committed_slot: Slot,
     pub last_slot: Slot,
-    /// Whether a view of this epoch has failed.
+    /// Whether a view of this epoch has failed. Fresh cuts must then be available.
     pub has_failed_view: bool,
     /// The lanes whose shards an open proposal last lacked, and when.
     pub withheld_lanes: (ReplicaSet, Micros),
@@ -128,12 +128,6 @@ impl Context {
 
     pub fn get_checkpoint_slot(&self) -> Slot {
         get_certified_slot(self.checkpoint.as_deref())
-    }
-
-    /// Returns whether a fresh cut must be available. If every vote is needed, one late shard on
-    /// any link would delay all lanes.
-    pub fn needs_available_cuts(&self) -> bool {
-        self.has_failed_view || self.timeouts.is_every_vote_needed()
     }
 
     /// Returns whether `slot` is neither certified nor void.
@@ -394,7 +388,7 @@ impl Context {
         self.committed_slot += 1;
         let (epoch, slot) = (self.configuration.epoch, self.committed_slot);
         host.emit(Output::Observation(Observation::Commit { epoch, slot, is_fast }));
-        host.emit(Output::Committed { slot, cut });
+        host.emit(Output::Committed { slot, cut, is_fast });
     }
 }
 

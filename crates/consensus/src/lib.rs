@@ -22,7 +22,7 @@ mod zyzzyva;
 
 pub use interface::*;
 pub use message::*;
-pub use stable::{compute_plan, decode_voted_cut};
+pub use stable::{compute_plan, decode_voted_proposal};
 
 use stable::StableLeader;
 use wulan_types::{DecodeError, ProtocolKind, decode};

@@ -25,7 +25,7 @@ const MAX_QUORUM_LAG: Micros = SECOND;
 const VIEW_TIMEOUT_CAP_FACTOR: Micros = 4;
 const MIN_VIEW_TIMEOUT_CAP: Micros = 600 * MILLISECOND;
 /// Bounds the wait for a distant lane, since a faulty member can inflate its round trip.
-const MAX_EXTRA_DELAY: Micros = 150 * MILLISECOND;
+pub const MAX_EXTRA_DELAY: Micros = 150 * MILLISECOND;
 const MAX_LEVEL: u32 = 64;
 /// This many consecutive commits within the unscaled timeout lower the level by a quarter.
 const RECOVERY_COMMIT_COUNT: u32 = 4;
@@ -49,7 +49,6 @@ pub struct Timeouts {
     takeover_timeout: Micros,
     proposal_timeout: Micros,
     unresponsive_peers: Vec<ReplicaId>,
-    is_every_vote_needed: bool,
 }
 
 impl Timeouts {
@@ -100,8 +99,6 @@ impl Timeouts {
             + configured_timeout.max(measured_timeout + IDLE_INTERVAL + recovery_duration);
         self.proposal_timeout = configured_timeout.max(self.slot_timeout + self.block_interval);
         self.unresponsive_peers = self.find_unresponsive_peers(host, keyring);
-        self.is_every_vote_needed = keyring.committee.get_size() - self.unresponsive_peers.len()
-            <= keyring.committee.get_threshold(Threshold::Liveness);
     }
 
     /// Measures silence relative to the quorum, so that a local pause or a slower network
@@ -224,11 +221,6 @@ impl Timeouts {
 
     pub fn is_unresponsive(&self, peer: ReplicaId) -> bool {
         self.unresponsive_peers.contains(&peer)
-    }
-
-    /// Returns whether the responsive members are only a quorum.
-    pub fn is_every_vote_needed(&self) -> bool {
-        self.is_every_vote_needed
     }
 
     pub fn has_unresponsive_peers(&self) -> bool {

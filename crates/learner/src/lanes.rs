@@ -18,10 +18,15 @@ const MIN_LEAD_US: u32 = 2_000;
 const FIRST_BACKOFF_US: Micros = SECOND;
 /// For a lane that has stalled rounds. It outlasts the charge for the stall, so that the protocol returns without it.
 const FAILED_LANE_BACKOFF_US: Micros = 3 * SECOND;
+/// The other lanes carry the requests of a dropped one. A lane that is only late stays active if they
+/// would then use more of their links than this.
+const MAX_LINK_PERMILLE: usize = 750;
 
 #[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 struct Exclusion {
     backoff: Backoff,
+    /// Whether the lane has missed its rounds, and was not only late.
+    has_failed: bool,
     /// The delay limit at the latest failure.
     delay_limit_us: u32,
 }
@@ -43,6 +48,12 @@ pub(crate) struct LaneSelection {
     /// lead, so that one disturbed epoch causes none.
     recent_lags_us: Vec<[u32; 3]>,
     exclusions: Vec<Exclusion>,
+    /// How many lanes the load needs.
+    needed_count: u16,
+}
+
+fn has_missed_rounds(delay_us: u32) -> bool {
+    delay_us > MAX_DELAY_US / 2
 }
 
 impl LaneSelection {
@@ -52,6 +63,7 @@ impl LaneSelection {
             delay_limit_us: 0,
             recent_lags_us: vec![[0; 3]; replica_count],
             exclusions: vec![Exclusion::default(); replica_count],
+            needed_count: 0,
         }
     }
 
@@ -83,6 +95,8 @@ impl LaneSelection {
                 }));
             }
         }
+        let load = configuration.active_lanes.len() * conditions.get_link_permille() as usize;
+        self.needed_count = load.div_ceil(MAX_LINK_PERMILLE).min(self.delays_us.len()) as u16;
         let typical_us = compute_median(self.delays_us.iter().copied());
         self.delay_limit_us = (2 * typical_us + conditions.least_round_trip_us / 2 + LANE_SLACK_US)
             .min(MAX_DELAY_US / 4);
@@ -119,10 +133,11 @@ impl LaneSelection {
         for &lane in &configuration.active_lanes {
             let delay_us = self.delays_us[usize::from(lane)];
             if delay_us > self.delay_limit_us {
-                let has_failed = delay_us > MAX_DELAY_US / 2;
+                let has_failed = has_missed_rounds(delay_us);
                 let backoff_us = if has_failed { FAILED_LANE_BACKOFF_US } else { FIRST_BACKOFF_US };
                 let exclusion = &mut self.exclusions[usize::from(lane)];
                 exclusion.backoff.start_next(input.ledger_time, backoff_us);
+                exclusion.has_failed = has_failed;
                 exclusion.delay_limit_us = self.delay_limit_us;
                 reasons.push(Reason::LaneLate { lane, delay_us: delay_us.into() });
             }
@@ -133,17 +148,23 @@ impl LaneSelection {
     /// Lists at least a quorum of lanes, in ascending order.
     pub fn list_active_lanes(&self, input: &DecisionInput) -> Vec<ReplicaId> {
         let get_defects = |&lane: &ReplicaId| {
+            let (delay_us, exclusion) =
+                (self.delays_us[usize::from(lane)], &self.exclusions[usize::from(lane)]);
+            let is_excluded = exclusion.is_active(input.ledger_time, self.delay_limit_us);
             [
                 input.barred_leaders.contains(&lane),
-                self.delays_us[usize::from(lane)] > self.delay_limit_us,
-                self.exclusions[usize::from(lane)]
-                    .is_active(input.ledger_time, self.delay_limit_us),
+                has_missed_rounds(delay_us) || (is_excluded && exclusion.has_failed),
+                delay_us > self.delay_limit_us,
+                is_excluded,
             ]
         };
         let mut lanes = Vec::from_iter(0..self.delays_us.len() as ReplicaId);
         lanes.sort_by_key(|lane| (get_defects(lane), self.delays_us[usize::from(*lane)]));
-        let healthy_count = lanes.iter().filter(|lane| !get_defects(lane).contains(&true)).count();
-        lanes.truncate(healthy_count.max(get_quorum(lanes.len())));
+        let [working_count, timely_count] = [2, 4].map(|defect_count| {
+            lanes.iter().filter(|lane| !get_defects(lane)[..defect_count].contains(&true)).count()
+        });
+        let count = timely_count.max(working_count.min(self.needed_count.into()));
+        lanes.truncate(count.max(get_quorum(lanes.len())));
         lanes.sort_unstable();
         lanes
     }

@@ -190,15 +190,16 @@ impl Membership {
             self.begin_rejoin(context, "a peer holds a newer vote");
         }
         if let Some(certificate) = &answer.certificate {
-            self.check_certificate(context, state, certificate);
+            self.check_certificate(context, epochs, state, certificate);
         }
     }
 
-    /// Begins a rejoin if this replica has signed `certificate`, of a block above `state`. It signs
-    /// only blocks that are synced.
+    /// Begins a rejoin if this replica has signed `certificate`, of a block above `state`, and the
+    /// disk lacks the record behind that signature: the block, or the vote of a masked signature.
     pub fn check_certificate(
         &mut self,
         context: &mut Context,
+        epochs: &Epochs,
         state: &ChainState,
         certificate: &BlockCertificate,
     ) {
@@ -207,6 +208,7 @@ impl Membership {
             && !(self.is_rejoining || self.has_rejoined)
             && let Some(&(_, signature)) =
                 certificate.signatures.iter().find(|(id, _)| *id == signer)
+            && epochs.find_masking_vote(signer, &certificate.header).is_none()
             && let value = certificate.header.clone()
             && context.keyring.verify_own(&Signed { value, signer, signature })
         {

@@ -382,7 +382,7 @@ impl HotStuff2 {
             return None;
         }
         if slot <= last_slot {
-            return host.create_cut(self.context.needs_available_cuts());
+            return host.create_cut(self.context.has_failed_view);
         }
         // The other replicas learn of a commit from the second block after the committed one.
         let is_needed = self.context.committed_slot < last_slot || slot - last_slot <= 2;

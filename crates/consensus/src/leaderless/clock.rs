@@ -40,6 +40,11 @@ impl RoundClock {
         self.interval = clamp_interval(interval);
     }
 
+    /// Returns how many whole rounds fit in `duration`.
+    pub fn count_rounds(&self, duration: Micros) -> Slot {
+        duration / self.interval
+    }
+
     pub fn get_next_round(&self) -> Slot {
         self.next_round
     }

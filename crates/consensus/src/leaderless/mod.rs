@@ -23,6 +23,7 @@ use self::cut::derive_cut;
 use self::lag::LagMonitor;
 use self::omission::OmissionTally;
 use crate::context::{Context, send_after_sync, send_at_once};
+use crate::timeouts::MAX_EXTRA_DELAY;
 use crate::{Host, Message, Output, RoundContent, RoundHeader, Setup};
 
 /// How many certified rounds still report the lag of late lanes and prove a fork.
@@ -55,6 +56,8 @@ pub struct Rounds {
     withheld_rounds: BTreeMap<Slot, Micros>,
     /// In how many rounds each lane was omitted.
     omission_counts: BTreeMap<ReplicaId, u64>,
+    /// The first round that may close the epoch. A leaderless successor orders nothing before it.
+    handover_round: Slot,
     closing_round_count: u64,
     fetch_count: usize,
 }
@@ -82,6 +85,7 @@ impl Rounds {
             lane_deadline: None,
             withheld_rounds: BTreeMap::new(),
             omission_counts: BTreeMap::new(),
+            handover_round: 0,
             closing_round_count: 0,
             fetch_count: 0,
         }
@@ -174,7 +178,7 @@ impl Rounds {
         let lanes = context.configuration.active_lanes.iter().copied();
         let input = host
             .seal_round(lanes.filter(|lane| !self.omission_counts.contains_key(lane)).collect());
-        self.closing_round_count += u64::from(input.is_closing);
+        self.closing_round_count += u64::from(input.is_closing && round >= self.handover_round);
         let content = RoundContent {
             tips: input.tips,
             executed_slot: input.executed_slot,
@@ -393,16 +397,23 @@ impl Rounds {
         late_lanes.unwrap_or_default().unite(failed_lanes)
     }
 
-    /// Returns when round 1 of the next epoch is due without a lead, if `decision_slot` has decided it.
+    /// Chooses the round that closes this epoch, which `decision_slot` has decided. Returns when that
+    /// round is due without a lead, and with it round 1 of a leaderless successor.
     ///
-    /// Members execute that slot at different times. Its headers show in which round the median lane
-    /// will, so all members choose the same round and their schedules stay aligned.
-    pub fn get_successor_start(&self, context: &Context, decision_slot: Slot) -> Option<Micros> {
+    /// Members execute that slot at different times. Its headers show in which round the last lane
+    /// will, so all members choose the same round and none starts late.
+    pub fn schedule_successor(&mut self, context: &Context, decision_slot: Slot) -> Option<Micros> {
         let contents = self.list_contents(context, decision_slot, ReplicaSet::default()).flatten();
-        let mut executed_slots: Vec<_> = contents.map(|content| content.executed_slot).collect();
-        executed_slots.sort_unstable();
-        let lag = decision_slot.saturating_sub(*executed_slots.get(executed_slots.len() / 2)?);
+        let mut lags: Vec<_> =
+            contents.map(|content| decision_slot.saturating_sub(content.executed_slot)).collect();
+        lags.sort_unstable();
+        let max_lag = lags.get(lags.len() / 2)? + self.clock.count_rounds(MAX_EXTRA_DELAY);
+        // The successor may need an inactive lane, whose header no member has waited for.
+        let has_all_lanes =
+            context.configuration.active_lanes.len() == context.get_committee().get_size();
+        self.handover_round =
+            decision_slot + if has_all_lanes { max_lag.min(*lags.last()?) } else { max_lag };
         let lead = context.configuration.get_round_lead(context.get_own_id());
-        Some(self.clock.get_due_time(decision_slot + lag) + lead)
+        Some(self.clock.get_due_time(self.handover_round) + lead)
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
-    Cut, Digest, Micros, Recipients, ReplicaId, Signed, Tally, View, Vote, VoteKind, decode,
+    Digest, Micros, Recipients, ReplicaId, Signed, Tally, View, Vote, VoteKind, decode,
 };
 
 use crate::context::{Context, send_after_sync};
@@ -27,9 +27,9 @@ pub enum Record {
     Round(Arc<RoundHeader>),
 }
 
-/// Returns the cut that a `Persist` payload votes for, if any. No message carries a derived cut.
-pub fn decode_voted_cut(payload: &[u8]) -> Option<Arc<Cut>> {
-    if let Ok(Record::Vote(proposal)) = decode(payload) { Some(proposal.cut) } else { None }
+/// Returns the proposal that a `Persist` payload votes for, if any. No message carries a derived cut.
+pub fn decode_voted_proposal(payload: &[u8]) -> Option<Proposal> {
+    if let Ok(Record::Vote(proposal)) = decode(payload) { Some(proposal) } else { None }
 }
 
 /// An own vote with the proposal that it supports.

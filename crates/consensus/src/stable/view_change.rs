@@ -39,7 +39,7 @@ impl StableLeader {
             return self.pacemaker.suspend_timers(now);
         }
         // No block of this epoch can execute yet, and its voters may still be busy with the previous one.
-        if host.is_previous_epoch_open() && self.has_proposed() {
+        if host.is_previous_epoch_open() && (self.has_proposed() || self.is_leaderless()) {
             self.pacemaker.suspend_timers(now);
         }
         if self.is_repeating_forced_cuts() {

@@ -244,8 +244,8 @@ fn append_record(world: &mut World, index: MachineIndex, mut record: Record) -> 
             world.keys.committee = world.invariants.get_committee().clone();
         }
         Record::Consensus { epoch, payload } => {
-            if let Some(cut) = wulan_consensus::decode_voted_cut(payload) {
-                world.invariants.choices.add_cut(*epoch, &cut);
+            if let Some(proposal) = wulan_consensus::decode_voted_proposal(payload) {
+                world.invariants.choices.add_cut(*epoch, &proposal.cut);
             }
         }
         Record::RejoinState { is_rejoining: false } => machine.has_state_loss = false,

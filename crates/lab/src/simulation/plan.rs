@@ -208,6 +208,7 @@ pub enum Traffic {
     ViewReports,
     Batches,
     Acks,
+    /// Plain and masked.
     HeaderSignatures,
     /// Blocks, batches and snapshots for a replica that is behind.
     CatchUp,
@@ -225,7 +226,11 @@ impl Traffic {
                 Self::CatchUp,
                 PeerMessage::TransferResponse { .. } | PeerMessage::HandoverBlocks(_),
             )
-            | (Self::HeaderSignatures, PeerMessage::HeaderSignature(_)) => true,
+            | (
+                Self::HeaderSignatures,
+                PeerMessage::HeaderSignature(_)
+                | PeerMessage::EarlyReceipt(wulan_replica::EarlyReceiptMessage::Signature(_)),
+            ) => true,
             (_, PeerMessage::Consensus { message, .. }) => match message {
                 Message::Proposal(_) | Message::Block(_) | Message::Round(_) => {
                     self == Self::Proposals

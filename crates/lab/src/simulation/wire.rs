@@ -23,6 +23,7 @@ fn is_routine(message: &PeerMessage) -> bool {
         ),
         PeerMessage::Mempool(wulan_mempool::Message::Acks { .. })
         | PeerMessage::HeaderSignature(_)
+        | PeerMessage::EarlyReceipt(_)
         | PeerMessage::Progress(_) => true,
         _ => false,
     }

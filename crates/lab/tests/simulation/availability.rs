@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use wulan_consensus::{Message, Proposal};
 use wulan_lab::scenario::{FaultKind, Rate};
-use wulan_lab::simulation::{DisruptionKind, Plan, RunOutcome, Transit};
+use wulan_lab::simulation::{DisruptionKind, Plan, RunOutcome, Traffic, Transit};
 use wulan_replica::PeerMessage;
 use wulan_types::*;
 
@@ -211,7 +211,7 @@ fn holders_serve_an_executed_batch_until_its_block_is_certified() {
     let (outcome, index) = run_takeover(plan, attack, |transit| {
         let is_relay = matches!(&transit.message, PeerMessage::Batch(batch) if batch.id.lane == 0);
         transit.drop_if(is_relay && transit.time < 5 * SECOND);
-        let is_signature = matches!(transit.message, PeerMessage::HeaderSignature(_));
+        let is_signature = Traffic::HeaderSignatures.contains_message(&transit.message);
         transit.drop_if(is_signature && matches!((transit.from, transit.to), (1, 2) | (2, 1)));
     });
     assert_eq!(find_execution(&outcome, &batch.unwrap()), Some(index));

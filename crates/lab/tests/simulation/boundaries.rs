@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use wulan_consensus::Message;
 use wulan_lab::scenario::{FaultKind, Rate};
-use wulan_lab::simulation::{DisruptionKind, NEVER, Transit};
+use wulan_lab::simulation::{DisruptionKind, NEVER, Traffic, Transit};
 use wulan_replica::PeerMessage;
 use wulan_types::ProtocolKind::{self, HotStuff2, Pbft, Zyzzyva};
 use wulan_types::{Digest, MILLISECOND, Micros, Policy, SECOND, Vote, VoteKind};
@@ -87,7 +87,7 @@ fn replicas_with_different_proofs_of_the_last_block_start_the_same_epoch() {
             digests.entry(vote.epoch).or_default().insert(vote.configuration_digest);
             transit.drop_if(vote.kind == VoteKind::Prepare && from >= 2 && to >= 2);
         }
-        let is_signature = matches!(transit.message, PeerMessage::HeaderSignature(_));
+        let is_signature = Traffic::HeaderSignatures.contains_message(&transit.message);
         transit.drop_if(is_signature && from / 2 != to / 2);
     });
     assert!(digests.len() > 3 && digests.values().all(|digests| digests.len() == 1));

@@ -6,7 +6,7 @@ use wulan_lab::scenario::FaultKind;
 use wulan_lab::simulation::{
     ChangeKind, NEVER, Plan, PlannedChange, Traffic, Transit, run_scripted_plan,
 };
-use wulan_replica::{PeerMessage, TransferResponse};
+use wulan_replica::{EarlyReceiptMessage, PeerMessage, TransferResponse};
 use wulan_types::*;
 
 use crate::support::*;
@@ -63,6 +63,9 @@ impl MinorityRotation {
                     && transit.to != OUTGOING_MEMBER
             }
             PeerMessage::HeaderSignature(signature) => {
+                signature.height + block_count > height && !is_faulty(transit.to)
+            }
+            PeerMessage::EarlyReceipt(EarlyReceiptMessage::Signature(signature)) => {
                 signature.height + block_count > height && !is_faulty(transit.to)
             }
             PeerMessage::TransferResponse { .. } | PeerMessage::HandoverBlocks(_) => {

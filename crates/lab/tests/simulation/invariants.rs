@@ -2,7 +2,7 @@
 
 use wulan_consensus::Message;
 use wulan_lab::scenario::FaultKind;
-use wulan_lab::simulation::{Bounds, NEVER, Plan, Transit, run_scripted_plan};
+use wulan_lab::simulation::{Bounds, NEVER, Plan, Traffic, Transit, run_scripted_plan};
 use wulan_replica::PeerMessage;
 use wulan_types::{
     AccountId, BankId, Batch, Digest, MILLISECOND, Operation, Policy, ProtocolKind, Request,
@@ -44,10 +44,9 @@ fn stall_on_a_stable_network_is_reported() {
 #[test]
 fn lasting_high_latency_is_reported() {
     assert_violation(&create_stable_plan(), "stayed above", |transit| {
-        if matches!(
-            transit.message,
-            PeerMessage::HeaderSignature(_) | PeerMessage::TransferResponse { .. }
-        ) {
+        if Traffic::HeaderSignatures.contains_message(&transit.message)
+            || matches!(transit.message, PeerMessage::TransferResponse { .. })
+        {
             transit.delay = Some(400 * MILLISECOND);
         }
     });

@@ -99,6 +99,22 @@ fn lane_whose_links_are_slow_is_dropped_and_still_ordered() {
 }
 
 #[test]
+fn distant_lanes_stay_active_across_epochs() {
+    let mut plan = create_wide_area_plan(7, Policy::Fixed(Leaderless), 6 * SECOND);
+    plan.parameters.epoch_duration_us = SECOND / 2;
+    plan.scenario.sites = toml::from_str("near = [0, 1, 2, 3, 4]\nfar = [5, 6]").unwrap();
+    let phase = &mut plan.scenario.phases[0];
+    phase.rtt_ms = 10.0;
+    phase.links.push(toml::from_str("between = ['near', 'far']\nrtt_ms = 200").unwrap());
+    let outcome = run_checked(&plan);
+    let epochs = outcome.summary.epochs.iter().filter(|epoch| (3.0..6.0).contains(&epoch.start_s));
+    let inactive: Vec<_> = epochs.map(|epoch| &epoch.inactive_lanes[..]).collect();
+    assert!(inactive.len() > 2 && inactive.iter().all(|lanes| lanes.is_empty()), "{inactive:?}");
+    let p99_ms = find_worst_p99(&outcome, 3..6);
+    assert!(p99_ms < 300.0 + 3.0 * MARGIN_MS, "{p99_ms}");
+}
+
+#[test]
 fn onset_of_a_fault_adds_less_than_one_delay_to_a_leaders_latency_and_ends_the_epoch() {
     for kind in [FaultKind::SlowVotes, FaultKind::Mute] {
         let [outcome, control] = [Leaderless, Zyzzyva].map(|protocol| {

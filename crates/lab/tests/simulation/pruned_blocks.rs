@@ -2,7 +2,7 @@
 
 use wulan_lab::scenario::FaultKind;
 use wulan_lab::simulation::{
-    ChangeKind, DisruptionKind, NEVER, Plan, PlannedChange, Transit, run_scripted_plan,
+    ChangeKind, DisruptionKind, NEVER, Plan, PlannedChange, Traffic, Transit, run_scripted_plan,
 };
 use wulan_replica::{PeerMessage, TransferResponse};
 use wulan_types::*;
@@ -100,10 +100,8 @@ fn executed_blocks_whose_certificates_are_pruned_do_not_halt_a_quorum() {
     let mut plan = create_pruning_plan();
     add_disruption(&mut plan, 0..NEVER, create_fault(FaultKind::Crash, &[3]));
     assert_quorum_resumes(&plan, |transit| {
-        let has_certificate = matches!(
-            transit.message,
-            PeerMessage::HeaderSignature(_) | PeerMessage::TransferResponse { .. }
-        );
+        let has_certificate = Traffic::HeaderSignatures.contains_message(&transit.message)
+            || matches!(transit.message, PeerMessage::TransferResponse { .. });
         let is_isolated = transit.to == 2 && (SECOND / 2..2 * SECOND).contains(&transit.time);
         transit.drop_if(has_certificate && is_isolated);
     });

@@ -9,7 +9,7 @@ use wulan_lab::byzantine::create_false_acks;
 use wulan_lab::scenario::{Fault, FaultKind, FaultTargets};
 use wulan_lab::simulation::adversary::{Step, StepAction, Strategy, Target};
 use wulan_lab::simulation::{
-    ChangeKind, Plan, PlannedChange, Transit, run_plan, run_scripted_plan,
+    ChangeKind, Plan, PlannedChange, Traffic, Transit, run_plan, run_scripted_plan,
 };
 use wulan_replica::PeerMessage;
 use wulan_types::*;
@@ -184,7 +184,10 @@ fn run_ack_of_retired_key(incarnation: u64) {
         let outcome =
             run_scripted_plan(&create_rotation_plan(replica_count, duration), |transit| {
                 match &transit.message {
-                    PeerMessage::HeaderSignature(_) if transit.time < SECOND / 2 => {
+                    message
+                        if Traffic::HeaderSignatures.contains_message(message)
+                            && transit.time < SECOND / 2 =>
+                    {
                         transit.delay = Some(30 * MILLISECOND)
                     }
                     PeerMessage::Batch(batch) => {

@@ -208,6 +208,18 @@ fn lane_is_dropped_only_if_a_majority_reports_it_late() {
 }
 
 #[test]
+fn late_lane_stays_active_while_the_other_lanes_lack_capacity() {
+    for (egress_permille, expected) in [(300, vec![12, 20]), (800, vec![20])] {
+        let mut fixture = create_fixture(FIXED_LEADERLESS, REGIONAL);
+        let epochs = fixture.run_altered_epochs(10, |_, report| {
+            (report.round_lag_us[12], report.round_lag_us[20]) = (80_000, u32::MAX);
+            report.egress_permille = egress_permille;
+        });
+        assert_eq!(epochs.last().unwrap().list_inactive_lanes(), expected);
+    }
+}
+
+#[test]
 fn remote_lane_stays_active_and_at_most_f_lanes_are_dropped() {
     let mut fixture = create_fixture(FIXED_LEADERLESS, Network::Sites);
     let epochs = fixture.run_altered_epochs(10, |_, report| {

@@ -86,7 +86,11 @@ impl OrderingState {
 
     /// Returns the highest own ack, unless optimism about this lane is withdrawn.
     pub fn find_optimistic_tip(&self, now: Micros) -> Option<Tip> {
-        (!self.is_delayed && !self.optimism_penalty.is_active(now)).then_some(self.highest_acked)
+        (!self.is_delayed && !self.has_optimism_penalty(now)).then_some(self.highest_acked)
+    }
+
+    pub fn has_optimism_penalty(&self, now: Micros) -> bool {
+        self.optimism_penalty.is_active(now)
     }
 
     /// Notes a proposal of `tip`, until [`Self::forget_cuts`].

@@ -19,8 +19,12 @@ impl Mempool {
         self.producer.seal_round(&mut self.context, &mut self.lanes[own_index], is_closing);
         self.encode_sealed_batches();
         // Every vote would wait for own batches that queue on their way to the peers.
-        let is_backlogged = self.get_own_lane().get_uncertified_age(now)
-            > self.context.timing.get_certification_timeout();
+        let own_lane = &mut self.lanes[own_index];
+        if self.context.is_egress_queueing() {
+            own_lane.ordering.withdraw_optimism(now);
+        }
+        let is_backlogged = own_lane.ordering.has_optimism_penalty(now)
+            || own_lane.get_uncertified_age(now) > self.context.timing.get_certification_timeout();
         let choose_tip = |lane: &Lane| {
             let tip = if lane.owner != self.context.keyring.own_id {
                 let age = get_citation_age(lane.owner).max(self.get_lane_delay(lane));

@@ -10,7 +10,8 @@ use crate::HeightSignature;
 
 /// The most blocks that one signature's mask covers.
 pub(super) const MAX_CHAIN_LENGTH: u64 = 64;
-/// Of each member's masks, and of its tokens. Beyond that, the oldest are dropped.
+/// Of each member's masks, and of its tokens. Beyond that the highest are dropped, since no block
+/// would ever remove those that a thief has sent for a distant height.
 const MAX_STORED_COUNT: usize = 512;
 
 #[derive(Default)]
@@ -40,7 +41,7 @@ pub(super) struct Inbox {
 fn insert_bounded<Key: Ord, Value>(map: &mut BTreeMap<Key, Value>, key: Key, value: Value) {
     map.entry(key).or_insert(value);
     if map.len() > MAX_STORED_COUNT {
-        map.pop_first();
+        map.pop_last();
     }
 }
 

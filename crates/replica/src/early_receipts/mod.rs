@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 
 use wulan_types::{
     Author, Block, Committee, Digest, EpochConfiguration, Height, IntervalLimit, Keyring,
-    MILLISECOND, Micros, ReplicaId, Threshold, Vote, VoteKind,
+    MILLISECOND, Micros, ProtocolKind, ReplicaId, Threshold, Vote, VoteKind,
 };
 
 use self::inbox::{Inbox, MAX_CHAIN_LENGTH};
@@ -34,7 +34,17 @@ pub(crate) fn list_signers(configuration: &EpochConfiguration) -> Vec<ReplicaId>
     }
     let mut members = configuration.leader_order.clone();
     let count = Threshold::ExecutionResult.get_size(members.len());
-    members.truncate(count.max(configuration.trusted_count.into()));
+    let candidate_count = match configuration.protocol {
+        // Its passive members cast no vote.
+        ProtocolKind::CheapBft => Threshold::Commit.get_size(members.len()),
+        ProtocolKind::Pbft
+        | ProtocolKind::Zyzzyva
+        | ProtocolKind::Sbft
+        | ProtocolKind::Prime
+        | ProtocolKind::HotStuff2
+        | ProtocolKind::Leaderless => configuration.trusted_count.into(),
+    };
+    members.truncate(count.max(candidate_count));
     members.sort_unstable();
     members.truncate(count);
     members

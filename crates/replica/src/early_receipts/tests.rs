@@ -142,6 +142,18 @@ fn token_of_another_vote_does_not_complete_a_quorum() {
 }
 
 #[test]
+fn tokens_for_a_distant_epoch_displace_no_current_ones() {
+    let mut members = Members::new(ProtocolKind::Zyzzyva, Author::from);
+    for slot in 0..1_000 {
+        let tokens = vec![Default::default(); 3];
+        let tokens = VoteTokens { epoch: 1_000, slot, is_commit: true, cut_tag: [0; 4], tokens };
+        members.members[6].handle_message(0, 4.into(), EarlyReceiptMessage::Tokens(tokens));
+    }
+    members.send_votes(0..5, 1, VoteKind::Commit);
+    assert!(members.has_signature(1));
+}
+
+#[test]
 fn key_of_another_generation_yields_no_token() {
     let get_author = |id| Author { key_generation: (id == 4).into(), ..Author::from(id) };
     let mut members = Members::new(ProtocolKind::Zyzzyva, get_author);

@@ -24,6 +24,7 @@ use self::instance::Instance;
 use self::own_votes::OwnVotes;
 use crate::chain::ChainState;
 use crate::context::Context;
+use crate::early_receipts::list_signers;
 use crate::interface::NoHooks;
 use crate::{Hooks, PeerMessage};
 
@@ -182,6 +183,14 @@ impl Epochs {
         protocol.find_cut(header.slot, &header.cut_digest)
     }
 
+    /// Returns the record count after whose sync a masked signature on the unexecuted `header` may
+    /// leave, or `None` if this replica sends none. The signature then proves only the own vote.
+    pub fn find_masking_vote(&self, own_id: ReplicaId, header: &BlockHeader) -> Option<u64> {
+        let instance = self.instances.get(&header.epoch)?;
+        let record_count = instance.slots.get_prepare_record_count(header.slot)?;
+        list_signers(&instance.configuration).contains(&own_id).then_some(record_count)
+    }
+
     pub fn get_configuration(&self, epoch: Epoch) -> Option<&Arc<EpochConfiguration>> {
         Some(&self.instances.get(&epoch)?.configuration)
     }
@@ -243,8 +252,8 @@ impl Epochs {
 
 #[cfg(test)]
 mod tests {
-    use wulan_types::Digest;
     use wulan_types::testing::TestCluster;
+    use wulan_types::{Digest, VoteKind};
 
     use super::*;
     use crate::executor::Executor;
@@ -266,11 +275,20 @@ mod tests {
         });
         let (mut epochs, epoch) = (Epochs::new(&state), state.configuration.epoch);
         let slots = &mut epochs.instances.get_mut(&epoch).unwrap().slots;
-        slots.add_own_vote(1, 2);
-        slots.add_commit(1, Arc::default(), 3);
-        for (synced_count, is_available) in [(1, false), (2, true)] {
+        let digest = Digest::default();
+        for (slot, is_fast) in [(1, true), (2, false)] {
+            for (kind, record_count) in [(VoteKind::Prepare, 2), (VoteKind::Commit, 3)] {
+                let vote =
+                    Vote { epoch, configuration_digest: digest, kind, view: 0, slot, digest };
+                slots.add_own_vote(&vote, record_count);
+            }
+            slots.add_commit(slot, Arc::default(), is_fast, 4);
+        }
+        for (synced_count, expected) in [(1, [false, false]), (2, [true, false]), (3, [true, true])]
+        {
             context.handle_synced(synced_count);
-            assert_eq!(epochs.get_committed_cut(&context, epoch, 1).is_some(), is_available);
+            let cuts = [1, 2].map(|slot| epochs.get_committed_cut(&context, epoch, slot));
+            assert_eq!(cuts.map(|cut| cut.is_some()), expected);
         }
     }
 }

@@ -81,7 +81,7 @@ impl Epochs {
                 if let Message::Vote(vote) | Message::Proposal(Proposal { vote, .. }) = &message
                     && instance.configuration.protocol.get_leadership() != Leadership::Rotating
                 {
-                    instance.slots.add_own_vote(vote.value.slot, instance.record_count);
+                    instance.slots.add_own_vote(&vote.value, instance.record_count);
                     let committee = context.keyring.committee.get_at_epoch(epoch);
                     if vote.signer == context.keyring.own_id
                         && let Some(tokens) = context.early_receipts.create_tokens(
@@ -117,12 +117,12 @@ impl Epochs {
             Output::Speculate { slot, cut } if instance.slots.is_open(slot) => {
                 instance.slots.add_speculation(slot, cut);
             }
-            Output::Committed { slot, cut } if instance.slots.is_open(slot) => {
+            Output::Committed { slot, cut, is_fast } if instance.slots.is_open(slot) => {
                 if cut.closes_epoch {
                     instance.closing_since = None;
                 }
                 mempool.record_committed(&cut);
-                instance.slots.add_commit(slot, cut, instance.record_count);
+                instance.slots.add_commit(slot, cut, is_fast, instance.record_count);
                 self.record_proposals(context.now, mempool);
             }
             // The slot is executed or void.

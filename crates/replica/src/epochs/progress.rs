@@ -51,8 +51,10 @@ impl Epochs {
             instance.protocol.iter_mut().for_each(|protocol| protocol.set_last_slot(last_slot));
         }
         if header.decision_digest.is_some() {
-            let first_round_at = (self.instances.get(&header.epoch))
-                .and_then(|instance| instance.protocol.as_ref()?.get_successor_start(header.slot));
+            let leadership = state.learner.get_configuration().protocol.get_leadership();
+            let first_round_at = (self.instances.get_mut(&header.epoch))
+                .filter(|_| leadership == Leadership::Fallback)
+                .and_then(|instance| instance.protocol.as_mut()?.schedule_successor(header.slot));
             self.add_instance(now, state.learner.get_configuration()).first_round_at =
                 first_round_at;
             mempool.set_configuration(state.learner.get_configuration());

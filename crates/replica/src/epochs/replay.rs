@@ -1,6 +1,6 @@
 //! Restores the instances' records from the log.
 
-use wulan_consensus::check_record;
+use wulan_consensus::{check_record, decode_voted_proposal};
 use wulan_types::Epoch;
 
 use super::Epochs;
@@ -10,6 +10,11 @@ use crate::context::Context;
 impl Epochs {
     pub fn restore_record(&mut self, epoch: Epoch, payload: Vec<u8>) {
         if let Some(instance) = self.instances.get_mut(&epoch) {
+            if instance.configuration.uses_early_receipts()
+                && let Some(proposal) = decode_voted_proposal(&payload)
+            {
+                instance.slots.add_own_vote(&proposal.vote.value, 0);
+            }
             instance.records.push(payload);
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use wulan_types::{Cut, Slot};
+use wulan_types::{Cut, Slot, Vote, VoteKind};
 
 #[derive(Default)]
 struct SlotCuts {
@@ -13,6 +13,8 @@ struct SlotCuts {
     committed: Option<(Arc<Cut>, u64)>,
     /// The record count that makes the own votes for this slot durable, if there are any.
     vote_record_count: Option<u64>,
+    /// The same without the commit votes.
+    prepare_record_count: Option<u64>,
     /// Whether the mempool counts this slot's cut as proposed.
     is_noted: bool,
 }
@@ -61,16 +63,26 @@ impl Slots {
         self.cuts.entry(slot).or_default().speculative = Some(cut);
     }
 
-    pub fn add_own_vote(&mut self, slot: Slot, record_count: u64) {
-        if self.is_open(slot) {
-            self.cuts.entry(slot).or_default().vote_record_count = Some(record_count);
+    pub fn add_own_vote(&mut self, vote: &Vote, record_count: u64) {
+        if self.is_open(vote.slot) {
+            let cuts = self.cuts.entry(vote.slot).or_default();
+            cuts.vote_record_count = Some(record_count);
+            if vote.kind != VoteKind::Commit {
+                cuts.prepare_record_count = Some(record_count);
+            }
         }
     }
 
+    /// Returns the record count that makes the own prepare vote for the open `slot` durable.
+    pub fn get_prepare_record_count(&self, slot: Slot) -> Option<u64> {
+        self.cuts.get(&slot)?.prepare_record_count
+    }
+
     /// `record_count` covers all of the instance's records. It applies if the slot has no own vote.
-    pub fn add_commit(&mut self, slot: Slot, cut: Arc<Cut>, record_count: u64) {
+    pub fn add_commit(&mut self, slot: Slot, cut: Arc<Cut>, is_fast: bool, record_count: u64) {
         let cuts = self.cuts.entry(slot).or_default();
-        cuts.committed.get_or_insert((cut, cuts.vote_record_count.unwrap_or(record_count)));
+        let vote_count = if is_fast { cuts.prepare_record_count } else { cuts.vote_record_count };
+        cuts.committed.get_or_insert((cut, vote_count.unwrap_or(record_count)));
     }
 
     pub fn get_speculation(&self, slot: Slot) -> Option<&Arc<Cut>> {

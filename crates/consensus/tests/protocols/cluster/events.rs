@@ -96,7 +96,7 @@ impl Cluster {
                 node.host.oldest_unproposed_at = node.host.oldest_unproposed_at.map(|_| self.now)
             }
             Output::Speculate { .. } => self.speculation_count += 1,
-            Output::Committed { slot, cut } => {
+            Output::Committed { slot, cut, .. } => {
                 assert_eq!(
                     slot,
                     node.get_executed_slot() + 1,
