@@ -68,6 +68,8 @@ time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs) has
 - [References on disk](reference-store.md)
 - [The result of a repeat](repeats.md)
 - [Returns and the currency](returns.md)
+- [Two-phase payments](two-phase-payments.md)
+- [The settlement agent, the calendar, alerts and the directory](liquidity.md)
 - [Delivering remittances](remittances.md)
 - [Encrypted remittances](encrypted-remittances.md)
 - [Paying a file exactly once](payment-files.md)

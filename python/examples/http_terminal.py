@@ -38,6 +38,14 @@ def encode_bytes(data: bytes) -> bytes:
     return struct.pack("<I", len(data)) + data
 
 
+def encode_position(position: dict[str, int]) -> bytes:
+    return struct.pack("<QI", position["height"], position["index"])
+
+
+def encode_positions(positions: list[dict[str, int]]) -> bytes:
+    return struct.pack("<I", len(positions)) + b"".join(map(encode_position, positions))
+
+
 def compute_hash(tag: bytes, data: bytes) -> bytes:
     return hashlib.sha256(bytes([len(tag)]) + tag + data).digest()
 
@@ -150,6 +158,15 @@ class Signer:
         signature = self.create_signature(b"coded-request", head + salt + root)
         return (head + data + root + signature).hex()
 
+    def sign_answers(self, answers: list[tuple[dict[str, int], str | None]]) -> str:
+        """Accept the reservation at each position, or decline it with a reason such as "AC04"."""
+        operation = b"\x0d" + struct.pack("<I", len(answers))
+        for position, reason in answers:
+            operation += encode_position(position)
+            operation += b"\x01" + reason.encode() if reason else b"\x00"
+        body = b"\x02" + self.cluster_id + self.create_id(True) + operation + encode_bytes(b"")
+        return (body + self.create_signature(b"request", body)).hex()
+
     def sign_query(self, encoded_kind: bytes) -> str:
         query = self.public_key + struct.pack("<Q", time.time_ns() // 1_000) + encoded_kind
         return (query + self.create_signature(b"query", self.cluster_id + query)).hex()
@@ -166,8 +183,12 @@ class Signer:
 
     def sign_receipts_query(self, positions: list[dict[str, int]]) -> str:
         """Ask for the receipts and remittances of the rows of a feed at `positions`."""
-        items = [struct.pack("<QI", item["height"], item["index"]) for item in positions]
-        return self.sign_query(b"\x06" + struct.pack("<I", len(items)) + b"".join(items))
+        return self.sign_query(b"\x06" + encode_positions(positions))
+
+    def sign_resolutions_query(self, positions: list[dict[str, int]], max_wait_ms: int = 0) -> str:
+        """Ask for the final results of the reservations at `positions`."""
+        fields = encode_positions(positions) + struct.pack("<H", max_wait_ms)
+        return self.sign_query(bytes([61]) + fields)
 
 
 def post_json(url: str, body: dict[str, str]) -> Any:

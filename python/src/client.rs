@@ -12,8 +12,8 @@ use wulan_client::{
 use wulan_payment_file::{ClusterLedger, RunError};
 use wulan_types::{
     BankAction, BankId, EntryPosition, Operation, PageScope, PaymentDate, PaymentStatus,
-    PaymentTerms, Period, PermissionUpdate, Permissions, Reference, Rejection, ReplicaId,
-    ReturnOrder, TableRow,
+    PaymentTerms, Period, PermissionUpdate, Permissions, RecallKind, Reference, Rejection,
+    ReplicaId, ReservationAnswer, ReturnOrder, TableRow,
 };
 
 use crate::feed::{FeedStream, RawPage, convert_page, select_contents};
@@ -30,6 +30,9 @@ use crate::{
 /// How long signing waits for the ledger's encryption keys, and how long it does not after a failure.
 const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(3);
 const DIRECTORY_RETRY_DELAY: Duration = Duration::from_secs(30);
+
+/// The code of an unknown result whose payee has yet to answer.
+const RESERVED_CODE: &str = "reserved";
 
 /// The status, the code of a rejection or refusal, and the receipt.
 type RawResult = (&'static str, Option<String>, Option<Receipt>);
@@ -52,6 +55,15 @@ fn convert_settlement(settlement: Settlement) -> RawResult {
 enum RawScope {
     Bank(u16),
     Account(String),
+}
+
+impl RawScope {
+    fn parse_scope(self) -> PyResult<PageScope> {
+        Ok(match self {
+            Self::Bank(bank) => PageScope::Bank(BankId(bank)),
+            Self::Account(account) => PageScope::Account(parse_text(&account)?),
+        })
+    }
 }
 
 #[derive(FromPyObject)]
@@ -177,7 +189,7 @@ impl Terminal {
     ) -> PyResult<RawPage> {
         let start = EntryPosition { height, index };
         let read = self.client.read_page_with(scope, start, row_limit, select_contents(contents));
-        self.run_read(python, async { convert_page(read.await?) })
+        self.run_read(python, async { read.await.map(convert_page) })
     }
 }
 
@@ -314,9 +326,56 @@ impl Terminal {
         self.sign_operation(Operation::Bank(action.into()), &[])
     }
 
-    fn sign_consortium_request(&self, request_json: &str) -> PyResult<Request> {
-        let request = serde_json::from_str(request_json).map_err(create_value_error)?;
-        self.sign_operation(Operation::Consortium(request), &[])
+    fn sign_json(&self, operation_json: &str) -> PyResult<Request> {
+        self.sign_operation(serde_json::from_str(operation_json).map_err(create_value_error)?, &[])
+    }
+
+    fn sign_recall(
+        &self,
+        endpoints: (String, String, u64),
+        reference: &str,
+        remittance: &[u8],
+        is_answer: bool,
+        terms: RawTerms,
+    ) -> PyResult<Request> {
+        let kind = if is_answer { RecallKind::Answer } else { RecallKind::Request };
+        let (from, to, amount) =
+            (parse_text(&endpoints.0)?, parse_text(&endpoints.1)?, endpoints.2);
+        let recall =
+            Operation::create_recall(kind, from, to, amount, parse_text(reference)?, remittance);
+        self.sign_operation(recall.with_terms(parse_terms(terms)?), remittance)
+    }
+
+    fn answer_reservations(
+        &self,
+        python: Python<'_>,
+        answers: Vec<((u64, u32), Option<String>)>,
+    ) -> PyResult<Vec<RawResult>> {
+        let answers = answers.into_iter().map(|((height, index), reason)| {
+            let decline_reason = reason.as_deref().map(parse_text).transpose()?;
+            Ok(ReservationAnswer { reservation: EntryPosition { height, index }, decline_reason })
+        });
+        let answers: Vec<_> = answers.collect::<PyResult<_>>()?;
+        let receipts = self.run_read(python, self.client.answer_reservations(&answers))?;
+        Ok(receipts
+            .into_iter()
+            .map(|own| convert_settlement(Settlement::Saved(own.into())))
+            .collect())
+    }
+
+    fn read_liquidity(&self, python: Python<'_>, scope: RawScope) -> PyResult<(String, Receipt)> {
+        let (report, receipt) =
+            self.run_read(python, self.client.read_liquidity(scope.parse_scope()?))?;
+        Ok((serde_json::to_string(&report).map_err(create_value_error)?, Receipt(receipt.into())))
+    }
+
+    fn read_agents(&self, python: Python<'_>) -> PyResult<Vec<(String, String)>> {
+        let directory = self.run_read(python, self.client.read_agent_directory())?;
+        Ok(directory
+            .entries
+            .iter()
+            .map(|(agent, account)| (agent.to_string(), account.to_string()))
+            .collect())
     }
 
     fn export_statement(
@@ -326,10 +385,7 @@ impl Terminal {
         period: RawPeriod,
         with_remittances: bool,
     ) -> PyResult<Statement> {
-        let scope = match scope {
-            RawScope::Bank(bank) => PageScope::Bank(BankId(bank)),
-            RawScope::Account(account) => PageScope::Account(parse_text(&account)?),
-        };
+        let scope = scope.parse_scope()?;
         let period = match period {
             RawPeriod::Day(day) => Period::Day(day),
             RawPeriod::Time((from, until)) => Period::Time { from, until },
@@ -371,6 +427,9 @@ impl Terminal {
         let id = parse_text(request_id)?;
         let settlement = match self.runtime.run_future(python, self.client.look_up(id))? {
             Ok(Lookup::Executed(receipt)) => Settlement::Saved(receipt),
+            Ok(Lookup::Reserved(_)) => {
+                return Ok((id.to_string(), ("unknown", Some(RESERVED_CODE.into()), None)));
+            }
             Ok(Lookup::NeverExecuted(_)) => Settlement::NeverExecuted,
             Ok(Lookup::Inconclusive(_)) => Settlement::Inconclusive(Rejection::Expired),
             Ok(Lookup::NoVerdict(reason)) => Settlement::Inconclusive(reason),
@@ -392,6 +451,7 @@ impl Terminal {
         let (status, code) = match lookup.status {
             PaymentStatus::Settled(_) => ("settled", None),
             PaymentStatus::Rejected { reason, .. } => ("rejected", Some(format_code(reason))),
+            PaymentStatus::Reserved(_) => ("unknown", Some(RESERVED_CODE.into())),
             PaymentStatus::Unused => ("unknown", Some("unused_reference".into())),
             _ => ("unknown", Some(format_code(Rejection::ContentNotComparable))),
         };
@@ -429,11 +489,12 @@ impl Terminal {
         row_limit: u32,
         contents: (bool, bool),
         is_following: bool,
+        with_events: bool,
     ) -> FeedStream {
         let (start, contents) =
             (EntryPosition { height: start.0, index: start.1 }, select_contents(contents));
         let end = if is_following { FeedEnd::Never } else { FeedEnd::Latest };
-        let options = FeedOptions { start, end, contents, row_limit };
+        let options = FeedOptions { start, end, contents, row_limit, with_events };
         FeedStream::new(
             self.client.stream_feed_with(PageScope::Bank(BankId(bank)), options, convert_page),
             self.runtime,

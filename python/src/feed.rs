@@ -2,17 +2,19 @@
 
 use pyo3::prelude::*;
 use tokio::sync::Mutex;
-use wulan_client::{ClientError, FeedContents, VerifiedPage};
+use wulan_client::{FeedContents, VerifiedPage};
 use wulan_types::Posting;
 
 use crate::client::convert_client_error;
+use crate::events::{RawEvent, convert_event};
 use crate::money::ReturnLink;
 use crate::reports::{RawRow, convert_link, convert_posting, is_unreadable};
 use crate::runtime::{ProcessOwned, ProcessRuntime};
 use crate::values::Receipt;
 
-/// The rows, `next` and `is_complete`.
-pub type RawPage = (Vec<(RawRow, Option<Receipt>, Option<ReturnLink>, bool)>, (u64, u32), bool);
+/// The rows, `next`, `is_complete` and the events.
+pub type RawPage =
+    (Vec<(RawRow, Option<Receipt>, Option<ReturnLink>, bool)>, (u64, u32), bool, Vec<RawEvent>);
 
 pub fn select_contents((with_receipts, with_remittances): (bool, bool)) -> FeedContents {
     match (with_receipts, with_remittances) {
@@ -22,20 +24,29 @@ pub fn select_contents((with_receipts, with_remittances): (bool, bool)) -> FeedC
     }
 }
 
-pub fn convert_page(verified: VerifiedPage) -> Result<RawPage, ClientError> {
+pub fn convert_page(verified: VerifiedPage) -> RawPage {
     let VerifiedPage { page, remittances, receipts } = verified;
     let (mut receipts, mut remittances) = (receipts.into_iter(), remittances.into_iter());
-    let rows = page.rows.iter().map(|row| {
-        let posting = Posting::from_row(row).ok_or(ClientError::FalseRow(row.position))?;
-        let posting = Posting { remittance: remittances.next().flatten(), ..posting };
-        let receipt = receipts.next().map(Box::new).map(Receipt);
-        Ok((convert_posting(&posting), receipt, convert_link(&posting), is_unreadable(&posting)))
-    });
-    let rows: Result<_, ClientError> = rows.collect();
-    Ok((rows?, (page.next.height, page.next.index), page.is_complete))
+    let (mut rows, mut events) = (Vec::new(), Vec::new());
+    for row in &page.rows {
+        let (receipt, remittance) = (receipts.next(), remittances.next().flatten());
+        let Some(posting) = Posting::from_row(row) else {
+            events.push(convert_event(row, remittance));
+            continue;
+        };
+        let (posting, receipt) =
+            (Posting { remittance, ..posting }, receipt.map(Box::new).map(Receipt));
+        rows.push((
+            convert_posting(&posting),
+            receipt,
+            convert_link(&posting),
+            is_unreadable(&posting),
+        ));
+    }
+    (rows, (page.next.height, page.next.index), page.is_complete, events)
 }
 
-type PageStream = wulan_client::FeedStream<Result<RawPage, ClientError>>;
+type PageStream = wulan_client::FeedStream<RawPage>;
 
 #[pyclass(frozen, module = "wulan._native")]
 pub struct FeedStream {
@@ -57,7 +68,7 @@ impl FeedStream {
             loop {
                 match self.stream.lock().await.receive_page().await? {
                     Err(error) if self.is_following && error.is_transient() => {}
-                    result => return Some(result.flatten()),
+                    result => return Some(result),
                 }
             }
         };

@@ -1,6 +1,7 @@
 //! `wulan._native`: the Rust SDK for the Python package. `wulan/_native.pyi` documents it.
 
 mod client;
+mod events;
 mod feed;
 mod messages;
 mod money;

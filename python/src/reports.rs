@@ -126,6 +126,11 @@ impl ClosedDay {
     }
 
     #[getter]
+    fn get_date(&self) -> Option<String> {
+        self.0.receipt.proof.entry.get_closed_date().map(String::from)
+    }
+
+    #[getter]
     fn get_height(&self) -> u64 {
         self.0.receipt.certificate.header.height
     }

@@ -86,6 +86,11 @@ impl Cluster {
                 request.pin_bytes().digest
             )));
         }
+        if receipt.get_reservation_position().is_some() {
+            return Err(InvalidReceiptError::new_err(
+                "the receipt proves no result: the payment was reserved, and awaited its payee's answer",
+            ));
+        }
         // A submission has searched the history for an earlier settlement of a late return.
         let is_searched = request.is_some_and(|request| request.has_recorded_result(&receipt));
         let late_return = receipt.proof.entry.get_late_return().filter(|_| !is_searched);
@@ -224,6 +229,17 @@ impl Receipt {
     #[getter]
     fn get_first_position(&self) -> Option<(u64, u32)> {
         self.0.get_first_position().map(|position| (position.height, position.index))
+    }
+
+    #[getter]
+    fn get_reservation(&self) -> Option<(u64, u32)> {
+        let position = self.0.proof.entry.operation.get_resolution()?.reservation;
+        Some((position.height, position.index))
+    }
+
+    #[getter]
+    fn get_decline_reason(&self) -> Option<String> {
+        self.0.proof.entry.operation.get_resolution()?.reason.map(String::from)
     }
 
     #[getter]

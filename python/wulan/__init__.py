@@ -1,7 +1,9 @@
 """The terminal SDK of Wulan: signing, retry, failover and receipt verification."""
 
 from wulan._client import Client
+from wulan._events import Alert, DayClose, Event, PaymentEvent, Recall, Release, Reservation
 from wulan._files import read_cluster, read_key
+from wulan._liquidity import AlertRule, BankLiquidity, CapUsage, Ceiling, Floor, Liquidity
 from wulan._native import (
     ClosedDay,
     Cluster,
@@ -32,21 +34,34 @@ from wulan._results import (
 
 __all__ = [
     "AccountRow",
+    "Alert",
+    "AlertRule",
+    "BankLiquidity",
     "CapRow",
+    "CapUsage",
+    "Ceiling",
     "Client",
     "ClosedDay",
     "Cluster",
     "Currency",
+    "DayClose",
+    "Event",
+    "Floor",
     "InvalidReceiptError",
     "Key",
+    "Liquidity",
     "MessageReport",
     "NetPositions",
     "Page",
+    "PaymentEvent",
+    "Recall",
     "Receipt",
     "ReferenceResult",
     "ReferenceRules",
     "RefusedError",
+    "Release",
     "Request",
+    "Reservation",
     "Result",
     "ReturnLink",
     "Row",

@@ -2,10 +2,11 @@
 
 import json
 import os
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from datetime import date, datetime, timedelta, timezone
 
 from wulan._fork import close_lock_after_forks
+from wulan._liquidity import AlertRule, Liquidity, format_rule, parse_liquidity
 from wulan._native import (
     ClosedDay,
     Cluster,
@@ -68,6 +69,12 @@ def _check_amount(amount: int) -> None:
         raise TypeError(f"amount is {amount!r}, expected an int of minor units")
     if not 0 < amount < 2**64:
         raise ValueError(f"amount is {amount}, expected 1 to 2^64 - 1")
+
+
+def _convert_range(accounts: range) -> tuple[int, int]:
+    if not accounts or accounts.step != 1:
+        raise ValueError(f"accounts is {accounts}, expected a non-empty range with step 1")
+    return accounts[0], accounts[-1]
 
 
 def _encode_remittance(remittance: str | bytes) -> bytes:
@@ -150,12 +157,76 @@ class Client:
         terms = _convert_terms(date, accepted_at, deadline, is_rejection_final)
         return self._terminal.sign_return(credit, amount, reason, reference, data, terms)
 
+    def sign_recall(
+        self,
+        from_account: str,
+        to_account: str,
+        amount: int,
+        remittance: str | bytes,
+        *,
+        reference: str,
+        date: date | None = None,
+        is_answer: bool = False,
+    ) -> Request:
+        """Sign a message that asks the bank of `to_account` to return a payment, or answers it.
+
+        It moves nothing, and reaches both banks' feeds once for each `reference`.
+        """
+        _check_amount(amount)
+        endpoints, data = (from_account, to_account, amount), _encode_remittance(remittance)
+        terms = _convert_terms(date, None, None, False)
+        return self._terminal.sign_recall(endpoints, reference, data, is_answer, terms)
+
+    def sign_funding(
+        self, account: str, amount: int, *, reference: str, is_defunding: bool = False
+    ) -> Request:
+        """Sign the settlement agent's order. It takes effect once for each `reference`."""
+        _check_amount(amount)
+        direction = "defund" if is_defunding else "fund"
+        order = {"account": account, "amount": int(amount), "reference": reference}
+        return self._terminal.sign_json(json.dumps({"funding": {"direction": direction, **order}}))
+
+    def answer_reservations(
+        self,
+        *,
+        accept: Iterable[tuple[int, int]] = (),
+        decline: Mapping[tuple[int, int], str] | None = None,
+    ) -> dict[tuple[int, int], Result]:
+        """Answer reserved credits by their positions, and return each payment's final result.
+
+        `decline` maps positions to ISO 20022 reasons such as "AC04". A payment that had ended
+        before keeps its result, so the call can be repeated after RefusedError or TimeoutError.
+        """
+        answers: dict[tuple[int, int], str | None] = dict.fromkeys(accept)
+        for position, reason in (decline or {}).items():
+            if not isinstance(reason, str):
+                raise TypeError(f"the reason for {position} is {reason!r}, expected a str")
+            if position in answers:
+                raise ValueError(f"{position} is in both accept and decline")
+            answers[position] = reason
+        results = self._terminal.answer_reservations(list(answers.items()))
+        return {
+            position: Result(receipt.request_id, Status(status), code, receipt)
+            for position, (status, code, receipt) in zip(answers, results, strict=True)
+        }
+
+    def read_liquidity(self, account_or_bank: str | int) -> Liquidity:
+        """Read the verified balance, reservations and headroom. A read-only key suffices."""
+        return parse_liquidity(*self._terminal.read_liquidity(account_or_bank))
+
+    def read_agents(self) -> dict[str, str]:
+        """Read the account of each BIC and clearing member id, on which f + 1 replicas agree."""
+        return dict(self._terminal.read_agents())
+
     def read_currency(self) -> Currency | None:
         """Read the ledger's verified currency. None means that f + 1 replicas have none yet."""
         return self._terminal.read_currency()
 
     def submit_request(self, request: Request) -> Result:
-        """Submit `request` and wait for its result. Repeating the call is safe at any age."""
+        """Submit `request` and wait for its result. Repeating the call is safe at any age.
+
+        If the payee's bank accepts its credits first, that includes the wait for its answer.
+        """
         # Reading its bytes prevents a renewal, so a request that the caller has held back expires.
         request.to_bytes()
         return self.submit_requests([request])[0]
@@ -199,6 +270,8 @@ class Client:
         """
         result = self.read_reference_result(reference)
         if result.status == Status.REJECTED or result.code == "unused_reference":
+            return None
+        if result.code == "reserved":
             return None
         if result.receipt is None:
             raise RefusedError("too_old", f"no replica has the receipt of reference {reference!r}")
@@ -248,14 +321,16 @@ class Client:
         follow: bool = True,
         with_receipts: bool = False,
         with_remittances: bool = True,
+        with_events: bool = False,
     ) -> Iterator[Page]:
         """Yield the verified pages of `bank` from `start` on, without a gap or a repeated row.
 
         With `follow` it waits for new rows, also through outages. Otherwise it ends at the latest
         block. A page may have no rows. It reads at most 12 pages ahead of the caller.
+        `with_events` adds reservations, releases, recalls, closes and alerts to `Page.events`.
         """
         contents = (with_receipts, with_remittances)
-        stream = self._terminal.stream_feed(bank, start, row_limit, contents, follow)
+        stream = self._terminal.stream_feed(bank, start, row_limit, contents, follow, with_events)
         while page := stream.receive_page():
             yield create_page(*page)
 
@@ -322,7 +397,7 @@ class Client:
             json.loads(text.removeprefix("\ufeff")) for text in [proposal_json, *approval_jsons]
         ]
         request = {"proposal": proposal["proposal"], "approvals": approvals}
-        return self._terminal.sign_consortium_request(json.dumps(request))
+        return self._terminal.sign_json(json.dumps({"consortium": request}))
 
     def sign_enrolment(
         self, enrolment: str, *, accounts: range | None = None, max_amount: int | None = None
@@ -333,10 +408,29 @@ class Client:
         one transfer. A `max_amount` of 0 makes it read-only. If you pass one of the two for a key
         that was enrolled before, the other limit stays as it is.
         """
-        if accounts is not None and (not accounts or accounts.step != 1):
-            raise ValueError(f"accounts is {accounts}, expected a non-empty range with step 1")
-        bounds = (accounts[0], accounts[-1]) if accounts else None
+        bounds = None if accounts is None else _convert_range(accounts)
         return self._terminal.sign_enrolment(enrolment, bounds, max_amount)
+
+    def sign_acceptance_rule(
+        self, accounts: range | None = range(2**32), *, timeout_s: float = 20.0
+    ) -> Request:
+        """Sign that other banks' credits to these account numbers need this bank's acceptance.
+
+        With None, all credits settle at once again. `timeout_s` is from 1 to 300.
+        """
+        rule = None
+        if accounts is not None:
+            if not 1 <= timeout_s <= 300:
+                raise ValueError(f"timeout_s is {timeout_s}, expected 1 to 300")
+            first, last = _convert_range(accounts)
+            timeout_us = round(timeout_s * 1e6)
+            rule = {"first_account": first, "last_account": last, "timeout_us": timeout_us}
+        return self._terminal.sign_json(json.dumps({"bank": {"set_acceptance": rule}}))
+
+    def sign_alert_rules(self, rules: Iterable[AlertRule]) -> Request:
+        """Sign the replacement of the thresholds whose crossings the bank's feed reports."""
+        action = {"set_alert_rules": [format_rule(rule) for rule in rules]}
+        return self._terminal.sign_json(json.dumps({"bank": action}))
 
     def sign_addresses(self, peer_address: str, client_address: str) -> Request:
         """Sign the move of the bank's replica. Each address is HOST:PORT."""

@@ -4,12 +4,13 @@ from collections.abc import Sequence
 from os import PathLike
 from typing import Any, TypeAlias, final
 
+from wulan._events import RawEvent
 from wulan._results import Row
 
 _RawTerms: TypeAlias = tuple[str | None, int | None, int | None, bool]
 _RawResult: TypeAlias = tuple[str, str | None, Receipt | None]
 _RawRow: TypeAlias = tuple[Any, Receipt | None, ReturnLink | None]
-_RawPage: TypeAlias = tuple[list[_RawRow], tuple[int, int], bool]
+_RawPage: TypeAlias = tuple[list[_RawRow], tuple[int, int], bool, list[RawEvent]]
 
 class InvalidReceiptError(ValueError):
     """A receipt, a statement or a business day failed verification."""
@@ -160,6 +161,12 @@ class Receipt:
         """If set, this request moved nothing: the same payment had settled at this position."""
 
     @property
+    def reservation(self) -> tuple[int, int] | None:
+        """The position of the reservation that this receipt ends, for a two-phase payment."""
+
+    @property
+    def decline_reason(self) -> str | None: ...
+    @property
     def balance(self) -> int | None: ...
     @property
     def rejection(self) -> str | None:
@@ -209,6 +216,10 @@ class ClosedDay:
     @property
     def day(self) -> int: ...
     @property
+    def date(self) -> str | None:
+        """YYYY-MM-DD, if the calendar closed the day."""
+
+    @property
     def height(self) -> int: ...
     @property
     def positions(self) -> list[int]: ...
@@ -254,7 +265,20 @@ class Terminal:
     def sign_enrolment(
         self, enrolment: str, accounts: tuple[int, int] | None, max_amount: int | None
     ) -> Request: ...
-    def sign_consortium_request(self, request_json: str) -> Request: ...
+    def sign_json(self, operation_json: str) -> Request: ...
+    def sign_recall(
+        self,
+        endpoints: tuple[str, str, int],
+        reference: str,
+        remittance: bytes,
+        is_answer: bool,
+        terms: _RawTerms,
+    ) -> Request: ...
+    def answer_reservations(
+        self, answers: list[tuple[tuple[int, int], str | None]]
+    ) -> list[tuple[str, str | None, Receipt]]: ...
+    def read_liquidity(self, scope: str | int) -> tuple[str, Receipt]: ...
+    def read_agents(self) -> list[tuple[str, str]]: ...
     def export_statement(
         self, scope: str | int, period: int | tuple[int, int], with_remittances: bool
     ) -> Statement: ...
@@ -282,6 +306,7 @@ class Terminal:
         row_limit: int,
         contents: tuple[bool, bool],
         is_following: bool,
+        with_events: bool,
     ) -> FeedStream: ...
     def confirm_replacement(self, replacement_json: str, timeout_s: float) -> None: ...
     def refresh_keys(self) -> int: ...

@@ -1,11 +1,12 @@
 """What the client's calls return."""
 
 import json
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import Enum
 from pathlib import Path
 from typing import Any, Literal
 
+from wulan._events import Event, RawEvent, parse_event
 from wulan._native import Receipt, ReturnLink
 
 
@@ -22,7 +23,8 @@ class Status(str, Enum):
     """Not final: it may have executed, or may later, so it is not safe to pay again."""
     UNKNOWN = "unknown"
     """Not final: no receipt arrived before the timeout. With a `code`, the request has no effect,
-    but another may have carried out its operation. Signing the same operation again is safe."""
+    but another may have carried out its operation. Signing the same operation again is safe.
+    The code "reserved" instead means that the payee has yet to answer."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -57,7 +59,7 @@ class ReferenceResult:
 
     status: Status
     code: str | None
-    """The rejection. With "unused_reference", a payment may still settle under the reference."""
+    """The rejection. With "unused_reference" or "reserved", a payment may still settle under it."""
     receipt: Receipt | None
     """None if the replicas have pruned it, or the verdict was imported."""
     position: tuple[int, int] | None
@@ -103,6 +105,8 @@ class Page:
     rows: list[Row]
     next: tuple[int, int]
     is_complete: bool
+    events: list[Event] = field(default_factory=list)
+    """The rows that move no money, if the stream asks for them."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -151,9 +155,13 @@ def parse_net_positions(text: str) -> NetPositions:
 
 
 def create_page(
-    rows: list[tuple[Any, Any, Any]], next_position: tuple[int, int], is_complete: bool
+    raw_rows: list[tuple[Any, Any, Any]],
+    next_position: tuple[int, int],
+    is_complete: bool,
+    raw_events: list[RawEvent],
 ) -> Page:
-    return Page([Row(*fields, *rest) for fields, *rest in rows], next_position, is_complete)
+    rows = [Row(*fields, *rest) for fields, *rest in raw_rows]
+    return Page(rows, next_position, is_complete, [parse_event(raw) for raw in raw_events])
 
 
 @dataclass(frozen=True, slots=True)

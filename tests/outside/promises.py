@@ -7,7 +7,7 @@ from itertools import pairwise
 from .genesis import PROTOCOLS
 from .history import History
 from .model import Ledger
-from .operations import Account, Issue, Proposal, Transfer
+from .operations import Account, CloseDay, Issue, Proposal, Transfer
 from .receipts import APPLIED, SETTLED, Header, Row, compute_header_digest
 from .record import EventKind
 
@@ -74,11 +74,12 @@ def check_feeds(history: History) -> Iterator[str]:
     bank_rows: dict[int, set[Row]] = defaultdict(set)
     for account, rows in collect_statement_rows(history).items():
         bank_rows[account.bank].update(rows)
+    closes = {row for _, row in history.list_applied_actions(CloseDay)}
     for replica, bank, start, page in history.feed_reads:
         end = page.get_end()
         # The other rows are the lab's load.
         own_rows = {row for row in page.list_rows() if row.entry.request_digest in history.requests}
-        if own_rows != {row for row in bank_rows[bank] if start <= row.position < end}:
+        if own_rows != {row for row in bank_rows[bank] | closes if start <= row.position < end}:
             yield f"replica {replica}'s feed of bank {bank} differs from the receipts at {start}"
 
 

@@ -12,12 +12,14 @@ use wulan_types::{
 };
 
 use crate::files::{GenesisFile, read_key_file};
+use crate::liquidity::AlertArguments;
 use crate::members::{AddressArguments, wait_for_change, warn_of_shared_addresses};
 use crate::output::{Exit, Printer};
 use crate::proposals::{
     ApproveArguments, ConfirmArguments, ProposeCommand, SubmitArguments, run_approve, run_confirm,
     run_propose, run_submit,
 };
+use crate::reservations::AcceptanceArguments;
 use crate::tables::{ListArguments, run_list};
 use crate::terminal::{SubmissionArguments, Terminal, check_bank};
 use crate::transfer::parse_amount;
@@ -46,6 +48,20 @@ pub enum AdminCommand {
         /// The public key of the approver, from `wulan keygen --terminal`
         #[arg(long, value_name = "KEY")]
         approver: PublicKey,
+        #[command(flatten)]
+        submission: SubmissionArguments,
+    },
+    /// Make other banks' payments to this bank wait for `wulan accept` or `wulan decline`
+    RequireAcceptance {
+        #[command(flatten)]
+        rule: AcceptanceArguments,
+        #[command(flatten)]
+        submission: SubmissionArguments,
+    },
+    /// Replace the thresholds whose crossings the bank's feed reports
+    SetAlerts {
+        #[command(flatten)]
+        alerts: AlertArguments,
         #[command(flatten)]
         submission: SubmissionArguments,
     },
@@ -139,7 +155,7 @@ fn check_enrolment_text(text: &str) -> Result<String> {
     Ok(text.into())
 }
 
-fn parse_account_range(text: &str) -> Result<(AccountId, AccountId)> {
+pub fn parse_account_range(text: &str) -> Result<(AccountId, AccountId)> {
     let (first, last) = text.split_once("..").unwrap_or((text, text));
     let (first, last) = (first.parse()?, last.parse()?);
     ensure!(first <= last, "account {first} comes after {last}");
@@ -188,6 +204,16 @@ pub async fn run_admin(command: AdminCommand, printer: Printer) -> Result<Exit> 
         }
         AdminCommand::BarPayments { approver, submission } => {
             (BankAction::BarWithApprover { approver }, submission)
+        }
+        AdminCommand::RequireAcceptance { rule, submission } => {
+            let terminal = submission.terminal.create_terminal(None)?;
+            let bank = resolve_admin_key(&terminal, terminal.public_key).await?;
+            let operation =
+                Operation::Bank(BankAction::SetAcceptance(rule.create_rule(bank)?).into());
+            return submit_admin_operation(&submission, &terminal, operation, printer).await;
+        }
+        AdminCommand::SetAlerts { alerts, submission } => {
+            (BankAction::SetAlertRules(alerts.into_rules()?), submission)
         }
         AdminCommand::List(arguments) => return run_list(arguments, printer).await,
         AdminCommand::SetAddresses { addresses, submission } => {

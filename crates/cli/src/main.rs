@@ -1,12 +1,16 @@
 //! The `wulan` command.
 
 mod admin;
+mod agents;
 mod archive;
 mod audit;
+mod calendar;
 mod currency;
+mod descriptions;
 mod encryption;
 mod feed;
 mod files;
+mod liquidity;
 mod members;
 mod output;
 mod participants;
@@ -14,9 +18,11 @@ mod payment_file;
 mod positions;
 mod proposals;
 mod queries;
+mod recalls;
 mod receipts;
 mod reference_search;
 mod references;
+mod reservations;
 mod retention;
 mod returns;
 mod setup;
@@ -34,6 +40,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Args, Parser, Subcommand};
+use wulan_types::{FundingDirection, ReturnReason};
 
 use crate::output::{EXIT_CODE_HELP, Exit, Printer};
 
@@ -78,6 +85,26 @@ enum Command {
     Transfer(transfer::TransferArguments),
     /// Send all or part of a credit back to its payer
     Return(returns::ReturnArguments),
+    /// Settle a credit that is reserved for this bank
+    Accept(reservations::AnswerArguments),
+    /// Refuse a credit that is reserved for this bank
+    Decline {
+        /// An ISO 20022 reason for the payer, such as AC04 (closed account)
+        #[arg(long, value_name = "CODE")]
+        reason: ReturnReason,
+        #[command(flatten)]
+        answer: reservations::AnswerArguments,
+    },
+    /// Ask another bank to return a payment, or answer such a request; it moves nothing
+    Recall(recalls::RecallArguments),
+    /// As the settlement agent, create money in an account
+    Fund(liquidity::FundingArguments),
+    /// As the settlement agent, remove money from an account
+    Defund(liquidity::FundingArguments),
+    /// Read the balance, reservations and headroom of an account or a bank; the answer carries a proof
+    Liquidity(liquidity::LiquidityArguments),
+    /// List the accounts of BICs and clearing member ids
+    Agents(terminal::TerminalArguments),
     /// Show the ledger's currency
     Currency(terminal::TerminalArguments),
     /// Read a balance; the answer carries a proof
@@ -153,6 +180,19 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitCode> {
         Command::Archive(arguments) => archive::run_archive(arguments, printer),
         Command::Transfer(arguments) => transfer::run_transfer(arguments, printer),
         Command::Return(arguments) => run_async(returns::run_return(arguments, printer)),
+        Command::Accept(answer) => run_async(reservations::run_answer(answer, None, printer)),
+        Command::Decline { reason, answer } => {
+            run_async(reservations::run_answer(answer, Some(reason), printer))
+        }
+        Command::Recall(arguments) => run_async(recalls::run_recall(arguments, printer)),
+        Command::Fund(arguments) => {
+            run_async(liquidity::run_funding(arguments, FundingDirection::Fund, printer))
+        }
+        Command::Defund(arguments) => {
+            run_async(liquidity::run_funding(arguments, FundingDirection::Defund, printer))
+        }
+        Command::Liquidity(arguments) => run_async(liquidity::run_liquidity(arguments, printer)),
+        Command::Agents(arguments) => run_async(agents::run_agents(arguments, printer)),
         Command::Currency(arguments) => run_async(currency::run_currency(arguments, printer)),
         Command::Balance(arguments) => run_async(transfer::run_balance(arguments, printer)),
         Command::Lookup(arguments) => run_async(queries::run_lookup(arguments, printer)),

@@ -42,6 +42,9 @@ pub struct VerifyPositionsArguments {
 struct PositionsResult {
     #[serde(skip_serializing_if = "Option::is_none")]
     day: Option<Day>,
+    /// That of `day`, if the calendar closed it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    date: Option<wulan_types::Date>,
     height: Height,
     positions: Vec<Option<i128>>,
 }
@@ -66,16 +69,18 @@ impl PositionsResult {
 
 /// `closed` is verified.
 fn print_closed_day(closed: &ClosedDay, cluster: &Cluster, printer: Printer) -> Exit {
-    let certificate = &closed.receipt.certificate;
+    let (certificate, date) =
+        (&closed.receipt.certificate, closed.receipt.proof.entry.get_closed_date());
     let title = format!(
-        "verified: business day {} ended with block {} at {}; {} replicas signed its positions, which sum to zero",
+        "verified: business day {}{} ended with block {} at {}; {} replicas signed its positions, which sum to zero",
         closed.day,
+        date.map(|date| format!(" ({date})")).unwrap_or_default(),
         certificate.header.height,
         format_time(certificate.header.ledger_time),
         certificate.signatures.len()
     );
     let positions = closed.positions.iter().copied().map(Some).collect();
-    PositionsResult { day: Some(closed.day), height: certificate.header.height, positions }
+    PositionsResult { day: Some(closed.day), date, height: certificate.header.height, positions }
         .print_table(cluster, &title, printer)
 }
 
@@ -89,7 +94,7 @@ pub async fn run_net_positions(arguments: NetPositionsArguments, printer: Printe
     match result {
         Ok(QueryAnswer::NetPositions { height, positions }) => {
             let title = format!("Net positions after height {height}");
-            let result = PositionsResult { day: None, height, positions };
+            let result = PositionsResult { day: None, date: None, height, positions };
             Ok(result.print_table(&terminal.cluster, &title, printer))
         }
         Ok(QueryAnswer::ClosedDay(closed)) => {

@@ -17,11 +17,14 @@ use wulan_types::{
 use crate::admin::{
     find_admin_bank, find_former_admin_bank, resolve_admin_key, submit_admin_operation,
 };
+use crate::agents::AgentUpdateArguments;
+use crate::calendar::CalendarArguments;
+use crate::descriptions::describe_consortium_action;
 use crate::files::{GenesisFile, read_json_file, read_key_file, write_json_file};
 use crate::members::{ReplacementArguments, check_replacement, confirm_replacement};
 use crate::output::{Exit, Printer, format_time};
 use crate::participants::{check_action, read_bank_file, read_node_file};
-use crate::receipts::{RequestResult, Status, describe_consortium_action};
+use crate::receipts::{RequestResult, Status};
 use crate::references::parse_time_zone;
 use crate::retention::ProposedRetentionArguments;
 use crate::terminal::{SubmissionArguments, TerminalArguments, check_bank};
@@ -64,6 +67,39 @@ pub enum ProposeCommand {
         /// The earliest ledger time of the close, such as 2027-01-08T17:00+01:00 [default: at once]
         #[arg(long, value_name = "TIME", value_parser = crate::output::parse_time)]
         not_before: Option<Micros>,
+        #[command(flatten)]
+        proposal: ProposalArguments,
+    },
+    /// Close and date every business day without further proposals
+    Calendar {
+        #[command(flatten)]
+        calendar: CalendarArguments,
+        #[command(flatten)]
+        proposal: ProposalArguments,
+    },
+    /// Appoint or dismiss the key that funds and defunds accounts
+    SettlementAgent {
+        /// An enrolled terminal key, which may be read-only
+        #[arg(
+            long,
+            value_name = "KEY",
+            required_unless_present = "remove",
+            requires = "daily_limit"
+        )]
+        public_key: Option<wulan_types::PublicKey>,
+        /// The most that it funds in one business day, and the most that it defunds, in minor units
+        #[arg(long, value_name = "AMOUNT", value_parser = parse_amount)]
+        daily_limit: Option<u64>,
+        /// Have no agent
+        #[arg(long, conflicts_with_all = ["public_key", "daily_limit"])]
+        remove: bool,
+        #[command(flatten)]
+        proposal: ProposalArguments,
+    },
+    /// Change the accounts of BICs and clearing member ids
+    Agents {
+        #[command(flatten)]
+        updates: AgentUpdateArguments,
         #[command(flatten)]
         proposal: ProposalArguments,
     },
@@ -374,6 +410,17 @@ pub fn run_propose(command: ProposeCommand, printer: Printer) -> Result<Exit> {
         }
         ProposeCommand::Approver { bank, approver, proposal } => {
             (ConsortiumAction::SetApprover { bank, approver }, Some(bank), proposal)
+        }
+        ProposeCommand::Calendar { calendar, proposal } => {
+            (ConsortiumAction::SetCalendar(calendar.into_calendar()?), None, proposal)
+        }
+        ProposeCommand::SettlementAgent { public_key, daily_limit, proposal, .. } => {
+            let agent = (public_key.zip(daily_limit))
+                .map(|(key, daily_limit)| wulan_types::SettlementAgent { key, daily_limit });
+            (ConsortiumAction::SetSettlementAgent(agent), None, proposal)
+        }
+        ProposeCommand::Agents { updates, proposal } => {
+            (ConsortiumAction::UpdateAgents(updates.into_updates()?), None, proposal)
         }
         ProposeCommand::RequireEncryption(proposal) => {
             (ConsortiumAction::RequireEncryption, None, proposal)

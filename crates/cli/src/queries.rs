@@ -27,7 +27,7 @@ pub struct LookupArguments {
 }
 
 #[derive(Args)]
-#[command(group = clap::ArgGroup::new("period").conflicts_with_all(["start", "limit", "all", "follow", "compact", "with_receipts"]))]
+#[command(group = clap::ArgGroup::new("period").conflicts_with_all(["start", "limit", "all", "follow", "compact", "with_receipts", "events"]))]
 pub struct StatementArguments {
     /// An account of the key's bank such as 7-1042, or the whole bank, such as 7
     #[arg(value_name = "ACCOUNT_OR_BANK", value_parser = parse_scope)]
@@ -63,6 +63,7 @@ pub async fn run_lookup(arguments: LookupArguments, printer: Printer) -> Result<
 async fn look_up_request(terminal: &Terminal, id: RequestId) -> RequestResult {
     match terminal.client.look_up(id).await {
         Ok(Lookup::Executed(receipt)) => RequestResult::from_receipt(*receipt).mark_repeat(id),
+        Ok(Lookup::Reserved(receipt)) => RequestResult::from_receipt(*receipt),
         Ok(Lookup::NeverExecuted(absences)) => {
             let message =
                 format!("the request expired; {} replicas signed its absence", absences.len());

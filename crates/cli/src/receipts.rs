@@ -8,13 +8,12 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use wulan_client::{ClientError, ProofJsonError, ReferenceLookup, parse_proof_json};
 use wulan_types::{
-    Absence, BankAction, BlockCertificate, ConsortiumAction, Currency, Enrolment, EntryPosition,
-    Operation, Outcome, PaymentDate, PaymentStatus, PaymentTerms, PermissionUpdate, Permissions,
-    Receipt, Reference, ReferencedTransfer, Refusal, Rejection, Remittance, RequestId, ReturnLink,
-    Signed, Threshold,
+    Absence, BlockCertificate, Currency, EntryPosition, Outcome, PaymentStatus, Receipt, Reference,
+    Refusal, Rejection, Remittance, RequestId, ReturnLink, ReturnReason, Signed, Threshold,
 };
 
-use crate::currency::{describe_amount, describe_currency};
+use crate::currency::describe_amount;
+use crate::descriptions::{describe_operation, describe_remittance};
 use crate::files::GenesisFile;
 use crate::output::{Exit, Printer, format_time};
 
@@ -34,6 +33,8 @@ pub enum Status {
     Settled,
     /// Only `verify-receipt` reports it. The caller that repeats an operation gets `Settled`.
     AlreadySettled,
+    /// Not final: the payee has yet to answer.
+    Reserved,
     Rejected,
     NeverExecuted,
     Refused,
@@ -46,6 +47,7 @@ impl Status {
         match self {
             Self::Settled => ("settled", Exit::Success),
             Self::AlreadySettled => ("repeat", Exit::Repeat),
+            Self::Reserved => ("reserved", Exit::Unknown),
             Self::Rejected => ("rejected", Exit::Rejected),
             Self::NeverExecuted => ("never executed", Exit::Rejected),
             Self::Refused => ("refused", Exit::Refused),
@@ -83,6 +85,11 @@ pub struct RequestResult {
     /// Where the payment settled, if `receipt` is that of a repeat.
     #[serde(skip_serializing_if = "Option::is_none")]
     first_position: Option<EntryPosition>,
+    /// The position of a two-phase payment's reservation.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reservation: Option<EntryPosition>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    decline_reason: Option<ReturnReason>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub receipt: Option<Receipt>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -104,6 +111,8 @@ impl RequestResult {
             is_unreadable: false,
             is_repeat: false,
             first_position: None,
+            reservation: None,
+            decline_reason: None,
             receipt: None,
             absences: Vec::new(),
         }
@@ -147,6 +156,13 @@ impl RequestResult {
                 encode_code(reason),
                 format!("the payment with reference {text:?}: {reason}"),
             ),
+            PaymentStatus::Reserved(position) => (
+                Status::Reserved,
+                None,
+                format!(
+                    "the payment with reference {text:?} is reserved at {position}, and its payee has yet to answer"
+                ),
+            ),
             PaymentStatus::Unused => (
                 Status::Unknown,
                 Some("unused_reference".into()),
@@ -166,6 +182,7 @@ impl RequestResult {
         Self {
             code,
             first_position,
+            reservation: lookup.status.get_position().filter(|_| status == Status::Reserved),
             reference: Some(reference),
             ..Self::new(status, None, message)
         }
@@ -190,6 +207,10 @@ impl RequestResult {
             Outcome::AlreadySettled { height, index } => {
                 result.message += &format!(" settled earlier, at height {height}, index {index}");
             }
+            Outcome::Reserved { .. } | Outcome::AlreadyReserved { .. } => {
+                result.status = Status::Reserved;
+                result.message += " awaited its payee's answer, so this is no proof of a payment";
+            }
             Outcome::AlreadyApplied => result.message += ", which took effect earlier",
             Outcome::Balance(balance) => {
                 result.message += &format!(" is {balance}");
@@ -203,6 +224,10 @@ impl RequestResult {
         }
         (result.is_repeat, result.first_position) =
             (entry.is_repeat(), receipt.get_first_position());
+        let resolution = entry.operation.get_resolution();
+        result.reservation =
+            receipt.get_reservation_position().or(resolution.map(|own| own.reservation));
+        result.decline_reason = resolution.and_then(|own| own.reason);
         result.return_link = entry.operation.get_return().map(|own| own.create_link());
         let reference = entry.operation.get_reference().cloned();
         let mut remittance = receipt.remittance.clone();
@@ -253,210 +278,6 @@ impl RequestResult {
         }
         printer.print_result(self, &(text + advice));
         exit
-    }
-}
-
-/// Escapes the payer's text, so that it cannot control the terminal or imitate another line.
-pub fn describe_remittance(remittance: &Remittance) -> String {
-    match remittance.get_text() {
-        Some(text) => format!("{text:?}"),
-        None if remittance.is_encrypted() => "unreadable".into(),
-        None => format!("hex {}", hex::encode(&remittance.0)),
-    }
-}
-
-fn describe_terms(terms: PaymentTerms) -> String {
-    let date = terms.date.map(|date| match date {
-        PaymentDate::Day(day) => format!(", dated {day}"),
-        PaymentDate::AcceptedAt(time) => format!(", accepted at {}", format_time(time)),
-    });
-    date.into_iter()
-        .chain(terms.deadline.map(|time| format!(", due by {}", format_time(time))))
-        .collect()
-}
-
-pub fn describe_operation(operation: &Operation) -> String {
-    let terms = describe_terms(operation.get_terms());
-    match operation {
-        Operation::DeclareList(list) => format!("declare a payment list dated {}", list.date),
-        Operation::ImportVerdict(import) => {
-            format!("import the verdict on reference {:?}", import.reference.as_str())
-        }
-        Operation::Transfer { from, to, amount } => {
-            format!("transfer of {amount} from {from} to {to}")
-        }
-        Operation::ReferencedTransfer(transfer) => {
-            let ReferencedTransfer { from, to, amount, reference, .. } = &**transfer;
-            format!(
-                "transfer of {amount} from {from} to {to} with reference {:?}{terms}",
-                reference.as_str()
-            )
-        }
-        Operation::Return(credit_return) => {
-            let ReferencedTransfer { from, to, amount, reference, .. } = &credit_return.transfer;
-            format!(
-                "return of {amount} from {from} to {to} with reference {:?}, of the credit at {}, for reason {}{terms}",
-                reference.as_str(),
-                credit_return.get_original_position(),
-                credit_return.reason
-            )
-        }
-        Operation::Balance { account } => format!("balance of {account}"),
-        Operation::Bank(action) | Operation::RenewedBank(action, _) => match **action {
-            BankAction::OpenAccount { account } => format!("open account {account}"),
-            BankAction::SetFrozen { account, is_frozen: true } => {
-                format!("freeze account {account}")
-            }
-            BankAction::SetFrozen { account, .. } => format!("unfreeze account {account}"),
-            BankAction::EnrolTerminal { terminal }
-            | BankAction::Enrol(Enrolment { terminal, .. }) => format!("enrol terminal {terminal}"),
-            BankAction::EnrolRestricted { enrolment: Enrolment { terminal, .. }, permissions }
-            | BankAction::EnrolApproved(wulan_types::ApprovedEnrolment {
-                enrolment: Enrolment { terminal, .. },
-                permissions,
-                ..
-            }) => {
-                format!("enrol terminal {terminal} ({})", describe_permissions(permissions))
-            }
-            BankAction::EnrolPartial { enrolment: Enrolment { terminal, .. }, update } => {
-                format!("enrol terminal {terminal} ({})", describe_limits(update))
-            }
-            BankAction::SetAddresses(ref new) => format!(
-                "move the replica to peer address {:?} and client address {:?}",
-                new.peer_address, new.client_address
-            ),
-            BankAction::PublishKeys { keys, revokes_previous } => format!(
-                "publish reading key {} and the tag key with digest {}{}",
-                keys.reading_key,
-                keys.tag_key_digest,
-                describe_revocation(revokes_previous)
-            ),
-            BankAction::BarAdminPayments => "bar the admin key from paying".into(),
-            BankAction::BarWithApprover { approver } => {
-                format!("bar the admin key from paying, with the approver {approver}")
-            }
-            BankAction::RevokeTerminal { terminal } => format!("revoke terminal {terminal}"),
-        },
-        Operation::Consortium(request) => describe_consortium_action(&request.proposal.action),
-    }
-}
-
-fn describe_revocation(revokes_previous: bool) -> &'static str {
-    if revokes_previous { ", without a grace period" } else { "" }
-}
-
-pub fn describe_permissions(permissions: Permissions) -> String {
-    let Permissions { first_account, last_account, max_amount } = permissions;
-    let accounts = Some((first_account, last_account));
-    describe_limits(PermissionUpdate { accounts, max_amount: Some(max_amount) })
-}
-
-fn describe_limits(limits: PermissionUpdate) -> String {
-    let accounts = limits.accounts.map(|range| match range {
-        (0, u32::MAX) => "all accounts".into(),
-        (first, last) => format!("account numbers {first} to {last}"),
-    });
-    let amount = limits.max_amount.map(|max_amount| match max_amount {
-        0 => "read-only".into(),
-        u64::MAX => "any amount".into(),
-        _ => format!("at most {max_amount} in one transfer"),
-    });
-    accounts.into_iter().chain(amount).collect::<Vec<_>>().join(", ")
-}
-
-pub fn describe_consortium_action(action: &ConsortiumAction) -> String {
-    match action {
-        ConsortiumAction::AddBank { registration, reference_limits } => {
-            let wulan_types::NewBank { bank, name, admin_key, .. } = &registration.value;
-            format!(
-                "add {name:?} as bank {bank} without a replica, with admin key {admin_key} and up to {} references",
-                reference_limits.capacity
-            )
-        }
-        ConsortiumAction::CloseBank { bank } => {
-            format!("close bank {bank} for ever to all payments except returns")
-        }
-        ConsortiumAction::AddNode(registration) => {
-            let wulan_types::NewNode { node, bank, transport_key, addresses, .. } =
-                &registration.value;
-            let owner = bank.map_or("no bank".into(), |bank| format!("bank {bank}"));
-            format!(
-                "let node {node} of {owner} read the entries of every bank, at {:?} with transport key {transport_key}",
-                addresses.peer_address
-            )
-        }
-        ConsortiumAction::RemoveNode { node } => format!("close the links of node {node}"),
-
-        ConsortiumAction::Issue { account, amount } => format!("issue {amount} to {account}"),
-        ConsortiumAction::Withdraw { account, amount } => {
-            format!("withdraw {amount} from {account}")
-        }
-        ConsortiumAction::SetDebitCap { bank, cap: Some(cap) } => {
-            format!("set the debit cap of bank {bank} to {cap}")
-        }
-        ConsortiumAction::SetDebitCap { bank, cap: None } => {
-            format!("remove the debit cap of bank {bank}")
-        }
-        ConsortiumAction::SetReferenceLimits { bank, limits } => format!(
-            "let bank {bank} hold {} references, each for {} hours",
-            limits.capacity,
-            limits.window_us as f64 / 3.6e9
-        ),
-        ConsortiumAction::SetInstantReferenceLimits { bank, limits } => format!(
-            "let bank {bank} hold {} references of instant payments, each for {} minutes",
-            limits.capacity,
-            limits.window_us as f64 / 6e7
-        ),
-        ConsortiumAction::SetApprover { bank, approver } => {
-            format!("let key {approver} approve the enrolments of bank {bank}")
-        }
-        ConsortiumAction::RequireEncryption => "permanently require encrypted remittances".into(),
-        ConsortiumAction::SetRegulator { key, revokes_previous } => {
-            let reader = key.map_or("no regulator".into(), |key| format!("regulator {key}"));
-            format!(
-                "let {reader} read all later remittances{}",
-                describe_revocation(*revokes_previous)
-            )
-        }
-        ConsortiumAction::SetTimeZone(zone) => {
-            format!("date payments in the time zone {zone}, from the next day on")
-        }
-        ConsortiumAction::SetReferenceShare { bank, percent } => {
-            format!("let one key of bank {bank} hold {percent}% of the free reference capacity")
-        }
-        ConsortiumAction::CloseDay { day, not_before: 0 } => {
-            format!("close business day {day} at once")
-        }
-        ConsortiumAction::CloseDay { day, not_before } => {
-            format!("close business day {day}, not before {}", format_time(*not_before))
-        }
-        ConsortiumAction::SetCurrency(currency) => {
-            format!("set the currency permanently to {}", describe_currency(*currency))
-        }
-        ConsortiumAction::ReplaceKeys(keys) => crate::members::describe_replacement(keys),
-        ConsortiumAction::SetSuspended { bank, is_suspended: true } => {
-            format!("suspend bank {bank}")
-        }
-        ConsortiumAction::SetSuspended { bank, .. } => format!("reinstate bank {bank}"),
-        ConsortiumAction::ActivateRules { version } => format!("activate rules version {version}"),
-        ConsortiumAction::ForceRules { version } => {
-            format!("activate rules version {version}, and STOP the replicas that lack it")
-        }
-        ConsortiumAction::PinReplication(Some(mode)) => format!("pin {mode} replication"),
-        ConsortiumAction::SetRetention(policy) => policy.to_string(),
-        ConsortiumAction::ExcludeHistory(ranges) => {
-            let ranges: Vec<_> = ranges.iter().map(ToString::to_string).collect();
-            format!(
-                "set the blocks that need neither a copy nor an archive to [{}]",
-                ranges.join(", ")
-            )
-        }
-        ConsortiumAction::PinReplication(None) => "unpin the replication mode".into(),
-        ConsortiumAction::SetProtocolRules(rules) => {
-            let pinned = rules.pinned.map_or("none".into(), |protocol| protocol.to_string());
-            let barred: Vec<_> = rules.barred.iter().map(ToString::to_string).collect();
-            format!("set the protocol rules to pinned {pinned}, barred [{}]", barred.join(", "))
-        }
     }
 }
 
@@ -532,7 +353,8 @@ pub fn verify_receipt(
             ),
             None => RequestResult::from_receipt(receipt),
         };
-        let status = if result.is_repeat { Status::AlreadySettled } else { result.status };
+        let is_repeat = result.is_repeat && result.status != Status::Reserved;
+        let status = if is_repeat { Status::AlreadySettled } else { result.status };
         RequestResult { status, currency: cluster.get_currency(), ..result }
     };
     Ok(result)

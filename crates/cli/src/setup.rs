@@ -71,6 +71,9 @@ pub struct GenesisArguments {
     /// Let the holder of this public reading key read every remittance [default: nobody]
     #[arg(long, value_name = "KEY")]
     regulator_key: Option<wulan_types::ReadingKey>,
+    /// Map a BIC or a SYSTEM:MEMBER id to an account, such as AAAADEFFXXX=0-5. Banks are numbered by name
+    #[arg(long, value_name = "AGENT=ACCOUNT", value_parser = crate::agents::parse_agent_entry)]
+    agent: Vec<(wulan_types::AgentId, wulan_types::AccountId)>,
     #[command(flatten)]
     rates: RateArguments,
     #[command(flatten)]
@@ -239,6 +242,7 @@ pub fn run_genesis(arguments: GenesisArguments, printer: Printer) -> Result<Exit
         currency: arguments.currency,
         time_zone: arguments.time_zone,
         regulator_key: arguments.regulator_key,
+        agents: crate::agents::collect_agents(arguments.agent)?,
         retention: arguments.retention.create_policy()?,
         ..Parameters::new(arguments.policy, members.len())
     };

@@ -5,8 +5,9 @@ use clap::{Args, ValueEnum};
 use serde::Serialize;
 use wulan_types::{LedgerTable, TableRow};
 
+use crate::descriptions::describe_permissions;
 use crate::output::{Exit, Printer, format_table};
-use crate::receipts::{RequestResult, describe_permissions};
+use crate::receipts::RequestResult;
 use crate::terminal::TerminalArguments;
 
 #[derive(Clone, Copy, ValueEnum)]

@@ -3,6 +3,7 @@
 //! [`Terminal`] holds all the logic and does no I/O. [`Client`] drives it over TLS with tokio, and
 //! the simulator drives it on virtual time. `docs/client.md` explains how it chooses replicas.
 
+mod agents;
 mod agreement;
 mod change_file;
 mod client;
@@ -10,12 +11,14 @@ mod cluster;
 mod connection;
 mod currency;
 mod encryption;
+mod liquidity;
 mod pages;
 mod participants;
 mod payments;
 mod positions;
 mod proof_json;
 mod references;
+mod reservations;
 mod returns;
 mod selector;
 mod settlement;
@@ -41,8 +44,8 @@ use wulan_types::{
 /// How a submission ended.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Resolution {
-    /// The outcome is final. The receipt is verified and names the request's digest. For a repeated
-    /// reference, [`Client::complete_receipt`] turns it into the first settlement's.
+    /// The receipt is verified, and final unless [`Client::start_request`] yields a reservation. For a
+    /// repeated reference, [`Client::complete_receipt`] turns it into the first settlement's.
     Saved(Box<Receipt>),
     /// Several replicas refused. The same bytes may execute until a lookup proves otherwise.
     Refused(Refusal),
@@ -63,6 +66,8 @@ pub enum Lookup {
     Inconclusive(Vec<Signed<Absence>>),
     /// The request was rejected for a reason that leaves the result of its payment open.
     NoVerdict(wulan_types::Rejection),
+    /// Not final: the receipt of a payment that its payee has yet to accept.
+    Reserved(Box<Receipt>),
     /// The id has not executed and has not expired.
     Undecided,
 }

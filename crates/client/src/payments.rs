@@ -85,7 +85,7 @@ impl ReceiptChunk {
 /// Returns whether `receipt`, which is verified and at the position of `row`, proves `row`.
 pub(crate) fn is_receipt_of_row(receipt: &Receipt, row: &StatementRow) -> bool {
     receipt.proof.entry == row.entry
-        && row.entry.get_movement().is_some()
+        && row.entry.classify_row().is_some()
         && receipt.certificate.header.ledger_time == row.ledger_time
 }
 

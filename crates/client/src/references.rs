@@ -3,9 +3,9 @@
 use futures_util::future::try_join_all;
 use tokio::time::Instant;
 use wulan_types::{
-    BankId, EntryPosition, Height, MAX_STATUS_SUBJECTS, Operation, PaymentStatus, QueryAnswer,
-    QueryKind, Receipt, Reference, ReferenceRules, Refusal, Rejection, Request, StatusSubject,
-    Threshold,
+    BankId, EntryPosition, Height, MAX_STATUS_SUBJECTS, Operation, Outcome, PaymentStatus,
+    QueryAnswer, QueryKind, Receipt, Reference, ReferenceRules, Refusal, Rejection, Request,
+    StatusSubject, Threshold,
 };
 
 use crate::agreement::ReplicaPoll;
@@ -194,6 +194,12 @@ impl Client {
             }
             Some(reason) => return Err(reason),
             None if entry.get_late_return().is_some() => Rejection::ReturnWindowEnded,
+            // Only the resolution has the payee's reason.
+            None if matches!(entry.outcome, Outcome::Rejected(reason) if reason.is_release()) => {
+                let height = receipt.get_position().height;
+                let lookup = Box::pin(self.look_up_payment(&entry.operation, height)).await;
+                return Ok(lookup.and_then(|own| own.receipt).unwrap_or(receipt));
+            }
             None => return Ok(receipt),
         };
         // Boxed, so that the futures of all other requests stay small.

@@ -192,6 +192,7 @@ impl Client {
                 FeedContents::Rows
             },
             row_limit: summary.row_count.min(MAX_FEED_PAGE_ROWS.into()) as u32,
+            with_events: false,
         };
         if let Some(ExportProgress { partial_summary, next }) = progress {
             (verifier, options.start) = (verifier.resume_after(partial_summary), next);

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use arc_swap::ArcSwap;
 use parking_lot::RwLock;
 use wulan_types::{
-    BlockCertificate, BlockHeader, BlockReceipts, Committee, Digest, EntryPosition, Height,
-    KeyHistory, PageScope, QueryAnswer, QueryKind, Receipt, ReplicaId, Signable, Signature,
-    SignatureSet, Threshold,
+    BlockCertificate, BlockHeader, BlockReceipts, BlockResolutions, Committee, Digest,
+    EntryPosition, Height, KeyHistory, PageScope, QueryAnswer, QueryKind, Receipt, ReplicaId,
+    Signable, Signature, SignatureSet, Threshold,
 };
 
 use crate::pages::is_valid_page;
@@ -92,6 +92,23 @@ impl Verifier {
         !answer.is_empty() && answer.iter().all(verify_block)
     }
 
+    fn verify_resolutions(
+        &self,
+        blocks: &[BlockResolutions],
+        reservations: &[EntryPosition],
+    ) -> bool {
+        let committee = self.get_committee();
+        let mut expected = BTreeSet::from_iter(reservations);
+        blocks.iter().all(|BlockResolutions { certificate, proofs }| {
+            proofs.iter().all(|proof| {
+                let resolution = proof.entry.operation.get_resolution();
+                resolution.is_some_and(|own| expected.remove(&own.reservation))
+                    && proof.verify_inclusion(&certificate.header)
+                    && !committee.is_backdated(&proof.entry, &certificate.header)
+            }) && (proofs.is_empty() || self.verify_certificate(&committee, certificate))
+        })
+    }
+
     /// Returns whether `answer` is a valid one of `replica` to a query for a page, a closed day, a
     /// summary or a table. A continuation must advance.
     pub(crate) fn verify_report(
@@ -153,7 +170,11 @@ impl Verifier {
             ) => (1..=subjects.len()).contains(&statuses.len()),
             (QueryKind::ReferenceRules, QueryAnswer::ReferenceRules(_))
             | (QueryKind::Participants, QueryAnswer::Participants(_))
+            | (QueryKind::AgentDirectory, QueryAnswer::AgentDirectory(_))
             | (QueryKind::KeyDirectory, QueryAnswer::KeyDirectory(_)) => true,
+            (QueryKind::Resolutions { reservations, .. }, QueryAnswer::Resolutions(blocks)) => {
+                self.verify_resolutions(blocks, reservations)
+            }
             (QueryKind::Currency, QueryAnswer::Currency(signed)) => signed
                 .as_ref()
                 .is_none_or(|signed| signed.signer == replica && self.verify_signed(signed)),

@@ -19,6 +19,7 @@ pub mod simulation;
 pub mod statistics;
 pub mod summary;
 pub mod workload;
+mod workload_acceptance;
 mod workload_encryption;
 mod workload_references;
 

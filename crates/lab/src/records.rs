@@ -79,7 +79,7 @@ impl Answer {
         let (entry, header) = (&receipt.proof.entry, &receipt.certificate.header);
         if entry.id != request.id
             || entry.request_digest != request.digest
-            || entry.operation != request.operation
+            || *entry.operation.get_signed_operation() != request.operation
             || !receipt.proof.verify_inclusion(header)
         {
             return Self::InvalidReceipt;

@@ -137,9 +137,20 @@ impl Workload {
 
     /// Creates the genesis, without addresses. Its keys come from [`derive_seed`].
     pub fn create_genesis(&self, scheme: &dyn SignatureScheme, policy: Policy) -> Genesis {
+        // Two-phase payments credit a second set of accounts.
+        let mix = &self.scenario.workload;
+        let set_count = 1 + u32::from(mix.has_two_phase_payments());
+        let acceptance_rules = (BankId::enumerate_rows(&self.banks).filter(|_| set_count > 1))
+            .map(|(id, bank)| (id, mix.create_acceptance_rule(bank.account_count)));
         let members = self.banks.par_iter().enumerate().map(|(id, bank)| {
             let terminal_count = bank.terminals.len() as u32;
-            create_member(scheme, id as ReplicaId, terminal_count, bank.account_count, self.balance)
+            create_member(
+                scheme,
+                id as ReplicaId,
+                terminal_count,
+                set_count * bank.account_count,
+                self.balance,
+            )
         });
         let instant_references =
             self.scenario.workload.reference_lifetime_s.map(|lifetime_s| ReferenceLimits {
@@ -150,6 +161,7 @@ impl Workload {
             name: format!("lab-{}-{}", self.scenario.name, self.scenario.seed),
             parameters: Parameters {
                 instant_references,
+                acceptance_rules: acceptance_rules.collect(),
                 ..Parameters::create_with_latest_rules(policy)
             },
             members: members.collect(),
@@ -193,9 +205,22 @@ impl Workload {
         if to == from {
             to = self.sample_account(rng, (bank + 1) % self.banks.len() as ReplicaId);
         }
+        if mix.has_two_phase_payments() && rng.random_bool(mix.two_phase_fraction) {
+            if to.bank == from.bank {
+                let bank_count = self.banks.len() as ReplicaId;
+                let other_bank = (bank + rng.random_range(1..bank_count)) % bank_count;
+                to = self.sample_account(rng, other_bank);
+            }
+            to.number += self.banks[usize::from(to.bank)].account_count;
+        }
         let is_overdraft = selector < mix.read_fraction + mix.overdraft_fraction;
         let excess = if is_overdraft { 2 * self.balance } else { 0 };
         Operation::Transfer { from, to, amount: excess + rng.random_range(1..=MAX_AMOUNT) }
+    }
+
+    fn is_two_phase(&self, operation: &Operation) -> bool {
+        (operation.get_transfer())
+            .is_some_and(|(_, to, _)| to.number >= self.banks[usize::from(to.bank)].account_count)
     }
 
     fn sample_retry(&self, rng: &mut ChaCha8Rng, bank: ReplicaId) -> Option<Retry> {
@@ -266,7 +291,9 @@ impl Iterator for Arrivals {
         let bank = self.workload.get_bank(terminal);
         let operation = self.workload.sample_operation(&mut self.rng, bank);
         let retry = self.workload.sample_retry(&mut self.rng, bank);
-        let (replacement, remittance) = self.references.sample_replacement(due, &operation).unzip();
+        let needs_reference = self.workload.is_two_phase(&operation);
+        let (replacement, remittance) =
+            self.references.sample_replacement(due, &operation, needs_reference).unzip();
         let operation = replacement.unwrap_or(operation);
         Some(Arrival { due, terminal, operation, remittance, retry })
     }

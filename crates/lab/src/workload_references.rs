@@ -62,9 +62,10 @@ impl ReferenceSource {
         &mut self,
         due: Micros,
         operation: &Operation,
+        needs_reference: bool,
     ) -> Option<(Operation, Vec<u8>)> {
         let transfer = operation.get_transfer()?;
-        if !self.rng.random_bool(self.mix.reference_fraction) {
+        if !self.rng.random_bool(self.mix.reference_fraction) && !needs_reference {
             return None;
         }
         let bank = transfer.0.bank;

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use prefetch_index::prefetch_index;
 use wulan_types::{
     Access, AccountId, BankId, CompactRequest, Day, Digest, Entry, EntryPosition, Genesis, Height,
-    Lifetime, Micros, Outcome, Parameters, Participants, ProtocolRules, PublicKey, Refusal,
-    Rejection, RequestId, RulesVersion,
+    Lifetime, Micros, Operation, Outcome, Parameters, Participants, ProtocolRules, PublicKey,
+    Refusal, Rejection, RequestId, RulesVersion,
 };
 
 use crate::append::PREFETCH_DISTANCE;
@@ -24,6 +24,21 @@ use crate::{BalanceCheckpoint, CommittedView};
 const PREFETCH_LENGTH: usize = 32;
 /// How long before its creation a request may execute: 1 s for its clock, and 1 s for ledger time's lag.
 pub const MAX_BACKDATING: Micros = 2 * wulan_types::SECOND;
+
+/// Bounds the entries that a block's timeouts and requests generate, since peers get each one whole.
+/// Further requests that could generate any are refused as `Busy`.
+pub const MAX_GENERATED_ENTRIES: usize = 24_576;
+/// A report is as large as this many resolutions.
+const REPORT_WEIGHT: usize = 3;
+
+/// Returns the most that `operation` counts towards [`MAX_GENERATED_ENTRIES`].
+fn count_generated_entries(operation: &Operation) -> usize {
+    match operation {
+        Operation::AnswerReservations(answers) => answers.len().min(wulan_types::MAX_ANSWERS),
+        Operation::ReadLiquidity { .. } => REPORT_WEIGHT,
+        _ => 0,
+    }
+}
 
 /// The result of one block.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -176,12 +191,14 @@ impl Ledger {
         self.state.undo_log.reserve(3 * requests.len());
         let mut entries = Vec::with_capacity(requests.len());
         let mut refusals = Vec::new();
+        self.state.time_out_reservations(height, &mut entries);
+        let mut generation_budget = MAX_GENERATED_ENTRIES - entries.len();
         for (index, &(request, digests)) in requests.iter().enumerate() {
             if index % PREFETCH_LENGTH == 0 {
                 self.prefetch_state(&requests[index..requests.len().min(index + PREFETCH_LENGTH)]);
             }
             let position = EntryPosition { height, index: entries.len() as u32 };
-            match self.execute_request(position, request, digests) {
+            match self.execute_request(position, request, digests, generation_budget) {
                 Ok(Some(outcome)) => {
                     entries.push(Entry::new(request, outcome));
                     // An entry has two cache lines.
@@ -191,6 +208,13 @@ impl Ledger {
                     );
                     prefetch_index(digest, offset);
                     prefetch_index(digest, offset + 64);
+                    let generated = &mut self.state.generated_entries;
+                    if let Some(first) = generated.first() {
+                        let is_report = first.get_liquidity_report().is_some();
+                        generation_budget -=
+                            if is_report { REPORT_WEIGHT } else { generated.len() };
+                        entries.append(generated);
+                    }
                 }
                 Ok(None) => {}
                 Err(refusal) => refusals.push((request.digest, refusal)),
@@ -202,11 +226,13 @@ impl Ledger {
             return Err(std::mem::take(&mut self.state.missing_reads));
         }
         self.state.loaded_extents.evict_extents();
+        entries.extend(self.state.close_due_day(height));
         let net_positions = self.state.totals.banks.iter().map(|bank| bank.net_position).collect();
         let checkpoint = self.state.is_day_end(height).then(|| {
-            self.state.reset_net_positions();
+            self.state.start_day();
             BalanceCheckpoint::new(height, &self.state).into()
         });
+        self.state.report_alerts(&mut entries);
         self.uncommitted_blocks.push_back(UncommittedBlock {
             height,
             ledger_time,
@@ -251,6 +277,7 @@ impl Ledger {
         position: EntryPosition,
         request: &CompactRequest,
         digests: Option<ClaimDigests>,
+        generation_budget: usize,
     ) -> Result<Option<Outcome>, Refusal> {
         let (key_row, authority) = match self.classify_request(request)? {
             IdStatus::Unused { key_row, authority } => (key_row, authority),
@@ -268,6 +295,9 @@ impl Ledger {
         }
         if self.state.totals.ledger_time > *window.end() {
             return Ok(Some(Outcome::Rejected(Rejection::Expired)));
+        }
+        if count_generated_entries(&request.operation) > generation_budget {
+            return Err(Refusal::Busy);
         }
         let (height, fingerprint) = (position.height, get_fingerprint(&request.digest));
         self.duplicates.insert_execution(Execution {
@@ -297,6 +327,8 @@ impl Ledger {
             }
             _ if authority.role == Role::Revoked => Err(Refusal::UnknownTerminal),
             _ if request.id.has_retired_tag(&request.operation) => Err(Refusal::Malformed),
+            // Its entry would pass for one that execution has generated.
+            _ if request.operation.is_generated() => Err(Refusal::Malformed),
             Some(_) => Ok(IdStatus::Conflict),
             None => Ok(IdStatus::Unused { key_row, authority }),
         }
@@ -363,6 +395,12 @@ impl Ledger {
     /// Returns the ledger time of the latest block, committed or not.
     pub fn get_ledger_time(&self) -> Micros {
         self.state.totals.ledger_time
+    }
+
+    /// Returns the ledger time from which a block has an entry even without a request.
+    pub fn get_next_event_time(&self) -> Option<Micros> {
+        let timeout = self.state.reservations.get_first_deadline().map(|(time, _)| time);
+        timeout.into_iter().chain(self.state.totals.calendar.open_day.map(|(_, time)| time)).min()
     }
 
     /// Returns the oldest creation time that the duplicate table covers.

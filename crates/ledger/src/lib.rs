@@ -1,10 +1,11 @@
-//! The replicated ledger: accounts, keys, administration, the duplicate table and the references.
+//! The replicated ledger: accounts, keys, administration, the duplicate table, references and reservations.
 //!
 //! Execution is a function of the ordered requests and the ledger time. Every table is a
 //! copy-on-write array in insertion order, which snapshots share, and a local hash index, which
 //! they omit. So the random hash keys never reach an output.
 
 mod accounts;
+mod agents;
 mod append;
 mod balance_layers;
 mod checkpoint;
@@ -15,6 +16,7 @@ mod enrolments;
 mod execution_pages;
 mod hash_index;
 mod ledger;
+mod liquidity;
 mod members;
 mod operations;
 mod paged_array;
@@ -22,13 +24,15 @@ mod participants;
 mod references;
 mod registry;
 mod repeats;
+mod reservations;
 mod returns;
 mod snapshot;
 mod state;
 
 pub use checkpoint::{BalanceCheckpoint, CheckpointKey};
 pub use committed::CommittedView;
-pub use ledger::{Admission, BlockExecution, Ledger, MAX_BACKDATING};
+pub use ledger::{Admission, BlockExecution, Ledger, MAX_BACKDATING, MAX_GENERATED_ENTRIES};
+pub use liquidity::{AgentState, CalendarState, MAX_DAILY_FUNDINGS, WatchedRule};
 pub use members::MAX_ADDRESS_CHANGES;
 pub use operations::{MAX_ENROLLED_KEYS, MAX_OPENED_ACCOUNTS};
 pub use participants::MAX_LINKED_NODES;
@@ -38,6 +42,7 @@ pub use references::{
     ReferencePrefetch, ReferenceReads, ReferenceRecord, StatusLookup, StoredReferences, Verdict,
     encode_reference_pages, find_index_length,
 };
+pub use reservations::{MAX_OPEN_RESERVATIONS, MAX_TIMEOUTS_PER_BLOCK, Reservation};
 pub use returns::{CreditKey, MAX_RETURNED_CREDITS, ReturnItem, ReturnedAmount};
 pub use snapshot::{
     Item as SnapshotItem, LedgerPages, LedgerSnapshot, SnapshotChunk, encode_snapshot_items,

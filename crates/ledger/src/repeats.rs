@@ -51,6 +51,10 @@ impl State {
             BankAction::PublishKeys { keys, revokes_previous } => {
                 self.has_published_keys(bank, keys, revokes_previous)
             }
+            BankAction::SetAcceptance(rule) => self.get_acceptance_rule(bank) == rule,
+            BankAction::SetAlertRules(ref rules) => {
+                self.get_watched_rules(bank).iter().map(|own| &own.rule).eq(rules)
+            }
             BankAction::BarAdminPayments => self.is_admin_barred(bank),
             BankAction::BarWithApprover { approver } => {
                 self.is_admin_barred(bank) && self.find_approver(bank) == Some(approver)

@@ -117,7 +117,9 @@ impl State {
             stored.is_some() || table.has_capacity(key_row, share_percent),
             Rejection::LimitReached,
         )?;
-        self.move_funds(transfer.from, transfer.to, transfer.amount, max_amount, true)?;
+        let (from, to, amount) = (transfer.from, transfer.to, transfer.amount);
+        let [debited, credited] = self.check_transfer(from, to, amount, max_amount, true)?;
+        self.move_funds((from.bank, debited), (to.bank, credited), amount);
         self.get_return_table_mut(bank).set_amount(key, returned);
         Ok(())
     }

@@ -2,12 +2,15 @@
 //! of which the previous snapshot has too. Each later chunk is a sequence of whole [`Item`]s,
 //! and the last item is `End`.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use itertools::Itertools;
 use wulan_types::{
-    BankId, BankRecord, Chunk, Day, DecodeError, Digest, Genesis, Height, Micros, NodeId,
-    NodeRecord, Permissions, PublicKey, RulesVersion, WriteTime, encode_into,
+    AcceptanceRule, AccountId, AgentId, BankId, BankRecord, Chunk, Day, DecodeError, Digest,
+    Genesis, Height, Micros, NodeId, NodeRecord, Permissions, PublicKey, RulesVersion, WriteTime,
+    encode_into,
 };
 
 use crate::Ledger;
@@ -17,11 +20,13 @@ use crate::balance_layers::{
 };
 use crate::encryption::{DirectoryItem, iterate_directory_items};
 use crate::execution_pages::{EXECUTION_PAGE_TAG, ExecutionPages, PageCache, restore_page};
+use crate::liquidity::{AgentState, CalendarState, FundingFingerprint, WatchedRule};
 use crate::paged_array::{PAGE_LENGTH, PagedArray};
 use crate::references::{
     REFERENCE_PAGE_TAG, ReferenceEviction, ReferenceItem, ReferenceSnapshot, StoredReferences,
 };
 use crate::registry::Rows;
+use crate::reservations::Reservation;
 use crate::returns::{ReturnItem, iterate_return_items};
 use crate::state::{Authority, Totals};
 
@@ -58,6 +63,13 @@ pub enum Item {
     KeyDirectory(DirectoryItem),
     LayerCounts(LayerCounts),
     Node(NodeId, NodeRecord),
+    Agent(AgentId, AccountId),
+    AcceptanceRule(BankId, AcceptanceRule),
+    Reservation(Arc<Reservation>),
+    SettlementAgent(AgentState),
+    Funding(FundingFingerprint, FundingFingerprint),
+    Calendar(CalendarState),
+    AlertRules(BankId, Vec<WatchedRule>),
 }
 
 /// Packs `items` into chunks.
@@ -123,6 +135,8 @@ pub struct LedgerSnapshot {
     applied_proposals: Rows<Digest, ()>,
     setting_times: Rows<Digest, WriteTime>,
     closed_days: Rows<Day, Height>,
+    fundings: Rows<FundingFingerprint, FundingFingerprint>,
+    reservations: Vec<Arc<Reservation>>,
     balance_offsets: PagedArray<u64>,
     pages: LedgerPages,
 }
@@ -138,6 +152,25 @@ impl LedgerSnapshot {
     /// Adds the new full reference pages to copies of the filters, for [`Ledger::evict_references`].
     pub fn prepare_evictions(&self) -> Vec<ReferenceEviction> {
         self.pages.references.tables.iter().filter_map(|table| table.prepare_eviction()).collect()
+    }
+
+    /// A ledger that uses none of these features has no such item.
+    fn iterate_scheme_items(&self) -> impl Iterator<Item = Item> {
+        let Totals { agents, acceptance_rules, settlement_agent, calendar, alert_rules, .. } =
+            &self.totals;
+        let acceptance_rules = BankId::enumerate_rows(acceptance_rules.iter());
+        let agent = Some(*settlement_agent).filter(|own| *own != AgentState::default());
+        let calendar = Some(calendar.clone()).filter(|own| *own != CalendarState::default());
+        (agents.entries.iter().map(|(agent, &account)| Item::Agent(agent.clone(), account)))
+            .chain(
+                acceptance_rules
+                    .filter_map(|(bank, &rule)| Some(Item::AcceptanceRule(bank, rule?))),
+            )
+            .chain(agent.map(Item::SettlementAgent))
+            .chain(self.fundings.iterate_rows().map(|row| Item::Funding(row.0, row.1)))
+            .chain(calendar.map(Item::Calendar))
+            .chain(alert_rules.iter().map(|(&bank, rules)| Item::AlertRules(bank, rules.clone())))
+            .chain(self.reservations.iter().cloned().map(Item::Reservation))
     }
 
     fn iterate_items(&self) -> impl Iterator<Item = Item> {
@@ -175,6 +208,7 @@ impl LedgerSnapshot {
         .chain(self.totals.currency.map(Item::Currency))
         .chain(iterate_return_items(&self.totals.returns).map(Item::Return))
         .chain(iterate_directory_items(&self.totals.key_directory).map(Item::KeyDirectory))
+        .chain(self.iterate_scheme_items())
         .chain([Item::End(self.totals.clone())])
     }
 }
@@ -198,6 +232,8 @@ impl Ledger {
             applied_proposals: state.applied_proposals.share_rows(),
             setting_times: state.setting_times.share_rows(),
             closed_days: state.closed_days.share_rows(),
+            fundings: state.fundings.share_rows(),
+            reservations: state.reservations.share_reservations(),
             balance_offsets: state.accounts.balance_offsets.clone(),
             pages: self.capture_pages(state.totals.ledger_time, self.page_cache.clone()),
         }
@@ -258,6 +294,9 @@ impl Ledger {
         chunks: impl Iterator<Item = Chunk>,
         is_stored: bool,
     ) -> Result<Self, DecodeError> {
+        // The snapshot has those of the genesis that still apply.
+        let totals = &mut ledger.state.totals;
+        (totals.agents, totals.acceptance_rules) = Default::default();
         let (mut balance_pages, mut max_bank) = (Vec::new(), BankId(0));
         for chunk in chunks {
             if chunk.bytes.starts_with(&[REFERENCE_PAGE_TAG]) {
@@ -327,6 +366,19 @@ impl Ledger {
             Item::Return(item) => state.restore_return_item(item)?,
             Item::KeyDirectory(item) => state.restore_directory_item(item)?,
             Item::LayerCounts(counts) => self.balance_layers.counts = counts,
+            Item::Agent(agent, account) => {
+                Arc::make_mut(&mut state.totals.agents).entries.insert(agent, account);
+            }
+            Item::AcceptanceRule(bank, rule) => state
+                .set_acceptance_rule(bank, Some(rule))
+                .map_err(|_| DecodeError(format!("bank {bank} has the invalid {rule:?}")))?,
+            Item::Reservation(reservation) => state.restore_reservation(reservation)?,
+            Item::SettlementAgent(agent) => state.totals.settlement_agent = agent,
+            Item::Funding(reference, content) => _ = state.fundings.set_value(reference, content),
+            Item::Calendar(calendar) => state.totals.calendar = calendar,
+            Item::AlertRules(bank, rules) => {
+                Arc::make_mut(&mut state.totals.alert_rules).insert(bank, rules);
+            }
             Item::End(totals) => {
                 let (bank_count, expected_count) = (totals.banks.len(), state.totals.banks.len());
                 if bank_count != expected_count {

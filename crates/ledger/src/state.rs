@@ -1,21 +1,23 @@
 //! The tables that operations change, and their undo log.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
-    Access, BankId, Day, Digest, Genesis, Height, Micros, Participants, Permissions, ProtocolRules,
-    PublicKey, RulesVersion, WriteTime,
+    AcceptanceRule, Access, AgentDirectory, BankId, Day, Digest, Entry, EntryPosition, Genesis,
+    Height, Micros, Participants, Permissions, ProtocolRules, PublicKey, RulesVersion, WriteTime,
 };
 
 use crate::accounts::{Account, Accounts};
 use crate::append::push_with_prefetch;
-
+use crate::liquidity::{AgentState, CalendarState, FundingFingerprint, WatchedRule};
 use crate::paged_array::PagedArray;
 use crate::references::{
     KeyUsage, ReferenceExtents, ReferencePolicy, ReferenceReads, ReferenceTables, TableId,
 };
 use crate::registry::{Change, Registry};
+use crate::reservations::{Reservation, ReservationTable};
 use crate::returns::ReturnTable;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -89,6 +91,17 @@ pub struct Totals {
     pub(crate) reference_policy: Arc<ReferencePolicy>,
     #[borsh(skip)]
     pub(crate) key_directory: Arc<wulan_types::KeyDirectory>,
+    #[borsh(skip)]
+    pub(crate) agents: Arc<AgentDirectory>,
+    /// By bank, up to the last one that has had a rule.
+    #[borsh(skip)]
+    pub(crate) acceptance_rules: Arc<Vec<Option<AcceptanceRule>>>,
+    #[borsh(skip)]
+    pub(crate) settlement_agent: AgentState,
+    #[borsh(skip)]
+    pub(crate) calendar: CalendarState,
+    #[borsh(skip)]
+    pub(crate) alert_rules: Arc<BTreeMap<BankId, Vec<WatchedRule>>>,
 }
 
 pub(crate) enum Undo {
@@ -102,6 +115,9 @@ pub(crate) enum Undo {
     Proposal(Change<()>),
     SettingTime(Change<WriteTime>),
     ClosedDay(Change<Height>),
+    Reserved(EntryPosition),
+    Resolved(Arc<Reservation>),
+    Funding(Box<Change<FundingFingerprint>>),
     /// With the previous counter of the key that added it.
     Record {
         id: TableId,
@@ -137,6 +153,11 @@ pub(crate) struct State {
     pub key_usages: [PagedArray<KeyUsage>; 2],
     pub references: ReferenceTables,
     pub loaded_extents: ReferenceExtents,
+    pub reservations: ReservationTable,
+    /// The content of each order of a settlement agent, by its reference.
+    pub fundings: Registry<FundingFingerprint, FundingFingerprint>,
+    /// The entries that follow that of the executing request.
+    pub generated_entries: Vec<Entry>,
     /// What the executing block needs and `loaded_extents` lacks.
     pub missing_reads: ReferenceReads,
     /// The changes of the block that is executing.
@@ -169,6 +190,11 @@ impl State {
                 returns: vec![ReturnTable::default(); genesis.members.len()].into(),
                 reference_policy: ReferencePolicy::from_genesis(genesis).into(),
                 key_directory: wulan_types::KeyDirectory::from_genesis(genesis).into(),
+                agents: AgentDirectory { entries: genesis.parameters.agents.clone() }.into(),
+                acceptance_rules: Arc::default(),
+                settlement_agent: AgentState::default(),
+                calendar: CalendarState::default(),
+                alert_rules: Arc::default(),
             },
             accounts: Accounts::from_genesis(genesis),
             keys,
@@ -184,10 +210,16 @@ impl State {
             key_usages: Default::default(),
             references: ReferenceTables::new(genesis.members.len()),
             loaded_extents: ReferenceExtents::default(),
+            reservations: ReservationTable::default(),
+            fundings: Registry::default(),
+            generated_entries: Vec::new(),
             missing_reads: ReferenceReads::default(),
             undo_log: Vec::new(),
         };
         state.derive_base_balances();
+        for (&bank, &rule) in &genesis.parameters.acceptance_rules {
+            state.set_acceptance_rule(bank, Some(rule)).expect("the genesis is validated");
+        }
         state
     }
 
@@ -205,7 +237,8 @@ impl State {
         latest_day.is_some_and(|(_, last_height)| last_height == height)
     }
 
-    pub fn reset_net_positions(&mut self) {
+    pub fn start_day(&mut self) {
+        self.totals.settlement_agent.start_day();
         for bank in &mut self.totals.banks {
             bank.base_balance += std::mem::take(&mut bank.net_position);
         }
@@ -228,6 +261,9 @@ impl State {
                 Undo::Proposal(change) => self.applied_proposals.revert_change(change),
                 Undo::SettingTime(change) => self.setting_times.revert_change(change),
                 Undo::ClosedDay(change) => self.closed_days.revert_change(change),
+                Undo::Reserved(position) => _ = self.reservations.remove_reservation(position),
+                Undo::Resolved(reservation) => self.reservations.insert_reservation(reservation),
+                Undo::Funding(change) => self.fundings.revert_change(*change),
                 Undo::Record { id, key_row, usage } => {
                     self.references[id].revert_insertion();
                     self.key_usages[id.lifetime as usize].set_element(key_row as usize, usage);

@@ -103,4 +103,15 @@ pub enum Defect {
     AnswerToRestrictedKey,
     /// References: a rejection counts as final although it could not be recorded.
     UnrecordedFinalRejection,
+
+    /// Reservations: only the resolution gets a record.
+    UnrecordedReservation,
+    /// Reservations: only the reservation gets a record.
+    UnrecordedResolution,
+    /// Reservations: a repeat renews the record of an open one.
+    RenewedReservation,
+    /// Reservations: only the deadline ends the acceptance, even if the lifetime has been shortened.
+    AcceptanceAfterExpiry,
+    /// Reservations: a late timeout is recorded although the record of its reservation has expired.
+    ResolutionOfExpiredRecord,
 }

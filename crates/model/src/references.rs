@@ -1,4 +1,4 @@
-//! One reference under retries, conflicts, two lifetimes that change, full tables and restricted keys.
+//! One reference under retries, conflicts, two lifetimes that change, full tables, restricted keys and reservations.
 //!
 //! Each initial state observes one dated payment, and remembers what the ledger has told it.
 
@@ -12,11 +12,13 @@ pub const SINGLE_SETTLEMENT: &str = "a dated payment settles at most once, and n
 pub const STABLE_ANSWER: &str = "a final answer never changes";
 pub const FINAL_EXPIRY: &str = "an expired payment gets no other answer";
 pub const SINGLE_VERDICT: &str = "all held records of a reference have one verdict";
+pub const OPEN_RESERVATION: &str = "a payment is called reserved only while it is";
 pub const CAPACITY: &str = "no table exceeds its capacity";
 
 type Tick = u8;
 
 const TICKS_PER_DAY: Tick = 2;
+const MAX_OPEN_COUNT: usize = 2;
 
 #[derive(Debug, Clone, Copy)]
 pub struct ReferenceModel {
@@ -24,6 +26,8 @@ pub struct ReferenceModel {
     /// Each lifetime can change to any length from 1 tick to this.
     pub max_lifetime: Tick,
     pub capacity: usize,
+    /// Whether payments that settle are reserved first.
+    pub is_two_phase: bool,
     pub defect: Option<Defect>,
 }
 
@@ -45,6 +49,8 @@ enum Answer {
     Settled,
     Rejected,
     Conflict,
+    /// Not final.
+    Reserved,
 }
 
 /// What the accounts and the payment's terms make of a payment without a record.
@@ -69,10 +75,20 @@ struct Table {
     records: Vec<Record>,
 }
 
+/// It may stay open for any time after its deadline, as a block times out only so many.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+struct Reservation {
+    payment: Payment,
+    deadline: Tick,
+    /// That of its record.
+    last_time: Tick,
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct State {
     now: Tick,
     tables: [Table; 2],
+    reservations: Vec<Reservation>,
     observed: Payment,
     answer: Option<Answer>,
     has_expired: bool,
@@ -86,6 +102,26 @@ pub enum Action {
     SetLifetime(Lifetime, Tick),
     PayOtherReference(Lifetime),
     Submit { payment: Payment, can_pay: bool, execution: Execution },
+    Resolve { index: usize, is_accepted: bool },
+}
+
+impl Payment {
+    /// Returns the lifetime, and the first and the last time of the date.
+    fn convert_date(self) -> (Lifetime, Tick, Tick) {
+        match self.date {
+            Date::Undated => (Lifetime::Standard, 0, 0),
+            Date::Day(day) => {
+                (Lifetime::Standard, day * TICKS_PER_DAY, (day + 1) * TICKS_PER_DAY - 1)
+            }
+            Date::AcceptedAt(time) => (Lifetime::Instant, time, time),
+        }
+    }
+}
+
+impl Table {
+    fn get_next_time(&self, last_time: Tick, now: Tick) -> Tick {
+        self.records.iter().map(|own| own.last_time).fold(last_time.max(now), Tick::max)
+    }
 }
 
 impl State {
@@ -93,7 +129,12 @@ impl State {
         if payment != self.observed {
             return;
         }
-        if moves_money && self.answer.is_some() {
+        if answer == Answer::Reserved {
+            let is_open =
+                self.reservations.iter().any(|own| own.payment.content == payment.content);
+            self.violation =
+                self.violation.or((!is_open || self.answer.is_some()).then_some(OPEN_RESERVATION));
+        } else if moves_money && self.answer.is_some() {
             self.violation = Some(SINGLE_SETTLEMENT);
         } else if self.has_expired {
             self.violation = Some(FINAL_EXPIRY);
@@ -109,11 +150,9 @@ impl ReferenceModel {
     }
 
     fn append_record(&self, state: &mut State, lifetime: Lifetime, mut record: Record) -> bool {
+        record.last_time =
+            state.tables[lifetime as usize].get_next_time(record.last_time, state.now);
         let records = &mut state.tables[lifetime as usize].records;
-        record.last_time = records
-            .iter()
-            .map(|own| own.last_time)
-            .fold(record.last_time.max(state.now), Tick::max);
         let has_capacity = records.len() < self.capacity;
         records.extend(has_capacity.then_some(record));
         has_capacity
@@ -126,13 +165,7 @@ impl ReferenceModel {
         can_pay: bool,
         execution: Execution,
     ) {
-        let (lifetime, first_time, last_time) = match payment.date {
-            Date::Undated => (Lifetime::Standard, 0, 0),
-            Date::Day(day) => {
-                (Lifetime::Standard, day * TICKS_PER_DAY, (day + 1) * TICKS_PER_DAY - 1)
-            }
-            Date::AcceptedAt(time) => (Lifetime::Instant, time, time),
-        };
+        let (lifetime, first_time, last_time) = payment.convert_date();
         if payment.date != Date::Undated
             && last_time < state.tables[lifetime as usize].horizon
             && !self.has_defect(Defect::PaymentNeverExpires)
@@ -147,9 +180,14 @@ impl ReferenceModel {
         let verdict =
             (Lifetime::ALL.into_iter().filter(|&other| other == lifetime || !has_one_table))
                 .flat_map(|other| &state.tables[other as usize].records)
-                .find_map(|record| record.verdict);
+                .filter_map(|record| record.verdict)
+                // A resolution is later than its reservation.
+                .min_by_key(|&(_, answer)| answer == Answer::Reserved);
         let Some((content, first_answer)) = verdict else {
             let answer = match execution {
+                Execution::Settlement if self.is_two_phase => {
+                    return self.reserve_payment(state, payment);
+                }
                 Execution::Settlement => Answer::Settled,
                 Execution::FinalRejection => Answer::Rejected,
                 Execution::RepeatableRejection => return,
@@ -173,7 +211,10 @@ impl ReferenceModel {
         if is_covered
             || self.has_defect(Defect::NoRenewal)
             || (answer == Answer::Conflict && self.has_defect(Defect::NoRenewalAfterConflict))
-            || (can_pay && self.append_record(state, lifetime, Record { verdict, last_time }))
+            || (can_pay
+                && (first_answer != Answer::Reserved
+                    || self.has_defect(Defect::RenewedReservation))
+                && self.append_record(state, lifetime, Record { verdict, last_time }))
             || self.has_defect(if can_pay {
                 Defect::AnswerInFullTable
             } else {
@@ -183,6 +224,47 @@ impl ReferenceModel {
             state.record_answer(payment, answer, false);
         } else {
             state.has_failed_renewal = payment == state.observed;
+        }
+    }
+
+    fn reserve_payment(&self, state: &mut State, payment: Payment) {
+        let (lifetime, _, last_time) = payment.convert_date();
+        let table = &state.tables[lifetime as usize];
+        let start_time = if payment.date == Date::Undated { state.now } else { last_time };
+        let reservation = Reservation {
+            payment,
+            deadline: start_time + table.lifetime,
+            last_time: table.get_next_time(last_time, state.now),
+        };
+        let record = Record { verdict: Some((payment.content, Answer::Reserved)), last_time };
+        if state.reservations.len() < MAX_OPEN_COUNT
+            && (self.has_defect(Defect::UnrecordedReservation)
+                || self.append_record(state, lifetime, record))
+        {
+            state.reservations.push(reservation);
+            state.record_answer(payment, Answer::Reserved, false);
+        }
+    }
+
+    /// Without `is_accepted`, the payment is declined, cancelled or timed out.
+    fn resolve_reservation(&self, state: &mut State, index: usize, is_accepted: bool) {
+        let Reservation { payment, deadline, last_time } = state.reservations.remove(index);
+        let (lifetime, _, payment_time) = payment.convert_date();
+        let table = &mut state.tables[lifetime as usize];
+        let has_expired = payment.date != Date::Undated && payment_time < table.horizon;
+        let is_settled = is_accepted
+            && state.now <= deadline
+            && (!has_expired || self.has_defect(Defect::AcceptanceAfterExpiry));
+        let answer = if is_settled { Answer::Settled } else { Answer::Rejected };
+        if (last_time >= table.horizon || self.has_defect(Defect::ResolutionOfExpiredRecord))
+            && !self.has_defect(Defect::UnrecordedResolution)
+        {
+            let last_time = table.get_next_time(last_time, state.now);
+            table.records.push(Record { verdict: Some((payment.content, answer)), last_time });
+        }
+        // A timeout agrees with an expiry.
+        if is_settled || !has_expired {
+            state.record_answer(payment, answer, is_settled);
         }
     }
 
@@ -206,6 +288,7 @@ impl Model for ReferenceModel {
                 horizon: 0,
                 records: Vec::new(),
             }),
+            reservations: Vec::new(),
             observed,
             answer: None,
             has_expired: false,
@@ -225,6 +308,9 @@ impl Model for ReferenceModel {
             actions.extend(
                 (1..=self.max_lifetime).map(|length| Action::SetLifetime(lifetime, length)),
             );
+        }
+        for (index, is_accepted) in iproduct!(0..state.reservations.len(), [false, true]) {
+            actions.push(Action::Resolve { index, is_accepted });
         }
         let attempts = [
             (true, Execution::Settlement),
@@ -247,6 +333,9 @@ impl Model for ReferenceModel {
             Action::PayOtherReference(lifetime) => {
                 self.append_record(&mut state, lifetime, Record { verdict: None, last_time: 0 });
             }
+            Action::Resolve { index, is_accepted } => {
+                self.resolve_reservation(&mut state, index, is_accepted)
+            }
             Action::Submit { payment, can_pay, execution } => {
                 self.submit_payment(&mut state, payment, can_pay, execution);
             }
@@ -268,11 +357,15 @@ impl Model for ReferenceModel {
             always(SINGLE_VERDICT, |_, state| {
                 (state.tables.iter().flat_map(|table| &table.records))
                     .filter_map(|record| record.verdict)
+                    .filter(|&(_, answer)| answer != Answer::Reserved)
                     .all_equal()
             }),
             always(CAPACITY, |model, state| {
-                state.tables.iter().all(|table| table.records.len() <= model.capacity)
+                // The record of a resolution needs no capacity.
+                let limit = model.capacity + usize::from(model.is_two_phase) * MAX_OPEN_COUNT;
+                state.tables.iter().all(|table| table.records.len() <= limit)
             }),
+            always(OPEN_RESERVATION, |_, state| state.violation != Some(OPEN_RESERVATION)),
             always("an answered payment needs no renewal", |_, state| {
                 !(state.has_failed_renewal && state.answer.is_some())
             }),

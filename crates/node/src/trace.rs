@@ -261,7 +261,7 @@ impl Tracer {
         }
         block_times[Milestone::Certified as usize] = time;
         let proposed_at = block_times[Milestone::Proposed as usize];
-        for entry in &block.entries {
+        for entry in block.entries.iter().filter(|entry| !entry.is_generated()) {
             let Some(key) = get_sampled_key(&entry.request_digest) else { continue };
             let mut times = state.take_request(key);
             times[Milestone::Proposed as usize] = proposed_at;

@@ -29,6 +29,8 @@ const MAX_TIME_LAG: Micros = SECOND;
 /// may be wrong. One block counts for at most `MAX_BLOCK_GAP`.
 const MAX_REQUEST_DELAY: Micros = SECOND;
 const MAX_BLOCK_GAP: Micros = 250 * MILLISECOND;
+/// Idleness ends this long before a reservation times out or the calendar closes a day.
+pub(crate) const EVENT_LEAD: Micros = SECOND;
 const MAX_DEFERRED_LOOKUPS: usize = 1_024;
 
 /// Returns whether an idle peer's lane may hold `ledger_time` in the past. A block may then refuse

@@ -247,7 +247,9 @@ pub struct BlockMetadata {
 /// What execution adds to a block's batches.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub struct BlockResults {
-    /// For each entry, the start of its request's digest and its outcome.
+    /// For each entry of a request, the start of that request's digest and its outcome.
     pub outcomes: Vec<([u8; 16], Outcome)>,
+    /// The other entries, by ascending index.
+    pub generated_entries: Vec<(u32, wulan_types::Entry)>,
     pub decision: BlockDecision,
 }

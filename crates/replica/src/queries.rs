@@ -4,6 +4,7 @@ pub(crate) mod feed;
 mod incomplete;
 mod receipts;
 pub(crate) mod references;
+pub(crate) mod resolutions;
 pub(crate) mod statements;
 
 use std::ops::RangeInclusive;
@@ -22,6 +23,7 @@ use self::incomplete::Draft;
 pub(crate) use self::incomplete::IncompleteAnswer;
 use self::receipts::ReceiptDraft;
 use self::references::StatusQuery;
+use self::resolutions::{ResolutionRead, ResolutionWait};
 use self::statements::SummaryRead;
 use crate::ConnectionId;
 
@@ -37,6 +39,7 @@ pub(crate) enum Plan {
     Read(ReadKind),
     /// A read that may wait for a block.
     Feed(FeedQuery),
+    Resolutions(ResolutionWait),
 }
 
 /// An authorised read that needs the disk.
@@ -94,6 +97,7 @@ pub(crate) enum ReadKind {
     ClosedDay(Height),
     Summary(SummaryRead),
     PaymentStatuses(Box<StatusQuery>),
+    Resolutions(ResolutionRead),
 }
 
 /// Returns the receipt of entry `index`, if `access` may read it as a payment.
@@ -266,6 +270,7 @@ impl Read {
             }
             ReadKind::Summary(read) => read.read_summary(store, keyring)?,
             ReadKind::PaymentStatuses(query) => query.read_answer(store)?,
+            ReadKind::Resolutions(read) => read.read_answer(store)?,
             ReadKind::Receipts { access, positions } => {
                 let mut receipts = ReceiptDraft::default();
                 receipts.read_positions(store, keyring, access, &positions)?;

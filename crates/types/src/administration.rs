@@ -55,6 +55,10 @@ pub enum BankAction {
         keys: crate::EncryptionKeys,
         revokes_previous: bool,
     },
+    /// `None` lets all credits settle at once. Open reservations keep their deadlines.
+    SetAcceptance(Option<crate::AcceptanceRule>),
+    /// Replaces the bank's rules.
+    SetAlertRules(Vec<crate::AlertRule>),
 }
 
 /// A terminal key's signed request to belong to `bank`. Its text form is `BANK:KEY:PROOF`.
@@ -210,6 +214,12 @@ pub enum ConsortiumAction {
     RemoveNode {
         node: crate::NodeId,
     },
+    /// Changes the directory of BICs and clearing member ids.
+    UpdateAgents(Vec<crate::AgentUpdate>),
+    /// `None` dismisses the agent. What has been funded in the open day still counts.
+    SetSettlementAgent(Option<crate::SettlementAgent>),
+    /// `None` returns the closes to `CloseDay`.
+    SetCalendar(Option<crate::BusinessCalendar>),
 }
 
 /// The consortium's limits on the learner's choice.

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::commitments::hash_positions;
 use crate::{
-    BatchId, BlockSummary, CertifiedBlock, ConsortiumAction, Digest, Entry, Operation, Outcome,
-    Receipt, compute_summary_digest,
+    BatchId, BlockSummary, CertifiedBlock, ConsortiumAction, Date, Digest, Entry, LedgerEvent,
+    Operation, Outcome, Receipt, compute_summary_digest,
 };
 
 /// The number of a business day. Day 1 starts at the genesis.
@@ -15,13 +15,22 @@ pub type Day = u32;
 impl Entry {
     /// Returns the business day that ends with this entry's block, if this entry closed one.
     pub fn get_closed_day(&self) -> Option<Day> {
+        if let Some(&LedgerEvent::DayClose { day, .. }) = self.operation.get_event() {
+            return Some(day);
+        }
         let Operation::Consortium(request) = &self.operation else { return None };
         let ConsortiumAction::CloseDay { day, .. } = request.proposal.action else { return None };
         (self.outcome == Outcome::Applied).then_some(day)
     }
+
+    /// Returns the date of that day, if the calendar closed it.
+    pub fn get_closed_date(&self) -> Option<Date> {
+        let &LedgerEvent::DayClose { date, .. } = self.operation.get_event()? else { return None };
+        Some(date)
+    }
 }
 
-/// The receipt of a `CloseDay`, with the values that its header's `summary_digest` covers.
+/// The receipt of a close, with the values that its header's `summary_digest` covers.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ClosedDay {

@@ -1,6 +1,6 @@
 //! The genesis: everything that affects agreement. Its digest is the cluster id.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BASE_RULES_VERSION, BankCapacity, BankId, Committee, DecodeError, Digest, Hasher,
-    LATEST_RULES_VERSION, Lifetime, Micros, ProtocolKind, PublicKey, ReferenceLimits, Replication,
-    RulesVersion, SECOND, SignatureScheme, TimeZone,
+    LATEST_RULES_VERSION, Lifetime, MAX_AGENTS, Micros, ProtocolKind, PublicKey, ReferenceLimits,
+    Replication, RulesVersion, SECOND, SignatureScheme, TimeZone,
 };
 
 /// The fewest members that tolerate a fault.
@@ -218,6 +218,14 @@ pub struct Parameters {
     #[borsh(skip)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub regulator_key: Option<crate::ReadingKey>,
+    /// The first directory. Only if it has entries does the cluster id cover it.
+    #[borsh(skip)]
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub agents: BTreeMap<crate::AgentId, crate::AccountId>,
+    /// The banks that accept their credits from the start. The cluster id covers any.
+    #[borsh(skip)]
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub acceptance_rules: BTreeMap<BankId, crate::AcceptanceRule>,
     /// How many requests each one stands for in the learner's limits. Only the simulator sets it.
     #[borsh(skip)]
     #[serde(skip)]
@@ -247,6 +255,8 @@ impl Default for Parameters {
             rules_version: None,
             retention: None,
             regulator_key: None,
+            agents: BTreeMap::new(),
+            acceptance_rules: BTreeMap::new(),
             request_weight: None,
         }
     }
@@ -338,6 +348,12 @@ impl Genesis {
         if !keys.is_empty() {
             hasher.add_value(&("encryption", keys, self.parameters.regulator_key));
         }
+        if !self.parameters.agents.is_empty() {
+            hasher.add_value(&("agents", &self.parameters.agents));
+        }
+        if !self.parameters.acceptance_rules.is_empty() {
+            hasher.add_value(&("acceptance", &self.parameters.acceptance_rules));
+        }
         hasher.finish()
     }
 
@@ -372,6 +388,26 @@ impl Genesis {
                 Lifetime::ALL.map(|lifetime| self.get_reference_limits(BankId(bank), lifetime))
             })
             .try_for_each(|limits| limits.validate_ranges())
+    }
+
+    fn validate_agents_and_acceptance(&self) -> Result<(), String> {
+        let Parameters { agents, acceptance_rules, .. } = &self.parameters;
+        if agents.len() > MAX_AGENTS {
+            return Err(format!("there are {} agents, the limit is {MAX_AGENTS}", agents.len()));
+        }
+        for (agent, account) in agents {
+            let has_account = |range: &AccountRange| {
+                account.number.checked_sub(range.first_number).is_some_and(|own| own < range.count)
+            };
+            (self.members.get(usize::from(account.bank)))
+                .filter(|member| member.accounts.iter().any(has_account))
+                .ok_or_else(|| format!("account {account} of agent {agent} does not exist"))?;
+        }
+        acceptance_rules.iter().try_for_each(|(&bank, rule)| {
+            (self.members.get(usize::from(bank)))
+                .ok_or_else(|| format!("bank {bank} of an acceptance rule does not exist"))?;
+            rule.validate_ranges()
+        })
     }
 
     /// Returns the bank that lists `key` as its admin key or as one of its terminals.
@@ -425,6 +461,7 @@ impl Genesis {
         }
         self.validate_reference_limits().map_err(GenesisError)?;
         self.validate_encryption_keys().map_err(GenesisError)?;
+        self.validate_agents_and_acceptance().map_err(GenesisError)?;
         let mut keys = BTreeSet::new();
         let mut supply = 0u128;
         for member in &self.members {

@@ -3,12 +3,12 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{BankId, CompactRequest, Digest, Height, Operation, Reference, RequestId};
+use crate::{BankId, CompactRequest, Digest, Height, Micros, Operation, Reference, RequestId};
 
 /// What every interface says of an [inconclusive rejection](Entry::get_inconclusive_rejection).
 pub const INCONCLUSIVE_MESSAGE: &str = "this request will never execute, but another request for the same operation may have; sign the operation again to get its result";
 
-/// The final result of a request. No later execution contradicts it.
+/// The result of a request. No later execution contradicts it, and all but a reservation are final.
 #[derive(
     Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
@@ -28,6 +28,16 @@ pub enum Outcome {
     },
     /// The same administrative action took effect earlier. This request changed nothing.
     AlreadyApplied,
+    /// The transfer's amount is held until the payee answers. A later entry has the final outcome.
+    Reserved {
+        /// The last ledger time at which the payee can accept.
+        deadline: Micros,
+    },
+    /// The same payment has the open reservation `index` of block `height`. This request held nothing.
+    AlreadyReserved {
+        height: Height,
+        index: u32,
+    },
 }
 
 /// Why a request had no effect, and never will.
@@ -45,7 +55,7 @@ pub enum Outcome {
 )]
 #[serde(rename_all = "snake_case")]
 pub enum Rejection {
-    #[error("the balance is less than the amount")]
+    #[error("the available balance is less than the amount")]
     InsufficientFunds,
     #[error("the account does not exist")]
     UnknownAccount,
@@ -74,7 +84,7 @@ pub enum Rejection {
     #[error("the proposal's approvals have expired")]
     ProposalExpired,
     #[error(
-        "the bank has reached its limit of accounts, keys, address changes or returned credits"
+        "the bank has reached its limit of accounts, keys, address changes, returned credits, open reservations or fundings"
     )]
     LimitReached,
     #[error("an enrolment needs the terminal key's proof of possession")]
@@ -121,6 +131,22 @@ pub enum Rejection {
         "a running replica lacks this rules version and would stop; upgrade it, or propose the version with --force"
     )]
     RulesUnsupported,
+    #[error("the payee's bank accepts its credits first, so the transfer needs a reference")]
+    AcceptanceRequired,
+    #[error("the payee's bank declined the payment")]
+    Declined,
+    #[error("the payee's bank did not accept the payment before its deadline")]
+    TimedOut,
+    #[error("an account was frozen or a bank suspended while the payment was reserved")]
+    Cancelled,
+    #[error("the answer names no open reservation of a credit to this bank")]
+    AlreadyResolved,
+    #[error(
+        "the order exceeds what the settlement agent may still fund or defund in this business day"
+    )]
+    AgentLimitExceeded,
+    #[error("the calendar closes this business day")]
+    DayHasCalendar,
 }
 
 impl Rejection {
@@ -135,6 +161,11 @@ impl Rejection {
                 | Self::ContentNotComparable
                 | Self::RecordNotRenewed
         )
+    }
+
+    /// Returns whether it ends a reservation. It is then recorded, whatever the payment's terms.
+    pub fn is_release(self) -> bool {
+        matches!(self, Self::Declined | Self::TimedOut | Self::Cancelled)
     }
 
     /// Returns whether the ledger records it for a payment whose rejection is final. The others are no
@@ -222,7 +253,7 @@ impl Refusal {
     }
 }
 
-/// An executed request: a leaf of its block's Merkle tree.
+/// An executed request, or what execution has [generated](Self::is_generated): a leaf of its block's Merkle tree.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Entry {
     pub id: RequestId,
@@ -241,6 +272,7 @@ impl Entry {
     /// consume no id, so they may appear again, with the same outcome.
     pub fn is_execution(&self) -> bool {
         !matches!(self.outcome, Outcome::Rejected(Rejection::Conflict | Rejection::Expired))
+            && !self.is_generated()
     }
 
     /// Returns a rejection that concerns only this request. Another request may have carried out
@@ -267,17 +299,27 @@ impl Entry {
             Outcome::Rejected(reason) => {
                 // Requests with the retired tag also stated settlements, as transfers to the same account.
                 let is_final = self.operation.get_terms().is_rejection_final
+                    || reason.is_release()
                     || (self.id.has_retired_tag(&self.operation)
                         && reason != Rejection::SameAccount);
                 is_final && reason.is_recordable() && self.get_late_return().is_none()
             }
-            Outcome::Balance(_) | Outcome::Applied | Outcome::AlreadyApplied => false,
+            Outcome::Balance(_)
+            | Outcome::Applied
+            | Outcome::AlreadyApplied
+            | Outcome::Reserved { .. }
+            | Outcome::AlreadyReserved { .. } => false,
         }
     }
 
     /// Returns whether an earlier entry carried out the operation, and this one changed nothing.
     pub fn is_repeat(&self) -> bool {
-        matches!(self.outcome, Outcome::AlreadySettled { .. } | Outcome::AlreadyApplied)
+        matches!(
+            self.outcome,
+            Outcome::AlreadySettled { .. }
+                | Outcome::AlreadyReserved { .. }
+                | Outcome::AlreadyApplied
+        )
     }
 
     /// Returns whether this entry settled a transfer or a return of `bank` with `reference`.

@@ -101,8 +101,10 @@ impl Access {
             || entry.operation.get_payer().is_some_and(|payer| self.can_read_account(payer))
     }
 
-    /// Returns whether `entry` debited or credited an account that the key may read.
+    /// Returns whether `entry` is a row of an account that the key may read, or an event for it.
     pub fn can_read_entry(&self, entry: &Entry) -> bool {
-        entry.get_moved_accounts().any(|account| self.can_read_account(account))
+        entry.get_party_accounts().any(|account| self.can_read_account(account))
+            || entry.get_liquidity_report().is_some_and(|report| self.can_read_scope(report.scope))
+            || (entry.has_party(self.bank) && self.permissions.has_all_accounts())
     }
 }

@@ -100,6 +100,11 @@ pub enum QueryKind {
     KeyDirectory = 40,
     /// The banks and the nodes. Any key may ask.
     Participants = 50,
+    /// The accounts of BICs and clearing member ids. Any key may ask.
+    AgentDirectory = 60,
+    /// The receipts that end up to [`MAX_PAGE_ROWS`] reservations of the bank's debits and credits.
+    /// While all of them are open, the replica may wait for `max_wait_ms`.
+    Resolutions { reservations: Vec<EntryPosition>, max_wait_ms: u16 },
 }
 
 /// The signed part of a query.
@@ -155,7 +160,7 @@ impl Signable for Absence {
     const DOMAIN: &'static str = "absence";
 }
 
-/// An entry that moved money.
+/// An entry of a statement or a feed.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct StatementRow {
     pub position: EntryPosition,
@@ -219,4 +224,7 @@ pub enum QueryAnswer {
     BlockProof(Box<crate::BlockProof>),
     KeyDirectory(std::sync::Arc<crate::KeyDirectory>) = 40,
     Participants(std::sync::Arc<crate::Participants>) = 50,
+    AgentDirectory(std::sync::Arc<crate::AgentDirectory>) = 60,
+    /// Any number of the resolutions that the query names. Ask again for the others.
+    Resolutions(Vec<crate::BlockResolutions>),
 }

@@ -129,7 +129,9 @@ pub struct InvalidRemittance {
 impl Entry {
     /// Returns whether the entry's request carried `remittance`.
     pub fn verify_remittance(&self, committee: &Committee, remittance: &Remittance) -> bool {
-        remittance.matches_request(committee, self.id, &self.operation, self.request_digest)
+        let operation = self.operation.get_signed_operation();
+        (remittance.0.is_empty() && self.has_empty_remittance())
+            || remittance.matches_request(committee, self.id, &operation, self.request_digest)
     }
 }
 
@@ -154,13 +156,13 @@ impl Receipt {
         Some(EntryPosition { height, index })
     }
 
-    /// Adds the remittance of `request`, if it is a transfer and this is its result.
+    /// Adds the remittance of `request`, if it has endpoints and this is its result.
     pub fn attach_remittance(&mut self, request: &Request) {
         // With a content tag, a repeat can have another remittance.
         let (entry, digest) = (&self.proof.entry, request.operation.get_remittance_digest());
         let is_equal = entry.request_digest == request.digest
             || (digest.is_some() && digest == entry.operation.get_remittance_digest());
-        if is_equal && self.is_result_of(request) && request.operation.get_transfer().is_some() {
+        if is_equal && self.is_result_of(request) && request.operation.get_endpoints().is_some() {
             self.remittance = Some(Remittance(request.get_remittance().to_vec()));
             self.disclosure = None;
         }

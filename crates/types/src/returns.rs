@@ -7,17 +7,14 @@ use std::str::FromStr;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::operation::{KEYED_TRANSFER_TAG, TRANSFER_WITH_TERMS_TAG};
+use crate::operation::RETURNABLE_OPERATION_TAGS;
 use crate::{
     Approval, BlockCertificate, BlockHeader, Committee, DecodeError, Digest, EntryPosition,
     EntryProof, Outcome, Receipt, Reference, ReferencedTransfer, RequestId, ReturnedCredit,
     Signable, SignatureCheck, Threshold, encode,
 };
 
-/// The numbers of `Operation::Transfer` and `Operation::ReferencedTransfer`.
-const RETURNABLE_OPERATION_TAGS: [u8; 4] = [0, 4, TRANSFER_WITH_TERMS_TAG, KEYED_TRANSFER_TAG];
-
-/// Four capital letters or digits: an external return reason code of ISO 20022, such as `AC04`.
+/// Four capital letters or digits: an external reason code of ISO 20022, such as `AC04`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct ReturnReason([u8; 4]);
@@ -35,7 +32,7 @@ impl TryFrom<String> for ReturnReason {
         let is_valid = text.bytes().all(|byte| byte.is_ascii_uppercase() || byte.is_ascii_digit());
         text.as_bytes().try_into().ok().filter(|_| is_valid).map(Self).ok_or_else(|| {
             DecodeError(format!(
-                "the return reason is {text:?}, expected an ISO 20022 code of four capital letters or digits, such as AC04"
+                "the reason is {text:?}, expected an ISO 20022 code of four capital letters or digits, such as AC04"
             ))
         })
     }

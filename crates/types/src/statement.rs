@@ -1,8 +1,8 @@
-//! Which entries a statement or a feed lists.
+//! Which entries move money, and so are in a statement.
 
 use crate::{
-    AccountId, BankAction, BankId, Block, ConsortiumAction, Entry, EntryPosition, Operation,
-    Outcome, Page, PageScope, Posting, QueryKind, StatementRow,
+    AccountId, BankAction, BankId, Block, ConsortiumAction, Entry, EntryPosition, FundingDirection,
+    Operation, Outcome, Page, PageScope, Posting, QueryKind, StatementRow,
 };
 
 /// A page ends with the row that reaches this size, so that it fits one server message.
@@ -11,9 +11,9 @@ const MAX_PAGE_BYTES: usize = crate::MAX_SERVER_MESSAGE_BYTES / 4;
 /// The money that one entry moved.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Movement {
-    /// `None` for an issue.
+    /// `None` for an issue or a funding.
     pub from: Option<AccountId>,
-    /// `None` for a withdrawal.
+    /// `None` for a withdrawal or a defunding.
     pub to: Option<AccountId>,
     pub amount: u64,
 }
@@ -52,6 +52,8 @@ impl Entry {
             Outcome::Balance(_)
             | Outcome::Rejected(_)
             | Outcome::AlreadySettled { .. }
+            | Outcome::Reserved { .. }
+            | Outcome::AlreadyReserved { .. }
             | Outcome::AlreadyApplied => {
                 return None;
             }
@@ -59,11 +61,22 @@ impl Entry {
         let (from, to, amount) = match &self.operation {
             Operation::Transfer { .. }
             | Operation::ReferencedTransfer(_)
+            | Operation::Resolution(_)
             | Operation::Return(_) => {
                 let (from, to, amount) = self.operation.get_transfer()?;
                 (Some(from), Some(to), amount)
             }
-            Operation::Balance { .. } | Operation::DeclareList(_) | Operation::ImportVerdict(_) => {
+            Operation::Funding(order) => match order.direction {
+                FundingDirection::Fund => (None, Some(order.account), order.amount),
+                FundingDirection::Defund => (Some(order.account), None, order.amount),
+            },
+            Operation::Recall(_)
+            | Operation::AnswerReservations(_)
+            | Operation::ReadLiquidity { .. }
+            | Operation::Event(_)
+            | Operation::Balance { .. }
+            | Operation::DeclareList(_)
+            | Operation::ImportVerdict(_) => {
                 return None;
             }
             Operation::Bank(action) | Operation::RenewedBank(action, _) => match **action {
@@ -78,6 +91,8 @@ impl Entry {
                 | BankAction::BarWithApprover { .. }
                 | BankAction::EnrolApproved(_)
                 | BankAction::PublishKeys { .. }
+                | BankAction::SetAcceptance(_)
+                | BankAction::SetAlertRules(_)
                 | BankAction::Enrol(_) => return None,
             },
             Operation::Consortium(request) => match request.proposal.action {
@@ -104,6 +119,9 @@ impl Entry {
                 | ConsortiumAction::SetApprover { .. }
                 | ConsortiumAction::RequireEncryption
                 | ConsortiumAction::SetRegulator { .. }
+                | ConsortiumAction::UpdateAgents(_)
+                | ConsortiumAction::SetSettlementAgent(_)
+                | ConsortiumAction::SetCalendar(_)
                 | ConsortiumAction::SetReferenceLimits { .. } => return None,
             },
         };
@@ -115,11 +133,6 @@ impl Entry {
         let accounts =
             self.get_movement().map_or([None; 2], |Movement { from, to, .. }| [from, to]);
         accounts.into_iter().flatten()
-    }
-
-    /// Returns whether this entry debited or credited an account of `bank`.
-    pub fn has_party(&self, bank: BankId) -> bool {
-        self.is_in_scope(PageScope::Bank(bank))
     }
 
     /// Returns whether this entry debited or credited an account of `scope`.

@@ -123,7 +123,10 @@ impl BlockSources<'_> {
         for reader in self.local {
             requests.extend(reader.read_single_requests(self.height).unwrap_or_default());
         }
-        let other_entries = block.entries.iter().filter(|entry| !entry.has_party(self.bank));
+        let other_entries = block
+            .entries
+            .iter()
+            .filter(|entry| !entry.is_generated() && !entry.has_request_for(self.bank));
         let other_digests: HashSet<_> = other_entries
             .take_while(|_| !requests.is_empty())
             .map(|entry| entry.request_digest)

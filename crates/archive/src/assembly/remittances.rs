@@ -14,7 +14,7 @@ pub struct RemittanceCollector {
 
 impl RemittanceCollector {
     pub fn new(block: &Block, bank: BankId) -> Self {
-        let entries = block.entries.iter().filter(|entry| entry.has_party(bank));
+        let entries = block.entries.iter().filter(|entry| entry.has_request_for(bank));
         let missing_digests = entries.map(|entry| entry.request_digest).collect();
         Self { missing_digests, collected: BlockRemittances::default() }
     }

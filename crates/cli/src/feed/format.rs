@@ -4,8 +4,8 @@ use serde::Serialize;
 use wulan_client::VerifiedPage;
 use wulan_types::{Receipt, Reference, Remittance, StatementRow};
 
+use crate::descriptions::{describe_remittance, describe_row};
 use crate::output::{format_table, format_time};
-use crate::receipts::{describe_operation, describe_remittance};
 
 const REMITTANCE_PLACEHOLDER: char = '#';
 /// The JSON of a row with a remittance of 1 KiB, and that of a receipt.
@@ -16,6 +16,7 @@ const RECEIPT_BYTES: usize = 5_000;
 struct PrintedRow<'a> {
     #[serde(flatten)]
     row: &'a StatementRow,
+    kind: Option<wulan_types::RowKind>,
     request_id: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     reference: Option<&'a Reference>,
@@ -42,6 +43,7 @@ impl<'a> PrintedRow<'a> {
         let has_invalid_remittance = printed.remittances.get(index) == Some(&None);
         Self {
             row,
+            kind: row.entry.classify_row(),
             request_id,
             reference,
             return_link,
@@ -56,7 +58,7 @@ impl<'a> PrintedRow<'a> {
         [
             self.row.position.to_string(),
             format_time(self.row.ledger_time),
-            describe_operation(&self.row.entry.operation),
+            describe_row(&self.row.entry),
             self.request_id.clone(),
             REMITTANCE_PLACEHOLDER.into(),
         ]

@@ -2,7 +2,7 @@
 
 mod format;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Args;
 use wulan_client::{ClientError, FeedContents, FeedEnd, FeedOptions, VerifiedPage};
 use wulan_types::{EntryPosition, MAX_FEED_PAGE_ROWS, PageScope, Refusal};
@@ -38,6 +38,9 @@ pub struct PageArguments {
     /// Omit each row's remittance and receipt
     #[arg(long)]
     pub without_receipts: bool,
+    /// Add the rows of a bank that move no money: reservations, releases, recalls, closes and alerts
+    #[arg(long)]
+    events: bool,
     #[command(flatten)]
     pub terminal: TerminalArguments,
 }
@@ -65,6 +68,7 @@ impl PageArguments {
             end: if self.follow { FeedEnd::Never } else { FeedEnd::Latest },
             contents,
             row_limit: self.limit.unwrap_or(default_limit),
+            with_events: self.events,
         }
     }
 }
@@ -89,6 +93,10 @@ pub async fn print_pages(
     scope: PageScope,
     printer: Printer,
 ) -> Result<Exit> {
+    ensure!(
+        !arguments.events || matches!(scope, PageScope::Bank(_)),
+        "--events needs a whole bank, not an account"
+    );
     let options = arguments.create_options();
     let mut stream = terminal.client.stream_feed_with(scope, options, move |own: VerifiedPage| {
         let page = &own.page;

@@ -20,5 +20,6 @@ mod process;
 mod recovery;
 mod references;
 mod remittances;
+mod scheme;
 mod setup;
 mod whole_day;

@@ -237,7 +237,7 @@ impl RemittanceKeys {
         entry: &Entry,
         remittance: &mut Remittance,
     ) -> Option<Disclosure> {
-        self.decrypt_payment(cluster_id, (entry.id, entry.operation.get_transfer()?), remittance)
+        self.decrypt_payment(cluster_id, (entry.id, entry.operation.get_endpoints()?), remittance)
     }
 
     /// Like [`Self::decrypt_remittance`]. The receipt then proves the text to anyone.

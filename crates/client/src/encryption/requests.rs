@@ -15,7 +15,7 @@ use super::tags::{TagKey, TagScope, create_remittance_tag};
 use crate::client::get_unix_time;
 use crate::{Client, ClientError, RemittanceKeys, Resolution};
 
-/// Gives a referenced transfer or a return another tag and remittance.
+/// Gives a referenced transfer, a return or a recall another tag and remittance.
 fn replace_details(
     mut operation: Operation,
     content_tag: Option<ContentTag>,
@@ -26,6 +26,7 @@ fn replace_details(
             (Arc::make_mut(transfer), content_tag.is_none_or(|tag| !tag.rule.is_keyed()))
         }
         Operation::Return(credit_return) => (&mut credit_return.transfer, true),
+        Operation::Recall(recall) => (&mut recall.details, true),
         _ => return operation,
     };
     transfer.terms.content_tag = content_tag;
@@ -139,7 +140,7 @@ impl Client {
         if !directory.is_required() || !operation.needs_encryption(text) {
             return Ok((operation, text.into()));
         }
-        let Some(transfer) = operation.get_transfer() else {
+        let Some(transfer) = operation.get_endpoints() else {
             operation
                 .get_content_tag()
                 .filter(|tag| tag.rule.is_keyed())
@@ -147,7 +148,7 @@ impl Client {
             return Ok((operation, text.into()));
         };
         let mut tag = None;
-        if let Some(transfer) = operation.get_referenced_transfer() {
+        if let Some(transfer) = operation.get_details() {
             operation.check_remittance_digest(hash_remittance(text))?;
             tag = Some(self.create_keyed_tag(&directory, transfer)?);
         }
@@ -169,11 +170,11 @@ impl Client {
         let (operation, mut text) =
             (&request.operation, Remittance(request.get_remittance().to_vec()));
         if text.is_encrypted() {
-            keys.decrypt_payment(cluster_id, (request.id, operation.get_transfer()?), &mut text)?;
+            keys.decrypt_payment(cluster_id, (request.id, operation.get_endpoints()?), &mut text)?;
         }
         let mut tag = operation.get_terms().content_tag;
         if let Some(keyed_tag) = tag.filter(|tag| tag.rule.is_keyed()) {
-            let transfer = operation.get_referenced_transfer()?;
+            let transfer = operation.get_details()?;
             let slot =
                 *self.0.cluster.get_key_directory().banks.get(usize::from(transfer.from.bank))?;
             let mut published = slot.current.into_iter().chain(slot.previous);
@@ -190,7 +191,7 @@ impl Client {
     /// executes. Without a reference, the other one's conflict would read as "never executed".
     fn reencrypt_request(&self, request: &Request) -> Option<Request> {
         let is_own = request.id.terminal == self.0.signer.get_verifying_key();
-        request.operation.view_payment().filter(|_| is_own)?;
+        request.operation.get_details().filter(|_| is_own)?;
         let (operation, text) = self.decrypt_request(request)?;
         self.sign_with_id(request.id, operation, &text).ok()
     }

@@ -38,7 +38,7 @@ pub enum FeedContents {
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct VerifiedPage {
     pub page: Page,
-    /// `None` if the payer signed an invalid remittance.
+    /// `None` if the payer signed an invalid remittance, or the row's reservation is pruned.
     pub remittances: Vec<Option<Remittance>>,
     pub receipts: Vec<Receipt>,
 }
@@ -50,6 +50,7 @@ struct PageRequest {
     query: FeedQuery,
     /// Whether a complete page covers every block whose receipt this process has verified.
     covers_receipts: bool,
+    with_events: bool,
 }
 
 impl PageRequest {
@@ -58,7 +59,7 @@ impl PageRequest {
             matches!(contents, FeedContents::Remittances | FeedContents::ProvableRemittances);
         let query =
             FeedQuery { row_limit, with_remittances, ..FeedQuery::new(scope.get_bank(), start) };
-        Self { scope, contents, query, covers_receipts: true }
+        Self { scope, contents, query, covers_receipts: true, with_events: false }
     }
 }
 
@@ -143,16 +144,17 @@ impl Client {
         }
         let absent_indexes =
             Vec::from_iter((0..page.rows.len()).filter(|&index| remittances[index].is_none()));
-        let fetched = self.fetch_page_receipts(&mut page, &absent_indexes).await;
+        let needs_receipts = request.contents == FeedContents::Receipts;
+        let fetched = self.fetch_page_receipts(&mut page, &absent_indexes, needs_receipts).await;
         let mut receipts = fetched.map_err(|error| match request.contents {
             FeedContents::ProvableRemittances => ClientError::Remittances(error.into()),
             _ => error,
         })?;
-        if request.contents == FeedContents::Receipts {
-            receipts.iter_mut().for_each(|receipt| self.decrypt_receipt(receipt));
+        if needs_receipts {
+            receipts.iter_mut().flatten().for_each(|receipt| self.decrypt_receipt(receipt));
         }
         for (index, receipt) in absent_indexes.into_iter().zip(&receipts) {
-            remittances[index].clone_from(&receipt.remittance);
+            remittances[index] = receipt.as_ref().and_then(|own| own.remittance.clone());
         }
         remittances.truncate(page.rows.len());
         for (row, remittance) in page.rows.iter().zip(&mut remittances) {
@@ -160,7 +162,7 @@ impl Client {
                 self.decrypt_remittance(&row.entry, remittance);
             }
         }
-        receipts.retain(|_| request.contents == FeedContents::Receipts);
+        let receipts = receipts.into_iter().flatten().filter(|_| needs_receipts).collect();
         Ok(VerifiedPage { page, remittances, receipts })
     }
 
@@ -184,24 +186,37 @@ impl Client {
     /// The call for the next page reports that error.
     pub async fn prove_page(&self, page: &mut Page) -> Result<Vec<Receipt>, ClientError> {
         let indexes = Vec::from_iter(0..page.rows.len());
-        let mut receipts = self.fetch_page_receipts(page, &indexes).await?;
+        let receipts = self.fetch_page_receipts(page, &indexes, true).await?;
+        let mut receipts = Vec::from_iter(receipts.into_iter().flatten());
         receipts.iter_mut().for_each(|receipt| self.decrypt_receipt(receipt));
         Ok(receipts)
     }
 
-    /// Like [`Self::prove_page`], for the rows with the ascending `indexes`.
+    /// Like [`Self::prove_page`], for the rows with the ascending `indexes`. The oldest
+    /// retained resolutions have outlived their remittances, and get a receipt only if it `needs_receipts`.
     async fn fetch_page_receipts(
         &self,
         page: &mut Page,
         indexes: &[usize],
-    ) -> Result<Vec<Receipt>, ClientError> {
+        needs_receipts: bool,
+    ) -> Result<Vec<Option<Receipt>>, ClientError> {
         let positions = Vec::from_iter(indexes.iter().map(|&index| page.rows[index].position));
         let (mut fetched, mut receipts) =
             (self.fetch_encrypted_receipts(positions).await, Vec::new());
         for &index in indexes {
             let (row, position) = (&page.rows[index], page.rows[index].position);
             match (fetched.receipts.remove(&position), &fetched.error) {
-                (Some(receipt), _) if is_receipt_of_row(&receipt, row) => receipts.push(receipt),
+                (Some(receipt), _) if is_receipt_of_row(&receipt, row) => {
+                    receipts.push(Some(receipt))
+                }
+                (None, Some(ClientError::Refused(Refusal::TooOld)))
+                    if row.entry.operation.get_resolution().is_some() =>
+                {
+                    receipts.push(match needs_receipts {
+                        true => Some(self.fetch_receipt(position).await?),
+                        false => None,
+                    });
+                }
                 (None, Some(ClientError::Refused(Refusal::TooOld))) if index > 0 => {
                     truncate_page(page, position);
                     break;

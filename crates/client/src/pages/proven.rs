@@ -58,6 +58,7 @@ struct PageRead<'a> {
     client: &'a Client,
     query: FeedQuery,
     contents: FeedContents,
+    with_events: bool,
     output: VerifiedPage,
     remittance_bytes: usize,
     /// Whether an answer had more false or absent remittances than true ones.
@@ -74,7 +75,7 @@ struct PageRead<'a> {
 
 impl<'a> PageRead<'a> {
     fn start(client: &'a Client, request: PageRequest, home: ReplicaId) -> Self {
-        let PageRequest { query, contents, covers_receipts, .. } = request;
+        let PageRequest { query, contents, covers_receipts, with_events, .. } = request;
         let replica_count = client.0.cluster.get_committee().get_size();
         let (replicas, first_count) =
             client.0.state.lock().feed_source.order_replicas(Instant::now(), home, replica_count);
@@ -83,6 +84,7 @@ impl<'a> PageRead<'a> {
             query,
             output: VerifiedPage::new(Page { next: query.get_start(), ..Page::default() }),
             contents,
+            with_events,
             remittance_bytes: 0,
             lacks_remittances: false,
             min_height: if covers_receipts {
@@ -165,9 +167,12 @@ impl<'a> PageRead<'a> {
 
     /// Returns whether `answer` has advanced the page.
     fn append_answer(&mut self, replica: ReplicaId, mut answer: FeedPage) -> bool {
-        self.verify_remittances(&mut answer);
         let (previous_end, end, claims_completion) =
             (self.output.page.next, answer.get_end(), answer.is_complete);
+        for block in answer.blocks.iter_mut().filter(|_| !self.with_events) {
+            block.rows.retain(|row| row.entry.get_movement().is_some());
+        }
+        self.verify_remittances(&mut answer);
         let age = get_unix_time().abs_diff(answer.anchor.certificate.header.ledger_time);
         let row_limit = self.query.get_row_limit();
         if self.output.append_rows(answer.into_rows(), end, row_limit) && claims_completion {

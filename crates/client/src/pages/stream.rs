@@ -45,12 +45,14 @@ pub struct FeedOptions {
     pub contents: FeedContents,
     /// The most rows in one page.
     pub row_limit: u32,
+    /// Adds the rows of a bank that move no money. [`wulan_types::Entry::classify_row`] tells them apart.
+    pub with_events: bool,
 }
 
 impl Default for FeedOptions {
     fn default() -> Self {
         let (start, end, contents) = Default::default();
-        Self { start, end, contents, row_limit: MAX_FEED_PAGE_ROWS }
+        Self { start, end, contents, row_limit: MAX_FEED_PAGE_ROWS, with_events: false }
     }
 }
 
@@ -219,6 +221,7 @@ impl<T: Send + 'static> FeedStream<T> {
     ) -> RangeRead<T> {
         let FeedOptions { end, contents, row_limit, .. } = self.options;
         let mut request = PageRequest::new(self.scope, start, row_limit, contents);
+        request.with_events = self.options.with_events;
         request.covers_receipts = end == FeedEnd::Latest;
         request.query.last_height = last_height;
         request.query.max_wait_ms = max_wait.as_millis() as u16;

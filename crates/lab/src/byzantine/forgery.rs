@@ -54,7 +54,9 @@ fn forge_receipt(attacker: &mut Attacker, receipt: &mut Receipt) {
     let Receipt { proof, certificate, .. } = receipt;
     proof.entry.outcome = match proof.entry.outcome {
         Outcome::Balance(balance) => Outcome::Balance(balance ^ 1),
-        Outcome::Rejected(_) => Outcome::Settled,
+        Outcome::Rejected(_) | Outcome::Reserved { .. } | Outcome::AlreadyReserved { .. } => {
+            Outcome::Settled
+        }
         Outcome::Settled
         | Outcome::AlreadySettled { .. }
         | Outcome::Applied

@@ -33,7 +33,7 @@ pub(super) struct AuthorityModel {
     pub members: MemberModel,
     encryption: EncryptionModel,
     currency: Option<wulan_types::Currency>,
-    open_day: Day,
+    pub open_day: Day,
     /// Whether the current block has closed `open_day`.
     is_day_ending: bool,
     quorum: usize,
@@ -149,7 +149,8 @@ impl AuthorityModel {
     }
 
     /// Returns whether a business day ends with the current block.
-    pub fn finish_block(&mut self) -> bool {
+    pub fn finish_block(&mut self, has_calendar_close: bool) -> bool {
+        self.is_day_ending |= has_calendar_close;
         self.open_day += Day::from(self.is_day_ending);
         std::mem::take(&mut self.is_day_ending)
     }
@@ -312,7 +313,9 @@ impl AuthorityModel {
                 (get_balance(account).is_none(), Rejection::UnknownAccount),
             ],
             BankAction::SetAddresses(ref new) => self.members.list_address_defects(bank, new),
-            BankAction::BarAdminPayments => Vec::new(),
+            BankAction::BarAdminPayments
+            | BankAction::SetAcceptance(_)
+            | BankAction::SetAlertRules(_) => Vec::new(),
             BankAction::PublishKeys { keys, .. } => {
                 vec![(keys.reading_key.is_weak(), Rejection::InvalidArgument)]
             }

@@ -2,7 +2,8 @@
 //! replicas' code for it.
 
 use wulan_types::{
-    BankId, BlockHeader, Digest, Entry, Height, encode_into, hash_bytes, hash_value,
+    BankId, BlockHeader, Digest, Entry, Height, Operation, Outcome, encode_into, hash_bytes,
+    hash_value,
 };
 
 use crate::records::BlockRecord;
@@ -23,6 +24,20 @@ fn compute_root(nodes: &[Digest]) -> Digest {
     }
 }
 
+fn list_parties(entry: &Entry, bank_count: usize) -> Vec<BankId> {
+    let endpoints = entry.operation.get_endpoints().map(|(from, to, _)| vec![from.bank, to.bank]);
+    let mut banks = match (&entry.operation, entry.outcome, entry.get_alert()) {
+        (Operation::Resolution(_), ..)
+        | (_, Outcome::Reserved { .. }, _)
+        | (Operation::Recall(_), Outcome::Applied, _) => endpoints.unwrap_or_default(),
+        (.., Some(alert)) => vec![alert.bank],
+        _ if entry.get_closed_day().is_some() => BankId::list_first(bank_count).collect(),
+        _ => entry.get_moved_accounts().map(|account| account.bank).collect(),
+    };
+    banks.dedup();
+    banks
+}
+
 pub(super) struct CommitmentModel {
     heads: Vec<Head>,
     /// The leaf count and the root of each perfect subtree over the headers.
@@ -38,10 +53,8 @@ impl CommitmentModel {
     fn extend_heads(&mut self, header: &BlockHeader, entries: &[Entry]) -> Vec<(u16, Head)> {
         let mut bank_rows = vec![(0, Vec::new()); self.heads.len()];
         for (index, entry) in (0u32..).zip(entries) {
-            let mut banks = Vec::from_iter(entry.get_moved_accounts().map(|account| account.bank));
-            banks.dedup();
             let leaf = hash_value("leaf", entry);
-            for BankId(bank) in banks {
+            for BankId(bank) in list_parties(entry, self.heads.len()) {
                 if let Some((end_index, bytes)) = bank_rows.get_mut(usize::from(bank)) {
                     *end_index = index + 1;
                     encode_into(bytes, &(index, leaf));

@@ -1,11 +1,14 @@
 //! A simple ledger that shares no code with the product's. It judges every operation.
 
+use std::collections::VecDeque;
+
 use foldhash::{HashMap, HashMapExt};
 use rayon::prelude::*;
-use wulan_types::testing::{ModelRequest, ReferenceModel};
+use wulan_types::testing::{ModelHost, ModelRequest, ReferenceModel, SchemeModel};
 use wulan_types::{
-    Access, AccountId, BankAction, BankId, ConsortiumAction, Entry, EntryPosition, Genesis, Height,
-    Micros, Operation, Outcome, Permissions, PublicKey, Rejection, RequestId, SECOND,
+    Access, AccountId, BankAction, BankId, CompactRequest, ConsortiumAction, Day, Entry,
+    EntryPosition, Genesis, Height, Micros, Operation, Outcome, Permissions, PublicKey, Rejection,
+    RequestId, SECOND,
 };
 
 use super::authority::AuthorityModel;
@@ -31,6 +34,9 @@ pub(super) struct LedgerModel<'a> {
     debit_caps: Vec<Option<u64>>,
     references: ReferenceModel,
     returns: ReturnModel,
+    scheme: SchemeModel,
+    /// The entries that execution must generate next.
+    generated: VecDeque<Entry>,
     /// Conflicts and expiries, each with whether its id must have executed.
     claims: Vec<(RequestId, bool)>,
 }
@@ -70,13 +76,24 @@ impl<'a> LedgerModel<'a> {
             debit_caps: vec![None; genesis.members.len()],
             references: ReferenceModel::new(genesis),
             returns: ReturnModel::default(),
+            scheme: SchemeModel::new(genesis),
+            generated: VecDeque::new(),
             claims: Vec::new(),
         }
     }
 
-    pub fn start_block(&mut self, ledger_time: Micros) {
+    fn update_scheme<T>(&mut self, update: impl FnOnce(&mut SchemeModel, &mut Self) -> T) -> T {
+        let mut scheme = std::mem::take(&mut self.scheme);
+        let result = update(&mut scheme, self);
+        self.scheme = scheme;
+        result
+    }
+
+    pub fn start_block(&mut self, height: Height, ledger_time: Micros) {
         self.references.start_block(ledger_time);
         self.returns.remove_ended_credits(&self.references);
+        self.generated =
+            self.update_scheme(|scheme, host| scheme.start_block(host, height, ledger_time)).into();
     }
 
     /// Executes `entry`, and compares the outcomes.
@@ -86,6 +103,12 @@ impl<'a> LedgerModel<'a> {
         position: EntryPosition,
         entry: &Entry,
     ) -> Result<(), String> {
+        if entry.is_generated() || !self.generated.is_empty() {
+            let expected = self.generated.pop_front();
+            return (expected.as_ref() == Some(entry))
+                .then_some(())
+                .ok_or_else(|| format!("execution must generate {expected:?} there"));
+        }
         let window = self.genesis.parameters.get_validity_window(entry.id.created_at);
         let bank =
             self.authority.get_bank(&entry.id.terminal).ok_or("its key is unknown or revoked")?;
@@ -102,8 +125,24 @@ impl<'a> LedgerModel<'a> {
                     Operation::ReferencedTransfer(_)
                     | Operation::Return(_)
                     | Operation::DeclareList(_)
+                    | Operation::Recall(_)
                     | Operation::ImportVerdict(_) => {
                         self.execute_recorded_operation(signer, position, entry)
+                    }
+                    Operation::AnswerReservations(_)
+                    | Operation::Funding(_)
+                    | Operation::ReadLiquidity { .. } => {
+                        let access = Access { bank, is_admin: false, permissions: signer.1 };
+                        let request = CompactRequest {
+                            id: entry.id,
+                            digest: entry.request_digest,
+                            operation: entry.operation.clone(),
+                        };
+                        let (outcome, generated) = self.update_scheme(|scheme, host| {
+                            scheme.execute_request(host, access, &request, position)
+                        });
+                        self.generated = generated.into();
+                        [Some(outcome); OUTCOME_COUNT]
                     }
                     operation if self.authority.is_forbidden(bank, operation) => {
                         [Some(Outcome::Rejected(Rejection::BankSuspended)); OUTCOME_COUNT]
@@ -136,6 +175,7 @@ impl<'a> LedgerModel<'a> {
                     let expected = expected_outcomes.into_iter().flatten().next();
                     return Err(format!("its outcome is {outcome:?}, expected {expected:?}"));
                 }
+                self.scheme.record_entry(position, entry);
             }
         }
         Ok(())
@@ -159,7 +199,10 @@ impl<'a> LedgerModel<'a> {
                 BankAction::SetFrozen { account, is_frozen } => {
                     account.bank == bank && self.latest_freezes.get(&account) == Some(&is_frozen)
                 }
-                _ => self.authority.is_in_effect(bank, action),
+                _ => {
+                    self.authority.is_in_effect(bank, action)
+                        || self.scheme.is_in_effect(bank, action)
+                }
             },
             Operation::Consortium(request) => self.authority.is_applied(&request.proposal),
             _ => false,
@@ -167,21 +210,8 @@ impl<'a> LedgerModel<'a> {
         is_applied.then_some(Outcome::AlreadyApplied)
     }
 
-    fn get_balance(&self, account: AccountId) -> Option<u64> {
-        let genesis_balance =
-            self.balances.get(usize::from(account.bank))?.get(account.number as usize);
-        genesis_balance.copied().flatten().or_else(|| self.opened_balances.get(&account).copied())
-    }
-
-    fn change_balance(&mut self, account: AccountId, change: i128) {
-        let genesis_balance =
-            self.balances[usize::from(account.bank)].get_mut(account.number as usize);
-        let balance = genesis_balance
-            .and_then(Option::as_mut)
-            .or_else(|| self.opened_balances.get_mut(&account));
-        if let Some(balance) = balance {
-            *balance = (i128::from(*balance) + change) as u64;
-        }
+    fn find_available_balance(&self, account: AccountId) -> Option<u64> {
+        Some(self.get_balance(account)? - self.scheme.get_account_hold(account))
     }
 
     /// Returns every outcome of an administrative operation that is right, and applies a valid one.
@@ -193,8 +223,16 @@ impl<'a> LedgerModel<'a> {
         let (signer, operation) = (&entry.id.terminal, &entry.operation);
         let mut rejections =
             self.authority.list_rejections(ledger_time, signer, operation, |account| {
-                self.get_balance(account)
+                self.find_available_balance(account)
             });
+        let bank_action = self.authority.get_bank(signer).zip(operation.get_bank_action());
+        rejections.extend(match operation {
+            Operation::Consortium(request) => {
+                self.scheme.find_consortium_defect(self, &request.proposal.action)
+            }
+            _ => bank_action
+                .and_then(|(bank, action)| self.scheme.find_bank_defect(self, bank, action)),
+        });
         let write = operation.get_setting_write(&entry.id);
         if write.is_some_and(|write| self.authority.is_superseded(&write)) {
             rejections.push(Rejection::Superseded);
@@ -216,6 +254,7 @@ impl<'a> LedgerModel<'a> {
         if rejections.is_empty() {
             self.authority.setting_times.extend(write);
             self.authority.apply_operation(ledger_time, signer, operation);
+            bank_action.inspect(|&(bank, action)| self.scheme.apply_bank_action(bank, action));
             return [self.apply_administration(operation); OUTCOME_COUNT];
         }
         std::array::from_fn(|index| rejections.get(index).copied().map(Outcome::Rejected))
@@ -240,6 +279,8 @@ impl<'a> LedgerModel<'a> {
                 | BankAction::BarWithApprover { .. }
                 | BankAction::EnrolApproved(_)
                 | BankAction::PublishKeys { .. }
+                | BankAction::SetAcceptance(_)
+                | BankAction::SetAlertRules(_)
                 | BankAction::RevokeTerminal { .. } => {}
             },
             Operation::Consortium(request) => match request.proposal.action {
@@ -254,6 +295,11 @@ impl<'a> LedgerModel<'a> {
                 | ConsortiumAction::SetReferenceShare { .. }
                 | ConsortiumAction::SetTimeZone(_) => {
                     self.references.apply_action(&request.proposal.action)
+                }
+                ConsortiumAction::UpdateAgents(_)
+                | ConsortiumAction::SetSettlementAgent(_)
+                | ConsortiumAction::SetCalendar(_) => {
+                    self.scheme.apply_consortium_action(&self.references, &request.proposal.action)
                 }
                 ConsortiumAction::SetApprover { .. }
                 | ConsortiumAction::RequireEncryption
@@ -276,12 +322,7 @@ impl<'a> LedgerModel<'a> {
                 | ConsortiumAction::ForceRules { .. }
                 | ConsortiumAction::ActivateRules { .. } => {}
             },
-            Operation::Transfer { .. }
-            | Operation::ReferencedTransfer(_)
-            | Operation::Return(_)
-            | Operation::DeclareList(_)
-            | Operation::ImportVerdict(_)
-            | Operation::Balance { .. } => return None,
+            _ => return None,
         }
         Some(Outcome::Applied)
     }
@@ -337,11 +378,19 @@ impl<'a> LedgerModel<'a> {
                 (own.transfer.from, Some((own.transfer.to, own.transfer.amount)))
             }
             Operation::Balance { account } => (account, None),
-            Operation::Bank(_)
-            | Operation::RenewedBank(..)
-            | Operation::Consortium(_)
-            | Operation::DeclareList(_)
-            | Operation::ImportVerdict(_) => return [None; OUTCOME_COUNT],
+            Operation::Recall(ref own) => {
+                let exists = self
+                    .get_balance(own.details.from)
+                    .and(self.get_balance(own.details.to))
+                    .is_some();
+                let outcome = if exists {
+                    Outcome::Applied
+                } else {
+                    Outcome::Rejected(Rejection::UnknownAccount)
+                };
+                return [Some(outcome); OUTCOME_COUNT];
+            }
+            _ => return [None; OUTCOME_COUNT],
         };
         let balance = self.get_balance(from);
         let (to, amount) = transfer.unzip();
@@ -352,7 +401,9 @@ impl<'a> LedgerModel<'a> {
         let cap = self.debit_caps[usize::from(bank)];
         let exceeds_cap = cap.zip(transfer).is_some_and(|(cap, (to, amount))| {
             to.bank != bank
-                && i128::from(amount) - self.net_positions[usize::from(bank)] > cap.into()
+                && i128::from(amount) + i128::from(self.scheme.get_bank_hold(bank).0)
+                    - self.net_positions[usize::from(bank)]
+                    > cap.into()
         });
         let mut outcomes = [
             (!is_permitted(signer, from, to.is_some()), Rejection::NotAuthorized),
@@ -363,12 +414,17 @@ impl<'a> LedgerModel<'a> {
             (amount == Some(0), Rejection::InvalidAmount),
             (to.is_some_and(|to| self.authority.is_suspended(to.bank)), Rejection::BankSuspended),
             (is_frozen, Rejection::AccountFrozen),
-            (balance.is_some() && amount > balance, Rejection::InsufficientFunds),
+            (
+                balance.is_some() && amount > self.find_available_balance(from),
+                Rejection::InsufficientFunds,
+            ),
         ]
         .map(|(applies, rejection)| applies.then_some(Outcome::Rejected(rejection)));
         if outcomes == [None; OUTCOME_COUNT] {
             outcomes[0] = balance.map(Outcome::Balance);
-            if let Some((to, amount)) = transfer {
+            if let Some(outcome) = self.scheme.plan_reservation(&self.references, operation) {
+                outcomes[0] = Some(outcome);
+            } else if let Some((to, amount)) = transfer {
                 self.change_balance(from, -i128::from(amount));
                 self.change_balance(to, i128::from(amount));
                 self.net_positions[usize::from(from.bank)] -= i128::from(amount);
@@ -394,10 +450,18 @@ impl<'a> LedgerModel<'a> {
         }
     }
 
-    pub fn finish_block(&mut self) {
-        if self.authority.finish_block() {
+    /// Compares the `closing_entries` of the block, which are its calendar's close and its alerts.
+    pub fn finish_block(&mut self, closing_entries: &[Entry]) -> Result<(), String> {
+        let day = self.get_day();
+        let close = self.scheme.close_due_day(&self.references, day);
+        if self.authority.finish_block(close.is_some()) {
             self.net_positions.fill(0);
         }
+        let alerts = self.update_scheme(|scheme, host| scheme.list_alerts(host));
+        let expected = Vec::from_iter(self.generated.drain(..).chain(close).chain(alerts));
+        (expected == closing_entries)
+            .then_some(())
+            .ok_or_else(|| format!("ends with {closing_entries:?}, expected {expected:?}"))
     }
 
     /// Checks that no id executed twice, and that conflicts and expiries were true.
@@ -430,5 +494,59 @@ impl<'a> LedgerModel<'a> {
                 );
             }
         }
+    }
+}
+
+impl ModelHost for LedgerModel<'_> {
+    fn get_balance(&self, account: AccountId) -> Option<u64> {
+        let genesis_balance =
+            self.balances.get(usize::from(account.bank))?.get(account.number as usize);
+        genesis_balance.copied().flatten().or_else(|| self.opened_balances.get(&account).copied())
+    }
+
+    fn change_balance(&mut self, account: AccountId, change: i128) {
+        let genesis_balance =
+            self.balances[usize::from(account.bank)].get_mut(account.number as usize);
+        let balance = genesis_balance
+            .and_then(Option::as_mut)
+            .or_else(|| self.opened_balances.get_mut(&account));
+        if let Some(balance) = balance {
+            *balance = (i128::from(*balance) + change) as u64;
+        }
+    }
+
+    fn sum_balances(&self, bank: Option<BankId>) -> u64 {
+        let is_selected = |own: BankId| bank.is_none_or(|bank| bank == own);
+        let initial = BankId::enumerate_rows(&self.balances).filter(|own| is_selected(own.0));
+        let opened = self.opened_balances.iter().filter(|own| is_selected(own.0.bank));
+        initial.flat_map(|own| own.1.iter().flatten()).chain(opened.map(|own| own.1)).sum()
+    }
+
+    fn get_position(&self, bank: BankId) -> (i128, Option<u64>) {
+        (self.net_positions[usize::from(bank)], self.debit_caps[usize::from(bank)])
+    }
+
+    fn change_position(&mut self, bank: BankId, change: i128) {
+        self.net_positions[usize::from(bank)] += change;
+    }
+
+    fn is_frozen(&self, account: AccountId) -> bool {
+        self.latest_freezes.get(&account) == Some(&true)
+    }
+
+    fn is_suspended(&self, bank: BankId) -> bool {
+        self.authority.is_suspended(bank)
+    }
+
+    fn is_enrolled(&self, key: &PublicKey) -> bool {
+        self.authority.get_bank(key).is_some()
+    }
+
+    fn get_day(&self) -> Day {
+        self.authority.open_day
+    }
+
+    fn get_references(&mut self) -> &mut ReferenceModel {
+        &mut self.references
     }
 }

@@ -144,7 +144,8 @@ impl<'a> Replay<'a> {
         let indexed_entries = if self.needs_index { entries } else { &[] };
         let fingerprints = indexed_entries.iter().map(|entry| {
             let digest_prefix = get_digest_prefix(&entry.request_digest);
-            Fingerprint::new(entry.id, digest_prefix, &entry.operation, entry.outcome, &mut buffer)
+            let operation = entry.operation.get_signed_operation();
+            Fingerprint::new(entry.id, digest_prefix, &operation, entry.outcome, &mut buffer)
         });
         (matches_header, fingerprints.collect())
     }
@@ -152,8 +153,13 @@ impl<'a> Replay<'a> {
 
 fn execute_block(model: &mut LedgerModel, block: &BlockRecord, violations: &mut Violations) {
     let height = block.header.height;
-    model.start_block(block.header.ledger_time);
-    for (index, entry) in get_entries(block).iter().enumerate() {
+    model.start_block(height, block.header.ledger_time);
+    let is_closing =
+        |entry: &&Entry| entry.get_alert().is_some() || entry.get_closed_date().is_some();
+    let entries = get_entries(block);
+    let (entries, closing_entries) =
+        entries.split_at(entries.len() - entries.iter().rev().take_while(is_closing).count());
+    for (index, entry) in entries.iter().enumerate() {
         let position = EntryPosition { height, index: index as u32 };
         if let Err(problem) = model.replay_entry(block.header.ledger_time, position, entry) {
             violations.add_violation(ViolationKind::WrongOutcome, || {
@@ -164,5 +170,8 @@ fn execute_block(model: &mut LedgerModel, block: &BlockRecord, violations: &mut 
     if let Some(net_positions) = &block.net_positions {
         model.check_net_positions(height, net_positions, violations);
     }
-    model.finish_block();
+    if let Err(problem) = model.finish_block(closing_entries) {
+        violations
+            .add_violation(ViolationKind::WrongOutcome, || format!("block {height} {problem}"));
+    }
 }

@@ -1,17 +1,17 @@
-//! Follows banks' feeds, as their systems would, and times each verified row.
+//! Follows banks' feeds, as their systems would, times each verified row, and answers reservations.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use tokio::sync::watch;
-use wulan_client::{Client, FeedOptions, VerifiedPage};
+use wulan_client::{Client, FeedContents, FeedOptions, VerifiedPage};
 use wulan_node::get_unix_time;
-use wulan_types::{BankId, Micros, PageScope, SECOND};
+use wulan_types::{BankId, Micros, Outcome, PageScope, ReservationAnswer, SECOND};
 
 use super::worker::Shared;
 use crate::due_time::read_due_time;
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, WorkloadMix};
 use crate::statistics::FeedStatistics;
 use crate::workload::TerminalIndex;
 
@@ -44,7 +44,8 @@ impl Follower {
 
     fn add_page(&mut self, VerifiedPage { page, remittances, .. }: &VerifiedPage) {
         let now = get_unix_time().saturating_sub(self.started_at);
-        for (row, remittance) in page.rows.iter().zip(remittances) {
+        let rows = page.rows.iter().zip(remittances);
+        for (row, remittance) in rows.filter(|(row, _)| row.entry.get_movement().is_some()) {
             let remittance = remittance.as_ref().filter(|own| !own.is_encrypted());
             self.statistics.unreadable_count += u64::from(remittance.is_none());
             self.statistics.digest.add_row(row.position, row.ledger_time, &row.entry);
@@ -59,6 +60,18 @@ impl Follower {
     }
 }
 
+fn list_answers(
+    mix: &WorkloadMix,
+    bank: BankId,
+    verified: &VerifiedPage,
+) -> Vec<ReservationAnswer> {
+    let credits = verified.page.rows.iter().filter(|row| {
+        matches!(row.entry.outcome, Outcome::Reserved { .. })
+            && row.entry.operation.get_transfer().is_some_and(|(_, to, _)| to.bank == bank)
+    });
+    credits.filter_map(|row| mix.select_answer(row.position, &row.entry)).collect()
+}
+
 /// Ends at the first complete page without rows after the load, or at the drain's deadline.
 async fn follow_feed(
     shared: Arc<Shared>,
@@ -68,13 +81,22 @@ async fn follow_feed(
 ) -> FeedStatistics {
     let (scenario, started_at) = (shared.workload.get_scenario(), *shared.started_at.wait());
     let mut follower = Follower::new(scenario, bank, started_at);
-    let mut stream = client.stream_feed(PageScope::Bank(bank), FeedOptions::default());
+    let mix = &scenario.workload;
+    let contents = if mix.follows_feeds { FeedContents::Remittances } else { FeedContents::Rows };
+    let options =
+        FeedOptions { contents, with_events: mix.has_two_phase_payments(), ..Default::default() };
+    let mut stream = client.stream_feed(PageScope::Bank(bank), options);
     let load = load_end.clone();
     let read_pages = async {
         while let Some(result) = stream.receive_page().await {
             let Ok(verified) = result.inspect_err(|error| eprintln!("feed {bank}: {error}")) else {
                 continue;
             };
+            let (answers, client) = (list_answers(mix, bank, &verified), client.clone());
+            if !answers.is_empty() {
+                // A reservation whose answer fails times out, which its payer records.
+                tokio::spawn(async move { _ = client.send_answers(&answers).await });
+            }
             follower.add_page(&verified);
             let has_load = load.has_changed().is_ok()
                 || get_unix_time() < started_at + scenario.get_duration();
@@ -114,6 +136,8 @@ pub(super) fn follow_feeds(
             let bank = BankId(shared.workload.get_bank(terminal));
             tokio::spawn(follow_feed(shared.clone(), client, bank, load_end.clone()))
         });
-        Ok(futures_util::future::try_join_all(tasks).await?)
+        let mut feeds = futures_util::future::try_join_all(tasks).await?;
+        feeds.retain(|_| shared.workload.get_scenario().workload.follows_feeds);
+        Ok(feeds)
     })
 }

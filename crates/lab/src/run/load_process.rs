@@ -73,7 +73,9 @@ pub(super) fn plan_load(plan: &Plan) -> Vec<LoadPlan> {
     }
     threads.retain(|terminals| !terminals.is_empty());
     // A resumed host would have to read its feeds from the start, which may be pruned.
-    let follows_feeds = plan.scenario.workload.follows_feeds && !plan.is_resumed();
+    // A payee finds its reservations in its feed.
+    let mix = &plan.scenario.workload;
+    let follows_feeds = (mix.follows_feeds || mix.has_two_phase_payments()) && !plan.is_resumed();
     let is_first_of_bank = |&terminal: &u32| {
         terminal == 0 || plan.workload.get_bank(terminal - 1) != plan.workload.get_bank(terminal)
     };

@@ -66,9 +66,25 @@ pub struct WorkloadMix {
     /// The lifetime of instant payments, if it is not the ledger's default.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reference_lifetime_s: Option<f64>,
+    /// The share of the transfers that another bank must accept first. These all carry a reference.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub two_phase_fraction: f64,
+    /// The share of those that the payee declines.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub two_phase_decline_fraction: f64,
+    /// The share of those that it leaves to time out.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub two_phase_timeout_fraction: f64,
+    /// The payee's time to answer, if it is not the default.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub acceptance_timeout_s: Option<f64>,
     /// Whether each bank reads and verifies its feed, with remittances. The simulator ignores it.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub follows_feeds: bool,
+}
+
+fn is_zero(fraction: &f64) -> bool {
+    *fraction == 0.0
 }
 
 /// An interval with one arrival rate or ramp, and one set of links.

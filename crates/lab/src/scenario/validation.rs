@@ -63,6 +63,18 @@ impl Scenario {
             check_range("retention_s", back_office.retention_s, 1..=86_400)?;
             check_range("day_s", back_office.day_s, 1..=86_400)?;
         }
+        check_range("two_phase_fraction", mix.two_phase_fraction, 0.0..=1.0)?;
+        check_range("two_phase_decline_fraction", mix.two_phase_decline_fraction, 0.0..=1.0)?;
+        let max_fraction = 1.0 - mix.two_phase_decline_fraction;
+        check_range(
+            "two_phase_timeout_fraction",
+            mix.two_phase_timeout_fraction,
+            0.0..=max_fraction,
+        )?;
+        if let Some(timeout_s) = mix.acceptance_timeout_s {
+            let max_timeout_s = (wulan_types::MAX_ACCEPTANCE_TIMEOUT / wulan_types::SECOND) as f64;
+            check_range("acceptance_timeout_s", timeout_s, 1.0..=max_timeout_s)?;
+        }
         let special_fraction = mix.read_fraction + mix.overdraft_fraction;
         check_range("read_fraction + overdraft_fraction", special_fraction, 0.0..=1.0)?;
         self.check_replica_ids(self.sites.values().flatten()).context("in [sites]")?;

@@ -248,6 +248,11 @@ impl PlanSampler {
                 reference_late_repeat_fraction: 0.0,
                 reference_terms_fraction: 0.6,
                 reference_lifetime_s: None,
+                // The seed decides, so that all other choices of a plan stay as they were.
+                two_phase_fraction: if seed % 4 == 3 { 0.4 } else { 0.0 },
+                two_phase_decline_fraction: 0.2,
+                two_phase_timeout_fraction: 0.1,
+                acceptance_timeout_s: Some(1.0),
             },
             sites: [("near".into(), near), ("far".into(), far)].into(),
             phases,

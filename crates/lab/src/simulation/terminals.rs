@@ -6,8 +6,8 @@ use std::sync::Arc;
 use wulan_client::{Cluster, Completion, Output, Terminal, Ticket};
 use wulan_types::testing::{HashScheme, TestCluster};
 use wulan_types::{
-    AccountId, BankId, ClientMessage, EntryPosition, Micros, Operation, QueryAnswer, QueryKind,
-    ReplicaId, Request, RequestId, SECOND,
+    AccountId, BankId, ClientMessage, EntryPosition, Micros, Operation, Outcome, QueryAnswer,
+    QueryKind, Receipt, ReplicaId, Request, RequestId, SECOND,
 };
 
 use super::check::{CheckResult, require};
@@ -21,10 +21,21 @@ use crate::workload::{Arrivals, TerminalIndex, Workload};
 /// How long after its expiry a terminal still waits for a request, as the real client does.
 const EXPIRY_MARGIN: Micros = 5 * SECOND;
 const LOOKUP_TIMEOUT: Micros = 2 * SECOND;
+/// How long a replica may hold a query for a resolution, and how many such queries a payer sends.
+const RESOLUTION_WAIT_MS: u16 = 500;
+const RESOLUTION_QUERY_COUNT: usize = 8;
+
+struct AwaitedResolution {
+    record_index: usize,
+    request: Request,
+    reservation: EntryPosition,
+    query_count: usize,
+}
 
 enum Pending {
     Request { record_index: usize, request: Request },
     Lookup(RequestId),
+    Resolution(AwaitedResolution),
     Summary { terminal: TerminalIndex, replica: ReplicaId },
 }
 
@@ -249,6 +260,63 @@ impl Terminals {
         self.flush_terminal(world, index)
     }
 
+    /// Lets the payee answer the reservation of `receipt`, and the payer wait for its result.
+    fn follow_reservation(
+        &mut self,
+        world: &mut World,
+        record_index: usize,
+        request: Request,
+        receipt: &Receipt,
+    ) -> CheckResult {
+        let (entry, reservation) = (&receipt.proof.entry, receipt.get_position());
+        let answer = world.plan.scenario.workload.select_answer(reservation, entry);
+        let payee = entry
+            .operation
+            .get_transfer()
+            .and_then(|(_, to, _)| world.workload.get_terminals(to.bank.0).next());
+        if let Some((answer, payee)) = answer.zip(payee) {
+            self.submit_operation(
+                world,
+                payee,
+                Operation::AnswerReservations([answer].into()),
+                None,
+            )?;
+        }
+        self.submit_resolution_query(
+            world,
+            AwaitedResolution { record_index, request, reservation, query_count: 0 },
+        )
+    }
+
+    /// Asks the replicas in turn, from the payer's own. If none answers, the record keeps the reservation.
+    fn submit_resolution_query(
+        &mut self,
+        world: &mut World,
+        mut awaited: AwaitedResolution,
+    ) -> CheckResult {
+        if awaited.query_count == RESOLUTION_QUERY_COUNT {
+            return Ok(());
+        }
+        let (index, now) = (self.records[awaited.record_index].terminal, world.queue.now);
+        let replica = (usize::from(self.workload.get_bank(index)) + awaited.query_count)
+            % world.plan.scenario.replicas;
+        let query = QueryKind::Resolutions {
+            reservations: vec![awaited.reservation],
+            max_wait_ms: RESOLUTION_WAIT_MS,
+        };
+        let ticket = self.get_terminal(index).submit_query_to(
+            now,
+            UNIX_START + now,
+            query,
+            Some(replica as ReplicaId),
+            SECOND,
+        );
+        awaited.query_count += 1;
+        self.pending.insert((index, ticket), Pending::Resolution(awaited));
+        self.schedule_timer(world, index, ticket);
+        self.flush_terminal(world, index)
+    }
+
     fn submit_summary_query(
         &mut self,
         world: &mut World,
@@ -309,13 +377,43 @@ impl Terminals {
             (Pending::Request { record_index, request }, completion) => {
                 let record = &mut self.records[record_index];
                 record.answered_at = world.queue.now;
-                record.answer = match completion {
+                record.answer = match &completion {
                     Completion::Receipt(receipt) => {
-                        Answer::from_receipt(&request, &receipt, &world.keys.committee.cluster_id)
+                        Answer::from_receipt(&request, receipt, &world.keys.committee.cluster_id)
                     }
-                    Completion::Refused(reason) => Answer::Refused(reason),
+                    Completion::Refused(reason) => Answer::Refused(*reason),
                     _ => Answer::Unanswered,
                 };
+                if let Completion::Receipt(receipt) = completion
+                    && let Outcome::Reserved { .. } = receipt.proof.entry.outcome
+                {
+                    self.follow_reservation(world, record_index, request, &receipt)?;
+                }
+            }
+            (Pending::Resolution(awaited), completion) => {
+                let blocks = match completion {
+                    Completion::Answer(answer) => match *answer {
+                        QueryAnswer::Resolutions(blocks) => blocks,
+                        _ => Vec::new(),
+                    },
+                    _ => Vec::new(),
+                };
+                let Some(receipt) = blocks.into_iter().flat_map(|own| own.into_receipts()).next()
+                else {
+                    return self.submit_resolution_query(world, awaited);
+                };
+                require!(
+                    receipt.verify_proof(&world.keys.committee),
+                    "a terminal accepted an invalid resolution"
+                );
+                wulan_types::mark_coverage("payer_gets_resolution", true);
+                let record = &mut self.records[awaited.record_index];
+                record.answered_at = world.queue.now;
+                record.answer = Answer::from_receipt(
+                    &awaited.request,
+                    &receipt,
+                    &world.keys.committee.cluster_id,
+                );
             }
             (Pending::Lookup(id), Completion::Receipt(receipt)) => {
                 let height = receipt.certificate.header.height;

@@ -83,8 +83,12 @@ impl<'a> World<'a> {
         let mut genesis = workload.create_genesis(&HashScheme, plan.parameters.policy);
         let instant_references =
             plan.parameters.instant_references.or(genesis.parameters.instant_references);
-        genesis.parameters =
-            wulan_types::Parameters { instant_references, ..plan.parameters.clone() };
+        let acceptance_rules = std::mem::take(&mut genesis.parameters.acceptance_rules);
+        genesis.parameters = wulan_types::Parameters {
+            instant_references,
+            acceptance_rules,
+            ..plan.parameters.clone()
+        };
         genesis.parameters.request_weight =
             (plan.hardware.request_weight.round() as u64).try_into().ok();
         let keys = TestCluster::from_genesis(genesis, Arc::new(HashScheme));

@@ -2,7 +2,8 @@
 
 use wulan_types::{
     Access, AccountId, BankId, ContentRule, Lifetime, ListDeclaration, Micros, Operation,
-    PaymentDate, PaymentStatus, PaymentView, Reference, StatusSubject, VerdictImport, hash_values,
+    PaymentDate, PaymentStatus, PaymentView, RecallKind, Reference, StatusSubject, VerdictImport,
+    hash_values,
 };
 
 use super::record::{ReferenceKey, ReferenceRecord, Verdict, compute_key, truncate_key};
@@ -16,6 +17,8 @@ const REFERENCE_DOMAIN: &str = "reference";
 #[derive(Clone, Copy)]
 pub(super) enum Claim<'a> {
     Payment(PaymentView<'a>),
+    /// Compared like a payment, but under a key of its own.
+    Recall(RecallKind, PaymentView<'a>),
     List(&'a ListDeclaration),
     Import(&'a VerdictImport),
     /// A query for a payment of any content.
@@ -58,6 +61,10 @@ impl<'a> Claim<'a> {
         match operation {
             Operation::DeclareList(list) => Some(Self::List(list)),
             Operation::ImportVerdict(import) => Some(Self::Import(import)),
+            Operation::Recall(recall) => Some(Self::Recall(
+                recall.kind,
+                PaymentView { transfer: &recall.details, credit: None },
+            )),
             _ => operation.view_payment().map(Self::Payment),
         }
     }
@@ -74,7 +81,7 @@ impl<'a> Claim<'a> {
 
     pub fn get_account(&self) -> Option<AccountId> {
         match self {
-            Self::Payment(payment) => Some(payment.transfer.from),
+            Self::Payment(payment) | Self::Recall(_, payment) => Some(payment.transfer.from),
             Self::Import(import) => Some(import.from),
             Self::List(_) | Self::Reference(_) => None,
         }
@@ -82,7 +89,7 @@ impl<'a> Claim<'a> {
 
     pub fn get_date(&self) -> Option<PaymentDate> {
         match self {
-            Self::Payment(payment) => payment.transfer.terms.date,
+            Self::Payment(payment) | Self::Recall(_, payment) => payment.transfer.terms.date,
             Self::List(list) => Some(PaymentDate::Day(list.date)),
             Self::Import(import) => import.date,
             Self::Reference(_) => None,
@@ -102,13 +109,17 @@ impl<'a> Claim<'a> {
             }
             Self::Import(import) => Some(&import.reference),
             Self::Reference(reference) => Some(reference),
-            Self::List(_) => None,
+            Self::List(_) | Self::Recall(..) => None,
         }
     }
 
     pub fn compute_digests(&self, bank: BankId) -> ClaimDigests {
         let (key, rule, content) = match *self {
             Self::Payment(payment) => return ClaimDigests { bank, ..hash_payments(&[payment])[0] },
+            Self::Recall(kind, payment) => {
+                let key = compute_key("recall", &(kind, &payment.transfer.reference));
+                return ClaimDigests { bank, key, ..hash_payments(&[payment])[0] };
+            }
             Self::List(ListDeclaration { list_id, date, rows }) => {
                 (compute_key("list", &(list_id, date)), rows.rule, get_fingerprint(&rows.digest))
             }
@@ -126,8 +137,12 @@ impl<'a> Claim<'a> {
         match self {
             Self::Import(_) | Self::Reference(_) => Some(true),
             _ if record.rule == digests.rule => Some(record.content == digests.content),
-            Self::Payment(payment) if payment.is_excluded_by(record.rule) => Some(false),
-            Self::Payment(payment) => {
+            Self::Payment(payment) | Self::Recall(_, payment)
+                if payment.is_excluded_by(record.rule) =>
+            {
+                Some(false)
+            }
+            Self::Payment(payment) | Self::Recall(_, payment) => {
                 let is_equal =
                     get_fingerprint(&payment.compute_content(record.rule)?) == record.content;
                 // A tag may describe the same payment with another remittance.
@@ -154,6 +169,7 @@ impl<'a> Claim<'a> {
         match (is_equal, record.verdict) {
             (None, _) | (_, Verdict::UnverifiedSettlement) => PaymentStatus::NotComparable,
             (Some(true), Verdict::Settled) => PaymentStatus::Settled(position),
+            (Some(true), Verdict::Reserved) => PaymentStatus::Reserved(position),
             (Some(true), Verdict::Rejected(reason)) => {
                 PaymentStatus::Rejected { reason, position: Some(position) }
             }

@@ -138,7 +138,7 @@ impl ReferencePolicy {
         self.banks.get_mut(usize::from(bank)).ok_or(Rejection::InvalidArgument)
     }
 
-    fn get_time_zone(&self, date: Date) -> &TimeZone {
+    pub fn get_time_zone(&self, date: Date) -> &TimeZone {
         &self.time_zones[self.time_zones.partition_point(|&(start, _)| start <= date) - 1].1
     }
 

@@ -14,6 +14,7 @@ pub(super) const RECORD_BYTES: usize = 55;
 /// Any lower verdict byte is the number of a rejection.
 const SETTLED_BYTE: u8 = u8::MAX;
 const UNVERIFIED_BYTE: u8 = u8::MAX - 1;
+const RESERVED_BYTE: u8 = u8::MAX - 2;
 
 /// The first 96 bits of a digest. A collision never pays twice; it only blocks a payment.
 pub(super) type ReferenceKey = [u8; 12];
@@ -29,9 +30,11 @@ pub(super) fn truncate_key(digest: &wulan_types::Digest) -> ReferenceKey {
 /// What became of the payment of a record.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum Verdict {
-    /// Or the list was declared.
+    /// Or the list was declared, or the recall delivered.
     Settled,
     Rejected(Rejection),
+    /// The resolution appends a record with the final verdict.
+    Reserved,
     /// The bank states that a payment has settled. No receipt may confirm that.
     #[default]
     UnverifiedSettlement,
@@ -42,6 +45,7 @@ impl BorshSerialize for Verdict {
         match self {
             Self::Settled => SETTLED_BYTE.serialize(writer),
             Self::Rejected(reason) => reason.serialize(writer),
+            Self::Reserved => RESERVED_BYTE.serialize(writer),
             Self::UnverifiedSettlement => UNVERIFIED_BYTE.serialize(writer),
         }
     }
@@ -51,6 +55,7 @@ impl BorshDeserialize for Verdict {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         Ok(match u8::deserialize_reader(reader)? {
             SETTLED_BYTE => Self::Settled,
+            RESERVED_BYTE => Self::Reserved,
             byte => decode(&[byte]).map_or(Self::UnverifiedSettlement, Self::Rejected),
         })
     }

@@ -5,7 +5,7 @@
 //! finds the reads of all requests, and no outcome depends on what is loaded.
 
 use wulan_types::{
-    Access, EntryPosition, Micros, Operation, Outcome, PaymentDate, PaymentStatus,
+    Access, CompactRequest, EntryPosition, Micros, Operation, Outcome, PaymentDate, PaymentStatus,
     RENEWALS_PER_LIFETIME, ReferencedTransfer, Rejection,
 };
 
@@ -19,11 +19,14 @@ use crate::state::{State, Undo};
 /// Returns the outcome of a request whose key has a record with `status`.
 fn convert_status(claim: &Claim, status: PaymentStatus) -> Result<Outcome, Rejection> {
     match (claim, status) {
-        (Claim::Import(_), _) | (Claim::List(_), PaymentStatus::Settled(_)) => {
+        (Claim::Import(_), _) | (Claim::List(_) | Claim::Recall(..), PaymentStatus::Settled(_)) => {
             Ok(Outcome::AlreadyApplied)
         }
         (_, PaymentStatus::Settled(EntryPosition { height, index })) => {
             Ok(Outcome::AlreadySettled { height, index })
+        }
+        (_, PaymentStatus::Reserved(EntryPosition { height, index })) => {
+            Ok(Outcome::AlreadyReserved { height, index })
         }
         (_, PaymentStatus::Rejected { reason, .. }) => Err(reason),
         (_, PaymentStatus::Conflict { .. }) => Err(Rejection::ReferenceConflict),
@@ -32,12 +35,12 @@ fn convert_status(claim: &Claim, status: PaymentStatus) -> Result<Outcome, Rejec
 }
 
 impl State {
-    /// Executes a referenced transfer, a return, a list declaration or an import.
+    /// Executes a referenced transfer, a return, a recall, a list declaration or an import.
     pub fn apply_recorded_operation(
         &mut self,
         key_row: u32,
         access: Access,
-        operation: &Operation,
+        request @ CompactRequest { operation, .. }: &CompactRequest,
         prefetched: Option<ClaimDigests>,
         position: EntryPosition,
     ) -> Result<Outcome, Rejection> {
@@ -74,11 +77,18 @@ impl State {
         if let Some((held, status)) = held.zip(status) {
             // A payment that has or may have settled is never rejected, whatever the key may do now.
             match status {
-                PaymentStatus::Settled(_) | PaymentStatus::NotComparable => {}
+                PaymentStatus::Settled(_)
+                | PaymentStatus::Reserved(_)
+                | PaymentStatus::NotComparable => {}
                 PaymentStatus::Rejected { .. } if can_read => {}
                 _ => permission?,
             }
             if held.last_times[id.lifetime as usize] < Some(last_time) {
+                // A copy of a reservation's record could outlive the record of its resolution.
+                require_condition(
+                    held.record.verdict != Verdict::Reserved,
+                    Rejection::RecordNotRenewed,
+                )?;
                 (permission.and_then(|()| self.require_capacity(id, key_row)))
                     .or(Err(Rejection::RecordNotRenewed))?;
                 let last_time = self.compute_renewed_time(id, claim.get_date(), last_time);
@@ -93,9 +103,10 @@ impl State {
         permission?;
         self.require_capacity(id, key_row)?;
         let (verdict, result) = match claim {
-            Claim::Payment(payment) => {
+            Claim::Payment(payment) | Claim::Recall(_, payment) => {
                 match self.apply_payment(key_row, access, operation, payment.transfer) {
-                    Ok(()) => (Verdict::Settled, Ok(Outcome::Settled)),
+                    Ok(outcome @ Outcome::Reserved { .. }) => (Verdict::Reserved, Ok(outcome)),
+                    Ok(outcome) => (Verdict::Settled, Ok(outcome)),
                     Err(reason)
                         if payment.transfer.terms.is_rejection_final && reason.is_recordable() =>
                     {
@@ -115,29 +126,41 @@ impl State {
             Claim::List(_) | Claim::Reference(_) => (Verdict::Settled, Ok(Outcome::Applied)),
         };
         let ClaimDigests { key, rule, content, .. } = digests;
-        self.insert_record(
-            id,
-            key_row,
-            ReferenceRecord { key, rule, content, verdict, position, last_time },
-        );
+        let record = ReferenceRecord { key, rule, content, verdict, position, last_time };
+        let record = self.insert_record(id, key_row, record);
+        if let Ok(Outcome::Reserved { deadline }) = result {
+            self.open_reservation(request, key_row, record, deadline);
+        }
         result
     }
 
+    /// Executes a referenced transfer, a return or a recall whose reference has no record.
     fn apply_payment(
         &mut self,
         key_row: u32,
         access: Access,
         operation: &Operation,
-        transfer: &ReferencedTransfer,
-    ) -> Result<(), Rejection> {
+        transfer @ &ReferencedTransfer { from, to, amount, .. }: &ReferencedTransfer,
+    ) -> Result<Outcome, Rejection> {
         let is_timely =
             transfer.terms.deadline.is_none_or(|deadline| self.totals.ledger_time <= deadline);
         require_condition(is_timely, Rejection::DeadlinePassed)?;
         let max_amount = access.permissions.max_amount;
-        match operation.get_return() {
-            Some(credit_return) => self.apply_return(key_row, credit_return, max_amount),
-            None => self.apply_transfer(transfer.from, transfer.to, transfer.amount, max_amount),
+        match operation {
+            Operation::Return(own) => self.apply_return(key_row, own, max_amount)?,
+            Operation::Recall(_) => {
+                return self.get_account(from).and(self.get_account(to)).and(Ok(Outcome::Applied));
+            }
+            _ => {
+                let [debited, credited] =
+                    self.check_transfer(from, to, amount, max_amount, false)?;
+                if let Some(timeout_us) = self.find_acceptance_timeout(from, to) {
+                    return self.plan_reservation(transfer, timeout_us);
+                }
+                self.move_funds((from.bank, debited), (to.bank, credited), amount);
+            }
         }
+        Ok(Outcome::Settled)
     }
 
     /// An undated return has the date of its credit. The claim's bank exists.
@@ -187,8 +210,13 @@ impl State {
         require_condition(has_capacity, Rejection::ReferenceTableFull)
     }
 
-    /// Appends `record`, for at least one lifetime from now.
-    fn insert_record(&mut self, id: TableId, key_row: u32, mut record: ReferenceRecord) {
+    /// Appends `record`, for at least one lifetime from now. Returns it with that time.
+    pub(crate) fn insert_record(
+        &mut self,
+        id: TableId,
+        key_row: u32,
+        mut record: ReferenceRecord,
+    ) -> ReferenceRecord {
         let (horizon, window_us) =
             (self.get_horizon(id), self.totals.reference_policy.get_table(id).limits.window_us);
         let (table, usages) =
@@ -200,5 +228,6 @@ impl State {
         usage.add_records(1, record.last_time, horizon, window_us);
         table.record_key_usage(usage, horizon);
         usages.set_element(key_row as usize, usage);
+        record
     }
 }

@@ -5,7 +5,7 @@ use wulan_types::Participants;
 
 use wulan_ledger::BlockExecution;
 use wulan_types::Rejection::*;
-use wulan_types::testing::{EncryptionModel, ModelRequest, ReferenceModel};
+use wulan_types::testing::{EncryptionModel, ModelHost, ModelRequest, ReferenceModel, SchemeModel};
 use wulan_types::*;
 
 #[derive(Clone, Default)]
@@ -33,6 +33,9 @@ pub struct Model {
     time: Micros,
     pub references: ReferenceModel,
     encryption: EncryptionModel,
+    pub scheme: SchemeModel,
+    /// The entries that follow that of the executing request.
+    generated: Vec<Entry>,
     next_position: EntryPosition,
     currency: Option<Currency>,
     /// Every settled transfer by position: its entry, its ledger time, and the amount not yet returned.
@@ -47,6 +50,54 @@ fn find_rejection(checks: &[(bool, Rejection)]) -> Result<(), Rejection> {
     checks.iter().find(|(is_violated, _)| *is_violated).map_or(Ok(()), |check| Err(check.1))
 }
 
+impl ModelHost for Model {
+    fn get_balance(&self, account: AccountId) -> Option<u64> {
+        self.balances.get(&account).copied()
+    }
+
+    fn sum_balances(&self, bank: Option<BankId>) -> u64 {
+        self.balances
+            .iter()
+            .filter(|own| bank.is_none_or(|bank| own.0.bank == bank))
+            .map(|own| own.1)
+            .sum()
+    }
+
+    fn change_balance(&mut self, account: AccountId, change: i128) {
+        self.balances
+            .insert(account, (i128::from(self.balances[&account]) + change).try_into().unwrap());
+    }
+
+    fn get_position(&self, bank: BankId) -> (i128, Option<u64>) {
+        (self.net_positions[usize::from(bank)], self.caps.get(&bank).copied().flatten())
+    }
+
+    fn change_position(&mut self, bank: BankId, change: i128) {
+        self.net_positions[usize::from(bank)] += change;
+    }
+
+    fn is_frozen(&self, account: AccountId) -> bool {
+        self.frozen.contains(&account)
+    }
+
+    fn is_suspended(&self, _: BankId) -> bool {
+        false
+    }
+
+    fn is_enrolled(&self, key: &PublicKey) -> bool {
+        self.owners.contains_key(key) && !self.revoked.contains(key)
+    }
+
+    fn get_day(&self) -> Day {
+        self.day_ends.iter().filter(|&&height| height < self.next_position.height).count() as Day
+            + 1
+    }
+
+    fn get_references(&mut self) -> &mut ReferenceModel {
+        &mut self.references
+    }
+}
+
 impl Model {
     pub fn new(genesis: &Genesis) -> Self {
         let mut model = Self { parameters: genesis.parameters.clone(), ..Self::default() };
@@ -54,6 +105,7 @@ impl Model {
         model.references = ReferenceModel::new(genesis);
         model.encryption = EncryptionModel::new(genesis);
         model.participants = Participants::from_genesis(genesis).into();
+        model.scheme = SchemeModel::new(genesis);
         for (bank, member) in (0..).zip(&genesis.members) {
             model.net_positions.push(0);
             model.admins.insert(member.admin_key, BankId(bank));
@@ -71,6 +123,25 @@ impl Model {
         model
     }
 
+    fn update_scheme<T>(&mut self, update: impl FnOnce(&mut SchemeModel, &mut Self) -> T) -> T {
+        let mut scheme = std::mem::take(&mut self.scheme);
+        let result = update(&mut scheme, self);
+        self.scheme = scheme;
+        result
+    }
+
+    /// Appends `entry` at `next_position`.
+    fn append_entry(&mut self, entries: &mut Vec<Entry>, entry: Entry) {
+        if let (Outcome::Settled, Some((.., amount))) =
+            (entry.outcome, entry.operation.get_transfer())
+        {
+            self.credits.insert(self.next_position, (entry.clone(), self.time, amount));
+        }
+        self.scheme.record_entry(self.next_position, &entry);
+        self.next_position.index += 1;
+        entries.push(entry);
+    }
+
     pub fn is_covered(&self, id: &RequestId) -> bool {
         id.created_at + self.parameters.validity_after_us + self.parameters.duplicate_grace_us
             >= self.time
@@ -85,22 +156,31 @@ impl Model {
         self.time = time;
         self.references.start_block(time);
         let (mut entries, mut refusals) = (Vec::new(), Vec::new());
+        self.next_position = EntryPosition { height, index: 0 };
+        for timeout in self.update_scheme(|scheme, host| scheme.start_block(host, height, time)) {
+            self.append_entry(&mut entries, timeout);
+        }
         for request in requests {
-            self.next_position = EntryPosition { height, index: entries.len() as u32 };
             match self.execute_request(height, request) {
-                Ok(outcome) => entries.extend(outcome.map(|outcome| Entry {
-                    id: request.id,
-                    request_digest: request.digest,
-                    operation: request.operation.clone(),
-                    outcome,
-                })),
+                Ok(outcome) => {
+                    let own_entry = outcome.map(|outcome| Entry::new(request, outcome));
+                    for entry in own_entry.into_iter().chain(std::mem::take(&mut self.generated)) {
+                        self.append_entry(&mut entries, entry);
+                    }
+                }
                 Err(refusal) => refusals.push((request.digest, refusal)),
             }
+        }
+        let day = self.get_day();
+        if let Some(close) = self.scheme.close_due_day(&self.references, day) {
+            entries.push(close);
+            self.day_ends.push(height);
         }
         let (net_positions, protocol_rules) = (self.net_positions.clone(), self.rules.clone());
         if self.day_ends.contains(&height) {
             self.net_positions.fill(0);
         }
+        entries.extend(self.update_scheme(|scheme, host| scheme.list_alerts(host)));
         let approved_rules_version = self.approved_rules_version;
         BlockExecution {
             entries,
@@ -128,6 +208,8 @@ impl Model {
             Ok(None)
         } else if self.revoked.contains(&id.terminal) {
             Err(Refusal::UnknownTerminal)
+        } else if matches!(request.operation, Operation::Resolution(_) | Operation::Event(_)) {
+            Err(Refusal::Malformed)
         } else if executed_digest.is_some() {
             Ok(Some(Outcome::Rejected(Conflict)))
         } else if self.time + self.parameters.validity_before_us < id.created_at {
@@ -150,12 +232,6 @@ impl Model {
             let outcome = self
                 .apply_request(bank, request)
                 .unwrap_or_else(|reason| repeat_outcome.unwrap_or(Outcome::Rejected(reason)));
-            if let (Outcome::Settled, Some((.., amount))) =
-                (outcome, request.operation.get_transfer())
-            {
-                self.credits
-                    .insert(self.next_position, (Entry::new(request, outcome), self.time, amount));
-            }
             let is_written = outcome == Outcome::Applied
                 || (is_bank_action && outcome == Outcome::AlreadyApplied);
             self.setting_writes.extend(write.filter(|_| is_written));
@@ -189,6 +265,9 @@ impl Model {
                 BankAction::RevokeTerminal { terminal } => {
                     self.owners.get(&terminal) == Some(&bank) && self.revoked.contains(&terminal)
                 }
+                BankAction::SetAcceptance(_) | BankAction::SetAlertRules(_) => {
+                    self.scheme.is_in_effect(bank, action)
+                }
                 BankAction::BarAdminPayments => self.is_barred(bank),
                 BankAction::PublishKeys { .. } => self.encryption.is_in_effect(bank, action),
                 BankAction::BarWithApprover { approver } => {
@@ -213,9 +292,11 @@ impl Model {
         let permissions = self.get_permissions(&request.id.terminal);
         let numbers = permissions.first_account..=permissions.last_account;
         self.max_amount = permissions.max_amount;
-        if StatusSubject::from_operation(&request.operation).is_some() {
-            return Ok(self
-                .apply_recorded_operation(Access { bank, is_admin: false, permissions }, request));
+        let access = Access { bank, is_admin: false, permissions };
+        if StatusSubject::from_operation(&request.operation).is_some()
+            || request.operation.get_recall().is_some()
+        {
+            return Ok(self.apply_recorded_operation(access, request));
         }
         if let Some((from, ..)) = request.operation.get_transfer() {
             find_rejection(&[(
@@ -224,8 +305,16 @@ impl Model {
             )])?;
         }
         match &request.operation {
-            &Operation::Transfer { from, to, amount } => {
-                self.apply_transfer(bank, from, to, amount)
+            Operation::Transfer { .. } => self.apply_transfer(bank, &request.operation),
+            Operation::AnswerReservations(_)
+            | Operation::Funding(_)
+            | Operation::ReadLiquidity { .. } => {
+                let position = self.next_position;
+                let outcome;
+                (outcome, self.generated) = self.update_scheme(|scheme, host| {
+                    scheme.execute_request(host, access, request, position)
+                });
+                Ok(outcome)
             }
             Operation::Balance { account }
                 if account.bank == bank && numbers.contains(&account.number) =>
@@ -251,12 +340,18 @@ impl Model {
     fn apply_transfer(
         &mut self,
         bank: BankId,
-        from: AccountId,
-        to: AccountId,
-        amount: u64,
+        operation: &Operation,
     ) -> Result<Outcome, Rejection> {
+        let (from, to, amount) = operation.get_endpoints().unwrap();
+        if operation.get_recall().is_some() {
+            let exists = self.balances.contains_key(&from) && self.balances.contains_key(&to);
+            return exists.then_some(Outcome::Applied).ok_or(UnknownAccount);
+        }
+        let available =
+            self.balances.get(&from).map(|own| own - self.scheme.get_account_hold(from));
         let cap = self.caps.get(&bank).copied().flatten().filter(|_| from.bank != to.bank);
-        let debit = i128::from(amount) - self.net_positions[usize::from(bank)];
+        let debit = i128::from(amount) + i128::from(self.scheme.get_bank_hold(bank).0)
+            - self.net_positions[usize::from(bank)];
         find_rejection(&[
             (from.bank != bank, NotAuthorized),
             (amount == 0, InvalidAmount),
@@ -264,11 +359,14 @@ impl Model {
             (from == to, SameAccount),
             (!self.balances.contains_key(&from), UnknownAccount),
             (self.frozen.contains(&from), AccountFrozen),
-            (self.balances.get(&from) < Some(&amount), InsufficientFunds),
+            (available < Some(amount), InsufficientFunds),
             (cap.is_some_and(|cap| debit > cap.into()), DebitCapExceeded),
             (!self.balances.contains_key(&to), UnknownAccount),
             (self.frozen.contains(&to), AccountFrozen),
         ])?;
+        if let Some(outcome) = self.scheme.plan_reservation(&self.references, operation) {
+            return Ok(outcome);
+        }
         self.balances.insert(from, self.balances[&from] - amount);
         self.balances.insert(to, self.balances[&to] + amount);
         self.net_positions[usize::from(from.bank)] -= i128::from(amount);
@@ -287,13 +385,12 @@ impl Model {
         {
             return outcome;
         }
-        let (from, to, amount) = operation.get_transfer().unwrap();
         let outcome = credit_check
-            .and_then(|()| self.apply_transfer(access.bank, from, to, amount))
+            .and_then(|()| self.apply_transfer(access.bank, operation))
             .unwrap_or_else(Outcome::Rejected);
         self.references.record_outcome(&request, outcome);
         if let (Outcome::Settled, Some(own)) = (outcome, operation.get_return()) {
-            self.credits.get_mut(&own.get_original_position()).unwrap().2 -= amount;
+            self.credits.get_mut(&own.get_original_position()).unwrap().2 -= own.transfer.amount;
         }
         outcome
     }
@@ -347,6 +444,10 @@ impl Model {
         find_rejection(&[(self.is_superseded, Superseded)])?;
         match *action {
             BankAction::SetAddresses(_) => unreachable!("only members.rs creates {action:?}"),
+            BankAction::SetAcceptance(_) | BankAction::SetAlertRules(_) => {
+                self.scheme.find_bank_defect(self, bank, action).map_or(Ok(()), Err)?;
+                self.scheme.apply_bank_action(bank, action);
+            }
             BankAction::OpenAccount { account } => {
                 let exists = self.balances.contains_key(&account);
                 find_rejection(&[(account.bank != bank, NotAuthorized), (exists, AlreadyExists)])?;
@@ -452,7 +553,14 @@ impl Model {
             (self.time > request.proposal.expires_at, ProposalExpired),
             (self.is_superseded, Superseded),
         ])?;
+        let scheme_defect = self.scheme.find_consortium_defect(self, &request.proposal.action);
         match request.proposal.action.clone() {
+            ConsortiumAction::UpdateAgents(_)
+            | ConsortiumAction::SetSettlementAgent(_)
+            | ConsortiumAction::SetCalendar(_) => {
+                scheme_defect.map_or(Ok(()), Err)?;
+                self.scheme.apply_consortium_action(&self.references, &request.proposal.action);
+            }
             action @ (ConsortiumAction::ReplaceKeys(_)
             | ConsortiumAction::SetSuspended { .. }
             | ConsortiumAction::AddBank { .. }
@@ -471,13 +579,18 @@ impl Model {
             ConsortiumAction::Withdraw { account, amount } => {
                 find_rejection(&[(amount == 0, InvalidAmount)])?;
                 let balance = self.balances.get_mut(&account).ok_or(UnknownAccount)?;
-                *balance = balance.checked_sub(amount).ok_or(InsufficientFunds)?;
+                find_rejection(&[(
+                    *balance - self.scheme.get_account_hold(account) < amount,
+                    InsufficientFunds,
+                )])?;
+                *balance -= amount;
             }
             ConsortiumAction::CloseDay { day, not_before } => {
                 let height = self.next_position.height;
                 find_rejection(&[
                     (day as usize != self.day_ends.len() + 1, WrongDay),
                     (self.day_ends.contains(&height), WrongDay),
+                    (scheme_defect.is_some(), DayHasCalendar),
                     (self.time < not_before, CloseTooEarly),
                 ])?;
                 self.day_ends.push(height);

@@ -26,6 +26,10 @@ struct Generator<'a> {
     earlier_requests: Vec<Request>,
     /// The returnable entries of committed blocks.
     credits: Vec<Receipt>,
+    /// The latest ones of any block, also of one that was undone, each with its payee's bank.
+    reservations: Vec<(EntryPosition, BankId)>,
+    /// Whether it also samples the operations of two-phase payments, recalls and liquidity.
+    has_scheme: bool,
 }
 
 impl Generator<'_> {
@@ -246,7 +250,151 @@ impl Generator<'_> {
         Some(self.fixture.sign_request(key, created_at, Operation::Return(credit_return.into())))
     }
 
+    fn sample_alert_rule(&mut self, bank: ReplicaId) -> AlertRule {
+        let (account, amount) = (
+            create_account(self.sample_bank(bank), 0),
+            self.sample_item(&[600_000, 999_999, 1_000_000]),
+        );
+        let percent = self.sample_item(&[0, 1, 50, 50, 100]);
+        self.sample_item(&[
+            AlertRule::Floor { account, amount },
+            AlertRule::Ceiling { account, amount },
+            AlertRule::CapUsage { percent },
+        ])
+    }
+
+    fn sample_scheme_action(&mut self, account: AccountId) -> ConsortiumAction {
+        let agent = SettlementAgent {
+            key: self.fixture.get_key(self.sample_item(&[TERMINAL, TERMINAL, ("terminal", 0, 9)])),
+            daily_limit: self.sample_item(&[1_000, 500_000, u64::MAX]),
+        };
+        let calendar = BusinessCalendar {
+            close_second: self.sample_item(&[0, 30, 90, 86_360, 86_400]),
+            weekdays: std::array::from_fn(|_| self.random.random_bool(0.8)),
+            holidays: vec![self.sample_day().add_days(1)],
+        };
+        let update = AgentUpdate {
+            agent: self.sample_item(&["AAAADEFF", "USABA:1"]).parse().unwrap(),
+            account: self.random.random_bool(0.7).then_some(account),
+        };
+        let (cap, is_present) =
+            (self.sample_item(&[None, Some(1_000), Some(500_000)]), self.random.random_bool(0.8));
+        let limits =
+            ReferenceLimits { window_us: self.sample_item(&[2, 8, 30]) * SECOND, capacity: 100 };
+        self.sample_item(&[
+            ConsortiumAction::SetSettlementAgent(is_present.then_some(agent)),
+            ConsortiumAction::SetCalendar(is_present.then_some(calendar)),
+            ConsortiumAction::UpdateAgents(vec![update]),
+            ConsortiumAction::SetDebitCap { bank: account.bank, cap },
+            ConsortiumAction::SetInstantReferenceLimits { bank: account.bank, limits },
+        ])
+    }
+
+    /// Samples a request that is timely and mostly has a suitable key, so that payments get far.
+    fn sample_scheme_request(&mut self, time: Micros) -> Request {
+        let mut bank = self.random.random_range(0..BANK_COUNT);
+        let (account, mut role) = (self.sample_account(bank), "terminal");
+        let (from, to) = (
+            create_account(bank, 0),
+            create_account(self.sample_bank((bank + 1) % BANK_COUNT), self.sample_item(&[0, 1])),
+        );
+        let (amount, reference) = (
+            self.sample_item(&[1, 1, 1, 1, 999, 400_000]),
+            self.sample_item(&["A", "B", "E", "F", "G", "H"]).parse().unwrap(),
+        );
+        let operation = match self.random.random_range(0..24) {
+            0 | 1 => {
+                let rule = AcceptanceRule {
+                    first_account: self.sample_item(&[0, 0, 0, 1]),
+                    last_account: self.sample_item(&[0, 7, 7, 7]),
+                    timeout_us: self.sample_item(&[0, 1, 5, 20, 300]) * SECOND,
+                };
+                role = "admin";
+                Operation::Bank(
+                    BankAction::SetAcceptance(self.random.random_bool(0.9).then_some(rule)).into(),
+                )
+            }
+            2 => {
+                let rules =
+                    (0..self.random.random_range(0..4)).map(|_| self.sample_alert_rule(bank));
+                role = "admin";
+                Operation::Bank(BankAction::SetAlertRules(rules.collect()).into())
+            }
+            3 | 4 => {
+                let action = self.sample_scheme_action(account);
+                let proposal = ConsortiumProposal {
+                    created_at: Some(time),
+                    action,
+                    nonce: self.random.random(),
+                    expires_at: Micros::MAX,
+                };
+                role = "admin";
+                self.fixture.approve_proposal(proposal, &[0, 1, 2].map(|bank| ("admin", bank, 0)))
+            }
+            5 | 6 => {
+                let direction =
+                    self.sample_item(&[FundingDirection::Fund, FundingDirection::Defund]);
+                let reference = self.random.random_range(0..12).to_string().parse().unwrap();
+                bank = self.sample_bank(0);
+                Operation::Funding(
+                    FundingOrder {
+                        direction,
+                        account: self.sample_item(&[from, from, account]),
+                        amount,
+                        reference,
+                    }
+                    .into(),
+                )
+            }
+            7 => Operation::ReadLiquidity {
+                scope: self.sample_item(&[
+                    PageScope::Account(account),
+                    PageScope::Account(from),
+                    PageScope::Bank(account.bank),
+                ]),
+            },
+            8 | 9 => {
+                let kind = self.sample_item(&[RecallKind::Request, RecallKind::Answer]);
+                Operation::create_recall(kind, from, to, amount, reference, &[])
+                    .with_terms(self.sample_terms(time))
+            }
+            10 => {
+                let transfer = ReferencedTransfer::new(from, to, amount, reference, &[]).into();
+                Operation::Resolution(
+                    ResolvedReservation { reservation: Default::default(), reason: None, transfer }
+                        .into(),
+                )
+            }
+            11..16 if !self.reservations.is_empty() => {
+                let recent = self.reservations.rchunks(6).next().unwrap().to_vec();
+                let chosen = [(); 3].map(|()| self.sample_item(&recent));
+                bank = self.sample_bank(chosen[0].1.0);
+                let answers = chosen.map(|(reservation, _)| ReservationAnswer {
+                    reservation,
+                    decline_reason: self.random.random_bool(0.3).then(|| "AC04".parse().unwrap()),
+                });
+                Operation::AnswerReservations(answers[..self.sample_item(&[0, 1, 1, 3, 3])].into())
+            }
+            16 => {
+                let is_frozen = self.random.random_bool(0.3);
+                role = "admin";
+                Operation::Bank(BankAction::SetFrozen { account: from, is_frozen }.into())
+            }
+            _ => Operation::create_transfer(from, to, amount, Some(reference), &[])
+                .with_terms(self.sample_terms(time)),
+        };
+        let key =
+            if self.random.random_bool(0.9) { (role, bank, 0) } else { self.sample_key(bank) };
+        let request =
+            self.fixture.sign_request(key, time + self.random.random_range(0..99_999), operation);
+        self.earlier_requests.push(request.clone());
+        request
+    }
+
     fn sample_request(&mut self, time: Micros) -> Request {
+        if self.has_scheme && self.random.random_bool(0.6) {
+            return self.sample_scheme_request(time);
+        }
         if self.random.random_bool(0.2)
             && let Some(request) = self.earlier_requests.choose(&mut self.random)
         {
@@ -282,6 +430,9 @@ fn assert_status_matches_outcome(ledger: &Ledger, model: &Model, request: &Reque
         RecordStatus::Known(PaymentStatus::Unused) => None,
         RecordStatus::Known(PaymentStatus::Settled(EntryPosition { height, index })) => {
             Some(Outcome::AlreadySettled { height, index })
+        }
+        RecordStatus::Known(PaymentStatus::Reserved(EntryPosition { height, index })) => {
+            Some(Outcome::AlreadyReserved { height, index })
         }
         _ => Some(Outcome::Rejected(match status {
             RecordStatus::Known(PaymentStatus::Rejected { reason, .. }) => reason,
@@ -340,6 +491,7 @@ fn assert_same_committed_state(ledger: &Ledger, model: &Model) {
     let view = ledger.view_committed();
     let day_ends: Vec<_> = (1..).map_while(|day| view.find_day_end(day)).collect();
     assert_eq!(day_ends, model.day_ends);
+    assert_eq!(view.get_agent_directory().entries, model.scheme.agents);
     for bank in 0..BANK_COUNT {
         let assert_rows = |table, expected: Vec<TableRow>| {
             let rows = view.list_rows(table, BankId(bank), 0).rows;
@@ -373,21 +525,31 @@ fn assert_same_committed_state(ledger: &Ledger, model: &Model) {
     }
 }
 
-fn run_history(seed: u64, synthetic_reference_count: u32) {
-    let mut genesis =
-        Genesis::clone(&Fixture::with_reference_limits(30 * SECOND, 5).cluster.genesis);
+/// Returns the committed entries.
+fn run_history(seed: u64, synthetic_reference_count: u32, has_scheme: bool) -> Vec<Entry> {
+    let spare_capacity = if has_scheme { seed as u32 % 4 * 20 } else { 0 };
+    let mut genesis = Genesis::clone(
+        &Fixture::with_reference_limits(30 * SECOND, 5 + spare_capacity).cluster.genesis,
+    );
     genesis.parameters.rules_version = Some(LATEST_RULES_VERSION);
     genesis.parameters.synthetic_reference_count = synthetic_reference_count;
     genesis.parameters.instant_references =
-        Some(ReferenceLimits { window_us: 8 * SECOND, capacity: 3 });
+        Some(ReferenceLimits { window_us: 8 * SECOND, capacity: 3 + spare_capacity });
     let fixture = Fixture::from_cluster(TestCluster::from_genesis(
         genesis,
         std::sync::Arc::new(testing::HashScheme),
     ));
     let genesis = &fixture.cluster.genesis;
     let random = ChaCha8Rng::seed_from_u64(seed);
-    let mut generator =
-        Generator { random, fixture: &fixture, earlier_requests: Vec::new(), credits: Vec::new() };
+    let mut generator = Generator {
+        random,
+        fixture: &fixture,
+        earlier_requests: Vec::new(),
+        credits: Vec::new(),
+        reservations: Vec::new(),
+        has_scheme,
+    };
+    let mut committed_entries = Vec::new();
     let mut ledger = Ledger::from_genesis(genesis);
     // This one sees only committed blocks, and is never restored.
     let mut plain_ledger = Ledger::from_genesis(genesis);
@@ -412,6 +574,15 @@ fn run_history(seed: u64, synthetic_reference_count: u32) {
                 let expected = model.execute_block(height, time, &requests);
                 assert_eq!(ledger.execute_block(height, time, requests.iter()).unwrap(), expected);
                 assert_eq!(expected.net_positions.iter().sum::<i128>(), 0);
+                for (index, entry) in (0..).zip(&expected.entries) {
+                    let payee = entry
+                        .operation
+                        .get_transfer()
+                        .filter(|_| matches!(entry.outcome, Outcome::Reserved { .. }));
+                    generator
+                        .reservations
+                        .extend(payee.map(|(_, to, _)| (EntryPosition { height, index }, to.bank)));
+                }
                 uncommitted.push_back(ModelBlock {
                     height,
                     time,
@@ -431,6 +602,7 @@ fn run_history(seed: u64, synthetic_reference_count: u32) {
                         fixture.create_receipts(block.height, block.time, &block.entries);
                     receipts.retain(|receipt| fixture.create_return(receipt, None, "R").is_ok());
                     generator.credits.extend(receipts);
+                    committed_entries.extend_from_slice(&block.entries);
                     committed = block;
                 }
             }
@@ -448,6 +620,7 @@ fn run_history(seed: u64, synthetic_reference_count: u32) {
     }
     let model = &uncommitted.back().unwrap_or(&committed).model;
     assert_same_reads(&ledger, model, &generator.earlier_requests);
+    committed_entries
 }
 
 proptest! {
@@ -456,11 +629,63 @@ proptest! {
     #[test]
     fn ledger_matches_the_model(seed: u64) {
 
-        run_history(seed, 0);
+        run_history(seed, 0, false);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 60, max_shrink_iters: 0, ..ProptestConfig::default() })]
+
+    #[test]
+    fn ledger_matches_the_model_with_reservations_and_liquidity(seed: u64) {
+        run_history(seed, 0, true);
     }
 }
 
 #[test]
 fn ledger_matches_the_model_with_synthetic_references() {
-    (0..16).for_each(|seed| run_history(seed, u32::from(BANK_COUNT)));
+    (0..16).for_each(|seed| _ = run_history(seed, u32::from(BANK_COUNT), false));
+}
+
+#[test]
+fn random_histories_reach_every_result_of_the_scheme() {
+    use Rejection::*;
+    let entries = Vec::from_iter((0..16).flat_map(|seed| run_history(seed, 0, true)));
+    for reason in [
+        AcceptanceRequired,
+        Declined,
+        TimedOut,
+        Cancelled,
+        AlreadyResolved,
+        AgentLimitExceeded,
+        DayHasCalendar,
+    ] {
+        assert!(
+            entries.iter().any(|entry| entry.outcome == Outcome::Rejected(reason)),
+            "{reason:?}"
+        );
+    }
+    for kind in [RowKind::Reservation, RowKind::Release, RowKind::Recall, RowKind::Alert] {
+        assert!(entries.iter().any(|entry| entry.classify_row() == Some(kind)), "{kind:?}");
+    }
+    let is_accepted = |entry: &Entry| entry.is_generated() && entry.outcome == Outcome::Settled;
+    let conditions: [&dyn Fn(&Entry) -> bool; 6] = [
+        &is_accepted,
+        &|entry| {
+            entry.outcome == Outcome::Settled
+                && entry.operation.get_return().is_some_and(|own| is_accepted(&own.original.entry))
+        },
+        &|entry| matches!(entry.outcome, Outcome::AlreadyReserved { .. }),
+        &|entry| {
+            matches!(
+                (&entry.operation, entry.outcome),
+                (Operation::Funding(_), Outcome::AlreadyApplied)
+            )
+        },
+        &|entry| entry.get_closed_date().is_some(),
+        &|entry| entry.get_liquidity_report().is_some_and(|report| report.reserved > 0),
+    ];
+    for (index, condition) in conditions.into_iter().enumerate() {
+        assert!(entries.iter().any(condition), "condition {index}");
+    }
 }

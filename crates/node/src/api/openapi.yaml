@@ -96,6 +96,8 @@ paths:
         empty page arrives after a second without a row. The response ends after `last_height`, after
         `timeout_ms`, when the query is 55 s old, under overload, or with a line that is no
         `feed_page`. Then sign a query from the last `next`.
+
+        Some rows move no money. Book only those whose outcome is `settled`, and the fundings, issues and withdrawals.
       parameters: [{$ref: "#/components/parameters/Timeout"}]
       requestBody: {$ref: "#/components/requestBodies/Query"}
       responses:
@@ -164,6 +166,7 @@ components:
     RequestResult:
       oneOf:
         - $ref: "#/components/schemas/Settled"
+        - $ref: "#/components/schemas/Reserved"
         - $ref: "#/components/schemas/Rejected"
         - $ref: "#/components/schemas/Refused"
         - $ref: "#/components/schemas/Unknown"
@@ -175,6 +178,9 @@ components:
       oneOf:
         - $ref: "#/components/schemas/Settled"
         - $ref: "#/components/schemas/Rejected"
+        - $ref: "#/components/schemas/Reserved"
+        - $ref: "#/components/schemas/Resolutions"
+        - $ref: "#/components/schemas/AgentDirectory"
         - $ref: "#/components/schemas/Absent"
         - $ref: "#/components/schemas/Page"
         - $ref: "#/components/schemas/Receipts"
@@ -208,6 +214,28 @@ components:
             Present if the request repeats a reference and moved nothing. `receipt` proves that the
             payment settled at this position, and a `receipts` query returns that entry's receipt.
         is_repeat: {const: true, description: Present if an earlier request carried out the operation.}
+    Reserved:
+      description: Not final. The payee's bank has yet to answer. A `resolutions` query for `reservation` gets the result.
+      type: object
+      required: [status, reservation, receipt]
+      properties:
+        status: {const: reserved}
+        reservation: {$ref: "#/components/schemas/Position"}
+        receipt: {$ref: "#/components/schemas/Receipt"}
+    Resolutions:
+      description: The final results of any number of the reservations asked for. Ask again for the others.
+      type: object
+      required: [status, results]
+      properties:
+        status: {const: resolutions}
+        results: {type: array, items: {oneOf: [{$ref: "#/components/schemas/Settled"}, {$ref: "#/components/schemas/Rejected"}]}}
+    AgentDirectory:
+      description: This replica's unverified accounts of BICs and clearing member ids. Rely on them only if f + 1 replicas agree.
+      type: object
+      required: [status, entries]
+      properties:
+        status: {const: agent_directory}
+        entries: {type: object, additionalProperties: {$ref: "#/components/schemas/Account"}}
     Rejected:
       description: Final. The operation has had no effect, and this request never will.
       type: object
@@ -289,6 +317,7 @@ components:
           maxProperties: 1
           properties:
             settled: {$ref: "#/components/schemas/Position"}
+            reserved: {$ref: "#/components/schemas/Position"}
             rejected:
               type: object
               required: [reason, position]
@@ -553,7 +582,8 @@ components:
              close_too_early, bank_suspended, superseded, too_many_key_changes, invalid_original,
              return_window_ended, return_exceeds_original, deadline_passed, payment_expired,
              payment_postdated, content_not_comparable, record_not_renewed, missing_encryption_keys,
-             rules_unsupported]
+             rules_unsupported, acceptance_required, declined, timed_out, cancelled, already_resolved,
+             agent_limit_exceeded, day_has_calendar]
     Operation:
       type: object
       minProperties: 1
@@ -587,6 +617,19 @@ components:
             original: {$ref: "#/components/schemas/Receipt/properties/proof"}
             header: {$ref: "#/components/schemas/Header"}
             signatures: {type: array, items: {type: object, required: [key, signature]}}
+        recall: {type: object, required: [kind, details], description: "It moves nothing."}
+        answer_reservations: {type: array, items: {type: object, required: [reservation, decline_reason]}}
+        resolution:
+          description: Ends a reservation. The entry has the id and the digest of the payer's request.
+          type: object
+          required: [reservation, reason, transfer]
+          properties:
+            reservation: {$ref: "#/components/schemas/Position"}
+            reason: {type: [string, "null"], pattern: "^[A-Z0-9]{4}$"}
+            transfer: {$ref: "#/components/schemas/Operation/properties/referenced_transfer"}
+        funding: {type: object, required: [direction, account, amount, reference]}
+        read_liquidity: {type: object, required: [scope]}
+        event: {type: object, description: "An `Event` of the wire format, keyed by its name."}
         balance: {type: object, required: [account], properties: {account: {$ref: "#/components/schemas/Account"}}}
         bank: {type: object, description: "A `BankAction` of the wire format, keyed by its name."}
         consortium: {type: object, description: "A `proposal` and its `approvals`, as in the wire format."}
@@ -595,6 +638,8 @@ components:
         - enum: [settled, applied, already_applied]
         - {type: object, required: [balance], properties: {balance: {$ref: "#/components/schemas/Amount"}}}
         - {type: object, required: [rejected], properties: {rejected: {$ref: "#/components/schemas/Rejection"}}}
+        - {type: object, required: [reserved], properties: {reserved: {type: object, required: [deadline]}}}
+        - {type: object, required: [already_reserved], properties: {already_reserved: {$ref: "#/components/schemas/Position"}}}
         - {type: object, required: [already_settled], properties: {already_settled: {$ref: "#/components/schemas/Position"}}}
     Entry:
       type: object

@@ -19,6 +19,11 @@ pub(super) enum ApiResult {
         #[serde(skip_serializing_if = "std::ops::Not::not")]
         is_repeat: bool,
     },
+    /// Not final. A `resolutions` query for `reservation` gets the result.
+    Reserved {
+        reservation: EntryPosition,
+        receipt: Box<Receipt>,
+    },
     Rejected {
         code: Rejection,
         message: String,
@@ -49,6 +54,11 @@ pub(super) enum ApiResult {
     ReferenceRules(wulan_types::ReferenceRules),
     KeyDirectory(std::sync::Arc<wulan_types::KeyDirectory>),
     Participants(std::sync::Arc<wulan_types::Participants>),
+    AgentDirectory(std::sync::Arc<wulan_types::AgentDirectory>),
+    /// Each is `Settled` or `Rejected`.
+    Resolutions {
+        results: Vec<Self>,
+    },
     Receipts {
         receipts: Vec<Receipt>,
     },
@@ -107,6 +117,12 @@ impl ApiResult {
         let is_repeat = entry.is_repeat();
         match entry.outcome {
             Outcome::Rejected(code) => Self::Rejected { code, message: code.to_string(), receipt },
+            Outcome::Reserved { .. } => {
+                Self::Reserved { reservation: receipt.get_position(), receipt }
+            }
+            Outcome::AlreadyReserved { height, index } => {
+                Self::Reserved { reservation: EntryPosition { height, index }, receipt }
+            }
             Outcome::Settled
             | Outcome::AlreadySettled { .. }
             | Outcome::Balance(_)
@@ -126,6 +142,14 @@ impl ApiResult {
             }
             QueryAnswer::KeyDirectory(directory) => Self::KeyDirectory(directory),
             QueryAnswer::Participants(participants) => Self::Participants(participants),
+            QueryAnswer::AgentDirectory(directory) => Self::AgentDirectory(directory),
+            QueryAnswer::Resolutions(blocks) => {
+                let receipts =
+                    blocks.into_iter().flat_map(wulan_types::BlockResolutions::into_receipts);
+                Self::Resolutions {
+                    results: receipts.map(|own| Self::from_receipt(own.into())).collect(),
+                }
+            }
             QueryAnswer::ReferenceRules(rules) => Self::ReferenceRules(rules),
             QueryAnswer::Receipts(blocks) => Self::Receipts {
                 receipts: blocks.into_iter().flat_map(BlockReceipts::into_receipts).collect(),

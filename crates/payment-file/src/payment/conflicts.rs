@@ -40,6 +40,9 @@ async fn resolve_conflict(
         {
             Some(match first.outcome {
                 Outcome::Rejected(reason) => RowResult::from_rejection(reason),
+                Outcome::Reserved { .. } => {
+                    RowResult::from_status(PaymentStatus::Reserved(position))
+                }
                 _ => RowResult::from_settlement(position, true),
             })
         }

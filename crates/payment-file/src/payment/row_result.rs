@@ -70,7 +70,10 @@ impl RowResult {
     pub fn from_status(status: PaymentStatus) -> Self {
         match status {
             PaymentStatus::Unused => Self::default(),
-            PaymentStatus::NeedsRenewal => Self { status: RowStatus::Unknown, ..Self::default() },
+            // A request renews the record, or waits for the payee's answer.
+            PaymentStatus::NeedsRenewal | PaymentStatus::Reserved(_) => {
+                Self { status: RowStatus::Unknown, ..Self::default() }
+            }
             PaymentStatus::Settled(position) => Self::from_settlement(position, true),
             PaymentStatus::Rejected { reason, .. } => Self::from_rejection(reason),
             PaymentStatus::Conflict { .. } => Self::from_rejection(Rejection::ReferenceConflict),

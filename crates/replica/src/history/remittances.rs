@@ -87,7 +87,7 @@ impl RemittanceScan {
         );
         for recent in &self.blocks {
             let height = recent.block.header.height;
-            let entries = recent.block.entries.iter().filter(|entry| entry.has_party(bank));
+            let entries = recent.block.entries.iter().filter(|entry| entry.has_request_for(bank));
             let own_digests: HashSet<_> = entries.map(|entry| entry.request_digest).collect();
             let mut digests: HashSet<_> = (recent.list_shard_forms())
                 .flat_map(|batch| batch.requests.iter().map(|request| request.digest))

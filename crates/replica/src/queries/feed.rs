@@ -14,6 +14,8 @@ use crate::transfer::MissingPayload;
 
 /// A page ends after this much work, which is about 20 ms. Decoding one entry costs 1.
 const MAX_PAGE_COST: usize = 200_000;
+/// The resolutions of one block may name thousands of earlier ones, which are read only up to this.
+const MAX_RESERVATION_COST: usize = 4 * MAX_PAGE_COST;
 const BLOCK_READ_COST: usize = 150;
 /// Finding a block's remittances may read all its requests.
 const REQUEST_READ_COST: usize = 1;
@@ -123,22 +125,27 @@ impl PageDraft<'_> {
     fn append_block(&mut self, block: &Block) -> bool {
         let (height, payloads) = (block.header.height, &self.read.recent_payloads);
         let mut partial_batches = Vec::new();
-        let rows = self.builder.append_block(block, |search| {
-            if payloads.find_remittances(height, search) {
-                let cached =
-                    (!search.is_complete()).then(|| self.history.read_encoded_requests(height));
+        let rows = self.builder.append_block(block, |request_height, search| {
+            // The reader asks for the receipts of rows without a remittance, and so gets any error.
+            if payloads.find_remittances(request_height, search) {
+                let cached = (!search.is_complete())
+                    .then(|| self.history.read_encoded_requests(request_height));
                 let cached = cached.and_then(Result::ok).unwrap_or_default();
                 cached.iter().for_each(|request| _ = search.add_encoded_request(request));
-            } else {
-                // The reader gets the error when it asks for the receipts of these rows.
+            } else if request_height == height {
                 _ = self.history.find_remittances(block, self.keyring.own_id, search);
+            } else if self.cost < MAX_RESERVATION_COST
+                && let Ok((earlier, _)) = self.history.read_block(request_height)
+            {
+                self.cost += BLOCK_READ_COST + (1 + REQUEST_READ_COST) * earlier.entries.len();
+                _ = self.history.find_remittances(&earlier, self.keyring.own_id, search);
             }
-            partial_batches = std::mem::take(&mut search.partial_batches);
+            partial_batches.extend(search.partial_batches.drain(..).map(|id| (request_height, id)));
         });
         let rows =
             rows.iter().filter(|row| row.remittance.is_none() && !partial_batches.is_empty());
         let mut digests: HashSet<_> = rows.map(|row| row.entry.request_digest).collect();
-        while let Some(id) = partial_batches.pop().filter(|_| !digests.is_empty()) {
+        while let Some((height, id)) = partial_batches.pop().filter(|_| !digests.is_empty()) {
             let batch = (payloads.find_share(height, &id)).or_else(|| {
                 self.history.read_batch(height, &id).ok().filter(|own| !own.is_compact())
             });

@@ -31,11 +31,14 @@ impl Draft {
             }
             // The reader asks for the receipts of the other rows, and so learns why they lack one.
             Self::Feed(mut page) => {
-                let mut fetched = fetched.into_iter().flatten().peekable();
-                if fetched.peek().is_some() {
-                    let rows = page.iterate_rows_mut().filter(|row| row.remittance.is_none());
+                let fetched = Vec::from_iter(fetched.into_iter().flatten());
+                // A reservation and its resolution share an id.
+                for is_generated in [false, true].into_iter().filter(|_| !fetched.is_empty()) {
+                    let rows = (page.iterate_rows_mut()).filter(|row| {
+                        row.remittance.is_none() && row.entry.is_generated() == is_generated
+                    });
                     let mut search = RemittanceSearch::new(rows);
-                    fetched.for_each(|request| search.add_request(&request));
+                    fetched.iter().for_each(|request| search.add_request(request));
                 }
                 Ok(QueryAnswer::FeedPage(page))
             }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use wulan_storage::history::{HistoryReader, ReadError};
 use wulan_types::{
-    Access, BatchId, Block, BlockCertificate, BlockReceipts, CertifiedBlock, Digest, EntryPosition,
+    Access, Block, BlockCertificate, BlockReceipts, CertifiedBlock, Digest, EntryPosition,
     EntryProof, FeedRow, InconsistencyProof, InvalidRemittance, Keyring, MAX_SERVER_MESSAGE_BYTES,
     QueryAnswer, Receipt, Refusal, Remittance, RemittanceSearch, Request,
 };
@@ -63,27 +63,30 @@ impl ReceiptDraft {
                 access.can_read_entry(entry).then(|| FeedRow::new(position.index, entry.clone()))
             };
             let rows: Option<Vec<_>> = group.iter().map(create_row).collect();
-            let rows = rows.ok_or(Refusal::NotAuthorized)?;
+            let mut rows = rows.ok_or(Refusal::NotAuthorized)?;
             entry_count += block.entries.len();
             entry_bytes += block.estimate_entry_bytes();
-            let (missing_digests, partial_batches) =
-                match self.read_remittances(store, keyring, &block, rows, &mut byte_count) {
-                    Ok(missing) => missing,
-                    Err(error) => {
-                        first_error.get_or_insert(error);
-                        continue;
-                    }
-                };
-            if !missing_digests.is_empty() {
-                let batches = partial_batches.iter().flat_map(|id| store.read_batch(height, id));
-                for batch in batches.filter(|batch| !batch.is_full()) {
-                    let is_allowed = byte_count < MAX_PROOF_BYTES;
-                    let missing = MissingPayload::for_requests(height, &batch, |digest| {
-                        is_allowed && missing_digests.contains(digest)
-                    });
-                    byte_count += missing.as_ref().map_or(0, MissingPayload::estimate_bytes);
-                    self.missing_payloads.extend(missing);
+            let mut has_row = rows.iter().any(|row| row.entry.has_empty_remittance());
+            for (request_height, rows) in FeedRow::group_by_request_block(&mut rows, height) {
+                let is_earlier = request_height < height;
+                if is_earlier && has_row && entry_count >= MAX_READ_ENTRIES {
+                    break;
                 }
+                let source = match is_earlier {
+                    true => store.read_block(request_height).map(|(earlier, _)| earlier),
+                    false => Ok(block.clone()),
+                };
+                let result = source.and_then(|source| {
+                    entry_count += usize::from(is_earlier) * source.entries.len();
+                    self.read_remittances(store, keyring, &source, rows, &mut byte_count)
+                });
+                match result {
+                    Ok(()) => has_row = true,
+                    Err(error) => _ = first_error.get_or_insert(error),
+                }
+            }
+            if !has_row {
+                continue;
             }
             let block = CertifiedBlock::new(block, certificate);
             let proofs =
@@ -93,22 +96,21 @@ impl ReceiptDraft {
         first_error.filter(|_| self.blocks.is_empty()).map(super::get_refusal).map_or(Ok(()), Err)
     }
 
-    /// Adds the stored remittances of `rows`. Returns the request digests of the others, and the
-    /// batches that may have them.
+    /// Adds the remittances of `rows` that are stored with `block`, and notes the missing ones.
     fn read_remittances(
         &mut self,
         store: &dyn HistoryReader,
         keyring: &Keyring,
         block: &Block,
-        mut rows: Vec<FeedRow>,
+        mut rows: Vec<&mut FeedRow>,
         byte_count: &mut usize,
-    ) -> Result<(BTreeSet<Digest>, Vec<BatchId>), ReadError> {
-        let mut search = RemittanceSearch::new(&mut rows);
+    ) -> Result<(), ReadError> {
+        let mut search = RemittanceSearch::new(rows.iter_mut().map(|row| &mut **row));
         store.find_remittances(block, keyring.own_id, &mut search)?;
         let mut partial_batches = search.into_partial_batches();
         let (mut missing_digests, mut unverified_digests) = (BTreeSet::new(), Vec::new());
         for FeedRow { entry, remittance, .. } in rows {
-            match remittance {
+            match remittance.take() {
                 _ if *byte_count >= MAX_PROOF_BYTES => break,
                 Some(remittance) if entry.verify_remittance(&keyring.committee, &remittance) => {
                     *byte_count += remittance.0.len();
@@ -126,7 +128,17 @@ impl ReceiptDraft {
             missing_digests.extend(unverified_digests);
             partial_batches.clone_from(&block.batches);
         }
-        Ok((missing_digests, partial_batches))
+        let height = block.header.height;
+        let ids = partial_batches.iter().take_while(|_| !missing_digests.is_empty());
+        for batch in ids.flat_map(|id| store.read_batch(height, id)).filter(|own| !own.is_full()) {
+            let is_allowed = *byte_count < MAX_PROOF_BYTES;
+            let missing = MissingPayload::for_requests(height, &batch, |digest| {
+                is_allowed && missing_digests.contains(digest)
+            });
+            *byte_count += missing.as_ref().map_or(0, MissingPayload::estimate_bytes);
+            self.missing_payloads.extend(missing);
+        }
+        Ok(())
     }
 
     pub(super) fn add_requests(
@@ -148,13 +160,18 @@ impl ReceiptDraft {
 
     /// Returns the receipts that have their remittance, or else the first invalid one, or a refusal.
     /// `is_busy` means that a holder may not have answered.
-    pub(super) fn create_answer(mut self, is_busy: bool) -> Result<QueryAnswer, Refusal> {
+    pub(super) fn create_answer(self, is_busy: bool) -> Result<QueryAnswer, Refusal> {
         let (mut answer, mut byte_count) = (Vec::new(), 0);
         let mut first_invalid = None;
         for (certificate, entry_proofs) in self.blocks {
             let mut proofs = Vec::new();
             for proof in entry_proofs {
-                match self.remittances.remove(&proof.entry.request_digest) {
+                let remittance = match proof.entry.has_empty_remittance() {
+                    true => Some(Ok(Remittance(Vec::new()))),
+                    // A reservation and its resolution share theirs.
+                    false => self.remittances.get(&proof.entry.request_digest).cloned(),
+                };
+                match remittance {
                     Some(Ok(remittance)) if byte_count < MAX_PROOF_BYTES => {
                         let item = (proof, remittance);
                         byte_count += borsh::object_length(&item).unwrap_or(MAX_PROOF_BYTES);

@@ -167,6 +167,7 @@ impl Replica {
     pub(super) fn serve_feeds(&mut self) {
         let service_level = self.get_service_level(self.context.now);
         let inputs = create_service_inputs(&self.executor, &self.certifier, service_level);
+        self.terminal_service.serve_resolutions(&mut self.context, &inputs);
         self.terminal_service.serve_feeds(
             &mut self.context,
             &inputs,

@@ -82,7 +82,8 @@ impl TerminalService {
                 query,
                 latest: latest.clone(),
                 recent_blocks,
-                recent_payloads: payloads.select_heights(*heights.start()..=last_height),
+                // A resolution has the remittance of an earlier block.
+                recent_payloads: payloads.select_heights(0..=last_height),
                 is_current: inputs.service_level == ServiceLevel::Current,
             });
             let kind =

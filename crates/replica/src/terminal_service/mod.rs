@@ -4,6 +4,7 @@ mod feed_queue;
 mod query_plans;
 mod quotas;
 mod read_queue;
+mod resolution_queue;
 #[cfg(test)]
 mod tests;
 
@@ -21,6 +22,7 @@ use wulan_types::{
 use self::feed_queue::FeedQueue;
 use self::quotas::{ConnectionQuotas, QueryTimes, Signer, SignerQuotas};
 use self::read_queue::{ReadQueue, Reader};
+use self::resolution_queue::ResolutionQueue;
 use crate::context::Context;
 use crate::health::MAX_SKEW;
 use crate::idle::is_behind_idle_peer;
@@ -92,6 +94,7 @@ pub(crate) struct TerminalService {
     query_times: QueryTimes,
     reads: ReadQueue,
     feeds: FeedQueue,
+    resolution_queue: ResolutionQueue,
     admission: AdmissionState,
 }
 
@@ -450,7 +453,8 @@ impl TerminalService {
     ) -> Option<Observation> {
         let (mut recipients, mut arrival_times) = (Vec::new(), Vec::new());
         for (index, entry) in (0..).zip(&block.block.entries) {
-            let Some(pending) = self.pending.get(&entry.request_digest) else { continue };
+            let pending = self.pending.get(&entry.request_digest);
+            let Some(pending) = pending.filter(|_| !entry.is_generated()) else { continue };
             arrival_times.extend(pending.arrived_at);
             let waiters = self.take_waiters(&entry.request_digest);
             recipients.extend(waiters.map(|connection| (connection, index)));

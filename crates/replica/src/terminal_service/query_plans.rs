@@ -25,6 +25,7 @@ const QUERY_VALIDITY: Micros = 60 * SECOND;
 fn is_permanent(answer: &QueryAnswer) -> bool {
     match answer {
         QueryAnswer::KeyChanges(changes) => !changes.is_empty(),
+        QueryAnswer::Resolutions(blocks) => !blocks.is_empty(),
         answer => matches!(
             answer,
             QueryAnswer::Receipt(_)
@@ -62,6 +63,10 @@ impl TerminalService {
                     self.feeds.add_feed(context.now, feed);
                     Ok(())
                 }
+                Plan::Resolutions(wait) => {
+                    self.resolution_queue.add_query(connection, digest, query.terminal, wait);
+                    Ok(())
+                }
                 Plan::Read(kind) => {
                     let bank =
                         inputs.ledger.get_owner(&query.terminal).ok_or(Refusal::UnknownTerminal)?;
@@ -97,6 +102,7 @@ impl TerminalService {
             | ReadKind::ClosedDay(_)
             | ReadKind::Summary(_)
             | ReadKind::PaymentStatuses(_)
+            | ReadKind::Resolutions(_)
             | ReadKind::Filtered { .. } => None,
         }
     }
@@ -255,6 +261,19 @@ impl TerminalService {
             QueryKind::KeyDirectory => {
                 let directory = inputs.ledger.view_committed().get_key_directory();
                 return Ok(Plan::Answer(QueryAnswer::KeyDirectory(directory)));
+            }
+            QueryKind::AgentDirectory => {
+                let directory = inputs.ledger.view_committed().get_agent_directory();
+                return Ok(Plan::Answer(QueryAnswer::AgentDirectory(directory)));
+            }
+            QueryKind::Resolutions { ref reservations, max_wait_ms } => {
+                return self.plan_resolutions(
+                    context.now,
+                    inputs,
+                    access,
+                    reservations,
+                    max_wait_ms,
+                );
             }
             QueryKind::ReferenceRules => {
                 let rules = inputs.ledger.get_reference_rules(bank);

@@ -140,11 +140,16 @@ pub(crate) fn rebuild_block(
 /// Rebuilds a block's entries from its batches and its metadata's results, and verifies them.
 pub(crate) fn rebuild_entries(metadata: BlockMetadata, batches: &[Arc<Batch>]) -> Option<Block> {
     let results = metadata.results?;
-    // The entries are a subsequence of the requests.
+    // The entries that are not generated are a subsequence of the requests.
     let mut requests = batches.iter().flat_map(|batch| batch.requests.iter());
-    let entries = results.outcomes.into_iter().map_while(|(prefix, outcome)| {
+    let mut entries = results.outcomes.into_iter().map_while(|(prefix, outcome)| {
         let request = requests.find(|request| get_digest_prefix(&request.digest) == prefix)?;
         Some(Entry::new(request, outcome))
+    });
+    let mut generated = results.generated_entries.into_iter().peekable();
+    let entries = (0..).map_while(|index| {
+        let next_generated = generated.next_if(|(own_index, _)| *own_index == index);
+        next_generated.map(|(_, entry)| entry).or_else(|| entries.next())
     });
     let block = Block {
         header: metadata.certificate.header,

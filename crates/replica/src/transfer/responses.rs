@@ -30,7 +30,12 @@ pub(crate) fn create_metadata(
         outcomes: block
             .entries
             .iter()
+            .filter(|entry| !entry.is_generated())
             .map(|entry| (get_digest_prefix(&entry.request_digest), entry.outcome))
+            .collect(),
+        generated_entries: ((0..).zip(&block.entries))
+            .filter(|(_, entry)| entry.is_generated())
+            .map(|(index, entry)| (index, entry.clone()))
             .collect(),
         decision: block.decision.clone(),
     });

@@ -1,4 +1,4 @@
-//! Each bank's running hash, which every block with one of its debits or credits extends.
+//! Each bank's running hash, which every block with one of its rows extends.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -69,17 +69,13 @@ pub(super) struct BankRows {
 pub struct BlockRows(pub(super) Vec<BankRows>);
 
 impl BlockRows {
-    /// `tree` is that of `entries`, which move money only in the first `bank_count` banks.
+    /// `tree` is that of `entries`, whose parties are among the first `bank_count` banks.
     pub fn new(entries: &[Entry], tree: &MerkleTree, bank_count: usize) -> Self {
         let mut bank_rows = vec![Vec::<RowHash>::new(); bank_count];
         for ((index, entry), &leaf) in (0..).zip(entries).zip(tree.get_leaves()) {
-            for account in entry.get_moved_accounts() {
-                let rows = &mut bank_rows[usize::from(account.bank)];
-                // A transfer within one bank is one row.
-                if rows.last().is_none_or(|row| row.index != index) {
-                    rows.push(RowHash { index, leaf });
-                }
-            }
+            entry.visit_parties(bank_count, |bank| {
+                bank_rows[usize::from(bank)].push(RowHash { index, leaf })
+            });
         }
         let mut digests = hash_bank_groups(&bank_rows).into_iter();
         let hash_rows = |rows: &Vec<RowHash>| BankRows {

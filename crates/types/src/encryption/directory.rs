@@ -75,7 +75,7 @@ pub struct KeyDirectory {
 impl Operation {
     /// Returns whether a request with this operation and `remittance` has anything to hide.
     pub fn needs_encryption(&self, remittance: &[u8]) -> bool {
-        (self.get_transfer().is_some() && !remittance.is_empty())
+        (self.get_endpoints().is_some() && !remittance.is_empty())
             || self.get_content_tag().is_some()
     }
 }
@@ -139,12 +139,12 @@ impl KeyDirectory {
         let mut is_current = true;
         if let Some(tag) = operation.get_content_tag() {
             let generation = tag.rule.get_generation().ok_or(Refusal::Malformed)?;
-            is_current = (operation.get_payer().map(|payer| payer.bank).or(signer_bank))
+            is_current = (operation.get_details().map(|own| own.from.bank).or(signer_bank))
                 .is_none_or(|bank| {
                     self.list_accepted_keys(bank, time).any(|own| own.tag_generation == generation)
                 });
         }
-        if let Some((from, to, _)) = operation.get_transfer().filter(|_| !remittance.is_empty()) {
+        if let Some((from, to, _)) = operation.get_endpoints().filter(|_| !remittance.is_empty()) {
             let envelope = Envelope::parse_bytes(remittance).ok_or(Refusal::Malformed)?;
             let mut readers = envelope.list_readers().map(|(key, _)| key);
             for (bank, key) in

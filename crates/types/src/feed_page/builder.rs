@@ -3,7 +3,8 @@
 use super::{FeedBlock, FeedPage, FeedQuery, FeedRow, OmittedRows, RemittanceSearch, hash_rows};
 use crate::commitments::running_hash::{GROUP_ROW_COUNT, hash_groups};
 use crate::{
-    Block, BlockCertificate, CertifiedSummary, EntryPosition, FeedHead, MAX_SERVER_MESSAGE_BYTES,
+    Block, BlockCertificate, CertifiedSummary, EntryPosition, FeedHead, Height,
+    MAX_SERVER_MESSAGE_BYTES,
 };
 
 /// A page ends with the row that reaches this size, which leaves room for that row and the proof.
@@ -31,10 +32,11 @@ impl FeedPageBuilder {
 
     /// Adds the bank's rows in `block`. The caller passes every block that has any, in order, until
     /// the page is full. Returns the added rows, which leave room for their sharded remittances.
+    /// `find_remittances` gets the height of each block that has requests of the rows.
     pub fn append_block(
         &mut self,
         block: &Block,
-        find_remittances: impl FnOnce(&mut RemittanceSearch),
+        mut find_remittances: impl FnMut(Height, &mut RemittanceSearch),
     ) -> &[FeedRow] {
         let (FeedQuery { bank, start, with_remittances, .. }, height) =
             (self.query, block.header.height);
@@ -47,12 +49,13 @@ impl FeedPageBuilder {
         if rows.is_empty() {
             return &[];
         }
-        let missing_lengths = with_remittances.then(|| {
-            let mut search = RemittanceSearch::new(&mut rows);
-            find_remittances(&mut search);
-            search.into_missing_lengths()
-        });
-        let missing_lengths = missing_lengths.unwrap_or_default();
+        let mut missing_lengths = foldhash::HashMap::default();
+        let searched_rows = rows.iter_mut().take_while(|_| with_remittances);
+        for (request_height, group) in FeedRow::group_by_request_block(searched_rows, height) {
+            let mut search = RemittanceSearch::new(group);
+            find_remittances(request_height, &mut search);
+            missing_lengths.extend(search.into_missing_lengths());
+        }
         let last_index = rows.iter().position(|row| {
             self.byte_count += borsh::object_length(row).unwrap_or(MAX_ROW_BYTES);
             self.byte_count += missing_lengths.get(&row.entry.id).unwrap_or(&0);

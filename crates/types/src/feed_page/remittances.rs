@@ -1,5 +1,7 @@
 //! Finds the remittances of rows in stored requests, and verifies them. Only the reader hashes.
 
+use std::collections::BTreeMap;
+
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -9,7 +11,7 @@ use crate::coding::ShardRoot;
 use crate::encoding::define_byte_string;
 use crate::request_record::{Content, RequestRecord, compute_digests};
 use crate::{
-    Batch, BatchId, Committee, DecodeError, Digest, Remittance, Request, RequestId,
+    Batch, BatchId, Committee, DecodeError, Digest, Height, Remittance, Request, RequestId,
     SHARD_ROOT_BYTES, encode_into,
 };
 
@@ -96,11 +98,30 @@ impl<'a> RemittanceSearch<'a> {
 }
 
 impl FeedRow {
+    /// Groups the `rows` of block `height` by the block that has their requests, and completes those
+    /// that have none. No group has both a reservation and its resolution, since they share an id.
+    pub fn group_by_request_block<'a>(
+        rows: impl IntoIterator<Item = &'a mut Self>,
+        height: Height,
+    ) -> impl Iterator<Item = (Height, Vec<&'a mut Self>)> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for row in rows {
+            if row.entry.has_empty_remittance() {
+                row.remittance = Some(Remittance(Vec::new()));
+            } else {
+                let key = (row.entry.get_request_height(height), row.entry.is_generated());
+                groups.entry(key).or_default().push(row);
+            }
+        }
+        groups.into_iter().rev().map(|((height, _), rows)| (height, rows))
+    }
+
     /// Returns the request that the row claims to have, without its signature.
     fn create_record(&self, cluster_id: &Digest) -> RequestRecord<'_> {
         let remittance = self.remittance.as_ref().map_or(&[][..], |own| &own.0);
         let root = self.shard_root.and_then(|root| ShardRoot::try_from_slice(&root.0).ok());
-        let (id, operation) = (self.entry.id, self.entry.operation.clone());
+        let (id, operation) =
+            (self.entry.id, self.entry.operation.get_signed_operation().into_owned());
         let record = RequestRecord::new(cluster_id, id, operation, remittance, None);
         RequestRecord { content: Content::Whole { remittance, root }, ..record }
     }
@@ -110,7 +131,12 @@ impl FeedPage {
     /// Removes each remittance that its payer has not signed. Unlike
     /// [`crate::Entry::verify_remittance`], it does not check that the payer's shards encode it.
     pub fn remove_false_remittances(&mut self, committee: &Committee) {
-        let rows = Vec::from_iter(self.iterate_rows_mut().filter(|row| row.remittance.is_some()));
+        let needs_digest = |row: &&mut FeedRow| {
+            row.remittance
+                .as_ref()
+                .is_some_and(|own| !own.0.is_empty() || !row.entry.has_empty_remittance())
+        };
+        let rows = Vec::from_iter(self.iterate_rows_mut().filter(needs_digest));
         let records =
             Vec::from_iter(rows.iter().map(|row| row.create_record(&committee.cluster_id)));
         let digests = match compute_digests(&records) {

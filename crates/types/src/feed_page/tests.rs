@@ -166,7 +166,7 @@ fn create_paid_chain(lengths: &[usize]) -> (TestChain, Arc<Batch>) {
 fn build_page(chain: &TestChain, form: &Batch) -> FeedPage {
     let query = FeedQuery { with_remittances: true, ..create_query(1, 0, 1_000) };
     let mut builder = FeedPageBuilder::new(query);
-    builder.append_block(chain.get_block(1), |search| search.add_batch(form));
+    builder.append_block(chain.get_block(1), |_, search| search.add_batch(form));
     let page = builder.finish_page(chain.get_block(1), chain.certify_block(1)).unwrap();
     assert!(check_page(chain, &query, page.clone()));
     page

@@ -2,15 +2,16 @@
 
 mod encoding;
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::encoding::{KEYED_TRANSFER_TAG, TRANSFER_WITH_TERMS_TAG};
+pub(crate) use self::encoding::RETURNABLE_OPERATION_TAGS;
 use crate::{
-    AccountId, BankAction, ConsortiumRequest, CreditReturn, DecodeError, Digest, ListDeclaration,
-    MAX_REQUEST_BYTES, Micros, PaymentTerms, PaymentView, Reference, ReferencedTransfer,
-    VerdictImport,
+    AccountId, BankAction, ConsortiumRequest, CreditReturn, DecodeError, Digest, FundingOrder,
+    LedgerEvent, ListDeclaration, MAX_REQUEST_BYTES, Micros, PageScope, PaymentTerms, PaymentView,
+    Recall, Reference, ReferencedTransfer, ReservationAnswer, ResolvedReservation, VerdictImport,
 };
 
 /// Exceeds every operation that can take effect, without its approvals or a return's signatures.
@@ -41,6 +42,19 @@ pub enum Operation {
     /// A `Bank` that was signed again. The time of its first signature orders it among the changes
     /// of its setting.
     RenewedBank(Box<BankAction>, Micros),
+    Recall(Box<Recall>),
+    /// Signed by the payee's bank. A resolution follows its entry for each reservation that was open.
+    AnswerReservations(Box<[ReservationAnswer]>),
+    /// Only in entries.
+    Resolution(Arc<ResolvedReservation>),
+    /// Signed by the settlement agent.
+    Funding(Box<FundingOrder>),
+    /// An entry with the report follows its own.
+    ReadLiquidity {
+        scope: PageScope,
+    },
+    /// Only in entries.
+    Event(Box<LedgerEvent>),
 }
 
 impl Operation {
@@ -60,10 +74,10 @@ impl Operation {
         }
     }
 
-    /// Sets the terms of a referenced transfer or a return.
+    /// Sets the terms of a referenced transfer, a return or a recall.
     ///
     /// # Panics
-    /// If the operation is neither and `terms` are not the default, since it would ignore them.
+    /// If the operation is none of those and `terms` are not the default, since it would ignore them.
     #[must_use]
     pub fn with_terms(mut self, terms: PaymentTerms) -> Self {
         match &mut self {
@@ -75,21 +89,22 @@ impl Operation {
                 }
             }
             Self::Return(credit_return) => credit_return.transfer.terms = terms,
+            Self::Recall(recall) => recall.details.terms = terms,
             _ => assert!(terms.is_default(), "only a payment with a reference has terms"),
         }
         self
     }
 
-    /// Returns the default for any operation but a referenced transfer or a return.
+    /// Returns the default for an operation without [details](Self::get_details).
     pub fn get_terms(&self) -> PaymentTerms {
-        self.get_referenced_transfer().map(|transfer| transfer.terms).unwrap_or_default()
+        self.get_details().map(|details| details.terms).unwrap_or_default()
     }
 
     /// Returns the tag of a payment that has one, or of a list's rows.
     pub fn get_content_tag(&self) -> Option<crate::ContentTag> {
         match self {
             Self::DeclareList(list) => Some(list.rows),
-            _ => self.get_referenced_transfer()?.terms.content_tag,
+            _ => self.get_details()?.terms.content_tag,
         }
     }
 
@@ -102,14 +117,19 @@ impl Operation {
     /// Returns the memory outside the enum itself, which only the size of a request limits.
     pub fn estimate_heap_bytes(&self) -> usize {
         match self {
-            Self::Transfer { .. } | Self::Balance { .. } => 0,
+            Self::Transfer { .. } | Self::Balance { .. } | Self::ReadLiquidity { .. } => 0,
             // A constant spares the core thread a cache miss for each entry.
             Self::ReferencedTransfer(_) => size_of::<ReferencedTransfer>(),
+            Self::Resolution(_) => size_of::<(ResolvedReservation, ReferencedTransfer)>(),
             Self::Bank(_)
             | Self::RenewedBank(..)
             | Self::Consortium(_)
             | Self::Return(_)
             | Self::DeclareList(_)
+            | Self::Recall(_)
+            | Self::AnswerReservations(_)
+            | Self::Funding(_)
+            | Self::Event(_)
             | Self::ImportVerdict(_) => borsh::object_length(self).unwrap_or(MAX_REQUEST_BYTES),
         }
     }
@@ -121,11 +141,11 @@ impl Operation {
             > MAX_UNSIGNED_OPERATION_BYTES + member_count * size_of::<crate::Approval>()
     }
 
-    /// Returns `from`, `to` and `amount` of a transfer or a return.
+    /// Returns `from`, `to` and `amount` of a transfer, a return or a resolution.
     pub fn get_transfer(&self) -> Option<(AccountId, AccountId, u64)> {
         match self {
             &Self::Transfer { from, to, amount } => Some((from, to, amount)),
-            Self::ReferencedTransfer(_) | Self::Return(_) => self
+            Self::ReferencedTransfer(_) | Self::Return(_) | Self::Resolution(_) => self
                 .get_referenced_transfer()
                 .map(|transfer| (transfer.from, transfer.to, transfer.amount)),
             Self::Balance { .. }
@@ -133,7 +153,33 @@ impl Operation {
             | Self::RenewedBank(..)
             | Self::Consortium(_)
             | Self::DeclareList(_)
+            | Self::Recall(_)
+            | Self::AnswerReservations(_)
+            | Self::Funding(_)
+            | Self::ReadLiquidity { .. }
+            | Self::Event(_)
             | Self::ImportVerdict(_) => None,
+        }
+    }
+
+    /// Like [`Self::get_transfer`], but also for a recall. A remittance is encrypted for these.
+    pub fn get_endpoints(&self) -> Option<(AccountId, AccountId, u64)> {
+        match self.get_recall() {
+            Some(Recall { details, .. }) => Some((details.from, details.to, details.amount)),
+            None => self.get_transfer(),
+        }
+    }
+
+    /// Like [`Self::get_referenced_transfer`], but also for a recall.
+    pub fn get_details(&self) -> Option<&ReferencedTransfer> {
+        self.get_referenced_transfer().or_else(|| Some(&self.get_recall()?.details))
+    }
+
+    /// Returns what the request signed: for a resolution the reserved transfer, and otherwise this.
+    pub fn get_signed_operation(&self) -> Cow<'_, Self> {
+        match self.get_resolution() {
+            Some(resolution) => Cow::Owned(Self::ReferencedTransfer(resolution.transfer.clone())),
+            None => Cow::Borrowed(self),
         }
     }
 
@@ -145,10 +191,11 @@ impl Operation {
         }
     }
 
-    /// Returns the fields that a referenced transfer and a return share.
+    /// Returns the fields that a referenced transfer, a return and a resolution share.
     pub fn get_referenced_transfer(&self) -> Option<&ReferencedTransfer> {
         match self {
             Self::ReferencedTransfer(transfer) => Some(transfer),
+            Self::Resolution(resolution) => Some(&resolution.transfer),
             _ => Some(&self.get_return()?.transfer),
         }
     }
@@ -158,11 +205,12 @@ impl Operation {
         Some(credit_return)
     }
 
-    /// Returns the reference of a return or an import, or of a transfer that has one.
+    /// Returns the reference of any operation that has one.
     pub fn get_reference(&self) -> Option<&Reference> {
         match self {
             Self::ImportVerdict(import) => Some(&import.reference),
-            _ => Some(&self.get_referenced_transfer()?.reference),
+            Self::Funding(order) => Some(&order.reference),
+            _ => Some(&self.get_details()?.reference),
         }
     }
 
@@ -175,8 +223,15 @@ impl Operation {
             | Self::RenewedBank(..)
             | Self::Consortium(_)
             | Self::DeclareList(_)
+            | Self::Recall(_)
+            | Self::AnswerReservations(_)
+            | Self::Resolution(_)
+            | Self::Funding(_)
             | Self::ImportVerdict(_) => true,
-            Self::Transfer { .. } | Self::Balance { .. } => false,
+            Self::Transfer { .. }
+            | Self::Balance { .. }
+            | Self::ReadLiquidity { .. }
+            | Self::Event(_) => false,
         }
     }
 
@@ -198,7 +253,8 @@ impl Operation {
     pub(crate) fn get_remittance_digest(&self) -> Option<&Digest> {
         match self {
             Self::ReferencedTransfer(transfer) if transfer.terms.has_keyed_tag() => None,
-            _ => Some(&self.get_referenced_transfer()?.remittance_digest),
+            Self::Resolution(resolution) if resolution.transfer.terms.has_keyed_tag() => None,
+            _ => Some(&self.get_details()?.remittance_digest),
         }
     }
 

@@ -115,13 +115,17 @@ pub enum PaymentStatus {
     NeedsRenewal,
     /// The SDKs compare the contents, and return another status instead.
     OtherRule(RecordedContent),
+    /// The payment has an open reservation at this position.
+    Reserved(EntryPosition),
 }
 
 impl PaymentStatus {
     /// Returns the position of the entry that decided the status.
     pub fn get_position(self) -> Option<EntryPosition> {
         match self {
-            Self::Settled(position) | Self::Conflict { position, .. } => Some(position),
+            Self::Settled(position)
+            | Self::Reserved(position)
+            | Self::Conflict { position, .. } => Some(position),
             Self::Rejected { position, .. } => position,
             Self::OtherRule(recorded) => Some(recorded.position),
             Self::Unused

@@ -101,7 +101,7 @@ impl TestChain {
         let mut builder = FeedPageBuilder::new(query);
         let last_height = latest_height.min(query.get_last_height());
         let full_height = (query.get_start().height..=last_height).find(|&height| {
-            builder.append_block(self.get_block(height), |_| {});
+            builder.append_block(self.get_block(height), |_, _| {});
             builder.is_full()
         });
         let height = full_height.unwrap_or(last_height);

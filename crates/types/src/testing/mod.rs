@@ -3,12 +3,14 @@
 mod chain;
 mod encryption;
 mod references;
+mod scheme;
 
 use std::sync::Arc;
 
 pub use self::chain::{TestChain, create_transfer_entry};
 pub use self::encryption::EncryptionModel;
 pub use self::references::{ModelRequest, ReferenceModel};
+pub use self::scheme::{ModelHost, SchemeModel};
 use crate::coding::{Branch, ShardTree};
 use crate::request_record::{Content, RequestRecord};
 use crate::{

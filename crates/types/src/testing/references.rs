@@ -41,8 +41,7 @@ enum Content {
 
 impl Content {
     fn from_operation(operation: &Operation) -> Self {
-        let Some(remittance_digest) =
-            operation.get_referenced_transfer().map(|own| &own.remittance_digest)
+        let Some(remittance_digest) = operation.get_details().map(|own| &own.remittance_digest)
         else {
             return Self::Other(operation.clone().into());
         };
@@ -51,7 +50,7 @@ impl Content {
             .map(|own| crate::encode(&(own.get_original_position(), own.reason)));
         let tag = operation.get_terms().content_tag;
         Self::Payment {
-            fields: compute_hash((operation.get_transfer(), credit)) as u32,
+            fields: compute_hash((operation.get_endpoints(), credit)) as u32,
             details: compute_hash(tag.map_or(*remittance_digest, |tag| tag.digest)),
             tag_rule: tag.and_then(|tag| NonZeroU16::new(tag.rule.0)),
             is_bare: tag.is_none() && *remittance_digest == *EMPTY_DIGEST,
@@ -132,6 +131,11 @@ impl Table {
     }
 }
 
+fn get_table_index(operation: &Operation) -> usize {
+    let has_time = matches!(operation.get_terms().date, Some(PaymentDate::AcceptedAt(_)));
+    usize::from(has_time && !matches!(operation, Operation::Return(_) | Operation::Recall(_)))
+}
+
 /// A request that reads or writes a record.
 pub struct ModelRequest<'a> {
     pub signer: PublicKey,
@@ -155,12 +159,12 @@ impl ModelRequest<'_> {
             operation => operation.get_terms().date,
         };
         let reference = self.operation.get_reference()?;
-        Some(([0u64, 1].map(|seed| compute_hash((seed, reference))), date))
+        let kind = self.operation.get_recall().map(|recall| recall.kind as u8);
+        Some(([0u64, 1].map(|seed| compute_hash((seed, kind, reference))), date))
     }
 
     fn get_table_index(&self) -> usize {
-        let has_time = matches!(self.operation.get_terms().date, Some(PaymentDate::AcceptedAt(_)));
-        usize::from(has_time && self.operation.get_return().is_none())
+        get_table_index(self.operation)
     }
 
     /// Returns whether it has the content of `first`, or `None` if the two cannot be compared.
@@ -188,7 +192,7 @@ impl ModelRequest<'_> {
                 } else if first_rule == tag_rule {
                     Some(is_equal(details))
                 } else if first_rule.is_none() && tag_rule?.get() < 0x8000 {
-                    let digest = self.operation.get_referenced_transfer()?.remittance_digest;
+                    let digest = self.operation.get_details()?.remittance_digest;
                     is_equal(compute_hash(digest)).then_some(true)
                 } else {
                     None
@@ -290,14 +294,44 @@ impl ReferenceModel {
             >= usize::from(self.share_percents[usize::from(bank)]) * (key_count + free_count)
     }
 
-    /// Returns the first and the last time of `date`. A day has the zone in which it began.
+    /// A day has the zone in which it began.
+    pub(super) fn get_zone(&self, day: crate::Date) -> &TimeZone {
+        (self.replaced_zones.iter())
+            .find(|(zone, replaced_at)| zone.get_day_start(day) <= replaced_at + MAX_LEAD)
+            .map_or(&self.time_zone, |(zone, _)| zone)
+    }
+
+    /// Returns the last ledger time of the lifetime of a payment of `bank` that executes now, and
+    /// whether that has ended.
+    pub(super) fn find_expiry(&self, bank: BankId, payment: &Operation) -> (Micros, bool) {
+        let table = &self.tables[usize::from(bank)][get_table_index(payment)];
+        let last_time = self.convert_date(payment.get_terms().date).map_or(self.time, |own| own.1);
+        (last_time.saturating_add(table.limits.window_us), last_time < table.payment_horizon)
+    }
+
+    /// Replaces the record of the reservation at `reservation`, if that is still held.
+    pub(super) fn record_resolution(
+        &mut self,
+        request: &ModelRequest,
+        reservation: EntryPosition,
+        outcome: Outcome,
+    ) {
+        let Some((key, _)) = request.get_key_and_date() else { return };
+        let (time, table) = (self.time, self.get_table(request));
+        if let Some((first, last_time)) =
+            table.records.get(&key).filter(|own| own.0.position == reservation).cloned()
+        {
+            let record = Record { position: request.position, outcome, ..first };
+            table.add_record(request.signer, key, record, last_time.max(time));
+        }
+    }
+
+    /// Returns the first and the last time of `date`.
     fn convert_date(&self, date: Option<PaymentDate>) -> Option<(Micros, Micros)> {
         Some(match date? {
             PaymentDate::AcceptedAt(time) => (time, time),
             PaymentDate::Day(day) => {
-                let zone = (self.replaced_zones.iter())
-                    .find(|(zone, replaced_at)| zone.get_day_start(day) <= replaced_at + MAX_LEAD)
-                    .map_or(&self.time_zone, |(zone, _)| zone);
+                let zone = self.get_zone(day);
                 (zone.get_day_start(day), zone.get_day_end(day).saturating_sub(1))
             }
         })
@@ -324,10 +358,11 @@ impl ReferenceModel {
     ) -> Option<Outcome> {
         let (&ModelRequest { access, operation, .. }, (key, date)) =
             (request, request.get_key_and_date()?);
-        let can_read = operation.get_payer().is_none_or(|payer| access.can_read_account(payer));
+        let payer = operation.get_payer().or(operation.get_recall().map(|own| own.details.from));
+        let can_read = payer.is_none_or(|payer| access.can_read_account(payer));
         let denial = (request.is_bank_suspended.then_some(BankSuspended))
             .or((!can_read || access.permissions.max_amount == 0).then_some(NotAuthorized));
-        if operation.get_payer().is_some_and(|payer| payer.bank != access.bank) {
+        if payer.is_some_and(|payer| payer.bank != access.bank) {
             return denial.map(Outcome::Rejected);
         }
         let times = self.convert_date(date);
@@ -371,6 +406,7 @@ impl ReferenceModel {
                 (_, Outcome::Rejected(_)) => {
                     (first.outcome, late_reason.or(denial.filter(|_| !can_read)))
                 }
+                (_, Outcome::Reserved { .. }) => (Outcome::AlreadyReserved { height, index }, None),
                 _ => (Outcome::AlreadySettled { height, index }, None),
             };
         if let Some(reason) = overriding_reason {
@@ -382,7 +418,8 @@ impl ReferenceModel {
             .map(|own| own.header.ledger_time.min(self.time));
         let last_time = times.map(|(_, last)| last).or(credited_at).unwrap_or(0);
         if self.get_table(request).records.get(&key).is_none_or(|own| own.1 < last_time) {
-            if denial.is_some() || self.is_full(request) {
+            let is_reserved = matches!(first.outcome, Outcome::Reserved { .. });
+            if denial.is_some() || is_reserved || self.is_full(request) {
                 return Some(Outcome::Rejected(RecordNotRenewed));
             }
             let (last_time, table) = (last_time.max(self.time), self.get_table(request));
@@ -393,7 +430,7 @@ impl ReferenceModel {
         }
         Some(match (operation, outcome) {
             (Operation::ImportVerdict(_), _)
-            | (Operation::DeclareList(_), Outcome::AlreadySettled { .. }) => {
+            | (Operation::DeclareList(_) | Operation::Recall(_), Outcome::AlreadySettled { .. }) => {
                 Outcome::AlreadyApplied
             }
             _ => outcome,

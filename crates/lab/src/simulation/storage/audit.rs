@@ -98,7 +98,7 @@ impl<'a> Audit<'a> {
             return true;
         };
         let bank = committee.get_bank(self.machines[index].id);
-        let own_entries = expected.block.entries.iter().filter(|entry| entry.has_party(bank));
+        let own_entries = expected.block.entries.iter().filter(|entry| entry.has_request_for(bank));
         let own_digests = Vec::from_iter(own_entries.map(|entry| entry.request_digest));
         let own_requests = directory.read_requests(&expected.block, &own_digests);
         mark_coverage(

@@ -303,7 +303,11 @@ impl Forger<'_> {
         })
         .collect();
         let cut = self.sample_cut(rng);
-        let results = BlockResults { outcomes: Vec::new(), decision: Default::default() };
+        let results = BlockResults {
+            outcomes: Vec::new(),
+            generated_entries: Vec::new(),
+            decision: Default::default(),
+        };
         blocks.push(BlockMetadata {
             certificate: self.forge_certificate(self.subject.height + blocks.len() as u64, &cut),
             cut,

@@ -25,7 +25,7 @@ pub enum IndexKey {
     Request(RequestId),
     /// Entries that debited or credited the account.
     Account(AccountId),
-    /// Entries that debited or credited an account of the bank.
+    /// The rows of the bank's feed.
     Bank(BankId),
     /// Entries with this reference of the paying bank, whatever their outcome.
     Reference(BankId, Reference),
@@ -84,10 +84,12 @@ pub(crate) fn list_key_hashes(block: &Block) -> Vec<KeyHash> {
         }
         for account in entry.get_moved_accounts() {
             hashes.push(hasher.hash_key(KeyHasher::ACCOUNT, &account));
-            if !banks.contains(&account.bank) {
-                banks.push(account.bank);
-            }
         }
+        entry.visit_parties(block.net_positions.len(), |bank| {
+            if !banks.contains(&bank) {
+                banks.push(bank);
+            }
+        });
     }
     hashes.extend(banks.iter().map(|bank| hasher.hash_key(KeyHasher::BANK, bank)));
     hashes

@@ -1,0 +1,100 @@
+//! Two-phase payments: the payee's answers, and either bank's wait for the result.
+
+mod watcher;
+
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use tokio::time::{Instant, timeout};
+use wulan_types::{
+    BlockResolutions, EntryPosition, MAX_ACCEPTANCE_TIMEOUT, MAX_ANSWERS, Operation, Outcome,
+    QueryAnswer, QueryKind, Receipt, Refusal, Rejection, ReservationAnswer,
+};
+
+pub(crate) use self::watcher::WatchQueue;
+use crate::client::get_unix_time;
+use crate::{Client, ClientError, Settlement};
+
+/// How long after a reservation's deadline its resolution is awaited by default.
+const DEADLINE_MARGIN: Duration = Duration::from_secs(15);
+
+fn list_resolutions(answer: QueryAnswer) -> impl Iterator<Item = Receipt> {
+    let blocks = if let QueryAnswer::Resolutions(blocks) = answer { blocks } else { Vec::new() };
+    blocks.into_iter().flat_map(BlockResolutions::into_receipts)
+}
+
+impl Client {
+    /// Accepts or declines reserved credits, and returns the final receipt of each in the same
+    /// order. One that had ended before keeps that result, so repeating the call is safe.
+    pub async fn answer_reservations(
+        &self,
+        answers: &[ReservationAnswer],
+    ) -> Result<Vec<Receipt>, ClientError> {
+        self.send_answers(answers).await?;
+        try_join_all(answers.iter().map(|own| self.wait_for_resolution(own.reservation))).await
+    }
+
+    /// Like [`Self::answer_reservations`], for a caller that reads the results from its feed.
+    pub async fn send_answers(&self, answers: &[ReservationAnswer]) -> Result<(), ClientError> {
+        let send_chunk = async |chunk: &[ReservationAnswer]| {
+            let request = self.sign_request(Operation::AnswerReservations(chunk.into()), &[])?;
+            match self.resolve_outcome(&request).await {
+                Settlement::Saved(receipt) => match receipt.proof.entry.outcome {
+                    Outcome::Applied | Outcome::Rejected(Rejection::AlreadyResolved) => Ok(()),
+                    _ => Err(ClientError::Refused(Refusal::NotAuthorized)),
+                },
+                Settlement::Refused(reason) => Err(ClientError::Refused(reason)),
+                _ => Err(ClientError::Timeout),
+            }
+        };
+        let sends = Vec::from_iter(answers.chunks(MAX_ANSWERS).map(send_chunk));
+        try_join_all(sends).await.map(drop)
+    }
+
+    /// Returns the verified receipt that ends `reservation`, without its remittance. It fails with
+    /// `NotAuthorized` if that is no reservation of this bank's debit or credit.
+    pub async fn wait_for_resolution(
+        &self,
+        reservation: EntryPosition,
+    ) -> Result<Receipt, ClientError> {
+        let default_limit = Duration::from_micros(MAX_ACCEPTANCE_TIMEOUT) + DEADLINE_MARGIN;
+        let limit = self.0.options.timeout.unwrap_or(default_limit);
+        match timeout(limit, self.watch_reservation(reservation)).await {
+            Ok(Ok(result)) => result.map_err(ClientError::Refused),
+            _ => Err(ClientError::Timeout),
+        }
+    }
+
+    /// Like [`Self::wait_for_resolution`], but returns `None` if a replica states that it is open.
+    pub async fn find_resolution(
+        &self,
+        reservation: EntryPosition,
+    ) -> Result<Option<Receipt>, ClientError> {
+        let query = QueryKind::Resolutions { reservations: vec![reservation], max_wait_ms: 0 };
+        Ok(list_resolutions(self.repeat_query(query).await?).next())
+    }
+
+    /// Replaces the receipt of a reservation with that of its resolution, and leaves any other as
+    /// it is. Returns `None` if the call that began at `started_at` times out first.
+    pub(crate) async fn follow_reservation(
+        &self,
+        receipt: Box<Receipt>,
+        started_at: Instant,
+    ) -> Option<Box<Receipt>> {
+        let Some(position) = receipt.get_reservation_position() else { return Some(receipt) };
+        let limit = match (self.0.options.timeout, receipt.proof.entry.outcome) {
+            (Some(limit), _) => limit.saturating_sub(started_at.elapsed()),
+            (None, Outcome::Reserved { deadline }) => {
+                Duration::from_micros(deadline.saturating_sub(get_unix_time())) + DEADLINE_MARGIN
+            }
+            (None, _) => Duration::MAX,
+        };
+        // Boxed, so that the futures of all other requests stay small.
+        let mut result =
+            Box::pin(timeout(limit, self.wait_for_resolution(position))).await.ok()?.ok()?;
+        if result.proof.entry.request_digest == receipt.proof.entry.request_digest {
+            (result.remittance, result.disclosure) = (receipt.remittance, receipt.disclosure);
+        }
+        Some(result.into())
+    }
+}

@@ -1,0 +1,35 @@
+//! The changes of the directory of BICs and clearing member ids. No payment's outcome depends on it.
+
+use std::sync::Arc;
+
+use wulan_types::{AgentDirectory, AgentUpdate, MAX_AGENT_UPDATES, MAX_AGENTS, Rejection};
+
+use crate::CommittedView;
+use crate::operations::require_condition;
+use crate::state::State;
+
+impl State {
+    pub fn update_agents(&mut self, updates: &[AgentUpdate]) -> Result<(), Rejection> {
+        let has_valid_length = (1..=MAX_AGENT_UPDATES).contains(&updates.len());
+        require_condition(has_valid_length, Rejection::InvalidArgument)?;
+        let mut entries = self.totals.agents.entries.clone();
+        for AgentUpdate { agent, account } in updates {
+            match *account {
+                Some(account) => {
+                    self.get_account(account)?;
+                    entries.insert(agent.clone(), account)
+                }
+                None => entries.remove(agent),
+            };
+        }
+        require_condition(entries.len() <= MAX_AGENTS, Rejection::LimitReached)?;
+        self.totals.agents = AgentDirectory { entries }.into();
+        Ok(())
+    }
+}
+
+impl CommittedView<'_> {
+    pub fn get_agent_directory(&self) -> Arc<AgentDirectory> {
+        self.totals.agents.clone()
+    }
+}

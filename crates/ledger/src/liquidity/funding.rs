@@ -1,0 +1,77 @@
+//! The orders of the settlement agent.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use wulan_types::{
+    FundingDirection, FundingOrder, Outcome, PublicKey, Rejection, SettlementAgent, hash_value,
+};
+
+use crate::duplicates::{Fingerprint, get_fingerprint};
+use crate::operations::{increment_count, require_condition};
+use crate::state::{Authority, Role, State, Undo};
+
+/// References of orders never expire, so this bounds the growth of every member's memory.
+pub const MAX_DAILY_FUNDINGS: u32 = 10_000;
+
+pub(crate) type FundingFingerprint = Fingerprint;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AgentState {
+    pub(crate) agent: Option<SettlementAgent>,
+    /// In the open business day, by [`FundingDirection`].
+    daily_amounts: [u64; 2],
+    daily_count: u32,
+}
+
+impl AgentState {
+    pub(crate) fn start_day(&mut self) {
+        *self = Self { agent: self.agent, ..Self::default() };
+    }
+}
+
+impl State {
+    pub fn set_settlement_agent(
+        &mut self,
+        agent: Option<SettlementAgent>,
+    ) -> Result<(), Rejection> {
+        let is_enrolled = agent.is_none_or(|agent| {
+            self.find_authority(&agent.key).is_some_and(|own| own.role != Role::Revoked)
+        });
+        require_condition(is_enrolled, Rejection::InvalidArgument)?;
+        self.totals.settlement_agent.agent = agent;
+        Ok(())
+    }
+
+    pub fn apply_funding(
+        &mut self,
+        key: PublicKey,
+        authority: Authority,
+        order: &FundingOrder,
+    ) -> Result<Outcome, Rejection> {
+        let FundingOrder { direction, account, amount, ref reference } = *order;
+        let reference = get_fingerprint(&hash_value("funding reference", reference));
+        let content = get_fingerprint(&hash_value("funding", order));
+        let recorded = self.fundings.find_row(&reference).map(|(_, content)| content);
+        // An order that has taken effect is never rejected, whoever the agent is now.
+        if recorded == Some(content) {
+            return Ok(Outcome::AlreadyApplied);
+        }
+        let mut state = self.totals.settlement_agent;
+        let agent = state.agent.filter(|agent| agent.key == key).ok_or(Rejection::NotAuthorized)?;
+        require_condition(recorded.is_none(), Rejection::ReferenceConflict)?;
+        self.require_active_bank(authority.bank)?;
+        self.require_active_bank(account.bank)?;
+        require_condition(!self.accounts.is_frozen(account), Rejection::AccountFrozen)?;
+        let daily_amount = &mut state.daily_amounts[direction as usize];
+        *daily_amount = (daily_amount.checked_add(amount))
+            .filter(|&total| total <= agent.daily_limit)
+            .ok_or(Rejection::AgentLimitExceeded)?;
+        increment_count(&mut state.daily_count, MAX_DAILY_FUNDINGS)?;
+        match direction {
+            FundingDirection::Fund => self.issue_funds(account, amount),
+            FundingDirection::Defund => self.withdraw_funds(account, amount),
+        }?;
+        self.totals.settlement_agent = state;
+        self.undo_log.push(Undo::Funding(self.fundings.set_value(reference, content).into()));
+        Ok(Outcome::Applied)
+    }
+}
