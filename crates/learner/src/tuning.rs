@@ -12,9 +12,6 @@ use crate::replay::Replay;
 use crate::statistics::compute_median;
 use crate::uplink::Uplink;
 
-/// Early receipts save one delay. They are off until an independent review and a sweep of faults have
-/// passed: `journal/early-receipts.md`.
-pub(crate) const PERMITS_EARLY_RECEIPTS: bool = false;
 /// Epoch 0 assumes this round trip, so that its timeouts hold on any usual network.
 const INITIAL_ROUND_TRIP_US: Micros = 200 * MILLISECOND;
 /// What each member adds to the shortest interval, since a block costs packets to all of them.

@@ -51,8 +51,7 @@ pub struct EpochConfiguration {
     pub view_timeout_us: Micros,
     /// Lanes that made voters fetch, or withheld shards. Their tips wait one more fetch time.
     pub delayed_lanes: Vec<ReplicaId>,
-    /// Whether masked header signatures travel with the votes, which saves one delay. No policy sets
-    /// it until an independent review and a sweep of faults have passed: `journal/early-receipts.md`.
+    /// Whether masked header signatures travel with the votes, which saves one delay.
     #[serde(default)]
     pub has_early_receipts: bool,
 }

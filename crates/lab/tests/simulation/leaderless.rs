@@ -34,7 +34,7 @@ fn requests_save_one_delay_across_epochs_whatever_the_clocks_show() {
     }
     let outcome = run_checked(&plan);
     let p99_ms = find_worst_p99(&outcome, 2..8);
-    assert!(p99_ms < 3.0 * DELAY_MS + MARGIN_MS, "{p99_ms}");
+    assert!(p99_ms < 2.0 * DELAY_MS + MARGIN_MS, "{p99_ms}");
     plan.parameters.policy = Policy::Fixed(Zyzzyva);
     let control_ms = find_worst_p99(&run_checked(&plan), [5]);
     assert!(
@@ -111,7 +111,7 @@ fn distant_lanes_stay_active_across_epochs() {
     let inactive: Vec<_> = epochs.map(|epoch| &epoch.inactive_lanes[..]).collect();
     assert!(inactive.len() > 2 && inactive.iter().all(|lanes| lanes.is_empty()), "{inactive:?}");
     let p99_ms = find_worst_p99(&outcome, 3..6);
-    assert!(p99_ms < 300.0 + 3.0 * MARGIN_MS, "{p99_ms}");
+    assert!(p99_ms < 200.0 + 3.0 * MARGIN_MS, "{p99_ms}");
 }
 
 #[test]

@@ -6,7 +6,7 @@ use super::block::{Replay, Times, predict_timer_wait};
 use super::jitter::{BLOCK_COUNT, Jitter};
 use crate::arm::Arm;
 use crate::statistics::compute_median;
-use crate::tuning::{PERMITS_EARLY_RECEIPTS, Tuning};
+use crate::tuning::Tuning;
 
 /// Early receipts cost CPU time, so they must gain this much.
 const MIN_EARLY_RECEIPT_GAIN_US: u32 = 2_000;
@@ -57,8 +57,7 @@ impl<'a> Predictor<'a> {
             worst_us - (worst_us - compute_median(latencies)) / (WORST_BANK_WEIGHT + 1)
                 + predict_timer_wait(arm, self.tuning.choose_interval(arm, is_early))
         });
-        let has_early_receipts = PERMITS_EARLY_RECEIPTS
-            && arm.protocol.supports_early_receipts()
+        let has_early_receipts = arm.protocol.supports_early_receipts()
             && early_us + MIN_EARLY_RECEIPT_GAIN_US < plain_us;
         let latency_us = if has_early_receipts { early_us } else { plain_us };
         Prediction { has_early_receipts, latency_us }

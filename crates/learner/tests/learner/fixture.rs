@@ -110,7 +110,8 @@ impl Fixture {
                 ProtocolKind::Zyzzyva => 4,
                 ProtocolKind::HotStuff2 => 9,
                 _ => 5,
-            };
+            }
+            - u32::from(configuration.uses_early_receipts());
         let mut sorted_round_trips = round_trip_us.clone();
         sorted_round_trips.sort_unstable();
         let share_permille =
