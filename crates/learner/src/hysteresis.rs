@@ -13,6 +13,8 @@ const EPOCHS_PER_SWITCH: Epoch = 16;
 /// The switches that a full bucket permits in a row, and those that it then has for urgent ones.
 const BURST_SWITCH_COUNT: Epoch = 6;
 const RESERVED_SWITCH_COUNT: Epoch = 5;
+/// The most switches in a row that need no token.
+const MAX_DEBT: Epoch = 2;
 /// Each level multiplies a back-off by four.
 const MAX_BACKOFF_LEVEL: u64 = 5;
 /// The level drops by one in this much ledger time after a back-off has ended.
@@ -81,9 +83,10 @@ impl<T: Copy + PartialEq> Hysteresis<T> {
         self.winner.map(|_| total_us == required_us)
     }
 
-    /// Takes a token. A switch that needs none borrows it, up to the bucket's capacity.
+    /// Takes a token. A switch that needs none borrows it, so a cycle pays for all of its switches.
     pub fn record_switch(&mut self, epoch: Epoch) {
-        let max_epoch_count = (BURST_SWITCH_COUNT + RESERVED_SWITCH_COUNT) * EPOCHS_PER_SWITCH;
+        let max_epoch_count =
+            (BURST_SWITCH_COUNT + RESERVED_SWITCH_COUNT + MAX_DEBT) * EPOCHS_PER_SWITCH;
         self.full_in = (self.full_in.max(epoch) + EPOCHS_PER_SWITCH).min(epoch + max_epoch_count);
         self.winner = None;
     }

@@ -80,7 +80,9 @@ impl CpuCost {
         let samples = self.samples.values().map(|(sample, _)| sample);
         let nearest =
             samples.clone().filter(is_distinct).min_by_key(|other| other.work.abs_diff(work));
-        let prior = Some(&PRIOR_CPU_SAMPLE).filter(|prior| latest.work < prior.work.min(work));
+        // A flat line upwards and a steep one downwards would make the mode alternate.
+        let prior = Some(&PRIOR_CPU_SAMPLE)
+            .filter(|prior| latest.work < prior.work.min(work) && latest.permille < prior.permille);
         let change = nearest.or(prior).map_or(compute_change(PRIOR_CPU_SAMPLE), |&other| {
             let (low, high) =
                 if other.work < latest.work { (other, latest) } else { (latest, other) };

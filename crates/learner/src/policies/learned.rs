@@ -39,21 +39,27 @@ impl LearnedPolicy {
         Some(Reason::RoundsStalled { suspension_us })
     }
 
-    /// An arm without a residual takes the part of the running arm's that it cannot avoid.
+    /// An arm without a residual takes the part of a robust arm's that it cannot avoid.
     fn estimate_residual(&self, running: Arm, arm: Arm, conditions: &Conditions) -> i64 {
-        let [running_us, own_us] = [running, arm].map(|arm| {
+        let get_residual = |arm: Arm| {
             self.residuals.get_residual(Subject::Protocol(arm.protocol), conditions.requests_per_s)
-        });
-        if own_us != 0 || running.is_speculative() {
-            own_us
-        } else if conditions.cpu_permille >= BUSY_PERMILLE {
-            // Only fewer messages relieve a busy CPU. Acks and header signatures remain.
-            let [running_count, own_count] =
-                [running, arm].map(|arm| arm.get_message_percent() + 100);
-            running_us.max(0) * own_count as i64 / running_count as i64
-        } else {
-            // A speculative arm waits for all that a robust one does.
-            running_us.max(0) * i64::from(arm.is_speculative())
+        };
+        let inherit_residual = |other: Arm| {
+            if conditions.cpu_permille >= BUSY_PERMILLE {
+                // Only fewer messages relieve a busy CPU. Acks and header signatures remain.
+                let [own_count, other_count] =
+                    [arm, other].map(|arm| arm.get_message_percent() + 100);
+                get_residual(other) * own_count as i64 / other_count as i64
+            } else {
+                // A speculative arm waits for all that the running one does.
+                let is_inherited = arm.is_speculative() && other.protocol == running.protocol;
+                get_residual(other) * i64::from(is_inherited)
+            }
+        };
+        let arms = ProtocolKind::ALL.map(Arm::from_protocol).into_iter();
+        match get_residual(arm) {
+            0 => arms.filter(|arm| !arm.is_speculative()).map(inherit_residual).fold(0, i64::max),
+            own_us => own_us,
         }
     }
 
@@ -105,7 +111,9 @@ impl LearnedPolicy {
         let is_permitted = |score: &CandidateScore| {
             let arm = Arm::from_score(score);
             current.is_none_or(|current| {
-                let is_urgent = 2 * current.score_us > 3 * score.score_us;
+                // The reserve is for a slow arm. A robust one is slow only by its residual.
+                let expected_us = current.predicted_us * u64::from(!running.is_speculative());
+                let is_urgent = 2 * current.score_us > 3 * score.score_us.max(expected_us);
                 arm.has_concurrent_commit_paths()
                     || (running.is_speculative() && !arm.is_speculative())
                     || self.hysteresis.has_token(situation.input.epoch, is_urgent)

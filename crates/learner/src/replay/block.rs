@@ -13,6 +13,8 @@ use crate::statistics::select_rank;
 
 /// Decoding, verifying and signing in one protocol step.
 const STEP_PROCESSING_US: u32 = 300;
+/// Below this many requests a second, over 1% of them find the rounds of `leaderless` stopped.
+const MIN_ROUND_RATE: u32 = 20;
 
 /// A time for each member, in microseconds. No sum of clipped delays overflows it.
 pub(crate) type Times = Vec<u32>;
@@ -240,6 +242,13 @@ impl<'a> Replay<'a> {
             TipMode::Certified => self.gather_at(delays, leader, get_quorum(self.get_size())),
         };
         available_at + self.get_step_time() + self.jitter.batch_us
+    }
+
+    /// Returns what stopped rounds add to the tail: one delay to wake the other lanes, and one for
+    /// lanes that then look late.
+    pub(super) fn predict_restart(&self, arm: Arm) -> u32 {
+        let is_stopped = arm.is_leaderless() && self.conditions.requests_per_s < MIN_ROUND_RATE;
+        u32::from(is_stopped) * self.conditions.least_round_trip_us
     }
 
     /// Returns each bank's latency under `configuration`, from a request's arrival to its receipt.

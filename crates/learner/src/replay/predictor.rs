@@ -56,6 +56,7 @@ impl<'a> Predictor<'a> {
             let worst_us = latencies.clone().max().unwrap_or(0);
             worst_us - (worst_us - compute_median(latencies)) / (WORST_BANK_WEIGHT + 1)
                 + predict_timer_wait(arm, self.tuning.choose_interval(arm, is_early))
+                + self.blocks[0].predict_restart(arm)
         });
         let has_early_receipts = arm.protocol.supports_early_receipts()
             && early_us + MIN_EARLY_RECEIPT_GAIN_US < plain_us;

@@ -37,6 +37,15 @@ fn stable_links_get_leaderless_from_the_first_decision() {
 }
 
 #[test]
+fn load_too_low_to_keep_the_rounds_running_gets_a_leader() {
+    let mut fixture = Fixture::new(Policy::Learned, REGIONAL);
+    for (requests_per_s, expected) in [(4, false), (100, true), (4, false)] {
+        fixture.requests_per_s = requests_per_s;
+        assert!(fixture.run_epochs(10)[2..].iter().all(|epoch| is_leaderless(epoch) == expected));
+    }
+}
+
+#[test]
 fn ramp_leads_to_coded_before_the_links_saturate_and_full_returns_afterwards() {
     // Without queueing in the latency, a higher utilisation is accepted.
     for (queueing_us, max_full_per_s) in [(30_000, 60_000), (0, 70_000)] {
