@@ -75,6 +75,7 @@ time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs) has
 - [Paying a file exactly once](payment-files.md)
 - [Immutable payment files](immutable-payment-files.md)
 - [ISO 20022](iso-20022.md)
+- [A gateway without state](gateway.md)
 - [Proving that a statement is complete](statements.md)
 - [Statements that outlive their author](stale-statements.md)
 - [Feeds that prove their completeness](feed-proofs.md)

@@ -281,10 +281,10 @@ impl Terminal {
         &self,
         python: Python<'_>,
         path: PathBuf,
-        account_map: PathBuf,
+        account_map: Option<PathBuf>,
     ) -> PyResult<RawReport> {
         let ledger = ClusterLedger { client: self.client.clone(), cluster: self.cluster.clone() };
-        let payment = pay_message(ledger, &path, &account_map);
+        let payment = pay_message(ledger, &path, account_map.as_deref());
         self.runtime.run_future(python, payment)?.map_err(|error| match error {
             RunError::Query(error) => convert_client_error(error),
             error => create_value_error(format!("cannot pay {}: {error:#}", path.display())),

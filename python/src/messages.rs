@@ -17,11 +17,12 @@ pub type RawReport = (Vec<RawTransaction>, Option<PathBuf>, Option<PathBuf>, Opt
 pub async fn pay_message(
     ledger: ClusterLedger,
     path: &Path,
-    account_map_path: &Path,
+    account_map_path: Option<&Path>,
 ) -> Result<RawReport, RunError> {
     archive_stale_report(path)?;
     let file = File::open(path).context("cannot open it")?;
-    let list = read_message(&ledger, file, &AccountMap::read_file(account_map_path)?).await?;
+    let account_map = account_map_path.map(AccountMap::read_file).transpose()?.unwrap_or_default();
+    let list = read_message(&ledger, file, &account_map).await?;
     let files = OutputFiles::lock_path(path, &|_| {}).await?;
     let mut plan = Plan::read_statuses(&ledger, list).await?;
     continue_old_run(&ledger, path, &mut plan, OldRunOptions::default()).await?;

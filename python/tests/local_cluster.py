@@ -49,6 +49,8 @@ class LocalCluster:
         self.directory = directory
         self.api_addresses: list[str] = description["api_addresses"]
         self.process_ids: list[int] = description["process_ids"]
+        self.gateway_urls: list[str] = description["gateways"]
+        self.gateway_process_ids: list[int] = description["gateway_process_ids"]
         self.genesis_path = directory / "genesis.json"
         self.key_path = directory / "bank-0/terminal.key"
         self.cluster = wulan.read_cluster(self.genesis_path)
@@ -116,9 +118,11 @@ class LocalCluster:
 
 
 @contextlib.contextmanager
-def run_cluster(directory: Path) -> Iterator[LocalCluster]:
+def run_cluster(directory: Path, has_gateways: bool = False) -> Iterator[LocalCluster]:
     """Create or reopen a cluster, and yield it once it is ready."""
     command = [os.environ["WULAN_BINARY"], "testnet", "--json", "--directory", directory]
+    if not has_gateways:
+        command += ["--without-currency", "--without-gateways"]
     if "PYTEST_XDIST_WORKER" in os.environ and not (directory / "genesis.json").exists():
         command += ["--base-port", str(next(filter(is_port_free, BASE_PORTS)))]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as process:

@@ -45,6 +45,7 @@ class RunningTestnet:
 @pytest.fixture
 def testnet(request, tmp_path):
     command = [os.environ["WULAN_BINARY"], "testnet", "--json", "--directory", tmp_path]
+    command += ["--without-gateways"]
     command += ["--policy", getattr(request, "param", "rotate")]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
         try:

@@ -3,6 +3,7 @@
 import datetime
 import hashlib
 import json
+import re
 
 from iso_messages import ACCOUNT_MAP, format_pacs_004, format_pacs_008
 from local_cluster import create_cluster, run_cluster, wait_until
@@ -127,6 +128,7 @@ def test_retries_settle_once_under_any_keys_and_leave_no_plaintext(tmp_path):
             assert other.code == list_results(path)[0][1]
         assert network.read_credit("1-1") == 10 * len(changes)
         texts = [row.remittance.decode() for row in read_rows(network.create_client(1), "1-1")]
+        texts = [re.sub(".*<(Ustrd|AddtlInf)>|</(Ustrd|AddtlInf)>.*", "", text) for text in texts]
         assert texts == [payments.text for payments in positions for _ in range(5)]
         wait_for_archives(network)
     assert {"bank-3/data", "bank-3/archive"} <= find_traces(network, plain.list_traces())

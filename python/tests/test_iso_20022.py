@@ -77,7 +77,8 @@ INVALID_EDITS = [
     ("<Dbtr>", "<SttlmTmReq><TillTm>00:00:01</TillTm></SttlmTmReq><Dbtr>", "TillTm"),
     ("CLRG", "COVE", 'SttlmMtd is "COVE"'),
     (f"<IntrBkSttlmDt>{DATE}</IntrBkSttlmDt>", "", "IntrBkSttlmDt is missing"),
-    ("pacs.008", "pacs.009", 'it is a "pacs.009.001.08"'),
+    ("pacs.008", "pacs.003", 'it is a "pacs.003.001.08"'),
+    ("pacs.008", "pacs.028", "only a gateway takes"),
     ("</IntrBkSttlmDt", "99</IntrBkSttlmDt", f'IntrBkSttlmDt is "{DATE}99"'),
     ("<ChrgBr>", "<CdtTrfTxInf/><ChrgBr>", "it contains another CdtTrfTxInf"),
     ("\n<Document", "\r\r<!DOCTYPE a><Document", "line 3: a DOCTYPE"),
@@ -303,8 +304,12 @@ def test_the_payee_receives_a_structured_remittance(network, pay_text):
     details = "<Strd><RfrdDocInf><Nb>INV-4711</Nb></RfrdDocInf></Strd>"
     pay_text(format_pacs_008((88, "1")).replace("<Ustrd>invoice</Ustrd>", details))
     start = datetime.datetime.fromtimestamp(0, datetime.UTC)
-    rows = network.create_client(1).export_statement("1-1", start=start).list_rows()
-    assert rows[-1].remittance == b"Strd/RfrdDocInf/Nb: INV-4711"
+    statement = network.create_client(1).export_statement("1-1", start=start)
+    document = ElementTree.fromstring(statement.list_rows()[-1].remittance)
+    assert document.findtext(".//{*}Strd/{*}RfrdDocInf/{*}Nb") == "INV-4711"
+    entry = ElementTree.fromstring(statement.to_camt053()).findall(".//{*}Ntry")[-1]
+    texts = [entry.findtext(f".//{{*}}{name}") for name in ("EndToEndId", "Ustrd")]
+    assert texts == ["E88", "Strd/RfrdDocInf/Nb: INV-4711"]
 
 
 def test_an_invalid_message_does_not_keep_the_report_of_another(pay_text, tmp_path):
@@ -372,7 +377,7 @@ def test_a_return_must_match_its_credit(pay_text):
         (format_pacs_004("R20", 21, "3").replace("<Rtrd", position + "<Rtrd"), "does not match"),
         (message.replace("<Rtrd", wrong_amount + "<Rtrd"), "it has 500 minor units"),
         (message.replace("</TxInf>", wrong_copy + "</TxInf>"), "it has 500 minor units"),
-        (message.replace("<RtrId>R20</RtrId>", ""), "RtrId is missing"),
+        (re.sub("<OrgnlUETR>.*", "", message), "none of OrgnlUETR"),
         (message.replace("<Rtrd", "<SttlmTmReq><FrTm>23:00:00</FrTm></SttlmTmReq><Rtrd"), "FrTm"),
         (message.replace("<Rtrd", chain + "<Rtrd"), "it has RtrChain/IntrmyAgt"),
         (message.replace("</NbOfTxs>", "</NbOfTxs><GrpRtr>true</GrpRtr>"), "GrpRtr"),

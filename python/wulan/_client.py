@@ -353,9 +353,9 @@ class Client:
         return parse_net_positions(self._terminal.read_net_positions(height))
 
     def pay_message(
-        self, path: str | os.PathLike[str], *, account_map: str | os.PathLike[str]
+        self, path: str | os.PathLike[str], *, account_map: str | os.PathLike[str] | None = None
     ) -> MessageReport:
-        """Pay the pacs.008 or pacs.004 at `path`, as `wulan transfer --file` does.
+        """Pay the pacs.008, pacs.009 or pacs.004 at `path`, as `wulan transfer --file` does.
 
         A repeat pays nothing twice. After ValueError, RefusedError, SignerError or TimeoutError,
         this call has sent no payment.

@@ -10,6 +10,7 @@ mod descriptions;
 mod encryption;
 mod feed;
 mod files;
+mod gateway;
 mod liquidity;
 mod members;
 mod output;
@@ -81,6 +82,8 @@ enum Command {
     Start(HomeArguments),
     /// Run a member's archive until SIGTERM or SIGINT, or create, restore or describe it
     Archive(archive::ArchiveArguments),
+    /// Serve a bank's payment hub with ISO 20022 over HTTP, until SIGTERM or SIGINT
+    Gateway(gateway::GatewayArguments),
     /// Move money between two accounts, or pay a CSV file, and wait for the receipts
     Transfer(transfer::TransferArguments),
     /// Send all or part of a credit back to its payer
@@ -178,6 +181,7 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitCode> {
                 .map(|()| Exit::Success)
         }
         Command::Archive(arguments) => archive::run_archive(arguments, printer),
+        Command::Gateway(arguments) => gateway::run_gateway(arguments, printer),
         Command::Transfer(arguments) => transfer::run_transfer(arguments, printer),
         Command::Return(arguments) => run_async(returns::run_return(arguments, printer)),
         Command::Accept(answer) => run_async(reservations::run_answer(answer, None, printer)),

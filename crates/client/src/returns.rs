@@ -1,7 +1,8 @@
-//! Returns of credits.
+//! Credits to this bank, and their returns.
 
 use wulan_types::{
-    CreditReturn, EntryPosition, Operation, OriginalError, Receipt, Request, ReturnOrder,
+    BankId, CreditReturn, EntryPosition, Operation, OriginalError, QueryAnswer, QueryKind, Receipt,
+    Reference, Refusal, Request, ReturnOrder,
 };
 
 use crate::{Client, ClientError, Cluster};
@@ -31,6 +32,21 @@ impl Client {
         remittance: &[u8],
     ) -> Result<Request, ClientError> {
         self.sign_request(self.0.cluster.create_return(credit, order, remittance)?, remittance)
+    }
+
+    /// Finds the latest credit or reservation to this bank that `payer_bank`, or any bank, has paid under
+    /// `reference`. The receipt has no remittance. `None` means that f + 1 replicas retain none.
+    pub async fn find_credit(
+        &self,
+        payer_bank: Option<BankId>,
+        reference: Reference,
+    ) -> Result<Option<Box<Receipt>>, ClientError> {
+        match self.repeat_query(QueryKind::Credit { payer_bank, reference }).await {
+            Ok(QueryAnswer::Receipt(receipt)) => Ok(Some(receipt)),
+            Ok(_) => Err(ClientError::Timeout),
+            Err(ClientError::Refused(Refusal::NotAuthorized)) => Ok(None),
+            Err(error) => Err(error),
+        }
     }
 
     /// Fetches the receipt of this bank's debit or credit at `position`.

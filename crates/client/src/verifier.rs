@@ -161,6 +161,10 @@ impl Verifier {
                     && proof.verify_path(&self.cluster_id)
                     && self.verify_current_certificate(&proof.anchor.certificate)
             }
+            (QueryKind::Credit { payer_bank, reference }, QueryAnswer::Receipt(receipt)) => {
+                receipt.proof.entry.is_credit_with(*payer_bank, reference)
+                    && self.verify_receipt(receipt)
+            }
             (QueryKind::PaymentReceipt { position }, QueryAnswer::Receipt(receipt)) => {
                 receipt.get_position() == *position && self.verify_receipt(receipt)
             }

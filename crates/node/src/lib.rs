@@ -39,6 +39,7 @@ mod violators;
 mod workers;
 
 pub use activity::{ChangeTracker, EventKind, TimelineEvent};
+pub use api::{create_tls_acceptor, watch_acceptor};
 pub use archive::{create_archive, has_archive, open_imported_archive, run_archive, start_archive};
 pub use clock::get_unix_time;
 pub use codes::get_code;
@@ -46,7 +47,10 @@ pub use home::{
     ApiConfig, ClientPortConfig, Home, LogFormat, NodeConfig, ReplicaSecrets, create_home,
     create_home_with_config_text, read_genesis_file, read_private_file, write_new_file,
 };
-pub use process::{TerminationSignals, exit_on_signals, raise_file_limit};
+pub use http::{ConnectionHandle, HttpServer, bind_listener};
+pub use process::{
+    TerminationSignals, exit_on_signals, flush_log, raise_file_limit, start_logging,
+};
 pub use run::run_node;
 pub use status::{NodeStatus, fetch_status};
 pub use terminals::SessionRegistry;

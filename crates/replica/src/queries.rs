@@ -15,14 +15,14 @@ use wulan_storage::history::{ReadError, RequestSearch};
 use wulan_types::{
     Absence, Access, BankId, Block, CertifiedBlock, CertifiedSummary, ClosedDay, Digest,
     EntryPosition, FeedQuery, Height, Keyring, LEGACY_UNDISCLOSED_POSITION, Micros, PageScope,
-    QueryAnswer, Receipt, Refusal, RequestId, ServerMessage,
+    QueryAnswer, Receipt, Reference, Refusal, RequestId, ServerMessage,
 };
 
 use self::feed::FeedRead;
 use self::incomplete::Draft;
 pub(crate) use self::incomplete::IncompleteAnswer;
 use self::receipts::ReceiptDraft;
-use self::references::StatusQuery;
+use self::references::{HistorySearch, StatusQuery};
 use self::resolutions::{ResolutionRead, ResolutionWait};
 use self::statements::SummaryRead;
 use crate::ConnectionId;
@@ -59,6 +59,12 @@ pub(crate) enum ReadKind {
     PaymentReceipt {
         access: Access,
         position: EntryPosition,
+    },
+    Credit {
+        access: Access,
+        payer_bank: Option<BankId>,
+        reference: Reference,
+        certified_height: Height,
     },
     Search {
         id: RequestId,
@@ -228,6 +234,23 @@ impl Read {
                 position.index,
                 access,
             )?,
+            ReadKind::Credit { access, payer_bank, reference, certified_height } => {
+                let banks = match payer_bank {
+                    Some(bank) => vec![bank],
+                    None => {
+                        let latest =
+                            store.read_block_only(certified_height).map_err(get_refusal)?;
+                        BankId::list_first(latest.net_positions.len()).collect()
+                    }
+                };
+                let position = HistorySearch::new(store, access, certified_height)
+                    .find_credit(&banks, &reference)?;
+                create_payment_answer(
+                    &read_certified_block(store, position.height)?,
+                    position.index,
+                    access,
+                )?
+            }
             ReadKind::Search { id, window } => match store
                 .find_request(&id, window)
                 .map_err(get_refusal)?

@@ -322,6 +322,18 @@ impl Entry {
         )
     }
 
+    /// Returns whether it is a row of a transfer, and no return, that `payer_bank`, or any bank, has
+    /// paid under `reference`.
+    pub fn is_credit_with(&self, payer_bank: Option<BankId>, reference: &Reference) -> bool {
+        let is_match = |transfer: &crate::ReferencedTransfer| {
+            transfer.reference == *reference
+                && payer_bank.is_none_or(|bank| bank == transfer.from.bank)
+        };
+        self.operation.get_referenced_transfer().is_some_and(is_match)
+            && self.operation.get_return().is_none()
+            && self.classify_row().is_some_and(|kind| kind != crate::RowKind::Recall)
+    }
+
     /// Returns whether this entry settled a transfer or a return of `bank` with `reference`.
     pub fn is_settlement_of(&self, bank: BankId, reference: &Reference) -> bool {
         self.outcome == Outcome::Settled

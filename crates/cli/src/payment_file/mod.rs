@@ -27,14 +27,14 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_millis(500);
 #[derive(Args)]
 #[command(next_help_heading = "Many payments")]
 pub struct FileArguments {
-    /// Pay a CSV, a pacs.008 or a pacs.004. A CSV has the lines `list,UNIQUE-NAME` and
+    /// Pay a CSV, or a pacs.008, pacs.009 or pacs.004 that ends in .xml. A CSV has the lines `list,UNIQUE-NAME` and
     /// `date,YYYY-MM-DD`, then the columns from, to, amount, and optionally reference, remittance and
     /// currency. No rerun or copy pays a row twice. Results go to FILE.results.csv
     #[arg(long, value_name = "FILE", conflicts_with_all = ["from", "to", "amount", "remittance", "reference", "receipt"])]
     pub file: Option<PathBuf>,
     /// Read --file as ISO 20022, and write FILE.pacs.002.xml. This CSV has the columns identifier
-    /// (a BIC or an IBAN) and account
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["from", "continue_old_run", "amount_format", "expected_count", "expected_total", "ignore_column"])]
+    /// (a BIC or an IBAN) and account, and prevails over the ledger's directory
+    #[arg(long, value_name = "FILE", conflicts_with = "from")]
     account_map: Option<PathBuf>,
     /// How the file writes 123456 minor units, such as 1,234.56 or 1.234,56 [default: digits only]
     #[arg(long, value_name = "EXAMPLE", conflicts_with = "from")]
@@ -62,23 +62,43 @@ impl FileArguments {
         path: &Path,
         terminal: &TerminalArguments,
     ) -> Result<PaymentList, RunError> {
-        let Some(map_path) = &self.account_map else {
+        let is_xml =
+            path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("xml"));
+        if !is_xml && self.account_map.is_none() {
             return Ok(self.read_csv_file(path, terminal.genesis.open_cluster()?.count_banks())?);
-        };
+        }
+        self.check_message_options()?;
         if !self.dry_run {
             archive_stale_report(path)?;
         }
-        let account_map = AccountMap::read_file(map_path)?;
+        let account_map =
+            self.account_map.as_deref().map(AccountMap::read_file).transpose()?.unwrap_or_default();
         let Terminal { client, cluster, .. } = terminal.create_terminal(None)?;
         let file = File::open(OutputPaths::new(path)?.input).context("cannot open it")?;
         read_message(&ClusterLedger { client, cluster }, file, &account_map).await
     }
 
-    fn read_csv_file(&self, path: &Path, bank_count: usize) -> Result<PaymentList> {
+    fn check_message_options(&self) -> Result<()> {
+        let Self {
+            amount_format,
+            expected_count,
+            expected_total,
+            ignore_column,
+            continue_old_run,
+            ..
+        } = self;
         ensure!(
-            !path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("xml")),
-            "an ISO 20022 message needs --account-map, a CSV with the columns identifier and account"
+            amount_format.is_none()
+                && expected_count.is_none()
+                && expected_total.is_none()
+                && ignore_column.is_empty()
+                && !continue_old_run,
+            "--amount-format, --expected-count, --expected-total, --ignore-column and --continue-old-run apply only to a CSV"
         );
+        Ok(())
+    }
+
+    fn read_csv_file(&self, path: &Path, bank_count: usize) -> Result<PaymentList> {
         ensure!(
             path.metadata()?.is_file(),
             "--file must be a regular file, because its results go beside it"

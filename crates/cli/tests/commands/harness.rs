@@ -133,7 +133,8 @@ impl Testnet {
 
     pub fn start_with_options(directory: &Path, options: &str) -> Self {
         let base_port = crate::ports::reserve_ports(directory);
-        let arguments = format!("testnet --directory . --base-port {base_port} {options}");
+        let arguments =
+            format!("testnet --directory . --base-port {base_port} --without-currency {options}");
         let mut command = create_command(directory, &arguments);
         let mut process = ProcessGroup::spawn_command(command.stdout(Stdio::piped()));
         let line =

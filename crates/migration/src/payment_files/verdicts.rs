@@ -83,8 +83,9 @@ impl<'a> Verdicts<'a> {
             let (mut row, remittance) =
                 (self.get_row(index).clone(), create_old_remittance(&self.plan.list, index));
             row.terms.content_tag = None;
-            (std::mem::replace(&mut row.payment.remittance, remittance) != row.payment.remittance)
-                .then_some((index, row))
+            let is_different = remittance != row.get_remittance();
+            row.replace_remittance(remittance);
+            is_different.then_some((index, row))
         };
         let has_record = |&index: &usize| {
             matches!(self.plan.results[index].status, RowStatus::Unknown | RowStatus::Rejected)

@@ -1,6 +1,6 @@
-//! The API's TLS certificate, which SIGHUP reloads.
+//! The TLS certificate of the API or a gateway, which SIGHUP reloads.
 
-use std::net::SocketAddr;
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -10,6 +10,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::crypto::aws_lc_rs;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::rustls::server::WebPkiClientVerifier;
 use tokio_rustls::rustls::{RootCertStore, ServerConfig, version};
 
 use crate::home::{ApiConfig, read_private_file};
@@ -61,58 +62,98 @@ fn parse_chain(pem: &str) -> Result<Vec<CertificateDer<'static>>> {
     Ok(certificates)
 }
 
-fn create_acceptor(config: &ApiConfig, address: SocketAddr) -> Result<Option<TlsAcceptor>> {
-    let (certificate_path, key_path) = match (&config.tls_certificate_file, &config.tls_key_file) {
-        (Some(certificate_path), Some(key_path)) => (certificate_path, key_path),
-        (None, None) if address.ip().is_loopback() => return Ok(None),
-        (None, None) => bail!(
-            "api.listen_address {address} is not on loopback, so it needs api.tls_certificate_file and api.tls_key_file"
-        ),
-        _ => bail!("api.tls_certificate_file and api.tls_key_file must be set together"),
-    };
-    let pem = std::fs::read_to_string(certificate_path)
-        .with_context(|| format!("cannot read certificates from {}", certificate_path.display()))?;
-    let certificates =
-        parse_chain(&pem).map_err(|error| anyhow!("{error} ({})", certificate_path.display()))?;
-    // `with_single_cert` parses only the leaf, and its parser would refuse an X.509 v1 root.
-    for (number, certificate) in (1..).zip(&certificates) {
-        RootCertStore::empty().add(certificate.clone()).with_context(|| {
-            format!("certificate {number} of {} is malformed", certificate_path.display())
-        })?;
+fn read_chain(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
+    let pem = std::fs::read_to_string(path)
+        .with_context(|| format!("cannot read certificates from {}", path.display()))?;
+    parse_chain(&pem).map_err(|error| anyhow!("{error} ({})", path.display()))
+}
+
+fn create_root_store(
+    certificates: &[CertificateDer<'static>],
+    path: &Path,
+) -> Result<RootCertStore> {
+    let mut store = RootCertStore::empty();
+    for (number, certificate) in (1..).zip(certificates) {
+        (store.add(certificate.clone()))
+            .with_context(|| format!("certificate {number} of {} is malformed", path.display()))?;
     }
+    Ok(store)
+}
+
+/// Serves TLS 1.3. With `client_ca_path`, a client needs a certificate from an authority in that file.
+pub fn create_tls_acceptor(
+    certificate_path: &Path,
+    key_path: &Path,
+    client_ca_path: Option<&Path>,
+) -> Result<TlsAcceptor> {
+    let certificates = read_chain(certificate_path)?;
+    // `with_single_cert` parses only the leaf, and its parser would refuse an X.509 v1 root.
+    create_root_store(&certificates, certificate_path)?;
     let key = PrivateKeyDer::from_pem_slice(read_private_file(key_path)?.as_bytes())
         .ok()
         .with_context(|| format!("{} holds no PEM private key", key_path.display()))?;
-    let config = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into())
+    let provider = Arc::new(aws_lc_rs::default_provider());
+    let verifier = match client_ca_path {
+        Some(path) => {
+            let roots = create_root_store(&read_chain(path)?, path)?;
+            WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone()).build()?
+        }
+        None => WebPkiClientVerifier::no_client_auth(),
+    };
+    let config = ServerConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&version::TLS13])?
-        .with_no_client_auth()
+        .with_client_cert_verifier(verifier)
         .with_single_cert(certificates, key)
-        .context("api.tls_key_file and api.tls_certificate_file are not a valid pair")?;
-    Ok(Some(Arc::new(config).into()))
+        .with_context(|| {
+            format!(
+                "{} and {} are not a valid pair",
+                key_path.display(),
+                certificate_path.display()
+            )
+        })?;
+    Ok(Arc::new(config).into())
 }
 
-/// Returns `None` unless the API serves TLS. After each SIGHUP the receiver has an acceptor with the
-/// certificate that is then in the files.
-pub(crate) fn watch_certificate(
-    config: &ApiConfig,
-) -> Result<Option<watch::Receiver<TlsAcceptor>>> {
-    let Some(address) = config.listen_address else { return Ok(None) };
-    let Some(acceptor) = create_acceptor(config, address)? else { return Ok(None) };
-    let ((sender, receiver), config) = (watch::channel(acceptor), config.clone());
+/// After each SIGHUP, the receiver has the next result of `create_acceptor`, unless that fails.
+pub fn watch_acceptor(
+    create_acceptor: impl Fn() -> Result<TlsAcceptor> + Send + 'static,
+) -> Result<watch::Receiver<TlsAcceptor>> {
+    let (sender, receiver) = watch::channel(create_acceptor()?);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
-    let mut hangups = runtime.block_on(async { signal(SignalKind::hangup()) })?;
+    let mut hangups = {
+        let _guard = runtime.enter();
+        signal(SignalKind::hangup())?
+    };
     spawn_thread("certificate", move || {
         while runtime.block_on(hangups.recv()).is_some() {
-            match create_acceptor(&config, address) {
+            match create_acceptor() {
                 Ok(acceptor) => {
-                    acceptor.map(|acceptor| sender.send_replace(acceptor));
+                    sender.send_replace(acceptor);
                     tracing::info!("reloaded the API's certificate");
                 }
                 Err(error) => tracing::warn!("keeping the API's certificate: {error:#}"),
             }
         }
     })?;
-    Ok(Some(receiver))
+    Ok(receiver)
+}
+
+/// Returns `None` unless the API serves TLS.
+pub(crate) fn watch_certificate(
+    config: &ApiConfig,
+) -> Result<Option<watch::Receiver<TlsAcceptor>>> {
+    let Some(address) = config.listen_address else { return Ok(None) };
+    match (config.tls_certificate_file.clone(), config.tls_key_file.clone()) {
+        (Some(certificate_path), Some(key_path)) => {
+            watch_acceptor(move || create_tls_acceptor(&certificate_path, &key_path, None))
+                .map(Some)
+        }
+        (None, None) if address.ip().is_loopback() => Ok(None),
+        (None, None) => bail!(
+            "api.listen_address {address} is not on loopback, so it needs api.tls_certificate_file and api.tls_key_file"
+        ),
+        _ => bail!("api.tls_certificate_file and api.tls_key_file must be set together"),
+    }
 }
 
 #[cfg(test)]
@@ -121,8 +162,12 @@ mod tests {
 
     #[test]
     fn plain_http_is_limited_to_loopback() {
-        let create_acceptor =
-            |address: &str| create_acceptor(&ApiConfig::default(), address.parse()?);
+        let create_acceptor = |address: &str| {
+            watch_certificate(&ApiConfig {
+                listen_address: address.parse().ok(),
+                ..ApiConfig::default()
+            })
+        };
         assert!(create_acceptor("127.0.0.1:7403").is_ok_and(|acceptor| acceptor.is_none()));
         assert!(
             create_acceptor("0.0.0.0:7403").is_err_and(|error| error.to_string().contains("tls"))

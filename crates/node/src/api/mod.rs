@@ -10,4 +10,5 @@ mod results;
 mod routes;
 
 pub(crate) use self::certificate::watch_certificate;
+pub use self::certificate::{create_tls_acceptor, watch_acceptor};
 pub(crate) use self::routes::create_router;

@@ -22,7 +22,7 @@ use super::sockets::{accept_socket, close_listener};
 const EVICTION_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
-pub(crate) struct HttpServer {
+pub struct HttpServer {
     pub router: Router,
     /// Calls may occupy seven eighths of them, and further calls get status 503.
     pub max_connections: usize,

@@ -1,4 +1,4 @@
-//! The HTTP/1.1 server of the API and the operator port, with bounds on connections and time.
+//! The HTTP/1.1 server of the API, the operator port and the gateway, with bounds on connections and time.
 
 mod connection;
 mod error;
@@ -9,6 +9,7 @@ mod sockets;
 mod tests;
 
 pub(crate) use self::error::HttpError;
-pub(crate) use self::listener::HttpServer;
-pub(crate) use self::phase::ConnectionHandle;
-pub(crate) use self::sockets::{accept_socket, bind_listener};
+pub use self::listener::HttpServer;
+pub use self::phase::ConnectionHandle;
+pub(crate) use self::sockets::accept_socket;
+pub use self::sockets::bind_listener;

@@ -57,7 +57,7 @@ impl Phase {
 
 /// Refers to one connection. Each request has it as an extension.
 #[derive(Clone)]
-pub(crate) struct ConnectionHandle {
+pub struct ConnectionHandle {
     /// With the time at which it began.
     phase: watch::Sender<(Phase, Instant)>,
     /// Cancelling it closes the connection at once.
@@ -78,6 +78,11 @@ impl ConnectionHandle {
 
     pub(super) fn set_phase(&self, phase: Phase) {
         self.phase.send_replace((phase, Instant::now()));
+    }
+
+    /// Restarts the timeout of a response, for one without an end.
+    pub fn extend_response(&self) {
+        self.set_phase(Phase::Writing);
     }
 
     fn replace_phase(&self, expected: Phase, phase: Phase) {

@@ -75,7 +75,7 @@ fn parse_filter(value: &str) -> anyhow::Result<EnvFilter> {
 }
 
 /// Logs at the level of `WULAN_LOG`, unless the caller has set a subscriber.
-pub(crate) fn start_logging(format: LogFormat) -> io::Result<()> {
+pub fn start_logging(format: LogFormat) -> io::Result<()> {
     let (sender, receiver) = bounded(QUEUE_LENGTH);
     spawn_thread("log", move || write_lines(receiver))?;
     let queue = QUEUE.get_or_init(|| sender);
@@ -100,7 +100,7 @@ pub(crate) fn start_logging(format: LogFormat) -> io::Result<()> {
 }
 
 /// Waits a bounded time for the queued lines to be written.
-pub(crate) fn flush_log() {
+pub fn flush_log() {
     let (completion, receiver) = bounded(0);
     let send_flush =
         |queue: &Sender<Command>| queue.send_timeout(Command::Flush(completion), FLUSH_TIMEOUT);

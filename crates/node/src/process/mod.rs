@@ -13,7 +13,8 @@ pub(crate) use self::fatal::{
 };
 pub(crate) use self::limits::ConnectionLimits;
 pub use self::limits::raise_file_limit;
-pub(crate) use self::logging::{flush_log, get_dropped_line_count, start_logging};
+pub(crate) use self::logging::get_dropped_line_count;
+pub use self::logging::{flush_log, start_logging};
 pub(crate) use self::notification::report_readiness;
 pub(crate) use self::service::ServiceSignals;
 pub use self::signals::{TerminationSignals, exit_on_signals};

@@ -1,11 +1,12 @@
-//! The CSV that maps BICs and IBANs to accounts of the ledger.
+//! Maps BICs and IBANs to accounts of the ledger: by a bank's own CSV, or else by the ledger's directory.
 
 use std::collections::HashMap;
 use std::fs::File;
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use wulan_types::{AccountId, BankId};
+use wulan_types::{AccountId, AgentDirectory, AgentId, BankId};
 
 use crate::csv_input::parse_account;
 use crate::csv_input::sheet::{Sheet, SheetRow, count_accounts, find_columns};
@@ -57,6 +58,7 @@ pub struct AccountMap {
     ibans: HashMap<AccountId, Option<String>>,
     /// `None` for a bank with several BICs.
     bics: HashMap<BankId, Option<String>>,
+    directory: Arc<AgentDirectory>,
 }
 
 impl AccountMap {
@@ -104,6 +106,22 @@ impl AccountMap {
             Some(&account) => Ok(Some(account)),
             None => Ok(self.accounts.get(&normalize_identifier(identifier)?).copied()),
         }
+    }
+
+    pub fn with_directory(self, directory: Arc<AgentDirectory>) -> Self {
+        Self { directory, ..self }
+    }
+
+    pub fn get_directory(&self) -> &AgentDirectory {
+        &self.directory
+    }
+
+    /// `bic` is normalized.
+    pub(super) fn find_bic_account(&self, bic: &str) -> Option<AccountId> {
+        self.accounts
+            .get(bic)
+            .copied()
+            .or_else(|| self.directory.find_account(&AgentId::from_bic(bic).ok()?))
     }
 
     /// Returns the IBAN of `account`, if it has exactly one.

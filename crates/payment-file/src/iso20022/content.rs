@@ -1,11 +1,12 @@
-//! What makes two transactions the same payment, and what the payee receives of one.
+//! What makes two transactions the same payment, and what a statement shows of one.
 
 use std::borrow::Cow;
 
 use wulan_types::{ContentRule, ContentTag, hash_bytes};
 
 use super::account_map::normalize_identifier;
-use super::xml_reader::{Field, Record};
+use super::kind::MessageKind;
+use super::record::{Field, Record};
 use crate::list::normalize_text;
 
 /// A transaction that is sent again for a later time is still the same payment.
@@ -56,9 +57,12 @@ pub fn compute_content_tag(header: &Record, transaction: &Record) -> ContentTag 
     ContentTag { rule: ContentRule::ISO_TRANSACTION, digest }
 }
 
-/// Returns a line for each value of a pacs.008's remittance information. Unstructured text and
-/// creditor references stand alone, and any other value follows its path.
-pub fn format_remittance(transaction: &Record) -> String {
+/// Returns a line for each value of the remittance information. Unstructured text and creditor
+/// references stand alone, and any other value follows its path.
+pub fn format_remittance(kind: MessageKind, transaction: &Record) -> String {
+    if kind == MessageKind::Return {
+        return Vec::from_iter(transaction.list_texts("RtrRsnInf/AddtlInf")).join("\n");
+    }
     let fields = (transaction.list_all_fields())
         .filter(|field| REMITTANCE_ELEMENTS.contains(&field.get_top_name()));
     let is_plain = |field: &Field| ["RmtInf/Ustrd", CREDITOR_REFERENCE_PATH].contains(&field.path);

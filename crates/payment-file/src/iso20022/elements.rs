@@ -3,7 +3,7 @@
 
 use anyhow::{Result, ensure};
 
-use super::xml_reader::Record;
+use super::record::Record;
 
 /// These change who settles, or when.
 const UNSUPPORTED_PREFIXES: [&str; 5] =
@@ -56,6 +56,7 @@ fn is_known(record_name: &str, name: &str, child_name: &str) -> bool {
                 | "Cdtr"
                 | "CdtrAcct"
                 | "UltmtCdtr"
+                | "UndrlygCstmrCdtTrf"
                 | "InstrForCdtrAgt"
                 | "InstrForNxtAgt"
                 | "Purp"

@@ -1,164 +1,213 @@
-//! Checks a message's transactions against its group header.
+//! Checks the transactions of a payment message against its group header.
 
 use std::io::{Read, Seek};
 
-use anyhow::{Context, Result, bail, ensure};
-use wulan_types::{BankId, PaymentTerms};
+use anyhow::{Context, Result, anyhow, bail};
+use wulan_types::{PaymentTerms, Reference};
 
-use super::account_map::normalize_identifier;
+use super::agents::{Agent, INSTRUCTION_AGENTS, find_agent};
 use super::content::compute_content_tag;
+use super::document::DocumentBuilder;
 use super::elements::check_elements;
+use super::fault::{
+    FORBIDDEN_ELEMENT, Fault, INVALID_DATE, MISSING_ELEMENT, UNKNOWN_AGENT, WRONG_CONTROL_SUM,
+    WRONG_TRANSACTION_COUNT, WithCode, ZERO_AMOUNT,
+};
+use super::kind::MessageKind;
+use super::record::Record;
+use super::references::parse_reference;
 use super::terms::{Timing, find_creation_time};
-use super::xml_reader::{MessageReader, Record};
+use super::xml_reader::MessageReader;
 use super::{AccountMap, MessageRules};
 use crate::amount::parse_decimal;
 use crate::list::{MessageIdentity, MessageTimes};
 
 /// Bounds the memory of the list.
 const MAX_TRANSACTION_COUNT: usize = 5_000_000;
-pub const AGENT_PATHS: [&str; 2] = ["InstgAgt/FinInstnId/BICFI", "InstdAgt/FinInstnId/BICFI"];
-const AGENT_PREFIXES: [&str; 2] = ["InstgAgt/", "InstdAgt/"];
 
-/// The element names that differ between pacs.008 and pacs.004.
-pub struct ElementNames {
-    pub transaction: &'static str,
-    pub amount: &'static str,
-    pub total: &'static str,
-}
-
+/// What transfers and returns have in common.
 pub struct Transaction<'a> {
+    pub kind: MessageKind,
     pub record: &'a Record,
+    pub reference: Reference,
     pub amount: u64,
     pub terms: PaymentTerms,
-    /// Those of [`AGENT_PATHS`] in the transaction or else the header.
-    pub agents: [Option<Agent>; 2],
+    header: &'a Record,
+    documents: Option<&'a DocumentBuilder>,
 }
 
-#[derive(Clone, PartialEq)]
-pub enum Agent {
-    /// The map has its BIC.
-    Bank(BankId),
-    /// With its branch code.
-    UnmappedBic(String),
-    /// The [`Record::list_fields`] of an agent that has another identifier, such as an LEI.
-    WithoutBic(Vec<(String, String)>),
+impl Transaction<'_> {
+    pub fn create_document(&self) -> Option<Box<str>> {
+        Some(self.documents?.create_document(self.record).into())
+    }
+
+    /// Passes the [`INSTRUCTION_AGENTS`] of the transaction, or else of the header, to `use_agents`.
+    /// Then it fails if the two name different ones.
+    pub fn with_agents<T>(
+        &self,
+        account_map: &AccountMap,
+        use_agents: impl FnOnce([Option<&Agent>; 2]) -> Result<T>,
+    ) -> Result<T> {
+        let find_agents = |record| {
+            let [first, second] =
+                INSTRUCTION_AGENTS.map(|path| find_agent(record, path, account_map));
+            anyhow::Ok([first?, second?])
+        };
+        let (stated, inherited) = (find_agents(self.record)?, find_agents(self.header)?);
+        let value =
+            use_agents([0, 1].map(|side| stated[side].as_ref().or(inherited[side].as_ref())))?;
+        for (name, pair) in INSTRUCTION_AGENTS.into_iter().zip(stated.iter().zip(&inherited)) {
+            if matches!(pair, (Some(own), Some(other)) if own != other) {
+                bail!(Fault::new(
+                    UNKNOWN_AGENT,
+                    format_args!("{name} differs from that of GrpHdr")
+                ));
+            }
+        }
+        Ok(value)
+    }
 }
 
 struct GroupHeader {
-    message_id: String,
+    kind: MessageKind,
     record: Record,
     timing: Timing,
     transaction_count: usize,
     /// Each stated sum with its element's name.
     totals: [(&'static str, Option<u64>); 2],
-    agents: [Option<Agent>; 2],
 }
 
-fn find_agents(
-    record: &Record,
-    account_map: &AccountMap,
-    mut agents: [Option<Agent>; 2],
-) -> Result<[Option<Agent>; 2]> {
-    for ((agent, path), prefix) in agents.iter_mut().zip(AGENT_PATHS).zip(AGENT_PREFIXES) {
-        if let Some(bic) = record.find_text(path)? {
-            let bic = normalize_identifier(bic).context(path)?;
-            let bank = account_map.find_account(&bic)?.map(|account| account.bank);
-            *agent = Some(bank.map_or(Agent::UnmappedBic(bic), Agent::Bank));
-        } else if record.has_path_prefix(prefix) {
-            *agent = Some(Agent::WithoutBic(record.list_fields(prefix)));
-        }
-    }
-    Ok(agents)
-}
-
-/// Passes each transaction to `add_transaction`. The message is valid only if this succeeds.
-pub fn read_transactions(
-    mut reader: MessageReader<impl Read + Seek>,
-    names: &ElementNames,
-    rules: &MessageRules,
-    account_map: &AccountMap,
-    mut add_transaction: impl FnMut(Transaction) -> Result<()>,
-) -> Result<MessageIdentity> {
-    let currency = rules.currency;
-    let record = (reader.read_record()?.filter(|record| record.name == "GrpHdr"))
-        .context("the message does not start with GrpHdr")?;
-    let parse_header = || {
+impl GroupHeader {
+    fn parse_record(kind: MessageKind, record: Record, rules: &MessageRules) -> Result<Self> {
         let method = record.require_text("SttlmInf/SttlmMtd")?;
-        ensure!(
-            method == "CLRG",
-            "SttlmMtd is {method:?}, expected CLRG; other methods settle outside the ledger"
-        );
-        check_elements(record)?;
+        if method != "CLRG" {
+            let message = format!(
+                "SttlmMtd is {method:?}, expected CLRG; other methods settle outside the ledger"
+            );
+            bail!(Fault::new(FORBIDDEN_ELEMENT, message));
+        }
+        check_elements(&record).with_code(FORBIDDEN_ELEMENT)?;
         let count = record.require_text("NbOfTxs")?;
         let transaction_count = (count.parse().ok())
             .filter(|count| (1..=MAX_TRANSACTION_COUNT).contains(count))
-            .with_context(|| {
-                format!("NbOfTxs is {count:?}, expected 1 to {MAX_TRANSACTION_COUNT}")
-            })?;
-        let control_sum = record.find_text("CtrlSum")?.map(|text| parse_decimal(text, currency));
+            .with_context(|| format!("NbOfTxs is {count:?}, expected 1 to {MAX_TRANSACTION_COUNT}"))
+            .with_code(WRONG_TRANSACTION_COUNT)?;
+        let control_sum =
+            record.find_text("CtrlSum")?.map(|text| parse_decimal(text, rules.currency));
         record.require_text("MsgId")?;
-        Ok(GroupHeader {
-            message_id: record.get_id("MsgId")?.into(),
-            record: record.clone(),
-            timing: Timing::default().merge_record(record)?,
+        record.get_id("MsgId")?;
+        let total_name = kind.get_amount_names()[1];
+        Ok(Self {
+            kind,
+            timing: Timing::default().merge_record(&record).with_code(INVALID_DATE)?,
             transaction_count,
             totals: [
-                (names.total, record.find_amount(names.total, currency)?),
-                ("CtrlSum", control_sum.transpose().context("CtrlSum")?),
+                (total_name, record.find_amount(total_name, rules.currency)?),
+                (
+                    "CtrlSum",
+                    control_sum.transpose().context("CtrlSum").with_code(WRONG_CONTROL_SUM)?,
+                ),
             ],
-            agents: find_agents(record, account_map, [None, None])?,
+            record,
         })
-    };
-    let header = parse_header().with_context(|| format!("line {}, GrpHdr", record.line))?;
-    let (mut count, mut total, expected_count) = (0, 0, header.transaction_count);
+    }
+
+    fn parse_transaction<'a>(
+        &'a self,
+        record: &'a Record,
+        amount: Result<u64>,
+        documents: &'a DocumentBuilder,
+        rules: &MessageRules,
+    ) -> Result<Transaction<'a>> {
+        let Self { kind, record: ref header, .. } = *self;
+        check_elements(record).with_code(FORBIDDEN_ELEMENT)?;
+        let timing = self.timing.merge_record(record).with_code(INVALID_DATE)?;
+        let terms = PaymentTerms {
+            date: Some(timing.select_date(&rules.time_zone).with_code(INVALID_DATE)?),
+            deadline: timing.deadline,
+            is_rejection_final: true,
+            content_tag: Some(compute_content_tag(header, record)),
+        };
+        let amount = amount?;
+        if amount == 0 {
+            bail!(Fault::new(ZERO_AMOUNT, "amount is zero"));
+        }
+        let reference = parse_reference(kind, header, record)?;
+        Ok(Transaction {
+            kind,
+            record,
+            reference,
+            amount,
+            terms,
+            header,
+            documents: rules.is_encrypted.then_some(documents),
+        })
+    }
+
+    /// `total` is `None` if an amount is invalid.
+    fn check_totals(&self, count: usize, total: Option<i128>, rules: &MessageRules) -> Result<()> {
+        if count != self.transaction_count {
+            let message =
+                format!("it has {count} transactions, but NbOfTxs is {}", self.transaction_count);
+            bail!(Fault::new(WRONG_TRANSACTION_COUNT, message));
+        }
+        for (name, expected) in self.totals {
+            if let Some((total, expected)) = total.zip(expected.map(i128::from))
+                && total != expected
+            {
+                let [total, expected] =
+                    [total, expected].map(|sum| rules.currency.format_amount(sum));
+                let message = format!("its amounts total {total}, but {name} is {expected}");
+                bail!(Fault::new(WRONG_CONTROL_SUM, message));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Passes each transaction, or its fault, to `add_transaction`. The message is valid only if this succeeds.
+pub fn read_transactions(
+    mut reader: MessageReader<impl Read + Seek>,
+    rules: &MessageRules,
+    mut add_transaction: impl FnMut(&Record, Result<Transaction>) -> Result<()>,
+) -> Result<MessageIdentity> {
+    let (kind, record) = (reader.get_kind()?, reader.read_header()?);
+    let (mut documents, line) = (DocumentBuilder::new(kind, &reader.definition), record.line);
+    documents.add_record(&record);
+    let header = GroupHeader::parse_record(kind, record, rules)
+        .with_context(|| format!("line {line}, GrpHdr"))?;
+    let (transaction_name, [amount_name, _]) =
+        (kind.get_layout().transaction, kind.get_amount_names());
+    let (mut count, mut total, expected_count) = (0, Some(0), header.transaction_count);
     while let Some(record) = reader.read_record()? {
         match record.name.as_str() {
-            name if name == names.transaction => count += 1,
+            name if name == transaction_name => count += 1,
             "OrgnlGrpInf" => {
-                check_elements(record)
+                (check_elements(record).with_code(FORBIDDEN_ELEMENT))
                     .with_context(|| format!("line {}, OrgnlGrpInf", record.line))?;
+                documents.add_record(record);
                 continue;
             }
             "SplmtryData" => continue,
-            name => bail!("line {}: found {name:?}, expected {}", record.line, names.transaction),
+            name => bail!("line {}: found {name:?}, expected {transaction_name}", record.line),
         }
-        let mut parse_transaction = || {
-            ensure!(count <= expected_count, "NbOfTxs is only {expected_count}");
-            check_elements(record)?;
-            let timing = header.timing.merge_record(record)?;
-            let terms = PaymentTerms {
-                date: Some(timing.select_date(&rules.time_zone)?),
-                deadline: timing.deadline,
-                is_rejection_final: true,
-                content_tag: Some(compute_content_tag(&header.record, record)),
-            };
-            let amount = (record.find_amount(names.amount, currency)?)
-                .with_context(|| format!("{} is missing", names.amount))?;
-            total += i128::from(amount);
-            let agents = find_agents(record, account_map, header.agents.clone())?;
-            let replaced_side = (0..agents.len())
-                .find(|&side| header.agents[side].is_some() && header.agents[side] != agents[side]);
-            add_transaction(Transaction { record, amount, terms, agents })?;
-            match replaced_side.map(|side| AGENT_PREFIXES[side].trim_end_matches('/')) {
-                Some(name) => bail!("{name} differs from that of GrpHdr"),
-                None => Ok(()),
+        let amount = record.find_amount(amount_name, rules.currency).and_then(|amount| {
+            amount.with_context(|| format!("{amount_name} is missing")).with_code(MISSING_ELEMENT)
+        });
+        total = total.zip(amount.as_ref().ok()).map(|(sum, &amount)| sum + i128::from(amount));
+        let result = match count <= expected_count {
+            true => {
+                add_transaction(record, header.parse_transaction(record, amount, &documents, rules))
+            }
+            false => {
+                Err(anyhow!("NbOfTxs is only {expected_count}")).with_code(WRONG_TRANSACTION_COUNT)
             }
         };
-        parse_transaction()
-            .with_context(|| format!("line {}, transaction {count}", record.line))?;
+        result.with_context(|| format!("line {}, transaction {count}", record.line))?;
     }
-    ensure!(
-        count == expected_count,
-        "it has {count} transactions, but NbOfTxs is {expected_count}"
-    );
-    for (name, expected) in header.totals {
-        if let Some(expected) = expected.map(i128::from).filter(|&expected| expected != total) {
-            let [total, expected] = [total, expected].map(|sum| currency.format_amount(sum));
-            bail!("its amounts total {total}, but {name} is {expected}");
-        }
-    }
+    header.check_totals(count, total, rules)?;
     Ok(MessageIdentity {
-        id: header.message_id,
+        id: header.record.get_id("MsgId")?.into(),
         definition: reader.definition,
         digest: reader.digest,
         times: MessageTimes {

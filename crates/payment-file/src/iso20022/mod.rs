@@ -1,11 +1,19 @@
-//! ISO 20022: pays pacs.008 and pacs.004, and writes pacs.002 and camt.053.
+//! ISO 20022: reads the messages of files and of a gateway, and writes pacs.002 and camt.053.
 //! See `journal/iso-20022.md`.
 
 mod account_map;
+mod agents;
 mod content;
+mod delivery;
+mod document;
 mod elements;
+pub mod fault;
 mod feed_scan;
+mod followups;
 mod group_header;
+mod kind;
+mod record;
+mod references;
 mod returns;
 mod statement;
 mod status_report;
@@ -16,21 +24,32 @@ mod xml_writer;
 
 use std::io::{Read, Seek};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use csv::StringRecord;
-use wulan_types::{AccountId, Currency, Reference, TimeZone};
+use wulan_types::{Currency, MAX_BANK_COUNT, TimeZone};
 
 pub use self::account_map::AccountMap;
-pub use self::returns::{ReturnMessage, resolve_returns};
+pub use self::delivery::{
+    Delivery, DeliveryHeader, DeliveryReader, Instruction, MAX_DELIVERY_TRANSACTIONS,
+};
+pub use self::document::Document;
+pub use self::followups::{CreditName, Followup, RecallMessage};
+pub use self::kind::MessageKind;
+use self::references::TransactionIds;
+pub use self::references::is_uetr;
+pub use self::returns::{ReturnInstruction, ReturnMessage, resolve_returns};
 pub use self::statement::{CamtWriter, format_statement};
 pub(crate) use self::status_report::is_report_on;
-pub use self::status_report::write_status_report;
+pub use self::status_report::{
+    StatusCode, TransactionStatus, format_message_reject, write_status_report,
+};
 use self::xml_reader::MessageReader;
 pub(crate) use self::xml_reader::hash_input;
+pub use self::xml_writer::append_escaped;
 use crate::list::ListBuilder;
-use crate::{ClusterLedger, ListOptions, PaymentList, RunError};
+use crate::{ClusterLedger, ListOptions, Payment, PaymentList, RunError};
 
-const NAMESPACE_PREFIX: &str = "urn:iso:std:iso:20022:tech:xsd:";
+pub const NAMESPACE_PREFIX: &str = "urn:iso:std:iso:20022:tech:xsd:";
 /// The length of the schemas' `Max35Text`.
 const MAX_ID_CHARACTERS: usize = 35;
 /// The input columns of the results: the payment, then [`TransactionIds`].
@@ -38,41 +57,42 @@ const COLUMNS: [&str; 7] =
     ["from", "to", "amount", "instruction_id", "end_to_end_id", "transaction_id", "original_uetr"];
 const PAYMENT_COLUMN_COUNT: usize = 3;
 
-/// The ids that the status report repeats. An absent one is empty.
-type TransactionIds<'a> = [&'a str; 4];
-
 /// What reading a message needs to know of the ledger. One value serves any number of messages.
 #[derive(Debug, Clone)]
 pub struct MessageRules {
     pub currency: Currency,
     pub time_zone: TimeZone,
-    pub bank_count: usize,
+    /// Without encryption every member could read a whole transaction, so only its remittance is sent.
+    pub is_encrypted: bool,
     /// See [`wulan_types::ReferenceRules::unrecorded_until`].
     pub unrecorded_until: Option<wulan_types::Micros>,
 }
 
 impl MessageRules {
     pub async fn read_ledger(
-        ClusterLedger { client, cluster }: &ClusterLedger,
+        ClusterLedger { client, .. }: &ClusterLedger,
     ) -> Result<Self, RunError> {
-        let (currency, rules) =
-            tokio::try_join!(client.read_currency(), client.read_reference_rules())?;
+        let (currency, rules, keys) = tokio::try_join!(
+            client.read_currency(),
+            client.read_reference_rules(),
+            client.read_key_directory()
+        )?;
         Ok(Self {
             currency: require_currency(currency)?,
             time_zone: rules.time_zone,
+            is_encrypted: keys.is_required(),
             unrecorded_until: rules.unrecorded_until,
-            bank_count: cluster.count_banks(),
         })
     }
 
     fn create_builder(&self) -> ListBuilder {
-        let options = ListOptions { bank_count: self.bank_count, ..ListOptions::default() };
+        let options = ListOptions { bank_count: MAX_BANK_COUNT, ..ListOptions::default() };
         ListBuilder::new(options, COLUMNS[..].into(), b',')
     }
 }
 
 pub enum Message {
-    /// A pacs.008.
+    /// A pacs.008 or a pacs.009.
     Transfers(PaymentList),
     /// A pacs.004, for [`resolve_returns`].
     Returns(ReturnMessage),
@@ -85,27 +105,30 @@ pub fn parse_message(
     account_map: &AccountMap,
 ) -> Result<Message> {
     let reader = MessageReader::new(input)?;
-    match reader.definition.rsplit_once('.').map(|(name, version)| (name, version.as_bytes())) {
-        Some(("pacs.008.001", [b'0', b'8' | b'9'] | [b'1'..=b'9', b'0'..=b'9'])) => {
+    match reader.get_kind()? {
+        kind if kind.is_transfer() => {
             transfers::read_transfers(reader, rules, account_map).map(Message::Transfers)
         }
-        Some(("pacs.004.001", [b'0'..=b'9', b'0'..=b'9'])) => {
+        MessageKind::Return => {
             returns::parse_returns(reader, rules, account_map).map(Message::Returns)
         }
         _ => bail!(
-            "it is a {:?}, expected pacs.008.001.08 or later, or pacs.004.001",
+            "it is a {:?}, which only a gateway takes; a file is a pacs.008, a pacs.009 or a pacs.004",
             reader.definition
         ),
     }
 }
 
-/// Reads a pacs.008 or a pacs.004. It sends no request.
+/// Reads a pacs.008, a pacs.009 or a pacs.004, with the ledger's directory for the agents that
+/// `account_map` lacks. It sends no request.
 pub async fn read_message(
     ledger: &ClusterLedger,
     input: impl Read + Seek,
     account_map: &AccountMap,
 ) -> Result<PaymentList, RunError> {
-    match parse_message(input, &MessageRules::read_ledger(ledger).await?, account_map)? {
+    let read_directory = async { Ok(ledger.client.read_agent_directory().await?) };
+    let (rules, directory) = tokio::try_join!(MessageRules::read_ledger(ledger), read_directory)?;
+    match parse_message(input, &rules, &account_map.clone().with_directory(directory))? {
         Message::Transfers(list) => Ok(list),
         Message::Returns(message) => resolve_returns(ledger, message).await,
     }
@@ -117,28 +140,10 @@ fn require_currency(currency: Option<Currency>) -> Result<Currency> {
 
 fn fill_cells(
     cells: &mut StringRecord,
-    (from, to, amount): (AccountId, AccountId, u64),
-    ids: TransactionIds,
+    Payment { from, to, amount, .. }: &Payment,
+    ids: TransactionIds<&str>,
 ) {
     cells.clear();
     cells.extend([from.to_string(), to.to_string(), amount.to_string()]);
     cells.extend(ids);
-}
-
-/// Returns whether `text` is a version 4 UUID in lower case, as the schemas require.
-fn is_uetr(text: &str) -> bool {
-    text.len() == 36
-        && text.bytes().enumerate().all(|(index, byte)| match index {
-            8 | 13 | 18 | 23 => byte == b'-',
-            14 => byte == b'4',
-            19 => matches!(byte, b'8' | b'9' | b'a' | b'b'),
-            _ => matches!(byte, b'0'..=b'9' | b'a'..=b'f'),
-        })
-}
-
-/// Converts to lower case, because the ledger would pay another spelling again.
-fn parse_uetr(text: &str) -> Result<Reference> {
-    let uetr = text.to_ascii_lowercase();
-    ensure!(is_uetr(&uetr), "UETR {text:?} is not a version 4 UUID");
-    Ok(uetr.try_into()?)
 }

@@ -7,23 +7,25 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::StringRecord;
 use wulan_client::{Client, ClientError};
 use wulan_types::{
-    BankId, Committee, CreditReturn, Currency, EntryPosition, Operation, Page, PageScope,
-    PaymentTerms, Receipt, Reference, ReferencedTransfer, Refusal, ReturnOrder,
+    BankId, Committee, CreditReturn, EntryPosition, Operation, Page, PageScope, PaymentTerms,
+    Receipt, Reference, ReferencedTransfer, Refusal, ReturnOrder,
 };
 
+use super::agents::{Agent, INSTRUCTION_AGENTS, find_agent};
+use super::content::format_remittance;
+use super::fault::{MISSING_ELEMENT, UNKNOWN_AGENT, WithCode};
 use super::feed_scan::scan_feed;
-use super::group_header::{AGENT_PATHS, Agent, ElementNames, Transaction, read_transactions};
+use super::followups::CreditName;
+use super::group_header::{Transaction, read_transactions};
+use super::references::find_original_reference;
 use super::xml_reader::MessageReader;
-use super::{AccountMap, MessageRules, fill_cells, parse_uetr};
-use crate::list::{ListBuilder, MessageIdentity, Payment, PaymentList, Row, Source};
+use super::{AccountMap, MessageRules, fill_cells};
+use crate::list::{ListBuilder, MessageIdentity, Payment, PaymentList, Row, Source, check_row};
 use crate::payment::RECEIPT_CHUNK_LENGTH;
 use crate::{ClusterLedger, RunError};
 
-const NAMES: ElementNames = ElementNames {
-    transaction: "TxInf",
-    amount: "RtrdIntrBkSttlmAmt",
-    total: "TtlRtrdIntrBkSttlmAmt",
-};
+/// They stand in for absent [`INSTRUCTION_AGENTS`].
+const ORIGINAL_AGENTS: [&str; 2] = ["OrgnlTxRef/CdtrAgt", "OrgnlTxRef/DbtrAgt"];
 const ORIGINAL_AMOUNT_PATHS: [&str; 2] = ["OrgnlIntrBkSttlmAmt", "OrgnlTxRef/IntrBkSttlmAmt"];
 /// Each return holds the proof of its credit in memory.
 const MAX_RETURN_COUNT: usize = 100_000;
@@ -48,7 +50,8 @@ impl CreditKey {
     }
 }
 
-struct Instruction {
+/// One return, whose credit is not looked up yet.
+pub struct ReturnInstruction {
     line: u64,
     credit_key: CreditKey,
     /// The stated position, or else those at which the feed has `credit_key`.
@@ -58,41 +61,72 @@ struct Instruction {
     order: ReturnOrder,
     terms: PaymentTerms,
     remittance: String,
+    document: Option<Box<str>>,
     end_to_end_id: String,
 }
 
-impl Instruction {
-    fn parse_transaction(transaction: Transaction, currency: Currency) -> Result<Self> {
-        let Transaction { record, amount, terms, agents } = transaction;
-        let [payee_bank, payer_bank] = [0, 1].map(|index| match agents[index] {
-            Some(Agent::Bank(bank)) => Ok(bank),
-            _ => Err(anyhow!("{} is missing, or not in the account map", AGENT_PATHS[index])),
-        });
-        let uetr = record.find_text("OrgnlUETR")?.map(parse_uetr).transpose()?;
+impl ReturnInstruction {
+    pub(super) fn parse_transaction(
+        transaction: &Transaction,
+        rules: &MessageRules,
+        account_map: &AccountMap,
+    ) -> Result<Self> {
+        let (&Transaction { kind, record, amount, terms, .. }, currency) =
+            (transaction, rules.currency);
+        let [payee_bank, payer_bank] = transaction.with_agents(account_map, |agents| {
+            let [payee_bank, payer_bank] = [0, 1].map(|side| {
+                let original = find_agent(record, ORIGINAL_AGENTS[side], account_map);
+                let agent = agents[side].cloned().map_or(original, |agent| Ok(Some(agent)))?;
+                let name = INSTRUCTION_AGENTS[side];
+                (agent.as_ref().and_then(Agent::get_bank))
+                    .with_context(|| format!("{name}/FinInstnId/BICFI is missing, or neither in the directory nor in the account map"))
+                    .with_code(UNKNOWN_AGENT)
+            });
+            Ok([payee_bank?, payer_bank?])
+        })?;
+        let uetr = find_original_reference(record)?;
         let position = record
             .find_text("OrgnlClrSysRef")?
             .map(|text| text.parse().with_context(|| format!("OrgnlClrSysRef is {text:?}")));
-        ensure!(
-            uetr.is_some() || position.is_some(),
-            "it has neither OrgnlUETR nor OrgnlClrSysRef"
-        );
-        record.require_text("RtrId")?;
+        if uetr.is_none() && position.is_none() {
+            return Err(anyhow!("it has none of OrgnlUETR, OrgnlTxId and OrgnlClrSysRef"))
+                .with_code(MISSING_ELEMENT);
+        }
         let [stated_amount, copied_amount] =
             ORIGINAL_AMOUNT_PATHS.map(|path| record.find_amount(path, currency));
         Ok(Self {
             line: record.line,
-            credit_key: CreditKey { payee_bank: payee_bank?, payer_bank: payer_bank?, uetr },
+            credit_key: CreditKey { payee_bank, payer_bank, uetr },
             positions: Vec::from_iter(position.transpose()?),
             original_amounts: [stated_amount?, copied_amount?],
             order: ReturnOrder {
                 amount: Some(amount),
                 reason: record.require_text("RtrRsnInf/Rsn/Cd")?.parse()?,
-                reference: record.get_id("RtrId")?.parse()?,
+                reference: transaction.reference.clone(),
             },
             terms,
-            remittance: Vec::from_iter(record.list_texts("RtrRsnInf/AddtlInf")).join("\n"),
+            remittance: format_remittance(kind, record),
+            document: transaction.create_document(),
             end_to_end_id: record.get_id("OrgnlEndToEndId")?.into(),
         })
+    }
+
+    pub(super) fn get_returning_bank(&self) -> BankId {
+        self.credit_key.payee_bank
+    }
+
+    /// Returns the position that the message states for the credit, or else how it names that.
+    pub fn locate_credit(&self) -> Result<EntryPosition, CreditName> {
+        let CreditKey { payer_bank, uetr, .. } = &self.credit_key;
+        self.positions.first().copied().ok_or_else(|| CreditName {
+            payer_bank: Some(*payer_bank),
+            reference: uetr.clone().expect("an instruction without a position has a reference"),
+        })
+    }
+
+    /// Returns the row that records this return as rejected.
+    pub fn create_unpayable_row(&self) -> Row {
+        Row::create_unpayable(self.credit_key.payee_bank, self.order.reference.clone(), self.terms)
     }
 
     fn get_position(&self) -> Result<EntryPosition> {
@@ -113,14 +147,13 @@ impl Instruction {
     }
 
     /// The feed is unverified, so this compares the instruction with the verified `credit`.
-    fn add_row(
-        &self,
-        credit: &Receipt,
-        committee: &Committee,
-        builder: &mut ListBuilder,
-    ) -> Result<()> {
-        let credit_return =
-            CreditReturn::new(committee, credit, self.order.clone(), self.remittance.as_bytes())?;
+    pub fn create_row(&self, credit: &Receipt, committee: &Committee) -> Result<Row> {
+        let credit_return = CreditReturn::new(
+            committee,
+            credit,
+            self.order.clone(),
+            self.document.as_deref().unwrap_or(&self.remittance).as_bytes(),
+        )?;
         let actual_key = CreditKey::from_operation(&credit.proof.entry.operation)
             .map(|key| CreditKey { uetr: self.credit_key.uetr.as_ref().and(key.uetr), ..key });
         ensure!(
@@ -133,25 +166,35 @@ impl Instruction {
                 bail!("it has {credited_amount} minor units, but {path} has {amount}");
             }
         }
-        let (ReferencedTransfer { from, to, amount, .. }, mut cells) =
-            (credit_return.transfer.clone(), StringRecord::new());
-        let ids = ["", &self.end_to_end_id, self.order.reference.as_str(), self.get_uetr()];
-        fill_cells(&mut cells, (from, to, amount), ids);
+        let ReferencedTransfer { from, to, amount, .. } = credit_return.transfer;
         let row = Row {
             line: self.line,
             payment: Payment { from, to, amount, remittance: self.remittance.clone() },
             reference: self.order.reference.clone(),
             terms: self.terms,
             credit_return: Some(credit_return.into()),
+            document: self.document.clone(),
         };
+        check_row(&row).map(|()| row)
+    }
+
+    fn add_row(
+        &self,
+        credit: &Receipt,
+        committee: &Committee,
+        builder: &mut ListBuilder,
+    ) -> Result<()> {
+        let (row, mut cells) = (self.create_row(credit, committee)?, StringRecord::new());
+        let ids = ["", &self.end_to_end_id, self.order.reference.as_str(), self.get_uetr()];
+        fill_cells(&mut cells, &row.payment, ids);
         builder.add_row(row, &cells)
     }
 }
 
-/// Scans the feed once for all instructions without a position. A payee has no lookup by reference.
+/// Scans the feed once for all instructions without a position. Unlike a query for each, it covers archives.
 async fn locate_credits(
     client: &Client,
-    instructions: &mut [Instruction],
+    instructions: &mut [ReturnInstruction],
 ) -> Result<(), ClientError> {
     let mut indexes = HashMap::<_, Vec<_>>::new();
     for (index, instruction) in instructions.iter().enumerate() {
@@ -183,7 +226,7 @@ async fn locate_credits(
 /// A valid pacs.004 whose credits are not looked up yet.
 pub struct ReturnMessage {
     identity: MessageIdentity,
-    instructions: Vec<Instruction>,
+    instructions: Vec<ReturnInstruction>,
     builder: ListBuilder,
 }
 
@@ -193,9 +236,9 @@ pub fn parse_returns(
     account_map: &AccountMap,
 ) -> Result<ReturnMessage> {
     let mut instructions = Vec::new();
-    let identity = read_transactions(reader, &NAMES, rules, account_map, |transaction| {
+    let identity = read_transactions(reader, rules, |_, transaction| {
         ensure!(instructions.len() < MAX_RETURN_COUNT, "the limit is {MAX_RETURN_COUNT} returns");
-        let instruction = Instruction::parse_transaction(transaction, rules.currency)?;
+        let instruction = ReturnInstruction::parse_transaction(&transaction?, rules, account_map)?;
         let bank = instruction.credit_key.payee_bank;
         instructions.push(instruction);
         let first_bank = instructions[0].credit_key.payee_bank;
@@ -215,7 +258,7 @@ pub async fn resolve_returns(
 ) -> Result<PaymentList, RunError> {
     locate_credits(client, &mut instructions).await?;
     let positions =
-        instructions.iter().map(Instruction::get_position).collect::<Result<Vec<_>>>()?;
+        instructions.iter().map(ReturnInstruction::get_position).collect::<Result<Vec<_>>>()?;
     for (instructions, positions) in
         instructions.chunks(RECEIPT_CHUNK_LENGTH).zip(positions.chunks(RECEIPT_CHUNK_LENGTH))
     {

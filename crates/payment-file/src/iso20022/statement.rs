@@ -10,6 +10,7 @@ use wulan_types::{
     StatementSummary, hash_value,
 };
 
+use super::document::Document;
 use super::xml_writer::{MessageWriter, format_id};
 use super::{AccountMap, MAX_ID_CHARACTERS, is_uetr, require_currency};
 
@@ -164,7 +165,11 @@ impl<W: Write> CamtWriter<W> {
         let uetr = Some(original_reference.unwrap_or(reference)).filter(|text| is_uetr(text));
         let fits_id = reference.chars().count() <= MAX_ID_CHARACTERS;
         self.writer.open_path("NtryDtls/TxDtls")?;
+        let text = posting.remittance.as_ref().and_then(|remittance| remittance.get_text());
+        let document = text.and_then(|text| Document::parse_remittance(text).ok());
         self.writer.open_path("Refs")?;
+        self.writer
+            .write_text("EndToEndId", document.as_ref().map_or("", Document::get_end_to_end_id))?;
         self.writer.write_text("UETR", uetr.unwrap_or_default())?;
         self.writer.write_text("TxId", if fits_id { reference } else { "" })?;
         self.writer.write_text("ClrSysRef", &posting.position.to_string())?;
@@ -173,7 +178,7 @@ impl<W: Write> CamtWriter<W> {
             self.write_parties(from, to)?;
         }
         if let Some(remittance) = &posting.remittance {
-            match remittance.get_text() {
+            match document.as_ref().map(Document::format_text).as_deref().or(text) {
                 Some(text) => self.write_remittance(text)?,
                 None if remittance.is_encrypted() => {}
                 None => self.write_remittance(&format!("hex:{}", hex::encode(&remittance.0)))?,

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use jiff::{SignedDuration, Timestamp};
 use wulan_types::{Date, Micros, PaymentDate, TimeZone};
 
-use super::xml_reader::Record;
+use super::record::Record;
 
 /// Version 13 of pacs.008 moved the first into `AddtlDtTm`.
 const ACCEPTANCE_PATHS: [&str; 2] = ["AccptncDtTm", "AddtlDtTm/AccptncDtTm"];
@@ -12,7 +12,7 @@ const EXPIRY_PATHS: [&str; 2] = ["XpryDtTm", "AddtlDtTm/XpryDtTm"];
 const INSTRUMENT_PATHS: [&str; 2] = ["PmtTpInf/LclInstrm/Cd", "PmtTpInf/LclInstrm/Prtry"];
 
 /// Parses an `xs:date`. It is a day in the ledger's time zone, whatever its offset.
-fn parse_date(text: &str) -> Result<Date> {
+pub fn parse_date(text: &str) -> Result<Date> {
     let is_offset = |offset| format!("2000-01-01T00:00{offset}").parse::<Timestamp>().is_ok();
     (text.split_at_checked(10).filter(|(_, offset)| offset.is_empty() || is_offset(*offset)))
         .and_then(|(date, _)| date.parse().ok())

@@ -1,127 +1,24 @@
 //! Streams a message as records: its group header, and then each transaction.
 
+use std::collections::HashSet;
 use std::io::{BufRead, BufReader, Read, Seek, Take};
-use std::ops::Range;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use quick_xml::escape::{resolve_xml_entity, unescape};
 use quick_xml::events::{BytesStart, Event};
 use quick_xml::name::ResolveResult;
 use quick_xml::{NsReader, XmlVersion};
-use wulan_types::{Currency, Digest, hash_bytes, hash_value};
+use wulan_types::{Digest, hash_bytes, hash_value};
 
-use super::xml_writer::is_forbidden;
-use super::{MAX_ID_CHARACTERS, NAMESPACE_PREFIX};
-use crate::amount::parse_decimal;
+use super::NAMESPACE_PREFIX;
+use super::kind::MessageKind;
+use super::record::{MAX_ELEMENT_BYTES, Record};
+use super::xml_writer::{append_escaped, is_forbidden};
 
 /// The schemas nest about 12 levels.
 const MAX_DEPTH: usize = 32;
-/// Limits a tag, a text and a record.
-const MAX_ELEMENT_BYTES: usize = 1024 * 1024;
 const HASH_CHUNK_BYTES: u64 = 256 * 1024;
 const BUFFER_BYTES: usize = 16 * 1024;
-
-/// A leaf element, or the `Ccy` attribute that precedes one.
-pub struct Field<'a> {
-    /// Relative to the record.
-    pub path: &'a str,
-    pub text: &'a str,
-    /// How many elements of `path` also contain the previous field.
-    pub shared_depth: usize,
-}
-
-impl Field<'_> {
-    pub fn get_top_name(&self) -> &str {
-        self.path.split_once('/').map_or(self.path, |(name, _)| name)
-    }
-}
-
-/// A child of the message's element, with the texts of its leaf elements by relative path.
-#[derive(Clone, Default)]
-pub struct Record {
-    pub name: String,
-    pub line: u64,
-    arena: String,
-    /// The ranges of each path and its text in `arena`, and its [`Field::shared_depth`].
-    fields: Vec<(Range<usize>, Range<usize>, usize)>,
-    /// The lowest depth since the last field.
-    shared_depth: usize,
-}
-
-impl Record {
-    fn add_field(&mut self, path: &str, path_suffix: &str, text: &str) -> Result<()> {
-        let start = self.arena.len();
-        self.arena.extend([path, path_suffix, text]);
-        let end = self.arena.len();
-        ensure!(end <= MAX_ELEMENT_BYTES, "{} exceeds {MAX_ELEMENT_BYTES} bytes", self.name);
-        let shared_depth = std::mem::replace(&mut self.shared_depth, usize::MAX);
-        self.fields.push((start..end - text.len(), end - text.len()..end, shared_depth));
-        Ok(())
-    }
-
-    pub fn list_all_fields(&self) -> impl Iterator<Item = Field<'_>> {
-        self.fields.iter().cloned().map(|(path, text, shared_depth)| Field {
-            path: &self.arena[path],
-            text: &self.arena[text],
-            shared_depth,
-        })
-    }
-
-    pub fn list_texts(&self, path: &str) -> impl Iterator<Item = &str> {
-        (self.fields.iter())
-            .filter(move |(range, ..)| {
-                range.len() == path.len() && self.arena[range.clone()] == *path
-            })
-            .map(|(_, range, _)| &self.arena[range.clone()])
-    }
-
-    /// Lists the rest of each path that starts with `prefix`, with its trimmed text.
-    pub fn list_fields(&self, prefix: &str) -> Vec<(String, String)> {
-        let fields = self.fields.iter().filter_map(|(path, text, _)| {
-            let path = self.arena[path.clone()].strip_prefix(prefix)?;
-            Some((path.into(), self.arena[text.clone()].trim_ascii().into()))
-        });
-        fields.collect()
-    }
-
-    pub fn has_path_prefix(&self, prefix: &str) -> bool {
-        self.fields.iter().any(|(range, ..)| self.arena[range.clone()].starts_with(prefix))
-    }
-
-    /// Returns the trimmed text of an element that may occur once.
-    pub fn find_text(&self, path: &str) -> Result<Option<&str>> {
-        let mut texts = self.list_texts(path);
-        let text = texts.next();
-        ensure!(texts.next().is_none(), "{path} occurs more than once");
-        Ok(text.map(str::trim_ascii))
-    }
-
-    pub fn require_text(&self, path: &str) -> Result<&str> {
-        let text = self.find_text(path)?.filter(|text| !text.is_empty());
-        text.with_context(|| format!("{path} is missing"))
-    }
-
-    /// Returns an id that the status report can repeat, or an empty text.
-    pub fn get_id(&self, path: &str) -> Result<&str> {
-        let id = self.find_text(path)?.unwrap_or_default();
-        ensure!(
-            id.chars().count() <= MAX_ID_CHARACTERS && !id.contains(char::is_control),
-            "{path} is {id:?}, expected at most {MAX_ID_CHARACTERS} printable characters"
-        );
-        Ok(id)
-    }
-
-    /// Returns the minor units of an amount, whose `Ccy` must be `currency`.
-    pub fn find_amount(&self, path: &str, currency: Currency) -> Result<Option<u64>> {
-        let Some(text) = self.find_text(path)? else { return Ok(None) };
-        let code = self.require_text(&[path, "/@Ccy"].concat())?;
-        ensure!(
-            code == currency.get_code(),
-            "{path} is in {code:?}, but the ledger's currency is {currency}"
-        );
-        parse_decimal(text, currency).map(Some).with_context(|| path.to_owned())
-    }
-}
 
 enum Token {
     Start,
@@ -151,6 +48,8 @@ pub struct MessageReader<R> {
     event_offset: u64,
     record_offset: u64,
     record_depth: usize,
+    /// The name of the element whose children are records too, and whether one is open.
+    container: Option<(&'static str, bool)>,
     record: Record,
     /// The text since the last tag.
     text: String,
@@ -159,7 +58,7 @@ pub struct MessageReader<R> {
 
 /// Hashes the bytes of `input`, and rewinds it.
 pub fn hash_input(input: &mut (impl Read + Seek)) -> Result<Digest> {
-    let (mut digest, mut chunk) = (Digest::default(), Vec::new());
+    let (mut digest, mut chunk) = (Digest::default(), Vec::with_capacity(4096));
     while input.by_ref().take(HASH_CHUNK_BYTES).read_to_end(&mut chunk)? > 0 {
         digest = hash_value("message", &(digest, hash_bytes("message-chunk", &chunk)));
         chunk.clear();
@@ -184,16 +83,17 @@ impl<R: Read + Seek> MessageReader<R> {
             document_depth: None,
             has_closed_document: false,
             reader,
-            buffer: Vec::new(),
+            buffer: Vec::with_capacity(256),
             line: 1,
-            path: String::new(),
-            path_lengths: Vec::new(),
+            path: String::with_capacity(256),
+            path_lengths: Vec::with_capacity(MAX_DEPTH),
             field_offset: None,
             event_offset: 0,
             record_offset: 0,
             record_depth: 0,
-            record: Record::default(),
-            text: String::new(),
+            container: None,
+            record: Record::new(),
+            text: String::with_capacity(256),
             is_leaf: false,
         };
         while message.definition.is_empty() {
@@ -204,7 +104,26 @@ impl<R: Read + Seek> MessageReader<R> {
             }
         }
         message.record_depth = message.path_lengths.len() + 2;
+        let kind = MessageKind::from_definition(&message.definition);
+        message.container =
+            kind.and_then(|kind| kind.get_layout().container).map(|name| (name, false));
         Ok(message)
+    }
+
+    pub fn get_kind(&self) -> Result<MessageKind> {
+        MessageKind::from_definition(&self.definition).with_context(|| {
+            format!(
+                "it is a {:?}, expected pacs.008.001.08 or later, pacs.009.001.08 or later, pacs.004, pacs.028, pacs.002, camt.056 or camt.029",
+                self.definition
+            )
+        })
+    }
+
+    /// Reads the first record.
+    pub fn read_header(&mut self) -> Result<Record> {
+        let name = self.get_kind()?.get_layout().header;
+        let record = self.read_record()?.filter(|record| record.name == name);
+        record.cloned().with_context(|| format!("the message does not start with {name}"))
     }
 
     /// Returns `None` once the rest of the file is known to be well-formed.
@@ -213,6 +132,12 @@ impl<R: Read + Seek> MessageReader<R> {
             match (self.read_token()?, self.path_lengths.len()) {
                 (Token::Start, depth) if depth == self.record_depth => {
                     self.path[self.path_lengths[depth - 1] + 1..].clone_into(&mut self.record.name);
+                    if let Some((_, is_open @ false)) =
+                        self.container.as_mut().filter(|own| own.0 == self.record.name)
+                    {
+                        (*is_open, self.record_depth) = (true, depth + 1);
+                        continue;
+                    }
                     self.record.line = self.line;
                     self.record_offset = self.event_offset;
                     self.record.arena.clear();
@@ -222,6 +147,13 @@ impl<R: Read + Seek> MessageReader<R> {
                 (Token::End, depth) if depth + 1 == self.record_depth => {
                     self.field_offset = None;
                     return Ok(Some(&self.record));
+                }
+                (Token::End, depth) => {
+                    if let Some((_, is_open @ true)) =
+                        self.container.as_mut().filter(|_| depth + 2 == self.record_depth)
+                    {
+                        (*is_open, self.record_depth) = (false, depth + 1);
+                    }
                 }
                 _ => {}
             }
@@ -316,19 +248,22 @@ impl<R: Read + Seek> MessageReader<R> {
         };
         let definition = namespace.strip_prefix(NAMESPACE_PREFIX).unwrap_or_default();
         // The schemas allow any content in supplementary data.
-        let is_supplementary = || self.path.contains("/SplmtryData/");
+        let is_supplementary = self.field_offset.is_some() && self.path.contains("/SplmtryData/");
         ensure!(
-            self.document_depth.is_none() || definition == self.definition || is_supplementary(),
+            self.document_depth.is_none() || definition == self.definition || is_supplementary,
             "{name} has the namespace {namespace:?}, expected that of Document"
         );
-        if let Some(path) = self.field_offset.and_then(|offset| self.path.get(offset..)) {
-            for attribute in tag.attributes() {
-                let attribute = attribute?;
-                if attribute.key.into_inner() == "Ccy" {
-                    let code = attribute.normalized_value(XmlVersion::Implicit1_0)?;
-                    self.record.add_field(path, "/@Ccy", &code)?;
-                }
-            }
+        let depth = self.path_lengths.len();
+        if self.field_offset.is_some() {
+            let namespace = is_supplementary.then(|| namespace.into_owned());
+            self.record
+                .child_offsets
+                .extend((depth == self.record_depth + 1).then_some(self.record.xml.len()));
+            self.append_start_tag(tag, namespace)?;
+        } else if depth == self.record_depth && name != "Document" {
+            self.record.child_offsets.clear();
+            self.record.xml.clear();
+            self.record.xml.extend(["<", name, ">"]);
         } else if name == "Document" {
             ensure!(
                 self.definition.is_empty() && !self.has_closed_document,
@@ -337,6 +272,48 @@ impl<R: Read + Seek> MessageReader<R> {
             self.document_depth = (!definition.is_empty()).then_some(self.path_lengths.len());
             self.definition = definition.into();
         }
+        Ok(())
+    }
+
+    /// Only supplementary data has a `namespace`, and other attributes than `Ccy`.
+    fn append_start_tag(&mut self, tag: &BytesStart, namespace: Option<String>) -> Result<()> {
+        let (record, mut names) = (&mut self.record, HashSet::new());
+        record.xml.extend(["<", check_name(tag.local_name().into_inner())?]);
+        namespace.iter().try_for_each(|namespace| record.append_attribute("xmlns", namespace))?;
+        for attribute in tag.attributes() {
+            let attribute = attribute?;
+            let (key, value) =
+                (attribute.key, attribute.normalized_value(XmlVersion::Implicit1_0)?);
+            if key.into_inner() == "Ccy" {
+                record.add_field(&self.path[self.field_offset.unwrap_or(0)..], "/@Ccy", &value)?;
+                record.append_attribute("Ccy", &value)?;
+            } else if namespace.is_some() && key.as_namespace_binding().is_none() {
+                let (namespace, name) = self.reader.resolver().resolve_attribute(key);
+                let name = check_name(name.into_inner())?;
+                let prefix = match namespace {
+                    ResolveResult::Unbound => String::new(),
+                    ResolveResult::Bound(_) if key.into_inner().starts_with("xml:") => {
+                        "xml:".into()
+                    }
+                    ResolveResult::Bound(namespace)
+                        if names.insert((namespace.into_inner(), name)) =>
+                    {
+                        let prefix = format!("a{}", names.len());
+                        record.append_attribute(
+                            &format!("xmlns:{prefix}"),
+                            &unescape(namespace.into_inner())?,
+                        )?;
+                        prefix + ":"
+                    }
+                    _ => bail!(
+                        "the attribute {:?} is repeated, or its prefix is undeclared",
+                        key.into_inner()
+                    ),
+                };
+                record.append_attribute(&(prefix + name), &value)?;
+            }
+        }
+        record.xml.push('>');
         Ok(())
     }
 
@@ -350,12 +327,34 @@ impl<R: Read + Seek> MessageReader<R> {
             self.check_no_text()?;
         } else if let Some(path) = self.field_offset.and_then(|offset| self.path.get(offset..)) {
             self.record.add_field(path, "", &self.text)?;
+            append_escaped(&mut self.record.xml, &self.text);
         }
-        self.path.truncate(self.path_lengths.pop().context("an end tag has no start tag")?);
+        let parent_length = self.path_lengths.pop().context("an end tag has no start tag")?;
+        if self.field_offset.is_some() {
+            self.record.xml.extend(["</", &self.path[parent_length + 1..], ">"]);
+        }
+        self.path.truncate(parent_length);
         let depth = self.path_lengths.len().saturating_sub(self.record_depth);
         self.record.shared_depth = self.record.shared_depth.min(depth);
         Ok(())
     }
+}
+
+/// The parser accepts any name, which would then reach the other bank's parser.
+fn check_name(name: &str) -> Result<&str> {
+    let is_letter = |symbol: char| {
+        symbol.is_ascii_alphabetic()
+            || symbol == '_'
+            || (symbol > '\u{bf}' && symbol.is_alphabetic())
+    };
+    let is_allowed = |symbol: char| {
+        is_letter(symbol) || symbol.is_ascii_digit() || symbol == '-' || symbol == '.'
+    };
+    ensure!(
+        name.starts_with(is_letter) && name.chars().all(is_allowed),
+        "{name:?} is not an XML name"
+    );
+    Ok(name)
 }
 
 fn count_line_ends(bytes: &[u8]) -> u64 {

@@ -28,6 +28,26 @@ pub fn is_forbidden(character: char) -> bool {
     matches!(character, '\0'..='\x08' | '\x0b' | '\x0c' | '\x0e'..='\x1f' | '\u{fffe}' | '\u{ffff}')
 }
 
+/// Appends `text` as the content of an element or an attribute. The result has no line end of any kind.
+pub fn append_escaped(output: &mut String, text: &str) {
+    if text.bytes().all(|byte| matches!(byte, b' '..=b'~') && !b"<>&\"".contains(&byte)) {
+        return output.push_str(text);
+    }
+    for character in text.chars() {
+        match character {
+            '<' => output.push_str("&lt;"),
+            '>' => output.push_str("&gt;"),
+            '&' => output.push_str("&amp;"),
+            '"' => output.push_str("&quot;"),
+            '\t' | '\n' | '\r' | '\u{85}' | '\u{2028}' | '\u{2029}' => {
+                output.extend(["&#", &u32::from(character).to_string(), ";"])
+            }
+            _ if is_forbidden(character) => output.push('\u{fffd}'),
+            _ => output.push(character),
+        }
+    }
+}
+
 pub struct MessageWriter<W> {
     writer: Writer<W>,
     open_paths: Vec<&'static str>,

@@ -32,7 +32,7 @@ pub(crate) struct ListBuilder {
 /// The proof of the credit leaves less space for the remittance than a transfer has.
 fn check_request_size(row: &Row) -> Result<()> {
     let id = RequestId { terminal: PublicKey::default(), created_at: 1, nonce: 1 };
-    let (operation, remittance) = (row.create_operation(), row.payment.remittance.as_bytes());
+    let (operation, remittance) = (row.create_operation(), row.get_remittance().as_bytes());
     let create_signature = |_: &Digest| anyhow::Ok(Signature::default());
     Request::create_signed(&Digest::default(), None, id, operation, remittance, create_signature)
         .ok()
@@ -45,6 +45,19 @@ fn check_request_size(row: &Row) -> Result<()> {
         })
 }
 
+/// Fails unless the row fits a request.
+pub(crate) fn check_row(row: &Row) -> Result<()> {
+    if row.credit_return.is_some() {
+        check_request_size(row)?;
+    }
+    let length = row.get_remittance().len();
+    ensure!(
+        length <= MAX_REMITTANCE_BYTES,
+        "remittance has {length} bytes, the limit is {MAX_REMITTANCE_BYTES}"
+    );
+    Ok(())
+}
+
 impl ListBuilder {
     /// The results repeat `header` and each row's cells, separated by `delimiter`.
     pub fn new(options: ListOptions, header: StringRecord, delimiter: u8) -> Self {
@@ -53,9 +66,7 @@ impl ListBuilder {
     }
 
     pub fn add_row(&mut self, row: Row, cells: &StringRecord) -> Result<()> {
-        if row.credit_return.is_some() {
-            check_request_size(&row)?;
-        }
+        check_row(&row)?;
         self.check_payment(&row.payment)?;
         assert_eq!(cells.len(), self.cells.header.len(), "the cell counts of row and header");
         if let Some(line) = self.reference_lines.insert(row.reference.clone(), row.line) {
@@ -69,7 +80,7 @@ impl ListBuilder {
         Ok(())
     }
 
-    fn check_payment(&self, Payment { from, to, amount, remittance }: &Payment) -> Result<()> {
+    fn check_payment(&self, Payment { from, to, amount, .. }: &Payment) -> Result<()> {
         let bank_count = self.options.bank_count;
         for (name, account) in [("from", from), ("to", to)] {
             ensure!(
@@ -79,11 +90,6 @@ impl ListBuilder {
         }
         ensure!(*amount > 0, "amount is zero");
         ensure!(from != to, "from and to are both {to}");
-        ensure!(
-            remittance.len() <= MAX_REMITTANCE_BYTES,
-            "remittance has {} bytes, the limit is {MAX_REMITTANCE_BYTES}",
-            remittance.len()
-        );
         if let Some(first) = self.rows.first() {
             ensure!(
                 from.bank == first.payment.from.bank,

@@ -106,7 +106,7 @@ impl IdentityBuilder {
         let Payment { from, to, amount, remittance } = &payment;
         self.row_digests.push(hash_value("list-row", &(&reference, from, to, amount, remittance)));
         let terms = PaymentTerms::from_date(PaymentDate::Day(self.date));
-        Row { line, payment, reference, terms, credit_return: None }
+        Row { line, payment, reference, terms, credit_return: None, document: None }
     }
 
     /// Derives the reference from the payment and its number among equal ones, so sorting keeps it.
@@ -133,7 +133,14 @@ impl IdentityBuilder {
             content_tag: Some(self.date_tag),
             ..PaymentTerms::from_date(PaymentDate::Day(self.date))
         };
-        Ok(Row { line, payment, reference: reference.try_into()?, terms, credit_return: None })
+        Ok(Row {
+            line,
+            payment,
+            reference: reference.try_into()?,
+            terms,
+            credit_return: None,
+            document: None,
+        })
     }
 
     pub fn build_identity(mut self) -> CsvIdentity {

@@ -9,8 +9,8 @@ use wulan_types::{
     Reference, ReferencedTransfer, StatusSubject,
 };
 
-pub(crate) use self::builder::ListBuilder;
 pub use self::builder::ListOptions;
+pub(crate) use self::builder::{ListBuilder, check_row};
 pub(crate) use self::identity::{
     CsvIdentity, IdentityBuilder, ListId, hide_reference, normalize_text,
 };
@@ -34,15 +34,43 @@ pub struct Row {
     pub terms: PaymentTerms,
     /// Present if the payment returns a credit.
     pub credit_return: Option<Box<CreditReturn>>,
+    /// The whole transaction of a message, which is sent instead of the payment's remittance.
+    pub document: Option<Box<str>>,
 }
 
 impl Row {
+    /// Creates a payment that the ledger rejects and records, unless `reference` has a record. The
+    /// content tag in `terms` then tells whether that is of the same transaction.
+    pub(crate) fn create_unpayable(
+        bank: BankId,
+        reference: Reference,
+        terms: PaymentTerms,
+    ) -> Self {
+        let account = AccountId { bank, number: 0 };
+        let payment = Payment { from: account, to: account, amount: 1, remittance: String::new() };
+        Self { line: 0, payment, reference, terms, credit_return: None, document: None }
+    }
+
+    /// Returns the text that its request carries.
+    pub fn get_remittance(&self) -> &str {
+        self.document.as_deref().unwrap_or(&self.payment.remittance)
+    }
+
+    pub fn replace_remittance(&mut self, text: String) {
+        if let Some(credit_return) = &mut self.credit_return {
+            credit_return.transfer.remittance_digest =
+                wulan_types::hash_remittance(text.as_bytes());
+        }
+        (self.payment.remittance, self.document) = (text, None);
+    }
+
     pub fn create_operation(&self) -> Operation {
-        let Payment { from, to, amount, ref remittance } = self.payment;
+        let Payment { from, to, amount, .. } = self.payment;
         let operation = match &self.credit_return {
             Some(credit_return) => Operation::Return(credit_return.clone()),
             None => {
-                let (reference, remittance) = (self.reference.clone(), remittance.as_bytes());
+                let (reference, remittance) =
+                    (self.reference.clone(), self.get_remittance().as_bytes());
                 let transfer = ReferencedTransfer::new(from, to, amount, reference, remittance);
                 Operation::ReferencedTransfer(transfer.into())
             }

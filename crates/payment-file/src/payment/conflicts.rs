@@ -5,7 +5,7 @@
 
 use futures_util::{StreamExt, stream};
 use wulan_client::ClientError;
-use wulan_types::{Height, Outcome, PaymentStatus, Rejection, StatusSubject};
+use wulan_types::{Height, PaymentStatus, Rejection, StatusSubject};
 
 use super::{Ledger, RowResult};
 use crate::list::{PaymentList, Row, Source};
@@ -13,7 +13,7 @@ use crate::list::{PaymentList, Row, Source};
 /// A replica queues few reads of its disk.
 const FETCH_CONCURRENCY: usize = 16;
 
-async fn resolve_conflict(
+pub(super) async fn resolve_conflict(
     ledger: &impl Ledger,
     row: &Row,
     status: PaymentStatus,
@@ -38,13 +38,7 @@ async fn resolve_conflict(
                 .content_tag
                 .is_some_and(|tag| ledger.has_content_tag(&first.operation, tag)) =>
         {
-            Some(match first.outcome {
-                Outcome::Rejected(reason) => RowResult::from_rejection(reason),
-                Outcome::Reserved { .. } => {
-                    RowResult::from_status(PaymentStatus::Reserved(position))
-                }
-                _ => RowResult::from_settlement(position, true),
-            })
+            Some(RowResult::from_entry(&first, position))
         }
         None if is_settled => None,
         _ => Some(RowResult::from_status(status)),

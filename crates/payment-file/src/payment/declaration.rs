@@ -111,7 +111,7 @@ pub async fn declare_list(
             Err(describe_conflict(identity).into())
         }
         Answer::Refused(reason) => Err(ClientError::Refused(reason).into()),
-        Answer::Unknown | Answer::Inconclusive(Rejection::Expired) => {
+        Answer::Unknown | Answer::Declined(_) | Answer::Inconclusive(Rejection::Expired) => {
             Err(ClientError::Timeout.into())
         }
         Answer::Rejected { reason, .. } | Answer::Inconclusive(reason) => {

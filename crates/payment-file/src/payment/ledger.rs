@@ -8,7 +8,7 @@ use wulan_client::{Client, ClientError, Cluster, Secret, Settlement};
 use wulan_types::{
     BankId, ContentTag, Currency, DAY, Digest, Entry, EntryPosition, Height, ListDeclaration,
     Operation, Outcome, PaymentDate, PaymentStatus, QueryAnswer, QueryKind, Refusal, Rejection,
-    Request, StatusSubject,
+    Request, ReturnReason, StatusSubject,
 };
 
 use crate::list::Row;
@@ -31,6 +31,8 @@ pub enum Answer {
         reason: Rejection,
         height: Height,
     },
+    /// The payee's bank has declined the reservation, with this reason.
+    Declined(ReturnReason),
     /// The request had no effect, but that says nothing about other requests for its operation.
     Inconclusive(Rejection),
     Refused(Refusal),
@@ -199,6 +201,9 @@ impl Ledger for ClusterLedger {
             Settlement::Unknown => return Answer::Unknown,
         };
         let (entry, position) = (&receipt.proof.entry, receipt.get_position());
+        if let Some(reason) = entry.operation.get_resolution().and_then(|own| own.reason) {
+            return Answer::Declined(reason);
+        }
         match entry.outcome {
             Outcome::Rejected(reason) => Answer::Rejected { reason, height: position.height },
             _ => Answer::Settled {

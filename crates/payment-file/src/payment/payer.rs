@@ -9,19 +9,17 @@ use tokio::sync::Semaphore;
 use tokio::task::{JoinError, JoinSet};
 use tokio::time::{Instant, timeout_at};
 use wulan_client::ClientError;
-use wulan_types::{Height, Refusal, Rejection};
+use wulan_types::{Height, Refusal};
 
 use super::conflicts::{resolve_conflicts, take_conflicts};
 use super::request_window::RequestWindow;
-use super::{Answer, Code, Ledger, RowResult, RowStatus};
+use super::{Answer, Ledger, MAX_ROUNDS, RowResult, RowStatus};
 use crate::list::PaymentList;
 
 /// The signatures in progress at a time. A token may make them one by one.
 const SIGNING_CONCURRENCY: usize = 8;
 /// How long an interrupt leaves for the results of requests in flight.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
-/// How often one run signs a row.
-const MAX_ROUNDS: usize = 3;
 
 /// What a run is doing.
 #[derive(Debug, Clone, Copy)]
@@ -150,7 +148,7 @@ impl<'a, L: Ledger> Payer<'a, L> {
         let (ledger, permits) = (self.ledger.clone(), self.signing_permits.clone());
         let payment = async move {
             let permit = permits.acquire().await.or(Err(StopReason::Interrupted))?;
-            let signing = ledger.sign_request(row.create_operation(), row.payment.remittance);
+            let signing = ledger.sign_request(row.create_operation(), row.get_remittance().into());
             let request = signing.await.map_err(StopReason::Failed)?;
             drop(permit);
             if permits.is_closed() {
@@ -210,21 +208,13 @@ impl<'a, L: Ledger> Payer<'a, L> {
                 return self.stop_run(reason);
             }
         };
-        *result = match answer {
-            Answer::Settled { position, is_repeat } => {
-                RowResult::from_settlement(position, is_repeat)
+        *result = RowResult::from_answer(answer).unwrap_or(*result);
+        match answer {
+            Answer::Settled { .. } | Answer::Declined(_) | Answer::Inconclusive(_) => {}
+            Answer::Rejected { height, .. } => {
+                self.rejection_height = self.rejection_height.max(height)
             }
-            Answer::Rejected { reason, height } => {
-                self.rejection_height = self.rejection_height.max(height);
-                RowResult::from_rejection(reason)
-            }
-            // The request never executed, so the next round signs another.
-            Answer::Inconclusive(Rejection::Expired | Rejection::Conflict) => *result,
-            Answer::Inconclusive(reason) => RowResult::from_inconclusive(reason),
-            Answer::Refused(reason) => {
-                (result.status, result.code) = (RowStatus::Refused, Some(Code::Refusal(reason)));
-                return self.stop_run(StopReason::Refused(reason));
-            }
+            Answer::Refused(reason) => return self.stop_run(StopReason::Refused(reason)),
             // The cluster has answered others since this request expired, so it is only busy.
             Answer::Unknown
                 if self.answered_at > signed_at + self.ledger.get_request_validity() =>
@@ -232,7 +222,7 @@ impl<'a, L: Ledger> Payer<'a, L> {
                 return;
             }
             Answer::Unknown => return self.stop_run(StopReason::Timeout),
-        };
+        }
         self.answered_at = Instant::now();
         self.finished_count += usize::from(!result.needs_request());
         let (finished_count, row_count) = (self.finished_count, self.row_count);

@@ -3,7 +3,9 @@
 use std::fmt;
 
 use serde::Serialize;
-use wulan_types::{EntryPosition, PaymentStatus, Refusal, Rejection};
+use wulan_types::{Entry, EntryPosition, Outcome, PaymentStatus, Refusal, Rejection, ReturnReason};
+
+use super::Answer;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -46,6 +48,8 @@ pub struct RowResult {
     /// That of the first settlement.
     pub position: Option<EntryPosition>,
     pub is_from_earlier_run: bool,
+    /// The payee's, if this run has seen the entry that declined the payment.
+    pub decline_reason: Option<ReturnReason>,
 }
 
 impl RowResult {
@@ -55,6 +59,7 @@ impl RowResult {
             code: None,
             position: Some(position),
             is_from_earlier_run,
+            decline_reason: None,
         }
     }
 
@@ -65,6 +70,36 @@ impl RowResult {
     /// Creates the result of a row on which the ledger gives no verdict, because of `reason`.
     pub fn from_inconclusive(reason: Rejection) -> Self {
         Self { status: RowStatus::Unknown, ..Self::from_rejection(reason) }
+    }
+
+    /// Returns `None` if the request has not executed or has no receipt, so that another may be signed.
+    pub(super) fn from_answer(answer: Answer) -> Option<Self> {
+        Some(match answer {
+            Answer::Settled { position, is_repeat } => Self::from_settlement(position, is_repeat),
+            Answer::Rejected { reason, .. } => Self::from_rejection(reason),
+            Answer::Declined(reason) => {
+                Self { decline_reason: Some(reason), ..Self::from_rejection(Rejection::Declined) }
+            }
+            Answer::Inconclusive(Rejection::Expired | Rejection::Conflict) | Answer::Unknown => {
+                return None;
+            }
+            Answer::Inconclusive(reason) => Self::from_inconclusive(reason),
+            Answer::Refused(reason) => Self {
+                status: RowStatus::Refused,
+                code: Some(Code::Refusal(reason)),
+                ..Self::default()
+            },
+        })
+    }
+
+    /// Creates the result that the first entry of a payment shows, or the one that ends its reservation.
+    pub fn from_entry(entry: &Entry, position: EntryPosition) -> Self {
+        let decline_reason = entry.operation.get_resolution().and_then(|own| own.reason);
+        match entry.outcome {
+            Outcome::Rejected(reason) => Self { decline_reason, ..Self::from_rejection(reason) },
+            Outcome::Reserved { .. } => Self::from_status(PaymentStatus::Reserved(position)),
+            _ => Self::from_settlement(position, true),
+        }
     }
 
     pub fn from_status(status: PaymentStatus) -> Self {

@@ -63,9 +63,9 @@ impl Harness {
         fs::write(&path, format!("identifier,account\nAAAADEFF,0-1\nBBBBFRPP,{account}\n"))?;
         let rules = MessageRules {
             unrecorded_until: None,
+            is_encrypted: true,
             currency: "JPY:0".parse()?,
             time_zone: Default::default(),
-            bank_count: 4,
         };
         match parse_message(Cursor::new(text), &rules, &AccountMap::read_file(&path)?)? {
             Message::Transfers(list) => Ok(list),

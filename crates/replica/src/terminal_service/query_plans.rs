@@ -94,6 +94,7 @@ impl TerminalService {
                 Some(read.create_answer(&self.find_recent_block(read.height)?.block))
             }
             ReadKind::Search { .. }
+            | ReadKind::Credit { .. }
             | ReadKind::Page { .. }
             | ReadKind::Feed { .. }
             | ReadKind::BlockProof { .. }
@@ -257,6 +258,11 @@ impl TerminalService {
             }
             QueryKind::PaymentReceipt { position } => {
                 Ok(ReadKind::PaymentReceipt { access, position })
+            }
+            QueryKind::Credit { payer_bank, ref reference } => {
+                inputs.require_current_state()?;
+                let (reference, certified_height) = (reference.clone(), inputs.certified_height);
+                Ok(ReadKind::Credit { access, payer_bank, reference, certified_height })
             }
             QueryKind::KeyDirectory => {
                 let directory = inputs.ledger.view_committed().get_key_directory();

@@ -1,13 +1,15 @@
 //! The results that the records no longer hold, from the reference index of the retained history.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use wulan_ledger::RecordStatus;
 use wulan_storage::history::{HistoryReader, IndexKey};
 use wulan_types::{
-    Access, Block, DAY, Entry, EntryPosition, Height, Micros, Operation, Outcome, PaymentStatus,
-    PaymentView, RecordedContent, Reference, Refusal, Rejection, StatementRow, StatusSubject,
+    Access, BankId, Block, DAY, Entry, EntryPosition, Height, Micros, Operation, Outcome,
+    PaymentStatus, PaymentView, RecordedContent, Reference, Refusal, Rejection, StatementRow,
+    StatusSubject,
 };
 
 use crate::queries::get_refusal;
@@ -92,7 +94,7 @@ fn has_date_of(
     })
 }
 
-pub(super) struct HistorySearch<'a> {
+pub(crate) struct HistorySearch<'a> {
     history: &'a dyn HistoryReader,
     access: Access,
     certified_height: Height,
@@ -138,14 +140,14 @@ impl<'a> HistorySearch<'a> {
         Ok(self.latest_block.insert(block).clone())
     }
 
-    /// Lists the blocks in `heights` that may have the bank's `reference`, oldest first and lazily.
+    /// Lists the blocks in `heights` that may have the `reference` of `bank`, oldest first and lazily.
     fn find_blocks(
         &self,
+        bank: BankId,
         reference: &Reference,
         heights: RangeInclusive<Height>,
     ) -> impl Iterator<Item = Result<Height, Refusal>> + use<'a> {
-        let (history, key) =
-            (self.history, IndexKey::Reference(self.access.bank, reference.clone()));
+        let (history, key) = (self.history, IndexKey::Reference(bank, reference.clone()));
         let ((mut next_height, last_height), mut found) =
             (heights.into_inner(), Vec::new().into_iter());
         std::iter::from_fn(move || {
@@ -201,7 +203,9 @@ impl<'a> HistorySearch<'a> {
         // The lifetime may have been longer than it is now, so the search does not end with `times`.
         let (reference, heights) =
             (&payment.transfer.reference, oldest_height.max(first_height)..=self.certified_height);
-        for (block_count, height) in self.find_blocks(reference, heights).enumerate() {
+        for (block_count, height) in
+            self.find_blocks(self.access.bank, reference, heights).enumerate()
+        {
             if block_count == MAX_BLOCK_COUNT {
                 return Ok(PaymentStatus::Expired);
             }
@@ -235,20 +239,62 @@ impl<'a> HistorySearch<'a> {
         Ok(undated_verdict.or(is_absent.then_some(late_status)).unwrap_or(PaymentStatus::Expired))
     }
 
+    /// Divides the retained heights into ranges of growing length, latest first.
+    fn list_steps(&self) -> impl Iterator<Item = RangeInclusive<Height>> + use<> {
+        let oldest_height = (*self.history.get_heights().start()).max(1);
+        let (mut last_height, mut length) = (self.certified_height, FIRST_STEP_HEIGHTS);
+        std::iter::from_fn(move || {
+            let heights = last_height.saturating_sub(length).max(oldest_height)..=last_height;
+            (last_height, length) = (heights.start() - 1, length.saturating_mul(2));
+            (!heights.is_empty()).then_some(heights)
+        })
+    }
+
+    /// Finds the latest credit or reservation that one of `payer_banks` has paid to the key's accounts.
+    pub fn find_credit(
+        &mut self,
+        payer_banks: &[BankId],
+        reference: &Reference,
+    ) -> Result<EntryPosition, Refusal> {
+        if *self.history.get_heights().end() < self.certified_height {
+            return Err(Refusal::Undecided);
+        }
+        let (access, mut block_count) = (self.access, 0);
+        let is_credit = |entry: &Entry| {
+            payer_banks.iter().any(|&bank| entry.is_credit_with(Some(bank), reference))
+                && entry
+                    .operation
+                    .get_transfer()
+                    .is_some_and(|(_, to, _)| access.can_read_account(to))
+        };
+        for step in self.list_steps() {
+            let heights = payer_banks
+                .iter()
+                .flat_map(|&bank| self.find_blocks(bank, reference, step.clone()));
+            for height in heights.collect::<Result<BTreeSet<_>, _>>()?.into_iter().rev() {
+                block_count += 1;
+                if block_count > MAX_BLOCK_COUNT {
+                    return Err(Refusal::TooOld);
+                } else if let Some(index) =
+                    self.read_block(height)?.entries.iter().rposition(is_credit)
+                {
+                    return Ok(EntryPosition { height, index: index as u32 });
+                }
+            }
+        }
+        Err(Refusal::NotAuthorized)
+    }
+
     /// `status` is that of the records. Only a settlement replaces an imported one.
     fn find_latest_verdict(
         &mut self,
         reference: &Reference,
         mut status: PaymentStatus,
     ) -> Result<PaymentStatus, Refusal> {
-        let oldest_height = (*self.history.get_heights().start()).max(1);
-        let (mut last_height, mut step) = (self.certified_height, FIRST_STEP_HEIGHTS);
         let mut block_count = 0;
-        while last_height >= oldest_height {
-            let first_height = last_height.saturating_sub(step).max(oldest_height);
-            let heights: Vec<_> = self
-                .find_blocks(reference, first_height..=last_height)
-                .collect::<Result<_, _>>()?;
+        for step in self.list_steps() {
+            let heights: Vec<_> =
+                self.find_blocks(self.access.bank, reference, step).collect::<Result<_, _>>()?;
             for height in heights.into_iter().rev() {
                 if block_count == MAX_BLOCK_COUNT {
                     return Ok(PaymentStatus::Expired);
@@ -266,7 +312,6 @@ impl<'a> HistorySearch<'a> {
                     }
                 }
             }
-            (last_height, step) = (first_height - 1, step.saturating_mul(2));
         }
         Ok(status)
     }

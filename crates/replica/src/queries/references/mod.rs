@@ -8,7 +8,8 @@ use wulan_types::{
     Access, Height, MAX_STATUS_SUBJECTS, Micros, PaymentStatus, QueryAnswer, Refusal, StatusSubject,
 };
 
-use self::history::{HistorySearch, lacks_verdict};
+pub(super) use self::history::HistorySearch;
+use self::history::lacks_verdict;
 use super::{Plan, ReadKind};
 
 /// The most subjects of one query that are searched in the history. It bounds the time of one read.

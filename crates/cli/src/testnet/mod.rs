@@ -1,16 +1,16 @@
-//! `testnet`: a local cluster of `wulan start` processes with funded sample accounts.
+//! `testnet`: a local cluster of replicas and gateways, with funded sample accounts.
 
-use std::fs::File;
+mod gateways;
+mod ports;
+mod process;
+
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use rustix::process::{Pid, Signal, kill_process};
-use tokio::process::{Child, Command};
-use tokio::time::{Instant, sleep, timeout_at};
-use wulan_lab::{check_free_ports, create_port_range, is_port_free};
+use tokio::time::sleep;
 use wulan_node::{
     ApiConfig, Home, NodeConfig, NodeStatus, Problem, TerminationSignals, create_home, has_archive,
     read_genesis_file,
@@ -19,6 +19,9 @@ use wulan_types::{
     AccountRange, Currency, Genesis, MAX_REPLICAS, MIN_REPLICAS, Parameters, Policy,
 };
 
+use self::gateways::{Gateway, create_agents, start_gateways};
+use self::ports::select_ports;
+use self::process::{ChildProcess, stop_processes};
 use crate::files::{create_key_file, write_json_file};
 use crate::output::{Exit, Printer};
 use crate::setup::create_member;
@@ -26,12 +29,9 @@ use crate::status::wait_for_status;
 
 const SAMPLE_ACCOUNTS: AccountRange =
     AccountRange { first_number: 0, count: 1_000, balance: 100_000_000 };
-/// Below the ports that the kernel gives to outgoing connections, which could take one over
-/// between two runs.
-const PORT_RANGE: std::ops::Range<u16> = 10_000..32_000;
+const DEFAULT_CURRENCY: &str = "EUR:2";
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const START_TIMEOUT: Duration = Duration::from_secs(120);
-const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Args)]
 pub struct TestnetArguments {
@@ -44,9 +44,12 @@ pub struct TestnetArguments {
     /// The policy of a new cluster: learned, model, forest, rotate or fixed:PROTOCOL[:full|:coded|:auto]
     #[arg(long)]
     policy: Option<Policy>,
-    /// The currency of a new cluster, such as EUR:2 [default: none]
+    /// The currency of a new cluster, such as USD:2 [default: EUR:2]
     #[arg(long, value_name = "CODE:EXPONENT")]
     currency: Option<Currency>,
+    /// Create a cluster without a currency, and so without ISO 20022
+    #[arg(long, conflicts_with = "currency")]
+    without_currency: bool,
     #[command(flatten)]
     retention: crate::retention::InitialRetentionArguments,
     /// The first port of a new cluster; bank B listens on the four from PORT + 4 B: peers,
@@ -56,12 +59,9 @@ pub struct TestnetArguments {
     /// Also run each bank's archive [default: if it exists, or the genesis has a retention that needs it]
     #[arg(long)]
     archives: bool,
-}
-
-struct ChildProcess {
-    child: Child,
-    role: &'static str,
-    log_path: PathBuf,
+    /// Run no gateways [default: one for each bank, if the genesis has a currency]
+    #[arg(long)]
+    without_gateways: bool,
 }
 
 struct ReplicaProcess {
@@ -84,18 +84,19 @@ pub async fn run_testnet(arguments: TestnetArguments, printer: Printer) -> Resul
     let needs_archives = arguments.archives
         || (genesis.parameters.retention)
             .is_some_and(|policy| policy.duration_s.is_some() && !policy.waives_archives);
-    let mut archives = Vec::new();
+    let mut services = Vec::new();
     for home in (0..genesis.members.len()).map(|bank| get_home_directory(&directory, bank)) {
         if needs_archives || has_archive(&home, &Home::read_config(&home)?.archive) {
-            archives.push(ChildProcess::spawn_command("archive", "archive", &home)?);
+            services.push(ChildProcess::spawn_command("archive", "archive", &home)?);
         }
     }
+    let has_gateways = !arguments.without_gateways && genesis.parameters.currency.is_some();
     let result = tokio::select! {
         () = signals.wait_for_signal() => Ok(()),
-        result = supervise_replicas(&mut processes, &mut archives, &directory, printer) => result,
+        result = supervise_replicas(&mut processes, &mut services, has_gateways, &directory, printer) => result,
     };
-    archives.extend(processes.into_iter().map(|replica| replica.process));
-    stop_processes(archives).await;
+    services.extend(processes.into_iter().map(|replica| replica.process));
+    stop_processes(services).await;
     result.map(|()| Exit::Success)
 }
 
@@ -108,7 +109,9 @@ fn open_cluster(directory: &Path, arguments: &TestnetArguments) -> Result<Genesi
             directory,
             arguments.replicas.unwrap_or(MIN_REPLICAS),
             policy,
-            arguments.currency,
+            arguments
+                .currency
+                .or((!arguments.without_currency).then_some(DEFAULT_CURRENCY.parse()?)),
             retention,
             arguments.base_port,
         )?;
@@ -180,25 +183,17 @@ fn create_cluster(
         };
         homes.push((home_directory, secrets, config));
     }
-    let parameters = Parameters { currency, retention, ..Parameters::new(policy, members.len()) };
+    let parameters = Parameters {
+        currency,
+        retention,
+        agents: create_agents(replica_count)?,
+        ..Parameters::new(policy, members.len())
+    };
     let genesis = Genesis { name: "testnet".into(), parameters, members };
     for (home_directory, secrets, config) in &homes {
         create_home(home_directory, &genesis, secrets, config)?;
     }
     Ok(genesis)
-}
-
-/// Returns `count` free ports, which start at `base_port` if that is given.
-fn select_ports(base_port: Option<u16>, count: usize) -> Result<Vec<u16>> {
-    if let Some(base_port) = base_port {
-        let ports = create_port_range(base_port, count.try_into()?)?;
-        return check_free_ports(ports.clone()).map(|()| ports.collect());
-    }
-    let first_port = rand::random_range(PORT_RANGE);
-    let ports = (first_port..PORT_RANGE.end).chain(PORT_RANGE.start..first_port);
-    let ports: Vec<_> = ports.filter(|&port| is_port_free(port)).take(count).collect();
-    ensure!(ports.len() == count, "fewer than {count} loopback ports in {PORT_RANGE:?} are free");
-    Ok(ports)
 }
 
 fn start_replica(home_directory: &Path) -> Result<ReplicaProcess> {
@@ -208,32 +203,6 @@ fn start_replica(home_directory: &Path) -> Result<ReplicaProcess> {
         operator_address: config.operator_listen_address,
         api_address: config.api.listen_address,
     })
-}
-
-impl ChildProcess {
-    fn spawn_command(subcommand: &str, role: &'static str, home_directory: &Path) -> Result<Self> {
-        let log_path = home_directory.join(format!("{role}.log"));
-        let log = File::options().create(true).append(true).open(&log_path)?;
-        let mut command = Command::new(std::env::current_exe()?);
-        command.args([subcommand, "--home"]).arg(home_directory);
-        command.stdout(log.try_clone()?).stderr(log).kill_on_drop(true);
-        // The child ignores SIGHUP, so it would outlive a closed terminal.
-        wulan_lab::set_death_signal(&mut command);
-        let child = command.spawn().with_context(|| format!("cannot start the {role}"))?;
-        Ok(Self { child, role, log_path })
-    }
-
-    /// Returns a description of the process's end, if it has ended.
-    fn describe_exit(&mut self) -> Option<String> {
-        let status = self.child.try_wait().ok()??;
-        let log = std::fs::read_to_string(&self.log_path).unwrap_or_default();
-        let last_line = log.lines().last().unwrap_or_default();
-        Some(format!(
-            "the {} ended with {status}; {} ends with: {last_line}",
-            self.role,
-            self.log_path.display()
-        ))
-    }
 }
 
 impl ReplicaProcess {
@@ -255,26 +224,34 @@ impl ReplicaProcess {
 /// ends, so that a user can kill it to see what happens.
 async fn supervise_replicas(
     processes: &mut Vec<ReplicaProcess>,
-    archives: &mut Vec<ChildProcess>,
+    services: &mut Vec<ChildProcess>,
+    has_gateways: bool,
     directory: &Path,
     printer: Printer,
 ) -> Result<()> {
     for process in processes.iter_mut() {
         process.wait_for_start().await?;
     }
-    print_instructions(processes, directory, printer);
+    let gateways =
+        start_gateways(directory, if has_gateways { processes.len() } else { 0 }, services).await?;
+    print_instructions(processes, &gateways, directory, printer);
     while !processes.is_empty() {
         sleep(POLL_INTERVAL).await;
         let is_running = |process: &mut ChildProcess| {
             process.describe_exit().inspect(|description| printer.print_note(description)).is_none()
         };
         processes.retain_mut(|replica| is_running(&mut replica.process));
-        archives.retain_mut(is_running);
+        services.retain_mut(is_running);
     }
     bail!("every replica has ended")
 }
 
-fn print_instructions(processes: &[ReplicaProcess], directory: &Path, printer: Printer) {
+fn print_instructions(
+    processes: &[ReplicaProcess],
+    gateways: &[Gateway],
+    directory: &Path,
+    printer: Printer,
+) {
     let program = std::env::args().next().unwrap_or_else(|| "wulan".into());
     let home_directory = get_home_directory(directory, 0);
     let (genesis_path, key_path) =
@@ -286,12 +263,13 @@ fn print_instructions(processes: &[ReplicaProcess], directory: &Path, printer: P
         "{replica_count} replicas are ready. Each bank B has accounts B-0 to B-{last_number}, which started with {balance} each.
 Dashboard: http://{dashboard}/
 HTTP API:  {api}
+Gateway:   {gateway}
 
 Try this in another shell:
 
   export WULAN_GENESIS={genesis}
   export WULAN_KEY={key}
-  export WULAN_HOME={home}
+  export WULAN_HOME={home}{gateway_variables}
   {program} transfer --from 0-1 --to 1-1 --amount 1250 --receipt receipt.json
   {program} verify-receipt receipt.json
   {program} balance 0-1
@@ -304,6 +282,8 @@ Press Ctrl-C to stop. The same command reopens the cluster.",
         last_number = SAMPLE_ACCOUNTS.count - 1,
         balance = SAMPLE_ACCOUNTS.balance,
         api = processes[0].api_address.map_or("off".into(), |address| format!("http://{address}/openapi.yaml")),
+        gateway = gateways.first().map_or("off".into(), |own| format!("{}/openapi.yaml", own.url)),
+        gateway_variables = String::from_iter((0..2).zip(gateways).map(|(bank, own)| format!("\n  export WULAN_GATEWAY_{bank}={}", own.url))),
         dashboard = addresses[0],
         genesis = quote_path(&genesis_path),
         key = quote_path(&key_path),
@@ -314,18 +294,9 @@ Press Ctrl-C to stop. The same command reopens the cluster.",
         "key": key_path.to_string_lossy(),
         "operator_addresses": addresses,
         "api_addresses": processes.iter().map(|process| process.api_address).collect::<Vec<_>>(),
+        "gateways": Vec::from_iter(gateways.iter().map(|own| &own.url)),
+        "gateway_process_ids": Vec::from_iter(gateways.iter().map(|own| own.process_id)),
         "process_ids": processes.iter().map(|replica| replica.process.child.id()).collect::<Vec<_>>(),
     });
     printer.print_result(&value, &text);
-}
-
-/// Sends SIGTERM. Dropping a process that is still running after the timeout kills it.
-async fn stop_processes(mut processes: Vec<ChildProcess>) {
-    for pid in processes.iter().filter_map(|process| Pid::from_raw(process.child.id()? as i32)) {
-        let _ = kill_process(pid, Signal::TERM);
-    }
-    let deadline = Instant::now() + STOP_TIMEOUT;
-    for process in &mut processes {
-        let _ = timeout_at(deadline, process.child.wait()).await;
-    }
 }

@@ -1,0 +1,164 @@
+//! The text of one event: what the ledger has verified in attributes, around the other bank's message.
+
+use std::fmt::{Display, Write};
+
+use jiff::Timestamp;
+use wulan_payment_file::iso20022::{Document, TransactionStatus, append_escaped};
+use wulan_types::{
+    AccountId, Alert, AlertRule, BankId, Entry, Micros, Movement, Outcome, RecallKind, Remittance,
+    RowKind, StatementRow,
+};
+
+use super::Cursor;
+use super::substitute::append_substitute;
+use crate::terminal::Settings;
+
+const START: &str = "<Event xmlns=\"urn:wulan:event:1\"";
+
+pub(super) fn format_checkpoint(cursor: Cursor) -> String {
+    format!("id: {cursor}\nevent: checkpoint\ndata: {START} type=\"checkpoint\"/>\n\n")
+}
+
+pub(super) fn convert_time(time: Micros) -> Timestamp {
+    Timestamp::from_microsecond(time.try_into().unwrap_or(i64::MAX)).unwrap_or(Timestamp::MAX)
+}
+
+/// Returns `None` for a row that the hub of `bank` has caused itself.
+fn get_event_type(entry: &Entry, bank: BankId) -> Option<&'static str> {
+    let operation = &entry.operation;
+    let is_incoming = operation.get_endpoints().is_none_or(|(_, to, _)| to.bank == bank);
+    Some(match entry.classify_row().filter(|_| is_incoming)? {
+        RowKind::Posting if operation.get_return().is_some() => "return",
+        RowKind::Posting if operation.get_transfer().is_some() => "payment",
+        RowKind::Posting => "funding",
+        RowKind::Reservation => "reservation",
+        RowKind::Release => "release",
+        RowKind::Recall if operation.get_recall()?.kind == RecallKind::Request => "recall",
+        RowKind::Recall => "recall-answer",
+        RowKind::DayClose => "close",
+        RowKind::Alert => "alert",
+    })
+}
+
+pub(super) struct EventWriter<'a> {
+    pub text: String,
+    pub bank: BankId,
+    pub settings: &'a Settings,
+}
+
+impl EventWriter<'_> {
+    /// `value` has no character that XML escapes.
+    fn append_value(&mut self, name: &str, value: impl Display) {
+        _ = write!(self.text, " {name}=\"{value}\"");
+    }
+
+    fn append_text(&mut self, name: &str, text: Option<&str>) {
+        let Some(text) = text else { return };
+        self.text.extend([" ", name, "=\""]);
+        append_escaped(&mut self.text, text);
+        self.text.push('"');
+    }
+
+    fn append_amount(&mut self, name: &str, amount: u64) {
+        self.append_value(name, self.settings.rules.currency.format_amount(amount));
+    }
+
+    pub fn append_row(&mut self, row: &StatementRow, remittance: Option<&Remittance>) {
+        let StatementRow { position, ledger_time, entry } = row;
+        let Some(event_type) = get_event_type(entry, self.bank) else { return };
+        _ = write!(self.text, "id: {position}\nevent: {event_type}\ndata: {START}");
+        self.append_value("type", event_type);
+        self.append_value("position", position);
+        self.append_value("time", format_args!("{:.6}", convert_time(*ledger_time)));
+        if let Some((from, to, amount)) = entry.operation.get_endpoints() {
+            self.append_payment(row, (from, to, amount));
+            self.append_document(row, remittance);
+        } else {
+            self.append_notice(entry);
+            self.text.push('>');
+        }
+        self.text.push_str("</Event>\n\n");
+    }
+
+    fn append_payment(
+        &mut self,
+        StatementRow { position, entry, .. }: &StatementRow,
+        (from, to, amount): (AccountId, AccountId, u64),
+    ) {
+        let operation = &entry.operation;
+        self.append_value("from", from);
+        self.append_text(
+            "from-agent",
+            self.settings.agents.get(&from).map(ToString::to_string).as_deref(),
+        );
+        self.append_value("to", to);
+        if operation.get_recall().is_some() {
+            return;
+        }
+        self.append_amount("amount", amount);
+        self.append_value("currency", self.settings.rules.currency.get_code());
+        self.append_text("reference", operation.get_reference().map(|own| own.as_str()));
+        if let Outcome::Reserved { deadline } = entry.outcome {
+            self.append_value("deadline", format_args!("{:.6}", convert_time(deadline)));
+        } else if let Some(resolution) = operation.get_resolution() {
+            self.append_value("reservation", resolution.reservation);
+            let reason = TransactionStatus::from_entry(entry, *position).reason;
+            self.append_text("reason", reason.as_ref().map(|own| &*own.code));
+        } else if let Some(credit_return) = operation.get_return() {
+            let reference = credit_return.original.entry.operation.get_reference();
+            self.append_value("original", credit_return.get_original_position());
+            self.append_text("original-reference", reference.map(|own| own.as_str()));
+            self.append_value("reason", credit_return.reason);
+        }
+    }
+
+    /// Ends the start tag. The sender may have written any bytes, or a message of another payment.
+    fn append_document(&mut self, row: &StatementRow, remittance: Option<&Remittance>) {
+        let document = (remittance.and_then(Remittance::get_text))
+            .and_then(|text| Document::parse_remittance(text).ok())
+            .filter(|own| own.is_message_of(&row.entry.operation, self.settings.rules.currency));
+        let readable = remittance.filter(|own| !own.is_encrypted());
+        let content = match (&document, readable) {
+            (Some(_), _) => "message",
+            (None, Some(_)) => "substitute",
+            (None, None) => "unreadable",
+        };
+        self.append_value("content", content);
+        self.text.push('>');
+        match document {
+            Some(document) => self.text.push_str(&document.xml),
+            None => append_substitute(&mut self.text, row, readable, self.settings),
+        }
+    }
+
+    fn append_notice(&mut self, entry: &Entry) {
+        if let Some(Movement { from, to, amount }) = entry.get_movement() {
+            from.into_iter().for_each(|account| self.append_value("from", account));
+            to.into_iter().for_each(|account| self.append_value("to", account));
+            self.append_amount("amount", amount);
+            self.append_value("currency", self.settings.rules.currency.get_code());
+            self.append_text("reference", entry.operation.get_reference().map(|own| own.as_str()));
+        } else if let Some(&Alert { rule, is_raised, value, .. }) = entry.get_alert() {
+            self.append_value(
+                "rule",
+                match rule {
+                    AlertRule::Floor { .. } => "floor",
+                    AlertRule::Ceiling { .. } => "ceiling",
+                    AlertRule::CapUsage { .. } => "cap-usage",
+                },
+            );
+            match rule {
+                AlertRule::Floor { account, amount } | AlertRule::Ceiling { account, amount } => {
+                    self.append_value("account", account);
+                    self.append_amount("threshold", amount);
+                }
+                AlertRule::CapUsage { percent } => self.append_value("percent", percent),
+            }
+            self.append_value("raised", is_raised);
+            self.append_amount("value", value);
+        } else if let Some(day) = entry.get_closed_day() {
+            self.append_value("day", day);
+            entry.get_closed_date().into_iter().for_each(|date| self.append_value("date", date));
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! The gateway's connections to the cluster, and what it has read of the ledger's settings.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use wulan_client::{Client, ClientError, Cluster};
+use wulan_payment_file::iso20022::{AccountMap, MessageRules};
+use wulan_payment_file::{ClusterLedger, RunError};
+use wulan_types::{AccountId, AgentId, BankId, EntryPosition, PageScope};
+
+/// Older settings are still used, while they are read again in the background.
+const REFRESH_AGE: Duration = Duration::from_secs(2);
+/// No message is paid under older settings.
+const MAX_AGE: Duration = Duration::from_secs(15);
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// A client verifies its receipts on one thread at a time.
+const THREADS_PER_CLIENT: usize = 2;
+
+pub struct TerminalOptions {
+    pub cluster: Arc<Cluster>,
+    /// Its key is for all accounts of `bank`.
+    pub client: Client,
+    pub bank: BankId,
+    /// It takes precedence over the ledger's directory.
+    pub account_map: AccountMap,
+}
+
+pub(crate) struct Settings {
+    pub rules: MessageRules,
+    pub account_map: AccountMap,
+    /// The first identifier of each account in the directory.
+    pub agents: HashMap<AccountId, AgentId>,
+    /// When the read began.
+    read_at: Instant,
+}
+
+pub(crate) struct Terminal {
+    options: TerminalOptions,
+    ledgers: Vec<ClusterLedger>,
+    next_index: AtomicUsize,
+    settings: parking_lot::RwLock<Option<Arc<Settings>>>,
+    /// Lets concurrent callers share one read.
+    refresh_lock: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl Terminal {
+    pub fn new(options: TerminalOptions) -> Arc<Self> {
+        let thread_count = tokio::runtime::Handle::current().metrics().num_workers();
+        let create_ledger = |_| ClusterLedger {
+            client: options.client.with_own_connection(),
+            cluster: options.cluster.clone(),
+        };
+        let ledgers = (0..thread_count.div_ceil(THREADS_PER_CLIENT)).map(create_ledger).collect();
+        let (next_index, settings, refresh_lock) = Default::default();
+        Arc::new(Self { options, ledgers, next_index, settings, refresh_lock })
+    }
+
+    pub fn get_bank(&self) -> BankId {
+        self.options.bank
+    }
+
+    pub fn select_ledger(&self) -> &ClusterLedger {
+        &self.ledgers[self.next_index.fetch_add(1, Relaxed) % self.ledgers.len()]
+    }
+
+    /// Returns a client with its own connection, since a feed's pages would delay receipts.
+    pub fn create_feed_client(&self) -> Client {
+        self.options.client.with_own_connection()
+    }
+
+    /// Waits for the cluster, and fails unless the keys can serve the bank.
+    pub async fn check_keys(&self) -> Result<()> {
+        let (client, bank) = (&self.ledgers[0].client, self.get_bank());
+        let read_directory = || async {
+            let oldest =
+                client.read_page(PageScope::Bank(bank), EntryPosition::OLDEST_RETAINED, 1).await?;
+            match client.read_page(PageScope::Bank(bank), oldest.next, 1).await {
+                Err(ClientError::Refused(wulan_types::Refusal::TooOld)) | Ok(_) => {
+                    client.read_key_directory().await
+                }
+                Err(error) => Err(error),
+            }
+        };
+        let directory = loop {
+            match read_directory().await {
+                Err(error) if error.is_transient() => {
+                    tracing::warn!(%error, "waiting for the cluster")
+                }
+                result => {
+                    break result
+                        .with_context(|| format!("the key cannot read the feed of bank {bank}"))?;
+                }
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
+        };
+        ensure!(
+            !directory.is_required() || client.get_remittance_keys().get_public_keys().is_some(),
+            "the ledger requires encryption, but the bank's reading key or its tag key is missing"
+        );
+        Ok(())
+    }
+
+    pub fn get_latest_settings(&self) -> Option<Arc<Settings>> {
+        self.settings.read().clone()
+    }
+
+    /// Returns settings that are at most [`MAX_AGE`] old.
+    pub async fn read_settings(self: &Arc<Self>) -> Result<Arc<Settings>, RunError> {
+        let now = Instant::now();
+        let Some(settings) = self.get_latest_settings().filter(|own| now - own.read_at < MAX_AGE)
+        else {
+            return self.read_settings_since(now.checked_sub(MAX_AGE).unwrap_or(now)).await;
+        };
+        if now - settings.read_at > REFRESH_AGE
+            && let Ok(guard) = self.refresh_lock.clone().try_lock_owned()
+        {
+            let terminal = self.clone();
+            tokio::spawn(async move { drop((terminal.refresh_settings().await, guard)) });
+        }
+        Ok(settings)
+    }
+
+    /// Returns settings whose read began at `min_time` or later.
+    pub async fn read_settings_since(&self, min_time: Instant) -> Result<Arc<Settings>, RunError> {
+        let _guard = self.refresh_lock.lock().await;
+        match self.get_latest_settings().filter(|own| own.read_at >= min_time) {
+            Some(settings) => Ok(settings),
+            None => self.refresh_settings().await,
+        }
+    }
+
+    async fn refresh_settings(&self) -> Result<Arc<Settings>, RunError> {
+        let (ledger, read_at) = (&self.ledgers[0], Instant::now());
+        let read_directory = async { Ok(ledger.client.read_agent_directory().await?) };
+        let (rules, directory) =
+            tokio::try_join!(MessageRules::read_ledger(ledger), read_directory)?;
+        if !rules.is_encrypted {
+            Err(anyhow!(
+                "every member could read the messages; see `wulan admin propose require-encryption`"
+            ))?;
+        }
+        let agents = directory
+            .entries
+            .iter()
+            .rev()
+            .map(|(agent, &account)| (account, agent.clone()))
+            .collect();
+        let account_map = self.options.account_map.clone().with_directory(directory);
+        let settings = Arc::new(Settings { rules, account_map, agents, read_at });
+        Ok(self.settings.write().insert(settings).clone())
+    }
+}

@@ -1,0 +1,211 @@
+//! Reads any message that a bank's hub sends. Unlike a file, each of its transactions stands alone.
+
+use std::collections::HashSet;
+use std::io::Cursor;
+
+use anyhow::{Context, Result, bail, ensure};
+use wulan_types::{BankId, Digest};
+
+use super::fault::{DUPLICATE, FORBIDDEN_TRANSACTION, Fault, INVALID_FORMAT};
+use super::followups::{Followup, FollowupReader};
+use super::group_header::{Transaction, read_transactions};
+use super::kind::MessageKind;
+use super::record::Record;
+use super::references::{TransactionIds, read_ids};
+use super::returns::ReturnInstruction;
+use super::status_report::{ReportedMessage, TransactionStatus};
+use super::xml_reader::MessageReader;
+use super::{AccountMap, MessageRules, transfers};
+use crate::list::{Row, check_row};
+
+/// The most transactions of one message.
+pub const MAX_DELIVERY_TRANSACTIONS: usize = 10_000;
+
+/// What one transaction asks for.
+pub enum Instruction {
+    Pay(Row),
+    Return(Box<ReturnInstruction>),
+    Followup(Box<Followup>),
+    /// No copy of the transaction is valid.
+    Reject(Fault),
+    /// Another copy may have been valid, or may be later, so only the ledger can reject it. The row
+    /// is a [`Row::create_unpayable`].
+    RecordRejection(Row, Fault),
+}
+
+/// What the answer to a message repeats of it.
+pub struct DeliveryHeader {
+    pub kind: MessageKind,
+    id: String,
+    definition: String,
+    digest: Digest,
+    /// It rejects every transaction.
+    fault: Option<Fault>,
+    ids: Vec<TransactionIds>,
+}
+
+impl DeliveryHeader {
+    /// Returns the pacs.002. `statuses` has one element for each instruction.
+    pub fn format_report(&self, statuses: &[TransactionStatus]) -> Vec<u8> {
+        let Self { id, definition, digest, fault, ids, .. } = self;
+        let mut output = Vec::with_capacity(1024);
+        let get_ids = |index: usize| ids[index].each_ref().map(String::as_str);
+        ReportedMessage { id, definition, digest: *digest, fault: fault.as_ref() }
+            .write_report(&mut output, ids.len(), get_ids, |index| statuses[index].clone())
+            .expect("a write to memory succeeds");
+        output
+    }
+}
+
+pub struct Delivery {
+    pub header: DeliveryHeader,
+    /// One for each transaction.
+    pub instructions: Vec<Instruction>,
+}
+
+/// Reads the messages of one bank, without access to the ledger.
+#[derive(Clone, Copy)]
+pub struct DeliveryReader<'a> {
+    pub rules: &'a MessageRules,
+    pub account_map: &'a AccountMap,
+    pub bank: BankId,
+}
+
+fn check_count(count: usize) -> Result<()> {
+    ensure!(
+        count < MAX_DELIVERY_TRANSACTIONS,
+        "it has more than {MAX_DELIVERY_TRANSACTIONS} transactions"
+    );
+    Ok(())
+}
+
+fn create_rejection(error: &anyhow::Error) -> Instruction {
+    Instruction::Reject(Fault::from_error(error, INVALID_FORMAT))
+}
+
+impl DeliveryReader<'_> {
+    /// Fails unless `bytes` are a well-formed message of a known definition, with an id.
+    pub fn parse_message(self, bytes: &[u8]) -> Result<Delivery> {
+        let reader = MessageReader::new(Cursor::new(bytes))?;
+        let kind = reader.get_kind()?;
+        if !kind.is_transfer() && kind != MessageKind::Return {
+            return self.read_followups(reader);
+        }
+        self.read_payments(reader).or_else(|error| {
+            // Reading on finds the ids of all transactions, and any later error in the XML.
+            let fault = Fault::from_error(&error, INVALID_FORMAT);
+            let reader = MessageReader::new(Cursor::new(bytes))?;
+            let mut delivery =
+                read_each_record(reader, |_, _| Ok(Instruction::Reject(fault.clone())))?;
+            delivery.header.fault = Some(fault);
+            Ok(delivery)
+        })
+    }
+
+    fn read_followups(self, reader: MessageReader<Cursor<&[u8]>>) -> Result<Delivery> {
+        let mut followups = FollowupReader::new(self, reader.get_kind()?, &reader.definition);
+        let mut delivery = read_each_record(reader, |preamble, record| {
+            Ok(Instruction::Followup(followups.parse_transaction(preamble, record)?.into()))
+        })?;
+        if delivery.instructions.is_empty() {
+            let name = delivery.header.kind.get_layout().transaction;
+            delivery.header.fault =
+                Some(Fault::new(INVALID_FORMAT, format_args!("it has no {name}")));
+        }
+        Ok(delivery)
+    }
+
+    fn read_payments(self, reader: MessageReader<Cursor<&[u8]>>) -> Result<Delivery> {
+        let (kind, mut ids, mut instructions) = (reader.get_kind()?, Vec::new(), Vec::new());
+        let mut references = HashSet::new();
+        let identity = read_transactions(reader, self.rules, |record, transaction| {
+            check_count(ids.len())?;
+            ids.push(read_ids(kind, record));
+            instructions.push(match transaction {
+                Ok(own) if !references.insert(own.reference.clone()) => {
+                    Instruction::Reject(Fault::new(
+                        DUPLICATE,
+                        "an earlier transaction of the message has this reference",
+                    ))
+                }
+                Ok(transaction) => self.create_instruction(transaction),
+                Err(error) => create_rejection(&error),
+            });
+            Ok(())
+        })?;
+        let (id, definition, digest) = (identity.id, identity.definition, identity.digest);
+        Ok(Delivery {
+            header: DeliveryHeader { kind, id, definition, digest, fault: None, ids },
+            instructions,
+        })
+    }
+
+    fn create_instruction(self, transaction: Transaction) -> Instruction {
+        match self
+            .resolve_transaction(&transaction)
+            .map_err(|error| Fault::from_error(&error, INVALID_FORMAT))
+        {
+            Ok(instruction) => instruction,
+            Err(fault) if fault.depends_on_state() => {
+                let row =
+                    Row::create_unpayable(self.bank, transaction.reference, transaction.terms);
+                Instruction::RecordRejection(row, fault)
+            }
+            Err(fault) => Instruction::Reject(fault),
+        }
+    }
+
+    fn resolve_transaction(self, transaction: &Transaction) -> Result<Instruction> {
+        let (bank, instruction) = if transaction.kind == MessageKind::Return {
+            let instruction =
+                ReturnInstruction::parse_transaction(transaction, self.rules, self.account_map)?;
+            (instruction.get_returning_bank(), Instruction::Return(instruction.into()))
+        } else {
+            let row = transfers::create_row(transaction, self.account_map)?;
+            if row.payment.from == row.payment.to {
+                bail!(Fault::new(
+                    FORBIDDEN_TRANSACTION,
+                    format_args!("both agents have the account {}", row.payment.to)
+                ));
+            }
+            check_row(&row)?;
+            (row.payment.from.bank, Instruction::Pay(row))
+        };
+        if bank != self.bank {
+            let message =
+                format!("it debits bank {bank}, but this is the gateway of bank {}", self.bank);
+            bail!(Fault::new(FORBIDDEN_TRANSACTION, message));
+        }
+        Ok(instruction)
+    }
+}
+
+/// Calls `parse_transaction` with the records before the transactions, header first, and each transaction.
+fn read_each_record(
+    mut reader: MessageReader<Cursor<&[u8]>>,
+    mut parse_transaction: impl FnMut(&[Record], &Record) -> Result<Instruction>,
+) -> Result<Delivery> {
+    let (kind, mut preamble) = (reader.get_kind()?, vec![reader.read_header()?]);
+    let (layout, mut ids, mut instructions) = (kind.get_layout(), Vec::new(), Vec::new());
+    let id = (preamble[0].require_text(layout.message_id))
+        .and_then(|_| preamble[0].get_id(layout.message_id))
+        .context(layout.header)?
+        .to_owned();
+    while let Some(record) = reader.read_record()? {
+        check_count(ids.len().max(preamble.len()))?;
+        if record.name == layout.transaction {
+            ids.push(read_ids(kind, record));
+            instructions.push(
+                parse_transaction(&preamble, record)
+                    .unwrap_or_else(|error| create_rejection(&error)),
+            );
+        } else if ids.is_empty() {
+            preamble.push(record.clone());
+        }
+    }
+    let (definition, digest) = (reader.definition, reader.digest);
+    Ok(Delivery {
+        header: DeliveryHeader { kind, id, definition, digest, fault: None, ids },
+        instructions,
+    })
+}

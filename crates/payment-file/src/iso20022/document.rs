@@ -1,0 +1,131 @@
+//! What the other bank receives of a message: a remittance that is a message of one transaction, on
+//! one line of XML. Its text comes from that bank, so the receiver parses and writes it again.
+
+use std::io::Cursor;
+
+use anyhow::{Context, Result, ensure};
+use wulan_types::{Currency, Operation, RecallKind, ReferencedTransfer};
+
+use super::NAMESPACE_PREFIX;
+use super::content::format_remittance;
+use super::kind::MessageKind;
+use super::record::Record;
+use super::references::{find_original_reference, parse_reference};
+use super::xml_reader::MessageReader;
+
+const START: &str = "<Document xmlns=\"";
+/// The records before the transactions that concern each of them.
+const PREAMBLE_NAMES: [&str; 6] = ["GrpHdr", "OrgnlGrpInf", "Assgnmt", "Case", "RslvdCase", "Sts"];
+/// They would reveal the message's other payments.
+const TOTAL_NAMES: [&str; 3] = ["CtrlSum", "TtlIntrBkSttlmAmt", "TtlRtrdIntrBkSttlmAmt"];
+
+pub(super) struct DocumentBuilder {
+    kind: MessageKind,
+    preamble: String,
+    record_names: Vec<&'static str>,
+}
+
+impl DocumentBuilder {
+    /// `kind` is that of `definition`.
+    pub fn new(kind: MessageKind, definition: &str) -> Self {
+        let root = kind.get_layout().root;
+        let preamble = [START, NAMESPACE_PREFIX, definition, "\"><", root, ">"].concat();
+        Self { kind, preamble, record_names: Vec::new() }
+    }
+
+    /// Adds `record` to all later documents if it is the first of one of [`PREAMBLE_NAMES`].
+    pub fn add_record(&mut self, record: &Record) {
+        let name = PREAMBLE_NAMES.into_iter().find(|&name| name == record.name);
+        let Some(name) = name.filter(|name| !self.record_names.contains(name)) else { return };
+        self.record_names.push(name);
+        self.preamble.extend(["<", name, ">"]);
+        for (child_name, xml) in record.list_children() {
+            match child_name {
+                "NbOfTxs" => self.preamble.push_str("<NbOfTxs>1</NbOfTxs>"),
+                _ if TOTAL_NAMES.contains(&child_name) => {}
+                _ => self.preamble.push_str(xml),
+            }
+        }
+        self.preamble.extend(["</", name, ">"]);
+    }
+
+    pub fn create_document(&self, transaction: &Record) -> String {
+        let (layout, xml) = (self.kind.get_layout(), transaction.get_xml());
+        let start = layout.container.map_or([""; 3], |name| ["<", name, ">"]);
+        let end = layout.container.map_or([""; 3], |name| ["</", name, ">"]);
+        let parts = [
+            [&*self.preamble, "", ""],
+            start,
+            [xml, "", ""],
+            end,
+            ["</", layout.root, "></Document>"],
+        ];
+        parts.as_flattened().concat()
+    }
+}
+
+/// A remittance that is a well-formed message of one transaction.
+pub struct Document {
+    kind: MessageKind,
+    header: Record,
+    transaction: Record,
+    /// Without a line end, a comment or a namespace prefix.
+    pub xml: String,
+}
+
+impl Document {
+    pub fn parse_remittance(text: &str) -> Result<Self> {
+        ensure!(text.starts_with(START), "the remittance is no document");
+        let mut reader = MessageReader::new(Cursor::new(text))?;
+        let (kind, header) = (reader.get_kind()?, reader.read_header()?);
+        let (mut builder, mut document) = (DocumentBuilder::new(kind, &reader.definition), None);
+        builder.add_record(&header);
+        while let Some(record) = reader.read_record()? {
+            ensure!(document.is_none(), "{} follows the transaction", record.name);
+            match record.name == kind.get_layout().transaction {
+                true => document = Some((builder.create_document(record), record.clone())),
+                false => builder.add_record(record),
+            }
+        }
+        let (xml, transaction) = document.context("it has no transaction")?;
+        Ok(Self { kind, header, transaction, xml })
+    }
+
+    /// Returns whether it states the kind, the amount and the references that the ledger has executed.
+    pub fn is_message_of(&self, operation: &Operation, currency: Currency) -> bool {
+        let Self { kind, header, transaction, .. } = self;
+        let has_transfer = |transfer: &ReferencedTransfer| {
+            let amount = transaction.find_amount(kind.get_amount_names()[0], currency);
+            amount.is_ok_and(|amount| amount == Some(transfer.amount))
+                && parse_reference(*kind, header, transaction)
+                    .is_ok_and(|own| own == transfer.reference)
+        };
+        if let Some(recall) = operation.get_recall() {
+            return match recall.kind {
+                RecallKind::Request => *kind == MessageKind::Recall,
+                RecallKind::Answer => *kind == MessageKind::RecallAnswer,
+            };
+        }
+        let Some(credit_return) = operation.get_return() else {
+            return kind.is_transfer()
+                && operation.get_referenced_transfer().is_some_and(has_transfer);
+        };
+        let position = credit_return.get_original_position().to_string();
+        let reference = credit_return.original.entry.operation.get_reference();
+        *kind == MessageKind::Return
+            && has_transfer(&credit_return.transfer)
+            && transaction.list_texts("OrgnlClrSysRef").all(|text| text.trim_ascii() == position)
+            && find_original_reference(transaction)
+                .is_ok_and(|own| own.is_none() || own.as_ref() == reference)
+    }
+
+    /// Returns the text that a statement shows.
+    pub(super) fn format_text(&self) -> String {
+        format_remittance(self.kind, &self.transaction)
+    }
+
+    pub(super) fn get_end_to_end_id(&self) -> &str {
+        let path = if self.kind.is_transfer() { "PmtId/EndToEndId" } else { "OrgnlEndToEndId" };
+        self.transaction.get_id(path).unwrap_or_default()
+    }
+}

@@ -1,0 +1,93 @@
+//! The ids of a transaction: its reference in the ledger, and those that a status repeats.
+
+use anyhow::{Result, anyhow, ensure};
+use wulan_types::{Reference, hash_value};
+
+use super::fault::{MISSING_ELEMENT, WithCode};
+use super::kind::MessageKind;
+use super::record::Record;
+
+/// What senders write in place of an id.
+const ABSENT_ID: &str = "NOTPROVIDED";
+
+/// The instruction id, the end-to-end id, the transaction id and the UETR. An absent one is empty.
+pub type TransactionIds<T = String> = [T; 4];
+
+/// Returns whether `text` is a version 4 UUID in lower case, as the schemas require.
+pub fn is_uetr(text: &str) -> bool {
+    text.len() == 36
+        && text.bytes().enumerate().all(|(index, byte)| match index {
+            8 | 13 | 18 | 23 => byte == b'-',
+            14 => byte == b'4',
+            19 => matches!(byte, b'8' | b'9' | b'a' | b'b'),
+            _ => matches!(byte, b'0'..=b'9' | b'a'..=b'f'),
+        })
+}
+
+/// Converts to lower case, because the ledger would pay another spelling again.
+fn parse_uetr(text: &str) -> Result<Reference> {
+    let uetr = text.to_ascii_lowercase();
+    ensure!(is_uetr(&uetr), "UETR {text:?} is not a version 4 UUID");
+    Ok(uetr.try_into()?)
+}
+
+pub(super) fn find_id(record: &Record, path: &str) -> Result<Option<Reference>> {
+    let id = Some(record.get_id(path)?)
+        .filter(|id| !id.is_empty() && !id.eq_ignore_ascii_case(ABSENT_ID));
+    Ok(id.map(str::parse).transpose()?)
+}
+
+fn find_uetr_or_id(record: &Record, uetr_path: &str, id_path: &str) -> Result<Option<Reference>> {
+    match record.find_text(uetr_path)? {
+        Some(text) => parse_uetr(text).map(Some),
+        None => find_id(record, id_path),
+    }
+}
+
+/// Returns the reference of the transfer that `record` is about.
+pub(super) fn find_original_reference(record: &Record) -> Result<Option<Reference>> {
+    // An id may accompany the position of a transfer that has a UETR.
+    let has_position = record.find_text("OrgnlClrSysRef")?.is_some_and(|text| text.contains(':'));
+    find_uetr_or_id(record, "OrgnlUETR", if has_position { "" } else { "OrgnlTxId" })
+}
+
+/// Returns the reference of a transfer, a return or a recall.
+pub(super) fn parse_reference(
+    kind: MessageKind,
+    header: &Record,
+    record: &Record,
+) -> Result<Reference> {
+    if kind.is_transfer() {
+        let reference = find_uetr_or_id(record, "PmtId/UETR", "PmtId/TxId")?;
+        return reference
+            .ok_or_else(|| anyhow!("PmtId/UETR is missing, and so is PmtId/TxId"))
+            .with_code(MISSING_ELEMENT);
+    }
+    if let Some(reference) = find_id(record, "RtrId")?.filter(|_| kind == MessageKind::Return) {
+        return Ok(reference);
+    }
+    let original = find_original_reference(record)?;
+    let position = record.get_id("OrgnlClrSysRef")?;
+    let message_id = header.require_text(kind.get_layout().message_id)?;
+    let digest = hash_value("message-reference", &(message_id, original, position));
+    Ok(format!("M{}", hex::encode(&digest.0[..15])).try_into()?)
+}
+
+/// Returns the ids of any transaction, and omits those that the schemas would not allow.
+pub(super) fn read_ids(kind: MessageKind, record: &Record) -> TransactionIds {
+    let [instruction, end_to_end, transaction, uetr] = match kind {
+        _ if kind.is_transfer() => {
+            ["PmtId/InstrId", "PmtId/EndToEndId", "PmtId/TxId", "PmtId/UETR"]
+        }
+        MessageKind::Return => ["", "OrgnlEndToEndId", "RtrId", "OrgnlUETR"],
+        _ => ["OrgnlInstrId", "OrgnlEndToEndId", "OrgnlTxId", "OrgnlUETR"],
+    };
+    let get_id = |path| record.get_id(path).unwrap_or_default().to_owned();
+    let uetr = record.find_text(uetr).ok().flatten().unwrap_or_default().to_ascii_lowercase();
+    [
+        get_id(instruction),
+        get_id(end_to_end),
+        get_id(transaction),
+        Some(uetr).filter(|own| is_uetr(own)).unwrap_or_default(),
+    ]
+}
