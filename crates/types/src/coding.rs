@@ -9,12 +9,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use rustfs_erasure_codec::galois_8;
 
-use crate::hash::HashQueue;
+use crate::hash::{HashQueue, create_input, hash_inputs};
 use crate::{DecodeError, Digest, RequestId, hash_remittance, hash_value};
 
 /// The bytes that a [`ShardRoot`] adds to a request.
 pub const SHARD_ROOT_BYTES: usize = 1 + NODE_BYTES;
 
+const NODE_DOMAIN: &str = "code";
 const NODE_BYTES: usize = 16;
 /// The index of a node is one byte.
 const MAX_SHARD_COUNT: usize = 128;
@@ -32,7 +33,7 @@ pub(crate) fn compute_salt(id: &RequestId, remittance_digest: &Digest) -> Salt {
 }
 
 fn get_first_half(digest: &Digest) -> [u8; 16] {
-    std::array::from_fn(|index| digest.0[index])
+    digest.0.as_chunks().0[0]
 }
 
 /// Returns how many of the shards of `replica_count` members decode a remittance.
@@ -81,12 +82,19 @@ pub(crate) struct ShardRoot {
     pub node: Node,
 }
 
-fn add_node(queue: &mut HashQueue, salt: &Salt, node_index: usize, data: &[u8]) {
-    queue.add_message("code", |bytes| {
+#[inline(always)]
+fn add_leaf(queue: &mut HashQueue, salt: &Salt, node_index: usize, shard: &[u8]) {
+    queue.add_message(NODE_DOMAIN, |bytes| {
         bytes.extend_from_slice(salt);
         bytes.push(node_index as u8);
-        bytes.extend_from_slice(data);
+        bytes.extend_from_slice(shard);
     });
+}
+
+/// Like [`add_leaf`], with two children as the shard.
+#[inline(always)]
+fn create_node_input(salt: &Salt, node_index: usize, [left, right]: [&Node; 2]) -> [u8; 54] {
+    create_input(NODE_DOMAIN, [salt, &[node_index as u8], left, right])
 }
 
 /// Returns a row for each of `outputs`, with the weight of the shard at each of `inputs` in it.
@@ -126,27 +134,26 @@ pub(crate) struct Branch<'a> {
 /// Returns the root that each of `branches` leads to. They all have the same code.
 pub(crate) fn compute_roots(branches: &[Branch]) -> Vec<ShardRoot> {
     let Some(&Branch { code, .. }) = branches.first() else { return Vec::new() };
-    let get_leaf_index = |branch: &Branch| code.get_leaf_count() + usize::from(branch.index);
-    let get_shard_length = |branch: &Branch| branch.bytes.len() - NODE_BYTES * code.get_depth();
+    let (leaf_count, depth) = (code.get_leaf_count(), code.get_depth());
+    let get_leaf_index = |branch: &Branch| leaf_count + usize::from(branch.index);
+    let get_shard_length = |branch: &Branch| branch.bytes.len() - NODE_BYTES * depth;
     let mut queue = HashQueue::new(branches.len(), 2 * VECTOR_BYTES);
     for branch in branches {
         let shard = &branch.bytes[..get_shard_length(branch)];
-        add_node(&mut queue, &branch.salt, get_leaf_index(branch), shard);
+        add_leaf(&mut queue, &branch.salt, get_leaf_index(branch), shard);
     }
-    for level in 0..code.get_depth() {
-        for (branch, digest) in branches.iter().zip(queue.take_digests()) {
-            let node_index = get_leaf_index(branch) >> level;
-            let mut children: [Node; 2] =
-                [branch.bytes[get_shard_length(branch)..].as_chunks().0[level]; 2];
-            children[node_index % 2] = get_first_half(&digest);
-            add_node(&mut queue, &branch.salt, node_index / 2, children.as_flattened());
-        }
+    let (mut digests, mut inputs) = (queue.take_digests(), Vec::with_capacity(branches.len()));
+    for level in 0..depth {
+        inputs.clear();
+        inputs.extend(branches.iter().zip(&digests).map(|(branch, digest)| {
+            let (node, node_index) = (&get_first_half(digest), get_leaf_index(branch) >> level);
+            let sibling = &branch.bytes[get_shard_length(branch)..].as_chunks().0[level];
+            let children = if node_index % 2 == 0 { [node, sibling] } else { [sibling, node] };
+            create_node_input(&branch.salt, node_index / 2, children)
+        }));
+        digests = hash_inputs(&inputs);
     }
-    queue
-        .take_digests()
-        .iter()
-        .map(|digest| ShardRoot { code, node: get_first_half(digest) })
-        .collect()
+    digests.iter().map(|digest| ShardRoot { code, node: get_first_half(digest) }).collect()
 }
 
 /// Requires as many `branches` as there are data shards, with distinct indexes.
@@ -299,17 +306,19 @@ impl ShardTree {
         let leaf_count = self.code.get_leaf_count();
         self.nodes.resize(2 * leaf_count, Node::default());
         let mut queue = HashQueue::new(leaf_count, size_of::<Salt>() + self.shards.shard_length);
-        for first_index in (0..=self.code.get_depth()).rev().map(|depth| 1usize << depth) {
-            for node_index in first_index..2 * first_index {
-                let data = match node_index.checked_sub(leaf_count) {
-                    Some(index) => self.shards.get_shard(index),
-                    None => self.nodes[2 * node_index..][..2].as_flattened(),
-                };
-                add_node(&mut queue, &self.salt, node_index, data);
-            }
-            for (node, digest) in self.nodes[first_index..].iter_mut().zip(queue.take_digests()) {
-                *node = get_first_half(&digest);
-            }
+        for index in 0..leaf_count {
+            add_leaf(&mut queue, &self.salt, leaf_count + index, self.shards.get_shard(index));
+        }
+        let (mut digests, mut inputs) = (queue.take_digests(), Vec::with_capacity(leaf_count / 2));
+        while let first_index @ 1.. = digests.len() {
+            let level = &mut self.nodes[first_index..2 * first_index];
+            level.iter_mut().zip(&digests).for_each(|(node, own)| *node = get_first_half(own));
+            let pairs = level.as_chunks().0.iter().zip(first_index / 2..);
+            inputs.clear();
+            inputs.extend(
+                pairs.map(|(pair, index)| create_node_input(&self.salt, index, pair.each_ref())),
+            );
+            digests = hash_inputs(&inputs);
         }
         self
     }
@@ -324,6 +333,7 @@ impl ShardTree {
         ShardRoot { code: self.code, node: self.nodes[1] }
     }
 
+    #[inline]
     pub fn append_branch(&self, index: u8, bytes: &mut Vec<u8>) {
         bytes.extend_from_slice(self.shards.get_shard(index.into()));
         let mut node_index = self.code.get_leaf_count() + usize::from(index);

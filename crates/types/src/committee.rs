@@ -385,7 +385,7 @@ impl Recipients {
     pub fn list_ids(&self, keyring: &Keyring) -> Vec<ReplicaId> {
         match self {
             Self::AllPeers => keyring.get_peers().collect(),
-            Self::One(id) => keyring.get_peers().filter(|peer| peer == id).collect(),
+            Self::One(id) => Vec::from_iter(keyring.get_peers().find(|peer| peer == id)),
             Self::Many(ids) => keyring.get_peers().filter(|peer| ids.contains(peer)).collect(),
             Self::Nodes(nodes) => (keyring.get_peers())
                 .filter(|&peer| nodes.contains(&keyring.committee.get_node(peer)))

@@ -14,6 +14,7 @@ impl From<std::io::Error> for DecodeError {
 }
 
 /// Writes the canonical encoding of `value` to an in-memory `writer`.
+#[inline]
 pub fn encode_into<T: BorshSerialize + ?Sized>(writer: &mut impl std::io::Write, value: &T) {
     value.serialize(writer).expect("an in-memory writer accepts every value");
 }

@@ -17,11 +17,13 @@ pub struct Hasher(Sha256);
 
 impl Hasher {
     /// Starts a hash in `domain`, which is shorter than 256 bytes.
+    #[inline]
     pub fn new(domain: &str) -> Self {
         Self(Sha256::new().chain_update([domain.len() as u8]).chain_update(domain))
     }
 
     /// Appends raw bytes.
+    #[inline]
     pub fn add_bytes(&mut self, bytes: &[u8]) -> &mut Self {
         self.0.update(bytes);
         self
@@ -34,15 +36,22 @@ impl Hasher {
     }
 
     /// Returns the digest.
+    #[inline]
     pub fn finish(&mut self) -> Digest {
         Digest(self.0.finalize_reset().into())
     }
 }
 
 impl std::io::Write for Hasher {
+    #[inline]
     fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
         self.0.update(bytes);
         Ok(bytes.len())
+    }
+
+    #[inline]
+    fn write_all(&mut self, bytes: &[u8]) -> std::io::Result<()> {
+        self.write(bytes).map(drop)
     }
 
     fn flush(&mut self) -> std::io::Result<()> {
@@ -61,6 +70,7 @@ pub fn hash_bytes(domain: &str, bytes: &[u8]) -> Digest {
 }
 
 /// Returns [`hash_value`] of each of `values`, and hashes them in parallel where possible.
+#[inline]
 pub fn hash_values(
     domain: &str,
     values: impl IntoIterator<Item = impl BorshSerialize>,
@@ -84,6 +94,29 @@ pub fn hash_values(
     digests
 }
 
+/// Returns the input that [`hash_bytes`] hashes for the concatenation of `parts`. It must have `LENGTH` bytes.
+#[inline(always)]
+pub(crate) fn create_input<const LENGTH: usize, const COUNT: usize>(
+    domain: &str,
+    parts: [&[u8]; COUNT],
+) -> [u8; LENGTH] {
+    let (mut input, mut length) = ([domain.len() as u8; LENGTH], 1 + domain.len());
+    input[1..length].copy_from_slice(domain.as_bytes());
+    for part in parts {
+        input[length..length + part.len()].copy_from_slice(part);
+        length += part.len();
+    }
+    assert_eq!(length, LENGTH);
+    input
+}
+
+/// Hashes `inputs`, which start with their domain. Adjacent ones of one length are hashed in parallel.
+pub(crate) fn hash_inputs(inputs: &[impl AsRef<[u8]> + Sync]) -> Vec<Digest> {
+    let digests =
+        commonware_cryptography::Sha256::hash_many(inputs, &commonware_parallel::Sequential);
+    digests.into_iter().map(|digest| Digest(digest.0)).collect()
+}
+
 /// Independent messages to hash. With AVX-512, 16 messages of one length are hashed in parallel.
 pub(crate) struct HashQueue {
     bytes: Vec<u8>,
@@ -98,7 +131,7 @@ impl HashQueue {
     }
 
     /// Adds the message that `append_message` appends to its argument.
-    #[inline]
+    #[inline(always)]
     pub fn add_message(&mut self, domain: &str, append_message: impl FnOnce(&mut Vec<u8>)) {
         let start = self.bytes.len();
         self.bytes.push(domain.len() as u8);
@@ -110,20 +143,15 @@ impl HashQueue {
     /// Empties the queue, and returns [`hash_bytes`] of each message.
     pub fn take_digests(&mut self) -> Vec<Digest> {
         let get_input = |index: usize| &self.bytes[self.ranges[index].clone()];
-        let hash_inputs = |inputs: Vec<&[u8]>| {
-            commonware_cryptography::Sha256::hash_many(&inputs, &commonware_parallel::Sequential)
-                .into_iter()
-                .map(|digest| Digest(digest.0))
-        };
         let indexes = 0..self.ranges.len();
         let digests = if self.ranges.is_sorted_by(|left, right| left.len() >= right.len()) {
-            hash_inputs(indexes.map(get_input).collect()).collect()
+            hash_inputs(&Vec::from_iter(indexes.map(get_input)))
         } else {
             // Only adjacent messages are hashed in parallel.
             let mut indexes = Vec::from_iter(indexes);
             indexes.sort_unstable_by_key(|&index| self.ranges[index].len());
             let mut digests = vec![Digest::default(); indexes.len()];
-            let outputs = hash_inputs(indexes.iter().copied().map(get_input).collect());
+            let outputs = hash_inputs(&Vec::from_iter(indexes.iter().copied().map(get_input)));
             indexes.iter().zip(outputs).for_each(|(&index, output)| digests[index] = output);
             digests
         };

@@ -192,10 +192,10 @@ impl Environment {
     /// Returns the same for other `estimates` of the round trips, one for each link.
     pub fn select_quorum_round_trip(&self, estimates: impl Iterator<Item = Micros>) -> Micros {
         let connected = estimates.zip(&self.links).filter(|(_, link)| link.is_connected);
-        let mut round_trips: Vec<_> = connected.map(|(estimate, _)| estimate).collect();
-        round_trips.sort_unstable();
-        let quorum = crate::get_quorum(self.links.len());
-        round_trips.get(quorum - 1).or(round_trips.last()).copied().unwrap_or(0)
+        let mut round_trips = Vec::with_capacity(self.links.len());
+        round_trips.extend(connected.map(|(estimate, _)| estimate));
+        let count = crate::get_quorum(self.links.len()).min(round_trips.len());
+        count.checked_sub(1).map_or(0, |index| *round_trips.select_nth_unstable(index).1)
     }
 }
 

@@ -1,5 +1,6 @@
 //! The Merkle tree over a block's entries. A node without a sibling moves up unchanged.
 
+use crate::hash::{create_input, hash_inputs};
 use crate::{Digest, Entry, Hasher, hash_value, hash_values};
 
 /// All levels of a tree, leaves first.
@@ -12,7 +13,10 @@ const LEAF_DOMAIN: &str = "leaf";
 const NODE_DOMAIN: &str = "node";
 fn hash_level(level: &[Digest]) -> Vec<Digest> {
     let (pairs, unpaired) = level.as_chunks::<2>();
-    let mut parents = hash_values(NODE_DOMAIN, pairs);
+    let create_node_input = |[left, right]: &[Digest; 2]| -> [u8; 69] {
+        create_input(NODE_DOMAIN, [&left.0, &right.0])
+    };
+    let mut parents = hash_inputs(&Vec::from_iter(pairs.iter().map(create_node_input)));
     parents.extend(unpaired);
     parents
 }

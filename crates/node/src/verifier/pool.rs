@@ -19,6 +19,8 @@ const TERMINAL_QUEUE_BYTES: usize = 8 * 1024 * 1024;
 /// A group takes 1 to 2 ms. Behind a backlog it is larger, and so cheaper for each signature.
 const GROUP_SIZE: usize = 256;
 const MAX_GROUP_SIZE: usize = 1_024;
+/// A long tick's batches usually fit one such group. A remainder would cost twice as much for each signature.
+const LARGE_GROUP_SIZE: usize = 2_048;
 /// From this tick interval on, CPU time counts for more than the delay of a large group.
 const LARGE_GROUP_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -43,7 +45,7 @@ impl State {
     }
 
     fn get_full_count(&self) -> usize {
-        if self.waits_for_full_groups { MAX_GROUP_SIZE } else { GROUP_SIZE }
+        if self.waits_for_full_groups { LARGE_GROUP_SIZE } else { GROUP_SIZE }
     }
 }
 
@@ -124,7 +126,7 @@ impl Pool {
         }
         state.active_count += 1;
         let group_size =
-            (state.signature_count / 2).clamp(state.get_wakeup_count(), MAX_GROUP_SIZE);
+            (state.signature_count / 2).min(MAX_GROUP_SIZE).max(state.get_wakeup_count());
         let mut signature_count = 0;
         while signature_count < group_size
             && let Some(work) =

@@ -288,8 +288,10 @@ fn estimate_delay(context: &Context, peer: ReplicaId) -> Micros {
     let (scheduler, progress) = (&context.fetches, &context.fetches.peers[peer]);
     let oldest = scheduler.list_peer_requests(peer).next();
     let wait = oldest.map_or(0, |request| context.now.saturating_sub(request.sent_at));
-    let queue_delay = get_window_duration(context) * scheduler.sum_expected_bytes(peer) as u64
-        / progress.get_window_bytes() as u64;
+    let queue_delay = match scheduler.sum_expected_bytes(peer) as u64 {
+        0 => 0,
+        bytes => get_window_duration(context) * bytes / progress.get_window_bytes() as u64,
+    };
     context.environment.get_round_trip(peer).max(progress.response_time).max(wait) + queue_delay
 }
 

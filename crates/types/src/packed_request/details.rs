@@ -31,10 +31,12 @@ const UUID_LENGTH: usize = 36;
 const HYPHEN_OFFSETS: [usize; 4] = [8, 13, 18, 23];
 
 fn format_reference(kind: u8, bytes: [u8; 16], text: &mut [u8; UUID_LENGTH]) -> &[u8] {
-    let digits =
-        if kind == UPPERCASE_REFERENCE { b"0123456789ABCDEF" } else { b"0123456789abcdef" };
-    let pairs = bytes.map(|byte| [byte >> 4, byte & 15].map(|digit| digits[usize::from(digit)]));
-    text[..DIGIT_COUNT].copy_from_slice(pairs.as_flattened());
+    let digits = &mut text[..DIGIT_COUNT];
+    let result = match kind {
+        UPPERCASE_REFERENCE => const_hex::encode_to_slice_upper(bytes, digits),
+        _ => const_hex::encode_to_slice(bytes, digits),
+    };
+    result.expect("16 bytes have 32 digits");
     if kind != UUID_REFERENCE {
         return &text[..DIGIT_COUNT];
     }
@@ -98,6 +100,7 @@ pub(super) fn append_details(
     bytes[flags_offset] = flags | if is_rejection_final { IS_REJECTION_FINAL } else { 0 };
 }
 
+#[inline]
 pub(super) fn parse_details(
     rest: &mut &[u8],
     created_at: Micros,

@@ -44,13 +44,17 @@ const TRANSFER_WITH_TERMS: u8 = 2 << 6;
 const REFERENCED_TRANSFER: u8 = 3 << 6;
 
 /// Appends `value` as LEB128, after the zigzag mapping if it is signed.
+#[inline]
 pub fn append_varint(bytes: &mut Vec<u8>, value: impl VarInt) {
     let mut buffer = [0; 10];
-    let length = value.encode_var(&mut buffer);
-    bytes.extend_from_slice(&buffer[..length]);
+    let end = bytes.len() + value.encode_var(&mut buffer);
+    // A constant length needs no call.
+    bytes.extend_from_slice(&buffer);
+    bytes.truncate(end);
 }
 
 /// Removes the output of [`append_varint`] from the start of `rest`.
+#[inline]
 pub fn parse_varint<T: VarInt>(rest: &mut &[u8]) -> Result<T, DecodeError> {
     let (value, length) = T::decode_var(rest)
         .filter(|&(value, length)| value.required_space() == length)
@@ -253,6 +257,7 @@ impl<'c> RecordReader<'c> {
         }
     }
 
+    #[inline(always)]
     fn parse_prefix(
         &mut self,
         rest: &mut &[u8],
@@ -347,6 +352,7 @@ impl<'c> RecordReader<'c> {
         Ok(record)
     }
 
+    #[inline(always)]
     fn parse_content<'a>(
         &self,
         rest: &mut &'a [u8],
