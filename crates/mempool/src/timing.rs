@@ -13,6 +13,10 @@ const NEAR_MARGIN: Micros = 10 * MILLISECOND;
 const JITTER_MARGIN: Micros = 15 * MILLISECOND;
 /// Long round trips alone raise the batch interval up to this.
 const UNSTRETCHED_BATCH_INTERVAL: Micros = 20 * MILLISECOND;
+/// Ticks that lengthen the blocks to this delay a request more than a wait for the verifiers' acks does.
+const SCARCE_BLOCK_INTERVAL: Micros = 5 * MILLISECOND;
+/// A replica that fills two cores by itself keeps its busiest thread above this utilisation.
+const SHARED_HOST_THREAD_PERMILLE: u16 = 300;
 /// Only a lack of CPU time at the median member raises the batch interval above this.
 const SATURATED_BATCH_INTERVAL: Micros = 50 * MILLISECOND;
 /// The congestion interval is the queueing delay divided by this, so it adds little to that delay.
@@ -23,8 +27,8 @@ const CONGESTION_INTERVAL_DIVISOR: u64 = 4;
 pub struct TickState {
     /// Unless it is zero, acks wait for [`crate::Mempool::flush_acks`].
     pub interval: Micros,
-    /// That of the median member, which is the least interval of batches and blocks.
-    pub median_interval: Micros,
+    /// The least interval of batches and blocks. It follows the median member's tick.
+    pub min_block_interval: Micros,
     /// Whether this is not the tick's one poll for a batch and a proposal.
     pub defers_seal: bool,
 }
@@ -50,6 +54,7 @@ pub struct Timing {
     sync_duration: Micros,
     verification_duration: Micros,
     mean_cpu_permille: u64,
+    has_idle_threads: bool,
 }
 
 impl Timing {
@@ -71,6 +76,8 @@ impl Timing {
         let nearest = round_trips.filter(|&round_trip| round_trip > 0).min().unwrap_or(0);
         self.near_round_trip = nearest.min(MAX_MEASURED_DELAY) * 3 / 2 + NEAR_MARGIN;
         self.sync_duration = environment.sync_us.min(MAX_MEASURED_DELAY);
+        self.has_idle_threads = (environment.thread_load)
+            .is_some_and(|load| load.busiest_permille < SHARED_HOST_THREAD_PERMILLE);
         update_average(&mut self.mean_cpu_permille, environment.cpu_permille.into());
     }
 
@@ -116,7 +123,7 @@ impl Timing {
     }
 
     pub fn get_congestion_interval(&self) -> Micros {
-        self.congestion_interval.max(self.tick.median_interval)
+        self.congestion_interval.max(self.tick.min_block_interval)
     }
 
     fn update_batch_interval(&mut self) {
@@ -161,11 +168,17 @@ impl Timing {
     /// Returns whether the load or a queue has lengthened the batch interval.
     pub fn is_interval_stretched(&self) -> bool {
         self.batch_interval > UNSTRETCHED_BATCH_INTERVAL
+            || self.tick.min_block_interval > SCARCE_BLOCK_INTERVAL
     }
 
     /// Returns the mean utilisation of the own cores, on the scale of the links'.
     pub fn get_cpu_load(&self) -> LinkLoad {
         LinkLoad::new(self.mean_cpu_permille, 0)
+    }
+
+    /// Returns whether this replica fills the cores. If other processes do, its own savings free none.
+    pub fn is_cpu_exhausted(&self) -> bool {
+        self.get_cpu_load() >= LinkLoad::Full && !self.has_idle_threads
     }
 
     /// Returns whether saving CPU time is worth some delay. The interval follows the median member.

@@ -12,7 +12,7 @@ use wulan_types::{
 use crate::early_receipts::EarlyReceipts;
 use crate::job::Task;
 use crate::peers::Peers;
-use crate::tick::{MAX_TICK_INTERVAL, TickController};
+use crate::tick::{MAX_TICK_INTERVAL, TickController, compute_block_interval};
 use crate::transfer::FetchScheduler;
 use crate::transfer::spare_capacity::{LoadMeter, compute_spare_rate, is_busy};
 use crate::{Action, ConnectionId, Job, PeerMessage, ReplicaConfig, Roster, Setup};
@@ -44,7 +44,7 @@ pub(crate) struct Context {
     median_load_permille: u16,
     tick_controller: TickController,
     /// The median of the own tick interval and of the live peers' claims.
-    pub median_tick_interval: Micros,
+    pub min_block_interval: Micros,
     appended_count: u64,
     synced_count: u64,
     /// Messages with the record count that must be durable before they leave.
@@ -83,7 +83,7 @@ impl Context {
             load_permille: 0,
             median_load_permille: 0,
             tick_controller: TickController::default(),
-            median_tick_interval: 0,
+            min_block_interval: 0,
             appended_count: 0,
             synced_count: 0,
             deferred_messages: Vec::new(),
@@ -138,8 +138,8 @@ impl Context {
     pub fn set_environment(&mut self, mut environment: Environment) {
         self.tick_controller.update_interval(&environment);
         let tick_interval = self.get_tick_interval();
-        self.median_tick_interval =
-            self.select_median(tick_interval, |id| self.get_peer_tick_interval(id));
+        let median = self.select_median(tick_interval, |id| self.get_peer_tick_interval(id));
+        self.min_block_interval = compute_block_interval(median);
         // A message waits half of its receiver's tick on average. So every timeout follows the ticks.
         for (id, link) in self.keyring.committee.get_ids().zip(&mut environment.links) {
             if link.round_trip_us > 0 {

@@ -4,7 +4,7 @@
 //! late. So the choice affects only time, and members need not agree on it.
 //! See `journal/coded-capacity.md`.
 
-use wulan_types::{Batch, LinkLoad, Micros, ReplicaId};
+use wulan_types::{Batch, Micros, ReplicaId};
 
 use super::Lane;
 use crate::context::Context;
@@ -45,7 +45,7 @@ impl Lane {
         let is_leader =
             context.leader == Some(context.keyring.own_id) && context.has_optimistic_leader;
         let is_chosen = match is_leader {
-            true => context.timing.get_cpu_load() < LinkLoad::Full,
+            true => !context.timing.is_cpu_exhausted(),
             false => batch.header.value.get_signature_code().is_some(),
         };
         if batch.has_signatures()

@@ -10,10 +10,12 @@ pub(crate) const MAX_TICK_INTERVAL: Micros = 100 * MILLISECOND;
 const MIN_TICK_INTERVAL: Micros = 500;
 /// The interval for each member at a utilisation of the cores. A tick costs a burst to each.
 const CPU_CURVE: [(u64, Micros); 7] =
-    [(250, 0), (400, 50), (550, 110), (700, 320), (800, 700), (900, 1_500), (1_000, 2_600)];
-/// The run-queue delay of an idle machine, and what each member adds for a microsecond above it.
+    [(250, 0), (400, 25), (550, 55), (700, 160), (800, 350), (900, 750), (1_000, 1_300)];
+/// The run-queue delay of an idle machine. Each member adds at most the excess to the interval.
 const IDLE_RUN_QUEUE_DELAY: Micros = 40;
-const RUN_QUEUE_GAIN: u64 = 2;
+/// A request waits for a tick at each of five hops, but for a batch and a block only once. Those two
+/// cost more CPU time than a frame, so it is better to make them rare than to lengthen the tick.
+const TICKS_PER_BLOCK: u64 = 2;
 /// One saturated thread counts as this utilisation. Its backlog already groups its work.
 const SATURATED_THREAD_PERMILLE: u64 = 850;
 /// The uplink's share that control traffic may take.
@@ -47,6 +49,11 @@ impl TickController {
     }
 }
 
+/// Returns the least interval of batches and blocks, if the median member's tick has `tick_interval`.
+pub(crate) fn compute_block_interval(tick_interval: Micros) -> Micros {
+    (TICKS_PER_BLOCK * tick_interval).min(MAX_TICK_INTERVAL)
+}
+
 /// Cores are scarce only if they are busy and threads wait for them. A process of low priority
 /// causes the first alone, and threads that share one core of an idle machine the second.
 fn compute_member_interval(environment: &Environment) -> Micros {
@@ -54,7 +61,7 @@ fn compute_member_interval(environment: &Environment) -> Micros {
     let Some(load) = environment.thread_load else { return interval };
     let thread_permille = u64::from(load.busiest_permille) * SATURATED_THREAD_PERMILLE / 1_000;
     interval
-        .min(RUN_QUEUE_GAIN * load.run_queue_delay_us.saturating_sub(IDLE_RUN_QUEUE_DELAY))
+        .min(load.run_queue_delay_us.saturating_sub(IDLE_RUN_QUEUE_DELAY))
         .max(interpolate_curve(thread_permille))
 }
 

@@ -16,7 +16,7 @@ mod tests;
 
 use wulan_types::{Micros, Priority};
 
-pub(crate) use self::controller::{MAX_TICK_INTERVAL, TickController};
+pub(crate) use self::controller::{MAX_TICK_INTERVAL, TickController, compute_block_interval};
 use self::pending_work::PendingWork;
 use crate::{Action, Event, Tick};
 

@@ -82,7 +82,7 @@ fn interval_follows_the_cores_and_the_uplink_and_returns_to_zero() {
     // Without a tick, rounds of 2 ms would take `control_permille` of the uplink.
     for (cpu_permille, control_permille, expected) in [
         (200, 200, 0..1),
-        (1_000, 0, 70_000..MAX_TICK_INTERVAL),
+        (1_000, 0, 35_000..MAX_TICK_INTERVAL / 2),
         (100, 2_000, 9_000..12_000),
         (100, 0, 0..1),
     ] {
@@ -122,7 +122,7 @@ fn busy_cores_lengthen_the_tick_only_if_its_threads_lack_time() {
         (0..40).for_each(|_| controller.update_interval(&environment));
         let interval = controller.get_interval(&ReplicaConfig::default());
         assert!(
-            if is_long { interval > 30_000 } else { interval == 0 },
+            if is_long { interval > 15_000 } else { interval == 0 },
             "{interval} at {thread_load:?}"
         );
     }
