@@ -17,7 +17,7 @@ the links' coalescing and their budget for short packets. Commit 997c8a82 is the
 | Timeouts | Half of both ends' intervals is added to each round trip | No timeout needs a rule of its own. |
 | The links' own measurements | The kernel's receive time, up to one interval back | A drifting phase would otherwise look like a growing queue. |
 
-## Result
+## The first result
 
 An idle 32-core machine without AVX-512, 31 replicas, `learned`, logs on tmpfs, and the workload of `payment-steps.toml` in steps of 2 to 5 s.
 Three alternating runs of 997c8a82 and c1774e5e, which differ only by the tick. Every check passed. In the first run of 997c8a82, the machine waited longest for its host.
@@ -41,15 +41,49 @@ The premise was wrong for a saturated machine. The stretch already made blocks r
 On a busy machine with AVX-512, a tick does send one short packet to each peer. But at 600/s, a block still costs about 4 ms there, against the model's 1.3.
 In that profile, over half of the core thread's time is Ed25519, for header signatures and votes. At 26,000/s, the links' threads spend a third of theirs hashing.
 
-Nothing was measured on separate hosts, and profile-guided optimisation was not evaluated.
-
 ## What failed
 
 - **Utilisation as the only signal.** Compilers of low priority kept the cores busy. The interval rose to 66 ms at 600/s, and p50 to 307 ms, although a thread waited only 0.1 ms for a core.
   The interval is now also bounded by the run-queue delay. A similar run then had 15 ms and 76 ms.
 - **A quarter, and a third, of the uplink for control traffic.** In the simulator, the learner then chose `coded` on narrow links 0.2 to 0.3 s too late, or left it again. The limit is 40%.
 
-## Open
+## Two ticks for each block
 
-The controller's curve comes from a few runs on one busy machine. At medium load it probably lengthens the tick too soon: a request waits about six intervals.
-`replica.tick_us` pins the interval for such a comparison.
+The first controller made medium load slower. A request waits for a tick at five hops, but for its batch and its block only once. From profiles at two rates we estimated the fixed 5 ms of
+a tick as a quarter for frames, and the rest for batches, their acks and the block. So for equal CPU time, short ticks with rarer batches and blocks give the least latency.
+
+One run of each setting on an idle 32-core machine without AVX-512, with the workload of `payment-steps.toml` in steps of 4 s. Each row adds to the one above. Cells are p50 / p99 in ms.
+
+| Setting | 10,000/s, 5 ms | 20,000/s, 20 ms | 30,000/s | 36,000/s | Saved of 42,000/s |
+|---|---|---|---|---|---|
+| f09f054 | 262 / 647 | 270 / 410 | 1,098 / 1,753 | refusals | 21,630 |
+| The first controller, shorter batches, libraries without overflow checks | 117 / 206 | 259 / 360 | 647 / 926 | 1,065 / 1,794 | 34,433 |
+| Thin LTO, one codegen unit | 118 / 206 | 245 / 352 | 582 / 905 | 819 / 1,491 | 36,373 |
+| Verification is shared from a tick of 5 ms, not 20; a leader on a shared host keeps verifying | 93 / 162 | 228 / 334 | 565 / 836 | 811 / 1,475 | 36,209 |
+| Half the tick | 95 / 185 | 311 / 455 | 549 / 840 | 803 / 1,253 | 37,601 |
+| **Two ticks for each batch and block** | 83 / 177 | 204 / 295 | 432 / 676 | 803 / 1,352 | 39,684 |
+| Not chosen: a third of the tick, and three for each block | 79 / 182 | 205 / 291 | 455 / 725 | 684 / 1,384 | 33,472 |
+
+Single runs differ by 10% or more, so only the sum of the rows is established. A shorter tick alone gained nothing, because it shortened the blocks too.
+
+- **`target-cpu=x86-64-v3`** beside LTO had 537 / 840 ms at 30,000/s, and 1% less CPU time. That does not justify a binary that crashes on older processors.
+- **A lower priority for the verifier threads** was worse, in one pair of runs on a busy machine: p99 709 against 342 ms at 25,000/s. Every vote waits for them.
+- **Profile-guided optimisation** was not built. Cargo cannot apply a stored profile to release builds alone, so it could not be the default build.
+
+## Where the time goes
+
+Microseconds for each transfer and replica, at 27,000/s on 20 busy cores with AVX-512 IFMA (one profile, without LTO):
+
+| Thread | µs | Largest parts | In the model |
+|---|---|---|---|
+| Verifiers | 5.2 | 15.3 verifications of a transfer at 9 µs, in groups of 60; shard roots 0.5 | 13, in one group a tick |
+| Links | 4.4 | Hashing and parsing batches 2.0; quinn and AES 1.0; kernel 0.5 | No QUIC, acks or loss recovery |
+| Core | 4.4 | Execution 1.2; members' signatures 0.8; hashing 0.6; acks 0.3 | No references or certificates |
+| Load generator | 2.5 | Signing 0.5; hashing and coding 0.7 | Signed in advance |
+| Segments, log, snapshots | 1.6 | Half of it is the kernel's tmpfs | One log |
+| Client port, jobs, coding | 1.5 | | None |
+
+The 15.3 are the entry, 12 chosen members, the leader (0.6), forwards' owners (0.3), batch headers (0.4), and retries and spare verifiers. Outside the curve arithmetic, no function has over 5%.
+
+**Twice the capacity is out of reach by such changes.** Without AVX-512 a verification takes about 20 µs, so the necessary 11 and the load generator use half of 32 cores at 50,000/s.
+The rest would have to fall from 12 to 10 µs, with no spare verifier and no idle time. [Our own kernels](simd.md) halved the verifiers' time, and were rejected.

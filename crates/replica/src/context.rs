@@ -43,7 +43,7 @@ pub(crate) struct Context {
     /// The median of that and of the live peers' claims.
     median_load_permille: u16,
     tick_controller: TickController,
-    /// The median of the own tick interval and of the live peers' claims.
+    /// Follows the median of the own tick interval and of the live peers' claims.
     pub min_block_interval: Micros,
     appended_count: u64,
     synced_count: u64,
