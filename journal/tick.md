@@ -70,6 +70,14 @@ Single runs differ by 10% or more, so only the sum of the rows is established. A
 - **A lower priority for the verifier threads** was worse, in one pair of runs on a busy machine: p99 709 against 342 ms at 25,000/s. Every vote waits for them.
 - **Profile-guided optimisation** was not built. Cargo cannot apply a stored profile to release builds alone, so it could not be the default build.
 
+## Separate hosts
+
+On 31 hosts of six cores, at 60,000/s and 5 ms, the first controller chose 12 ms although two cores were idle. In one run each, p50 / p99 was 197 / 414 ms, against 148 / 358 without a tick and 111 / 264 at f09f054.
+The tick saved 0.1 to 0.2 cores, and gave no capacity. The hosts were noisy: the run without a tick lost 0.8 cores to other tenants, and that of f09f054 0.3. In their warm-ups both lost 0.8, and had 118 / 332 and 110 / 420.
+
+Utilisation was the wrong signal. A tick saves each replica the same fraction of a core. That is a large part of its one core on a shared machine, and 3% of six.
+The controller now reads the utilisation of the last core of the replica's share, and ignores a thread that is idle for a fifth of the time.
+
 ## Where the time goes
 
 Microseconds for each transfer and replica, at 27,000/s on 20 busy cores with AVX-512 IFMA (one profile, without LTO):

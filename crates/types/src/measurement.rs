@@ -134,6 +134,8 @@ pub struct ThreadLoad {
     pub busiest_permille: u16,
     /// The mean wait of a runnable thread for a core.
     pub run_queue_delay_us: Micros,
+    /// The CPU time of the whole process, in thousandths of a core.
+    pub process_millicores: u32,
 }
 
 /// What the driver measures for the cores, about every 50 ms.

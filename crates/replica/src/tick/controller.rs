@@ -18,6 +18,8 @@ const IDLE_RUN_QUEUE_DELAY: Micros = 40;
 const TICKS_PER_BLOCK: u64 = 2;
 /// One saturated thread counts as this utilisation. Its backlog already groups its work.
 const SATURATED_THREAD_PERMILLE: u64 = 850;
+/// A thread's idle time lowers that by this multiple, so one that is idle for a fifth causes no tick.
+const THREAD_IDLE_WEIGHT: u64 = 3;
 /// The uplink's share that control traffic may take.
 const MAX_CONTROL_PERMILLE: u64 = 400;
 
@@ -57,12 +59,23 @@ pub(crate) fn compute_block_interval(tick_interval: Micros) -> Micros {
 /// Cores are scarce only if they are busy and threads wait for them. A process of low priority
 /// causes the first alone, and threads that share one core of an idle machine the second.
 fn compute_member_interval(environment: &Environment) -> Micros {
-    let interval = interpolate_curve(environment.cpu_permille.into());
-    let Some(load) = environment.thread_load else { return interval };
-    let thread_permille = u64::from(load.busiest_permille) * SATURATED_THREAD_PERMILLE / 1_000;
-    interval
+    let cpu_permille = u64::from(environment.cpu_permille);
+    let Some(load) = environment.thread_load else { return interpolate_curve(cpu_permille) };
+    let idle_thread_permille = 1_000_u64.saturating_sub(load.busiest_permille.into());
+    let thread_permille =
+        SATURATED_THREAD_PERMILLE.saturating_sub(THREAD_IDLE_WEIGHT * idle_thread_permille);
+    interpolate_curve(compute_last_core_permille(cpu_permille, load.process_millicores.into()))
         .min(load.run_queue_delay_us.saturating_sub(IDLE_RUN_QUEUE_DELAY))
         .max(interpolate_curve(thread_permille))
+}
+
+/// Returns the utilisation of the last core of this replica's share of the host.
+///
+/// A tick saves a replica a fraction of one core, whatever the host. That is worth a delay only if
+/// it has less than that to spare. The idle time is shared in proportion to the used time.
+fn compute_last_core_permille(cpu_permille: u64, process_millicores: u64) -> u64 {
+    let share_millicores = (1_000 * process_millicores / cpu_permille.max(1)).max(1_000);
+    1_000_u64.saturating_sub(share_millicores * 1_000_u64.saturating_sub(cpu_permille) / 1_000)
 }
 
 fn interpolate_curve(cpu_permille: u64) -> Micros {

@@ -107,15 +107,19 @@ fn interval_follows_the_cores_and_the_uplink_and_returns_to_zero() {
 
 #[test]
 fn busy_cores_lengthen_the_tick_only_if_its_threads_lack_time() {
-    for (cpu_permille, busiest_permille, run_queue_delay_us, is_long) in [
-        (1_000, 100, 30, false),
-        (200, 100, 2_000, false),
-        (1_000, 100, 2_000, true),
-        (300, 1_000, 30, true),
+    for (cpu_permille, process_millicores, busiest_permille, run_queue_delay_us, is_long) in [
+        (1_000, 300, 100, 30, false),
+        (200, 300, 100, 2_000, false),
+        (1_000, 300, 100, 2_000, true),
+        (300, 1_500, 1_000, 30, true),
+        // One of 31 replicas on 32 cores, and a replica with six cores of its own.
+        (860, 800, 150, 2_000, true),
+        (860, 5_000, 750, 2_000, false),
+        (990, 5_900, 750, 2_000, true),
     ] {
         let (links, thread_load) = (
             vec![Default::default(); 31],
-            Some(ThreadLoad { busiest_permille, run_queue_delay_us }),
+            Some(ThreadLoad { busiest_permille, run_queue_delay_us, process_millicores }),
         );
         let environment = Environment { links, cpu_permille, thread_load, ..Default::default() };
         let mut controller = TickController::default();

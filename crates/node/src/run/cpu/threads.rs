@@ -1,6 +1,9 @@
 //! How busy the threads on a tick's path are, and how long they wait for a core.
 
+use std::time::Duration;
+
 use procfs::process::{Process, Schedstat, Task};
+use rustix::time::{ClockId, clock_gettime};
 use wulan_types::{Micros, NANOS_PER_MICRO, ThreadLoad};
 
 struct ObservedThread {
@@ -14,12 +17,15 @@ struct ObservedThread {
 pub(crate) struct ThreadMeter {
     threads: Vec<ObservedThread>,
     measured_at: Micros,
+    process_time: Duration,
 }
 
 impl ThreadMeter {
     /// Returns the load since the previous call, unless the kernel has no scheduler statistics.
     pub fn measure_load(&mut self, now: Micros) -> Option<ThreadLoad> {
         let elapsed = now - std::mem::replace(&mut self.measured_at, now);
+        let process_time = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).ok()?;
+        let used_time = process_time - std::mem::replace(&mut self.process_time, process_time);
         if self.threads.is_empty() {
             self.threads = list_threads()?;
             return Some(ThreadLoad::default());
@@ -38,6 +44,7 @@ impl ThreadMeter {
         Some(ThreadLoad {
             busiest_permille: max_run_ns.checked_div(elapsed)?.min(1_000) as u16,
             run_queue_delay_us: wait_ns.checked_div(run_count)? / NANOS_PER_MICRO,
+            process_millicores: (used_time.as_nanos() as u64).checked_div(elapsed)? as u32,
         })
     }
 }
