@@ -15,3 +15,5 @@ Every release up to 0.5.0 needed a stop of all banks. The rehearsal setting coul
 
 `test_rolling_upgrade.py` replaces seven members in turn, takes one back and forward, and activates version 6. In one run of a debug build on a busy machine, all 11,310 transfers settled, and the longest gap
 between one bank's receipts was 0.18 s. `WULAN_TEST_MAX_GAP_S=1` turns that figure into a check. The last commit with `rehearses_next_rules` is f9392bee.
+
+An independent test found that the runbook restarted no archive (B573). After the activation all archives then failed without exiting, and pruning stopped. An archive now exits at a newer format.

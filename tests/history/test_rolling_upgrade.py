@@ -14,7 +14,7 @@ from pathlib import Path
 
 import wulan
 
-from .cluster import HTTP_OPENER, Cluster
+from .cluster import HTTP_OPENER, TIMEOUT_S, Cluster
 
 # Above the limit that the next release's rule sets, and above any balance.
 LARGE_AMOUNT = 2**63
@@ -103,6 +103,7 @@ def test_members_upgrade_in_turn_and_can_go_back_until_the_activation(tmp_path, 
             return (cluster.get_home(member) / "start.log").read_text()
 
         cluster.start_replicas(cluster.members)
+        cluster.start_archives([0])
         with apply_load(cluster):
             for member in cluster.members:
                 install_release(member, next_binary, 6)
@@ -117,6 +118,9 @@ def test_members_upgrade_in_turn_and_can_go_back_until_the_activation(tmp_path, 
             assert pay_large_amount() == "insufficient_funds"
 
             cluster.submit_proposal("rules", "--version", 6)
+            # It still runs the previous release, and must not stay up without archiving.
+            assert cluster.archives[0].wait(TIMEOUT_S) == 1
+            cluster.start_archives([0])
             cluster.wait_until(
                 "version 6 is active",
                 lambda: all(

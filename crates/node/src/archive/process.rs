@@ -9,8 +9,8 @@ use wulan_archive::{
     LocalHistory, Member, SegmentCatalog, connect_to_peers,
 };
 use wulan_migration::open_legacy_archive;
-use wulan_storage::HistoryDirectory;
 use wulan_storage::history::HistoryReader;
+use wulan_storage::{FORMAT_VERSION, HistoryDirectory, StorageError};
 use wulan_types::{Digest, KeyHistory, NO_REPLICA, ReplicaId};
 
 use crate::home::Home;
@@ -61,6 +61,15 @@ impl HomeMember {
     }
 }
 
+/// No retry helps against a newer format, whereas the service manager starts the installed release.
+fn exit_if_outdated(error: &StorageError) {
+    if matches!(error, StorageError::UnsupportedVersion { found, .. } if *found > FORMAT_VERSION) {
+        tracing::error!(%error, "stopping");
+        flush_log();
+        std::process::exit(1);
+    }
+}
+
 impl Member for HomeMember {
     fn get_identity(&self) -> ArchiveIdentity {
         self.identity
@@ -73,6 +82,7 @@ impl Member for HomeMember {
     fn open_history(&self) -> Result<LocalHistory> {
         let path = &self.home.data_directory;
         let directory = HistoryDirectory::open_segments(path)
+            .inspect_err(exit_if_outdated)
             .with_context(|| format!("cannot read the data directory {}", path.display()))?;
         let owner = (directory.get_cluster_id(), directory.get_member());
         ensure!(
