@@ -14,7 +14,7 @@ certified 2 s before the lanes start, and the wait was over by then. Each block 
 (`requests_wait_for_several_blocks_while_ledger_time_is_stale`).
 
 **What cannot be fixed.** A cut that was proposed before a stall may have committed at one replica, so all must execute it with the same
-time. Its receipts are dated when the requests were accepted, not when they arrive. A faulty lane need not wait, but under rules version 4
+time. Its receipts are dated when the requests were accepted, not when they arrive. [The argument](../receipt-time-bound.md#review) has been checked independently. A faulty lane need not wait, but under rules version 4
 no request is dated over 2 s before its creation ([B115](b115-idle-backdating.md)).
 
 **Cost.** The first requests after an outage take one more block. During a stall they wait in the short queue instead of the lane, so

@@ -144,7 +144,9 @@ fn a_payment_is_found_by_its_reference_after_a_restart_and_in_the_archive() {
     let other_archive = "--home bank-1 --archive forged";
     let found = run_wulan(path, &format!("{search} {other_archive}"), 0);
     assert_eq!(found["receipts"][0]["proof"], receipt["proof"]);
-    run_wulan(path, &format!("find-payment --bank 0 --reference INV-2 {other_archive}"), 3);
+    // The watermark may have passed the end of the copy.
+    let search = format!("find-payment --bank 0 --reference INV-2 --until-height {height}");
+    run_wulan(path, &format!("{search} {other_archive}"), 3);
 }
 
 /// Copies an archive. Each index of one page then lists nothing, and has valid checksums.

@@ -255,6 +255,9 @@ impl Plan {
             let (home, config) =
                 (self.get_home_directory(replica_id), self.create_config(replica_id)?);
             wulan_node::create_home(&home, &self.genesis, &secrets, &config)?;
+            if self.scenario.back_office.is_some() {
+                wulan_node::create_archive(&home)?;
+            }
         }
         if !self.is_resumed() {
             wulan_node::write_new_file(&self.work_directory.join(START_FILE), &start_text, false)?;
