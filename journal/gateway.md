@@ -14,7 +14,7 @@ stopped a whole message, and none of 52 public pacs.008 samples paid.
 - **A rejection for an unknown agent is recorded**, as a transfer from an account to itself with the transaction's content tag. A local `RJCT` would be wrong twice: a later directory would pay
   the transaction, and a removed agent would reject one that has settled. `import_verdict` was the alternative, but it takes a record of seven days.
 - **An unknown payment is `PDNG` with `NOOR`**, although schemes answer `RJCT`. A copy may still be in a lane, and a hub that reads `RJCT` refunds its customer.
-- **An enquiry about a credit must name an agent.** Falling back from debits to credits would let a rival's cent under my UETR report my unsent payment as settled.
+- **An enquiry about a credit must name its payer.** Falling back from debits to credits would let a rival's cent under my UETR report my unsent payment as settled.
 - **An unknown `CdtrAgt` does not fall back to `InstdAgt`.** A mistyped BIC would then be paid. The directory lists indirect participants instead.
 - **The HTTP server is the replica's**, with its bounds on slow callers and its reload of certificates. It has no HTTP/2, so the limit on open files bounds the rate times the latency.
 

@@ -101,16 +101,16 @@ def start_gateway(
 
 
 @contextlib.contextmanager
-def run_gateway(network: LocalCluster, *options: object) -> Iterator[str]:
-    """Yield the URL of a further gateway of bank 0, and check that it stops cleanly."""
-    port = find_free_port()
+def run_gateway(network: LocalCluster, *options: object, bank: int = 0) -> Iterator[str]:
+    """Yield the URL of a further gateway, and check that it stops cleanly."""
+    port, key_path = find_free_port(), network.directory / f"bank-{bank}/terminal.key"
 
     def is_listening() -> bool:
         assert process.poll() is None
         with socket.socket() as probe:
             return probe.connect_ex(("127.0.0.1", port)) == 0
 
-    with start_gateway(network, network.key_path, port, *options) as process:
+    with start_gateway(network, key_path, port, *options) as process:
         try:
             wait_until(is_listening)
             yield f"//127.0.0.1:{port}"

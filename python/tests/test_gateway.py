@@ -98,7 +98,7 @@ def test_each_transaction_has_its_own_status(network, hubs):
         (IBAN, IBAN[:-1] + "7", "RJCT AC01"),
         ("<Dbtr>", "<PmtCond/><Dbtr>", "RJCT CH17"),
         ("<Dbtr>", "<IntrBkSttlmDt>soon</IntrBkSttlmDt><Dbtr>", "RJCT DT01"),
-        (create_uetr(111), create_uetr(100), "RJCT AM05"),
+        ("invoice", "invoice 2", "ACSC"),
         (f"<UETR>{create_uetr(112)}</UETR>", "", "RJCT CH21"),
         (f"<UETR>{create_uetr(113)}</UETR>", "<TxId>T-113</TxId>", "ACSC"),
         ("invoice", "x" * 140_000, "RJCT FF01"),
@@ -110,19 +110,35 @@ def test_each_transaction_has_its_own_status(network, hubs):
     credit = network.read_credit("1-5")
     for _ in range(2):
         assert hubs[0].read_statuses(format_bulk(*transactions)) == [edit[2] for edit in edits]
-    assert network.read_credit("1-5") == credit + 200
+    assert network.read_credit("1-5") == credit + 300
     assert hubs[1].find_event("payment", "T-113").findtext(".//{*}NbOfTxs") == "1"
-    assert hubs[0].read_statuses(format_pacs_008((100, "2"))) == ["RJCT AM05"]
 
 
-def test_a_fault_of_the_group_rejects_every_transaction(network, hubs):
+def test_no_copy_of_a_settled_transaction_is_rejected(hubs):
+    transaction = format_transfer(119, "1")
+    assert hubs[0].read_statuses(format_bulk(transaction, transaction)) == ["ACSC"] * 2
+    for old_text, new_text, expected in [
+        ("<Dbtr>", "<IntrBkSttlmDt>soon</IntrBkSttlmDt><Dbtr>", "ACSC"),
+        (">1<", ">2<", "RJCT AM05"),
+        ("EUR", "USD", "RJCT AM05"),
+    ]:
+        message = format_bulk(transaction.replace(old_text, new_text))
+        assert hubs[0].read_statuses(message) == [expected]
+
+
+def test_a_fault_of_the_group_gives_no_transaction_a_status(network, hubs):
     message, credit = format_pacs_008((120, "1"), (121, "2")), network.read_credit("1-5")
     for old_text, new_text, code in [
         ("<NbOfTxs>2", "<NbOfTxs>1", "AM18"),
         (">3<", ">4<", "AM10"),
         ("CLRG", "INDA", "CH17"),
     ]:
-        assert hubs[0].read_statuses(message.replace(old_text, new_text)) == [f"RJCT {code}"] * 2
+        report = ElementTree.parse(
+            hubs[0].send_call("/messages", message.replace(old_text, new_text))
+        )
+        texts = [report.findtext(f".//{{*}}{name}") for name in ("GrpSts", "Cd", "TxSts")]
+        assert texts == ["RJCT", code, None]
+    assert hubs[0].read_statuses(message.replace("EUR", "USD")) == ["RJCT AM03"] * 2
     assert network.read_credit("1-5") == credit
 
 
@@ -185,10 +201,18 @@ def test_a_message_of_another_payment_is_only_text(network, hubs):
     lines.close()
     forgery = re.search("<Document.*</Document>", line)[0].replace(*map(create_uetr, (150, 151)))
     client = network.create_client(3)
+    forgery = forgery.replace(BICS[0], "DDDDITMM")
+    supplement = "<SplmtryData><xml:a/></SplmtryData></CdtTrfTxInf>"
     for number, amount, text in [
         (151, 1, forgery),
         (152, 90_000, forgery),
         (153, 1, "\n\nid: 1:1"),
+        (154, 90_000, forgery.replace("DDDDITMM", BICS[0]).replace(*map(create_uetr, (151, 154)))),
+        (
+            155,
+            90_000,
+            forgery.replace("</CdtTrfTxInf>", supplement).replace(*map(create_uetr, (151, 155))),
+        ),
     ]:
         request = client.sign_transfer("3-1", "1-5", amount, text, reference=create_uetr(number))
         assert client.submit_request(request).status == "settled"
@@ -249,7 +273,7 @@ def test_a_recall_is_declined_and_then_followed_by_a_return(network, hubs):
         assert hubs[0].read_statuses(format_followup(RECALL, 190, reason)) == ["ACTC"]
     recall = hubs[1].find_event("recall", create_uetr(190))
     assert recall.findtext(".//{*}Undrlyg/{*}TxInf/{*}CxlRsnInf//{*}Cd") == "DUPL"
-    assert hubs[1].read_statuses(format_followup(RECALL_ANSWER, 190)) == ["ACTC"]
+    assert hubs[1].read_statuses(format_followup(RECALL_ANSWER, 190, payer=0)) == ["ACTC"]
     assert hubs[0].find_event("recall-answer", create_uetr(190)).findtext(".//{*}Conf") == "RJCR"
     credit = network.read_credit("0-5")
     for message, expected in [
@@ -289,17 +313,34 @@ def test_the_payees_first_answer_is_final(hubs, number, answer, expected, event_
         assert hubs[2].read_statuses(enquiry) == ["PDNG"]
         misplaced = format_followup(ANSWER, number, answer + "<ClrSysRef>1:0</ClrSysRef>")
         assert hubs[2].read_statuses(misplaced) == ["PDNG NOOR"]
-        assert hubs[2].read_statuses(format_followup(ANSWER, number, answer)) == [expected]
+        assert hubs[2].read_statuses(format_followup(ANSWER, number, answer, 0)) == [expected]
         assert statuses.result() == [expected]
     for hub, text in [
         (hubs[0], message),
         (hubs[0], enquiry),
         (hubs[2], enquiry),
-        (hubs[2], format_followup(ANSWER, number, "<TxSts>ACCP</TxSts>")),
-        (hubs[2], format_followup(ANSWER, number, "<TxSts>RJCT</TxSts>")),
+        (hubs[2], format_followup(ANSWER, number, "<TxSts>ACCP</TxSts>", 0)),
+        (hubs[2], format_followup(ANSWER, number, "<TxSts>RJCT</TxSts>", 0)),
     ]:
         assert hub.read_statuses(text) == [expected]
     assert hubs[2].find_event(event_type, create_uetr(number)).get("content") == "message"
+
+
+def test_an_answer_reaches_only_the_payment_of_its_payer(network, hubs):
+    message = format_pacs_008((205, "1")).replace(BICS[1], BICS[2])
+    acceptance = "<TxSts>ACCP</TxSts>"
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        first = executor.submit(hubs[0].read_statuses, message)
+        position = hubs[2].find_event("reservation", create_uetr(205)).get("position")
+        second = executor.submit(hubs[1].read_statuses, message.replace(BICS[0], BICS[1]))
+        assert next(hubs[2].stream_events(f"?after={position}")).get("from") == "1-5"
+        assert hubs[2].read_statuses(format_followup(ANSWER, 205, acceptance)) == ["PDNG CH21"]
+        # This gateway has sent no event, so it reads the position from the ledger.
+        with run_gateway(network, bank=2) as url:
+            answer = format_followup(ANSWER, 205, f"{acceptance}<ClrSysRef>{position}</ClrSysRef>")
+            assert Hub(url).read_statuses(answer) == ["ACSC"]
+        hubs[2].post_message(format_followup(ANSWER, 205, "<TxSts>RJCT</TxSts>", payer=1))
+        assert first.result() + second.result() == ["ACSC", "RJCT MS03"]
 
 
 def test_an_unanswered_reservation_times_out(network, hubs):
@@ -334,7 +375,7 @@ def test_overload_is_refused_without_an_effect(network, hubs):
         hubs[2].find_event("reservation", create_uetr(220))
         with Hub(url).send_call("/messages", format_pacs_008((221, "1"))) as response:
             assert (response.status, response.getheader("Retry-After")) == (429, "1")
-        hubs[2].post_message(format_followup(ANSWER, 220, "<TxSts>ACCP</TxSts>"))
+        hubs[2].post_message(format_followup(ANSWER, 220, "<TxSts>ACCP</TxSts>", 0))
         assert statuses.result() == ["ACSC"]
     assert hubs[0].read_statuses(format_followup(ENQUIRY, 221)) == ["PDNG NOOR"]
 

@@ -68,7 +68,7 @@ class Exchange:
                     if event.get("type") == "reservation":
                         number = int(event.findtext(".//{*}EndToEndId")[1:])
                         answer = DECLINE if number % 5 == 0 else ACCEPTANCE
-                        message = format_followup("pacs.002.001.10", number, answer)
+                        message = format_followup("pacs.002.001.10", number, answer, payer=0)
                         future = executor.submit(self.deliver_message, self.payee, message)
                         answers.append((reference, future))
                     elif event.get("type") == "payment":

@@ -34,11 +34,11 @@ impl Client {
         self.sign_request(self.0.cluster.create_return(credit, order, remittance)?, remittance)
     }
 
-    /// Finds the latest credit or reservation to this bank that `payer_bank`, or any bank, has paid under
+    /// Finds the latest credit or reservation to this bank that `payer_bank` has paid under
     /// `reference`. The receipt has no remittance. `None` means that f + 1 replicas retain none.
     pub async fn find_credit(
         &self,
-        payer_bank: Option<BankId>,
+        payer_bank: BankId,
         reference: Reference,
     ) -> Result<Option<Box<Receipt>>, ClientError> {
         match self.repeat_query(QueryKind::Credit { payer_bank, reference }).await {

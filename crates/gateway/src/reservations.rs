@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
-use wulan_payment_file::iso20022::CreditName;
+use wulan_payment_file::iso20022::{AnsweredCredit, CreditName};
 use wulan_types::{BankId, EntryPosition, MAX_ANSWERS, Receipt, Reference, ReservationAnswer};
 
 use crate::terminal::Terminal;
@@ -42,18 +42,15 @@ impl ReservationIndex {
         }
     }
 
-    /// Returns the latest reservation with `name`, which must be at `position` if that is given.
-    pub fn find_reservation(
-        &self,
-        name: &CreditName,
-        position: Option<EntryPosition>,
-    ) -> Option<EntryPosition> {
-        let generations = self.0.lock();
-        let reservations = generations.iter().flat_map(|own| own.get(&name.reference)).flatten();
-        let is_match = |&&(bank, own): &&(_, _)| {
-            name.payer_bank.is_none_or(|expected| expected == bank)
-                && position.is_none_or(|expected| expected == own)
+    pub fn find_reservation(&self, credit: &AnsweredCredit) -> Option<EntryPosition> {
+        let (AnsweredCredit::Name(CreditName { reference, .. })
+        | AnsweredCredit::Position(_, reference)) = credit;
+        let is_match = |&&(bank, position): &&(_, _)| match credit {
+            AnsweredCredit::Name(name) => name.payer_bank == bank,
+            AnsweredCredit::Position(expected, _) => *expected == position,
         };
+        let generations = self.0.lock();
+        let reservations = generations.iter().flat_map(|own| own.get(reference)).flatten();
         reservations.filter(is_match).map(|&(_, position)| position).max()
     }
 }

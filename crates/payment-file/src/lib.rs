@@ -19,7 +19,7 @@ pub use list::{ListOptions, MessageTimes, Payment, PaymentList, Row};
 pub use output::{FileLock, OutputFiles, OutputPaths, WrittenFiles, archive_stale_report};
 pub use payment::{
     Action, Answer, ClusterLedger, Code, Ledger, Plan, Progress, Report, RowCounts, RowResult,
-    RowStatus, StopReason, pay_transaction, preview_statuses,
+    RowStatus, StopReason, find_recorded_result, pay_transaction, preview_statuses,
 };
 
 /// Why a run paid nothing. Rows of earlier runs may be paid.

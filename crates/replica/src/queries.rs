@@ -62,7 +62,7 @@ pub(crate) enum ReadKind {
     },
     Credit {
         access: Access,
-        payer_bank: Option<BankId>,
+        payer_bank: BankId,
         reference: Reference,
         certified_height: Height,
     },
@@ -235,16 +235,8 @@ impl Read {
                 access,
             )?,
             ReadKind::Credit { access, payer_bank, reference, certified_height } => {
-                let banks = match payer_bank {
-                    Some(bank) => vec![bank],
-                    None => {
-                        let latest =
-                            store.read_block_only(certified_height).map_err(get_refusal)?;
-                        BankId::list_first(latest.net_positions.len()).collect()
-                    }
-                };
                 let position = HistorySearch::new(store, access, certified_height)
-                    .find_credit(&banks, &reference)?;
+                    .find_credit(payer_bank, &reference)?;
                 create_payment_answer(
                     &read_certified_block(store, position.height)?,
                     position.index,

@@ -322,12 +322,11 @@ impl Entry {
         )
     }
 
-    /// Returns whether it is a row of a transfer, and no return, that `payer_bank`, or any bank, has
+    /// Returns whether it is a row of a transfer, and no return, that `payer_bank` has
     /// paid under `reference`.
-    pub fn is_credit_with(&self, payer_bank: Option<BankId>, reference: &Reference) -> bool {
+    pub fn is_credit_with(&self, payer_bank: BankId, reference: &Reference) -> bool {
         let is_match = |transfer: &crate::ReferencedTransfer| {
-            transfer.reference == *reference
-                && payer_bank.is_none_or(|bank| bank == transfer.from.bank)
+            transfer.reference == *reference && payer_bank == transfer.from.bank
         };
         self.operation.get_referenced_transfer().is_some_and(is_match)
             && self.operation.get_return().is_none()

@@ -98,9 +98,9 @@ pub enum QueryKind {
     BlockProof { height: Height },
     /// The public keys to which remittances are encrypted. Any key may ask.
     KeyDirectory = 40,
-    /// The receipt of the latest credit or reservation to the key's bank that `payer_bank`, or any
-    /// bank, has paid under `reference`. It is `NotAuthorized` if the retained history has none.
-    Credit { payer_bank: Option<BankId>, reference: Reference } = 45,
+    /// The receipt of the latest credit or reservation to the key's bank that `payer_bank` has
+    /// paid under `reference`. It is `NotAuthorized` if the retained history has none.
+    Credit { payer_bank: BankId, reference: Reference } = 45,
     /// The banks and the nodes. Any key may ask.
     Participants = 50,
     /// The accounts of BICs and clearing member ids. Any key may ask.

@@ -72,7 +72,7 @@ impl EventWriter<'_> {
         self.append_value("time", format_args!("{:.6}", convert_time(*ledger_time)));
         if let Some((from, to, amount)) = entry.operation.get_endpoints() {
             self.append_payment(row, (from, to, amount));
-            self.append_document(row, remittance);
+            self.append_document(row, from.bank, remittance);
         } else {
             self.append_notice(entry);
             self.text.push('>');
@@ -113,10 +113,16 @@ impl EventWriter<'_> {
     }
 
     /// Ends the start tag. The sender may have written any bytes, or a message of another payment.
-    fn append_document(&mut self, row: &StatementRow, remittance: Option<&Remittance>) {
+    fn append_document(
+        &mut self,
+        row: &StatementRow,
+        sender: BankId,
+        remittance: Option<&Remittance>,
+    ) {
         let document = (remittance.and_then(Remittance::get_text))
             .and_then(|text| Document::parse_remittance(text).ok())
-            .filter(|own| own.is_message_of(&row.entry.operation, self.settings.rules.currency));
+            .filter(|own| own.is_message_of(&row.entry.operation, self.settings.rules.currency))
+            .filter(|own| !own.has_other_payer(sender, &self.settings.account_map));
         let readable = remittance.filter(|own| !own.is_encrypted());
         let content = match (&document, readable) {
             (Some(_), _) => "message",

@@ -1,14 +1,15 @@
 //! pacs.028, the payee's pacs.002, camt.056 and camt.029.
 
 use anyhow::{Result, bail};
+use wulan_client::ClientError;
 use wulan_payment_file::iso20022::fault::{Fault, UNKNOWN_ORIGINAL};
 use wulan_payment_file::iso20022::{
-    CreditName, Followup, RecallMessage, StatusCode, TransactionStatus,
+    AnsweredCredit, CreditName, Followup, RecallMessage, StatusCode, TransactionStatus,
 };
 use wulan_payment_file::{Answer, Ledger, RowResult};
 use wulan_types::{
-    AccountId, EntryPosition, Operation, Outcome, PaymentStatus, PaymentTerms, RecallKind,
-    Reference, ReservationAnswer, ReturnReason, StatusSubject,
+    AccountId, Entry, Operation, PaymentStatus, PaymentTerms, QueryAnswer, QueryKind, RecallKind,
+    Receipt, Reference, Refusal, ReservationAnswer, ReturnReason, StatusSubject,
 };
 
 use super::MessageService;
@@ -23,9 +24,7 @@ impl MessageService {
         match followup {
             Followup::DebitStatus(reference) => self.read_debit_status(reference).await,
             Followup::CreditStatus(name) => self.read_credit_status(&name).await,
-            Followup::Answer { credit, position, reason } => {
-                self.answer_credit(&credit, position, reason).await
-            }
+            Followup::Answer { credit, reason } => self.answer_credit(&credit, reason).await,
             Followup::Recall(message) => self.send_recall(message).await,
         }
     }
@@ -62,31 +61,52 @@ impl MessageService {
         })
     }
 
+    async fn find_answered_credit(&self, credit: &AnsweredCredit) -> Result<Option<Box<Receipt>>> {
+        let (position, reference) = match credit {
+            AnsweredCredit::Name(name) => return self.find_credit(name).await,
+            AnsweredCredit::Position(position, reference) => (*position, reference),
+        };
+        let _permit = self.search_permits.acquire().await?;
+        let is_match = |entry: &Entry| {
+            entry.operation.get_transfer().is_some_and(|(from, to, _)| {
+                to.bank == self.terminal.get_bank() && entry.is_credit_with(from.bank, reference)
+            })
+        };
+        match self
+            .terminal
+            .select_ledger()
+            .client
+            .repeat_query(QueryKind::RowReceipt { position })
+            .await
+        {
+            Ok(QueryAnswer::Receipt(receipt)) if is_match(&receipt.proof.entry) => {
+                Ok(Some(receipt))
+            }
+            Ok(_) | Err(ClientError::Refused(Refusal::TooOld | Refusal::NotAuthorized)) => Ok(None),
+            Err(error) => Err(error.into()),
+        }
+    }
+
     async fn answer_credit(
         &self,
-        name: &CreditName,
-        position: Option<EntryPosition>,
+        credit: &AnsweredCredit,
         decline_reason: Option<ReturnReason>,
     ) -> Result<TransactionStatus> {
-        let reservation = match self.reservations.find_reservation(name, position) {
+        let reservation = match self.reservations.find_reservation(credit) {
             Some(reservation) => reservation,
             None => {
-                let Some(credit) = self.find_credit(name).await? else {
+                let Some(receipt) = self.find_answered_credit(credit).await? else {
                     return Ok(create_absent_status(
                         "the retained history has no such credit to this bank",
                     ));
                 };
-                let (entry, found) = (&credit.proof.entry, credit.get_position());
-                let reservation =
-                    entry.operation.get_resolution().map_or(found, |own| own.reservation);
-                if position.is_some_and(|position| ![found, reservation].contains(&position)) {
-                    return Ok(create_absent_status(&format!(
-                        "ClrSysRef differs from {reservation}, the position of that credit"
-                    )));
-                } else if !matches!(entry.outcome, Outcome::Reserved { .. }) {
-                    return Ok(TransactionStatus::from_entry(entry, found));
+                if receipt.get_reservation_position().is_none() {
+                    return Ok(TransactionStatus::from_entry(
+                        &receipt.proof.entry,
+                        receipt.get_position(),
+                    ));
                 }
-                reservation
+                receipt.get_position()
             }
         };
         let receipt =

@@ -174,7 +174,10 @@ impl MessageService {
                 Box::pin(self.record_rejection(&row, fault)).await
             }
             Instruction::Followup(followup) => Box::pin(self.run_followup(*followup)).await,
-            Instruction::Reject(fault) => {
+            Instruction::Reject(Some(row), fault) => {
+                Box::pin(self.reject_malformed(&row, fault)).await
+            }
+            Instruction::Reject(None, fault) => {
                 // The status in these two answers is the payment's, which an invalid question leaves open.
                 let is_open = matches!(kind, MessageKind::StatusRequest | MessageKind::Status);
                 Ok(TransactionStatus::from_fault(

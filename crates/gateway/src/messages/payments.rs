@@ -4,7 +4,7 @@ use anyhow::Result;
 use wulan_client::ClientError;
 use wulan_payment_file::iso20022::fault::{Fault, UNKNOWN_ORIGINAL};
 use wulan_payment_file::iso20022::{CreditName, ReturnInstruction, StatusCode, TransactionStatus};
-use wulan_payment_file::{Code, Row, RowStatus, pay_transaction};
+use wulan_payment_file::{Code, Row, RowStatus, find_recorded_result, pay_transaction};
 use wulan_types::{Outcome, Receipt, Refusal, Rejection};
 
 use super::{MessageService, create_pending_status};
@@ -31,6 +31,18 @@ impl MessageService {
         Ok(match is_own_rejection {
             true => TransactionStatus::from_fault(StatusCode::Rejected, fault),
             false => TransactionStatus::from_result(&result),
+        })
+    }
+
+    /// Returns `fault`, unless that would hide a payment under the same reference.
+    pub(super) async fn reject_malformed(
+        &self,
+        row: &Row,
+        fault: Fault,
+    ) -> Result<TransactionStatus> {
+        Ok(match find_recorded_result(self.terminal.select_ledger(), row).await? {
+            Some(result) => TransactionStatus::from_result(&result),
+            None => TransactionStatus::from_fault(StatusCode::Rejected, fault),
         })
     }
 

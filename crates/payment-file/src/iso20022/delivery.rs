@@ -1,17 +1,17 @@
 //! Reads any message that a bank's hub sends. Unlike a file, each of its transactions stands alone.
 
-use std::collections::HashSet;
 use std::io::Cursor;
 
 use anyhow::{Context, Result, bail, ensure};
-use wulan_types::{BankId, Digest};
+use wulan_types::{BankId, Digest, PaymentTerms};
 
-use super::fault::{DUPLICATE, FORBIDDEN_TRANSACTION, Fault, INVALID_FORMAT};
+use super::content::compute_content_tag;
+use super::fault::{FORBIDDEN_TRANSACTION, Fault, INVALID_FORMAT};
 use super::followups::{Followup, FollowupReader};
 use super::group_header::{Transaction, read_transactions};
 use super::kind::MessageKind;
 use super::record::Record;
-use super::references::{TransactionIds, read_ids};
+use super::references::{TransactionIds, parse_reference, read_ids};
 use super::returns::ReturnInstruction;
 use super::status_report::{ReportedMessage, TransactionStatus};
 use super::xml_reader::MessageReader;
@@ -26,8 +26,8 @@ pub enum Instruction {
     Pay(Row),
     Return(Box<ReturnInstruction>),
     Followup(Box<Followup>),
-    /// No copy of the transaction is valid.
-    Reject(Fault),
+    /// The transaction is malformed, but a well-formed copy may have the row's reference.
+    Reject(Option<Row>, Fault),
     /// Another copy may have been valid, or may be later, so only the ledger can reject it. The row
     /// is a [`Row::create_unpayable`].
     RecordRejection(Row, Fault),
@@ -39,7 +39,7 @@ pub struct DeliveryHeader {
     id: String,
     definition: String,
     digest: Digest,
-    /// It rejects every transaction.
+    /// With it, no transaction gets a status: each may have settled in another message.
     fault: Option<Fault>,
     ids: Vec<TransactionIds>,
 }
@@ -80,7 +80,7 @@ fn check_count(count: usize) -> Result<()> {
 }
 
 fn create_rejection(error: &anyhow::Error) -> Instruction {
-    Instruction::Reject(Fault::from_error(error, INVALID_FORMAT))
+    Instruction::Reject(None, Fault::from_error(error, INVALID_FORMAT))
 }
 
 impl DeliveryReader<'_> {
@@ -92,13 +92,15 @@ impl DeliveryReader<'_> {
             return self.read_followups(reader);
         }
         self.read_payments(reader).or_else(|error| {
-            // Reading on finds the ids of all transactions, and any later error in the XML.
-            let fault = Fault::from_error(&error, INVALID_FORMAT);
+            // Reading on finds any later error in the XML.
             let reader = MessageReader::new(Cursor::new(bytes))?;
-            let mut delivery =
-                read_each_record(reader, |_, _| Ok(Instruction::Reject(fault.clone())))?;
-            delivery.header.fault = Some(fault);
-            Ok(delivery)
+            let mut header = read_each_record(reader, |_, _| {
+                Ok(Instruction::Reject(None, Fault::new(INVALID_FORMAT, "")))
+            })?
+            .header;
+            (header.fault, header.ids) =
+                (Some(Fault::from_error(&error, INVALID_FORMAT)), Vec::new());
+            Ok(Delivery { header, instructions: Vec::new() })
         })
     }
 
@@ -117,19 +119,21 @@ impl DeliveryReader<'_> {
 
     fn read_payments(self, reader: MessageReader<Cursor<&[u8]>>) -> Result<Delivery> {
         let (kind, mut ids, mut instructions) = (reader.get_kind()?, Vec::new(), Vec::new());
-        let mut references = HashSet::new();
-        let identity = read_transactions(reader, self.rules, |record, transaction| {
+        let identity = read_transactions(reader, self.rules, |[header, record], transaction| {
             check_count(ids.len())?;
             ids.push(read_ids(kind, record));
             instructions.push(match transaction {
-                Ok(own) if !references.insert(own.reference.clone()) => {
-                    Instruction::Reject(Fault::new(
-                        DUPLICATE,
-                        "an earlier transaction of the message has this reference",
-                    ))
-                }
                 Ok(transaction) => self.create_instruction(transaction),
-                Err(error) => create_rejection(&error),
+                Err(error) => {
+                    let terms = PaymentTerms {
+                        content_tag: Some(compute_content_tag(header, record)),
+                        ..PaymentTerms::default()
+                    };
+                    let row = parse_reference(kind, header, record)
+                        .ok()
+                        .map(|own| Row::create_unpayable(self.bank, own, terms));
+                    Instruction::Reject(row, Fault::from_error(&error, INVALID_FORMAT))
+                }
             });
             Ok(())
         })?;
@@ -146,12 +150,14 @@ impl DeliveryReader<'_> {
             .map_err(|error| Fault::from_error(&error, INVALID_FORMAT))
         {
             Ok(instruction) => instruction,
-            Err(fault) if fault.depends_on_state() => {
+            Err(fault) => {
                 let row =
                     Row::create_unpayable(self.bank, transaction.reference, transaction.terms);
-                Instruction::RecordRejection(row, fault)
+                match fault.depends_on_state() {
+                    true => Instruction::RecordRejection(row, fault),
+                    false => Instruction::Reject(Some(row), fault),
+                }
             }
-            Err(fault) => Instruction::Reject(fault),
         }
     }
 

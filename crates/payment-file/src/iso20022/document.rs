@@ -4,14 +4,15 @@
 use std::io::Cursor;
 
 use anyhow::{Context, Result, ensure};
-use wulan_types::{Currency, Operation, RecallKind, ReferencedTransfer};
+use wulan_types::{BankId, Currency, Operation, RecallKind, ReferencedTransfer};
 
-use super::NAMESPACE_PREFIX;
+use super::agents::find_agent;
 use super::content::format_remittance;
 use super::kind::MessageKind;
 use super::record::Record;
 use super::references::{find_original_reference, parse_reference};
 use super::xml_reader::MessageReader;
+use super::{AccountMap, NAMESPACE_PREFIX};
 
 const START: &str = "<Document xmlns=\"";
 /// The records before the transactions that concern each of them.
@@ -117,6 +118,23 @@ impl Document {
             && transaction.list_texts("OrgnlClrSysRef").all(|text| text.trim_ascii() == position)
             && find_original_reference(transaction)
                 .is_ok_and(|own| own.is_none() || own.as_ref() == reference)
+    }
+
+    /// Returns whether it names another bank than `bank` as the one that pays. A hub that repeats
+    /// that agent in its answer would otherwise answer the other bank's payment.
+    pub fn has_other_payer(&self, bank: BankId, account_map: &AccountMap) -> bool {
+        let is_other = |record, path| match find_agent(record, path, account_map) {
+            Ok(agent) => agent.and_then(|own| own.get_bank()).is_some_and(|own| own != bank),
+            Err(_) => true,
+        };
+        let own_paths: &[_] = match self.kind {
+            MessageKind::BankTransfer if !self.transaction.has_path_prefix("DbtrAgt/") => {
+                &["InstgAgt", "Dbtr"]
+            }
+            _ => &["InstgAgt", "DbtrAgt"],
+        };
+        is_other(&self.header, "InstgAgt")
+            || own_paths.iter().any(|path| is_other(&self.transaction, path))
     }
 
     /// Returns the text that a statement shows.

@@ -25,12 +25,18 @@ const MIN_RECALL_AGE: Micros = DAY;
 /// The statuses by which schemes let a payee accept.
 const ACCEPTANCE_CODES: [&str; 6] = ["ACCP", "ACTC", "ACWP", "ACSP", "ACSC", "ACCC"];
 
-/// A credit to this bank, as far as a message identifies it.
-#[derive(Debug, Clone, PartialEq, Eq)]
+/// Identifies a payment. A reference is unique only in the payer's bank.
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct CreditName {
-    /// `None` stands for any bank.
-    pub payer_bank: Option<BankId>,
+    pub payer_bank: BankId,
     pub reference: Reference,
+}
+
+/// How an answer names its credit.
+pub enum AnsweredCredit {
+    Name(CreditName),
+    /// The entry at that position must have that reference.
+    Position(EntryPosition, Reference),
 }
 
 /// A camt.056 or a camt.029 of one transaction.
@@ -53,8 +59,7 @@ pub enum Followup {
     CreditStatus(CreditName),
     /// Accepts a credit, or declines it with a reason.
     Answer {
-        credit: CreditName,
-        position: Option<EntryPosition>,
+        credit: AnsweredCredit,
         reason: Option<ReturnReason>,
     },
     Recall(RecallMessage),
@@ -122,10 +127,28 @@ impl<'a> FollowupReader<'a> {
         let payer_bank = self.find_original_bank(record, PAYER_PATH)?;
         let is_payee =
             || self.find_account(&[(record, PAYEE_PATH)]).is_some_and(|own| own.bank == own_bank);
-        Ok(match payer_bank.map_or_else(is_payee, |bank| bank != own_bank) {
-            true => Followup::CreditStatus(CreditName { payer_bank, reference }),
-            false => Followup::DebitStatus(reference),
+        if !payer_bank.map_or_else(is_payee, |bank| bank != own_bank) {
+            return Ok(Followup::DebitStatus(reference));
+        }
+        let payer_bank = self.require_payer_bank(&preamble[0], record)?;
+        Ok(Followup::CreditStatus(CreditName { payer_bank, reference }))
+    }
+
+    /// Any bank can pay under another's reference, so a credit is never selected without its payer.
+    fn require_payer_bank(&self, header: &Record, record: &Record) -> Result<BankId> {
+        let others = [
+            (record, "InstdAgt"),
+            (header, "InstdAgt"),
+            (record, "Assgne"),
+            (header, "Assgne/Agt"),
+        ];
+        (self
+            .find_original_bank(record, PAYER_PATH)?
+            .or_else(|| Some(self.find_account(&others)?.bank)))
+        .with_context(|| {
+            format!("{PAYER_PATH} is missing, and nothing else names the payer's bank")
         })
+        .with_code(MISSING_ELEMENT)
     }
 
     fn parse_answer(&self, header: &Record, record: &Record) -> Result<Followup> {
@@ -144,15 +167,15 @@ impl<'a> FollowupReader<'a> {
                 )
             )),
         };
-        let instructed = || self.find_account(&[(record, "InstdAgt"), (header, "InstdAgt")]);
-        let payer_bank =
-            self.find_original_bank(record, PAYER_PATH)?.or_else(|| Some(instructed()?.bank));
-        let credit = CreditName {
-            payer_bank,
-            reference: require_original(find_original_reference(record)?)?,
+        let reference = require_original(find_original_reference(record)?)?;
+        let credit = match record.find_text("ClrSysRef")?.and_then(|text| text.parse().ok()) {
+            Some(position) => AnsweredCredit::Position(position, reference),
+            None => AnsweredCredit::Name(CreditName {
+                payer_bank: self.require_payer_bank(header, record)?,
+                reference,
+            }),
         };
-        let position = record.find_text("ClrSysRef")?.and_then(|text| text.parse().ok());
-        Ok(Followup::Answer { credit, position, reason })
+        Ok(Followup::Answer { credit, reason })
     }
 
     fn parse_recall(&mut self, preamble: &[Record], record: &Record) -> Result<RecallMessage> {
@@ -172,8 +195,11 @@ impl<'a> FollowupReader<'a> {
             self.find_account(&[(record, own_path), (record, "Assgnr"), (header, "Assgnr/Agt")]);
         let receiver =
             self.find_account(&[(record, other_path), (record, "Assgne"), (header, "Assgne/Agt")]);
-        let payer_bank =
-            if kind == RecallKind::Request { Some(own_bank) } else { receiver.map(|own| own.bank) };
+        let payer_bank = if kind == RecallKind::Request {
+            own_bank
+        } else {
+            self.require_payer_bank(header, record)?
+        };
         Ok(RecallMessage {
             kind,
             reference: parse_reference(self.kind, header, record)?,

@@ -73,12 +73,10 @@ struct GroupHeader {
     record: Record,
     timing: Timing,
     transaction_count: usize,
-    /// Each stated sum with its element's name.
-    totals: [(&'static str, Option<u64>); 2],
 }
 
 impl GroupHeader {
-    fn parse_record(kind: MessageKind, record: Record, rules: &MessageRules) -> Result<Self> {
+    fn parse_record(kind: MessageKind, record: Record) -> Result<Self> {
         let method = record.require_text("SttlmInf/SttlmMtd")?;
         if method != "CLRG" {
             let message = format!(
@@ -92,22 +90,12 @@ impl GroupHeader {
             .filter(|count| (1..=MAX_TRANSACTION_COUNT).contains(count))
             .with_context(|| format!("NbOfTxs is {count:?}, expected 1 to {MAX_TRANSACTION_COUNT}"))
             .with_code(WRONG_TRANSACTION_COUNT)?;
-        let control_sum =
-            record.find_text("CtrlSum")?.map(|text| parse_decimal(text, rules.currency));
         record.require_text("MsgId")?;
         record.get_id("MsgId")?;
-        let total_name = kind.get_amount_names()[1];
         Ok(Self {
             kind,
             timing: Timing::default().merge_record(&record).with_code(INVALID_DATE)?,
             transaction_count,
-            totals: [
-                (total_name, record.find_amount(total_name, rules.currency)?),
-                (
-                    "CtrlSum",
-                    control_sum.transpose().context("CtrlSum").with_code(WRONG_CONTROL_SUM)?,
-                ),
-            ],
             record,
         })
     }
@@ -144,19 +132,30 @@ impl GroupHeader {
         })
     }
 
-    /// `total` is `None` if an amount is invalid.
+    /// `total` is `None` if an amount is invalid, which only that transaction is rejected for.
     fn check_totals(&self, count: usize, total: Option<i128>, rules: &MessageRules) -> Result<()> {
         if count != self.transaction_count {
             let message =
                 format!("it has {count} transactions, but NbOfTxs is {}", self.transaction_count);
             bail!(Fault::new(WRONG_TRANSACTION_COUNT, message));
         }
-        for (name, expected) in self.totals {
-            if let Some((total, expected)) = total.zip(expected.map(i128::from))
-                && total != expected
-            {
-                let [total, expected] =
-                    [total, expected].map(|sum| rules.currency.format_amount(sum));
+        let (Some(total), currency) = (total, rules.currency) else { return Ok(()) };
+        let total_name = self.kind.get_amount_names()[1];
+        let read_totals = || {
+            let control_sum =
+                self.record.find_text("CtrlSum")?.map(|text| parse_decimal(text, currency));
+            let control_sum =
+                control_sum.transpose().context("CtrlSum").with_code(WRONG_CONTROL_SUM)?;
+            anyhow::Ok([
+                (total_name, self.record.find_amount(total_name, currency)?),
+                ("CtrlSum", control_sum),
+            ])
+        };
+        for (name, expected) in
+            read_totals().with_context(|| format!("line {}, GrpHdr", self.record.line))?
+        {
+            if let Some(expected) = expected.map(i128::from).filter(|&expected| expected != total) {
+                let [total, expected] = [total, expected].map(|sum| currency.format_amount(sum));
                 let message = format!("its amounts total {total}, but {name} is {expected}");
                 bail!(Fault::new(WRONG_CONTROL_SUM, message));
             }
@@ -165,17 +164,18 @@ impl GroupHeader {
     }
 }
 
-/// Passes each transaction, or its fault, to `add_transaction`. The message is valid only if this succeeds.
+/// Passes the header and each transaction's record, with the transaction or its fault, to
+/// `add_transaction`. The message is valid only if this succeeds.
 pub fn read_transactions(
     mut reader: MessageReader<impl Read + Seek>,
     rules: &MessageRules,
-    mut add_transaction: impl FnMut(&Record, Result<Transaction>) -> Result<()>,
+    mut add_transaction: impl FnMut([&Record; 2], Result<Transaction>) -> Result<()>,
 ) -> Result<MessageIdentity> {
     let (kind, record) = (reader.get_kind()?, reader.read_header()?);
     let (mut documents, line) = (DocumentBuilder::new(kind, &reader.definition), record.line);
     documents.add_record(&record);
-    let header = GroupHeader::parse_record(kind, record, rules)
-        .with_context(|| format!("line {line}, GrpHdr"))?;
+    let header =
+        GroupHeader::parse_record(kind, record).with_context(|| format!("line {line}, GrpHdr"))?;
     let (transaction_name, [amount_name, _]) =
         (kind.get_layout().transaction, kind.get_amount_names());
     let (mut count, mut total, expected_count) = (0, Some(0), header.transaction_count);
@@ -196,9 +196,10 @@ pub fn read_transactions(
         });
         total = total.zip(amount.as_ref().ok()).map(|(sum, &amount)| sum + i128::from(amount));
         let result = match count <= expected_count {
-            true => {
-                add_transaction(record, header.parse_transaction(record, amount, &documents, rules))
-            }
+            true => add_transaction(
+                [&header.record, record],
+                header.parse_transaction(record, amount, &documents, rules),
+            ),
             false => {
                 Err(anyhow!("NbOfTxs is only {expected_count}")).with_code(WRONG_TRANSACTION_COUNT)
             }

@@ -12,6 +12,7 @@ mod feed_scan;
 mod followups;
 mod group_header;
 mod kind;
+mod portable;
 mod record;
 mod references;
 mod returns;
@@ -33,7 +34,7 @@ pub use self::delivery::{
     Delivery, DeliveryHeader, DeliveryReader, Instruction, MAX_DELIVERY_TRANSACTIONS,
 };
 pub use self::document::Document;
-pub use self::followups::{CreditName, Followup, RecallMessage};
+pub use self::followups::{AnsweredCredit, CreditName, Followup, RecallMessage};
 pub use self::kind::MessageKind;
 use self::references::TransactionIds;
 pub use self::references::is_uetr;

@@ -119,7 +119,7 @@ impl ReturnInstruction {
     pub fn locate_credit(&self) -> Result<EntryPosition, CreditName> {
         let CreditKey { payer_bank, uetr, .. } = &self.credit_key;
         self.positions.first().copied().ok_or_else(|| CreditName {
-            payer_bank: Some(*payer_bank),
+            payer_bank: *payer_bank,
             reference: uetr.clone().expect("an instruction without a position has a reference"),
         })
     }

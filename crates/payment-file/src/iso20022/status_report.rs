@@ -149,7 +149,9 @@ impl ReportedMessage<'_> {
         writer.open_path("OrgnlGrpInfAndSts")?;
         writer.write_text("OrgnlMsgId", self.id)?;
         writer.write_text("OrgnlMsgNmId", self.definition)?;
-        writer.write_text("OrgnlNbOfTxs", &count.to_string())?;
+        if self.fault.is_none() {
+            writer.write_text("OrgnlNbOfTxs", &count.to_string())?;
+        }
         writer.write_text(
             "GrpSts",
             get_group_status((0..count).map(|index| get_status(index).code)),

@@ -122,7 +122,7 @@ pub fn read_transfers(
     account_map: &AccountMap,
 ) -> Result<PaymentList> {
     let (mut builder, mut cells) = (rules.create_builder(), StringRecord::new());
-    let identity = read_transactions(reader, rules, |record, transaction| {
+    let identity = read_transactions(reader, rules, |[_, record], transaction| {
         let transaction = transaction?;
         let mut row = create_row(&transaction, account_map)?;
         row.payment.remittance = format_remittance(transaction.kind, record);

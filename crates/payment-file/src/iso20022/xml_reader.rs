@@ -12,6 +12,7 @@ use wulan_types::{Digest, hash_bytes, hash_value};
 
 use super::NAMESPACE_PREFIX;
 use super::kind::MessageKind;
+use super::portable::{MAX_ATTRIBUTE_COUNT, check_name, check_namespace};
 use super::record::{MAX_ELEMENT_BYTES, Record};
 use super::xml_writer::{append_escaped, is_forbidden};
 
@@ -279,8 +280,14 @@ impl<R: Read + Seek> MessageReader<R> {
     fn append_start_tag(&mut self, tag: &BytesStart, namespace: Option<String>) -> Result<()> {
         let (record, mut names) = (&mut self.record, HashSet::new());
         record.xml.extend(["<", check_name(tag.local_name().into_inner())?]);
-        namespace.iter().try_for_each(|namespace| record.append_attribute("xmlns", namespace))?;
-        for attribute in tag.attributes() {
+        namespace.iter().try_for_each(|namespace| {
+            record.append_attribute("xmlns", check_namespace(namespace)?)
+        })?;
+        for (count, attribute) in tag.attributes().enumerate() {
+            ensure!(
+                count < MAX_ATTRIBUTE_COUNT,
+                "an element has more than {MAX_ATTRIBUTE_COUNT} attributes"
+            );
             let attribute = attribute?;
             let (key, value) =
                 (attribute.key, attribute.normalized_value(XmlVersion::Implicit1_0)?);
@@ -292,16 +299,15 @@ impl<R: Read + Seek> MessageReader<R> {
                 let name = check_name(name.into_inner())?;
                 let prefix = match namespace {
                     ResolveResult::Unbound => String::new(),
-                    ResolveResult::Bound(_) if key.into_inner().starts_with("xml:") => {
-                        "xml:".into()
-                    }
+                    _ if key.into_inner() == "xml:lang" => "xml:".into(),
                     ResolveResult::Bound(namespace)
-                        if names.insert((namespace.into_inner(), name)) =>
+                        if !namespace.into_inner().is_empty()
+                            && names.insert((unescape(namespace.into_inner())?, name)) =>
                     {
                         let prefix = format!("a{}", names.len());
                         record.append_attribute(
                             &format!("xmlns:{prefix}"),
-                            &unescape(namespace.into_inner())?,
+                            check_namespace(&unescape(namespace.into_inner())?)?,
                         )?;
                         prefix + ":"
                     }
@@ -338,23 +344,6 @@ impl<R: Read + Seek> MessageReader<R> {
         self.record.shared_depth = self.record.shared_depth.min(depth);
         Ok(())
     }
-}
-
-/// The parser accepts any name, which would then reach the other bank's parser.
-fn check_name(name: &str) -> Result<&str> {
-    let is_letter = |symbol: char| {
-        symbol.is_ascii_alphabetic()
-            || symbol == '_'
-            || (symbol > '\u{bf}' && symbol.is_alphabetic())
-    };
-    let is_allowed = |symbol: char| {
-        is_letter(symbol) || symbol.is_ascii_digit() || symbol == '-' || symbol == '.'
-    };
-    ensure!(
-        name.starts_with(is_letter) && name.chars().all(is_allowed),
-        "{name:?} is not an XML name"
-    );
-    Ok(name)
 }
 
 fn count_line_ends(bytes: &[u8]) -> u64 {

@@ -14,7 +14,7 @@ pub use self::ledger::{Answer, ClusterLedger, Ledger};
 pub use self::payer::{Progress, StopReason};
 pub use self::plan::{Action, Plan, Report, preview_statuses};
 pub use self::row_result::{Code, RowCounts, RowResult, RowStatus};
-pub use self::single::pay_transaction;
+pub use self::single::{find_recorded_result, pay_transaction};
 
 /// How often one run signs a row.
 const MAX_ROUNDS: usize = 3;

@@ -1,10 +1,10 @@
 //! Pays one transaction of a message, without first asking for its status.
 
 use wulan_client::ClientError;
-use wulan_types::Rejection;
+use wulan_types::{PaymentStatus, Rejection};
 
 use super::conflicts::resolve_conflict;
-use super::{Answer, Ledger, MAX_ROUNDS, RowResult};
+use super::{Answer, Ledger, MAX_ROUNDS, RowResult, RowStatus, preview_statuses};
 use crate::list::Row;
 
 /// Returns the result of the first delivery of the transaction. After an error, `row` may be paid.
@@ -39,4 +39,21 @@ pub async fn pay_transaction(ledger: &impl Ledger, row: &Row) -> Result<RowResul
         }
     }
     Err(ClientError::Timeout)
+}
+
+/// Returns the result of the transaction of `row`, or a conflict, if the reference has a record,
+/// unless that rejects the same transaction. It sends no request.
+pub async fn find_recorded_result(
+    ledger: &impl Ledger,
+    row: &Row,
+) -> Result<Option<RowResult>, ClientError> {
+    let status = preview_statuses(ledger, &[row]).await?[0];
+    Ok(match status {
+        PaymentStatus::Conflict { .. } => {
+            let result = resolve_conflict(ledger, row, status).await?;
+            Some(result.unwrap_or(RowResult::from_status(status)))
+                .filter(|own| own.is_conflict() || own.status != RowStatus::Rejected)
+        }
+        _ => None,
+    })
 }

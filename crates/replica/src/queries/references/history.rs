@@ -1,6 +1,5 @@
 //! The results that the records no longer hold, from the reference index of the retained history.
 
-use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -250,10 +249,10 @@ impl<'a> HistorySearch<'a> {
         })
     }
 
-    /// Finds the latest credit or reservation that one of `payer_banks` has paid to the key's accounts.
+    /// Finds the latest credit or reservation that `payer_bank` has paid to the key's accounts.
     pub fn find_credit(
         &mut self,
-        payer_banks: &[BankId],
+        payer_bank: BankId,
         reference: &Reference,
     ) -> Result<EntryPosition, Refusal> {
         if *self.history.get_heights().end() < self.certified_height {
@@ -261,17 +260,15 @@ impl<'a> HistorySearch<'a> {
         }
         let (access, mut block_count) = (self.access, 0);
         let is_credit = |entry: &Entry| {
-            payer_banks.iter().any(|&bank| entry.is_credit_with(Some(bank), reference))
+            entry.is_credit_with(payer_bank, reference)
                 && entry
                     .operation
                     .get_transfer()
                     .is_some_and(|(_, to, _)| access.can_read_account(to))
         };
         for step in self.list_steps() {
-            let heights = payer_banks
-                .iter()
-                .flat_map(|&bank| self.find_blocks(bank, reference, step.clone()));
-            for height in heights.collect::<Result<BTreeSet<_>, _>>()?.into_iter().rev() {
+            let heights = self.find_blocks(payer_bank, reference, step);
+            for height in heights.collect::<Result<Vec<_>, _>>()?.into_iter().rev() {
                 block_count += 1;
                 if block_count > MAX_BLOCK_COUNT {
                     return Err(Refusal::TooOld);
