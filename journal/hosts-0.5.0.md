@@ -9,3 +9,22 @@ One machine of 32 cores saturates near 30,000 transfers a second with 31 replica
 3. Does `learned` stay near the best fixed protocol when links are unequal and change?
 
 Bytes and packets for each host depend on all 31 members, and the terminals need about a sixth of a core for 1,000 requests a second, and their own interfaces. So the cluster has 31 + 12 hosts of 6 cores.
+
+## First comparison: 68e8b59b was slower than 0.4.0
+
+One run each on the same hosts, with 1,450-byte packets, references, and an emulated round trip. Other tenants took a median of half a core from each host, and up to 3.5 cores from a few.
+The new build was compiled incrementally, which optimises less. All checks passed.
+
+| | 0.4.0 | 68e8b59b | With `tick_us = 0` |
+|---|---|---|---|
+| 60,000/s at 5 ms: p50; p99, in ms | 111; 264 | 197; 414 | 148; 358 |
+| The same at 50 ms | 257; 655 | 320; 522 | |
+| Saved of 150,000 to 260,000/s | 143,000 to 154,000 | 138,000 to 147,000 | 127,000 of 150,000 |
+| Bytes of own batches for each transfer, at saturation | 335 | 354 | |
+
+One machine had hidden two faults:
+
+- **The tick was 12 ms while two of six cores were idle.** Its controller took stolen time and the tunnel's threads for its own load. It saved 0.2 cores and cost about 50 ms.
+- **The shorter records were not shorter on the wire**: 354 bytes against a design of 257.
+
+The hosts' interfaces carried at most 100 MB/s, and a median of 73 against 64. The cluster cost 39 core-hours.
