@@ -26,6 +26,8 @@ const VIEW_TIMEOUT_CAP_FACTOR: Micros = 4;
 const MIN_VIEW_TIMEOUT_CAP: Micros = 600 * MILLISECOND;
 /// Bounds the wait for a distant lane, since a faulty member can inflate its round trip.
 pub const MAX_EXTRA_DELAY: Micros = 150 * MILLISECOND;
+/// A lane is late only beyond this many times the lag that a correct one has shown.
+const LANE_LAG_FACTOR: Micros = 3;
 const MAX_LEVEL: u32 = 64;
 /// This many consecutive commits within the unscaled timeout lower the level by a quarter.
 const RECOVERY_COMMIT_COUNT: u32 = 4;
@@ -43,6 +45,8 @@ pub struct Timeouts {
     block_interval: Micros,
     /// Follows the host's measurement up at once, and down while the late voter works off its backlog.
     quorum_lag: Micros,
+    /// What the lags of correct lanes add to the timeouts of a round.
+    lane_margin: Micros,
     slot_timeout: Micros,
     progress_timeout: Micros,
     shard_timeout: Micros,
@@ -121,6 +125,11 @@ impl Timeouts {
 
     fn apply_level(&self, timeout: Micros) -> Micros {
         timeout * Micros::from(2 + self.level.saturating_sub(self.free_level)) / 2
+    }
+
+    /// Takes a recent lag of a correct lane's rounds.
+    pub fn set_lane_lag(&mut self, lag: Micros) {
+        self.lane_margin = lag.saturating_mul(LANE_LAG_FACTOR).min(MAX_EXTRA_DELAY);
     }
 
     pub fn get_level(&self) -> u32 {
@@ -206,12 +215,16 @@ impl Timeouts {
 
     /// Returns how long after a quorum a lane may be ready for a round. A leader would add as much.
     pub fn get_round_allowance(&self) -> Micros {
-        (self.round_trip / 2).max(PROCESSING_MARGIN) + 2 * self.sync_duration + self.block_interval
+        (self.round_trip / 2).max(PROCESSING_MARGIN).max(self.lane_margin)
+            + 2 * self.sync_duration
+            + self.block_interval
     }
 
     /// Returns how long after a quorum a lane is late for a round. Omitting it takes one more delay.
     pub fn get_lane_timeout(&self) -> Micros {
-        (self.round_trip / 4).max(PROCESSING_MARGIN) + 2 * self.sync_duration + self.block_interval
+        (self.round_trip / 4).max(PROCESSING_MARGIN).max(self.lane_margin)
+            + 2 * self.sync_duration
+            + self.block_interval
     }
 
     /// Returns for how long rounds may exceed their allowance before a leader is requested.

@@ -109,7 +109,12 @@ impl Context {
             self.get_replica_count() > self.keyring.committee.get_fault_bound() + 4;
         has_thin_members
             && (self.config.thin_form_permille == 0
-                || (self.now < self.thin_until && request_count >= MIN_THIN_REQUEST_COUNT))
+                || (self.is_loaded() && request_count >= MIN_THIN_REQUEST_COUNT))
+    }
+
+    /// Returns whether CPU time or the uplink has recently been scarce.
+    pub fn is_loaded(&self) -> bool {
+        self.now < self.thin_until
     }
 
     pub fn get_egress_delay_ms(&self) -> u8 {

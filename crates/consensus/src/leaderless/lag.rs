@@ -12,6 +12,8 @@ use crate::{Host, Output, RoundHeader};
 
 /// A longer time between two updates means that this process was paused.
 const MAX_UPDATE_INTERVAL: Micros = 40 * MILLISECOND;
+/// A lane's peak lag loses this fraction with each tick of the pacemaker.
+const PEAK_DECAY_DIVISOR: Micros = 64;
 
 #[derive(Default)]
 struct RoundArrivals {
@@ -28,6 +30,8 @@ pub struct LagMonitor {
     waiting_headers: Vec<BTreeMap<Slot, Arc<RoundHeader>>>,
     /// How much later than a quorum each lane's link lets it be ready.
     extra_delays: Vec<Micros>,
+    /// Each lane's highest recent lag beyond that.
+    peak_lags: Vec<Micros>,
     /// The time in which a round was overdue, minus the later time in which none was.
     overdue_time: Micros,
     updated_at: Micros,
@@ -47,6 +51,7 @@ impl LagMonitor {
             rounds: BTreeMap::new(),
             waiting_headers: vec![BTreeMap::new(); replica_count],
             extra_delays: vec![0; replica_count],
+            peak_lags: vec![0; replica_count],
             overdue_time: 0,
             updated_at: now,
         }
@@ -56,6 +61,15 @@ impl LagMonitor {
         for (lane, delay) in (0..).zip(&mut self.extra_delays) {
             *delay = context.timeouts.get_extra_delay(host, lane);
         }
+    }
+
+    /// Returns a recent lag that a correct lane has reached. Busy hosts are late in turn, and omitting
+    /// them would gain nothing. Call it once in each tick.
+    pub fn update_correct_lag(&mut self, context: &Context) -> Micros {
+        self.peak_lags.iter_mut().for_each(|lag| *lag -= *lag / PEAK_DECAY_DIVISOR);
+        let mut lags = self.peak_lags.clone();
+        lags.sort_unstable();
+        lags[lags.len() - context.get_threshold(Threshold::Timeout)]
     }
 
     pub fn add_header(&mut self, header: &Arc<RoundHeader>) {
@@ -86,6 +100,9 @@ impl LagMonitor {
                 };
                 if let Some(quorum_at) = arrivals.quorum_at {
                     observe_lag(lane, now, quorum_at);
+                    let expected_at = quorum_at + self.extra_delays[usize::from(lane)];
+                    let peak_lag = &mut self.peak_lags[usize::from(lane)];
+                    *peak_lag = now.saturating_sub(expected_at).max(*peak_lag);
                 } else if arrivals.ready_times.len() >= context.get_threshold(Threshold::Liveness) {
                     arrivals.quorum_at = Some(now);
                     arrivals

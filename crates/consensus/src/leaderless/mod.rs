@@ -92,9 +92,11 @@ impl Rounds {
     }
 
     /// Follows the timeouts' latest measurements.
-    pub fn update_timing(&mut self, context: &Context, host: &dyn Host) {
+    pub fn update_timing(&mut self, context: &mut Context, host: &dyn Host) {
         self.clock.set_interval(context.timeouts.get_block_interval());
         self.lag_monitor.update_extra_delays(context, host);
+        let lag = self.lag_monitor.update_correct_lag(context);
+        context.timeouts.set_lane_lag(lag);
     }
 
     pub fn get_deadline(&self) -> Option<Micros> {

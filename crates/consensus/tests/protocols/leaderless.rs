@@ -392,6 +392,26 @@ fn distant_lane_stays_in_every_cut() {
     assert!(cluster.commits.values().all(|(cut, _)| cut.tips[6].position > 0));
 }
 
+/// In turn, each of the seven lanes is late for 100 ms, by 20 ms and later by twice the usual timeout.
+#[test]
+fn lanes_that_are_late_in_turn_stay_in_every_cut() {
+    let mut cluster = create_cluster(7, 7);
+    for step in 0..28 {
+        let delay_ms = if step < 7 {
+            20
+        } else if step < 14 {
+            45
+        } else {
+            80
+        };
+        cluster.extra_delays = [(step % 7, delay_ms * MILLISECOND)].into();
+        cluster.run_for(100 * MILLISECOND);
+    }
+    assert_eq!(cluster.get_instance(1).get_view(), 0);
+    let mut tips = cluster.commits.values().flat_map(|(cut, _)| &cut.tips);
+    assert!(cluster.commits.len() > 200 && tips.all(|tip| tip.position > 0));
+}
+
 /// Only some members have measured its long round trip, and their positions are needed.
 #[test]
 fn crashed_distant_lane_is_omitted_without_a_fallback() {

@@ -31,6 +31,9 @@ impl Mempool {
                 lane.ordering.find_certified_tip(now.checked_sub(age)?)?
             } else if is_backlogged {
                 lane.ordering.find_certified_tip(now)?
+            } else if self.context.is_loaded() {
+                // Most voters then wait for the verifiers' acks, which take one delay more than the header.
+                self.limit_own_tip(self.producer.find_disseminated_tip(&self.context).0?)
             } else {
                 self.limit_own_tip(self.producer.get_tip())
             };

@@ -79,6 +79,59 @@ fn delayed_lane_waits_one_fetch_after_certification() {
     assert_eq!(get_tip(110 * MILLISECOND), batch.id.get_tip());
 }
 
+fn create_environment(round_trip_us: Micros) -> Environment {
+    let link = LinkMeasurement { is_connected: true, round_trip_us, loss_ppm: 0 };
+    Environment { links: vec![link; 4], ..Environment::default() }
+}
+
+#[test]
+fn proposal_is_at_most_one_round_trip_ahead_of_the_certified_tip() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    fixture.mempool.set_environment(&create_environment(200 * MILLISECOND));
+    let mut ids = Vec::<BatchId>::new();
+    for _ in 0..3 {
+        let parent = ids.last().map_or(Tip::default(), BatchId::get_tip);
+        let batch = fixture.create_batch(1, parent);
+        fixture.now += 130 * MILLISECOND;
+        fixture.store_batch(&batch);
+        ids.push(batch.id);
+    }
+    let get_tip = |fixture: &mut Fixture| {
+        fixture.mempool.get_proposal_tips(fixture.now, TipMode::Optimistic, false)[1]
+    };
+    assert_eq!(get_tip(&mut fixture), ids[1].get_tip());
+    fixture.receive_ack(2, ids[0]);
+    assert_eq!(get_tip(&mut fixture), ids[2].get_tip());
+}
+
+#[test]
+fn round_names_an_older_own_tip_as_the_load_rises() {
+    for (egress_permille, egress_queue_us, expected_counts) in
+        [(0, 0, [1, 1, 1]), (800, 0, [0, 1, 1]), (0, SECOND, [0, 0, 1])]
+    {
+        let mut fixture = Fixture::new(MempoolConfig::default());
+        let environment = Environment {
+            egress_permille,
+            egress_queue_us,
+            ..create_environment(100 * MILLISECOND)
+        };
+        (0..32).for_each(|_| fixture.mempool.set_environment(&environment));
+        fixture.mempool.set_producing(fixture.now, true);
+        let id = fixture.run_iteration(0).sealed[0].id;
+        let count_own_tips = |fixture: &mut Fixture| {
+            let tips = fixture.mempool.seal_round(fixture.now, false, |_| 0);
+            tips.iter().filter(|&&tip| tip == id).count()
+        };
+        let sealed_count = count_own_tips(&mut fixture);
+        fixture.mempool.handle_batch_synced(fixture.now, id);
+        fixture.run_iteration(60 * MILLISECOND);
+        let disseminated_count = count_own_tips(&mut fixture);
+        (1..3).for_each(|acker| fixture.receive_ack(acker, id));
+        let counts = [sealed_count, disseminated_count, count_own_tips(&mut fixture)];
+        assert_eq!(counts, expected_counts, "{environment:?}");
+    }
+}
+
 #[test]
 fn backlog_of_an_outage_is_proposed_as_it_becomes_certified() {
     let mut fixture = Fixture::new(MempoolConfig::default());
