@@ -13,7 +13,7 @@ use crate::arm::Arm;
 const VOTE_BYTES: u64 = 150;
 const ACK_BYTES: u64 = 16;
 const TIP_BYTES: u64 = 40;
-const EARLY_RECEIPT_BYTES: u64 = 500;
+const EARLY_RECEIPT_BYTES: u64 = 700;
 /// The uplink's share for those bytes. It is below the share from which the tick grows.
 const CONTROL_PERMILLE: u64 = 330;
 const MAX_INTERVAL_US: Micros = 90 * MILLISECOND;

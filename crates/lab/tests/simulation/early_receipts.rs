@@ -32,6 +32,24 @@ fn masked_signatures_save_one_delay_also_with_f_members_down() {
     }
 }
 
+#[test]
+fn spare_signer_replaces_a_slow_one() {
+    let mut plan = create_plan(7, Policy::Fixed(Pbft), 3 * SECOND);
+    plan.scenario.phases[0].rtt_ms = 100.0;
+    plan.parameters.epoch_duration_us = SECOND;
+    let [spare_ms, plain_ms] = [1, 3].map(|silent_count| {
+        let outcome = run_scripted(&plan, |transit| {
+            let is_mask = matches!(
+                transit.message,
+                PeerMessage::EarlyReceipt(wulan_replica::EarlyReceiptMessage::Signature(_))
+            );
+            transit.drop_if(is_mask && transit.from < silent_count);
+        });
+        outcome.summary.seconds[2].p50_ms.unwrap()
+    });
+    assert!(spare_ms < plain_ms - 35.0, "{spare_ms}, {plain_ms}");
+}
+
 /// Signer 0 gets no commit vote, so its peers certify blocks with signatures that it has only masked.
 #[test]
 fn signer_with_an_intact_disk_does_not_rejoin_for_its_masked_signature() {

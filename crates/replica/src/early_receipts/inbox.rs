@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use wulan_types::{BlockHeader, Digest, Epoch, Height, ReplicaId, Slot};
+use wulan_types::{BlockHeader, Digest, Epoch, Height, ReplicaId, Slot, Threshold};
 
 use super::mask::{SlotSecret, TokenCode, decrypt_signature};
 use super::message::{MaskedSignature, VoteTokens, get_cut_tag};
@@ -129,7 +129,7 @@ impl Inbox {
         Some(HeightSignature { height, digest, signature })
     }
 
-    /// Returns the signatures on the committed block `height` that the tokens have newly unmasked.
+    /// Returns up to f + 1 signatures on the committed block `height` that the tokens have newly unmasked.
     pub fn take_signatures(
         &mut self,
         code: &TokenCode,
@@ -137,7 +137,8 @@ impl Inbox {
     ) -> Vec<(ReplicaId, HeightSignature)> {
         let signers =
             self.blocks.get(&height).map(|block| block.signers.clone()).unwrap_or_default();
+        let count = Threshold::ExecutionResult.get_size(self.members.len());
         let decrypt = |signer| Some((signer, self.decrypt_mask(code, signer, height)?));
-        signers.into_iter().filter_map(decrypt).collect()
+        signers.into_iter().filter_map(decrypt).take(count).collect()
     }
 }

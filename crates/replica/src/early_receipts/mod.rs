@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 
 use wulan_types::{
     Author, Block, Committee, Digest, EpochConfiguration, Height, IntervalLimit, Keyring,
-    MILLISECOND, Micros, ProtocolKind, ReplicaId, Threshold, Vote, VoteKind,
+    MILLISECOND, Micros, ProtocolKind, ReplicaId, Threshold, Vote, VoteKind, get_fault_bound,
 };
 
 use self::inbox::{Inbox, MAX_CHAIN_LENGTH};
@@ -26,6 +26,11 @@ use crate::HeightSignature;
 /// How often a peer may cause a key agreement.
 const KEY_INTERVAL: Micros = 100 * MILLISECOND;
 
+/// Any f + 1 signatures suffice, and the spare signers replace slow or crashed ones.
+fn count_signers(replica_count: usize) -> usize {
+    Threshold::ExecutionResult.get_size(replica_count) + get_fault_bound(replica_count) / 2
+}
+
 /// Lists the members that send masked signatures in an epoch. The order of the trusted members
 /// changes in every epoch, but only a signer of both epochs can mask a chain that spans them.
 pub(crate) fn list_signers(configuration: &EpochConfiguration) -> Vec<ReplicaId> {
@@ -33,7 +38,7 @@ pub(crate) fn list_signers(configuration: &EpochConfiguration) -> Vec<ReplicaId>
         return Vec::new();
     }
     let mut members = configuration.leader_order.clone();
-    let count = Threshold::ExecutionResult.get_size(members.len());
+    let count = count_signers(members.len());
     let candidate_count = match configuration.protocol {
         // Its passive members cast no vote.
         ProtocolKind::CheapBft => Threshold::Commit.get_size(members.len()),
@@ -84,7 +89,7 @@ impl EarlyReceipts {
     }
 
     pub fn handle_message(&mut self, now: Micros, author: Author, message: EarlyReceiptMessage) {
-        let signer_count = Threshold::ExecutionResult.get_size(self.key_limits.len());
+        let signer_count = count_signers(self.key_limits.len());
         match message {
             EarlyReceiptMessage::Key(key) => {
                 if !self.keys.has_peer_key(author, &key)
@@ -183,7 +188,7 @@ impl EarlyReceipts {
         self.inbox.add_block(block.header.clone(), header_digest, list_signers(configuration));
     }
 
-    /// Returns the signatures on the committed block `height` that the tokens have newly unmasked.
+    /// Returns up to f + 1 signatures on the committed block `height` that the tokens have newly unmasked.
     pub fn take_signatures(&mut self, height: Height) -> Vec<(ReplicaId, HeightSignature)> {
         self.inbox.take_signatures(&self.code, height)
     }

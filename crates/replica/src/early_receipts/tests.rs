@@ -145,7 +145,7 @@ fn token_of_another_vote_does_not_complete_a_quorum() {
 fn tokens_for_a_distant_epoch_displace_no_current_ones() {
     let mut members = Members::new(ProtocolKind::Zyzzyva, Author::from);
     for slot in 0..1_000 {
-        let tokens = vec![Default::default(); 3];
+        let tokens = vec![Default::default(); count_signers(7)];
         let tokens = VoteTokens { epoch: 1_000, slot, is_commit: true, cut_tag: [0; 4], tokens };
         members.members[6].handle_message(0, 4.into(), EarlyReceiptMessage::Tokens(tokens));
     }
