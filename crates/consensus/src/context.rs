@@ -14,7 +14,9 @@ use wulan_types::{
 
 use crate::timeouts::Timeouts;
 use crate::vote_conflicts::VoteConflicts;
-use crate::{Ballot, Certificate, Host, MAX_TIMESTAMP_LEAD, Message, Output, Setup};
+use crate::{
+    Ballot, Certificate, Host, MAX_TIMESTAMP_LEAD, Message, Output, Setup, TipRequirement,
+};
 
 /// Each peer may cause this many answers in one `BUDGET_PERIOD`.
 const BUDGET: u32 = 256;
@@ -62,7 +64,7 @@ pub struct Context {
     /// All slots up to this one are delivered or certified.
     pub committed_slot: Slot,
     pub last_slot: Slot,
-    /// Whether a view of this epoch has failed. Fresh cuts must then be available.
+    /// Whether a view of this epoch has failed.
     pub has_failed_view: bool,
     /// The lanes whose shards an open proposal last lacked, and when.
     pub withheld_lanes: (ReplicaSet, Micros),
@@ -128,6 +130,16 @@ impl Context {
 
     pub fn get_checkpoint_slot(&self) -> Slot {
         get_certified_slot(self.checkpoint.as_deref())
+    }
+
+    /// If every vote is needed, one late shard on any link would delay all lanes, so a voter must be
+    /// able to decode it. A certificate would also wait for the slowest member.
+    pub fn get_tip_requirement(&self) -> TipRequirement {
+        match (self.has_failed_view, self.timeouts.is_every_vote_needed()) {
+            (true, _) => TipRequirement::Available,
+            (false, true) => TipRequirement::Decodable,
+            (false, false) => TipRequirement::Stored,
+        }
     }
 
     /// Returns whether `slot` is neither certified nor void.

@@ -53,6 +53,7 @@ pub struct Timeouts {
     takeover_timeout: Micros,
     proposal_timeout: Micros,
     unresponsive_peers: Vec<ReplicaId>,
+    is_every_vote_needed: bool,
 }
 
 impl Timeouts {
@@ -103,6 +104,8 @@ impl Timeouts {
             + configured_timeout.max(measured_timeout + IDLE_INTERVAL + recovery_duration);
         self.proposal_timeout = configured_timeout.max(self.slot_timeout + self.block_interval);
         self.unresponsive_peers = self.find_unresponsive_peers(host, keyring);
+        self.is_every_vote_needed = keyring.committee.get_size() - self.unresponsive_peers.len()
+            <= keyring.committee.get_threshold(Threshold::Liveness);
     }
 
     /// Measures silence relative to the quorum, so that a local pause or a slower network
@@ -234,6 +237,11 @@ impl Timeouts {
 
     pub fn is_unresponsive(&self, peer: ReplicaId) -> bool {
         self.unresponsive_peers.contains(&peer)
+    }
+
+    /// Returns whether the responsive members are only a quorum.
+    pub fn is_every_vote_needed(&self) -> bool {
+        self.is_every_vote_needed
     }
 
     pub fn has_unresponsive_peers(&self) -> bool {

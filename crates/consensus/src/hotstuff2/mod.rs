@@ -382,7 +382,7 @@ impl HotStuff2 {
             return None;
         }
         if slot <= last_slot {
-            return host.create_cut(self.context.has_failed_view);
+            return host.create_cut(self.context.get_tip_requirement());
         }
         // The other replicas learn of a commit from the second block after the committed one.
         let is_needed = self.context.committed_slot < last_slot || slot - last_slot <= 2;

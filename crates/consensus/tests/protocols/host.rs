@@ -1,6 +1,6 @@
 //! A host whose lanes always have new data.
 
-use wulan_consensus::{CutStatus, Host, IDLE_INTERVAL, Output, RoundInput};
+use wulan_consensus::{CutStatus, Host, IDLE_INTERVAL, Output, RoundInput, TipRequirement};
 use wulan_types::{
     Availability, BatchId, Cut, Digest, Environment, Micros, ReplicaId, ReplicaSet, Slot, Tip,
 };
@@ -90,13 +90,14 @@ impl Host for TestHost {
         self.min_interval
     }
 
-    fn create_cut(&mut self, must_be_available: bool) -> Option<Cut> {
+    fn create_cut(&mut self, requirement: TipRequirement) -> Option<Cut> {
         let interval = self.cut_interval.filter(|_| self.now >= self.next_cut_at)?;
         self.next_cut_at = self.now + interval;
         self.next_position += 1;
         let mut cut = create_cut(self.unresponsive_since.len(), self.own_id, self.next_position);
-        if let Some(lane) =
-            self.coded_lane.filter(|_| !must_be_available || self.ignores_failed_views)
+        if let Some(lane) = self
+            .coded_lane
+            .filter(|_| requirement == TipRequirement::Stored || self.ignores_failed_views)
         {
             cut.tips[lane].position = CODED_POSITION;
         }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use wulan_consensus::{CutStatus, Host, IDLE_INTERVAL, Output, RoundInput};
+use wulan_consensus::{CutStatus, Host, IDLE_INTERVAL, Output, RoundInput, TipRequirement};
 use wulan_mempool::Mempool;
 use wulan_types::{
     Availability, BatchId, Cut, Environment, EpochConfiguration, LateShards, Leadership,
@@ -167,7 +167,7 @@ impl Host for InstanceHost<'_> {
         self.context.peers.find_commit_duration(own_duration)
     }
 
-    fn create_cut(&mut self, must_be_available: bool) -> Option<Cut> {
+    fn create_cut(&mut self, requirement: TipRequirement) -> Option<Cut> {
         let now = self.context.now;
         // The next epoch's blocks wait for the closing cut, so it is not paced.
         let interval = match self.is_closing {
@@ -183,8 +183,12 @@ impl Host for InstanceHost<'_> {
             self.pacer.wake_at = Some(now);
             return None;
         }
-        let tips =
+        let must_be_available = requirement == TipRequirement::Available;
+        let mut tips =
             self.mempool.get_proposal_tips(now, self.configuration.tip_mode, must_be_available);
+        if requirement == TipRequirement::Decodable {
+            self.mempool.exclude_undecodable_batches(&mut tips);
+        }
         let is_needed = self.is_closing
             || self.previous_leader.is_some_and(|leader| leader != self.context.keyring.own_id)
             || self.pacer.missing_successor_count > 0

@@ -71,6 +71,22 @@ fn only_a_quorum_of_acks_makes_a_coded_tip_available() {
     assert!(fixture.mempool.list_withheld_lanes(&cut, SECOND, &[]).is_empty());
 }
 
+#[test]
+fn coded_tip_is_decodable_with_f_plus_one_acks() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    let first = create_forms(&fixture, Tip::default()).swap_remove(0);
+    let second = create_forms(&fixture, first.id.get_tip()).swap_remove(0);
+    for share in [&first, &second] {
+        fixture.mempool.handle_batch(fixture.now, 1.into(), share.clone());
+    }
+    for share in [None, Some(&first), Some(&second)] {
+        share.inspect(|share| fixture.receive_ack(2, share.id));
+        let mut tips = create_cut(second.id).tips;
+        fixture.mempool.exclude_undecodable_batches(&mut tips);
+        assert_eq!(tips[1], share.map_or(Tip::default(), |share| share.id.get_tip()));
+    }
+}
+
 /// Until k members have acked a batch, voters ask only its owner for their shards.
 #[test]
 fn full_form_of_another_lane_does_not_make_a_coded_tip_available() {
