@@ -25,7 +25,7 @@ pub fn select_contents((with_receipts, with_remittances): (bool, bool)) -> FeedC
 }
 
 pub fn convert_page(verified: VerifiedPage) -> RawPage {
-    let VerifiedPage { page, remittances, receipts } = verified;
+    let VerifiedPage { page, remittances, receipts, .. } = verified;
     let (mut receipts, mut remittances) = (receipts.into_iter(), remittances.into_iter());
     let (mut rows, mut events) = (Vec::new(), Vec::new());
     for row in &page.rows {

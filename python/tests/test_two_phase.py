@@ -88,6 +88,11 @@ def test_a_payment_file_waits_for_the_payee(network, tmp_path):
     pay_file(network, path, 3)
     assert list_results(path)[1] == ("rejected", "declined")
     assert network.read_credit("1-11") == 1
+    with ThreadPoolExecutor() as pool:
+        run = pool.submit(pay_file, network, f"{path}.unpaid.csv", 0)
+        payee.answer_reservations(accept=[collect_reservations(payee, "1-11", 3)[2].position])
+        run.result()
+    assert network.read_credit("1-11") == 3
 
 
 def test_a_terminal_without_an_sdk_pays_and_accepts(network):

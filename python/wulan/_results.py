@@ -89,7 +89,8 @@ class Row:
     amount: int
     reference: str | None = None
     remittance: bytes | None = None
-    """None beside a receipt if the payer has provably signed an inconsistent encoding of it."""
+    """None beside a receipt if the payer has provably signed an inconsistent encoding of it, or if
+    the payment was reserved in a block that is pruned and in no archive."""
     receipt: Receipt | None = None
     """Proves all other fields offline. It and `remittance` are None without `with_receipts`."""
     return_link: ReturnLink | None = None

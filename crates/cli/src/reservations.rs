@@ -82,7 +82,7 @@ pub async fn run_answer(
                 ClientError::Refused(Refusal::NotAuthorized) => {
                     format!("{reservation} is no reservation of a credit that this key may answer.")
                 }
-                _ => "The answer may have taken effect. Run the same command again.".into(),
+                _ => "The answer may have taken effect, if this is a key of the payee's bank. Run the same command again.".into(),
             };
             return Ok(RequestResult::from_error(None, error).print_with_advice(&advice, printer));
         }

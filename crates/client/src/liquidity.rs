@@ -1,13 +1,37 @@
 //! The certified read of an account's or a bank's liquidity.
 
 use wulan_types::{
-    EntryPosition, LiquidityReport, Operation, Outcome, PageScope, QueryAnswer, QueryKind, Receipt,
-    Refusal, Rejection,
+    BankId, Date, EntryPosition, Height, LiquidityReport, Operation, Outcome, PageScope,
+    QueryAnswer, QueryKind, Receipt, Refusal, Rejection,
 };
 
-use crate::{Client, ClientError, Settlement};
+use crate::{Client, ClientError, FeedContents, FeedEnd, FeedOptions, Settlement};
 
 impl Client {
+    /// Returns the date of the business day that ended with block `height`, if a calendar closed it.
+    /// It needs a key that reads the feed of `bank`.
+    pub async fn read_closed_date(
+        &self,
+        bank: BankId,
+        height: Height,
+    ) -> Result<Option<Date>, ClientError> {
+        let options = FeedOptions {
+            start: EntryPosition { height, index: 0 },
+            end: FeedEnd::Height(height),
+            contents: FeedContents::Rows,
+            with_events: true,
+            ..FeedOptions::default()
+        };
+        let mut feed = self.stream_feed(PageScope::Bank(bank), options);
+        while let Some(verified) = feed.receive_page().await.transpose()? {
+            let mut rows = verified.page.rows.iter();
+            if let Some(date) = rows.find_map(|row| row.entry.get_closed_date()) {
+                return Ok(Some(date));
+            }
+        }
+        Ok(None)
+    }
+
     /// Orders a read, and returns its report with the receipt that proves it. A read-only key suffices.
     pub async fn read_liquidity(
         &self,

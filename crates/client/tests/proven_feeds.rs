@@ -312,6 +312,27 @@ async fn false_and_absent_remittances_of_a_page_are_replaced_from_receipts() {
 }
 
 /// Returns the rows, and the number of transient errors.
+#[tokio::test]
+async fn a_remittance_that_was_pruned_with_its_reservation_is_marked() {
+    let fixture = Fixture::start(|chain, _, kind| {
+        let entry = create_transfer_entry(2, 0, 1);
+        let (from, to, amount) = entry.operation.get_transfer().unwrap();
+        let transfer = ReferencedTransfer::new(from, to, amount, "A".parse().unwrap(), b"text");
+        let (reservation, transfer) = (EntryPosition::default(), transfer.into());
+        let resolution = ResolvedReservation { reservation, reason: None, transfer };
+        let mut resolved = TestChain::new(chain.cluster.clone(), 0);
+        let operation = Operation::Resolution(resolution.into());
+        resolved.append_block(0, vec![Entry { operation, ..entry }]);
+        match kind {
+            QueryKind::Receipts { .. } => Some(Err(Refusal::TooOld)),
+            _ => reply_at(&resolved, 1, kind),
+        }
+    });
+    let (client, start) = (fixture.await.create_client(), create_position(1));
+    let page = client.read_page_with(FEED, start, 1, FeedContents::Remittances).await.unwrap();
+    assert_eq!((page.remittances, page.pruned_positions), (vec![None], vec![start]));
+}
+
 async fn drain_stream(mut stream: FeedStream) -> (Vec<StatementRow>, usize) {
     let (mut rows, mut error_count) = (Vec::new(), 0);
     while let Some(result) = stream.receive_page().await {

@@ -59,7 +59,7 @@ impl Entry {
         }
     }
 
-    /// Returns whether the feed of `bank` has this entry.
+    /// Returns whether the feed of `bank` has this entry, provided that the bank exists in its block.
     #[inline]
     pub fn has_party(&self, bank: BankId) -> bool {
         let mut is_party = false;

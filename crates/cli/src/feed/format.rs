@@ -27,6 +27,8 @@ struct PrintedRow<'a> {
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     has_invalid_remittance: bool,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
+    has_pruned_remittance: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
     is_unreadable: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     receipt: Option<&'a Receipt>,
@@ -40,7 +42,9 @@ impl<'a> PrintedRow<'a> {
         let mut remittance = printed.remittances.get(index).and_then(Option::as_ref);
         let is_unreadable = remittance.take_if(|own| own.is_encrypted()).is_some();
         let return_link = row.entry.operation.get_return().map(|own| own.create_link());
-        let has_invalid_remittance = printed.remittances.get(index) == Some(&None);
+        let has_pruned_remittance = printed.pruned_positions.binary_search(&row.position).is_ok();
+        let has_invalid_remittance =
+            !has_pruned_remittance && printed.remittances.get(index) == Some(&None);
         Self {
             row,
             kind: row.entry.classify_row(),
@@ -49,6 +53,7 @@ impl<'a> PrintedRow<'a> {
             return_link,
             remittance,
             has_invalid_remittance,
+            has_pruned_remittance,
             is_unreadable,
             receipt,
         }
@@ -68,6 +73,7 @@ impl<'a> PrintedRow<'a> {
         let remittance = self.remittance.filter(|remittance| !remittance.0.is_empty());
         match self.has_invalid_remittance {
             true => "invalid_remittance".into(),
+            false if self.has_pruned_remittance => "pruned".into(),
             false if self.is_unreadable => "unreadable".into(),
             false => remittance.map(describe_remittance).unwrap_or_default(),
         }

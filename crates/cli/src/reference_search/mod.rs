@@ -15,7 +15,7 @@ use serde::Serialize;
 use wulan_types::{BankId, Height, MAX_BANK_COUNT, Micros, Receipt, Reference};
 
 use self::period::{fetch_latest_height, find_verified_heights, open_current_history};
-use self::search::{Findings, Search};
+use self::search::Search;
 use crate::files::write_json_file;
 use crate::output::{Exit, Printer};
 use crate::receipts::{RequestResult, Status};
@@ -86,14 +86,17 @@ pub fn run_find_payment(arguments: FindPaymentArguments, printer: Printer) -> Re
         findings.missing_heights.insert(last_height + 1..=end_height.unwrap_or(last_height + 1));
     }
     let has_own_indexes = own_home.is_some() && !history.is_archive_copy;
-    if findings.receipts.is_empty() && findings.missing_heights.is_empty() && !has_own_indexes {
+    if findings.list_settlements().is_empty()
+        && findings.missing_heights.is_empty()
+        && !has_own_indexes
+    {
         printer.print_note(&format!(
             "The indexes are another party's and list no match, so blocks {first_height} to {last_height} are verified."
         ));
         findings = search.search_blocks()?;
     }
-    let Findings { receipts, missing_heights } = findings;
-    let missing_heights = Vec::from_iter(missing_heights);
+    let (receipts, reservation) = (findings.list_settlements(), findings.find_open_reservation());
+    let missing_heights = Vec::from_iter(findings.missing_heights);
     if let Some(invalid) =
         receipts.iter().find(|receipt| !receipt.verify_proof(history.key_history.get_committee()))
     {
@@ -105,6 +108,7 @@ pub fn run_find_payment(arguments: FindPaymentArguments, printer: Printer) -> Re
     }
     let (status, exit) = match (receipts.is_empty(), missing_heights.is_empty()) {
         (false, _) => ("settled", Exit::Success),
+        (true, _) if reservation.is_some() => ("reserved", Exit::Unknown),
         (true, true) => ("not_found", Exit::Rejected),
         (true, false) => ("unknown", Exit::Unknown),
     };
@@ -113,6 +117,9 @@ pub fn run_find_payment(arguments: FindPaymentArguments, printer: Printer) -> Re
         receipts.len(),
         reference.as_str(),
     );
+    if let Some(position) = reservation {
+        message += &format!("; the payment that was reserved at {position} may settle later");
+    }
     if let Some(first) = missing_heights.first() {
         let (start, end, count) = (first.start(), first.end(), missing_heights.len());
         message += &format!("; blocks {start} to {end} are not readable (gap 1 of {count})");

@@ -8,7 +8,8 @@ use rangemap::RangeInclusiveSet;
 use rayon::prelude::*;
 use wulan_storage::history::{IndexKey, ReadError};
 use wulan_types::{
-    BankId, Block, BlockCertificate, CertifiedBlock, Height, Receipt, Reference, Signable,
+    BankId, Block, BlockCertificate, CertifiedBlock, EntryPosition, Height, Outcome, Receipt,
+    Reference, ReferencedTransfer, Signable,
 };
 
 use crate::stored_history::StoredHistory;
@@ -18,10 +19,27 @@ const THREAD_COUNT: usize = 16;
 
 #[derive(Default)]
 pub struct Findings {
-    /// Oldest first. A reference can settle again once its record has expired.
+    /// The settlements, reservations and releases, oldest first. A reference can settle again once
+    /// its record has expired.
     pub receipts: Vec<Receipt>,
     /// The searched heights that are pruned, missing or damaged.
     pub missing_heights: RangeInclusiveSet<Height>,
+}
+
+impl Findings {
+    pub fn list_settlements(&self) -> Vec<Receipt> {
+        let receipts = self.receipts.iter();
+        receipts.filter(|own| own.proof.entry.outcome == Outcome::Settled).cloned().collect()
+    }
+
+    /// Returns a reservation that no searched block ends.
+    pub fn find_open_reservation(&self) -> Option<EntryPosition> {
+        let operations = self.receipts.iter().map(|own| &own.proof.entry.operation);
+        let ended =
+            Vec::from_iter(operations.filter_map(|own| Some(own.get_resolution()?.reservation)));
+        let mut reservations = self.receipts.iter().filter_map(Receipt::get_reservation_position);
+        reservations.find(|position| !ended.contains(position))
+    }
 }
 
 pub struct Search<'a> {
@@ -129,7 +147,11 @@ impl Search<'_> {
 
     fn create_receipts(&self, block: Arc<Block>, certificate: BlockCertificate) -> Vec<Receipt> {
         let matches = (0..).zip(&block.entries).filter(|(_, entry)| {
-            self.references.iter().any(|reference| entry.is_settlement_of(self.bank, reference))
+            let is_match = |own: &ReferencedTransfer| {
+                own.from.bank == self.bank && self.references.contains(&own.reference)
+            };
+            entry.operation.get_referenced_transfer().is_some_and(is_match)
+                && entry.classify_row().is_some()
         });
         let indexes = Vec::from_iter(matches.map(|(index, _)| index));
         if indexes.is_empty() {

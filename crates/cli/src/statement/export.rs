@@ -73,6 +73,22 @@ impl Export<'_> {
         Ok(ExportState { arguments_digest, certificate, currency, turnover, progress: None })
     }
 
+    async fn fetch_missing_date(
+        &self,
+        writer: &mut StatementWriter,
+        certificate: &StatementCertificate,
+    ) -> Result<()> {
+        if let (Period::Day(_), Some(date)) = (self.period, writer.find_missing_date()) {
+            let (bank, height) = (self.scope.get_bank(), certificate.summary.closing_height);
+            *date = match self.terminal.client.read_closed_date(bank, height).await {
+                // A key for some accounts reads no feed, and so needs --date.
+                Err(ClientError::Refused(Refusal::NotAuthorized)) => None,
+                result => result?.map(Into::into),
+            };
+        }
+        Ok(())
+    }
+
     async fn write_file(&self, arguments: &ExportArguments) -> Result<Exit> {
         let Self { terminal, scope, period, with_remittances, printer } = *self;
         // An unusable --output fails before the replicas do any work.
@@ -90,6 +106,7 @@ impl Export<'_> {
         };
         let (mut writer, mut state) = match state {
             Some(state) => {
+                self.fetch_missing_date(&mut writer, &state.certificate).await?;
                 state.certificate.verify_signatures(&terminal.cluster.get_committee())?;
                 printer.print_note(&format!("Continuing after {}.", state.describe_progress()));
                 (
@@ -103,6 +120,7 @@ impl Export<'_> {
             }
             None => {
                 let state = self.fetch_certificate(digest).await?;
+                self.fetch_missing_date(&mut writer, &state.certificate).await?;
                 (writer.write_opening(&state.certificate, state.currency.as_ref())?, state)
             }
         };

@@ -91,6 +91,14 @@ impl StatementWriter {
         Ok(Self { output: Output::File(PartialFile::open(path)?), format, printer })
     }
 
+    /// Returns the date of a camt.053, if --date has not set it.
+    pub fn find_missing_date(&mut self) -> Option<&mut Option<Date>> {
+        match &mut self.format {
+            Format::Camt(_, date @ None) => Some(date),
+            _ => None,
+        }
+    }
+
     pub fn needs_currency(&self) -> bool {
         matches!(self.format, Format::Camt(..))
     }

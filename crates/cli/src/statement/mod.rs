@@ -42,7 +42,7 @@ pub struct ExportArguments {
     /// [default: standard output, as CSV without --json]
     #[arg(long, value_name = "FILE", requires = "period")]
     output: Option<PathBuf>,
-    /// For camt.053: the calendar date of --day, such as 2027-01-08
+    /// For camt.053: the date of --day, such as 2027-01-08 [default: that of the ledger's calendar]
     #[arg(long, value_name = "DATE", requires = "output", conflicts_with = "from")]
     date: Option<jiff::civil::Date>,
     /// For camt.053: a CSV with the columns identifier (a BIC or an IBAN) and account

@@ -140,6 +140,8 @@ fn a_bank_without_a_replica_joins_pays_and_is_closed() {
         run_wulan(path, &format!("{arguments} --key bank-4/admin.key"), code)
     };
     expect_error(path, "balance 4-1 --key bank-4/admin.key", "bank 4 does not exist");
+    // The new bank's feed must not have this close.
+    submit_proposal(path, "close-day --day 1", 0..3, 0);
     submit_proposal(path, "add-bank bank-4/bank.json", 0..3, 0);
     // Another machine has only the genesis.
     fs::remove_file(path.join("genesis.participants.json")).unwrap();
@@ -153,8 +155,8 @@ fn a_bank_without_a_replica_joins_pays_and_is_closed() {
     let positions = run_as_new_bank("net-positions", 0);
     assert_eq!(positions["positions"], serde_json::json!([null, null, null, null, 30]));
 
-    submit_proposal(path, "close-day --day 1", 0..3, 0);
-    run_as_new_bank("statement 4 --day 1 --output day.json", 0);
+    submit_proposal(path, "close-day --day 2", 0..3, 0);
+    run_as_new_bank("statement 4 --day 2 --output day.json", 0);
     run_wulan(path, "verify-statement day.json", 0);
     run_wulan(path, "admin propose close-bank --bank 4 --output close.json", 0);
     expect_error(path, "admin approve close.json --key bank-4/admin.key", "not a member");

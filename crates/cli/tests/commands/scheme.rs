@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 
 use crate::harness::*;
 
+const FIND_PAYMENT: &str = "find-payment --home bank-0 --bank 0 --reference";
 const PAYEE: &str = "--key bank-1/terminal.key";
 
 /// Returns the rows of a bank's feed, with those that move no money.
@@ -54,6 +55,8 @@ fn a_reserved_payment_is_accepted_declined_or_timed_out() {
 
     let (code, settled) = pay_with_answer(path, &create_transfer("A"), |position| {
         assert_eq!(run_wulan(path, "lookup --reference A", 5)["status"], "reserved");
+        wait_for_replicas(path, 0..4);
+        assert_eq!(run_wulan(path, &format!("{FIND_PAYMENT} A"), 5)["status"], "reserved");
         assert_eq!(run_wulan(path, "liquidity 0-1", 0)["report"]["reserved"], "70");
         run_wulan(path, &format!("accept {position} --key bank-2/terminal.key"), 4);
         assert_eq!(
@@ -78,6 +81,9 @@ fn a_reserved_payment_is_accepted_declined_or_timed_out() {
     run_wulan(path, "admin require-acceptance --key bank-1/admin.key --within 1", 0);
     let timed_out = run_wulan(path, &create_transfer("C"), 3);
     assert_eq!(timed_out["code"], "timed_out");
+
+    run_wulan(path, &format!("{FIND_PAYMENT} A"), 0);
+    run_wulan(path, &format!("{FIND_PAYMENT} B"), 3);
 
     // After a restart, all results come from the stored history.
     testnet.stop_cluster();
@@ -249,6 +255,10 @@ fn an_agent_funds_a_calendar_closes_and_a_read_only_key_sees_both() {
     run_wulan(path, "verify-positions day.json", 0);
     run_wulan(path, "statement 0 --day 1 --output statement.csv", 0);
     run_wulan(path, "verify-statement statement.csv", 0);
+    submit_proposal(path, "currency EUR:2", 0..3, 0);
+    run_wulan(path, "statement 0 --day 1 --output statement.xml", 0);
+    let document = std::fs::read_to_string(path.join("statement.xml")).unwrap();
+    assert!(document.contains(&format!("<Dt>{}</Dt>", closed["date"].as_str().unwrap())));
     assert_eq!(submit_proposal(path, "close-day --day 2", 0..3, 3)["code"], "day_has_calendar");
     run_wulan(path, &format!("{fund} 60 --reference T2"), 0);
 }

@@ -38,8 +38,10 @@ pub enum FeedContents {
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct VerifiedPage {
     pub page: Page,
-    /// `None` if the payer signed an invalid remittance, or the row's reservation is pruned.
+    /// `None` if the payer signed an invalid remittance, or the row is in `pruned_positions`.
     pub remittances: Vec<Option<Remittance>>,
+    /// The resolutions whose remittances were pruned with their reservations, in ascending order.
+    pub pruned_positions: Vec<EntryPosition>,
     pub receipts: Vec<Receipt>,
 }
 
@@ -65,7 +67,7 @@ impl PageRequest {
 
 impl VerifiedPage {
     fn new(page: Page) -> Self {
-        Self { remittances: vec![None; page.rows.len()], page, receipts: Vec::new() }
+        Self { remittances: vec![None; page.rows.len()], page, ..Self::default() }
     }
 
     /// Appends those of `rows` that follow `next`, and then advances it to `end`. Returns false if
@@ -146,7 +148,7 @@ impl Client {
             Vec::from_iter((0..page.rows.len()).filter(|&index| remittances[index].is_none()));
         let needs_receipts = request.contents == FeedContents::Receipts;
         let fetched = self.fetch_page_receipts(&mut page, &absent_indexes, needs_receipts).await;
-        let mut receipts = fetched.map_err(|error| match request.contents {
+        let (mut receipts, pruned_positions) = fetched.map_err(|error| match request.contents {
             FeedContents::ProvableRemittances => ClientError::Remittances(error.into()),
             _ => error,
         })?;
@@ -163,7 +165,7 @@ impl Client {
             }
         }
         let receipts = receipts.into_iter().flatten().filter(|_| needs_receipts).collect();
-        Ok(VerifiedPage { page, remittances, receipts })
+        Ok(VerifiedPage { page, remittances, pruned_positions, receipts })
     }
 
     /// Like [`Self::read_page`], but any one archive may supply pruned blocks for which no proof
@@ -186,7 +188,7 @@ impl Client {
     /// The call for the next page reports that error.
     pub async fn prove_page(&self, page: &mut Page) -> Result<Vec<Receipt>, ClientError> {
         let indexes = Vec::from_iter(0..page.rows.len());
-        let receipts = self.fetch_page_receipts(page, &indexes, true).await?;
+        let (receipts, _) = self.fetch_page_receipts(page, &indexes, true).await?;
         let mut receipts = Vec::from_iter(receipts.into_iter().flatten());
         receipts.iter_mut().for_each(|receipt| self.decrypt_receipt(receipt));
         Ok(receipts)
@@ -194,15 +196,17 @@ impl Client {
 
     /// Like [`Self::prove_page`], for the rows with the ascending `indexes`. The oldest
     /// retained resolutions have outlived their remittances, and get a receipt only if it `needs_receipts`.
+    /// Also returns their positions.
     async fn fetch_page_receipts(
         &self,
         page: &mut Page,
         indexes: &[usize],
         needs_receipts: bool,
-    ) -> Result<Vec<Option<Receipt>>, ClientError> {
+    ) -> Result<(Vec<Option<Receipt>>, Vec<EntryPosition>), ClientError> {
         let positions = Vec::from_iter(indexes.iter().map(|&index| page.rows[index].position));
         let (mut fetched, mut receipts) =
             (self.fetch_encrypted_receipts(positions).await, Vec::new());
+        let mut pruned_positions = Vec::new();
         for &index in indexes {
             let (row, position) = (&page.rows[index], page.rows[index].position);
             match (fetched.receipts.remove(&position), &fetched.error) {
@@ -212,6 +216,7 @@ impl Client {
                 (None, Some(ClientError::Refused(Refusal::TooOld)))
                     if row.entry.operation.get_resolution().is_some() =>
                 {
+                    pruned_positions.push(position);
                     receipts.push(match needs_receipts {
                         true => Some(self.fetch_receipt(position).await?),
                         false => None,
@@ -224,7 +229,7 @@ impl Client {
                 _ => return Err(fetched.error.unwrap_or(ClientError::FalseRow(position))),
             }
         }
-        Ok(receipts)
+        Ok((receipts, pruned_positions))
     }
 
     /// Any of the result's remittances may be absent.

@@ -66,7 +66,7 @@ struct ConvertedPage<T> {
 
 impl<T> ConvertedPage<T> {
     fn new(verified: VerifiedPage, convert_page: impl FnOnce(VerifiedPage) -> T) -> Self {
-        let VerifiedPage { page, remittances, receipts } = &verified;
+        let VerifiedPage { page, remittances, receipts, .. } = &verified;
         let remittance_bytes: usize = remittances.iter().flatten().map(|own| own.0.len()).sum();
         let proof_bytes = ROW_BYTES * page.rows.len() + RECEIPT_BYTES * receipts.len();
         Self {

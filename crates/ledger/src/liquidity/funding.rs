@@ -28,6 +28,11 @@ impl AgentState {
     }
 }
 
+/// The table of orders also has a row for each key that has ever been the agent.
+fn hash_appointment(key: PublicKey) -> Fingerprint {
+    get_fingerprint(&hash_value("funding agent", &key))
+}
+
 impl State {
     pub fn set_settlement_agent(
         &mut self,
@@ -38,6 +43,10 @@ impl State {
         });
         require_condition(is_enrolled, Rejection::InvalidArgument)?;
         self.totals.settlement_agent.agent = agent;
+        if let Some(agent) = agent {
+            let change = self.fundings.set_value(hash_appointment(agent.key), Default::default());
+            self.undo_log.push(Undo::Funding(change.into()));
+        }
         Ok(())
     }
 
@@ -47,11 +56,13 @@ impl State {
         authority: Authority,
         order: &FundingOrder,
     ) -> Result<Outcome, Rejection> {
+        let was_appointed = self.fundings.find_row(&hash_appointment(key)).is_some();
+        require_condition(was_appointed, Rejection::NotAuthorized)?;
         let FundingOrder { direction, account, amount, ref reference } = *order;
         let reference = get_fingerprint(&hash_value("funding reference", reference));
         let content = get_fingerprint(&hash_value("funding", order));
         let recorded = self.fundings.find_row(&reference).map(|(_, content)| content);
-        // An order that has taken effect is never rejected, whoever the agent is now.
+        // An order that has taken effect is not rejected, even after the dismissal of its agent.
         if recorded == Some(content) {
             return Ok(Outcome::AlreadyApplied);
         }

@@ -45,6 +45,8 @@ fn the_agent_funds_once_for_each_reference_within_its_daily_limit() {
     fixture.time += 1_000 * DAY;
     assert_eq!(fixture.run_consortium_action(ConsortiumAction::SetSettlementAgent(None)), Applied);
     assert_eq!(fixture.run_operation(AGENT, create_order(Fund, 60, "A")), AlreadyApplied);
+    let guess = fixture.run_operation(("terminal", 2, 0), create_order(Fund, 60, "A"));
+    assert_eq!(guess, Rejected(NotAuthorized));
     assert_eq!(fixture.read_balance(0, 0), Outcome::Balance(TestCluster::BALANCE + 1));
 }
 
@@ -69,6 +71,11 @@ fn the_calendar_closes_each_business_day_once_also_after_an_outage() {
         let entry = fixture.commit_requests(&[]).entries.pop()?;
         Some(format!("{} {}", entry.get_closed_day()?, entry.get_closed_date()?))
     };
+    // An earlier close whose time has passed does not skip the open day's date.
+    assert_eq!(run_block(&mut fixture, 17 * HOUR), None);
+    let earlier = BusinessCalendar { close_second: 16 * 3_600, ..calendar.clone() };
+    let action = ConsortiumAction::SetCalendar(Some(earlier));
+    assert_eq!(fixture.run_consortium_action(action), Applied);
     assert_eq!(run_block(&mut fixture, 18 * HOUR - 1), None);
     assert_eq!(run_block(&mut fixture, 18 * HOUR).unwrap(), "1 1970-01-01");
     // A later close does not give the date to a second day.

@@ -68,9 +68,10 @@ impl CsvIdentity {
     }
 
     /// Returns the reference with which a rejected row is tried again. The rejection of a derived
-    /// reference is final, so it gets a successor, which is equal on every machine.
-    pub fn create_retry_reference(&self, reference: &Reference) -> String {
-        if !self.has_derived_references {
+    /// reference is final, like the release of a reservation, so it gets a successor, which is equal on
+    /// every machine.
+    pub fn create_retry_reference(&self, reference: &Reference, is_released: bool) -> String {
+        if !self.has_derived_references && !is_released {
             return reference.to_string();
         }
         let digest = hash_value("unpaid-row", &(reference, self.declaration.date));

@@ -63,8 +63,9 @@ pub fn write_unpaid_rows(
 ) -> Result<()> {
     let Report { list, results, .. } = report;
     let indexes = Vec::from_iter((0..results.len()).filter(|&index| is_unpaid(&results[index])));
-    let create_reference =
-        |&index: &usize| identity.create_retry_reference(&list.rows[index].reference);
+    let create_reference = |&index: &usize| {
+        identity.create_retry_reference(&list.rows[index].reference, results[index].is_released())
+    };
     let references = Vec::from_iter(indexes.iter().map(create_reference));
     let mut sorted_references = Vec::from_iter(&references);
     sorted_references.sort_unstable();

@@ -67,6 +67,10 @@ impl RowResult {
         Self { status: RowStatus::Rejected, code: Some(Code::Rejection(reason)), ..Self::default() }
     }
 
+    pub fn is_released(&self) -> bool {
+        matches!(self.code, Some(Code::Rejection(reason)) if reason.is_release())
+    }
+
     /// Creates the result of a row on which the ledger gives no verdict, because of `reason`.
     pub fn from_inconclusive(reason: Rejection) -> Self {
         Self { status: RowStatus::Unknown, ..Self::from_rejection(reason) }

@@ -40,6 +40,9 @@ impl FeedPageBuilder {
     ) -> &[FeedRow] {
         let (FeedQuery { bank, start, with_remittances, .. }, height) =
             (self.query, block.header.height);
+        let mut heads = block.commitments.iter().flat_map(|own| &own.previous_heads);
+        // A close is no row of a bank that was added later.
+        let Some(&(_, previous_head)) = heads.find(|(own, _)| *own == bank) else { return &[] };
         let entries = (0..).zip(&block.entries).filter(|(_, entry)| entry.has_party(bank));
         let entries = Vec::from_iter(entries);
         let first = entries.partition_point(|&(index, _)| EntryPosition { height, index } < start);
@@ -76,10 +79,7 @@ impl FeedPageBuilder {
             let groups = hash_groups(&rows.split_off(boundary - end)).collect();
             self.trailing = OmittedRows { rows, groups };
         }
-        if self.blocks.is_empty() {
-            let mut heads = block.commitments.iter().flat_map(|own| &own.previous_heads);
-            self.previous_head = heads.find(|(own, _)| *own == bank).map(|&(_, head)| head);
-        }
+        self.previous_head.get_or_insert(previous_head);
         self.blocks.push(FeedBlock { height, ledger_time: block.header.ledger_time, rows });
         self.blocks.last().map_or(&[], |block| &block.rows)
     }

@@ -17,6 +17,7 @@ use crate::{
 #[derive(Clone, Default)]
 pub(super) struct LiquidityModel {
     pub agent: Option<SettlementAgent>,
+    pub appointed_keys: Vec<PublicKey>,
     orders: Vec<(Day, FundingOrder)>,
     calendar: Option<BusinessCalendar>,
     pub open_day: Option<(Date, Micros)>,
@@ -54,7 +55,14 @@ impl LiquidityModel {
         time: Micros,
     ) {
         self.calendar = calendar;
-        if self.open_day.is_none_or(|(_, closes_at)| closes_at > time) {
+        let is_kept = self.open_day.is_some_and(|(date, closes_at)| {
+            closes_at <= time
+                || self.calendar.as_ref().is_some_and(|own| {
+                    own.is_business_day(date)
+                        && own.get_close_time(date, references.get_zone(date)) <= time
+                })
+        });
+        if !is_kept {
             self.open_next_day(references, time);
         }
     }
@@ -74,7 +82,8 @@ impl SchemeModel {
     ) -> Outcome {
         let (FundingOrder { direction, account, amount, .. }, orders) =
             (order.clone(), &self.liquidity.orders);
-        if orders.iter().any(|(_, other)| other == order) {
+        if self.liquidity.appointed_keys.contains(&key) && orders.iter().any(|own| own.1 == *order)
+        {
             return Outcome::AlreadyApplied;
         }
         let daily_orders =

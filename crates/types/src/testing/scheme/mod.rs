@@ -175,7 +175,10 @@ impl SchemeModel {
                         .extend(update.account.map(|account| (update.agent.clone(), account)));
                 }
             }
-            &ConsortiumAction::SetSettlementAgent(agent) => self.liquidity.agent = agent,
+            &ConsortiumAction::SetSettlementAgent(agent) => {
+                self.liquidity.agent = agent;
+                self.liquidity.appointed_keys.extend(agent.map(|own| own.key));
+            }
             ConsortiumAction::SetCalendar(calendar) => {
                 self.liquidity.set_calendar(references, calendar.clone(), self.time)
             }

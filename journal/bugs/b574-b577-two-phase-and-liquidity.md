@@ -1,0 +1,10 @@
+# B574 to B577: two-phase payments and liquidity together with another feature
+
+An independent test on real processes found four bugs before the release.
+
+| Bug | Trigger | Cause | Fix |
+|---|---|---|---|
+| B574, unreadable feed | A bank is added after a close | Pages took the earlier close for its row, and the running hash did not | A page has only the blocks that changed the bank's hash |
+| B575, false blame | A reservation is pruned, and its settlement is not | One value meant both "invalid" and "pruned" | `has_pruned_remittance` |
+| B576, wrong "not found" | `find-payment` while the payment is reserved | It matched only settlements | It reports `reserved`, with exit code 5 |
+| B577, disclosure | Any key repeats a guessed funding | A repeat was answered before the key was checked | Only present and former agents get that answer |
