@@ -1,6 +1,6 @@
-# B574 to B577: two-phase payments and liquidity together with another feature
+# B574 to B577, and B581: two-phase payments and liquidity together with another feature
 
-An independent test on real processes found four bugs before the release.
+An independent test on real processes found five bugs before the release.
 
 | Bug | Trigger | Cause | Fix |
 |---|---|---|---|
@@ -8,3 +8,4 @@ An independent test on real processes found four bugs before the release.
 | B575, false blame | A reservation is pruned, and its settlement is not | One value meant both "invalid" and "pruned" | `has_pruned_remittance` |
 | B576, wrong "not found" | `find-payment` while the payment is reserved | It matched only settlements | It reports `reserved`, with exit code 5 |
 | B577, disclosure | Any key repeats a guessed funding | A repeat was answered before the key was checked | Only present and former agents get that answer |
+| B581, lost events | A feed starts in a block of 0.4.0 | The page of f + 1 replicas has only postings, and ran on to the latest block | It ends before the first running hash |

@@ -333,6 +333,31 @@ async fn a_remittance_that_was_pruned_with_its_reservation_is_marked() {
     assert_eq!((page.remittances, page.pruned_positions), (vec![None], vec![start]));
 }
 
+#[tokio::test]
+async fn a_stream_that_starts_before_the_running_hashes_has_the_later_events() {
+    let fixture = Fixture::start(|chain, _, kind| {
+        let mut upgraded = TestChain::new(chain.cluster.clone(), 1);
+        let close = LedgerEvent::DayClose { day: 1, date: Date::MIN };
+        upgraded.append_block(0, vec![create_transfer_entry(2, 0, 1)]);
+        upgraded.append_block(0, vec![Entry::from_event(0, close)]);
+        match kind {
+            QueryKind::ProvenFeed(query) if query.start.height < 2 => {
+                reply_at(&upgraded, 2, &QueryKind::LatestSummary)
+            }
+            QueryKind::Feed { .. } => {
+                let (rows, next) = (upgraded.list_rows(BANK)[..1].to_vec(), create_position(3));
+                Some(Ok(QueryAnswer::Page(Page { rows, next, is_complete: true })))
+            }
+            _ => reply_at(&upgraded, 2, kind),
+        }
+    });
+    let options = FeedOptions { with_events: true, ..create_options(FeedEnd::Latest, 100) };
+    let options = FeedOptions { contents: FeedContents::Rows, ..options };
+    let (rows, _) = drain_stream(fixture.await.create_client().stream_feed(FEED, options)).await;
+    let kinds = Vec::from_iter(rows.iter().filter_map(|row| row.entry.classify_row()));
+    assert_eq!(kinds, [RowKind::Posting, RowKind::DayClose]);
+}
+
 async fn drain_stream(mut stream: FeedStream) -> (Vec<StatementRow>, usize) {
     let (mut rows, mut error_count) = (Vec::new(), 0);
     while let Some(result) = stream.receive_page().await {

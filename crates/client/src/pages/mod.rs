@@ -242,6 +242,14 @@ impl Client {
         if let PageScope::Bank(_) = scope {
             match self.read_proven_page(request).await {
                 Ok(Some(page)) => return Ok(page),
+                // An agreed page has only postings, so it must not cover a block that may have events.
+                Ok(None) if request.with_events => {
+                    let mut page = self.read_agreed_page(scope, start, row_limit).await?;
+                    let height = self.0.state.lock().feed_source.first_proven_height;
+                    truncate_page(&mut page, EntryPosition { height, index: 0 });
+                    return Ok(VerifiedPage::new(page));
+                }
+                Err(error) if request.with_events => return Err(error),
                 // Lost blocks can break the path from a retired committee's header to a current one.
                 Ok(None) | Err(ClientError::Refused(Refusal::TooOld)) => {}
                 Err(error) => return Err(error),
