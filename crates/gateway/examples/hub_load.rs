@@ -166,7 +166,9 @@ async fn main() -> Result<()> {
     let [_, payer, payee, rate, seconds] = &Vec::from_iter(std::env::args())[..] else {
         bail!("expected PAYER_ADDRESS PAYEE_ADDRESS RATE SECONDS");
     };
-    wulan_node::raise_file_limit();
+    // The table of open files must not grow during the measurement.
+    let last_descriptor = wulan_node::raise_file_limit().min(65_536) - 1;
+    rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), last_descriptor as i32)?;
     let create_pool = |text: &str| {
         anyhow::Ok(Arc::new(ConnectionPool {
             address: text.parse()?,
