@@ -43,6 +43,12 @@ pub struct ListenerOptions {
     pub max_transactions: usize,
 }
 
+/// Grows the kernel's table of open files at once. Each later doubling would block the accepting
+/// thread for a grace period, in the middle of a burst.
+fn reserve_descriptors(count: usize) {
+    _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), count as i32);
+}
+
 /// Serves until SIGTERM or SIGINT, and then answers the messages that it has taken. It needs a
 /// runtime with several threads.
 pub async fn serve_hub(terminal: TerminalOptions, listener: ListenerOptions) -> Result<()> {
@@ -63,6 +69,7 @@ pub async fn serve_hub(terminal: TerminalOptions, listener: ListenerOptions) -> 
     let max_connections =
         file_limit.saturating_sub(RESERVED_FILE_COUNT).max(file_limit / 2).min(MAX_CONNECTIONS)
             as usize;
+    reserve_descriptors(max_connections);
     let (terminal, stop) = (Terminal::new(terminal), CancellationToken::new());
     let state =
         GatewayState::new(terminal.clone(), max_transactions, max_connections, stop.clone());
