@@ -61,3 +61,19 @@ Each figure is one run on a shared machine, and the builds also differ in other 
 
 A row of small blocks still costs three times as much from an archive as from the data directory, where 1.5 was the aim: 6 KB of blocks and shares cross the socket for it.
 Passing file descriptors would avoid that, but a hung volume would then block the replica's threads.
+
+## Against the targets
+
+Single runs on 20 cores of a machine whose load average was near 100: four replicas, `coded`, tmpfs, 1 KiB requests. The data directory had 361,000 transfers, and the archive 1.56 million.
+
+| | f09f054 | Required | Data directory | Archive |
+|---|---|---|---|---|
+| A feed with remittances, rows a second | | | 193,000 | 142,000 |
+| The same with the other banks 200 ms away | 3,500 | 100,000 | 129,000 | |
+| µs a row at the replica; at the reader | 18; 42 | 3; 8 | 2.8; **8.2** | **5.1; 8.5** |
+| A bank's statement, rows a second | 2,600 | 100,000 | 156,000 | 101,000 and 128,000 |
+| A small account's statement, s | 55 for 50 million | 1 for 50 million | 0.06 | 0.26 and 0.38 |
+| `find-payment`, s | 120 for 50 million | 1 for 50 million | 0.07 | 0.08 and 0.12 |
+| `audit` on 8 cores, transfers a second | 87,000 | 500,000 | 541,000 | 625,000 and 673,000 |
+
+**No history of 50 million transfers was measured**, for lack of disk space. `find-payment` has a fixed cost of about 0.1 s of CPU time, since it reads two log files of 64 MiB, and that dominates at these sizes.
