@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use wulan_types::{
-    Batch, Environment, Generations, Keyring, LinkLoad, MILLISECOND, Micros, Recipients, ReplicaId,
-    Threshold, Tip,
+    Batch, Environment, Generations, Keyring, LinkLoad, MILLISECOND, Micros, NANOS_PER_SECOND, SECOND, Recipients, ReplicaId,
+    ReplicaSet, Threshold, Tip,
 };
 
 use crate::acks::AckQueue;
 use crate::config::Limits;
+use crate::cpu_monitor::CpuMonitor;
 use crate::rate::{ProgressClock, update_average};
 use crate::replication::ReplicationSelector;
 use crate::timing::Timing;
@@ -21,6 +22,11 @@ const EXHAUSTED_CPU_PERMILLE: u16 = 970;
 const THIN_FORM_DURATION: Micros = 2_000 * MILLISECOND;
 /// In a smaller batch, the path of the signatures' shard takes most of the saving.
 const MIN_THIN_REQUEST_COUNT: usize = 6;
+/// The load is high above the cluster's rate limits divided by this, and for a timeout afterwards.
+const HIGH_LOAD_DIVISOR: u64 = 9;
+const HIGH_LOAD_TIMEOUT: Micros = 5 * SECOND;
+/// A smaller difference in round trips does not justify a terminal's new connections.
+const NEAR_PEER_MARGIN: Micros = 20 * MILLISECOND;
 
 pub struct Context {
     /// The latest time that the driver has passed in.
@@ -31,11 +37,13 @@ pub struct Context {
     pub config: MempoolConfig,
     pub limits: Limits,
     pub timing: Timing,
+    pub cpu: CpuMonitor,
     pub environment: Environment,
     /// When each member's latest batch or message arrived.
     pub heard_times: Vec<Micros>,
     /// The sum of all lanes' costs for each second.
     pub total_load: u64,
+    high_load_until: Micros,
     pub ack_queue: AckQueue,
     pub replication: ReplicationSelector,
     /// The member that proposes next.
@@ -66,9 +74,11 @@ impl Context {
             progress: ProgressClock::default(),
             limits,
             timing: Timing::new(&config),
+            cpu: CpuMonitor::default(),
             environment: Environment::default(),
             heard_times: vec![0; committee.get_size()],
             total_load: 0,
+            high_load_until: 0,
             ack_queue: AckQueue::default(),
             replication: ReplicationSelector::default(),
             leader: None,
@@ -91,11 +101,12 @@ impl Context {
     pub fn set_environment(&mut self, environment: &Environment) {
         self.environment.clone_from(environment);
         self.timing.set_environment(environment);
+        self.cpu.add_sample(self.now, environment, &self.timing, self.total_load);
         self.replication.set_environment(self.now, environment);
         update_average(&mut self.mean_egress_permille, environment.egress_permille.into());
         let delay = environment.egress_queue_us.min(MAX_EGRESS_DELAY_SAMPLE);
         self.mean_egress_delay = (31 * self.mean_egress_delay + delay) / 32;
-        if self.timing.is_cpu_scarce()
+        if self.is_cpu_scarce()
             || self.mean_egress_permille >= self.config.thin_form_permille.into()
         {
             self.thin_until = self.now + THIN_FORM_DURATION;
@@ -123,6 +134,26 @@ impl Context {
 
     pub fn get_mean_link_load(&self) -> LinkLoad {
         LinkLoad::new(self.mean_egress_permille, self.environment.egress_queue_us)
+    }
+
+    pub fn is_cpu_scarce(&self) -> bool {
+        self.cpu.is_scarce(self.is_cluster_busy())
+    }
+
+    /// Returns whether the load is high, or the median member's tick or queue lengthens the batches.
+    pub fn is_cluster_busy(&self) -> bool {
+        self.is_load_high() || self.timing.is_interval_stretched()
+    }
+
+    pub fn is_load_high(&self) -> bool {
+        self.now < self.high_load_until
+    }
+
+    pub fn set_total_load(&mut self, load: u64) {
+        self.total_load = load;
+        if load * HIGH_LOAD_DIVISOR > NANOS_PER_SECOND * self.get_replica_count() as u64 {
+            self.high_load_until = self.now + HIGH_LOAD_TIMEOUT;
+        }
     }
 
     pub fn is_cpu_exhausted(&self) -> bool {
@@ -162,6 +193,19 @@ impl Context {
         (self.environment.get_round_trip(peer) / self.timing.near_round_trip)
             .checked_ilog2()
             .map_or(0, |log| log + 1)
+    }
+
+    /// Returns the f + 1 nearest peers, which include a correct one, and those that are about as near.
+    /// Returns `None` if that leaves out no connected peer.
+    pub fn select_near_peers(&self) -> Option<ReplicaSet> {
+        let get_round_trip = |&peer: &ReplicaId| self.timing.get_base_round_trip(peer);
+        let mut peers = Vec::from_iter(self.keyring.get_peers());
+        peers.retain(|peer| self.is_connected(*peer) && get_round_trip(peer) > 0);
+        peers.sort_by_key(get_round_trip);
+        let last_required = peers.get(self.get_threshold(Threshold::CorrectRecipient) - 1)?;
+        let max_round_trip = get_round_trip(last_required) * 5 / 4 + NEAR_PEER_MARGIN;
+        let near_count = peers.partition_point(|peer| get_round_trip(peer) <= max_round_trip);
+        (near_count < peers.len()).then(|| peers[..near_count].iter().copied().collect())
     }
 
     pub fn send_message(&mut self, peer: ReplicaId, message: Message) {

@@ -8,6 +8,7 @@ mod acks;
 mod coding;
 mod config;
 mod context;
+mod cpu_monitor;
 mod fetch;
 mod lane;
 mod mempool;

@@ -15,8 +15,6 @@ const JITTER_MARGIN: Micros = 15 * MILLISECOND;
 const UNSTRETCHED_BATCH_INTERVAL: Micros = 20 * MILLISECOND;
 /// Ticks that lengthen the blocks to this delay a request more than a wait for the verifiers' acks does.
 const SCARCE_BLOCK_INTERVAL: Micros = 5 * MILLISECOND;
-/// A replica that fills two cores by itself keeps its busiest thread above this utilisation.
-const SHARED_HOST_THREAD_PERMILLE: u16 = 300;
 /// Only a lack of CPU time at the median member raises the batch interval above this.
 const SATURATED_BATCH_INTERVAL: Micros = 50 * MILLISECOND;
 /// The congestion interval is the queueing delay divided by this, so it adds little to that delay.
@@ -53,8 +51,6 @@ pub struct Timing {
     ack_interval: Micros,
     sync_duration: Micros,
     verification_duration: Micros,
-    mean_cpu_permille: u64,
-    has_idle_threads: bool,
 }
 
 impl Timing {
@@ -76,9 +72,6 @@ impl Timing {
         let nearest = round_trips.filter(|&round_trip| round_trip > 0).min().unwrap_or(0);
         self.near_round_trip = nearest.min(MAX_MEASURED_DELAY) * 3 / 2 + NEAR_MARGIN;
         self.sync_duration = environment.sync_us.min(MAX_MEASURED_DELAY);
-        self.has_idle_threads = (environment.thread_load)
-            .is_some_and(|load| load.busiest_permille < SHARED_HOST_THREAD_PERMILLE);
-        update_average(&mut self.mean_cpu_permille, environment.cpu_permille.into());
     }
 
     fn update_base_round_trip(&mut self, environment: &Environment) {
@@ -171,19 +164,9 @@ impl Timing {
             || self.tick.min_block_interval > SCARCE_BLOCK_INTERVAL
     }
 
-    /// Returns the mean utilisation of the own cores, on the scale of the links'.
-    pub fn get_cpu_load(&self) -> LinkLoad {
-        LinkLoad::new(self.mean_cpu_permille, 0)
-    }
-
-    /// Returns whether this replica fills the cores. If other processes do, its own savings free none.
-    pub fn is_cpu_exhausted(&self) -> bool {
-        self.get_cpu_load() >= LinkLoad::Full && !self.has_idle_threads
-    }
-
-    /// Returns whether saving CPU time is worth some delay. The interval follows the median member.
-    pub fn is_cpu_scarce(&self) -> bool {
-        self.is_interval_stretched() && self.get_cpu_load() > LinkLoad::Light
+    /// Returns whether a verification takes longer here than the others' acks would take to arrive.
+    pub fn is_verifier_queueing(&self) -> bool {
+        self.verification_duration > (self.round_trip / 2).max(JITTER_MARGIN)
     }
 
     /// Returns how long a spare verifier waits for the other verifiers' acks.

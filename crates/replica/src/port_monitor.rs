@@ -66,7 +66,8 @@ impl PortMonitor {
     }
 
     /// Counts `message` as `packet_count` packets, and returns the notices to send. If one is a
-    /// final reply, the port drops `message`. `next_notice_at` belongs to its connection.
+    /// final reply, the port drops `message`. `next_notice_at` belongs to its connection, and
+    /// is zero before the first notice.
     pub fn inspect_message(
         &mut self,
         now: Micros,
@@ -79,13 +80,20 @@ impl PortMonitor {
         let is_redirected = !self.charge_packets(now, packet_count) || self.admission.is_lagging;
         let is_slower_than =
             |age| self.admission.is_cluster_queueing || self.is_latency_above(now, age);
-        let mut notices = Vec::new();
+        let (mut notices, is_first_request) = (Vec::new(), *next_notice_at == 0);
         if now >= *next_notice_at {
             notices.extend(is_redirected.then_some(Notice::Redirect));
             notices.extend(is_slower_than(DELAYED_AGE).then_some(Notice::Delayed));
         }
         if !notices.is_empty() {
             *next_notice_at = now + NOTICE_INTERVAL;
+        }
+        // A datagram may be lost, so each redirect repeats it.
+        if let Some(peers) = self.admission.near_peers
+            && (is_first_request || notices.contains(&Notice::Redirect))
+        {
+            notices.insert(0, Notice::NearPeers(peers));
+            *next_notice_at = now.max(*next_notice_at);
         }
         // Unlike a declined hedge, `Busy` throttles the terminal.
         if hedge_age.is_some_and(is_slower_than) && !self.admission.refuses_message(message) {
@@ -144,17 +152,22 @@ mod tests {
 
     use super::*;
 
-    /// Offers 1,000 requests in the second from `start`, and counts those without a notice.
-    fn count_kept_requests(monitor: &mut PortMonitor, start: Micros) -> usize {
+    fn create_message() -> (ClientMessage, Digest) {
         let signer = TestCluster::new(4).create_signer("terminal", 0, 0);
         let operation =
             Operation::Balance { account: AccountId { bank: wulan_types::BankId(0), number: 0 } };
-        let request = Request::sign(&*signer, &Digest::default(), 1, operation, &[]);
-        let message = ClientMessage::Request(request.unwrap());
+        let request = Request::sign(&*signer, &Digest::default(), 1, operation, &[]).unwrap();
+        let digest = request.digest;
+        (ClientMessage::Request(request), digest)
+    }
+
+    /// Offers 1,000 requests in the second from `start`, and counts those without a notice.
+    fn count_kept_requests(monitor: &mut PortMonitor, start: Micros) -> usize {
+        let (message, digest) = create_message();
         let times = (start..start + SECOND).step_by(MILLISECOND as usize);
         times
             .filter(|&now| {
-                monitor.record_reply(&message.compute_digest(&Digest::default()));
+                monitor.record_reply(&digest);
                 monitor.inspect_message(now, &message, None, 2, &mut 0).is_empty()
             })
             .count()
@@ -166,6 +179,28 @@ mod tests {
             let mut monitor = PortMonitor::new(800);
             monitor.set_admission(0, AdmissionState { is_load_high, ..Default::default() });
             assert_eq!(count_kept_requests(&mut monitor, 0), expected_count);
+        }
+    }
+
+    #[test]
+    fn near_peers_accompany_the_first_request_and_each_redirect() {
+        let (mut monitor, mut next_notice_at) = (PortMonitor::new(800), 0);
+        let peers = [1, 2].into_iter().collect();
+        for (now, is_lagging, expected) in [
+            (1, false, &[Notice::NearPeers(peers)][..]),
+            (2, false, &[]),
+            (3, true, &[Notice::NearPeers(peers), Notice::Redirect]),
+            (4, true, &[]),
+        ] {
+            let near_peers = Some(peers);
+            monitor.set_admission(
+                now,
+                AdmissionState { is_lagging, near_peers, ..Default::default() },
+            );
+            let (message, digest) = create_message();
+            let expected = expected.iter().map(|&notice| ServerMessage::Notice { digest, notice });
+            let notices = monitor.inspect_message(now, &message, None, 2, &mut next_notice_at);
+            assert_eq!(notices, Vec::from_iter(expected), "at {now} us");
         }
     }
 

@@ -112,6 +112,9 @@ pub enum Notice {
     HedgeDeclined,
     /// The replica closes the connection, and keeps its datagram session. The digest is zero.
     Detached,
+    /// These peers are nearer to the replica than the others, so they make better standbys. It needs
+    /// [`DETACHABLE_CLIENT_PROTOCOL`].
+    NearPeers(crate::ReplicaSet),
 }
 
 impl ServerMessage {
@@ -122,7 +125,10 @@ impl ServerMessage {
 
     /// Returns whether the replica sends nothing more about this copy of the request or query.
     pub fn is_final_reply(&self) -> bool {
-        !matches!(self, Self::Notice { notice: Notice::Redirect | Notice::Delayed, .. })
+        !matches!(
+            self,
+            Self::Notice { notice: Notice::Redirect | Notice::Delayed | Notice::NearPeers(_), .. }
+        )
     }
 
     /// Returns the digest of the request or query that this message answers.

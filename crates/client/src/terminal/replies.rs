@@ -83,6 +83,10 @@ impl Terminal {
                 self.cluster.lock_selector().record_delay_report(now, replica);
                 true
             }
+            ServerMessage::Notice { notice: Notice::NearPeers(peers), .. } => {
+                self.router.record_near_peers(replica, peers);
+                true
+            }
             ServerMessage::Notice { notice: Notice::Detached, .. } => true,
             ServerMessage::Answer { digest, answer } => self
                 .list_tickets(digest, replica)

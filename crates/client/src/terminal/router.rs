@@ -5,8 +5,8 @@
 //! correct replica, and a probe of an avoided home replica.
 
 use wulan_types::{
-    MILLISECOND, Micros, PublicKey, Refusal, ReplicaId, ReplicaSet, SECOND, hash_value,
-    mark_coverage,
+    MILLISECOND, Micros, PublicKey, Refusal, ReplicaId, ReplicaSet, SECOND, get_fault_bound,
+    hash_value, mark_coverage,
 };
 
 use super::Output;
@@ -36,6 +36,7 @@ pub(super) struct Router {
     /// The replicas that may get hedges, since the driver has had time to connect to them. All
     /// terminals hedge when the cluster slows down, and a handshake costs as much as ten requests.
     connected_replicas: ReplicaSet,
+    knows_near_peers: bool,
     redirect: RedirectTracker,
     overloaded_until: Micros,
     /// When to replace a standby that has confirmed an overload, since it may collude.
@@ -57,6 +58,7 @@ impl Router {
         Self {
             connected_replicas: order.iter().copied().take(1 + STANDBY_COUNT).collect(),
             order,
+            knows_near_peers: false,
             redirect: RedirectTracker::default(),
             overloaded_until: 0,
             rotate_at: None,
@@ -137,6 +139,21 @@ impl Router {
             && self.connected_replicas.contains(second)
         {
             self.promote_standby(second);
+        }
+    }
+
+    /// Prefers the home replica's near `peers` as standbys. It must name f + 1, so that it cannot
+    /// concentrate its terminals on colluders. Only the first list counts, since a new standby costs a
+    /// handshake, and since what the terminal has measured later prevails.
+    pub(super) fn record_near_peers(&mut self, replica: ReplicaId, peers: ReplicaSet) {
+        let near_count = self.order[1..].iter().filter(|&&other| peers.contains(other)).count();
+        if replica == self.get_home_replica()
+            && near_count > get_fault_bound(self.order.len())
+            && !std::mem::replace(&mut self.knows_near_peers, true)
+        {
+            self.order[1..].sort_by_key(|&other| !peers.contains(other));
+            let standbys = self.order.iter().copied().take(1 + STANDBY_COUNT).collect();
+            self.connected_replicas = self.connected_replicas.unite(standbys);
         }
     }
 

@@ -24,6 +24,8 @@ enum Service {
     /// Like `Serve`, but it reports the delay and declines hedges as a correct replica does.
     Queue(Micros),
     Redirect,
+    /// It serves the copy, and names its near peers.
+    NamePeers(ReplicaSet),
     React(Reaction),
 }
 use Service::*;
@@ -82,6 +84,7 @@ fn run_terminals(
                 (is_delayed.then_some(Notice::Delayed), delay, 0)
             }
             Redirect => (Some(Notice::Redirect), 0, 0),
+            NamePeers(peers) => (Some(Notice::NearPeers(peers)), 0, 0),
             React(reaction) => return reaction,
         };
         accepted_count += 1;
@@ -159,6 +162,25 @@ fn redirect_moves_the_excess_without_copies_and_only_to_the_two_standbys() {
     assert!((500..750).contains(&home_count), "{home_count} of 1,500, with a limit of 500");
     assert_eq!((run.count_copies(), run.handshake_count), (0, TERMINAL_COUNT));
     assert_eq!(run.trace.get_worst_latency(FAULT_END + 5 * SECOND), LATENCY_RANGE.1);
+}
+
+#[test]
+fn redirected_terminals_use_the_near_peers_if_their_home_names_enough() {
+    let min_count = get_fault_bound(REPLICA_COUNT) + 1;
+    for near_count in [min_count, min_count - 1] {
+        let near_peers: ReplicaSet = (1..=near_count as ReplicaId).collect();
+        let far_peers = (0..REPLICA_COUNT as ReplicaId).filter(|&id| !near_peers.contains(id));
+        let (far_peers, mut far_count) = (far_peers.collect(), 0);
+        run_terminals(NORMAL_INTERVAL, |elapsed, replica, _| {
+            far_count += usize::from(replica != 0 && !near_peers.contains(replica));
+            match replica {
+                0 if elapsed < 10 * SECOND => NamePeers(near_peers),
+                0 => Redirect,
+                _ => NamePeers(far_peers),
+            }
+        });
+        assert_eq!(far_count == 0, near_count == min_count, "far_count is {far_count}");
+    }
 }
 
 #[test]

@@ -17,7 +17,8 @@ const EARLY_SPARE_COUNT: usize = 2;
 /// Returns whether some members may wait for acks of `batch` instead of verifying it.
 pub(super) fn has_waiting_members(context: &Context, batch: &Batch) -> bool {
     batch.header.value.get_signature_code().is_some()
-        || (!batch.requests.is_empty() && context.timing.is_interval_stretched())
+        || (!batch.requests.is_empty()
+            && (context.is_cluster_busy() || context.is_cpu_scarce()))
 }
 
 /// Returns how many members verify a batch at once, with its owner. Two of them may be late.
@@ -45,11 +46,11 @@ impl Lane {
         let is_leader =
             context.leader == Some(context.keyring.own_id) && context.has_optimistic_leader;
         let is_chosen = match is_leader {
-            true => !context.timing.is_cpu_exhausted(),
+            true => !context.cpu.is_exhausted() && !context.timing.is_verifier_queueing(),
             false => batch.header.value.get_signature_code().is_some(),
         };
         if batch.has_signatures()
-            && (is_chosen || batch.requests.is_empty() || !context.timing.is_cpu_scarce())
+            && (is_chosen || batch.requests.is_empty() || !context.is_cpu_scarce())
         {
             return 0;
         }

@@ -33,6 +33,8 @@ pub struct AdmissionState {
     pub is_load_high: bool,
     /// Whether other replicas have their receipts so much sooner that terminals should use those.
     pub is_lagging: bool,
+    /// The peers that terminals should use then, unless all are equally near.
+    pub near_peers: Option<ReplicaSet>,
 }
 
 impl AdmissionState {

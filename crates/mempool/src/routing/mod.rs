@@ -8,7 +8,7 @@ mod share;
 mod window;
 
 use wulan_types::{
-    BankId, Digest, EpochConfiguration, Leadership, MILLISECOND, Micros, NANOS_PER_SECOND, Refusal,
+    BankId, Digest, EpochConfiguration, Leadership, MILLISECOND, Micros, Refusal,
     ReplicaId, ReplicaSet, Request, SECOND, Tip,
 };
 
@@ -35,9 +35,6 @@ const MAX_WEIGHT_PERCENT: usize = 140;
 const OUTAGE_SILENCE: Micros = SECOND;
 const OUTAGE_TIMEOUT: Micros = 20 * SECOND;
 const SLOW_LINK_MARGIN_MS: u16 = 15;
-/// The load is high above the cluster's rate limits divided by this, and for a timeout afterwards.
-const HIGH_LOAD_DIVISOR: u64 = 9;
-const HIGH_LOAD_TIMEOUT: Micros = 5 * SECOND;
 
 pub struct Router {
     entry_queue: EntryQueue,
@@ -53,8 +50,8 @@ pub struct Router {
     /// Whether the own links queue far more than most members'. With a bare quorum all lanes are
     /// certified equally late, so nothing else shows which member should shed load.
     has_slow_links: bool,
+    near_peers: Option<ReplicaSet>,
     leadership: Leadership,
-    high_load_until: Micros,
     outage_until: Micros,
     /// Whether own terminals' requests wait for a lane. They go before other replicas' forwards.
     has_backlog: bool,
@@ -77,8 +74,8 @@ impl Router {
             inactive_lanes: ReplicaSet::default(),
             is_lagging: false,
             has_slow_links: false,
+            near_peers: None,
             leadership: Leadership::Stable,
-            high_load_until: 0,
             outage_until: 0,
             has_backlog: false,
             own_block_memory: 0,
@@ -105,7 +102,7 @@ impl Router {
             min_created_at,
             context.now < self.outage_until,
         );
-        let is_load_high = context.now < self.high_load_until;
+        let is_load_high = context.is_load_high();
         let is_cluster_queueing = self.forwarder.is_cluster_queueing();
         (
             AdmissionState {
@@ -113,6 +110,7 @@ impl Router {
                 is_cluster_queueing,
                 is_load_high,
                 is_lagging: self.should_shed_load(),
+                near_peers: self.near_peers,
             },
             expired,
         )
@@ -276,6 +274,7 @@ impl Router {
             context.progress.record_progress(context.now);
         }
         self.grants.expire_charges(context.now);
+        self.near_peers = context.select_near_peers();
         self.forwarder.update_targets(context, self.share.get_excess_percent(context.now));
         let median_ms = self.compute_peer_median(context, |status| status.egress_delay_ms.into());
         self.has_slow_links =
@@ -296,12 +295,7 @@ impl Router {
         let median_delay = self.forwarder.get_median_queueing_delay();
         // Rounds have a common clock, so a longer interval would only delay their acks.
         context.timing.set_queueing_delay(if self.is_leaderless() { 0 } else { median_delay });
-        context.total_load = self.total_load.get_rate(context.now);
-        if context.total_load * HIGH_LOAD_DIVISOR
-            > NANOS_PER_SECOND * context.get_replica_count() as u64
-        {
-            self.high_load_until = context.now + HIGH_LOAD_TIMEOUT;
-        }
+        context.set_total_load(self.total_load.get_rate(context.now));
         self.update_share(context, median_delay);
     }
 

@@ -55,6 +55,10 @@ impl DatagramPath {
         }
     }
 
+    pub fn is_version_3(&self) -> bool {
+        self.state.lock().endpoint.is_version_3
+    }
+
     pub fn can_detach(&self) -> bool {
         let endpoint = &self.state.lock().endpoint;
         endpoint.is_version_3 && endpoint.is_established()

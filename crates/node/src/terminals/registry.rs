@@ -11,7 +11,9 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use wulan_network::client_datagram::SessionId;
 use wulan_replica::{AdmissionState, ConnectionId, PortMonitor};
-use wulan_types::{ClientMessage, Committee, Digest, Micros, Query, Refusal, ServerMessage};
+use wulan_types::{
+    ClientMessage, Committee, Digest, Micros, Notice, Query, Refusal, ServerMessage,
+};
 
 use super::datagram_path::{DatagramPath, QueuedDatagram};
 use super::delivery::{Delivery, Reply};
@@ -252,13 +254,18 @@ impl SessionRegistry {
                 .send_refusal(message.compute_digest(&self.cluster_id), Refusal::NotReady);
         }
         let now = self.clock.get_time();
-        let notices = self.monitor.lock().inspect_message(
+        let mut notices = self.monitor.lock().inspect_message(
             now,
             &message,
             hedge_age,
             packet_count,
             &mut session.next_notice_at.lock(),
         );
+        // An earlier terminal could not decode it.
+        notices.retain(|message| {
+            !matches!(message, ServerMessage::Notice { notice: Notice::NearPeers(_), .. })
+                || session.datagram_path.get().is_some_and(|path| path.is_version_3())
+        });
         let is_declined = notices.iter().any(ServerMessage::is_final_reply);
         notices.into_iter().for_each(|notice| session.push_delivery(Delivery::Message(notice)));
         if !is_declined {
