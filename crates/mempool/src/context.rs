@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use wulan_types::{
-    Batch, Environment, Generations, Keyring, LinkLoad, MILLISECOND, Micros, NANOS_PER_SECOND, SECOND, Recipients, ReplicaId,
-    ReplicaSet, Threshold, Tip,
+    Batch, Environment, Generations, Keyring, LinkLoad, MILLISECOND, Micros, NANOS_PER_SECOND,
+    Recipients, ReplicaId, ReplicaSet, SECOND, Threshold, Tip,
 };
 
 use crate::acks::AckQueue;
@@ -141,7 +141,7 @@ impl Context {
     }
 
     /// Returns whether the load is high, or the median member's tick or queue lengthens the batches.
-    pub fn is_cluster_busy(&self) -> bool {
+    fn is_cluster_busy(&self) -> bool {
         self.is_load_high() || self.timing.is_interval_stretched()
     }
 

@@ -22,7 +22,13 @@ pub struct CpuMonitor {
 }
 
 impl CpuMonitor {
-    pub fn add_sample(&mut self, now: Micros, environment: &Environment, timing: &Timing, total_load: u64) {
+    pub fn add_sample(
+        &mut self,
+        now: Micros,
+        environment: &Environment,
+        timing: &Timing,
+        total_load: u64,
+    ) {
         update_average(&mut self.mean_permille, environment.cpu_permille.into());
         self.has_idle_threads = (environment.thread_load)
             .is_some_and(|load| load.busiest_permille < SHARED_HOST_THREAD_PERMILLE);
@@ -66,8 +72,8 @@ mod tests {
         let (mut monitor, mut timing) = (CpuMonitor::default(), Timing::default());
         let mut now = 0;
         for (cpu_permille, verification_ms, total_load, expected) in [
-            (600, 2, 1_000, false),
             (300, 40, 1_000, false),
+            (600, 2, 1_000, false),
             (600, 40, 1_000, true),
             (300, 2, 900, true),
             (300, 2, 700, false),
@@ -77,7 +83,12 @@ mod tests {
             (0..40).for_each(|_| timing.record_verification(verification_ms * MILLISECOND));
             for _ in 0..40 {
                 now += 50 * MILLISECOND;
-                monitor.add_sample(now, &Environment { cpu_permille, ..Environment::default() }, &timing, total_load);
+                monitor.add_sample(
+                    now,
+                    &Environment { cpu_permille, ..Environment::default() },
+                    &timing,
+                    total_load,
+                );
             }
             assert_eq!(monitor.is_scarce(false), expected, "at {now} us");
         }

@@ -47,7 +47,8 @@ pub struct Timing {
     pub is_optimistic: bool,
     propagation_estimates: Vec<PropagationEstimate>,
     epoch_interval: Micros,
-    congestion_interval: Micros,
+    /// That of the median lane.
+    queueing_delay: Micros,
     ack_interval: Micros,
     sync_duration: Micros,
     verification_duration: Micros,
@@ -105,8 +106,7 @@ impl Timing {
     /// Each batch and block costs every member packets and CPU time. Fewer of them leave more for
     /// requests, and the epoch's interval follows a burst only after seconds.
     pub fn set_queueing_delay(&mut self, delay: Micros) {
-        self.congestion_interval =
-            (delay / CONGESTION_INTERVAL_DIVISOR).min(SATURATED_BATCH_INTERVAL);
+        self.queueing_delay = delay;
         self.update_batch_interval();
     }
 
@@ -116,7 +116,8 @@ impl Timing {
     }
 
     pub fn get_congestion_interval(&self) -> Micros {
-        self.congestion_interval.max(self.tick.min_block_interval)
+        let interval = self.queueing_delay / CONGESTION_INTERVAL_DIVISOR;
+        interval.min(SATURATED_BATCH_INTERVAL).max(self.tick.min_block_interval)
     }
 
     fn update_batch_interval(&mut self) {
@@ -171,7 +172,11 @@ impl Timing {
 
     /// Returns how long a spare verifier waits for the other verifiers' acks.
     pub fn get_spare_verifier_delay(&self) -> Micros {
-        self.round_trip + 2 * (self.get_processing_delay() + self.ack_interval) + JITTER_MARGIN
+        // Their batches may wait in other queues than the own one.
+        self.round_trip
+            + self.queueing_delay
+            + 2 * (self.get_processing_delay() + self.ack_interval)
+            + JITTER_MARGIN
     }
 
     /// Returns how long a needed batch may still be on its way from its owner.

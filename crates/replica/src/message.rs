@@ -77,7 +77,7 @@ impl PeerMessage {
 
     /// Returns the label under which metrics count this message of `sender` to `recipient`.
     pub fn get_traffic_class(&self, sender: ReplicaId, recipient: ReplicaId) -> &'static str {
-        use wulan_mempool::Message::{Acks, Forward, PartyCopies};
+        use wulan_mempool::Message::{Acks, Forward, PartyCopies, Signatures};
         match self {
             Self::Batch(batch)
                 if !batch.get_assigned_form(recipient).contains_form(batch.get_form()) =>
@@ -87,6 +87,7 @@ impl PeerMessage {
             Self::Batch(batch) if batch.id.lane != sender => "relayed_batches",
             Self::Batch(_) => "own_batches",
             Self::Mempool(Acks { .. }) => "acks",
+            Self::Mempool(Signatures { .. }) => "signatures",
             Self::Mempool(Forward { .. }) => "forwards",
             Self::Mempool(PartyCopies { .. }) => "party_copies",
             Self::Consensus { .. } | Self::HeaderSignature(_) | Self::EarlyReceipt(_) => {

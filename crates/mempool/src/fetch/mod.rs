@@ -47,6 +47,8 @@ pub struct Fetcher {
     pub is_catching_up: bool,
     sources: Vec<Source>,
     requests: BTreeMap<ReplicaId, Vec<FetchRange>>,
+    /// The batches whose owners are to be asked for their signatures.
+    signature_requests: Vec<BatchId>,
     /// The sender of each needed batch since the last poll.
     deliveries: Vec<ReplicaId>,
     hedging: RateLimiter,
@@ -67,6 +69,7 @@ impl Fetcher {
             is_catching_up: false,
             sources: sources.collect(),
             requests: BTreeMap::new(),
+            signature_requests: Vec::new(),
             deliveries: Vec::new(),
             hedging: RateLimiter::new(HEDGING_BURST),
             early_recovery: RateLimiter::new(HEDGING_BURST),
@@ -238,6 +241,9 @@ impl Fetcher {
 
     /// Sends the queued requests, coalesced for each peer.
     pub fn send_requests(&mut self, context: &mut Context) {
+        for id in self.signature_requests.drain(..) {
+            context.send_message(id.lane, Message::FetchSignatures(id));
+        }
         while let Some((peer, ranges)) = self.requests.pop_first() {
             for chunk in ranges.chunks(MAX_RANGES_PER_MESSAGE) {
                 context.send_message(peer, Message::Fetch(chunk.to_vec()));

@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use wulan_types::{Batch, BatchForm, BatchId, Micros, RateLimiter, ReplicaId, compute_cost};
 
-use crate::FetchRange;
 use crate::config::{MAX_RESPONSE_MEMORY, compute_batch_memory, compute_form_memory};
 use crate::context::Context;
 use crate::fetch::RecentBatches;
 use crate::fetch::{FETCH_BURST, MAX_RANGES_PER_MESSAGE};
 use crate::lane::{Lane, convert_to_compact, get_parent_tip};
 use crate::sending::Sender;
+use crate::{FetchRange, Message};
 
 /// What a fetch is charged for each range, even if it finds nothing.
 const RANGE_OVERHEAD_BYTES: usize = 256;
@@ -26,6 +26,33 @@ impl FetchServer {
         Self { quotas: vec![RateLimiter::new(FETCH_BURST); replica_count] }
     }
 
+    fn compute_peer_rate(&self, context: &Context) -> u64 {
+        let busy_count = self.quotas.iter().filter(|quota| quota.is_busy(context.now)).count();
+        context.config.fetch_bytes_per_s.saturating_mul(FULL_RATE_PEER_COUNT)
+            / FULL_RATE_PEER_COUNT.max(busy_count as u64)
+    }
+
+    /// Sends only the signatures. Under load the acks are often merely late, and a second shard
+    /// form would be five times as long.
+    pub fn serve_signatures(
+        &mut self,
+        context: &mut Context,
+        sources: &BatchSources,
+        peer: ReplicaId,
+        id: BatchId,
+    ) {
+        let signatures =
+            sources.find_batch(&id).map_or(&[][..], |batch| batch.get_signature_bytes());
+        let cost =
+            compute_cost(RANGE_OVERHEAD_BYTES + signatures.len(), self.compute_peer_rate(context));
+        if self.quotas[usize::from(peer)].admit_cost(context.now, cost)
+            && !signatures.is_empty()
+            && !sources.sender.is_window_closed(context, peer)
+        {
+            context.send_message(peer, Message::Signatures { id, signatures: signatures.to_vec() });
+        }
+    }
+
     pub fn serve_fetch(
         &mut self,
         context: &mut Context,
@@ -33,10 +60,7 @@ impl FetchServer {
         peer: ReplicaId,
         ranges: &[FetchRange],
     ) {
-        let now = context.now;
-        let busy_count = self.quotas.iter().filter(|quota| quota.is_busy(now)).count();
-        let bytes_per_s = context.config.fetch_bytes_per_s.saturating_mul(FULL_RATE_PEER_COUNT)
-            / FULL_RATE_PEER_COUNT.max(busy_count as u64);
+        let (now, bytes_per_s) = (context.now, self.compute_peer_rate(context));
         for range in ranges.iter().take(MAX_RANGES_PER_MESSAGE) {
             let mut id = range.tip;
             let mut response_memory = 0;
@@ -76,6 +100,11 @@ pub struct BatchSources<'a> {
 }
 
 impl BatchSources<'_> {
+    fn find_batch(&self, id: &BatchId) -> Option<&Arc<Batch>> {
+        let pending = self.lanes.get(usize::from(id.lane))?.batches.get(&id.get_tip());
+        pending.map(|pending| &pending.batch).or_else(|| self.executed_batches.get_batch(id))
+    }
+
     /// Returns the smallest form of the batch `id` that helps `peer` to ack it, and a time by
     /// which it was here.
     fn prepare_response(

@@ -12,7 +12,7 @@ use wulan_types::{
 
 use super::{Fetcher, create_payload_range};
 use crate::context::Context;
-use crate::lane::{Lane, PendingBatch};
+use crate::lane::{Lane, PendingBatch, lacks_shard};
 use crate::{CodingTask, Output};
 
 /// After how many fetch timeouts the rate limit no longer delays a recovery. A faulty owner can
@@ -39,7 +39,11 @@ impl Fetcher {
             }
             let range = create_payload_range(pending.batch.id);
             if pending.payload_fetch.due_at <= context.now {
-                let owner = context.is_peer(lane.owner).then_some(lane.owner).into_iter().collect();
+                let mut owner = context.is_peer(lane.owner).then_some(lane.owner);
+                if owner.take_if(|_| !lacks_shard(&pending.batch)).is_some() {
+                    self.signature_requests.push(pending.batch.id);
+                }
+                let owner = Vec::from_iter(owner);
                 self.start_attempt(context, peer_table, &mut pending.payload_fetch, owner, range);
             }
             next_due_at = next_due_at.min(pending.payload_fetch.due_at);

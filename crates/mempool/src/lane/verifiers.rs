@@ -18,7 +18,7 @@ const EARLY_SPARE_COUNT: usize = 2;
 pub(super) fn has_waiting_members(context: &Context, batch: &Batch) -> bool {
     batch.header.value.get_signature_code().is_some()
         || (!batch.requests.is_empty()
-            && (context.is_cluster_busy() || context.is_cpu_scarce()))
+            && (context.timing.is_interval_stretched() || context.is_cpu_scarce()))
 }
 
 /// Returns how many members verify a batch at once, with its owner. Two of them may be late.

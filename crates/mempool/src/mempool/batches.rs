@@ -97,6 +97,19 @@ impl Mempool {
         }
     }
 
+    /// Adds the owner's `signatures` to the thin form of the batch `id`, if it still needs them.
+    pub(super) fn handle_signatures(&mut self, from: ReplicaId, id: BatchId, signatures: &[u8]) {
+        let lane = &mut self.lanes[usize::from(from)];
+        if let Some(pending) = lane.batches.get_mut(&id.get_tip())
+            && pending.needs_signatures()
+            && let Some(form) = pending.batch.add_signature_bytes(signatures)
+        {
+            // The logged thin form is the own share, so the signatures need no record.
+            pending.batch = form;
+            lane.process_at = 0;
+        }
+    }
+
     /// Stores a batch that is not held, if it is from its owner or needed, and within the limits.
     fn accept_batch(&mut self, from: ReplicaId, batch: &Arc<Batch>) -> bool {
         let (owner, tip) = (batch.id.lane, batch.id.get_tip());

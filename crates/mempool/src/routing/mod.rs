@@ -8,8 +8,8 @@ mod share;
 mod window;
 
 use wulan_types::{
-    BankId, Digest, EpochConfiguration, Leadership, MILLISECOND, Micros, Refusal,
-    ReplicaId, ReplicaSet, Request, SECOND, Tip,
+    BankId, Digest, EpochConfiguration, Leadership, MILLISECOND, Micros, Refusal, ReplicaId,
+    ReplicaSet, Request, SECOND, Tip,
 };
 
 pub use self::entry_queue::AdmissionState;

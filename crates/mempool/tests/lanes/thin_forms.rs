@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use wulan_mempool::{MempoolConfig, Message};
-use wulan_types::{Batch, MILLISECOND, ReplicaSet, Replication, Request, SECOND};
+use wulan_types::{Batch, MILLISECOND, ReplicaSet, Replication, Request, SECOND, Tip};
 
 use crate::cluster::{Cluster, Packet};
 use crate::large_cluster::{list_verified_percentages, run_load};
@@ -35,6 +35,35 @@ fn owners_replace_verifiers_that_send_batches_but_no_acks() {
     let (verifier_count, latency) = measure_load(&mut cluster);
     assert!((6..=7).contains(&verifier_count), "{verifier_count}");
     assert!(latency < base_latency + cluster.round_trip / 4, "{latency}, {base_latency} before");
+}
+
+#[test]
+fn late_acks_cost_only_the_signatures_and_wrong_ones_are_ignored() {
+    let mut cluster = create_cluster();
+    cluster.drop_rule = Box::new(|_, _, packet| match packet {
+        Packet::Message(Message::Fetch(ranges)) => {
+            assert!(!ranges.iter().any(|range| range.needs_full_form), "{ranges:?}");
+            false
+        }
+        packet => matches!(packet, Packet::Message(Message::Acks { .. })),
+    });
+    cluster.is_stalled = true;
+    cluster.set_load(1_300, 8);
+    cluster.run_for(100 * MILLISECOND);
+    cluster.set_load(0, 0);
+    cluster.run_for(500 * MILLISECOND);
+    let request_count = cluster.outstanding.len();
+    assert_eq!(cluster.sum_counter(|counters| counters.verified_requests), 12 * request_count);
+
+    let (keyring, requests) = (cluster.keys.create_keyring(1), vec![cluster.create_request()]);
+    let batch =
+        Batch::sign_with_coded_signatures(&keyring, Tip::default(), 0, Vec::new(), requests);
+    let form = batch.create_shares(ReplicaSet::default()).unwrap().remove(0);
+    assert!(
+        form.add_signature_bytes(&[0; 64]).is_none() && form.add_signature_bytes(&[]).is_none()
+    );
+    let signed_form = form.add_signature_bytes(batch.get_signature_bytes()).unwrap();
+    assert!(signed_form.verify_signatures(&cluster.keys.committee));
 }
 
 #[test]

@@ -48,6 +48,11 @@ impl Batch {
         self.signatures.len() == self.requests.len() * SIGNATURE_BYTES
     }
 
+    /// Returns the concatenated signatures, or nothing unless [`Self::has_signatures`].
+    pub fn get_signature_bytes(&self) -> &[u8] {
+        &self.signatures
+    }
+
     /// Returns the terminal's signature of the request at `index`, if this form has it.
     pub fn get_signature(&self, index: usize) -> Option<Signature> {
         self.signatures.as_chunks().0.get(index).copied().map(Signature)
@@ -93,8 +98,7 @@ impl Batch {
         branches.dedup_by_key(|&mut (index, _)| index);
         let branches = branches.get(..code.get_data_shard_count())?;
         let signatures = decode_shards(branches, self.requests.len() * SIGNATURE_BYTES);
-        (SignatureTree::new(code, &signatures).get_root() == self.header.value.payload_digest)
-            .then(|| signatures.into())
+        self.matches_signatures(&signatures).then(|| signatures.into())
     }
 
     /// Returns this form with the signatures that it and `forms` yield. Returns `None` for the compact
@@ -103,13 +107,30 @@ impl Batch {
         if self.has_signatures() || self.is_compact() {
             return self.has_signatures().then(|| self.clone());
         }
-        let signatures = self.recover_signatures(forms)?;
+        Some(self.insert_signatures(&self.recover_signatures(forms)?))
+    }
+
+    /// Returns this thin form with `signatures`, if they are the ones that its header commits to.
+    pub fn add_signature_bytes(&self, signatures: &[u8]) -> Option<Arc<Self>> {
+        self.get_signature_branch()?;
+        self.matches_signatures(signatures).then(|| self.insert_signatures(signatures))
+    }
+
+    fn matches_signatures(&self, signatures: &[u8]) -> bool {
+        let header = &self.header.value;
+        signatures.len() == self.requests.len() * SIGNATURE_BYTES
+            && header.get_signature_code().is_some_and(|code| {
+                SignatureTree::new(code, signatures).get_root() == header.payload_digest
+            })
+    }
+
+    fn insert_signatures(&self, signatures: &[u8]) -> Arc<Self> {
         let mut encoder = self.start_form(
             self.form,
             &self.encode_terminals(),
-            SignatureColumn::Whole(&signatures),
+            SignatureColumn::Whole(signatures),
         );
         encoder.bytes.extend_from_slice(self.get_record_bytes());
-        Some(Arc::new(self.finish_form(encoder)))
+        Arc::new(self.finish_form(encoder))
     }
 }

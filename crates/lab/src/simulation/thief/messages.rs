@@ -223,6 +223,13 @@ impl Forger<'_> {
                 position: u64::MAX,
                 requests: vec![self.forge_request()],
             },
+            MempoolKind::FetchSignatures => {
+                MempoolMessage::FetchSignatures(self.list_forged_ids(1)[0])
+            }
+            MempoolKind::Signatures => MempoolMessage::Signatures {
+                id: self.list_forged_ids(1)[0],
+                signatures: vec![0; 64],
+            },
             MempoolKind::Decline => MempoolMessage::Decline { sequence_number },
         }
     }
